@@ -46,6 +46,22 @@ mostly passes. In the same three alarms the rule made 37 marks. Two misses runni
 alarm could begin, and be lost, after the mark is due. The tests of `Promises` pass 1,500 seeds a flow, with alarms of
 other paces at any phase, and 15 runs of the herd plant with all three routers break nothing.
 
+## A sender that is woken late
+
+Four live runs of `marrowind-1000` on one overloaded machine broke `silent` for four or five flows. I had guessed that the controller was late with its marks. It was not.
+One estimate had survived: a lost reading was taken to be on the flow's period if its neighbours were. A sensor that is woken 25 ms late sends it
+within 980 ms of the next, so the two make one bad slice where the controller saw a bad one and a good one. The simulator's senders are never late, so no swarm seed could show it.
+`Promises` now has such a sender, and the old rule fails about one of its seeds in 200.
+
+| `marrowind-1000`, means of seeds 1 to 5 | `crash-in-alarm`: share, flows held | `herd` |
+|---|---|---|
+| before | 0.978, 909 | 0.813, 876 |
+| no inference from the pace at all | 0.974, 882 | 0.810, 864 |
+| and lost readings need not be `min_period` apart | 0.974, 882 | 0.810, 864 |
+| that, but two readings on time at a steady flow's pace still begin a slice each (kept) | 0.977, 904 | 0.819, 879 |
+
+The last is safe because a slice that holds both is a good one. A flag in each reading for "my last gaps were even" would restore the rest, for a change of two formats. It was not built.
+
 ## A worse path, or a bad moment
 
 A path on which 70% arrive must be marked within 2 s. That is 36 readings at 20 a second, and under load a flow that

@@ -20,7 +20,8 @@ struct Story {
 };
 
 /// Spells of calm, loss and outage, each at a pace that the flow may have, and beginning at any moment.
-Story live_through(Bench& bench, Seat& seat, const FlowSpec& spec, Random& random) {
+/// The sender's host wakes it `lateness` after the beat on average, and it then catches up.
+Story live_through(Bench& bench, Seat& seat, const FlowSpec& spec, Random& random, Duration lateness) {
     Story story;
     const bool down = spec.direction == Direction::down;
     const bool may_change_pace = spec.min_period < spec.period;
@@ -37,6 +38,7 @@ Story live_through(Bench& bench, Seat& seat, const FlowSpec& spec, Random& rando
         bench.receipt_delay = [&] {
             return random.chance(loss) ? std::nullopt : std::optional(random.exponential(100ms));
         };
+        Instant beat = bench.now;
         while (bench.now < end) {
             Message& message = story.messages.emplace_back(
                 Message{bench.now, payload_of(down ? story.messages.size() : bench.next_serial[spec.id])});
@@ -50,7 +52,9 @@ Story live_through(Bench& bench, Seat& seat, const FlowSpec& spec, Random& rando
                 bench.sample(spec.id, random.chance(loss) ? late : random.between(1ms, spec.deadline));
             }
             const bool last = bench.now + period >= end && may_change_pace;
-            const Instant next = bench.now + (last ? random.between(1ms, period + spec.min_period) : period);
+            beat += last ? random.between(1ms, period + spec.min_period) : period;
+            const Instant next =
+                lateness == 0us ? beat : std::max(bench.now + spec.min_period / 2, beat + random.exponential(lateness));
             if (last) end = next;
             for (; bench.now < next; bench.run_for(std::min<Duration>(50ms, next - bench.now))) {
                 if (down || dead || bench.now - proved < 1300ms) continue;
@@ -141,18 +145,16 @@ void check_marks(const Story& story, const Seat& seat, const FlowSpec& spec) {
     }
 }
 
-class Promises : public testing::TestWithParam<FlowId> {};
-
-TEST_P(Promises, HoldInAnyWeather) {
+void check_in_any_weather(FlowId flow, Duration lateness) {
     std::size_t kept = 0;
     std::size_t sent = 0;
     for (std::uint64_t seed = 1; seed <= 25; ++seed) {
         SCOPED_TRACE(seed);
         Bench bench;
         Random random(seed);
-        Seat& seat = bench.add({GetParam()});
-        const FlowSpec spec = bench.directory.flows[number(GetParam())].spec;
-        Story story = live_through(bench, seat, spec, random);
+        Seat& seat = bench.add({flow});
+        const FlowSpec spec = bench.directory.flows[number(flow)].spec;
+        Story story = live_through(bench, seat, spec, random, lateness);
         fill_in_fates(story, seat, spec);
         check_misses(story.messages, seat, spec);
         check_marks(story, seat, spec);
@@ -161,6 +163,12 @@ TEST_P(Promises, HoldInAnyWeather) {
     }
     EXPECT_GT(kept, sent / 4) << "refusing everything would keep every promise";
 }
+
+class Promises : public testing::TestWithParam<FlowId> {};
+
+TEST_P(Promises, HoldInAnyWeather) { check_in_any_weather(GetParam(), 0us); }
+
+TEST_P(Promises, HoldForASenderThatIsWokenLate) { check_in_any_weather(GetParam(), 25ms); }
 
 INSTANTIATE_TEST_SUITE_P(Flows, Promises, testing::Values(pressure, valve, level),
                          [](const auto& flow) { return "flow" + std::to_string(number(flow.param)); });

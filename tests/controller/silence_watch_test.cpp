@@ -18,7 +18,7 @@ public:
         return nothing_until(sent);
     }
     News& lost(int count, Duration after, Duration before) {
-        watch_.add_lost(count, {Instant{after}, Instant{before}}, flow_);
+        watch_.add_lost(count, {Instant{after}, Instant{before}});
         return nothing_until(after);
     }
     News& nothing_until(Duration until) {
@@ -79,15 +79,21 @@ TEST(SilenceWatch, ACommandAtTheVeryEndOfASliceMayBeInItOnAClockThatDrifts) {
     EXPECT_TRUE(watch.must_mark(lookout, 30ms));
 }
 
-TEST(SilenceWatch, AFastFlowBearsABurstThatEndsEarlyInTheSecondSlice) {
+TEST(SilenceWatch, ALostReadingMayHaveBeenSentLateAlthoughItsNeighboursKeptThePace) {
+    // Sent at 60.03 s, it shares a slice with the next, and the two misses after that are a slice each.
+    for (const FlowSpec& flow : {bursting, steady})
+        EXPECT_TRUE(one_miss(flow).lost(1, 61995ms, 62200ms).nothing_until(62200ms).marked_for(63s));
+}
+
+TEST(SilenceWatch, AFastFlowBearsALossThatCannotReachASecondSlice) {
     const auto marked_after = [](int lost) {
         News news(bursting);
         news.on_time(59950ms).lost(lost, 59950ms, 60s + lost * 50ms);
         for (Duration sent = 60s + lost * 50ms; sent < 62200ms; sent += 50ms) news.on_time(sent);
         return news.marked_for(62s);
     };
-    EXPECT_FALSE(marked_after(25));
-    EXPECT_TRUE(marked_after(30));
+    EXPECT_FALSE(marked_after(18));
+    EXPECT_TRUE(marked_after(25));
 }
 
 }  // namespace

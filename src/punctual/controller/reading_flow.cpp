@@ -208,7 +208,7 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
         settled_until_ >= admission().admitted_from() ? std::max<std::int64_t>(0, at_least - promised) : 0;
     count_missed({first, at_least - after_mark, promised, last});
     if (after_mark > 0) count_missed({first, after_mark, 0, last});
-    if (admission().admitted()) silence().add_lost(std::min(promised, window_messages), {from, until}, spec());
+    if (admission().admitted()) silence().add_lost(std::min(promised, window_messages), {from, until});
 }
 
 void ReadingFlow::advance(Serial next, Instant sent_after) {

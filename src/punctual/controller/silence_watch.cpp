@@ -1,7 +1,5 @@
 #include "punctual/controller/silence_watch.hpp"
 
-#include <utility>
-
 namespace punctual::control {
 namespace {
 
@@ -12,35 +10,17 @@ constexpr Duration shortest_slice = slice - drift_over(slice);
 constexpr Duration longest_slice = slice + drift_over(slice);
 // The promise allows 250 ms.
 constexpr Duration telling = 220ms;
-// Two readings that are a whole number of periods apart, to within this, show that the flow kept its pace between them.
+// Two readings running that are a period apart, to within this, came at their flow's pace.
 constexpr Duration in_step = 30ms;
 
 }  // namespace
 
 void SilenceWatch::add_on_time(Between sent, const FlowSpec& spec) {
-    const Between before = std::exchange(last_on_time_, sent);
-    const std::int64_t lost = std::exchange(lost_since_, 0);
     if (messages_.empty()) return;
-    const bool kept_pace = std::chrono::abs(sent.earliest - before.earliest - spec.period * (lost + 1)) < in_step;
-    if (kept_pace) {
-        for (std::int64_t back = 1; back <= std::min(lost, std::ssize(messages_)); ++back) {
-            const Duration since = spec.period * (lost + 1 - back);
-            const Duration until = spec.period * back;
-            (messages_.end() - back)->sent = {std::min(before.earliest + since, sent.earliest - until),
-                                              std::max(before.latest + since, sent.latest - until)};
-        }
-    }
+    const Message& before = messages_.back();
+    const bool kept_pace =
+        before.on_time() && std::chrono::abs(sent.earliest - before.sent.earliest - spec.period) < in_step;
     messages_.push_back({sent, Fate::on_time, kept_pace && !may_burst(spec) && spec.period > longest_slice});
-}
-
-void SilenceWatch::add_lost(std::int64_t count, Between sent, const FlowSpec& spec) {
-    if (count == 0) return;
-    lost_since_ += count;
-    const Duration spacing = std::clamp((sent.latest - sent.earliest) / count, 0us, spec.min_period);
-    // An alarm's first reading may follow the one before it at once.
-    const auto least_span = [&](std::int64_t gaps) { return spacing * std::max<std::int64_t>(0, gaps - 1); };
-    for (std::int64_t i = 0; i < count; ++i)
-        messages_.push_back({{sent.earliest + least_span(i), sent.latest - least_span(count - 1 - i)}});
 }
 
 void SilenceWatch::confirm(Instant sent) {

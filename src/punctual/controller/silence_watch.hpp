@@ -25,15 +25,15 @@ struct Between {
 ///
 /// Sending times are known only roughly, those of lost readings hardly at all, and the third slice is not over when the
 /// mark is due. So the flow is marked if the mark could be due in any history that fits the news, with every message
-/// that is not known to be on time as a miss. That includes a burst that is lost whole, even from a flow that has
-/// declared that it never bursts.
+/// that is not known to be on time as a miss. No pace is taken on trust: a lost reading may have been sent late, and
+/// any flow may begin a burst that is lost whole.
 class SilenceWatch {
 public:
     /// These three take an admitted flow's messages in order.
     void add(Instant sent, Fate fate) { messages_.push_back({{sent, sent}, fate}); }
     void add_on_time(Between sent, const FlowSpec& spec);
     /// Readings in a row that were lost, all sent in this time.
-    void add_lost(std::int64_t count, Between sent, const FlowSpec& spec);
+    void add_lost(std::size_t count, Between sent) { messages_.insert(messages_.end(), count, {sent}); }
 
     /// Every message that was sent before this has been added.
     void account_until(Instant until) { accounted_until_ = until; }
@@ -45,7 +45,7 @@ private:
     struct Message {
         Between sent;
         Fate fate = Fate::missing;
-        /// It came at a slow flow's only pace, so a slice after the one before, however rough their times are.
+        /// It and the one before were on time at a slow flow's only pace. If they do share a slice, that is a good one.
         bool begins_slice = false;
 
         [[nodiscard]] bool on_time() const { return fate == Fate::on_time; }
@@ -58,9 +58,6 @@ private:
 
     Instant accounted_until_ = long_ago;
     std::deque<Message> messages_;  ///< From the oldest miss that is not yet cleared: about three slices.
-    /// The last reading that was on time, and how many have been lost since.
-    Between last_on_time_{long_ago, long_ago};
-    std::int64_t lost_since_ = 0;
 };
 
 }  // namespace punctual::control
