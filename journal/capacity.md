@@ -59,7 +59,7 @@ A quiet plant has too few collisions to learn from: 48 s of it are worth about 2
 | a gateway on at most half the channels, when there are 8 | 0.615 promised, against 0.622 |
 | devices near a gateway may share its channels when the rest are crowded | 0.830 with 8 channels, and no change with 16. Kept |
 
-Reckoned and not built: packing message headers to the bit saves about 3% of the air. Timetables that children know would
+Reckoned and not built: timetables that children know would
 remove most tries to a relay that is away, 14% of them, but need clocks within a millisecond, and the one experiment with free
 clocks gained nothing from that knowledge.
 
@@ -127,3 +127,25 @@ A plant that loses 20% of all frames during its alarm still falls to a share of 
 At a89f855 the ratio is 1.77 on Marrowind and 1.88 on the held-out site. Not all of that is a gain: our peak moved by 2% and 0%, and the better
 baseline's fell by 1% and 7%, with one seed each. They share the changes that heal the graph, which I suspect and did not trace. With two radios the
 share fell from 0.16 to 0.10. At 459fc97 the ratios are 1.81 and 1.88, so one sweep is good to about 0.05.
+
+## Fewer bits
+
+I had reckoned that packing headers to the bit would save 3% of the air, and left it. That counted only fields at their old widths. Most of what a message
+carries is known to its receiver already: a gateway can find a serial by trying the tag, neighbours in a frame have one priority and q, and a
+relay knows its child's last frame counter. A usual reading went from 120 bits to 100, and a frame from 7 of them to 8.
+
+Promised share on two-gateway sites, seeds 1 and 2. "Peak" is 330 sensors on three even sites for 30 s. The others are the standard alarm for 40 s, on five uneven layouts
+and three sites with uneven traffic. The mean of a column is good to about 0.01.
+
+| format | peak | uneven layouts | uneven traffic | 4 radios | `etx` near its peak |
+|---|---|---|---|---|---|
+| version 2 | 0.750 | 0.836 | 0.798 | 0.671 | 0.790 |
+| version 3 | 0.846 | 0.875 | 0.839 | 0.793 | 0.837 |
+| without short counters | 0.821 | 0.871 | 0.814 | | |
+| without brief serials | 0.784 | 0.859 | 0.796 | | |
+
+Both parts are kept. Two more seeds gave short counters the same 0.016.
+
+The first search took 3 bits of the serial and looked both ways from the latest. At the peak 1.3% of readings needed a wrong try, and each such try fits once in 2^32.
+A serial that is too high would have been handed over out of order and shut out the next readings. So the search now only rises, from 12 back, and a reading
+that more could overtake is not brief. That took a fourth bit, and cost nothing that I could measure (0.862 against 0.860 on seeds 3 and 4).

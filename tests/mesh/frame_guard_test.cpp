@@ -21,7 +21,7 @@ class Guard : public testing::Test {
 protected:
     /// A frame with one reading, built now and on the air after `wait`.
     Reception send(Duration wait = 0us) {
-        Packet packet{.messages = {{.expires = now + life, .payload = numbered(1)}}};
+        Packet packet{.short_counter = short_counter, .messages = {{.expires = now + life, .payload = numbered(1)}}};
         Transmission transmission{.frame = {.destination = gateway_address}};
         sender->guard.seal(now, packet, &known, transmission);
         nonce = transmission.seal.value().nonce;
@@ -39,6 +39,7 @@ protected:
 
     Instant now = start + 10s;
     Duration life = 3s;
+    bool short_counter = false;
     CcmKey key{keys_of(device_address).frame};
     Flash sender_flash;
     Flash receiver_flash;
@@ -64,6 +65,38 @@ TEST_F(Guard, AFrameIsAcceptedOnce) {
     const Reception frame = send();
     EXPECT_TRUE(hear(frame));
     for (Duration delay = 1ms; delay < 20s; delay += 7ms) ASSERT_FALSE(hear(frame, delay)) << delay.count();
+}
+
+TEST_F(Guard, AShortCounterIsFollowedOverLostFramesAndAcceptedOnce) {
+    ASSERT_TRUE(hear(send()));
+    short_counter = true;
+    std::vector<Reception> heard;
+    for (int lost = 0; lost < 255; ++lost) {
+        for (int i = 0; i < lost; ++i) send();
+        ASSERT_TRUE(hear(heard.emplace_back(send()))) << lost;
+        for (const Reception& old : heard) ASSERT_FALSE(hear(old)) << lost;
+    }
+}
+
+TEST_F(Guard, AShortCounterThatCannotBeFollowedIsRefusedUntilAWholeOneComes) {
+    for (const int lost : {0, 256}) {
+        short_counter = true;
+        for (int i = 0; i < lost; ++i) send();
+        EXPECT_FALSE(hear(send()));
+        short_counter = false;
+        EXPECT_TRUE(hear(send()));
+    }
+}
+
+TEST_F(Guard, ACounterIsShortenedOnlySoonAfterAFrameWasTaken) {
+    EXPECT_FALSE(sender->guard.follows_closely(now, {}));
+    Packet packet;
+    ASSERT_TRUE(decode(send().frame, now, packet));
+    const FrameGuard::Taken taken{packet.counter, now};
+    EXPECT_TRUE(sender->guard.follows_closely(now + 1s, taken));
+    EXPECT_FALSE(sender->guard.follows_closely(now + 2s, taken));
+    for (int i = 0; i < 128; ++i) send();
+    EXPECT_FALSE(sender->guard.follows_closely(now, taken));
 }
 
 TEST_F(Guard, AResumedLifeTakesNewFramesAndNoOldOne) {

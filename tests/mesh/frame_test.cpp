@@ -55,16 +55,18 @@ TEST(Packets, AReadingHasTheDocumentedLayout) {
                                       .payload = {1, 2, 3, 4, 5}}}};
     const Frame frame = frame_of(packet);
     EXPECT_EQ(frame.sequence, 1);
-    EXPECT_THAT(frame.body, testing::ElementsAre(0xa0, 0xa5, 2, 3, 4, 9, 0x34, 0x12, 0x07, 0x00, 0x52, 0x31, 1, 2, 3, 4,
-                                                 5, 0xaa, 0xbb, 0xcc, 0xdd, 0, 0, 0, 0, 0));
+    EXPECT_THAT(frame.body,
+                testing::ElementsAre(0xe0, 0xa5, 0x04, 0x06, 0x08, 0x12, 0xcc, 0x10, 0x1a, 0x39, 0x00, 0x90, 0x0a, 0x10,
+                                     0x18, 0x20, 0x28, 0x50, 0xdd, 0x65, 0xee, 0x06, 0, 0, 0, 0, 0));
 }
 
 void expect_same(const Message& got, const Message& sent) {
     const auto fields = [](const Message& m) {
-        return std::tie(m.kind, m.priority, m.q_class, m.whole_serial, m.bundled, m.urgent, m.flow, m.tag, m.payload);
+        return std::tie(m.kind, m.priority, m.q_class, m.whole_serial, m.bundled, m.urgent, m.brief, m.flow, m.tag,
+                        m.payload);
     };
     EXPECT_EQ(fields(got), fields(sent));
-    EXPECT_EQ(got.serial, sent.whole_serial ? sent.serial : sent.serial % serial_block);
+    EXPECT_EQ(got.serial, sent.whole_serial ? sent.serial : sent.serial % sent.serial_span());
     EXPECT_LE(got.expires, sent.expires);
     EXPECT_LE(sent.expires - got.expires, TimeLeft::step_at(sent.expires - start));
 }
@@ -75,12 +77,13 @@ TEST(Packets, ComeBackAsTheyWentWithNoMoreTimeLeft) {
     for (int round = 0; round < 5000 && !HasFailure(); ++round) {
         const Packet sent = random_packet(random, start);
         const Frame frame = frame_of(sent);
-        EXPECT_EQ(frame.body.size(), encoded_size(sent));
+        EXPECT_EQ(frame.body.size(), bytes_for(encoded_bits(sent)));
         ASSERT_TRUE(decode(frame, start, got));
         const auto fields = [](const Packet& p) {
             const Hello hello = p.hello.value_or(Hello{});
-            return std::tuple(p.counter, p.clock, p.advert.rank, p.has_advert ? p.advert : Advert{}, p.solicits,
-                              p.returned, p.peers, hello.channels, hello.root_channels, hello.epoch, hello.uptime);
+            return std::tuple(p.short_counter, p.short_counter ? p.counter % 256 : p.counter, p.clock, p.advert.rank,
+                              p.has_advert ? p.advert : Advert{}, p.solicits, p.returned, p.peers, hello.channels,
+                              hello.root_channels, hello.epoch, hello.uptime);
         };
         EXPECT_EQ(fields(got), fields(sent));
         EXPECT_TRUE(std::ranges::equal(got.offers, sent.offers, [](const RouteOffer& a, const RouteOffer& b) {
@@ -92,14 +95,25 @@ TEST(Packets, ComeBackAsTheyWentWithNoMoreTimeLeft) {
     }
 }
 
+TEST(Packets, EightUsualReadingsFitAFrameThoughTheirPrioritiesDiffer) {
+    Packet packet{.short_counter = true};
+    for (std::uint8_t i = 0; i < 8; ++i) {
+        packet.messages.push_back({.priority = static_cast<std::uint8_t>(i % 2),
+                                   .brief = true,
+                                   .flow = static_cast<FlowId>(500 * i),
+                                   .payload = numbered(i)});
+    }
+    EXPECT_LE(encoded_bits(packet), max_body_bits);
+}
+
 TEST(Packets, TheLargestCommandAndTheFullestOfferFitAFrame) {
     Packet command{.has_advert = true,
                    .messages = {{.kind = Kind::command, .whole_serial = true, .payload = Payload(max_payload_bytes)}}};
-    EXPECT_LE(encoded_size(command), max_body_bytes);
+    EXPECT_LE(encoded_bits(command), max_body_bits);
     Packet offer{.has_advert = true, .hello = Hello{}};
     offer.offers.resize(most_offers);
     offer.peers.resize(most_peers);
-    EXPECT_LE(encoded_size(offer), max_body_bytes);
+    EXPECT_LE(encoded_bits(offer), max_body_bits);
 }
 
 TEST(Packets, OfAnotherVersionCutShortOrWithBothHelloAndMessagesAreRefused) {
@@ -112,7 +126,7 @@ TEST(Packets, OfAnotherVersionCutShortOrWithBothHelloAndMessagesAreRefused) {
     }
     for (Frame cut = frame_of(packet); !cut.body.empty();) {
         cut.body.pop_back();
-        EXPECT_EQ(decode(cut, start, got), cut.body.size() == encoded_size(Packet{}));
+        EXPECT_EQ(decode(cut, start, got), cut.body.size() == bytes_for(encoded_bits(Packet{})));
     }
     packet.hello = Hello{};
     EXPECT_FALSE(decode(frame_of(packet), start, got));

@@ -102,7 +102,8 @@ private:
         const bool to_all = transmission.frame.destination == broadcast;
         Packet packet;
         if (!decode(transmission.frame, rig_.now, packet) || (to_all && !packet.hello)) return;
-        check(encoded_size(packet) <= transmission.frame.body.size(), "a packet is no larger than its frame");
+        check(bytes_for(encoded_bits(packet)) <= transmission.frame.body.size(),
+              "a packet is no larger than its frame");
         FrameGuard& guard = strangers_[bits % stranger_count].guard;
         if (packet.hello) {
             packet.hello->channels &= channels_;

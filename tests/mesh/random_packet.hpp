@@ -30,6 +30,7 @@ inline Message random_message(Random& random, Instant now) {
                     .expires = now + random.between(0s, random.chance(0.5) ? 300ms : longest_life)};
     message.whole_serial = message.goes_down() && random.chance(0.5);
     message.bundled = message.kind == Kind::receipt && random.chance(0.5);
+    message.brief = message.may_be_brief() && random.chance(0.5);
     message.urgent = random.chance(0.2);
     message.payload.resize(random.chance(0.6) ? 5 : 1 + random.below(max_payload_bytes));
     for (std::uint8_t& byte : message.payload) byte = random_byte(random);
@@ -60,9 +61,15 @@ inline Packet random_packet(Random& random, Instant now) {
         packet.peers.resize(random.below(most_peers + 1));
         for (Address& peer : packet.peers) peer = static_cast<Address>(random.below(32));
     }
+    packet.short_counter = !packet.hello && random.chance(0.3);
     while (!packet.hello && packet.messages.size() < most_messages && random.chance(0.85)) {
-        const Message message = random_message(random, now);
-        if (encoded_size(packet) + encoded_size(message) > max_body_bytes) break;
+        Message message = random_message(random, now);
+        if (!packet.messages.empty() && random.chance(0.5)) {
+            message.priority = packet.messages.back().priority;
+            message.q_class = packet.messages.back().q_class;
+        }
+        const Message* previous = packet.messages.empty() ? nullptr : &packet.messages.back();
+        if (encoded_bits(packet) + encoded_bits(message, previous) > max_body_bits) break;
         packet.messages.push_back(message);
         packet.returned = random.chance(0.2);
     }

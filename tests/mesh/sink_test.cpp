@@ -20,6 +20,13 @@ protected:
         return message;
     }
 
+    [[nodiscard]] Message brief(Serial serial) const {
+        Message message = sent(Kind::reading, serial);
+        message.brief = true;
+        message.serial %= serial_page;
+        return message;
+    }
+
     /// The serial that it was handed on with.
     std::optional<Serial> take(const Message& message) {
         log.arrivals.clear();
@@ -49,6 +56,43 @@ TEST_F(Sinks, LearnAFarBlockFromAReportOrFromAnotherGateway) {
     sink.learn_serial(flow.id, 2 * far);
     sink.set_directory(directory_of({flow}));
     EXPECT_EQ(take(sent(Kind::reading, 2 * far + 1)), 2 * far + 1);
+}
+
+TEST_F(Sinks, FindABriefReadingsSerialOutOfOrderAndAfterALongAbsence) {
+    sink.learn_serial(flow.id, serial_block);
+    for (const Serial serial : {3, 4, 9, 7, 500, 488, 16'383, 16'384, 16'380, 49'000}) {
+        EXPECT_EQ(take(brief(serial_block + serial)), serial_block + serial);
+    }
+}
+
+TEST_F(Sinks, SearchFarOnlyOnceForAFlowWhoseTagsFailAndAgainAfterOneFits) {
+    Message forged = brief(1);
+    forged.tag ^= 1;
+    EXPECT_FALSE(take(forged));
+    EXPECT_FALSE(take(brief(5000)));
+    EXPECT_TRUE(take(sent(Kind::vital_reading, 5001)));
+    EXPECT_EQ(take(brief(10'000)), 10'000);
+}
+
+TEST(SerialSearch, NeverTriesASerialAboveABriefReadingsOwn) {
+    for (Serial own = serial_block - most_overtakers; own < serial_block + 100; ++own) {
+        const auto fits = [&](Serial serial) {
+            EXPECT_LE(serial, own);
+            return serial == own;
+        };
+        EXPECT_EQ(SerialSearch().find({.brief = true, .serial = own % serial_page}, serial_block, true, fits), own);
+    }
+}
+
+TEST(SerialSearch, GivesForgersEightTriesAMessageOnceItsSavingsAreSpent) {
+    SerialSearch search;
+    std::size_t tries = 0;
+    constexpr std::size_t forgeries = 10'000;
+    for (std::size_t i = 0; i < forgeries; ++i) {
+        search.find({.brief = true}, serial_block, true, [&](Serial /*serial*/) { return ++tries == 0; });
+    }
+    EXPECT_LE(tries, 8 * forgeries + (1 << 20));
+    EXPECT_TRUE(search.find({.brief = true}, serial_block, true, [](Serial s) { return s == serial_block + 16; }));
 }
 
 TEST_F(Sinks, WorkOutWhenAReadingWasSentAtAnyDeadline) {

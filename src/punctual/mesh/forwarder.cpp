@@ -113,7 +113,7 @@ bool Forwarder::send(Instant now, const Advert& advert) {
         }
         const std::optional<std::uint8_t> radio = radios_.free_for(next.channel);
         if (!radio) continue;
-        Packet packet{.advert = advert, .returned = back != nullptr};
+        Packet packet{.advert = advert, .returned = back != nullptr, .short_counter = radios_.knows_counter(now, next)};
         if (!up) {
             packet.expected_rank = way != nullptr
                                        ? way->advert.rank
@@ -130,10 +130,16 @@ bool Forwarder::send(Instant now, const Advert& advert) {
 /// Packs the message at `first`, and as many after it as fit and can go the same way.
 void Forwarder::pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, Packet& packet) {
     const Direction direction = direction_of(queue_.items()[first].message);
-    std::size_t room = max_body_bytes - encoded_size(packet);
+    std::size_t room = max_body_bits - encoded_bits(packet);
     for (Queued& item : queue_.items().subspan(first)) {
-        const std::size_t size = encoded_size(item.message);
-        if (item.radio != Queued::waiting || direction_of(item.message) != direction || size > room) continue;
+        if (item.radio != Queued::waiting || direction_of(item.message) != direction) continue;
+        Message message = item.message;
+        // Its source can't see this node's links, and a slow flow's misses would take many seconds to show them.
+        if (item.from != broadcast && message.has_deadline() && direction == Direction::up &&
+            first_hop_.lets_down(now, message.expires - item.arrived, q_classes.at(message.q_class)))
+            message.kind = Kind::spare_reading;
+        const std::size_t size = encoded_bits(message, packet.messages.empty() ? nullptr : &packet.messages.back());
+        if (size > room) continue;
         if (direction == Direction::down && !packet.messages.empty()) {
             const Ways ways = ways_for(now, direction, item.message.flow, item.from);
             const Way* way = choose(now, item, ways);
@@ -142,16 +148,12 @@ void Forwarder::pack(Instant now, const Neighbour& to, std::size_t first, std::u
         room -= size;
         item.radio = radio;
         ++item.tries;
-        packet.messages.push_back(item.message);
-        // Its source can't see this node's links, and a slow flow's misses would take many seconds to show them.
-        if (item.from != broadcast && item.message.has_deadline() && direction == Direction::up &&
-            first_hop_.lets_down(now, item.message.expires - item.arrived, q_classes.at(item.message.q_class)))
-            packet.messages.back().kind = Kind::spare_reading;
+        packet.messages.push_back(message);
         if (packet.messages.size() == most_messages || packet.returned) break;
     }
     // The way up rides on every frame that has room for it, if its receiver could use it.
     packet.has_advert =
-        direction == Direction::up && room >= advert_bytes && to.advert.rank + rank_per_hop / 2 > packet.advert.rank;
+        direction == Direction::up && room >= advert_bits && to.advert.rank + rank_per_hop / 2 > packet.advert.rank;
 }
 
 /// Where a command goes back to, if this node is a dead end for it.

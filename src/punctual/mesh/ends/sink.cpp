@@ -10,8 +10,6 @@
 namespace punctual::mesh {
 namespace {
 
-/// How many blocks around the latest known serial are tried. Each gives a forger one more chance in 2^32.
-constexpr Serial blocks_to_try = 8;
 /// Each hop rounds a message's age up; this many bound the sum, unless it went round in circles after a fault.
 constexpr int usual_most_hops = 24;
 /// An assessment, a turn, a frame with one message, and its acknowledgement.
@@ -44,7 +42,7 @@ void Sink::set_directory(const Directory& directory) {
 
 const Sink::Flow* Sink::find(FlowId flow) {
     if (number(flow) >= flows_.size() || !flows_[number(flow)]) return nullptr;
-    auto& [spec, hardware, keyed] = *flows_[number(flow)];
+    auto& [spec, hardware, keyed, eludes] = *flows_[number(flow)];
     if (!keyed)
         keyed = std::make_unique<Flow>(Flow{spec, CmacKey(derive_keys(plant_key_, spec.device, hardware).device)});
     return keyed.get();
@@ -60,14 +58,13 @@ void Sink::note_serial(FlowId flow, Serial serial) {
     learn_serial(flow, serial);
 }
 
-std::optional<Serial> Sink::whole_serial(const Flow& flow, const Message& message) const {
-    const Serial latest_block = latest_[number(message.flow)] / serial_block;
-    for (Serial step = 0; step < blocks_to_try; ++step) {
-        const Serial block = step + 1 < blocks_to_try ? latest_block + step : latest_block - 1;
-        const Serial serial = block * serial_block + message.serial;
-        if (end_to_end_tag(message, flow.spec, serial, flow.key) == message.tag) return serial;
-    }
-    return std::nullopt;
+std::optional<Serial> Sink::whole_serial(const Flow& flow, const Message& message) {
+    bool& eludes = flows_[number(message.flow)]->eludes;
+    const std::optional<Serial> found = search_.find(
+        message, latest_[number(message.flow)], !eludes,
+        [&](Serial serial) { return end_to_end_tag(message, flow.spec, serial, flow.key) == message.tag; });
+    eludes = !found && (eludes || message.brief);
+    return found;
 }
 
 void Sink::on_message(Instant now, const Message& message) {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "punctual/mesh/frame/message.hpp"
+#include "punctual/mesh/ends/serial_search.hpp"
 #include "punctual/mesh/root.hpp"
 
 namespace punctual::mesh {
@@ -37,15 +37,18 @@ private:
         std::uint32_t hardware = 0;
         /// Made when first needed: a key takes 200 bytes, and a gateway hears only its own part of a large plant.
         std::unique_ptr<Flow> keyed;
+        /// A long search has failed, and none has succeeded since. A device with an old key must not use up the tries.
+        bool eludes = false;
     };
 
     bool take_proof(Instant now, const Flow& flow, const Message& message);
     bool take_payload(Instant now, const Flow& flow, const Message& message);
-    [[nodiscard]] std::optional<Serial> whole_serial(const Flow& flow, const Message& message) const;
+    [[nodiscard]] std::optional<Serial> whole_serial(const Flow& flow, const Message& message);
 
     Key plant_key_;
     RootListener& listener_;
     DropSink& drops_;
+    SerialSearch search_;
     std::vector<std::optional<Listing>> flows_;  ///< By flow number.
     std::vector<Serial> latest_;                 ///< Likewise.
 };

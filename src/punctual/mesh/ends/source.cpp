@@ -14,6 +14,10 @@ constexpr Duration assess_gap = 100ms;
 constexpr Duration time_to_give_up = 900ms;
 constexpr Duration tight_time_to_give_up = 400ms;
 constexpr Duration time_to_resume = 1s;
+/// After a start or a gap, gateways get this many readings to find the serial by before any is brief.
+constexpr int readings_before_brief = 16;
+/// The longest life of a brief reading, in the flow's shortest periods. No more can overtake it than a gateway expects.
+constexpr int brief_life_periods = most_overtakers - burst_messages - 1;
 
 }  // namespace
 
@@ -85,6 +89,7 @@ void Source::send(Instant now, const Payload& payload) {
     }
     if (!over_rate) paid_until_ = std::max(paid_until_, now) + scaled(flow_.min_period, 1 / rate_tolerance);
     assess(now);
+    steady_readings_ = path_ && verdict_ == Verdict::fits ? std::min(steady_readings_ + 1, readings_before_brief) : 0;
     if (verdict_ == Verdict::shed) {
         context_.drops.on_drop(flow_.id, DropReason::shed);
         return;
@@ -100,6 +105,8 @@ void Source::send(Instant now, const Payload& payload) {
     const Duration life = scaled(life_of(kind, flow_), 1 - 2e-6 * context_.clock_ppm);
     Message reading = make_message(kind, flow_, serial, payload, now + life, context_.key);
     reading.urgent = reporter_.urgent() && !reading.is_spare();
+    reading.brief = kind == Kind::reading && steady_readings_ == readings_before_brief &&
+                    life <= brief_life_periods * flow_.min_period;
     context_.forwarder.submit(now, reading);
     if (reporter_.wants_company(now)) reporter_.send(now, next_serial_, path_);
 }

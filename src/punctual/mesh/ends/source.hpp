@@ -38,6 +38,7 @@ private:
     Instant paid_until_;  ///< When the readings so far would have been sent, at the fastest declared rate.
     Instant over_rate_until_ = Instant::min();
     std::int64_t spared_ = 0;
+    int steady_readings_ = 0;
     Verdict verdict_ = Verdict::fits;
     std::optional<PathReport> path_;
     Instant assess_at_ = Instant::min();

@@ -31,6 +31,11 @@ inline constexpr Duration longest_life = 4s;
 inline constexpr std::array<double, 4> q_classes{0.9, 0.95, 0.99, 0.999};
 inline constexpr std::uint8_t lowest_priority = 3;
 
+/// A brief reading has only its serial's place in a run of this many. A gateway finds the rest by trying the tag.
+inline constexpr Serial serial_page = 16;
+/// It looks no further back than this from the latest serial that it knows.
+inline constexpr Serial most_overtakers = 12;
+
 /// A message as it travels from hop to hop.
 struct Message {
     Kind kind = Kind::reading;
@@ -39,15 +44,18 @@ struct Message {
     bool whole_serial = false;  ///< A command whose valve may not know the serial's block.
     bool bundled = false;       ///< A receipt for several commands: see receipts.hpp.
     bool urgent = false;        ///< No hop waits for company for it, or for a command's receipt.
+    bool brief = false;         ///< A reading with little of its serial.
     FlowId flow{};
     Tag tag = 0;
-    Serial serial = 0;  ///< Past the first hop, only the bits below `serial_block`, unless `whole_serial`.
+    Serial serial = 0;  ///< Past the first hop, only the bits below `serial_span()`, unless `whole_serial`.
     Instant expires;    ///< Never later than the true deadline.
     Payload payload;
 
     [[nodiscard]] bool goes_down() const { return kind == Kind::command || kind == Kind::spare_command; }
     [[nodiscard]] bool is_spare() const { return kind == Kind::spare_reading || kind == Kind::spare_command; }
     [[nodiscard]] bool is_reading() const { return kind <= Kind::late_reading; }
+    [[nodiscard]] bool may_be_brief() const { return kind == Kind::reading || kind == Kind::spare_reading; }
+    [[nodiscard]] Serial serial_span() const { return brief ? serial_page : serial_block; }
     /// A receipt or a plain heartbeat, which nobody needs for some hundreds of milliseconds.
     [[nodiscard]] bool is_patient() const {
         return kind == Kind::receipt || (kind == Kind::proof && payload.size() == 1);

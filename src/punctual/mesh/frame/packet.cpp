@@ -1,203 +1,240 @@
 #include "punctual/mesh/frame/packet.hpp"
 
+#include <utility>
+
 #include "punctual/core/check.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
 
 namespace punctual::mesh {
 namespace {
 
-constexpr std::uint8_t version = 2;
-constexpr std::uint8_t has_advert = 1;
-constexpr std::uint8_t has_hello = 2;
-constexpr std::uint8_t has_offers = 4;
-constexpr std::uint8_t solicits = 8;
-constexpr std::uint8_t returned = solicits;  // Only a beacon solicits, and it has no messages.
-
-constexpr std::size_t header_bytes = 6;
-constexpr std::size_t offer_bytes = 8;
-constexpr std::size_t hello_bytes = 18;
+constexpr std::uint8_t version = 3;
 constexpr Duration uptime_unit = 1ms;
 
-constexpr std::size_t message_header_bytes = 6;
+constexpr std::size_t serial_bits = std::countr_zero(serial_block);
+constexpr std::size_t brief_serial_bits = std::countr_zero(serial_page);
+constexpr std::size_t serial_block_bits = 64 - serial_bits;
+constexpr std::size_t low_flow_bits = 12;
+constexpr std::size_t time_left_bits = 10;
+
 /// Five bytes of payload, and no flag.
-constexpr std::size_t usual_length_byte = 4;
-constexpr std::size_t serial_block_bytes = 7;
+constexpr std::uint8_t usual_length = 4;
 /// In the length byte: a command has its whole serial, or a receipt is a bundle.
-constexpr std::size_t long_form = 0x80;
-constexpr std::size_t urgent = 0x40;
+constexpr std::uint8_t long_form = 0x80;
+constexpr std::uint8_t urgent = 0x40;
 static_assert(max_payload_bytes == urgent, "the bits below the flags hold the length less one");
 
-/// The fields of a message's header, lowest bits first.
-struct Field {
-    int shift;
-    int width;
-    [[nodiscard]] constexpr std::uint64_t put(std::uint64_t value) const { return get(value << shift) << shift; }
-    [[nodiscard]] constexpr std::uint64_t get(std::uint64_t word) const { return word >> shift & ((1U << width) - 1); }
+/// What the messages of a frame mostly have in common, so that it goes on the air only when it changes.
+struct Form {
+    std::uint8_t priority = 0;
+    std::uint8_t q_class = 0;
+    std::uint8_t length = usual_length;
+    std::uint8_t high_flow = 0;
+
+    bool operator==(const Form&) const = default;
 };
-constexpr Field flow_field{0, 16};
-constexpr Field serial_field{16, 14};
-constexpr Field time_left_field{30, 10};
-constexpr Field kind_field{40, 3};
-constexpr Field priority_field{43, 2};
-constexpr Field q_field{45, 2};
-constexpr Field has_length_field{47, 1};
 
-void put_path(FrameBody& body, const Advert& advert) {
-    body.push_back(advert.hops);
-    body.insert(body.end(), advert.state.begin(), advert.state.end());
+Form form_of(const Message& message) {
+    return {.priority = message.priority,
+            .q_class = message.q_class,
+            .length = static_cast<std::uint8_t>((message.payload.size() - 1) |
+                                                (message.whole_serial || message.bundled ? long_form : 0) |
+                                                (message.urgent ? urgent : 0)),
+            .high_flow = static_cast<std::uint8_t>(number(message.flow) >> low_flow_bits)};
 }
 
-void take_path(ByteReader& reader, Advert& advert) {
-    advert.hops = std::min(static_cast<std::uint8_t>(reader.take_uint(1)), max_hops);
-    for (std::uint8_t& byte : advert.state) byte = static_cast<std::uint8_t>(reader.take_uint(1));
+void put_form(auto& out, Form form) {
+    out.put(form.priority, 2);
+    out.put(form.q_class, 2);
+    out.put_flag(form.length != usual_length);
+    if (form.length != usual_length) out.put(form.length, byte_bits);
+    out.put_flag(form.high_flow != 0);
+    if (form.high_flow != 0) out.put(form.high_flow, 16 - low_flow_bits);
 }
 
-std::size_t length_byte(const Message& message) {
-    return (message.payload.size() - 1) | (message.whole_serial || message.bundled ? long_form : 0) |
-           (message.urgent ? urgent : 0);
+Form take_form(BitReader& in) {
+    return {.priority = in.take<std::uint8_t>(2),
+            .q_class = in.take<std::uint8_t>(2),
+            .length = in.take_flag() ? in.take_byte() : usual_length,
+            .high_flow = in.take<std::uint8_t>(in.take_flag() ? 16 - low_flow_bits : 0)};
 }
 
-void put_pulse(FrameBody& body, Pulse pulse) { body.insert(body.end(), {pulse.gateway, pulse.tick}); }
-
-Pulse take_pulse(ByteReader& reader) {
-    return {static_cast<std::uint8_t>(reader.take_uint(1)), static_cast<std::uint8_t>(reader.take_uint(1))};
+void put_message(auto& out, const Message& message, const Message* previous, Instant base) {
+    const Form form = form_of(message);
+    const bool same_form = previous != nullptr && form == form_of(*previous);
+    if (previous != nullptr) out.put_flag(same_form);
+    if (!same_form) put_form(out, form);
+    const bool usual = message.brief && message.kind == Kind::reading;
+    out.put_flag(usual);
+    if (!usual) out.put(number(message.kind), 3);
+    if (message.kind == Kind::spare_reading) out.put_flag(message.brief);
+    out.put(number(message.flow), low_flow_bits);
+    out.put(message.serial, message.brief ? brief_serial_bits : serial_bits);
+    if (message.whole_serial) out.put(message.serial / serial_block, serial_block_bits);
+    out.put(TimeLeft::floor(message.expires - base), time_left_bits);
+    out.put_bytes(view(message.payload));
+    out.put(message.tag, byte_bits * tag_bytes);
 }
 
-void put_message(FrameBody& body, const Message& message, Instant base) {
-    check(!message.payload.empty(), "a message has a payload");
-    const bool has_length = length_byte(message) != usual_length_byte;
-    put_uint(body,
-             flow_field.put(number(message.flow)) | serial_field.put(message.serial) |
-                 time_left_field.put(TimeLeft::floor(message.expires - base)) | kind_field.put(number(message.kind)) |
-                 priority_field.put(message.priority) | q_field.put(message.q_class) |
-                 has_length_field.put(has_length ? 1 : 0),
-             message_header_bytes);
-    if (has_length) put_uint(body, length_byte(message), 1);
-    if (message.whole_serial) put_uint(body, message.serial / serial_block, serial_block_bytes);
-    body.insert(body.end(), message.payload.begin(), message.payload.end());
-    put_uint(body, message.tag, tag_bytes);
-}
-
-bool take_message(ByteReader& reader, Instant base, Message& message) {
-    const std::uint64_t word = reader.take_uint(message_header_bytes);
-    message.flow = static_cast<FlowId>(flow_field.get(word));
-    message.serial = serial_field.get(word);
-    message.expires = base + TimeLeft::decode(static_cast<std::uint32_t>(time_left_field.get(word)));
-    message.kind = static_cast<Kind>(kind_field.get(word));
-    message.priority = static_cast<std::uint8_t>(priority_field.get(word));
-    message.q_class = static_cast<std::uint8_t>(q_field.get(word));
-    const std::size_t form = has_length_field.get(word) != 0 ? reader.take_uint(1) : usual_length_byte;
-    const std::size_t length = form % urgent + 1;
-    const bool is_long = (form & long_form) != 0;
-    message.urgent = (form & urgent) != 0;
+bool take_message(BitReader& in, Form form, Instant base, Message& message) {
+    const bool usual = in.take_flag();
+    message.kind = usual ? Kind::reading : in.take<Kind>(3);
+    message.brief = usual || (message.kind == Kind::spare_reading && in.take_flag());
+    message.priority = form.priority;
+    message.q_class = form.q_class;
+    const bool is_long = (form.length & long_form) != 0;
+    message.urgent = (form.length & urgent) != 0;
     message.whole_serial = is_long && message.goes_down();
     message.bundled = is_long && message.kind == Kind::receipt;
     if (is_long && !message.whole_serial && !message.bundled) return false;
-    if (message.whole_serial) message.serial += reader.take_uint(serial_block_bytes) * serial_block;
-    const ByteView payload = reader.take(length);
-    message.payload.assign(payload.begin(), payload.end());
-    message.tag = static_cast<Tag>(reader.take_uint(tag_bytes));
-    return reader.ok();
+    message.flow = static_cast<FlowId>(std::uint64_t{form.high_flow} << low_flow_bits | in.take(low_flow_bits));
+    message.serial = in.take(message.brief ? brief_serial_bits : serial_bits);
+    if (message.whole_serial) message.serial += in.take(serial_block_bits) * serial_block;
+    message.expires = base + TimeLeft::decode(in.take<std::uint32_t>(time_left_bits));
+    message.payload.resize(form.length % urgent + 1, boost::container::default_init);
+    for (std::uint8_t& byte : message.payload) byte = in.take_byte();
+    message.tag = in.take<Tag>(byte_bits * tag_bytes);
+    return in.ok();
+}
+
+void put_path(auto& out, const Advert& advert) {
+    out.put(advert.hops, hops_bits);
+    out.put_bytes(advert.state);
+}
+
+void take_path(BitReader& in, Advert& advert) {
+    advert.hops = in.take<std::uint8_t>(hops_bits);
+    advert.state = {in.take_byte(), in.take_byte(), in.take_byte()};
+}
+
+void put_hello(auto& out, const Hello& hello, Pulse own) {
+    out.put(hello.channels.to_ulong(), channel_count);
+    out.put(hello.root_channels.to_ulong(), channel_count);
+    out.put(hello.epoch, 24);
+    out.put(static_cast<std::uint64_t>(hello.uptime / uptime_unit), 40);
+    for (const Pulse pulse : {own, hello.suspicion, hello.gone}) out.put_bytes(std::array{pulse.gateway, pulse.tick});
+}
+
+Hello take_hello(BitReader& in, Pulse& own) {
+    Hello hello{.channels = in.take(channel_count),
+                .root_channels = in.take(channel_count),
+                .epoch = in.take<std::uint32_t>(24),
+                .uptime = uptime_unit * in.take<std::int64_t>(40)};
+    for (Pulse* pulse : {&own, &hello.suspicion, &hello.gone}) *pulse = {in.take_byte(), in.take_byte()};
+    return hello;
+}
+
+void put_offers(auto& out, const Packet& packet) {
+    out.put(packet.offers.size(), 4);
+    out.put(packet.peers.size(), 2);
+    for (const Address peer : packet.peers) out.put(number(peer), 16);
+    for (const RouteOffer& offer : packet.offers) {
+        out.put(number(offer.flow), 16);
+        out.put(offer.slack, 5);
+        out.put(offer.level_steps, 2);
+        out.put_flag(offer.last);
+        out.put(offer.advert.rank, byte_bits);
+        put_path(out, offer.advert);
+    }
+}
+
+bool take_offers(BitReader& in, Packet& packet) {
+    const std::size_t offers = in.take(4);
+    if (offers > most_offers) return false;
+    packet.offers.resize(offers);
+    packet.peers.resize(in.take(2));
+    for (Address& peer : packet.peers) peer = in.take<Address>(16);
+    for (RouteOffer& offer : packet.offers) {
+        offer.flow = in.take<FlowId>(16);
+        offer.slack = in.take<Rank>(5);
+        offer.level_steps = in.take<std::uint8_t>(2);
+        offer.last = in.take_flag();
+        offer.advert.rank = in.take_byte();
+        take_path(in, offer.advert);
+    }
+    return true;
+}
+
+void put_packet(auto& out, const Packet& packet, Instant base) {
+    out.put_flag(packet.has_advert);
+    out.put_flag(packet.hello.has_value());
+    out.put_flag(!packet.offers.empty());
+    // Only a beacon solicits, and it has no messages.
+    out.put_flag(packet.solicits || packet.returned);
+    out.put_flag(packet.short_counter);
+    out.put(packet.clock >> (clock_bits - 1), 1);
+    // Every version has had its number in these two bits.
+    out.put(version, 2);
+    out.put(packet.clock, clock_bits - 1);
+    if (!packet.short_counter) out.put(packet.counter >> byte_bits, 24);
+    out.put(packet.expected_rank.value_or(packet.advert.rank), byte_bits);
+    if (packet.has_advert) put_path(out, packet.advert);
+    if (packet.hello) put_hello(out, *packet.hello, packet.advert.pulse);
+    if (!packet.offers.empty()) put_offers(out, packet);
+    const Message* previous = nullptr;
+    for (const Message& message : packet.messages) put_message(out, message, std::exchange(previous, &message), base);
 }
 
 }  // namespace
 
-std::size_t encoded_size(const Message& message) {
-    return message_header_bytes + (length_byte(message) != usual_length_byte ? 1 : 0) +
-           (message.whole_serial ? serial_block_bytes : 0) + message.payload.size() + tag_bytes;
+std::size_t encoded_bits(const Message& message, const Message* previous) {
+    BitCounter counter;
+    put_message(counter, message, previous, message.expires);
+    return counter.bits;
 }
 
-std::size_t encoded_size(const Packet& packet) {
-    std::size_t size = header_bytes + seal_bytes;
-    if (packet.has_advert) size += advert_bytes;
-    if (packet.hello) size += hello_bytes;
-    if (!packet.offers.empty()) size += 1 + packet.offers.size() * offer_bytes + packet.peers.size() * 2;
-    for (const Message& message : packet.messages) size += encoded_size(message);
-    return size;
+std::size_t encoded_bits(const Packet& packet) {
+    BitCounter counter;
+    put_packet(counter, packet, {});
+    return counter.bits + byte_bits * seal_bytes;
 }
 
 void encode(const Packet& packet, Instant base, Frame& frame) {
-    check(encoded_size(packet) <= max_body_bytes, "a packet fits its frame");
-    FrameBody& body = frame.body;
-    body.clear();
-    body.push_back(version << 6 | (packet.clock >> 8 & 3) << 4 | (packet.has_advert ? has_advert : 0) |
-                   (packet.hello ? has_hello : 0) | (packet.offers.empty() ? 0 : has_offers) |
-                   (packet.solicits ? solicits : 0) | (packet.returned ? returned : 0));
-    put_uint(body, packet.clock, 1);
+    check(encoded_bits(packet) <= max_body_bits, "a packet fits its frame");
+    for (const Message& message : packet.messages) {
+        check(!message.payload.empty(), "a message has a payload");
+        check(!message.brief || message.may_be_brief(), "only a plain or spare reading is brief");
+    }
     frame.sequence = static_cast<std::uint8_t>(packet.counter);
-    put_uint(body, packet.counter >> 8, 3);
-    body.push_back(packet.expected_rank.value_or(packet.advert.rank));
-    if (packet.has_advert) put_path(body, packet.advert);
-    if (packet.hello) {
-        put_uint(body, packet.hello->channels.to_ulong(), 2);
-        put_uint(body, packet.hello->root_channels.to_ulong(), 2);
-        put_uint(body, packet.hello->epoch, 3);
-        put_uint(body, static_cast<std::uint64_t>(packet.hello->uptime / uptime_unit), 5);
-        put_pulse(body, packet.advert.pulse);
-        put_pulse(body, packet.hello->suspicion);
-        put_pulse(body, packet.hello->gone);
-    }
-    if (!packet.offers.empty()) {
-        put_uint(body, packet.peers.size() << 4 | packet.offers.size(), 1);
-        for (const Address peer : packet.peers) put_uint(body, number(peer), 2);
-    }
-    for (const RouteOffer& offer : packet.offers) {
-        put_uint(body, number(offer.flow), 2);
-        body.push_back(static_cast<std::uint8_t>(offer.slack | offer.level_steps << 5 | (offer.last ? 0x80 : 0)));
-        body.push_back(offer.advert.rank);
-        put_path(body, offer.advert);
-    }
-    for (const Message& message : packet.messages) put_message(body, message, base);
-    body.resize(body.size() + seal_bytes);
+    frame.body.clear();
+    BitWriter out(frame.body);
+    put_packet(out, packet, base);
+    out.finish();
+    frame.body.resize(frame.body.size() + seal_bytes);
 }
 
 bool decode(const Frame& frame, Instant base, Packet& packet) {
-    if (frame.body.size() < header_bytes + seal_bytes) return false;
-    ByteReader reader(view(frame.body).first(frame.body.size() - seal_bytes));
-    const std::uint64_t flags = reader.take_uint(1);
-    if (flags >> 6 != version) return false;
-    packet.clock = static_cast<std::uint16_t>((flags >> 4 & 3) << 8 | reader.take_uint(1));
-    packet.counter = static_cast<std::uint32_t>(reader.take_uint(3) << 8 | frame.sequence);
-    packet.advert = {.rank = static_cast<Rank>(reader.take_uint(1))};
-    packet.has_advert = (flags & has_advert) != 0;
-    packet.solicits = (flags & has_hello) != 0 && (flags & solicits) != 0;
-    packet.returned = (flags & has_hello) == 0 && (flags & returned) != 0;
-    if (packet.has_advert) take_path(reader, packet.advert);
+    if (frame.body.size() < seal_bytes) return false;
+    BitReader in(view(frame.body).first(frame.body.size() - seal_bytes));
+    packet.has_advert = in.take_flag();
+    const bool has_hello = in.take_flag();
+    const bool has_offers = in.take_flag();
+    const bool asks = in.take_flag();
+    packet.solicits = has_hello && asks;
+    packet.returned = !has_hello && asks;
+    packet.short_counter = in.take_flag();
+    const std::uint64_t clock_top = in.take(1);
+    if (in.take(2) != version) return false;
+    packet.clock = static_cast<std::uint16_t>(clock_top << (clock_bits - 1) | in.take(clock_bits - 1));
+    packet.counter = in.take<std::uint32_t>(packet.short_counter ? 0 : 24) << byte_bits | frame.sequence;
+    packet.advert = {.rank = in.take_byte()};
+    if (packet.has_advert) take_path(in, packet.advert);
     packet.hello.reset();
-    if ((flags & has_hello) != 0) {
-        packet.hello = Hello{.channels = reader.take_uint(2),
-                             .root_channels = reader.take_uint(2),
-                             .epoch = static_cast<std::uint32_t>(reader.take_uint(3)),
-                             .uptime = uptime_unit * static_cast<std::int64_t>(reader.take_uint(5))};
-        packet.advert.pulse = take_pulse(reader);
-        packet.hello->suspicion = take_pulse(reader);
-        packet.hello->gone = take_pulse(reader);
-    }
-    const std::size_t counts = (flags & has_offers) != 0 ? reader.take_uint(1) : 0;
-    if ((counts & 15) > most_offers || counts >> 4 > most_peers) return false;
-    packet.peers.resize(counts >> 4);
-    for (Address& peer : packet.peers) peer = static_cast<Address>(reader.take_uint(2));
-    packet.offers.resize(counts & 15);
-    for (RouteOffer& offer : packet.offers) {
-        offer.flow = static_cast<FlowId>(reader.take_uint(2));
-        const std::uint64_t reach = reader.take_uint(1);
-        offer.slack = reach & most_slack;
-        offer.level_steps = reach >> 5 & most_level_steps;
-        offer.last = (reach & 0x80) != 0;
-        offer.advert.rank = static_cast<Rank>(reader.take_uint(1));
-        take_path(reader, offer.advert);
-    }
+    if (has_hello) packet.hello = take_hello(in, packet.advert.pulse);
+    packet.offers.clear();
+    packet.peers.clear();
+    if (has_offers && !take_offers(in, packet)) return false;
     packet.messages.clear();
-    while (reader.left() > 0) {
-        if (packet.messages.size() == most_messages || !take_message(reader, base, packet.messages.emplace_back())) {
-            return false;
-        }
+    for (Form form; !in.at_end();) {
+        if (packet.messages.size() == most_messages) return false;
+        if (packet.messages.empty() || !in.take_flag()) form = take_form(in);
+        if (!take_message(in, form, base, packet.messages.emplace_back())) return false;
     }
     // Only frames that keep the graph up have a hello.
-    if (packet.hello && !packet.messages.empty()) return false;
+    if (packet.hello && (!packet.messages.empty() || packet.short_counter)) return false;
     packet.expected_rank.reset();
     if (!packet.messages.empty() && packet.messages.front().goes_down()) packet.expected_rank = packet.advert.rank;
-    return reader.ok();
+    return in.ok();
 }
 
 }  // namespace punctual::mesh

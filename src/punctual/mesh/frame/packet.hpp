@@ -4,6 +4,7 @@
 #include <bitset>
 #include <optional>
 
+#include "punctual/mesh/frame/bits.hpp"
 #include "punctual/mesh/frame/message.hpp"
 #include "punctual/radio/seal.hpp"
 
@@ -37,7 +38,8 @@ struct Advert {
 
     bool operator==(const Advert&) const = default;
 };
-inline constexpr std::uint8_t max_hops = 63;
+inline constexpr std::size_t hops_bits = 6;
+inline constexpr std::uint8_t max_hops = (1 << hops_bits) - 1;
 
 inline constexpr Channel first_channel = 11;
 inline constexpr std::size_t channel_count = 16;
@@ -86,6 +88,8 @@ struct Packet {
     bool has_advert = false;    ///< Whether the rest of it is.
     bool solicits = false;      ///< Asks all who hear it for a beacon.
     bool returned = false;      ///< Its commands are going back up from a dead end.
+    /// Only the sequence number of `counter` is on the air. The receiver has the rest from the sender's last frame.
+    bool short_counter = false;
     /// With commands, in place of the sender's own rank: what it takes the receiver's way to the first one's valve to
     /// cost. If they are `returned`, why: one of the three below.
     std::optional<Rank> expected_rank;
@@ -95,10 +99,12 @@ struct Packet {
     Few<Message, most_messages> messages;
 };
 
-std::size_t encoded_size(const Message& message);
+/// A message is shorter after one like it.
+std::size_t encoded_bits(const Message& message, const Message* previous = nullptr);
 /// The size of the body, seal included.
-std::size_t encoded_size(const Packet& packet);
-inline constexpr std::size_t advert_bytes = 4;
+std::size_t encoded_bits(const Packet& packet);
+inline constexpr std::size_t advert_bits = hops_bits + byte_bits * std::tuple_size_v<RouterState>;
+inline constexpr std::size_t max_body_bits = byte_bits * max_body_bytes;
 
 /// Fills the frame's sequence number and body, leaving room for the seal. Times left count from `base`.
 void encode(const Packet& packet, Instant base, Frame& frame);

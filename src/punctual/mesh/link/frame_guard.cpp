@@ -18,6 +18,9 @@ constexpr Duration drift_to_correct = 9ms;
 constexpr Duration replay_window = 2 * most_clock_error + 100ms;
 /// More senders than a radio can receive from within that window. Past it, new senders are refused.
 constexpr std::size_t most_recent_senders = 4096;
+/// Half of what a receiver can follow, in case the last acknowledgement was another frame's.
+constexpr std::uint32_t most_frames_unseen = 127;
+constexpr Duration longest_unseen = replay_window / 2;
 
 constexpr std::size_t ack_state_bytes = 7;
 constexpr std::size_t ack_tag_bytes = 3;
@@ -42,9 +45,9 @@ Duration charge_for(Duration lateness) {
 }
 
 /// The number nearest to `expected` that ends in these bits.
-std::int64_t nearest(std::int64_t expected, std::int64_t low_bits, int width) {
+std::int64_t nearest(std::int64_t expected, std::int64_t ending, int width) {
     const std::int64_t half = std::int64_t{1} << (width - 1);
-    return expected + ((low_bits - expected + half) & (2 * half - 1)) - half;
+    return expected + ((ending - expected + half) & (2 * half - 1)) - half;
 }
 
 }  // namespace
@@ -56,6 +59,10 @@ FrameGuard::FrameGuard(Instant now, Address self, const DeviceKeys& keys, Blocks
       counter_(blocks.first() << counter_block_bits),
       frame_key_(keys.frame),
       ack_key_(keys.ack) {}
+
+bool FrameGuard::follows_closely(Instant now, Taken taken) const {
+    return taken.at > now - longest_unseen && static_cast<std::uint32_t>(counter_) - taken.counter < most_frames_unseen;
+}
 
 void FrameGuard::seal(Instant now, Packet& packet, const Lifetime* receiver, Transmission& transmission) {
     blocks_.enter(++counter_ >> counter_block_bits);
@@ -79,6 +86,11 @@ std::optional<FrameGuard::Opened> FrameGuard::open(Instant now, const Reception&
         const Nonce nonce = make_nonce(frame, packet.counter, packet.hello->epoch, packet.hello->uptime / clock_unit);
         const std::optional<Duration> waited = open_seal(frame, frame_key_, nonce);
         return waited ? std::optional(Opened{reception.started_at - *waited}) : std::nullopt;
+    }
+    if (packet.short_counter) {
+        const auto last = std::ranges::find(recent_senders_, frame.source, &Sender::address);
+        if (last == recent_senders_.end()) return std::nullopt;
+        packet.counter = last->counter + static_cast<std::uint8_t>(frame.sequence - last->counter);
     }
     const std::int64_t clock = nearest((reception.started_at - lifetime_.began) / clock_unit, packet.clock, clock_bits);
     const std::optional<Duration> waited =

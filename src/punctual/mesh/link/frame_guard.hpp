@@ -36,6 +36,12 @@ public:
         Instant heard_at;
     };
 
+    /// The last frame that a neighbour is believed to have taken from this node.
+    struct Taken {
+        std::uint32_t counter = 0;
+        Instant at = Instant::min();
+    };
+
     FrameGuard(Instant now, Address self, const DeviceKeys& keys, Blocks& blocks);
 
     /// Carries on an earlier start's life. Without its senders, the frames that it took could be replayed.
@@ -47,6 +53,8 @@ public:
     [[nodiscard]] const Lifetime& lifetime() const { return lifetime_; }
     [[gnu::always_inline]] void prefetch_tables() const { prefetch_bytes(std::as_bytes(std::span(recent_senders_))); }
 
+    /// Whether that neighbour could tell the next frame's counter from its sequence number.
+    [[nodiscard]] bool follows_closely(Instant now, Taken taken) const;
     /// Numbers and encodes `packet`, and has the radio seal it. A broadcast has no `receiver`, and must have a hello.
     void seal(Instant now, Packet& packet, const Lifetime* receiver, Transmission& transmission);
     /// Nothing for a frame that is malformed, forged or replayed.

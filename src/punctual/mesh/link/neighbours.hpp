@@ -23,6 +23,7 @@ struct Neighbour {
     ChannelSet root_channels;
     /// Its last acknowledgement with a tag had a wrong one: it may have restarted, and be refusing our frames.
     bool doubted = false;
+    FrameGuard::Taken taken;
     std::uint32_t hello_counter = 0;          ///< Of the last frame that brought a hello.
     float inward_margin_db = 0;               ///< Of its frames to this node, which decides the way down.
     Instant child_until = Instant::min();     ///< It sends up through this node.

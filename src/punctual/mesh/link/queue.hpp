@@ -72,7 +72,7 @@ private:
 
     static std::uint64_t key(const Message& message) {
         return std::uint64_t{message.tag} << 32 | std::uint64_t{number(message.flow)} << 16 |
-               message.serial % serial_block;
+               message.serial % message.serial_span();
     }
     Slot& slot(const Message& message) { return slots_[message.tag % slots_.size()]; }
 

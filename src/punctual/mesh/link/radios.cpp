@@ -18,6 +18,16 @@ Try::Load load_of(const Packet& packet) {
     return !packet.offers.empty() && packet.hello ? Try::Load::offers : Try::Load::other;
 }
 
+std::uint8_t message_bytes(const Packet& packet) {
+    std::size_t bits = 0;
+    const Message* previous = nullptr;
+    for (const Message& message : packet.messages) {
+        if (message.is_reading() || message.goes_down()) bits += encoded_bits(message, previous);
+        previous = &message;
+    }
+    return static_cast<std::uint8_t>(bits / byte_bits);
+}
+
 }  // namespace
 
 Radios::Radios(const std::vector<Radio*>& radios, const Hardware& hardware, const Key& frame_key, FrameGuard& guard,
@@ -60,10 +70,9 @@ void Radios::transmit(Instant now, std::uint8_t radio, Channel channel, const Ne
         .power_dbm = saves_power ? contention.power_dbm(now, to->link) : contention.full_power_dbm(),
         .wants_ack = to != nullptr,
         .csma = contention.csma(transmitter.load == Try::Load::commands)};
-    for (const Message& message : packet.messages) {
-        if (message.is_reading() || message.goes_down()) transmission.message_bytes += encoded_size(message);
-    }
+    transmission.message_bytes = message_bytes(packet);
     guard_.seal(now, packet, to != nullptr ? &to->lifetime : nullptr, transmission);
+    transmitter.counter = packet.counter;
     transmitter.radio->transmit(transmission);
 }
 
@@ -87,6 +96,8 @@ Try Radios::on_done(Instant now, std::size_t radio, const TransmitResult& result
             ended.to->doubted = !ended.advert;
         }
         ended.arrived = !ended.to->doubted;
+        // A node that has had to refuse a frame sends no bare acknowledgements, so it soon gets a whole counter.
+        ended.to->taken = {transmitter.counter, ended.arrived && !ended.advert ? now : Instant::min()};
         ended.rssi_dbm = result.ack_rssi_dbm;
     }
     if (!ended.arrived && transmitter.to != broadcast && ended.load != Try::Load::commands) {

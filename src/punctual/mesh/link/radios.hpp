@@ -38,6 +38,10 @@ public:
     }
     /// The radio to send with on this channel, unless all are busy or one is using it already.
     [[nodiscard]] std::optional<std::uint8_t> free_for(Channel channel) const;
+    /// Whether the next frame to this neighbour may have a short counter.
+    [[nodiscard]] bool knows_counter(Instant now, const Neighbour& neighbour) const {
+        return guard_.follows_closely(now, neighbour.taken);
+    }
 
     /// To all on the channel, if there is no `to`.
     void transmit(Instant now, std::uint8_t radio, Channel channel, const Neighbour* to, Packet& packet);
@@ -63,6 +67,7 @@ private:
         Address to = broadcast;
         Channel channel = 0;
         std::size_t messages = 0;
+        std::uint32_t counter = 0;
         Instant since;      ///< When the radio was given the frame.
         Duration waited{};  ///< Spent on busy channels since the last frame went on the air.
     };
