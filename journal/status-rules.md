@@ -155,7 +155,14 @@ Readings that wait at the controller for a lost one were at first left out of th
 controller stopped with them in hand. It now counts them, and gives up on a short gap just before it would have to mark.
 
 The wait against chatter ends after 30 s of calm, since a record of 4.5 takes 4,500 messages at q = 0.999. With 20 s, a flow that falls
-silent every 25 s chattered.
+silent every 25 s chattered. But most pairs of marks are a few seconds apart, from one fault, and the 30 s made those flows late. So the calm is now
+1.5 times the time between the marks, from 10 to 30 s. With the swarm's 60 s for a return cut to 35 s, 2 of 300 seeds fail where 10 did. That count includes a smaller
+change: commands of a valve's trial no longer count towards the run of eight that marks it. The price is more chatter.
+
+| Marrowind, means of seeds 1 to 3 | `quiet` | `alarm` | `unit-alarm` | `crash-in-alarm` | `herd` | `faults` |
+|---|---|---|---|---|---|---|
+| 30 s: share, flows that chatter | 0.998, 0.3 | 0.993, 2 | 0.807, 9 | 0.932, 3 | 0.695, 3 | 0.864, 176 |
+| 10 to 30 s (kept) | 0.998, 2.7 | 0.993, 4 | 0.813, 11 | 0.933, 12 | 0.702, 17 | 0.869, 246 |
 
 ## Valves and their class
 

@@ -301,17 +301,22 @@ TEST_F(Status, AFlowWhoseNewsIsTooSlowForItsBudgetFailsItsTrial) {
     EXPECT_THAT(strict.controller.status(pressure).reason, HasSubstr("too short to be sure of news"));
 }
 
-TEST_F(Status, HalfAMinuteOfCalmEndsTheWaitAgainstChatter) {
+TEST_F(Status, TheCalmThatEndsTheWaitGrowsWithTheTimeBetweenTheMarks) {
     admit(seat, pressure);
-    for (int outage = 0; outage < 2; ++outage) {
-        run_clean(4, 1s);
-        run_for(2s);
+    for (const auto& [seconds_apart, seconds_of_calm] : {std::pair{6, 10}, {12, 18}, {22, 30}}) {
+        SCOPED_TRACE(seconds_apart);
+        run_clean(60, 1s);
+        const std::size_t earlier = seat.marks(pressure).size();
+        for (int outage = 0; outage < 2; ++outage) {
+            run_clean(seconds_apart - 2, 1s);
+            run_for(2s);
+        }
+        ASSERT_EQ(seat.marks(pressure).size(), earlier + 2);
+        run_clean(seconds_of_calm - 1, 1s);
+        EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+        run_clean(3, 1s);
+        EXPECT_EQ(seat.state(pressure), FlowState::admitted);
     }
-    ASSERT_EQ(seat.marks(pressure).size(), 2);
-    run_clean(29, 1s);
-    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
-    run_clean(3, 1s);
-    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
 TEST_F(Status, ASuccessorDoesNotAnswerForThePromisesOfAControllerThatStillClaimsAValve) {

@@ -101,6 +101,20 @@ TEST_F(Valve, AnOutageLeavesBudgetForAnother) {
     EXPECT_EQ(primary.state(valve), FlowState::admitted);
 }
 
+TEST_F(Valve, SlowReceiptsForCommandsOfTheTrialDoNotMarkItAgain) {
+    valve_alive = false;
+    while (primary.state(valve) == FlowState::admitted) run_for(10ms);
+    valve_alive = true;
+    run_for(1350ms);
+    // The mark ends between the seventh command and the eighth.
+    const Instant all_back = now + 900ms;
+    receipt_delay = [&] { return all_back - now; };
+    repeat(8, 100ms, [&](int) { command(primary); });
+    run_for(500ms);
+    EXPECT_EQ(primary.state(valve), FlowState::admitted);
+    EXPECT_EQ(primary.marks(valve).size(), 1);
+}
+
 TEST_F(Valve, AStandbyTakesOverWithinASecondAndKeepsTheValve) {
     Seat& standby = add({valve}, {.name = "B", .role = ControllerRole::standby});
     both_command(standby, 40);

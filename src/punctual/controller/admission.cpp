@@ -26,8 +26,10 @@ constexpr double deepest_debt = 2;
 constexpr Duration lull_per_debt = 1s;
 // Three marks within this time flood an operator.
 constexpr Duration chatter_span = 60s;
-// A slow flow, or one with a high q, would take many minutes to earn a convincing record.
-constexpr Duration convincing_calm = 30s;
+// A slow flow, or one with a high q, would take many minutes to earn a convincing record. A calm convinces too, once
+// it is half as long again as the time between the two marks: a trouble that recurs would have shown.
+constexpr Duration shortest_calm = 10s;
+constexpr Duration longest_calm = 30s;
 // A failing path often wavers between causes, so the longer a mark has lasted, the less often its cause changes.
 constexpr Duration longest_cause_refresh = 10s;
 
@@ -120,8 +122,9 @@ bool Admission::trial_over(Lookout& lookout, Instant clean_since) const {
     const Duration trial = returning_ ? later_trial : first_trial;
     if (!lookout.passed(std::max(held_until_, clean_since + trial))) return false;
     if (trust_ >= convincing_record) return true;
-    const Instant calm = (trust_ >= good_record ? clean_since : std::max(clean_since, missed_at_)) + convincing_calm;
-    if (!lookout.passed(std::min(mark_before_ + chatter_span, calm))) return false;
+    const Instant calm_since = trust_ >= good_record ? clean_since : std::max(clean_since, missed_at_);
+    const Duration calm = std::clamp(scaled(last_mark_ - mark_before_, 1.5), shortest_calm, longest_calm);
+    if (!lookout.passed(std::min(mark_before_ + chatter_span, calm_since + calm))) return false;
     if (trust_ >= good_record + better_per_second * to_seconds(lookout.now() - admitted_until_)) return true;
     // An outage explains its own misses. Any others must have been followed by a message that was on time.
     const bool recovered = streak_ > 0 || missed_at_ == long_ago || after_outage_;

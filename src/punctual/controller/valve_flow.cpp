@@ -174,6 +174,8 @@ void ValveFlow::on_admitted() {
         if (sent.issued < around().now - drift_over(0us) || std::exchange(sent.promised, true)) continue;
         silence().add(sent.issued, Fate::missing);
     }
+    // The others cost no budget, so they are no reason for a mark.
+    unanswered_ = std::min(unanswered_, at_risk());
 }
 
 void ValveFlow::review_charge(Lookout& lookout) {
