@@ -61,6 +61,7 @@ within 980 ms of the next, so the two make one bad slice where the controller sa
 | that, but two readings on time at a steady flow's pace still begin a slice each (kept) | 0.977, 904 | 0.819, 879 |
 
 The last is safe because a slice that holds both is a good one. A flag in each reading for "my last gaps were even" would restore the rest, for a change of two formats. It was not built.
+The same four live runs, with hosts 61 to 74 ms late, then broke only `bad_record`.
 
 ## A worse path, or a bad moment
 
