@@ -81,8 +81,9 @@ reading or receipt.
 | 459fc97 | pilot | 74,274 | 0.92 | |
 | | 1,005 processes | 922,830 | 0.85 | `not_returned`: 4 flows |
 | | separate machines | 969,540 | 0.87 | |
+| e088da3 | separate machines | 922,060 | 0.83 | `history_time`: 435 readings. `history_status`: 1 change. `not_returned`: 4 flows |
 
-**That last failure is not fixed, and the run was not repeated.** Simulations ran beside it, and the load reached 322 on 32 cores in its calm minute. Four flows were each marked twice then, and came back
+**The run that failed at 459fc97 was not repeated.** Simulations ran beside it, and the load reached 322 on 32 cores in its calm minute. Four flows were each marked twice then, and came back
 60 s after the first of the two, at 238 to 242 s where the rule asks for 234. That fits the wait against chatter, which also delays about half of the swarm's late flows. It ends early
 only after 30 s of calm. It should end sooner for a flow whose messages are all on time, and two of the four still showed `shed` 23 s after the standby had admitted them.
 
@@ -107,3 +108,16 @@ standby. Each fault has a story now.
 The first of these fixes makes `BatchLog::append` decode each row, for its uncertainty. A batch could carry that bound instead, at the price of
 new wire and store formats. `gateway_load 6 125000` ran five times before the fix and after it, in turn: 203.7 and 203.5 processor seconds, and
 a steady p99 of 2.88 and 2.94 ms, within ranges of 2.7 to 3.4. So it stays.
+
+## Three faults at e088da3
+
+The manual did not say which gateway takes which fault on separate machines, or when the clocks step. So that schedule was made again from its table, and
+is now written out. It may differ from the earlier runs' in those points.
+
+**A gateway that woke from a pause believed its own clock.** That was a day behind. No peer had answered for 3 s, so the median was of one clock, with no
+error, and 435 readings that had waited in its sockets were labelled a day early. One of them had been acknowledged.
+
+**Two controllers marked a flow in the same microsecond,** with different reasons. A status row's serial was its time, so history kept one of the two.
+
+**Four flows of one reading a second came back 2 to 9 s late.** Deliveries fell by 18% from 205 to 210 s, when no fault was played. The devices' machine was
+89% busy, which is the likely cause, but that was not traced. Each flow was marked some 20 to 35 s after its last mark, so the wait against chatter was at its longest, although none missed after 214 s.
