@@ -63,6 +63,20 @@ within 980 ms of the next, so the two make one bad slice where the controller sa
 The last is safe because a slice that holds both is a good one. A flag in each reading for "my last gaps were even" would restore the rest, for a change of two formats. It was not built.
 The same four live runs, with hosts 61 to 74 ms late, then broke only `bad_record`.
 
+## Misses that a mark leaves aside
+
+`overpromised` broke once in about 900 loaded runs, with 109 misses of 582 at q = 0.9. The flow lost the first 12 readings of its alarm. The controller timed them by its
+quiet pace, so at the end of the gap, and a mark 1.9 s later left them all aside. The audit left three aside, so the controller's guard was nine short.
+`Promises` now checks that the controller never counts fewer than the rule does.
+
+| lost readings are taken to begin | seeds of 400 that count too few | by at most |
+|---|---|---|
+| at the flow's pace | 23 | 4 |
+| there, or evenly spread if they are too many for it | 18 | 3 |
+| right after the last news (kept) | 0 | |
+
+It cost nothing in Marrowind's `quiet`, `alarm` and `unit-alarm`: 0.999, 0.995 and 0.868 against 0.999, 0.995 and 0.869, over four seeds.
+
 ## A worse path, or a bad moment
 
 A path on which 70% arrive must be marked within 2 s. That is 36 readings at 20 a second, and under load a flow that

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "controller/bench.hpp"
+#include "punctual/controller/saved_budget.hpp"
 #include "punctual/core/random.hpp"
 
 // Random weather on one flow, judged by a plain reading of the promises that shares nothing with the controller.
@@ -133,6 +134,15 @@ void check_misses(const std::vector<Message>& messages, const Seat& seat, const 
     }
 }
 
+/// `overpromised` is seldom near its limit. But the controller's guard holds only if it counts what the rule counts.
+void check_tally(const std::vector<Message>& messages, const Seat& seat, const FlowSpec& spec, std::uint64_t counted) {
+    const auto not_left_aside = [&](const Message& message) {
+        return message.promised && !message.on_time &&
+               !changes_within(seat, message.sent, message.sent + 2s + spec.deadline, FlowState::degraded);
+    };
+    EXPECT_GE(counted, std::ranges::count_if(messages, not_left_aside));
+}
+
 void check_marks(const Story& story, const Seat& seat, const FlowSpec& spec) {
     for (const auto& [start, stop] : story.outages) {
         if (stop <= start + 2s) continue;
@@ -157,6 +167,7 @@ void check_in_any_weather(FlowId flow, Duration lateness) {
         Story story = live_through(bench, seat, spec, random, lateness);
         fill_in_fates(story, seat, spec);
         check_misses(story.messages, seat, spec);
+        check_tally(story.messages, seat, spec, control::saved_in(bench.checkpoints.at(flow)).value().misses);
         check_marks(story, seat, spec);
         sent += story.messages.size();
         for (const Message& message : story.messages) kept += message.promised && message.on_time ? 1 : 0;

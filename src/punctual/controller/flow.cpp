@@ -178,11 +178,11 @@ void Flow::count_on_time(Instant sent, Duration delay) {
 void Flow::count_missed(const MissRun& run) {
     admission_.missed(std::min(around_.now, run.last_sent), run.at_least);
     path_.missed(run.at_least);
-    const Circumstances circumstances{window_.misses(), pace_, hurried() && run.first_sent < hurried_at_ + settling};
+    const Circumstances circumstances{window_.misses(), pace_, hurried() && run.sent_after < hurried_at_ + settling};
     add_to_window(run.at_least, run.promised_at_most);
     // Misses that come to light after a mark were sent shortly before it.
     if (run.promised_at_most == 0 || !admission_.admitted() || forced_) return;
-    rate_.missed(std::max(run.first_sent, admission_.admitted_from()), run.promised_at_most, circumstances);
+    rate_.missed(std::max(run.sent_after, admission_.admitted_from()), run.promised_at_most, circumstances);
     delays_.add(around_.now, spec_, std::nullopt);
 }
 

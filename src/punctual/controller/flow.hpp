@@ -47,10 +47,11 @@ public:
 protected:
     /// Messages in a row that missed.
     struct MissRun {
-        Instant first_sent;
+        /// No estimate: an alarm may have begun among them, and a mark leaves aside only what is sure to be recent.
+        Instant sent_after;
         std::int64_t at_least = 1;
         std::int64_t promised_at_most = 0;
-        Instant last_sent = first_sent;
+        Instant last_sent = sent_after;
     };
 
     /// What is known of the messages that followed a checkpoint.

@@ -64,7 +64,7 @@ public:
     [[nodiscard]] Tally tally() const { return own_; }
 
     void on_time();
-    /// This many promised messages in a row missed, the first of them sent at `sent`.
+    /// This many promised messages in a row missed, none of them sent before `sent`.
     void missed(Instant sent, std::int64_t misses, const Circumstances& flow = {});
     /// The flow was marked, which leaves aside the misses sent since `since`.
     void marked(Instant since);

@@ -200,14 +200,13 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     const auto estimate = [&](std::int64_t nth) {
         return std::max(settled_until_, std::min(expected(nth), witness.earliest));
     };
-    const Instant first = estimate(1);
     const Instant last = estimate(at_most);
     if (at_least > 0) follow_pace(estimate(at_least), at_least);
     // If the gap began in the promise, what was sent after the mark already ages the promised misses.
     const std::int64_t after_mark =
         settled_until_ >= admission().admitted_from() ? std::max<std::int64_t>(0, at_least - promised) : 0;
-    count_missed({first, at_least - after_mark, promised, last});
-    if (after_mark > 0) count_missed({first, after_mark, 0, last});
+    count_missed({settled_until_, at_least - after_mark, promised, last});
+    if (after_mark > 0) count_missed({settled_until_, after_mark, 0, last});
     if (admission().admitted()) silence().add_lost(std::min(promised, window_messages), {from, until});
 }
 
