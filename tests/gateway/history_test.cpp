@@ -55,6 +55,37 @@ TEST(History, OneClocksStepChangesNoSampleTime) {
     expect_true_times(cluster, cluster.history(0), 1ms);
 }
 
+TEST(History, AWrongClockIsOutvotedWhileNoPeerAnswers) {
+    Cluster cluster(3);
+    cluster[2].clock_step = -24h;
+    cluster.run_with_readings(1s, 10ms);
+    cluster.partition({2});
+    cluster.run_with_readings(2s, 10ms);
+    cluster.partition({});
+    cluster.run_for(5s);
+    expect_true_times(cluster, cluster.history(2), 2ms);
+}
+
+TEST(History, AWrongClockIsOutvotedFromTheFirstMomentOfAPlannedRestart) {
+    Cluster cluster(3);
+    cluster[2].clock_step = -24h;
+    cluster.run_for(1s);
+    PlantClock::Reckoning left{};
+    Instant left_at;
+    cluster.act(2, [&](WiredSide& side, Instant now) {
+        left = side.plant_time();
+        left_at = now;
+    });
+    cluster.power_off(2);
+    cluster.start(2);
+    cluster.act(2, [&](WiredSide& side, Instant now) {
+        // The cluster gives each start another monotonic clock, which a planned restart does not.
+        side.resume(now, true, {left.offset - (now - left_at), left.error});
+    });
+    cluster.run_with_readings(1s, 10ms);
+    expect_true_times(cluster, cluster.history(2), 2ms);
+}
+
 TEST(History, ASampleTimeHoldsThoughTheMeshOverstatedTheAge) {
     Cluster cluster(3);
     const UtcTime sampled = cluster.utc() - 5ms;

@@ -105,6 +105,7 @@ Buffer Gateway::leave(Instant now) const {
     return to_note(SavedPlace{.boot_count = logic_->boot_counter.read(),
                               .left_at = now,
                               .left_at_utc = logic_->wall_clock.utc(now),
+                              .plant_time = logic_->wired.plant_time(),
                               .serving = counters().serving,
                               .mesh = logic_->root.place()});
 }
@@ -120,7 +121,7 @@ Gateway::Resumption Gateway::resume(Instant now, ByteView place) {
     }
     if (away > place_life) return {.obstacle = "it was away for too long"};
     logic_->root.resume(now, saved->mesh);
-    logic_->wired.resume(now, saved->serving);
+    logic_->wired.resume(now, saved->serving, saved->plant_time);
     return {.away = away};
 }
 

@@ -4,29 +4,44 @@
 #include <vector>
 
 namespace punctual {
+namespace {
+
+/// It takes this many to outvote one that is wrong.
+constexpr std::size_t enough_clocks = 3;
+
+Duration offset_of(UtcTime utc, Instant at) { return utc.time_since_epoch() - at.time_since_epoch(); }
+
+}  // namespace
+
+PlantClock::Reckoning PlantClock::own_reckoning(Instant now) const { return {offset_of(own_.utc(now), now), {}}; }
 
 void PlantClock::update(Instant now, const Ring& ring) {
-    struct Sample {
-        Duration offset;
-        Duration error;
-    };
-    std::vector<Sample> samples{{offset_of(own_.utc(now), now), {}}};
+    std::vector<const Ring::Member*> peers;
     for (const Ring::Member& member : ring.others()) {
-        if (!member.answers(now)) continue;
-        const Duration half = (member.round_trip + 1us) / 2;
-        samples.push_back({offset_of(member.pong.utc, member.pong.ping_sent_at + half), half});
+        if (member.round_trip) peers.push_back(&member);
     }
-    std::sort(samples.begin(), samples.end(), [](Sample a, Sample b) { return a.offset < b.offset; });
+    if (peers.empty()) return;
+    std::ranges::sort(peers, std::greater{}, [](const Ring::Member* peer) { return peer->pong.ping_sent_at; });
+    std::vector<Reckoning> samples{own_reckoning(now)};
+    // After a pause or a partition nobody answers, but what they said last still holds.
+    for (const Ring::Member* peer : peers) {
+        if (!peer->answers(now) && samples.size() >= enough_clocks) continue;
+        const Duration half = (peer->round_trip.value_or(0us) + 1us) / 2;
+        const Instant read_at = peer->pong.ping_sent_at + half;
+        samples.push_back({offset_of(peer->pong.utc, read_at), half + scaled(now - read_at, drift_)});
+    }
+    std::ranges::sort(samples, {}, &Reckoning::offset);
     // Of two in the middle, the one nearer to the last answer is less likely to have stepped.
     const Duration low = samples[(samples.size() - 1) / 2].offset;
     const Duration high = samples[samples.size() / 2].offset;
-    offset_ = std::chrono::abs(low - offset_) <= std::chrono::abs(high - offset_) ? low : high;
+    const Duration last = reckoning_.offset;
+    const Duration offset = std::chrono::abs(low - last) <= std::chrono::abs(high - last) ? low : high;
 
     std::vector<Duration> distances;
     distances.reserve(samples.size());
-    for (const Sample sample : samples) distances.push_back(std::chrono::abs(sample.offset - offset_) + sample.error);
-    std::sort(distances.begin(), distances.end());
-    error_ = distances[distances.size() / 2];
+    for (const Reckoning sample : samples) distances.push_back(std::chrono::abs(sample.offset - offset) + sample.error);
+    std::ranges::sort(distances);
+    reckoning_ = {offset, distances[distances.size() / 2]};
 }
 
 }  // namespace punctual

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <tuple>
 
 #include "punctual/gateway/config.hpp"
 #include "punctual/gateway/ring.hpp"
@@ -11,20 +11,31 @@ namespace punctual {
 /// so that one clock's step changes nothing. It can't know an error that most of them share.
 class PlantClock {
 public:
-    PlantClock(Instant now, const WallClock& own) : own_(own), offset_(offset_of(own.utc(now), now)) {}
+    struct Reckoning {
+        Duration offset;  ///< From the monotonic clock.
+        Duration error;
+
+        static auto fields(auto& self) { return std::tie(self.offset, self.error); }
+    };
+
+    PlantClock(Instant now, const WallClock& own, double clock_ppm)
+        : own_(own), drift_(2e-6 * clock_ppm), reckoning_(own_reckoning(now)) {}
 
     void update(Instant now, const Ring& ring);
+    /// Goes on from an earlier start on the same monotonic clock, until a peer answers.
+    void resume(Reckoning earlier) { reckoning_ = earlier; }
 
-    [[nodiscard]] UtcTime utc(Instant at) const { return UtcTime{at.time_since_epoch() + offset_}; }
+    [[nodiscard]] Reckoning reckoning() const { return reckoning_; }
+    [[nodiscard]] UtcTime utc(Instant at) const { return UtcTime{at.time_since_epoch() + reckoning_.offset}; }
     /// More than half of the clocks are within this of `utc`, either way.
-    [[nodiscard]] Duration error() const { return error_; }
+    [[nodiscard]] Duration error() const { return reckoning_.error; }
 
 private:
-    static Duration offset_of(UtcTime utc, Instant at) { return utc.time_since_epoch() - at.time_since_epoch(); }
+    [[nodiscard]] Reckoning own_reckoning(Instant now) const;
 
     const WallClock& own_;
-    Duration offset_;
-    Duration error_{};
+    double drift_;
+    Reckoning reckoning_;
 };
 
 }  // namespace punctual

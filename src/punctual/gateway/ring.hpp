@@ -27,7 +27,7 @@ public:
         /// Since when it has been watched without answering, or has had no link.
         std::optional<Instant> lost_at;
         wire::Pong pong;
-        Duration round_trip{};
+        std::optional<Duration> round_trip;  ///< Of that pong, if one has ever come.
         Instant of_interest_until = Instant::min();
 
         [[nodiscard]] bool answers(Instant now) const;

@@ -22,7 +22,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       serial_blocks("serials/", notes_at_start, log),
       checkpoints("checkpoints/", notes_at_start, log),
       ring(config.address, to_peers),
-      clock(now, ports.wall_clock),
+      clock(now, ports.wall_clock, config.clock_ppm),
       standing(config, clock.utc(now), notes_at_start, log, ring),
       replicator(config, log, ring, to_peers, clock, ports.drops, counters, std::bind_front(&Parts::on_safe, this)),
       repair(config, log, ring, standing, clock, counters),
@@ -199,7 +199,10 @@ bool WiredSide::disk_closed() const { return parts_->log.closed(); }
 
 bool WiredSide::drained() const { return parts_->replicator.idle() && parts_->clients.next_wakeup() == never; }
 
-void WiredSide::resume(Instant now, bool serving) {
+PlantClock::Reckoning WiredSide::plant_time() const { return parts_->clock.reckoning(); }
+
+void WiredSide::resume(Instant now, bool serving, PlantClock::Reckoning plant_time) {
+    parts_->clock.resume(plant_time);
     parts_->clients.expect_back(now);
     if (!serving) return;
     parts_->serving.resume();

@@ -4,6 +4,7 @@
 
 #include "punctual/gateway/config.hpp"
 #include "punctual/gateway/counters.hpp"
+#include "punctual/gateway/plant_clock.hpp"
 #include "punctual/gateway/store.hpp"
 #include "punctual/mesh/root.hpp"
 #include "punctual/wire/wire.hpp"
@@ -53,8 +54,9 @@ public:
     void close_disk(Instant now, std::uint64_t boot_count);
     [[nodiscard]] bool disk_closed() const;
     [[nodiscard]] bool drained() const;
+    [[nodiscard]] PlantClock::Reckoning plant_time() const;
     /// The last start has only just stopped, so its peers and clients are about to come back.
-    void resume(Instant now, bool serving);
+    void resume(Instant now, bool serving, PlantClock::Reckoning plant_time);
 
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
