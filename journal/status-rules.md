@@ -177,7 +177,11 @@ change: commands of a valve's trial no longer count towards the run of eight tha
 | Marrowind, means of seeds 1 to 3 | `quiet` | `alarm` | `unit-alarm` | `crash-in-alarm` | `herd` | `faults` |
 |---|---|---|---|---|---|---|
 | 30 s: share, flows that chatter | 0.998, 0.3 | 0.993, 2 | 0.807, 9 | 0.932, 3 | 0.695, 3 | 0.864, 176 |
-| 10 to 30 s (kept) | 0.998, 2.7 | 0.993, 4 | 0.813, 11 | 0.933, 12 | 0.702, 17 | 0.869, 246 |
+| 10 to 30 s | 0.998, 2.7 | 0.993, 4 | 0.813, 11 | 0.933, 12 | 0.702, 17 | 0.869, 246 |
+
+The outside check then failed again: four slow flows were marked for misses twice, 20 to 30 s apart, and stayed out for half a minute with every reading on time.
+So the 30 s are now only for a flow whose last mark was an outage, and others wait 15 s at most. On a later commit, with two seeds, that took the flows that chatter from 2.5 to 4.5 in `alarm`,
+from 20 to 32 in `crash-in-alarm` and from 31 to 22 in `herd`. No share moved by more than 0.005.
 
 ## Valves and their class
 

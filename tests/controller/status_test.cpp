@@ -319,6 +319,38 @@ TEST_F(Status, TheCalmThatEndsTheWaitGrowsWithTheTimeBetweenTheMarks) {
     }
 }
 
+TEST_F(Status, AFlowThatWasMarkedForMissesWaitsAgainstChatterForFifteenSecondsAtMost) {
+    admit(seat, pressure);
+    for (int spell = 0; spell < 2; ++spell) {
+        run_clean(25, 1s);
+        repeat(2, 1s, [&](int) {
+            sample(pressure, std::nullopt);
+            prove(pressure);
+        });
+    }
+    run_clean(14, 1s);
+    ASSERT_EQ(seat.marks(pressure).size(), 2);
+    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+    run_clean(3, 1s);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
+TEST_F(Status, TwoControllersThatMarkAFlowAtOneInstantWriteRowsWithDifferentSerials) {
+    Seat& standby = add({pressure, valve}, {.role = ControllerRole::standby});
+    admit(seat, pressure);
+    run_clean(10, 1s);
+    ASSERT_TRUE(standby.controller.status(valve).in_charge);
+    run_for(3s);
+    ASSERT_EQ(seat.marks(pressure).back().since, standby.marks(pressure).back().since);
+    std::set<Serial> serials;
+    for (const FakeGateway& gateway : gateways) {
+        for (const HistoryRow& row : gateway.rows) {
+            if (row.flow == pressure && row.code == number(FlowState::degraded)) serials.insert(row.serial);
+        }
+    }
+    EXPECT_EQ(serials.size(), 2);
+}
+
 TEST_F(Status, ASuccessorDoesNotAnswerForThePromisesOfAControllerThatStillClaimsAValve) {
     seat.controller.open(valve);
     run_clean(200, 50ms);

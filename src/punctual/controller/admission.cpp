@@ -29,7 +29,9 @@ constexpr Duration chatter_span = 60s;
 // A slow flow, or one with a high q, would take many minutes to earn a convincing record. A calm convinces too, once
 // it is half as long again as the time between the two marks: a trouble that recurs would have shown.
 constexpr Duration shortest_calm = 10s;
-constexpr Duration longest_calm = 30s;
+constexpr Duration longest_calm = 15s;
+// Messages on time show less about a device that keeps dropping out.
+constexpr Duration longest_calm_after_outage = 30s;
 // A failing path often wavers between causes, so the longer a mark has lasted, the less often its cause changes.
 constexpr Duration longest_cause_refresh = 10s;
 
@@ -123,7 +125,8 @@ bool Admission::trial_over(Lookout& lookout, Instant clean_since) const {
     if (!lookout.passed(std::max(held_until_, clean_since + trial))) return false;
     if (trust_ >= convincing_record) return true;
     const Instant calm_since = trust_ >= good_record ? clean_since : std::max(clean_since, missed_at_);
-    const Duration calm = std::clamp(scaled(last_mark_ - mark_before_, 1.5), shortest_calm, longest_calm);
+    const Duration calm = std::clamp(scaled(last_mark_ - mark_before_, 1.5), shortest_calm,
+                                     after_outage_ ? longest_calm_after_outage : longest_calm);
     if (!lookout.passed(std::min(mark_before_ + chatter_span, calm_since + calm))) return false;
     if (trust_ >= good_record + better_per_second * to_seconds(lookout.now() - admitted_until_)) return true;
     // An outage explains its own misses. Any others must have been followed by a message that was on time.

@@ -252,7 +252,10 @@ void Flow::announce() {
     // That a valve is another controller's is no event in its history.
     if (now.state != FlowState::refused || now.cause != Cause::other_controller) {
         const UtcTime at = around_.time_of_day(now.since);
-        last_note_ = std::max(last_note_ + 1, static_cast<Serial>(std::max(at.time_since_epoch(), 0us).count()));
+        // History keeps one row for each serial, and both controllers may see a change in the same microsecond.
+        const auto microsecond = static_cast<Serial>(std::max(at.time_since_epoch(), 0us).count());
+        const Serial parity = around_.config.role == ControllerRole::primary ? 0 : 1;
+        last_note_ = std::max(last_note_ + 2, microsecond) / 2 * 2 + parity;
         wire::HistoryRow row{.flow = spec_.id,
                              .kind = RowKind::status,
                              .serial = last_note_,
