@@ -35,6 +35,18 @@ TEST_F(Delivery, TheFirstReadingAfterItsGatewayDiedDoesNotWait) {
     EXPECT_EQ(seat.controller.status(pressure).budget_left, seat.controller.status(pressure).budget - 20);
 }
 
+TEST_F(Delivery, AFastFlowThatStaysSilentAfterItsGatewayDiedKeepsBudgetToReturn) {
+    admit(seat, pressure);
+    repeat(20, 50ms, [&](int) { sample(pressure); });
+    gateways[0].running = false;
+    repeat(8, 50ms, [&](int) { sample(pressure, std::nullopt); });
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+    repeat(32, 50ms, [&](int) { sample(pressure, std::nullopt); });
+    repeat(40, 50ms, [&](int) { sample(pressure); });
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+    EXPECT_GE(seat.controller.status(pressure).budget_left, seat.controller.status(pressure).budget - 12);
+}
+
 TEST_F(Delivery, AFlowThatHasMovedWaitsAgainForReadingsThatWereOvertaken) {
     admit(seat, pressure);
     gateways[0].running = false;

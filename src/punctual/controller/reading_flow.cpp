@@ -8,6 +8,9 @@ constexpr std::size_t max_waiting = 256;
 // So few are not worth a checkpoint.
 constexpr std::size_t briefly_waiting = 4;
 constexpr Duration slow_reading = 500ms;
+// A cell that has not found another gateway by then needs a second or two more, which costs a fast flow the budget that
+// it needs to return.
+constexpr Duration quick_failover = 350ms;
 constexpr Serial remembered_serials = 64;
 // A reading's uncertainty is for two dozen hops that each round by the most that they can. On average they round by
 // half.
@@ -44,8 +47,12 @@ void ReadingFlow::on_arrival(Address gateway, const Arrival& arrival) {
 // other.
 bool ReadingFlow::ends_failover(std::optional<Address> last_gateway, const Arrival& arrival) const {
     if (arrival.serial < next_ || !waiting_.empty() || !last_gateway || last_gateway == gateway_) return false;
-    const GatewayLink* link = around().gateways.find(*last_gateway);
-    return (link == nullptr || !link->prompt(around().now)) && arrival.sent_after > settled_until_ + spec().deadline;
+    return is_lost(*last_gateway) && arrival.sent_after > settled_until_ + spec().deadline;
+}
+
+bool ReadingFlow::is_lost(Address gateway) const {
+    const GatewayLink* link = around().gateways.find(gateway);
+    return link == nullptr || !link->prompt(around().now);
 }
 
 void ReadingFlow::wait_for_earlier(const Arrival& arrival) {
@@ -246,6 +253,10 @@ Instant ReadingFlow::budget_lasts_until() const {
 Cause ReadingFlow::unseen_trouble(Lookout& lookout) {
     // The last promise must be settled before the next begins.
     if (!admission().admitted() && settled_until_ <= admission().admitted_until()) return Cause::on_trial;
+    // Only a flow that a whole lease of silence would cost a quarter of its budget.
+    if (admission().admitted() && gateway_ && pace() * budget() <= 4 * notice &&
+        lookout.passed(expected(3) + std::max(spec().deadline, quick_failover)) && is_lost(*gateway_))
+        return Cause::missing;
     const bool overdrawn = lookout.passed(budget_lasts_until() - around().config.lateness);
     // Misses are counted only when the next news comes, so a lull in them may just be a lull in news.
     if (!overdrawn)

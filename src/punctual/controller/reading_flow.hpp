@@ -49,6 +49,7 @@ private:
     [[nodiscard]] bool wanted(Instant sent_after) const;
     /// Whether this is the first reading after an outage that the loss of the flow's gateway explains.
     [[nodiscard]] bool ends_failover(std::optional<Address> last_gateway, const Arrival& arrival) const;
+    [[nodiscard]] bool is_lost(Address gateway) const;
     void wait_for_earlier(const Arrival& arrival);
     /// Whether to give up on the gap before the first reading that waits.
     bool ends_waiting(Lookout& lookout) const;
