@@ -21,6 +21,7 @@ FlowSpec flow_of(std::uint8_t priority, int id = 1) {
 struct Story {
     FlowSpec flow = flow_of(2);
     Duration pace = 50ms;
+    Duration bound = 100ms;
     double waste_before = 0.02;
     double overload_waste = 1.3;
     Duration overload_lasts = 20s;
@@ -50,7 +51,7 @@ Spell play(const Story& story) {
         }
         const double since = at < story.overload_lasts ? story.overload_waste : story.waste_after;
         path.observe(now, at < 0s ? story.waste_before : since, false);
-        if (!shedding.is_shed(now, {story.flow, story.pace, path, story.away})) continue;
+        if (!shedding.is_shed(now, {story.flow, story.pace, story.bound, path, story.away})) continue;
         spell = {spell.left.value_or(at), at};
     }
     return spell;
@@ -125,6 +126,14 @@ TEST(Shedding, OnlyALostGatewaysLightFlowsAreSpared) {
     EXPECT_TRUE(play({.flow = flow_of(3), .pace = 1s, .overload_waste = 2.5, .away = true}).left);
 }
 
+TEST(Shedding, ALostGatewaysFastFlowsStayIfTheyHaveTimeToSpare) {
+    const Duration deadline = sensor_flow.deadline;
+    EXPECT_EQ(play({.bound = deadline / 2, .overload_waste = 0.9, .away = true}), Spell{});
+    EXPECT_TRUE(play({.bound = deadline / 2, .overload_waste = 0.9}).left);
+    EXPECT_TRUE(play({.bound = deadline * 5 / 4, .overload_waste = 0.45, .away = true}).left);
+    EXPECT_EQ(play({.bound = deadline * 5 / 4, .overload_waste = 0.45}), Spell{});
+}
+
 TEST(Shedding, FlowsTakeABetterPathOneByOneThoughTheAlarmGoesOn) {
     std::set<Duration> returns;
     for (int id = 0; id < 20; ++id) {
@@ -134,6 +143,16 @@ TEST(Shedding, FlowsTakeABetterPathOneByOneThoughTheAlarmGoesOn) {
     EXPECT_GT(*returns.begin(), 21s);
     EXPECT_LT(*returns.rbegin(), 28s);
     EXPECT_GT(returns.size(), 15U);
+}
+
+TEST(Home, ANodeIsFarOnlyOnAPathThatIsTwoHopsLonger) {
+    for (const int hops : {4, 5}) {
+        Home home;
+        for (Duration at = 0s; at < 60s; at += 100ms) home.follow(start + at, 1, 3);
+        for (Duration at = 60s; at < 65s; at += 100ms) home.follow(start + at, 2, hops);
+        EXPECT_TRUE(home.is_away());
+        EXPECT_EQ(home.is_far(), hops == 5);
+    }
 }
 
 TEST(Home, ANodeIsAwayOnlyOnALongerPathToAnotherGatewayAndNotForEver) {

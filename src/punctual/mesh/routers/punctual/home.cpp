@@ -16,6 +16,7 @@ constexpr Duration settling_time = 20s;
 /// The first word of another gateway often comes with a hop count that is out of date.
 constexpr Duration time_to_adopt = 5s;
 constexpr double longer_hops = 0.5;
+constexpr double far_hops = 1.5;
 constexpr double new_path_hops = 2.5;
 
 }  // namespace
@@ -41,5 +42,7 @@ bool Home::follow(Instant now, std::uint8_t gateway, int hops) {
     // In a collapse, paths also change by several hops, and are none the better for it.
     return was_away && change <= -new_path_hops;
 }
+
+bool Home::is_far() const { return away_ && recent_hops_ > usual_hops_ + far_hops; }
 
 }  // namespace punctual::mesh

@@ -14,6 +14,8 @@ public:
     bool follow(Instant now, std::uint8_t gateway, int hops);
     /// Whether the node is on a longer path to another gateway. In some minutes, that becomes its home.
     [[nodiscard]] bool is_away() const { return away_; }
+    /// The same, and by more hops than a fade or a neighbour's restart explains.
+    [[nodiscard]] bool is_far() const;
 
 private:
     Instant followed_at_;

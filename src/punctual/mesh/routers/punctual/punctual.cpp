@@ -18,7 +18,11 @@ constexpr Duration command_head_start = 150ms;
 constexpr double hopeless_share = 0.7;
 constexpr double spare_hopeless_share = 1;
 constexpr Duration short_time = 35ms;
+/// On a longer path to another gateway, time is short below this many times the path's mean.
+constexpr double short_means = 3;
 constexpr double down_hop_ms = 4;
+/// In a crowd, a command that nothing was promised for goes on only if it has this much for each hop.
+constexpr double crowded_down_hop_ms = 7;
 constexpr double last_hop_ms = 1.5;
 
 /// A node must be listening when a command comes, so it puts readings off by claiming extra tries: a valve always,
@@ -26,6 +30,9 @@ constexpr double last_hop_ms = 1.5;
 constexpr double valve_toll = 4;
 constexpr double command_toll = 0.5;
 constexpr Duration command_memory = 3s;
+/// The few ways out of a lost gateway's cell are its valves' ways in too, and the quickest way pays no toll. So there a
+/// relay's waste counts once more for each command a second, up to this many.
+constexpr double most_weighed_commands = 3;
 /// A forecast is too long by about this: a retry takes whichever way is best, and the way down is weighted against
 /// fades.
 constexpr double leniency = 1.3;
@@ -79,10 +86,11 @@ public:
         const bool spare = item.message.is_spare();
         if (spare && up && !congestion_.has_room()) return nullptr;
         if (spare || item.message.has_deadline()) {
+            const double hop_ms = spare && is_crowded() ? crowded_down_hop_ms : down_hop_ms;
             double quickest_ms = std::numeric_limits<double>::max();
             for (const Way& way : outlook.ways) {
                 // The mean of a way down is weighted against fades, and says little of how quick it can be.
-                quickest_ms = std::min(quickest_ms, up ? path_beyond(way).mean_ms : down_hop_ms * way.advert.hops);
+                quickest_ms = std::min(quickest_ms, up ? path_beyond(way).mean_ms : hop_ms * way.advert.hops);
             }
             const Duration least =
                 from_ms((spare ? spare_hopeless_share : hopeless_share) * quickest_ms + last_hop_ms) +
@@ -105,12 +113,13 @@ public:
         Path path = path_through(*best.way, best.chance, merged_ * merged_);
         const std::size_t backlog = outlook.queue.size() - std::min(outlook.queue.size(), most_messages);
         path.mean_ms += queue_ms_per_message * static_cast<double>(backlog);
-        path.extra_tries +=
-            outlook.is_valve ? valve_toll : std::min(valve_toll, command_toll * 1000 * commands_.at(outlook.now));
+        const double commands = 1000 * commands_.at(outlook.now);
+        path.extra_tries += outlook.is_valve ? valve_toll : std::min(valve_toll, command_toll * commands);
         follow_home(outlook);
         const Path ahead = latest_word(outlook);
-        path.waste =
-            ahead.waste + wasted_ms_.at(outlook.now) * strain_.weight(outlook.now, congestion_.in_alarm(outlook.now));
+        const double weight = strain_.weight(outlook.now, congestion_.in_alarm(outlook.now)) *
+                              (home_.is_far() ? 1 + std::min(commands, most_weighed_commands) : 1);
+        path.waste = ahead.waste + wasted_ms_.at(outlook.now) * weight;
         usual_waste_ += usual_waste_gain * (path.waste - usual_waste_);
         mean_ms_ += mean_gain * (path.mean_ms - mean_ms_);
         path.alarm = outlook.now < own_alarm_until_ || hears_of_alarm(outlook);
@@ -128,7 +137,8 @@ public:
                           .chebyshev_bound = chebyshev_bound(delay.moments, flow.q)};
         const Duration time = scaled(flow.deadline - (up ? wired_time : 0ms), leniency);
         if (outlook.pace && *outlook.pace < flow.period * 3 / 4) own_alarm_until_ = outlook.now + alarm_word_life;
-        if (outlook.pace && shedding_.is_shed(outlook.now, {flow, *outlook.pace, congestion_, home_.is_away()})) {
+        if (outlook.pace &&
+            shedding_.is_shed(outlook.now, {flow, *outlook.pace, *report.bound, congestion_, home_.is_away()})) {
             report.verdict = Verdict::shed;
         } else if (report.bound > time) {
             const bool weak =
@@ -145,10 +155,12 @@ private:
         double chance = 1;
     };
 
-    /// A full frame gains nothing by sharing, so its cheapest way is its quickest. While air is plentiful, a message
-    /// with little time is priced as one.
+    /// A full frame gains nothing by sharing, so its cheapest way is its quickest. A message with little time is priced
+    /// as one while air is plentiful, and out of a lost gateway's cell, where all meet on a few relays anyway.
     [[nodiscard]] double load_to_price(std::size_t messages, Duration time) const {
-        return static_cast<double>(time < short_time && congestion_.has_room() ? most_messages : messages);
+        const bool hurries =
+            (time < short_time && congestion_.has_room()) || (home_.is_far() && to_ms(time) < short_means * mean_ms_);
+        return static_cast<double>(hurries ? most_messages : messages);
     }
 
     static bool is_gateway(const Outlook& outlook, const Way& way) {

@@ -25,6 +25,10 @@ constexpr double light_allowance = 1.3;
 /// shows most of its area.
 constexpr Duration away_pace = 200ms;
 constexpr double away_limit = 1.5;
+/// Few of its fast flows can be carried, so the air goes to those with time to spare. One whose bound is this share of
+/// its deadline bears the usual waste, and others by the cube of how much better or worse theirs is.
+constexpr double usual_bound_share = 0.9;
+constexpr double most_away_allowance = 2;
 
 // Loads are shares of a flow's limit. Rates are of pressure per second, and half of all flows move by a pressure of
 // 0.7.
@@ -69,11 +73,18 @@ Duration wait_of(const FlowSpec& flow, Duration shortest, Duration longest) {
 /// A loop is no use in part, so its slow flows go with its fast ones.
 bool is_light(const Shedding::Case& asked) { return asked.pace > light_pace && asked.flow.loop == 0; }
 
+double allowance_of(const Shedding::Case& asked) {
+    if (asked.away) {
+        const double room = usual_bound_share * to_ms(asked.flow.deadline) / to_ms(asked.bound);
+        return std::min(room * room * room, most_away_allowance);
+    }
+    return is_light(asked) && asked.flow.priority < lowest_priority ? light_allowance : 1;
+}
+
 double limit_of(const Shedding::Case& asked) {
     if (asked.away && asked.pace > away_pace) return away_limit;
     const std::uint8_t priority = std::min(asked.flow.priority, lowest_priority);
-    const double allowance = is_light(asked) && priority < lowest_priority ? light_allowance : 1;
-    return (asked.path.overloaded() ? wary_limits : usual_limits).at(priority - 1U) * allowance *
+    return (asked.path.overloaded() ? wary_limits : usual_limits).at(priority - 1U) * allowance_of(asked) *
            std::exp(standing_spread * (standing_of(asked.flow) - 0.5));
 }
 

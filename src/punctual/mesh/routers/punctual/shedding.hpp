@@ -20,7 +20,8 @@ public:
     /// How things stand with one flow.
     struct Case {
         const FlowSpec& flow;
-        Duration pace;  ///< The time between its readings just now.
+        Duration pace;   ///< The time between its readings just now.
+        Duration bound;  ///< The forecast of its delay.
         const Congestion& path;
         bool away = false;  ///< Its gateway is lost, and it takes a longer path to another.
     };
