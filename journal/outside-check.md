@@ -82,6 +82,7 @@ reading or receipt.
 | | 1,005 processes | 922,830 | 0.85 | `not_returned`: 4 flows |
 | | separate machines | 969,540 | 0.87 | |
 | e088da3 | separate machines | 922,060 | 0.83 | `history_time`: 435 readings. `history_status`: 1 change. `not_returned`: 4 flows |
+| 349de5c | separate machines | 970,076 | 0.87 | |
 
 **The run that failed at 459fc97 was not repeated.** Simulations ran beside it, and the load reached 322 on 32 cores in its calm minute. Four flows were each marked twice then, and came back
 60 s after the first of the two, at 238 to 242 s where the rule asks for 234. That fits the wait against chatter, which also delays about half of the swarm's late flows. It ends early
@@ -115,9 +116,13 @@ The manual did not say which gateway takes which fault on separate machines, or 
 is now written out. It may differ from the earlier runs' in those points.
 
 **A gateway that woke from a pause believed its own clock.** That was a day behind. No peer had answered for 3 s, so the median was of one clock, with no
-error, and 435 readings that had waited in its sockets were labelled a day early. One of them had been acknowledged.
+error, and 435 readings that had waited in its sockets were labelled a day early. One of them had been acknowledged. A peer's last answer now counts until there is a newer (1917db2).
 
-**Two controllers marked a flow in the same microsecond,** with different reasons. A status row's serial was its time, so history kept one of the two.
+**Two controllers marked a flow in the same microsecond,** with different reasons. A status row's serial was its time, so history kept one of the two. Its lowest bit is now the controller's role (349de5c).
 
 **Four flows of one reading a second came back 2 to 9 s late.** Deliveries fell by 18% from 205 to 210 s, when no fault was played. The devices' machine was
 89% busy, which is the likely cause, but that was not traced. Each flow was marked some 20 to 35 s after its last mark, so the wait against chatter was at its longest, although none missed after 214 s.
+The calm that ends that wait is now 15 s at most, unless the mark was for an outage (349de5c).
+
+The run at 349de5c played the same pause on the same wrong clock, so it confirms the first fix. It says little of the other two: a tie is rare, and that
+devices' machine was only 73% busy. Each of the three has a test of its own.
