@@ -110,7 +110,7 @@ TEST(Packets, TheLargestCommandAndTheFullestOfferFitAFrame) {
     Packet command{.has_advert = true,
                    .messages = {{.kind = Kind::command, .whole_serial = true, .payload = Payload(max_payload_bytes)}}};
     EXPECT_LE(encoded_bits(command), max_body_bits);
-    Packet offer{.has_advert = true, .hello = Hello{}};
+    Packet offer{.advert = {.pulse = {1, 1}}, .has_advert = true, .hello = Hello{.suspicion = {1, 1}, .gone = {1, 1}}};
     offer.offers.resize(most_offers);
     offer.peers.resize(most_peers);
     EXPECT_LE(encoded_bits(offer), max_body_bits);

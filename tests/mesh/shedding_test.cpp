@@ -128,8 +128,8 @@ TEST(Shedding, OnlyALostGatewaysLightFlowsAreSpared) {
 
 TEST(Shedding, ALostGatewaysFastFlowsStayIfTheyHaveTimeToSpare) {
     const Duration deadline = sensor_flow.deadline;
-    EXPECT_EQ(play({.bound = deadline / 2, .overload_waste = 0.9, .away = true}), Spell{});
-    EXPECT_TRUE(play({.bound = deadline / 2, .overload_waste = 0.9}).left);
+    EXPECT_EQ(play({.bound = deadline / 2, .overload_waste = 1.12, .away = true}), Spell{});
+    EXPECT_TRUE(play({.bound = deadline / 2, .overload_waste = 1.12}).left);
     EXPECT_TRUE(play({.bound = deadline * 5 / 4, .overload_waste = 0.45, .away = true}).left);
     EXPECT_EQ(play({.bound = deadline * 5 / 4, .overload_waste = 0.45}), Spell{});
 }

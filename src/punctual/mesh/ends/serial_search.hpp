@@ -26,8 +26,8 @@ public:
         }
         saved_ = std::min(saved_ + tries_a_message, most_saved);
         const Serial tries = far ? std::min(saved_, most_pages) : tries_a_message;
-        // Only upwards, so that a tag which fits by chance gives too low a serial. That loses one reading, where too
-        // high a serial would shut out the next ones.
+        // Only upwards, so that a tag which fits by chance gives too low a serial, unless more have overtaken it than
+        // its rate allows. Too high a serial would shut out the flow's next readings.
         const Serial lowest = latest - std::min(latest, most_overtakers);
         const Serial first = lowest + (message.serial - lowest) % serial_page;
         for (Serial serial = first; serial < first + tries * serial_page; serial += serial_page) {

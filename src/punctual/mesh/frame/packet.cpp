@@ -112,7 +112,10 @@ void put_hello(auto& out, const Hello& hello, Pulse own) {
     out.put(hello.root_channels.to_ulong(), channel_count);
     out.put(hello.epoch, 24);
     out.put(static_cast<std::uint64_t>(hello.uptime / uptime_unit), 40);
-    for (const Pulse pulse : {own, hello.suspicion, hello.gone}) out.put_bytes(std::array{pulse.gateway, pulse.tick});
+    for (const Pulse pulse : {own, hello.suspicion, hello.gone}) {
+        out.put_flag(pulse != Pulse{});
+        if (pulse != Pulse{}) out.put_bytes(std::array{pulse.gateway, pulse.tick});
+    }
 }
 
 Hello take_hello(BitReader& in, Pulse& own) {
@@ -120,7 +123,8 @@ Hello take_hello(BitReader& in, Pulse& own) {
                 .root_channels = in.take(channel_count),
                 .epoch = in.take<std::uint32_t>(24),
                 .uptime = uptime_unit * in.take<std::int64_t>(40)};
-    for (Pulse* pulse : {&own, &hello.suspicion, &hello.gone}) *pulse = {in.take_byte(), in.take_byte()};
+    for (Pulse* pulse : {&own, &hello.suspicion, &hello.gone})
+        *pulse = in.take_flag() ? Pulse{in.take_byte(), in.take_byte()} : Pulse{};
     return hello;
 }
 

@@ -11,10 +11,10 @@ constexpr Duration advert_gap = 25ms;
 /// A change in the queue by this many messages is advertised at once.
 constexpr std::size_t queue_step = 4;
 constexpr Duration rate_memory = 250ms;
-constexpr double busy_frames_per_s = 10;
-constexpr double bare_share = 0.6;
+constexpr double busy_frames_per_s = 4;
+constexpr double bare_share = 0.75;
 /// A gateway's state seldom changes.
-constexpr double root_bare_share = 0.9;
+constexpr double root_bare_share = 0.95;
 /// After a change of rank, every acknowledgement tells it.
 constexpr Duration news_time = 300ms;
 constexpr Duration probe_time = 15ms;

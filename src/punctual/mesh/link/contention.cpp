@@ -7,7 +7,7 @@ namespace punctual::mesh {
 namespace {
 
 constexpr double rest_ms = 1;
-constexpr double busy_rest_ms = 2.2;
+constexpr double busy_rest_ms = 2.75;
 constexpr double rest_growth = 1.5;
 constexpr double first_exponent = 2;
 constexpr double retry_exponent = 3;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration rate_memory = 500ms;
 /// The time that a message keeps for the rest of its way: enough for about 99 in 100.
-constexpr double need_per_mean = 2;
+constexpr double need_per_mean = 1.8;
 constexpr double need_per_root = 4.3;
 /// If a slow path stopped the holding, frames would multiply and slow it further. So no hop counts for more than this.
 constexpr double most_hop_ms = 6.8;
@@ -80,9 +80,9 @@ Instant Holding::release(const Outlook& outlook, double mean_ms, bool crowded) c
         for_own = std::min(for_own,
                            item.arrived + std::min(longest_own_hold, scaled(slack, std::max(share, own_slack_share))));
     }
-    if (relayed_frames_.at(now) * to_ms(for_others - now) >= least_expected_frames) return for_others;
+    const bool others_likely = relayed_frames_.at(now) * to_ms(for_others - now) >= least_expected_frames;
     const Instant next_own = own_at_ + own_gap_ + 500us;
-    return next_own > now && next_own <= for_own ? next_own : now;
+    return std::max(others_likely ? for_others : now, next_own <= for_own ? next_own : now);
 }
 
 }  // namespace punctual::mesh

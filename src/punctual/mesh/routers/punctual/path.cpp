@@ -24,9 +24,9 @@ constexpr double byte_ms = 0.032;
 /// How far the saving from a shared frame is believed. Above 1, a longer path could look cheaper than its own tail.
 constexpr double sharing_belief = 0.97;
 /// Estimates of `chance` are noisy, and taking them at face value scatters traffic over too many relays.
-constexpr double chance_belief = 0.48;
-/// A command does better to try again than to go round: the way round is as crowded, and less is known of it.
-constexpr double down_chance_belief = 0.4;
+constexpr double chance_belief = 0.6;
+/// Commands share no frames, so scattering them costs less.
+constexpr double down_chance_belief = 0.7;
 // The fast terms are stale by the time they are used. These slow ones keep a message from wandering after them.
 constexpr double rank_ms_per_hop = 0.8;
 constexpr double down_detour_ms = 6;

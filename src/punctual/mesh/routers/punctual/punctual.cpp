@@ -39,7 +39,7 @@ constexpr double leniency = 1.3;
 /// An offer stands for seconds, and a fade costs a command far more than a failed try.
 constexpr double down_outage_weight = 6;
 constexpr double least_chance = 0.02;
-constexpr double uncrowded_chance = 0.85;
+constexpr double uncrowded_chance = 0.8;
 
 constexpr double fill_gain = 0.14;
 constexpr double mean_gain = 0.22;
@@ -50,7 +50,7 @@ constexpr Duration waste_memory = 250ms;
 /// Above this waste, a path that is too slow is called busy.
 constexpr double busy_waste = 0.1;
 /// Above this waste, air matters more than a quick receipt.
-constexpr double crowded_waste = 0.02;
+constexpr double crowded_waste = 0.01;
 constexpr double usual_waste_gain = 0.03;
 
 /// The default router. It sends each try along the path that costs the least air, holds messages back to fill frames,
@@ -78,7 +78,9 @@ public:
     }
     void on_late(std::size_t readings) override { strain_.on_late(readings); }
     void on_wasted(Instant now, Duration time) override { wasted_ms_.add(now, to_ms(time)); }
-    Instant hold_until(const Outlook& outlook) override { return holding_.release(outlook, mean_ms_, is_crowded()); }
+    Instant hold_until(const Outlook& outlook) override {
+        return holding_.release(outlook, mean_ms_, is_crowded() || congestion_.in_alarm(outlook.now));
+    }
     [[nodiscard]] bool is_crowded() const override { return usual_waste_ >= crowded_waste; }
 
     const Way* choose(const Outlook& outlook, const Queued& item) override {

@@ -11,8 +11,8 @@ namespace punctual::mesh {
 namespace {
 
 /// Of priorities 1 to 3. On an overloaded path they are lower, and priorities count for more.
-constexpr std::array<double, lowest_priority> usual_limits{0.87, 0.68, 0.6};
-constexpr std::array<double, lowest_priority> wary_limits{0.8, 0.43, 0.13};
+constexpr std::array<double, lowest_priority> usual_limits{1.17, 0.95, 0.81};
+constexpr std::array<double, lowest_priority> wary_limits{0.92, 0.54, 0.13};
 /// The highest standing bears e to this power times as much as the lowest.
 constexpr double standing_spread = 0.25;
 
