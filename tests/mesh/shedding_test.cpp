@@ -51,7 +51,7 @@ Spell play(const Story& story) {
         }
         const double since = at < story.overload_lasts ? story.overload_waste : story.waste_after;
         path.observe(now, at < 0s ? story.waste_before : since, false);
-        if (!shedding.is_shed(now, {story.flow, story.pace, story.bound, path, story.away})) continue;
+        if (!shedding.is_shed(now, {story.flow, story.pace, story.bound, path, story.away, story.away})) continue;
         spell = {spell.left.value_or(at), at};
     }
     return spell;
@@ -145,14 +145,19 @@ TEST(Shedding, FlowsTakeABetterPathOneByOneThoughTheAlarmGoesOn) {
     EXPECT_GT(returns.size(), 15U);
 }
 
-TEST(Home, ANodeIsFarOnlyOnAPathThatIsTwoHopsLonger) {
-    for (const int hops : {4, 5}) {
-        Home home;
-        for (Duration at = 0s; at < 60s; at += 100ms) home.follow(start + at, 1, 3);
-        for (Duration at = 60s; at < 65s; at += 100ms) home.follow(start + at, 2, hops);
-        EXPECT_TRUE(home.is_away());
-        EXPECT_EQ(home.is_far(), hops == 5);
-    }
+TEST(Home, ANodeIsEvacuatedOnlyFromADeathUntilItIsHomeAgain) {
+    Home home;
+    Instant now = start;
+    const auto evacuated_after = [&](Duration time, std::uint8_t gateway, int hops) {
+        for (const Instant until = now + time; now < until; now += 100ms) home.follow(now, gateway, hops);
+        return home.is_evacuated();
+    };
+    EXPECT_FALSE(evacuated_after(60s, 1, 3));
+    home.on_death();
+    EXPECT_TRUE(evacuated_after(60s, 2, 9));
+    EXPECT_FALSE(evacuated_after(20s, 1, 3));
+    EXPECT_FALSE(evacuated_after(5s, 2, 9));
+    EXPECT_TRUE(home.is_away());
 }
 
 TEST(Home, ANodeIsAwayOnlyOnALongerPathToAnotherGatewayAndNotForEver) {

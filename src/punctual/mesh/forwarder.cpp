@@ -223,9 +223,11 @@ const Way* Forwarder::choose(Instant now, const Queued& item, const Ways& ways) 
 Advert Forwarder::summarise(Instant now, Direction direction, const Ways& ways) {
     if (ways.empty()) return {};
     router_->on_late(queue_.take_late_readings());
+    Outlook seen = outlook(now, direction, ways);
+    seen.gateway_died = !topology_.uplinks().news().gone(now).empty();
     return {.rank = static_cast<Rank>(std::min(std::round(rank_through(ways.front())), no_rank - 1.0)),
             .hops = std::min<std::uint8_t>(ways.front().advert.hops + 1, max_hops),
-            .state = router_->summarise(outlook(now, direction, ways))};
+            .state = router_->summarise(seen)};
 }
 
 std::optional<PathReport> Forwarder::assess(Instant now, const FlowSpec& flow, std::optional<Duration> pace) {

@@ -19,6 +19,7 @@ struct Outlook {
     Direction direction = Direction::up;
     std::span<const Way> ways;
     std::span<const Queued> queue;
+    bool gateway_died = false;  ///< There is recent news of it. Only `summarise` is told.
     bool is_valve = false;
     /// When a flow of readings is assessed, the time between them just now.
     std::optional<Duration> pace;

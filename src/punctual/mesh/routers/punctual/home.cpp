@@ -16,7 +16,6 @@ constexpr Duration settling_time = 20s;
 /// The first word of another gateway often comes with a hop count that is out of date.
 constexpr Duration time_to_adopt = 5s;
 constexpr double longer_hops = 0.5;
-constexpr double far_hops = 1.5;
 constexpr double new_path_hops = 2.5;
 
 }  // namespace
@@ -36,13 +35,12 @@ bool Home::follow(Instant now, std::uint8_t gateway, int hops) {
     if (gateway != 0) {
         away_ = known_for_ > settling_time && gateway != gateway_ && hops > usual_hops_ + longer_hops;
         if (gateway == gateway_ || away_) tied_at_ = now;
+        if (gateway == gateway_) bereft_ = false;
         if (now - tied_at_ >= time_to_adopt) gateway_ = gateway;
     }
     follow_average(usual_hops_, hops, elapsed, away_ ? away_memory : usual_memory);
     // In a collapse, paths also change by several hops, and are none the better for it.
     return was_away && change <= -new_path_hops;
 }
-
-bool Home::is_far() const { return away_ && recent_hops_ > usual_hops_ + far_hops; }
 
 }  // namespace punctual::mesh

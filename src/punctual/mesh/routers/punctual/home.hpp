@@ -12,10 +12,11 @@ class Home {
 public:
     /// Returns whether the node was away, and its path has just become much shorter. A `gateway` of 0 is unknown.
     bool follow(Instant now, std::uint8_t gateway, int hops);
+    void on_death() { bereft_ = true; }
     /// Whether the node is on a longer path to another gateway. In some minutes, that becomes its home.
     [[nodiscard]] bool is_away() const { return away_; }
-    /// The same, and by more hops than a fade or a neighbour's restart explains.
-    [[nodiscard]] bool is_far() const;
+    /// The same, after news of a gateway's death. Fades and crowds also send a few nodes away.
+    [[nodiscard]] bool is_evacuated() const { return away_ && bereft_; }
 
 private:
     Instant followed_at_;
@@ -25,6 +26,7 @@ private:
     double usual_hops_ = 0;
     std::uint8_t gateway_ = 0;
     bool away_ = false;
+    bool bereft_ = false;  ///< It has heard of a death since it last reached `gateway_`.
 };
 
 }  // namespace punctual::mesh

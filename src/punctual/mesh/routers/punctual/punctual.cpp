@@ -120,7 +120,7 @@ public:
         follow_home(outlook);
         const Path ahead = latest_word(outlook);
         const double weight = strain_.weight(outlook.now, congestion_.in_alarm(outlook.now)) *
-                              (home_.is_far() ? 1 + std::min(commands, most_weighed_commands) : 1);
+                              (home_.is_evacuated() ? 1 + std::min(commands, most_weighed_commands) : 1);
         path.waste = ahead.waste + wasted_ms_.at(outlook.now) * weight;
         usual_waste_ += usual_waste_gain * (path.waste - usual_waste_);
         mean_ms_ += mean_gain * (path.mean_ms - mean_ms_);
@@ -139,8 +139,8 @@ public:
                           .chebyshev_bound = chebyshev_bound(delay.moments, flow.q)};
         const Duration time = scaled(flow.deadline - (up ? wired_time : 0ms), leniency);
         if (outlook.pace && *outlook.pace < flow.period * 3 / 4) own_alarm_until_ = outlook.now + alarm_word_life;
-        if (outlook.pace &&
-            shedding_.is_shed(outlook.now, {flow, *outlook.pace, *report.bound, congestion_, home_.is_away()})) {
+        if (outlook.pace && shedding_.is_shed(outlook.now, {flow, *outlook.pace, *report.bound, congestion_,
+                                                            home_.is_away(), home_.is_evacuated()})) {
             report.verdict = Verdict::shed;
         } else if (report.bound > time) {
             const bool weak =
@@ -160,8 +160,8 @@ private:
     /// A full frame gains nothing by sharing, so its cheapest way is its quickest. A message with little time is priced
     /// as one while air is plentiful, and out of a lost gateway's cell, where all meet on a few relays anyway.
     [[nodiscard]] double load_to_price(std::size_t messages, Duration time) const {
-        const bool hurries =
-            (time < short_time && congestion_.has_room()) || (home_.is_far() && to_ms(time) < short_means * mean_ms_);
+        const bool hurries = (time < short_time && congestion_.has_room()) ||
+                             (home_.is_evacuated() && to_ms(time) < short_means * mean_ms_);
         return static_cast<double>(hurries ? most_messages : messages);
     }
 
@@ -218,6 +218,7 @@ private:
 
     void follow_home(const Outlook& outlook) {
         const Advert& parent = outlook.ways.front().advert;
+        if (outlook.gateway_died) home_.on_death();
         if (!home_.follow(outlook.now, parent.pulse.gateway, parent.hops + 1)) return;
         strain_ = {};
         congestion_.forget();

@@ -74,7 +74,7 @@ Duration wait_of(const FlowSpec& flow, Duration shortest, Duration longest) {
 bool is_light(const Shedding::Case& asked) { return asked.pace > light_pace && asked.flow.loop == 0; }
 
 double allowance_of(const Shedding::Case& asked) {
-    if (asked.away) {
+    if (asked.evacuated) {
         const double room = usual_bound_share * to_ms(asked.flow.deadline) / to_ms(asked.bound);
         return std::min(room * room * room, most_away_allowance);
     }

@@ -23,7 +23,8 @@ public:
         Duration pace;   ///< The time between its readings just now.
         Duration bound;  ///< The forecast of its delay.
         const Congestion& path;
-        bool away = false;  ///< Its gateway is lost, and it takes a longer path to another.
+        bool away = false;       ///< It takes a longer path than usual, to another gateway.
+        bool evacuated = false;  ///< That is because its own has died, so its whole cell does.
     };
 
     bool is_shed(Instant now, const Case& asked);
