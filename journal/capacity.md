@@ -149,3 +149,62 @@ Both parts are kept. Two more seeds gave short counters the same 0.016.
 The first search took 3 bits of the serial and looked both ways from the latest. At the peak 1.3% of readings needed a wrong try, and each such try fits once in 2^32.
 A serial that is too high would have been handed over out of order and shut out the next readings. So the search now only rises, from 12 back, and a reading
 that more could overtake is not brief. That took a fourth bit, and cost nothing that I could measure (0.862 against 0.860 on seeds 3 and 4).
+A reading can still get a wrong serial, about once in 16 months of a heavy alarm: [formats-radio.md](../docs/formats-radio.md) has the two ways.
+
+## After that, the second ring is the limit
+
+Readings' frames with 330 sensors on site 12 and no shedding. Gateways now have air to spare, and the hop into the first ring has none.
+
+| hops out | tries that succeed | messages a frame | a reading stays | readings that run out of time there |
+|---|---|---|---|---|
+| 1 | 77% | 5.6 | 16 ms | 1,810 |
+| 2 | 58% | 4.1 | 21 ms | 3,793 |
+| 3 | 63% | 2.4 | 15 ms | 1,272 |
+| 4 | 67% | 1.7 | 11 ms | 168 |
+
+The worst uneven layouts are the same thing, narrower. Sites 22 and 23 have 19 and 15 nodes in their two first rings, where an even site has about 55,
+and hold only 0.8 to 0.86 when quiet. They need a gateway or repeaters.
+
+Other plants shed what they could carry. The first 3 s of an alarm waste the most, flows leave then, and the mesh that has since learnt is held to the
+lower limits for the rest of it. Uneven site 11 stayed at 0.85, and with shedding off rose from 0.90 to 0.94. So the limits went up by about a third.
+Shedding off is no answer: valves fell from 0.98 to 0.92.
+
+One run's share varies by 0.02 to 0.05, so I varied 20 to 36 things at once, at random, over 240 to 310 runs, and regressed. That gives each effect to about 0.005.
+Differences are in promised share, on sites that are overloaded or uneven.
+
+| design | effect | kept |
+|---|---|---|
+| bare acknowledgements 75% of the time, not 48% | +0.02 | yes, and from 4 frames a second |
+| believe more of a link's chance, up and down | +0.01 to +0.02, and valves +0.02. A third screen showed nothing upwards | yes |
+| keep less time for the rest of the path | +0.01 to +0.02 | a little. With more, and higher limits, more flows went over their 5% |
+| a relay also waits for its own next reading; an alarm counts as a crowd | +0.006; valves +0.008. Barely above the noise | yes |
+| call a path overloaded only at a third more waste | about +0.01, but priority 3 gains on priority 2 | no |
+| short counters after tagged acknowledgements too | +0.007 in one test and -0.009 in another | no |
+| two readings of a flow under one tag, for sources within 2, 3 or 4 hops (tried as flows of half the rate and 70 ms) | -0.04, -0.03 and -0.09. The first reading's 50 ms were what relays filled frames with | no |
+| rings 2, 3 or 4 on the gateway's channels, which are the less used | -0.007 to -0.14 | no |
+| gateways listen on 6 or 5 channels, to leave more for the rings | -0.03 and -0.14 | no |
+| prefer weak direct links to a gateway, or keep 12 parents | none | no |
+| raise the busy threshold by as much as the power is lowered | +0.003 | no |
+| readings near their deadline back off less, take the quickest way, or have a busy threshold 3 dB higher | +0.003, +0.003 and -0.017 | no |
+| with 2 or 4 radios, send commands from fixed ones | none with 2, and -0.04 to +0.01 with 4 | no |
+
+Before version 3 (06b941e) and after all of this (abc640b), on run seeds that chose nothing. Uneven sites 16, 17, 19, 20, 22, 24 and 25 and
+all of 11 to 15 were among those that did. No promise was broken.
+
+| plants | before | after |
+|---|---|---|
+| three even sites at their peak | 0.755 | 0.891 |
+| uneven layouts 11 to 15 | 0.826 | 0.911 |
+| uneven layouts 16 to 26, and their valves | 0.712, 0.872 | 0.766, 0.881 |
+| full-size uneven layouts 5 and 6, and their valves | 0.625, 0.779 | 0.711, 0.815 |
+| uneven traffic | 0.792 | 0.857 |
+| 4, 2 and 1 radios | 0.663, 0.066, 0.004 | 0.822, 0.067, 0.003 |
+
+On Marrowind, over seeds 1 to 3, the peak went from 17,600 to 20,400 messages/s. The better baseline's is now 10,700, since it has the shorter frames too. **So the ratio is 1.90,
+and the aim is still missed.** Two radios are no better: such a gateway is away sending commands for a third of the tries to it.
+
+The costs:
+- Messages take less air and upkeep the same, so its share in the alarm rose from 4.4-5.0% to 5.2-5.8%. A path now counts as crowded at half the waste,
+  and a hello leaves out empty pulses. The first alone gave 4.9 to 5.1%, which is on the target's edge. Receipts within D fell from 36% to 32% in the alarm, and from 44% to 40% when quiet.
+- Valves in a 60 s `unit-alarm` went from 0.997 to 0.993 on Marrowind, and from 0.851 to 0.842 on site 21. In `crash-in-alarm` they have 0.943, against 0.949 just before the limits rose.
+- The cold start of 300 sensors in earshot of each other goes badly on about one seed in 40, before and after. The worst of 56 seeds had 0.88 before, and 0.64 with version 3.

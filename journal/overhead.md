@@ -38,7 +38,7 @@ Over the whole alarm, routine beacons at a quarter of their pace on a crowded pa
 them off and saves nothing in the long run, where they take about 0.4%.
 
 The price is late news of a command's outcome. On Marrowind when quiet, with "crowded" meaning a waste over 0, 0.01,
-0.025 and 0.05, the receipts within D were 18%, 35%, 41% and 42%, against 59% before. I took 0.02.
+0.025 and 0.05, the receipts within D were 18%, 35%, 41% and 42%, against 59% before. I took 0.02, and 0.01 once frames were shorter ([capacity.md](capacity.md)).
 
 What I had not foreseen is that a lost bundle is three misses running, which marks a young flow. A false bare
 acknowledgement loses roughly one frame in 100,000. Sending each bundle twice would undo the gain, and a bundle that repeats
