@@ -205,6 +205,8 @@ and the aim is still missed.** Two radios are no better: such a gateway is away 
 
 The costs:
 - Messages take less air and upkeep the same, so its share in the alarm rose from 4.4-5.0% to 5.2-5.8%. A path now counts as crowded at half the waste,
-  and a hello leaves out empty pulses. The first alone gave 4.9 to 5.1%, which is on the target's edge. Receipts within D fell from 36% to 32% in the alarm, and from 44% to 40% when quiet.
+  and a hello leaves out empty pulses. **Marrowind's seeds 1 to 5 still take 5.1 to 5.4% at abc640b, so the 5% is now missed.** Halving that waste again and putting
+  off routine probes in a crowd gave 4.9% on three seeds. That was not kept: it makes receipts slower still, and its effect on healing was not measured.
+  Receipts within D fell from 36% to 31% in the alarm, and from 44% to 40% when quiet.
 - Valves in a 60 s `unit-alarm` went from 0.997 to 0.993 on Marrowind, and from 0.851 to 0.842 on site 21. In `crash-in-alarm` they have 0.943, against 0.949 just before the limits rose.
 - The cold start of 300 sensors in earshot of each other goes badly on about one seed in 40, before and after. The worst of 56 seeds had 0.88 before, and 0.64 with version 3.
