@@ -137,3 +137,70 @@ one of the two then moved to the best. That promised 3 to 4 dB.
 It also made the fourth sensor and a fifth feasible more often, given the 90 s of a run without the gateway, and did not get them back in 5 s.
 
 At a89f855 the pilot's `herd` scores 97.5% over seeds 1 to 300, and its five seeds pass, so its test can fail CI again.
+
+## Where the `herd` share goes
+
+On Marrowind at 06b941e, seed 1, 0.296 of all messages were not both promised and on time.
+
+| part | share of all | mostly |
+|---|---|---|
+| the herd, during the outage | 0.230 | shed: 13 of its 150 flows were carried |
+| the herd, after the gateway's return | 0.048 | shed, and `budget_spent`: the move cost a flow about 40 misses of 100, and a return needs 42 left |
+| the cell's valves | 0.011 | `path_too_slow`, at 10 to 15 hops |
+| the rest | 0.007 | |
+
+"The bottleneck is the path" was only half true. The relays out of the cell sent 60 to 100 frames a second, and 128 unpromised commands a second
+came down the same corridors. Readings still went out of their way to share frames, although all meet on those relays anyway. And shedding chose by
+standing, though flows of up to 8 hops were on time and those of 12 were not.
+
+Each figure is the mean share over the 48 s after a death in an alarm, in five runs on four sites. Noise is about 0.006.
+
+| design | share |
+|---|---|
+| before | 0.524 |
+| an early mark, no unpromised commands over 7 hops, and frames at least 20 ms apart | 0.547 |
+| and limits by the cube of D over the bound | 0.565 |
+| or by hops, or by rank, in place of the bound | 0.558 to 0.571; 0.546 |
+| by the bound, and readings take the quickest way | 0.591 to 0.598 |
+| and more belief in a link's chance, more weight on waste, no holding, or no weight on rank | 0.591 to 0.602 |
+| without the 20 ms between frames (not kept) | 0.583, and in a later pair 0.595 against 0.592 |
+| with the unpromised commands again | 0.568 |
+
+The quickest way pays no toll, so valves lose. Taking it on every slow path cost those of an uneven site 0.06 to 0.12 in an alarm. Relays with commands
+therefore count their waste for more, which on `marrowind-1000` took the valves from 0.93 to 0.97 and cost 0.02 of the share. At first all this held for any node
+on a longer path to another gateway. That cost a plain alarm 15 held flows over seven seeds, so it now needs news of a death.
+
+As kept, at 88587e6, against the same commit with these rules off:
+
+| plant, scenario, seeds | share before | after | valves before | after |
+|---|---|---|---|---|
+| Marrowind, `herd`, 1 to 3 | 0.713 | 0.747 | 0.908 | 0.906 |
+| site seed 23, `herd`, 1 and 2 | 0.695 | 0.732 | 0.912 | 0.907 |
+| site seed 21 at half scale, `herd`, 1 and 2 | 0.665 | 0.691 | 0.814 | 0.829 |
+| site seed 22 at half scale, uneven, `herd`, 1 | 0.485 | 0.522 | 0.766 | 0.817 |
+| `marrowind-1000`, `herd`, 1 to 4 | 0.820 | 0.846 | 0.959 | 0.935 |
+| Marrowind, `crash-in-alarm`, 1 and 2 | 0.942 | 0.947 | 0.951 | 0.952 |
+
+| `measure_failover`, seeds 1 to 3 | owed flows back in 5 s, before | after | all, before | after |
+|---|---|---|---|---|
+| `marrowind-1000`, `herd` | 80.0% | 86.0% | 362 of 502 | 389 of 500 |
+| `marrowind-1000`, `crash-in-alarm` | 92.0% | 93.8% | 492 of 549 | 520 of 549 |
+| Marrowind, `crash-in-alarm` | 82.7% | 87.5% | 900 of 1,455 | 982 of 1,458 |
+
+**Both the 0.80 and the 95% are still missed.** The last row also had one message of 655,205 miss in replication, which was not traced. An earlier form of
+the rules took site seed 21's `herd` from 84% to 77%. Where a cell's valves can be reached at all, they pay about 0.025 for the readings.
+
+None of these helped:
+
+| design | result |
+|---|---|
+| fewer beacons and probes after a move | the same share, more chatter, and no more flows back in 5 s |
+| no wariness for 30 s after the return; a quicker or slower return; no search for better ways by shed flows | within noise, or worse |
+| tables of 100 neighbours, as a test | the same, so the return does not suffer from forgotten links |
+| fast flows leave at the move, all or by their bounds; those of high standing wait 4 s | 70 to 84% back on `marrowind-1000`, against 81% |
+| slow flows are marked at their first or second miss after a death, so that the mark ends sooner | 80 to 87%, against 81 to 89% |
+| cheaper ways down are passed on in 100 ms after a death | as many valves late |
+
+Two faults were found and not mended. An alarm that begins 10 s after a gateway's return gets 0.89, and one 45 s after it 0.99; what heals in between is
+not known. And if the gateway is first switched on 80 s after its devices, an alarm 10 s later gets 0.70. They chose their channels without knowing its own,
+which is the likely cause.
