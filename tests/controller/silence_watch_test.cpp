@@ -85,6 +85,11 @@ TEST(SilenceWatch, ALostReadingMayHaveBeenSentLateAlthoughItsNeighboursKeptThePa
         EXPECT_TRUE(one_miss(flow).lost(1, 61995ms, 62200ms).nothing_until(62200ms).marked_for(63s));
 }
 
+TEST(SilenceWatch, TheFirstMissMayBeOneThatIsNotYetKnown) {
+    EXPECT_FALSE(News(bursting).nothing_until(60s).marked_for(61900ms));
+    EXPECT_TRUE(News(bursting).nothing_until(60s).marked_for(62s));
+}
+
 TEST(SilenceWatch, AFastFlowBearsALossThatCannotReachASecondSlice) {
     const auto marked_after = [](int lost) {
         News news(bursting);

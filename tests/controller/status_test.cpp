@@ -335,6 +335,25 @@ TEST_F(Status, AFlowThatWasMarkedForMissesWaitsAgainstChatterForFifteenSecondsAt
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
+TEST_F(Status, AReadingThatWaitsBehindAGapDoesNotPutOffTheMarkForIt) {
+    admit(seat, pressure);
+    FlowSpec& spec = directory.flows[number(pressure)].spec;
+    spec.deadline = 3s;
+    ++directory.version;
+    tell(wire::DirectoryUpdate{directory});
+    run_clean(10, 1s);
+    ASSERT_EQ(seat.controller.status(pressure).deadline, 3s);
+    repeat(3, 1s, [&](int) {
+        sample(pressure, std::nullopt);
+        prove(pressure);
+    });
+    // The third slice began a second ago.
+    run_clean(2, 1s);
+    prove(pressure);
+    run_for(250ms);
+    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+}
+
 TEST_F(Status, TwoControllersThatMarkAFlowAtOneInstantWriteRowsWithDifferentSerials) {
     Seat& standby = add({pressure, valve}, {.role = ControllerRole::standby});
     admit(seat, pressure);

@@ -50,6 +50,14 @@ TEST_P(SampledPath, IsCoveredByChebyshevAndFollowedCloselyByTheGammaBound) {
 INSTANTIATE_TEST_SUITE_P(OfAnyLength, SampledPath,
                          testing::Combine(testing::Values(1, 3, 8), testing::Values(0.95, 0.7, 0.3)));
 
+TEST(Bounds, APerfectAndSteadyLinkTakesOneTry) {
+    for (const double chance : {1.0, 1 + 1e-7}) {
+        const Moments delay = until_success({3, 0}, chance);
+        EXPECT_EQ(chebyshev_bound(delay, 0.99), 3ms);
+        EXPECT_NEAR(to_ms(gamma_bound({.moments = delay, .least_ms = 3}, 0.99)), 3, 0.01);
+    }
+}
+
 TEST(Chebyshev, IsMetExactlyByTheWorstDistribution) {
     // 10 ms with chance 0.99, and otherwise 110 ms.
     EXPECT_EQ(chebyshev_bound({.mean = 11, .variance = 99}, 0.99), 110ms);

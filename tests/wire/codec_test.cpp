@@ -27,6 +27,11 @@ TEST(Codec, ExtremeValuesComeBack) {
     expect_round_trip(Payload(max_payload_bytes, 7));
 }
 
+TEST(Codec, ATimeThatIsOutOfRangeIsSentAsTheNearestThatIsNot) {
+    EXPECT_EQ(encoded(Duration::min()), encoded(Duration{-codec::max_ticks}));
+    EXPECT_EQ(encoded(Duration::max()), encoded(Duration{codec::max_ticks}));
+}
+
 TEST(Codec, EveryCutOrLengthenedMessageIsRejected) {
     const Directory directory{7, {{"GW-1", Address{1}, Role::gateway}}, {{"PT-1.PV", "loop", {.q = 0.99}}}};
     Buffer bytes;
@@ -43,7 +48,7 @@ TEST(Codec, ValuesOutOfRangeAreRejected) {
     EXPECT_FALSE(decode<std::uint16_t>(encoded(65536U)));
     EXPECT_FALSE(decode<bool>(encoded(2U)));
     EXPECT_FALSE(decode<Direction>(encoded(2U)));
-    EXPECT_FALSE(decode<Instant>(encoded(never)));
+    EXPECT_FALSE(decode<Instant>(encoded(codec::max_ticks + 1)));
     EXPECT_FALSE(decode<Payload>(encoded(Buffer(max_payload_bytes + 1))));
     EXPECT_FALSE(decode_message<wire::ToPeer>(Buffer{wire_version, 99}));
     EXPECT_FALSE(decode_message<wire::ToPeer>(Buffer{wire_version + 1, 2, 0}));

@@ -129,14 +129,17 @@ void ReadingFlow::settle(Lookout& lookout) {
             waiting_.erase(waiting_.begin());
         } else if (first_offered_ &&
                    ((next_ && first_offered_->next_serial <= *next_) ||
-                    (first == nullptr && lookout.passed(first_offered_->came + longest_wait(spec()))))) {
+                    ((first == nullptr || (next_ && first_offered_->next_serial <= first->arrival.serial)) &&
+                     lookout.passed(first_offered_->came + longest_wait(spec()))))) {
             if (!next_ || first_offered_->next_serial >= *next_) {
                 skip_to(first_offered_->next_serial, {first_offered_->sent_after, first_offered_->came});
                 advance(first_offered_->next_serial, first_offered_->sent_after);
             }
             first_offered_ = std::exchange(last_offered_, std::nullopt);
         } else {
-            silence().account_until(settled_until_);
+            // Only a promised miss can make a mark due.
+            const Instant promised_from = admission().admitted() ? admission().admitted_from() : around().now;
+            silence().account_until(std::max(settled_until_, promised_from));
             return;
         }
     }

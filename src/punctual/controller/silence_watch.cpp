@@ -45,7 +45,8 @@ bool SilenceWatch::must_mark(Lookout& lookout, Duration deadline) {
             ++first;
         }
     }
-    return false;
+    // The first miss may be one that is not yet known.
+    return lookout.passed(accounted_until_ + 2s + allowed);
 }
 
 Between SilenceWatch::sent(std::size_t index) const {

@@ -38,7 +38,7 @@ public:
     /// Every message that was sent before this has been added.
     void account_until(Instant until) { accounted_until_ = until; }
     void confirm(Instant sent);
-    void clear() { *this = {}; }
+    void clear() { messages_.clear(); }
     bool must_mark(Lookout& lookout, Duration deadline);
 
 private:

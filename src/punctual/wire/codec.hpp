@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <chrono>
 #include <cstdint>
@@ -71,7 +72,8 @@ public:
         } else if constexpr (std::is_floating_point_v<T>) {
             put_uint(out_, std::bit_cast<std::uint64_t>(double{value}), sizeof(double));
         } else if constexpr (is_a<T, std::chrono::duration>) {
-            put(value.count());
+            // The reader would close the link for one that is out of range.
+            put(std::clamp<std::int64_t>(value.count(), -max_ticks, max_ticks));
         } else if constexpr (is_a<T, std::chrono::time_point>) {
             put(value.time_since_epoch());
         } else if constexpr (ByteString<T>) {

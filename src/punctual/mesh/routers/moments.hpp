@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 
 #include "punctual/mesh/link/link_estimate.hpp"
@@ -20,6 +21,8 @@ constexpr Moments operator*(double count, Moments each) { return {count * each.m
 /// The time until the first success, if tries are independent and each succeeds with `chance`:
 /// a geometric number of terms.
 constexpr Moments until_success(Moments one_try, double chance) {
+    // A hopeful estimate may be just over 1, and a steady link's variance would then be negative.
+    chance = std::min(chance, 1.0);
     return {one_try.mean / chance,
             one_try.variance / chance + one_try.mean * one_try.mean * (1 - chance) / (chance * chance)};
 }

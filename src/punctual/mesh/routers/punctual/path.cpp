@@ -103,7 +103,7 @@ Delay delay_through(const Way& way, double chance, std::size_t payload_bytes) {
 
 Duration gamma_bound(const Delay& path, double q) {
     const Moments delay = path.moments;
-    const double rest = std::max(delay.mean - path.least_ms, std::sqrt(delay.variance) / 2);
+    const double rest = std::max({delay.mean - path.least_ms, std::sqrt(delay.variance) / 2, to_ms(1us)});
     // Wilson and Hilferty: the cube root of a gamma variable is nearly normal.
     const double spread = delay.variance / (9 * rest * rest);
     return from_ms(delay.mean - rest + rest * std::pow(1 - spread + normal_quantile(q) * std::sqrt(spread), 3));
