@@ -238,3 +238,14 @@ fails in one of 20 calm runs. The review above showed that nine of the ten were 
 The next change of behaviour (459fc97) made it eight, of which five were the same. They have no common cure: three wait on a baseline's bound, and the others on a budget or on
 a path at its edge. I first wrote that seed 581 returns after 12 minutes. It had returned only because the run's commands had stopped. At a89f855 seed 1240 took 8 minutes, for its window to age. With `--linger 600`, seed 1240 also fails
 `history_unanswered`. The likely cause is that the last questions come every 200 ms, whatever the length of the history; I did not trace it.
+
+## Two faults that new luck turned up
+
+The packed frames and the changes to shedding drew 2,000 new trials from the same seeds. Both faults were old.
+
+| seed at fb8eb8b | failure | cause | cure |
+|---|---|---|---|
+| 1448 | `silent`, at D = 3 s | heartbeats had told of three lost readings. But a later reading was waiting behind that gap, and nothing was counted until its wait ended, 0.7 s after the mark was due | such news is used while readings wait. And whatever the reason, a flow whose messages are not settled within 2 s + D is marked |
+| 468 | `stuck`, with no fault but an alarm | a link with no failure and a constant time had a hoped chance just over 1, so a negative variance, and a bound that was not a number. The controller rejected the gateway's report of it and closed the link, once a second. Each time cost about 30 ms of that gateway's readings, and one 1 Hz flow was in step with it | the chance is capped, and the encoder sends the nearest time that the decoder accepts |
+
+The second would have cost any plant with such a link 3% of a gateway's messages, all of them counted and none silently. It showed only because one flow lost every reading.

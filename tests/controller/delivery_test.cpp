@@ -42,6 +42,7 @@ TEST_F(Delivery, AFastFlowThatStaysSilentAfterItsGatewayDiedKeepsBudgetToReturn)
     repeat(8, 50ms, [&](int) { sample(pressure, std::nullopt); });
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
     repeat(32, 50ms, [&](int) { sample(pressure, std::nullopt); });
+    EXPECT_EQ(seat.marks(pressure).at(0).blame, Address{0}) << seat.marks(pressure).at(0).reason;
     repeat(40, 50ms, [&](int) { sample(pressure); });
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
     EXPECT_GE(seat.controller.status(pressure).budget_left, seat.controller.status(pressure).budget - 12);

@@ -1,5 +1,7 @@
 #include "punctual/controller/reading_flow.hpp"
 
+#include "punctual/controller/reasons.hpp"
+
 namespace punctual::control {
 namespace {
 
@@ -118,6 +120,12 @@ void ReadingFlow::on_replaced() {
     waiting_.clear();
     first_offered_.reset();
     last_offered_.reset();
+}
+
+FlowStatus ReadingFlow::status() const {
+    FlowStatus status = Flow::status();
+    if (status.cause == Cause::missing && gateway_ && is_lost(*gateway_)) blame_gateway(status, *gateway_, around());
+    return status;
 }
 
 void ReadingFlow::settle(Lookout& lookout) {

@@ -13,6 +13,7 @@ public:
     void on_proof(const Proof& proof) override;
     void on_checkpoint(const wire::Checkpoint& checkpoint) override;
     void on_replaced() override;
+    [[nodiscard]] FlowStatus status() const override;
 
 private:
     struct Waiting {

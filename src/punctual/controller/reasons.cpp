@@ -103,4 +103,10 @@ void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& aroun
     status.reason = reason(status, spec, around, rival);
 }
 
+void blame_gateway(FlowStatus& status, Address gateway, const Surroundings& around) {
+    status.blame = gateway;
+    status.reason = fmt::format("its readings are missing, and came by {0}, which does not answer: check {0}",
+                                around.roster.name(gateway));
+}
+
 }  // namespace punctual::control
