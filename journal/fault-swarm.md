@@ -249,3 +249,15 @@ The packed frames and the changes to shedding drew 2,000 new trials from the sam
 | 468 | `stuck`, with no fault but an alarm | a link with no failure and a constant time had a hoped chance just over 1, so a negative variance, and a bound that was not a number. The controller rejected the gateway's report of it and closed the link, once a second. Each time cost about 30 ms of that gateway's readings, and one 1 Hz flow was in step with it | the chance is capped, and the encoder sends the nearest time that the decoder accepts |
 
 The second would have cost any plant with such a link 3% of a gateway's messages, all of them counted and none silently. It showed only because one flow lost every reading.
+
+## 18,000 fresh seeds
+
+Seeds 2,001 to 20,000 were then run on 24 machines. 52 failed: 49 only for a flow that was late or `stuck`, and three for a rule of the audit, each on a valve.
+
+| seed | failure | cause | cure |
+|---|---|---|---|
+| 12248 | `overpromised` | 34 of a burst of 50 commands missed, and the flow was closed before any was counted. No mark could follow | closing marks a flow whose open promises could break that rule |
+| 10334 | `window` | every gateway was lost, 15 promised commands missed, and both controllers died before they could save that. The successor charged four | a valve is marked at four open promises while no gateway answers, and a fast one's checkpoint charges 350 ms of commands |
+| 19705 | `window` | both gateways lost their disks, the second at the instant that the controller died | none. Nothing was left that knew of the misses, which [promises.md](../docs/promises.md#limits) has as a limit |
+
+For 10334 I first had the successor charge a whole outage at the valve's fastest rate. Then a plain restart of the controller took the whole budget of a valve that may burst, and seed 34 failed.

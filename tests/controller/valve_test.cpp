@@ -189,6 +189,32 @@ TEST_F(Valve, ARestartedControllerOutbidsItsPredecessorEvenWithoutCheckpoints) {
     EXPECT_EQ(restarted.results.back().outcome, CommandOutcome::confirmed);
 }
 
+TEST_F(Valve, ASuccessorAnswersForWhatWasPromisedWhileNoGatewayCouldSaveIt) {
+    repeat(10, 100ms, [&](int) { command(primary); });
+    for (FakeGateway& gateway : gateways) gateway.running = false;
+    repeat(40, 100ms, [&](int) { command(primary); });
+    const int left = primary.controller.status(valve).budget_left;
+    ASSERT_LT(left, 20);
+    primary.running = false;
+    for (FakeGateway& gateway : gateways) gateway.running = true;
+    Seat& restarted = add({valve});
+    run_for(2s);
+    ASSERT_TRUE(in_charge(restarted));
+    EXPECT_LE(restarted.controller.status(valve).budget_left, left);
+}
+
+TEST_F(Valve, ClosingDoesNotHideABurstOfMisses) {
+    repeat(15, 1ms, [&](int i) {
+        receipt_delay = [i] { return i == 14 ? std::optional<Duration>(30ms) : std::nullopt; };
+        command(primary);
+    });
+    run_for(50ms);
+    ASSERT_EQ(primary.state(valve), FlowState::admitted);
+    primary.controller.close(valve);
+    run_for(1ms);
+    EXPECT_EQ(primary.marks(valve).size(), 1);
+}
+
 TEST_F(Valve, ABudgetPassesToTheStandby) {
     Seat& standby = add({valve}, {.role = ControllerRole::standby});
     repeat(405, 250ms, [&](int i) {

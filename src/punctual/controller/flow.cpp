@@ -43,8 +43,8 @@ void Flow::open() {
 void Flow::close() {
     if (!open_) return;
     open_ = false;
-    if (admission_.admitted() && !forced_ && overdue()) {
-        // Closing must not hide an outage that has begun.
+    if (admission_.admitted() && !forced_ && (overdue() || rate_.overpromised_by(at_risk()))) {
+        // Closing must not hide an outage that has begun, or misses that no later mark could leave aside.
         admission_.enter(around_.now, FlowState::degraded, Cause::missing);
         on_judged();
     }

@@ -72,6 +72,8 @@ protected:
     virtual Cause unseen_trouble(Lookout& lookout) = 0;
     /// Whether the last few messages seem to be missing.
     [[nodiscard]] virtual bool overdue() const = 0;
+    /// How many promised messages may have missed, beyond those that are counted.
+    [[nodiscard]] virtual int at_risk() const = 0;
     /// The budget that an outage needs, without which the flow is not admitted.
     [[nodiscard]] virtual int reserve(int budget) const = 0;
     /// Where the budget stands, if it is this controller's to keep.

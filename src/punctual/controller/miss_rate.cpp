@@ -102,9 +102,13 @@ void MissRate::missed(Instant sent, std::int64_t misses, const Circumstances& fl
     run_ += misses;
     const Duration lasted = sent - changing_since_;
     const double threshold = (lasted < notice ? sudden_threshold : change_threshold) + patience_;
-    too_high_ =
-        too_high_ || (lasted >= passing_trouble && change_score_ > threshold) || class_at_risk() ||
-        (over(own_, allowed_) && log_chance({own_.messages + 1, own_.misses + 1}, allowed_) < std::log(least_chance));
+    too_high_ = too_high_ || (lasted >= passing_trouble && change_score_ > threshold) || class_at_risk() ||
+                (over(own_, allowed_) && overpromised_by(1));
+}
+
+bool MissRate::overpromised_by(std::int64_t misses) const {
+    const Tally worse{own_.messages + misses, own_.misses + misses};
+    return over(worse, allowed_) && log_chance(worse, allowed_) < std::log(least_chance);
 }
 
 void MissRate::marked(Instant since) {

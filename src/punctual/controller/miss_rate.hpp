@@ -70,6 +70,8 @@ public:
     void marked(Instant since);
     [[nodiscard]] bool too_high() const { return too_high_; }
 
+    /// Whether so many more misses would bring its record near the limit of `overpromised`.
+    [[nodiscard]] bool overpromised_by(std::int64_t misses) const;
     /// Too little to mark it for, unless something else agrees.
     [[nodiscard]] bool suspect() const;
 

@@ -280,6 +280,11 @@ Cause ReadingFlow::unseen_trouble(Lookout& lookout) {
 
 bool ReadingFlow::overdue() const { return around().now > expected(3) + std::min(spec().deadline, slow_reading); }
 
+int ReadingFlow::at_risk() const {
+    return static_cast<int>(
+        std::min<std::int64_t>((around().now - settled_until_) / fastest_pace() + 1, budget_left()));
+}
+
 int ReadingFlow::reserve(int budget) const {
     // A smaller budget ends an outage's promise sooner, so it needs no more than most of itself.
     return static_cast<int>(

@@ -39,6 +39,7 @@ private:
     void settle(Lookout& lookout) override;
     Cause unseen_trouble(Lookout& lookout) override;
     [[nodiscard]] bool overdue() const override;
+    [[nodiscard]] int at_risk() const override;
     [[nodiscard]] int reserve(int budget) const override;
     [[nodiscard]] std::optional<Serial> checkpoint_serial() const override { return next_; }
     [[nodiscard]] int unaccounted() const override;

@@ -22,6 +22,8 @@ constexpr Duration valve_memory = 1300ms;
 // they pass what it leaves room for.
 constexpr int usually_in_flight = 2;
 constexpr int commands_before_saving = 2;
+// It also charges a fast valve for this time: a beat, and then two pulses that show that no gateway took the next.
+constexpr Duration unsaved_time = 350ms;
 constexpr Duration rival_memory = 1s;
 // A primary that starts at about the same time as its standby goes first.
 constexpr Duration standby_courtesy = 2s;
@@ -240,6 +242,9 @@ Cause ValveFlow::unseen_trouble(Lookout& lookout) {
         const bool unsure = at_risk() > 0 || (!sent_.empty() && around().now > sent_.front().issued + patience);
         return unsure ? Cause::on_trial : Cause::none;
     }
+    // No checkpoint can be saved, so a successor would not know of any more.
+    if (at_risk() >= usually_in_flight + commands_before_saving && around().gateways.doubt(around().now) != Cause::none)
+        return Cause::missing;
     // There must be room for the next command, which is promised before it gets here.
     return at_risk() >= budget_left() ? Cause::budget_spent : Cause::none;
 }
@@ -253,7 +258,8 @@ int ValveFlow::reserve(int budget) const { return std::clamp(budget, 2, least_re
 
 int ValveFlow::unaccounted() const {
     if (!admission().admitted()) return at_risk();
-    return std::max(at_risk(), usually_in_flight) + commands_before_saving;
+    const auto unsaved = static_cast<int>(unsaved_time / (hurried() ? spec().min_period : spec().period) + 1);
+    return std::max(at_risk(), usually_in_flight) + std::max(commands_before_saving, unsaved);
 }
 
 std::string_view ValveFlow::rival() const {

@@ -46,6 +46,7 @@ private:
     Cause first_trouble() override { return charge_.held() ? Cause::none : Cause::other_controller; }
     Cause unseen_trouble(Lookout& lookout) override;
     [[nodiscard]] bool overdue() const override;
+    [[nodiscard]] int at_risk() const override;
     [[nodiscard]] int reserve(int budget) const override;
     [[nodiscard]] std::optional<Serial> checkpoint_serial() const override { return charge_.next_serial(); }
     [[nodiscard]] int unaccounted() const override;
@@ -58,8 +59,6 @@ private:
     void report(const Sent& command, CommandOutcome outcome, std::string_view why);
     [[nodiscard]] bool in_doubt(const Sent& next) const;
     [[nodiscard]] Instant receipt_due(const Sent& command) const;
-    /// Promised commands that are not confirmed and not yet in the window.
-    [[nodiscard]] int at_risk() const;
 
     Charge charge_;
     bool told_in_charge_ = false;
