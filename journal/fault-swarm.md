@@ -252,7 +252,7 @@ The second would have cost any plant with such a link 3% of a gateway's messages
 
 ## 18,000 fresh seeds
 
-Seeds 2,001 to 20,000 were then run on 24 machines. 52 failed: 49 only for a flow that was late or `stuck`, and three for a rule of the audit, each on a valve.
+Seeds 2,001 to 20,000 were then run on 24 machines. 58 failed: 55 only for a flow that was late or `stuck`, and three for a rule of the audit, each on a valve.
 
 | seed | failure | cause | cure |
 |---|---|---|---|
@@ -261,3 +261,7 @@ Seeds 2,001 to 20,000 were then run on 24 machines. 52 failed: 49 only for a flo
 | 19705 | `window` | both gateways lost their disks, the second at the instant that the controller died | none. Nothing was left that knew of the misses, which [promises.md](../docs/promises.md#limits) has as a limit |
 
 For 10334 I first had the successor charge a whole outage at the valve's fastest rate. Then a plain restart of the controller took the whole budget of a valve that may burst, and seed 34 failed.
+
+With both cures, seeds 20,001 to 40,000 break no rule of the audit. 105 have a late or stuck flow, which is 5 in 1,000 where there were 3. Of the first 2,000 seeds, three now
+fail for the larger charge on a fast valve after a restart. I left the checker's allowance as it was. The 14 stuck flows are shed or expire in the mesh; I read their
+drop counts, and traced them no further.

@@ -187,7 +187,7 @@ As kept, at 88587e6, against the same commit with these rules off:
 | `marrowind-1000`, `crash-in-alarm` | 92.0% | 93.8% | 492 of 549 | 520 of 549 |
 | Marrowind, `crash-in-alarm` | 82.7% | 87.5% | 900 of 1,455 | 982 of 1,458 |
 
-**Both the 0.80 and the 95% are still missed.** The last row also had one message of 655,205 miss in replication, which was not traced. An earlier form of
+**Both the 0.80 and the 95% are still missed.** The last row also had one message of 655,205 miss in replication. It reached its gateway with 0.7 ms left, 98 ms before the death, and its copy for a survivor left 0.2 ms after that for the victim. So the measure counts it, although the death played no part. An earlier form of
 the rules took site seed 21's `herd` from 84% to 77%. Where a cell's valves can be reached at all, they pay about 0.025 for the readings.
 
 None of these helped:
