@@ -83,6 +83,9 @@ reading or receipt.
 | | separate machines | 969,540 | 0.87 | |
 | e088da3 | separate machines | 922,060 | 0.83 | `history_time`: 435 readings. `history_status`: 1 change. `not_returned`: 4 flows |
 | 349de5c | separate machines | 970,076 | 0.87 | |
+| 1b955be | pilot | 72,529 | 0.89 | |
+| | 1,005 processes | 1,022,859 | 0.92 | `not_returned`: 1 flow |
+| | separate machines | 909,746 | 0.81 | |
 
 **The run that failed at 459fc97 was not repeated.** Simulations ran beside it, and the load reached 322 on 32 cores in its calm minute. Four flows were each marked twice then, and came back
 60 s after the first of the two, at 238 to 242 s where the rule asks for 234. That fits the wait against chatter, which also delays about half of the swarm's late flows. It ends early
@@ -126,3 +129,11 @@ The calm that ends that wait is now 15 s at most, unless the mark was for an out
 
 The run at 349de5c played the same pause on the same wrong clock, so it confirms the first fix. It says little of the other two: a tie is rare, and that
 devices' machine was only 73% busy. Each of the three has a test of its own.
+
+## One late flow at 1b955be
+
+The machine was quiet this time. A flow of one reading a second, seven hops out, was marked `busy_relay` at 181 s. It lost one reading at 206 s, its only miss from 172 s on, and was marked
+`device_silent` just before the next arrived. That cause counts as an outage, for which the calm against chatter is still 30 s. It returned at 237 s, where the rule asks for 234.
+
+On separate machines fewer readings were on time than in any other run of this length. Each run there has other virtual machines, so one run can't say whether they or the code are the cause. On one machine the share
+on time is 0.92, where the earlier runs that had the machine's cores gave 0.91.
