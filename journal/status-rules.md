@@ -182,6 +182,7 @@ change: commands of a valve's trial no longer count towards the run of eight tha
 The outside check then failed again: four slow flows were marked for misses twice, 20 to 30 s apart, and stayed out for half a minute with every reading on time.
 So the 30 s are now only for a flow whose last mark was an outage, and others wait 15 s at most. On a later commit, with two seeds, that took the flows that chatter from 2.5 to 4.5 in `alarm`,
 from 20 to 32 in `crash-in-alarm` and from 31 to 22 in `herd`. No share moved by more than 0.005.
+The check failed once more, for a flow that was marked for a busy relay, and 26 s later for a silence of 2.06 s. The 30 s now need two marks for silence running.
 
 ## Valves and their class
 

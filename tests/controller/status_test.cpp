@@ -335,6 +335,20 @@ TEST_F(Status, AFlowThatWasMarkedForMissesWaitsAgainstChatterForFifteenSecondsAt
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
+TEST_F(Status, OneSilenceAfterAMarkForMissesDoesNotLengthenThatWait) {
+    admit(seat, pressure);
+    repeat(2, 1s, [&](int) {
+        sample(pressure, std::nullopt);
+        prove(pressure);
+    });
+    run_clean(25, 1s);
+    run_for(2s);
+    run_clean(17, 1s);
+    ASSERT_EQ(seat.marks(pressure).size(), 2);
+    EXPECT_EQ(seat.marks(pressure).back().cause, Cause::device_silent);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
 TEST_F(Status, AReadingThatWaitsBehindAGapDoesNotPutOffTheMarkForIt) {
     admit(seat, pressure);
     FlowSpec& spec = directory.flows[number(pressure)].spec;

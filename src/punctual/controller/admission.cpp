@@ -31,7 +31,7 @@ constexpr Duration chatter_span = 60s;
 constexpr Duration shortest_calm = 10s;
 constexpr Duration longest_calm = 15s;
 // Messages on time show less about a device that keeps dropping out.
-constexpr Duration longest_calm_after_outage = 30s;
+constexpr Duration longest_calm_for_silence = 30s;
 // A failing path often wavers between causes, so the longer a mark has lasted, the less often its cause changes.
 constexpr Duration longest_cause_refresh = 10s;
 
@@ -115,7 +115,10 @@ void Admission::mark(Instant now, Cause trouble, bool gateway_lost) {
     debt_ = 0;
     // Only what arrives in spite of a forecast can refute it.
     if (is_forecast(trouble)) streak_ = 0;
-    if (!plant_wide) mark_before_ = std::exchange(last_mark_, now);
+    if (!plant_wide) {
+        mark_before_ = std::exchange(last_mark_, now);
+        silences_running_ = trouble == Cause::device_silent ? silences_running_ + 1 : 0;
+    }
     held_until_ = now + shortest_mark + drift_over(shortest_mark);
     enter(now, FlowState::degraded, trouble);
 }
@@ -126,7 +129,7 @@ bool Admission::trial_over(Lookout& lookout, Instant clean_since) const {
     if (trust_ >= convincing_record) return true;
     const Instant calm_since = trust_ >= good_record ? clean_since : std::max(clean_since, missed_at_);
     const Duration calm = std::clamp(scaled(last_mark_ - mark_before_, 1.5), shortest_calm,
-                                     after_outage_ ? longest_calm_after_outage : longest_calm);
+                                     silences_running_ >= 2 ? longest_calm_for_silence : longest_calm);
     if (!lookout.passed(std::min(mark_before_ + chatter_span, calm_since + calm))) return false;
     if (trust_ >= good_record + better_per_second * to_seconds(lookout.now() - admitted_until_)) return true;
     // An outage explains its own misses. Any others must have been followed by a message that was on time.

@@ -63,7 +63,8 @@ private:
     std::int64_t streak_ = 0;
     Instant last_mark_ = long_ago;
     Instant mark_before_ = long_ago;
-    bool returning_ = false;  ///< It has been admitted before.
+    std::int64_t silences_running_ = 0;  ///< Of the latest marks.
+    bool returning_ = false;             ///< It has been admitted before.
     bool after_outage_ = false;
     bool after_misses_ = false;
 };
