@@ -86,6 +86,9 @@ reading or receipt.
 | 1b955be | pilot | 72,529 | 0.89 | |
 | | 1,005 processes | 1,022,859 | 0.92 | `not_returned`: 1 flow |
 | | separate machines | 909,746 | 0.81 | |
+| c51ec07 | pilot | 71,991 | 0.89 | |
+| | 1,005 processes | 1,020,357 | 0.91 | |
+| | separate machines | 979,294 | 0.88 | |
 
 **The run that failed at 459fc97 was not repeated.** Simulations ran beside it, and the load reached 322 on 32 cores in its calm minute. Four flows were each marked twice then, and came back
 60 s after the first of the two, at 238 to 242 s where the rule asks for 234. That fits the wait against chatter, which also delays about half of the swarm's late flows. It ends early
@@ -133,7 +136,8 @@ devices' machine was only 73% busy. Each of the three has a test of its own.
 ## One late flow at 1b955be
 
 The machine was quiet this time. A flow of one reading a second, seven hops out, was marked `busy_relay` at 181 s. It lost one reading at 206 s, its only miss from 172 s on, and was marked
-`device_silent` just before the next arrived. That cause counts as an outage, for which the calm against chatter is still 30 s. It returned at 237 s, where the rule asks for 234.
+`device_silent` just before the next arrived. That cause counts as an outage, for which the calm against chatter was still 30 s. It returned at 237 s, where the rule asks for 234.
+The 30 s now apply only after two marks running for silence (c51ec07). A flow that has two such marks late in the calm minute could still break the rule.
 
-On separate machines fewer readings were on time than in any other run of this length. Each run there has other virtual machines, so one run can't say whether they or the code are the cause. On one machine the share
-on time is 0.92, where the earlier runs that had the machine's cores gave 0.91.
+On separate machines, only 0.81 of the readings were on time at 1b955be. Each run there has other virtual machines, and c51ec07 gave 0.88 with the same routing, so those are the likely cause.
+The pilot gave 0.89 at both commits, where it had 0.91 to 0.92. That was not traced.
