@@ -108,6 +108,7 @@ protected:
     [[nodiscard]] int budget_left() const { return budget_ - window_.misses(); }
     /// Whether it has been sending faster than its `period` lately.
     [[nodiscard]] bool hurried() const { return hurry_ > 0; }
+    [[nodiscard]] Duration declared_pace() const { return hurried() ? spec_.min_period : spec_.period; }
     /// The closest that its messages may follow each other: `min_period`, unless it is known to break that.
     [[nodiscard]] Duration fastest_pace() const;
     /// The same for what is past. One short gap may be only an alarm's beginning or end, and says nothing of earlier

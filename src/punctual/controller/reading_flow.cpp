@@ -135,10 +135,7 @@ void ReadingFlow::settle(Lookout& lookout) {
         if (first != nullptr && (first->arrival.serial == next_ || ends_waiting(lookout))) {
             hand_over(first->arrival);
             waiting_.erase(waiting_.begin());
-        } else if (first_offered_ &&
-                   ((next_ && first_offered_->next_serial <= *next_) ||
-                    ((first == nullptr || (next_ && first_offered_->next_serial <= first->arrival.serial)) &&
-                     lookout.passed(first_offered_->came + longest_wait(spec()))))) {
+        } else if (first_offered_ && is_settled(*first_offered_, lookout)) {
             if (!next_ || first_offered_->next_serial >= *next_) {
                 skip_to(first_offered_->next_serial, {first_offered_->sent_after, first_offered_->came});
                 advance(first_offered_->next_serial, first_offered_->sent_after);
@@ -151,6 +148,13 @@ void ReadingFlow::settle(Lookout& lookout) {
             return;
         }
     }
+}
+
+bool ReadingFlow::is_settled(const Offered& offered, Lookout& lookout) const {
+    if (next_ && offered.next_serial <= *next_) return true;
+    // Giving up on its readings must not skip one that is waiting.
+    if (!waiting_.empty() && (!next_ || offered.next_serial > waiting_.front().arrival.serial)) return false;
+    return lookout.passed(offered.came + longest_wait(spec()));
 }
 
 bool ReadingFlow::ends_waiting(Lookout& lookout) const {
@@ -293,7 +297,7 @@ int ReadingFlow::reserve(int budget) const {
 
 int ReadingFlow::unaccounted() const {
     if (!admission().admitted() && settled_until_ > admission().admitted_until()) return 0;
-    const std::int64_t unseen = notice / (hurried() ? spec().min_period : spec().period) + 1;
+    const std::int64_t unseen = notice / declared_pace() + 1;
     const std::int64_t waiting = waiting_.size() > briefly_waiting ? std::ssize(waiting_) : 0;
     // A mark ends what can still turn out to have been promised.
     const std::int64_t before_mark =

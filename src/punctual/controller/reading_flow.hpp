@@ -53,6 +53,8 @@ private:
     [[nodiscard]] bool ends_failover(std::optional<Address> last_gateway, const Arrival& arrival) const;
     [[nodiscard]] bool is_lost(Address gateway) const;
     void wait_for_earlier(const Arrival& arrival);
+    /// Whether every reading that was offered has come, or can no longer.
+    bool is_settled(const Offered& offered, Lookout& lookout) const;
     /// Whether to give up on the gap before the first reading that waits.
     bool ends_waiting(Lookout& lookout) const;
     void hand_over(const Arrival& arrival);

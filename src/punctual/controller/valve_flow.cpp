@@ -258,7 +258,7 @@ int ValveFlow::reserve(int budget) const { return std::clamp(budget, 2, least_re
 
 int ValveFlow::unaccounted() const {
     if (!admission().admitted()) return at_risk();
-    const auto unsaved = static_cast<int>(unsaved_time / (hurried() ? spec().min_period : spec().period) + 1);
+    const auto unsaved = static_cast<int>(unsaved_time / declared_pace() + 1);
     return std::max(at_risk(), usually_in_flight) + std::max(commands_before_saving, unsaved);
 }
 
