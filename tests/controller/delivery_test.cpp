@@ -18,6 +18,31 @@ TEST_F(Delivery, AReadingWaitsForOneThatItOvertook) {
     EXPECT_THAT(seat.serials(), ElementsAre(0, 1, 2, 3));
 }
 
+/// Blocks in its first reading.
+struct SlowListener : ControlListener {
+    SlowListener(Instant& clock, Duration time) : now(clock), blocks_for(time) {}
+    void on_reading(const Reading& /*reading*/) override { now += std::exchange(blocks_for, 0us); }
+
+    Instant& now;
+    Duration blocks_for;
+};
+
+TEST_F(Delivery, AReadingThatExpiresWhileAListenerBlocksIsWithheldAndCountsAsAMiss) {
+    admit(seat, pressure);
+    seat.readings.clear();
+    SlowListener slow(now, 100ms);
+    seat.controller.subscribe(slow);
+    const Serial first = next_serial[pressure];
+    // They come in one batch, 105, 55 and 5 ms old.
+    const std::vector<Duration> delays{105ms, 50ms, 1ms};
+    repeat(3, 50ms, [&](int i) { sample(pressure, delays[i]); });
+    run_for(200ms);
+    ASSERT_THAT(seat.serials(), ElementsAre(first, first + 2));
+    EXPECT_EQ(seat.readings[1].handed_over - seat.readings[1].sent_after, 105ms);
+    EXPECT_EQ(seat.drops[DropReason::late_at_handover], 1);
+    EXPECT_EQ(seat.controller.status(pressure).budget_left, seat.controller.status(pressure).budget - 1);
+}
+
 TEST_F(Delivery, AReadingWaitsNoLongerThanTheLostOnesDeadline) {
     repeat(3, 50ms, [&](int i) { sample(pressure, i == 1 ? std::nullopt : std::optional(10ms)); });
     run_for(1s);

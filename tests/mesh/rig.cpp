@@ -56,7 +56,7 @@ StationConfig Rig::config(Address address) const {
 void Rig::restart_device() {
     if (device) radios_.pop_back();
     DeviceListener& listener = *this;
-    device.emplace(now, DeviceConfig{config(device_address), keys_of(device_address)},
+    device.emplace(now, DeviceConfig{config(device_address), keys_of(device_address), {[this] { return now; }}},
                    radios_.emplace_back(*this, device_address, 0), device_flash, listener, drops);
     device_life_ = {.epoch = static_cast<std::uint32_t>(device_flash.value), .began = now};
     for (const auto& [id, flow] : flows_) device->open(now, flow);

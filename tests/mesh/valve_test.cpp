@@ -40,6 +40,17 @@ TEST_F(Commands, OneThatOvertakesWaitsForTheOneBefore) {
     EXPECT_THAT(commands, ElementsAre(numbered(100), numbered(101), numbered(102)));
 }
 
+TEST_F(Commands, OneThatExpiresWhileTheApplicationBlocksIsRefusedWithoutAReceipt) {
+    join();
+    for (const Serial serial : {100, 102}) relay(issued(serial));
+    after_command = [&] { now += flow.deadline + 1ms; };
+    relay(issued(101));
+    run_for(1s);
+    EXPECT_THAT(commands, ElementsAre(numbered(100), numbered(101)));
+    EXPECT_EQ(drops.count(DropReason::late_at_handover), 1);
+    EXPECT_TRUE(std::ranges::none_of(gateway.arrivals, [](const Arrival& a) { return a.serial == 102; }));
+}
+
 TEST_F(Commands, OneBehindALossIsStillOnTimeAndTheStragglerIsRefused) {
     join();
     for (const Serial serial : {100, 102}) relay(issued(serial));

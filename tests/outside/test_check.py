@@ -10,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from check.judge import judge
-from check.record import micros
+from check.record import Record, micros
 from program import SOURCE
 
 PLANT = SOURCE / "plants" / "pilot"
@@ -54,6 +54,13 @@ class CheckTest(unittest.TestCase):
         chosen = [line for line in lines if (line[0], line[2]) == (kind, flow)]
         others = [line for line in lines if (line[0], line[2]) != (kind, flow)]
         self.rewrite(file, others + change(chosen))
+
+    def make_first_callback_late(self, file: str, kind: str, flow: str) -> None:
+        """By one microsecond."""
+        record = Record(PLANT, self.original)
+        sent, deadline = record.offered(flow), record.duration(flow, "deadline_ms")
+        self.doctor(file, kind, flow, lambda lines: [
+            [*lines[0][:-1], str(sent[lines[0][3]] + deadline + 1 - int(lines[0][1]))], *lines[1:]])
 
     def doctor_rows(self, kind: str, flow: str, change: Callable[[list[str]], list[str]]) -> None:
         self.doctor("history/sweeper.tsv", kind, flow,
@@ -196,7 +203,15 @@ class CheckTest(unittest.TestCase):
         self.assert_caught("history_wrong")
 
     def test_a_reading_that_is_stamped_in_time_and_comes_late(self) -> None:
-        self.doctor(FIRST, "reading", READINGS, lambda lines: [[*lines[0][:-1], "300000"], *lines[1:]])
+        self.make_first_callback_late(FIRST, "reading", READINGS)
+        self.assert_caught("backdated")
+
+    def test_a_command_that_is_stamped_in_time_and_comes_late(self) -> None:
+        self.make_first_callback_late(f"devices/{VALVE}.tsv", "handed", COMMANDS)
+        self.assert_caught("backdated")
+
+    def test_a_status_that_is_told_late(self) -> None:
+        self.doctor(FIRST, "status", READINGS, lambda lines: [[*lines[0][:-1], "300000"], *lines[1:]])
         self.assert_caught("backdated")
 
     def test_a_reading_that_is_older_than_it_says(self) -> None:

@@ -27,7 +27,8 @@ ControllerConfig config_for(const Access& access, const ControllerOptions& optio
             .role = role_of(access, options),
             .instance = host::random_value<std::uint64_t>(),
             .time_of_day = net::utc_now(),
-            .lateness = scheduling_delay};
+            .lateness = scheduling_delay,
+            .clock = options.clock->fresh()};
 }
 
 }  // namespace

@@ -38,10 +38,11 @@ struct DeviceClient::Parts {
           waker(loop, *options.clock,
                 {[this] { return device.next_wakeup(); }, [this](Instant now) { device.on_wakeup(now); }}),
           radios(waker, std::move(radio), setup.device.address, 1, setup.hardware),
-          device(
-              options.clock->now(),
-              {{setup.device.address, setup.hardware, setup.router, host::random_value<std::uint64_t>()}, setup.keys},
-              *radios.radios().front(), boot_counter, listener, host::or_ignored(options.drops)) {
+          device(options.clock->now(),
+                 {{setup.device.address, setup.hardware, setup.router, host::random_value<std::uint64_t>()},
+                  setup.keys,
+                  options.clock->fresh()},
+                 *radios.radios().front(), boot_counter, listener, host::or_ignored(options.drops)) {
         radios.serve(device);
         waker.settle();
     }

@@ -6,6 +6,7 @@
 
 #include "punctual/controller/control_port.hpp"
 #include "punctual/core/drops.hpp"
+#include "punctual/core/fresh_clock.hpp"
 #include "punctual/wire/wire.hpp"
 
 namespace punctual {
@@ -25,6 +26,7 @@ struct ControllerConfig {
     Duration lateness = 1ms;
     /// For measuring needless refusals only: these flows are admitted where others would be refused, and never marked.
     std::vector<FlowId> forced;
+    FreshClock clock;
 };
 
 /// The one place that removes duplicates, orders, checks deadlines and decides status. It does no I/O.

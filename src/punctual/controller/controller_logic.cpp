@@ -4,6 +4,8 @@
 
 #include <stdexcept>
 
+#include "punctual/controller/reading_flow.hpp"
+
 namespace punctual {
 namespace {
 
@@ -214,16 +216,33 @@ void Controller::Logic::tell() {
     while (!around.notices.empty()) {
         being_told_.clear();
         being_told_.swap(around.notices);
-        for (const control::Notice& notice : being_told_) {
+        for (control::Notice& notice : being_told_) {
             // NOLINTNEXTLINE(modernize-loop-convert): a listener may subscribe another.
-            for (std::size_t i = 0; i < listeners.size(); ++i) tell(*listeners[i], notice);
+            for (std::size_t i = 0; i < listeners.size(); ++i) {
+                if (!tell(*listeners[i], notice)) break;
+            }
         }
     }
 }
 
-void Controller::Logic::tell(ControlListener& listener, const control::Notice& notice) const {
-    if (const auto* reading = std::get_if<Reading>(&notice)) {
-        listener.on_reading(*reading);
+void Controller::Logic::withhold(const control::DueReading& due) {
+    if (auto* found = dynamic_cast<control::ReadingFlow*>(flows.find(due.reading.flow))) {
+        found->on_withheld(due);
+        flows.review(*found);
+    }
+}
+
+bool Controller::Logic::tell(ControlListener& listener, control::Notice& notice) {
+    const FreshClock& clock = around.config.clock;
+    // The listener before may have blocked, and this one may send a command.
+    if (const Instant fresh = clock.since(around.now); fresh > around.now) advance(fresh);
+    if (auto* due = std::get_if<control::DueReading>(&notice)) {
+        due->reading.handed_over = clock.since(around.now);
+        if (due->reading.handed_over > due->expires) {
+            withhold(*due);
+            return false;
+        }
+        listener.on_reading(due->reading);
     } else if (const auto* result = std::get_if<CommandResult>(&notice)) {
         listener.on_command_result(*result);
     } else if (const auto* status = std::get_if<FlowStatus>(&notice)) {
@@ -233,6 +252,7 @@ void Controller::Logic::tell(ControlListener& listener, const control::Notice& n
     } else {
         listener.on_directory(directory);
     }
+    return true;
 }
 
 }  // namespace punctual

@@ -45,7 +45,9 @@ private:
     void beat();
     /// Returns whether there were any.
     bool send_claims();
-    void tell(ControlListener& listener, const control::Notice& notice) const;
+    /// Returns false, having called nobody, for a reading that has expired.
+    bool tell(ControlListener& listener, control::Notice& notice);
+    void withhold(const control::DueReading& due);
 
     Instant next_beat_;
     Instant next_gateway_review_ = never;

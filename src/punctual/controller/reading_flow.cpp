@@ -176,7 +176,8 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
         told_of_gap(arrival.sent_after, longest_gap);
     skip_to(arrival.serial, sent, Witness::reading);
     last_arrived_ = arrival.sent_after;
-    if (delay > spec().deadline - drift_over(spec().deadline)) {
+    const Instant expires = arrival.sent_after + spec().deadline - drift_over(spec().deadline);
+    if (now > expires) {
         around().drops.on_drop(arrival.flow, DropReason::late_at_handover);
         advance(arrival.serial, arrival.sent_after);
         skip_to(arrival.serial + 1, sent);
@@ -188,8 +189,16 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     follow_pace(arrival.sent_after, 1);
     count_on_time(arrival.sent_after, delay);
     if (admission().admitted()) silence().add_on_time(sent, spec());
-    around().notices.emplace_back(Reading{arrival.flow, arrival.serial, arrival.payload, now, arrival.sent_after,
-                                          arrival.uncertainty, around().time_of_day(arrival.sent_after)});
+    const bool promised = sent.latest >= admission().admitted_from() && sent.earliest <= admission().admitted_until();
+    around().notices.emplace_back(DueReading{{arrival.flow, arrival.serial, arrival.payload, now, arrival.sent_after,
+                                              arrival.uncertainty, around().time_of_day(arrival.sent_after)},
+                                             expires,
+                                             promised});
+}
+
+void ReadingFlow::on_withheld(const DueReading& due) {
+    around().drops.on_drop(spec().id, DropReason::late_at_handover);
+    count_missed({due.reading.sent_after, 0, due.promised ? 1 : 0, due.reading.sent_after});
 }
 
 void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {

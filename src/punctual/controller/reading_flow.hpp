@@ -13,6 +13,8 @@ public:
     void on_proof(const Proof& proof) override;
     void on_checkpoint(const wire::Checkpoint& checkpoint) override;
     void on_replaced() override;
+    /// It expired on its way to a listener.
+    void on_withheld(const DueReading& due);
     [[nodiscard]] FlowStatus status() const override;
 
 private:

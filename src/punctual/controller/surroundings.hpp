@@ -17,8 +17,15 @@ struct ChargeChange {
 
 struct DirectoryChange {};
 
+/// A reading that is counted as on time. If a listener before it blocks past `expires`, it is a miss after all.
+struct DueReading {
+    Reading reading;
+    Instant expires;
+    bool promised = false;
+};
+
 /// Waits until the controller's state is whole again, since a listener may call back.
-using Notice = std::variant<Reading, FlowStatus, CommandResult, ChargeChange, DirectoryChange>;
+using Notice = std::variant<DueReading, FlowStatus, CommandResult, ChargeChange, DirectoryChange>;
 
 /// What all the flows of one controller share.
 struct Surroundings {

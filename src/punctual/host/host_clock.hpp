@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "punctual/core/fresh_clock.hpp"
 #include "punctual/net/loop.hpp"
 
 // What runs a device's, gateway's or controller's logic on a real machine: its clock, radios, wires and flash.
@@ -20,6 +21,9 @@ public:
     [[nodiscard]] virtual bool shared_with_radio() const { return false; }
 
     [[nodiscard]] Instant now() const { return at(net::machine_now()); }
+    [[nodiscard]] FreshClock fresh() const {
+        return {[this] { return now(); }};
+    }
 };
 
 const HostClock& machine_clock();

@@ -22,6 +22,7 @@ public:
           random_(config.station.random_seed, number(broadcast)),
           context_{station_.forwarder(), key_, blocks_, random_, drops, config.station.hardware.clock_ppm},
           listener_(listener),
+          clock_(config.clock),
           started_(now),
           wakeup_(now) {}
 
@@ -31,7 +32,7 @@ public:
             open_end(sources_[flow.id], now, flow, blocks_.first() * serial_block, context_);
         } else {
             close_source(flow.id);
-            open_end(valves_[flow.id], now, flow, started_, context_, listener_);
+            open_end(valves_[flow.id], now, flow, started_, context_, listener_, clock_);
             station_.topology().set_own_flow(now, flow.id, true);
         }
     }
@@ -118,6 +119,7 @@ private:
     Random random_;
     EndContext context_;
     DeviceListener& listener_;
+    FreshClock clock_;
     Instant started_;
     Slots<Source> sources_;
     Slots<Valve> valves_;

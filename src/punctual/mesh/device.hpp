@@ -5,6 +5,7 @@
 
 #include "punctual/core/drops.hpp"
 #include "punctual/core/flow.hpp"
+#include "punctual/core/fresh_clock.hpp"
 #include "punctual/core/prefetch.hpp"
 #include "punctual/mesh/station_config.hpp"
 
@@ -23,6 +24,7 @@ public:
 struct DeviceConfig {
     StationConfig station;
     DeviceKeys keys;
+    FreshClock clock{};
 };
 
 /// A sensor, actuator or repeater. A restart is a new Device with the same boot counter.

@@ -15,11 +15,12 @@ constexpr std::size_t most_to_repeat = 12;
 }  // namespace
 
 Valve::Valve(Instant now, const FlowSpec& flow, Instant device_started, const EndContext& context,
-             DeviceListener& listener)
+             DeviceListener& listener, const FreshClock& clock)
     : flow_(flow),
       device_started_(device_started),
       context_(context),
       listener_(listener),
+      clock_(clock),
       reporter_(now, flow, context.forwarder, context.key, context.random) {
     arm_watchdog(now);
 }
@@ -120,6 +121,7 @@ void Valve::on_wakeup(Instant now) {
     while (!waiting_.empty() && now >= release_time(waiting_.front())) {
         const Message command = waiting_.front();
         waiting_.erase(waiting_.begin());
+        now = clock_.since(now);
         hand_over(now, command);
     }
     if (now >= receipts_due()) send_receipts(now);

@@ -12,7 +12,7 @@ namespace punctual::mesh {
 class Valve {
 public:
     Valve(Instant now, const FlowSpec& flow, Instant device_started, const EndContext& context,
-          DeviceListener& listener);
+          DeviceListener& listener, const FreshClock& clock);
 
     /// Also opens it again.
     void change(Instant now, const FlowSpec& flow);
@@ -37,6 +37,7 @@ private:
     Instant device_started_;
     EndContext context_;
     DeviceListener& listener_;
+    const FreshClock& clock_;
     Reporter reporter_;
     Serial next_serial_ = 0;
     std::vector<Message> waiting_;         ///< In order of serial.
