@@ -6,7 +6,7 @@ The capacity ratio is taken against the better of `mta` and `etx`, so a weak bas
 version's `mta` was plainly weak: on Marrowind's alarm it promised 1,812 messages/s where `etx` promised 5,282. It
 refused 175 of 180 valves though 95% of their commands arrived, and called overload "too slow even when idle".
 
-They had to stay what they are: no holding of frames, and no shedding by load beyond `mta`'s bound.
+They had to stay what they are, with no shedding by load beyond `mta`'s bound. Until the last section they do not hold frames.
 
 ## Method
 
@@ -82,4 +82,21 @@ loads its peak was 2,580, against 2,600. `etx` is unchanged.
 
 With a parent chosen for each try, the two baselines peak within chance of each other. Both send about 20 bytes of
 messages a frame, and the air near the gateways is full at the same load. Choosing among parents more cleverly does not
-move that limit. Fuller frames do, and they are what a baseline may not wait for.
+move that limit. Fuller frames do.
+
+## Holding
+
+We had kept holding from the baselines as part of our router, and published a lead of 1.92. But any router can hold, so
+that figure measured holding and not routing. Both now use the same `Holding`. It needs the path's mean time, which `etx`
+does not know, so we tried two stand-ins. Marrowind, 925 sensors at 50 ms for 30 s, seed 1, the link layer of `904b622`;
+promised messages/s of 20,325 offered:
+
+| the path's mean | `etx` | `mta` |
+|---|---|---|
+| no holding (its peak, at 435 sensors) | 5,755 (10,559) | 4,939 (10,781) |
+| 4.5, 5.5, 6.8 ms a hop | 17,884, 18,284, 18,449 | 16,998 at 4.5 |
+| 3.4 ms an expected try | 18,735 | 16,986 |
+| **4 ms an expected try** | **19,091** | **17,145** |
+| 4.7 ms an expected try | 18,523 | |
+
+The default router's peak was 20,655, so its lead was 1.08. The variants were constants in a scratch build.

@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 
 from figures.first_version import KeptFigures
-from figures.jobs import ETX, PUNCTUAL, Job, Summary
+from figures.jobs import ETX, MTA, PUNCTUAL, Job, Summary
 from figures.lab import Lab
 from figures.study import Study
 from plantgen import scenarios
@@ -18,7 +18,8 @@ from plantgen.files import read_plant
 class RegressionTest(unittest.TestCase):
     alarm: Summary
     overload: Summary
-    baseline: Summary
+    etx: Summary
+    mta: Summary
     herd: Summary
 
     @classmethod
@@ -34,13 +35,13 @@ class RegressionTest(unittest.TestCase):
         herd = study.make_plant("herd", "herd", "--period-ms=2000")
         cold_start = study.make_scenario(herd, "start", scenarios.scenario("A cold start.", [], 60, 40, tail_s=3))
         jobs = [Job(PUNCTUAL, plant, half), Job(PUNCTUAL, plant, everyone), Job(ETX, plant, half),
-                Job(PUNCTUAL, herd, cold_start)]
+                Job(MTA, plant, half), Job(PUNCTUAL, herd, cold_start)]
         lab.run(jobs)
         assert not lab.failures, lab.failures
-        cls.alarm, cls.overload, cls.baseline, cls.herd = (run.summary for run in lab.runs(jobs))
+        cls.alarm, cls.overload, cls.etx, cls.mta, cls.herd = (run.summary for run in lab.runs(jobs))
 
     def test_no_promise_breaks(self) -> None:
-        self.assertEqual([run["broken"] for run in (self.alarm, self.overload, self.baseline)], [{}, {}, {}])
+        self.assertEqual([run["broken"] for run in (self.alarm, self.overload, self.etx, self.mta)], [{}] * 4)
 
     def test_the_alarm_is_held(self) -> None:
         self.assertGreater(self.alarm["promised_share"], 0.93)
@@ -52,9 +53,10 @@ class RegressionTest(unittest.TestCase):
         self.assertGreater(self.overload["promised_per_s"], 0.75 * self.alarm["promised_per_s"])
         self.assertGreater(self.overload["by_priority"]["0"], self.overload["by_priority"]["2"])
 
-    def test_the_default_router_beats_a_working_baseline(self) -> None:
-        self.assertGreater(self.baseline["on_time_share"], 0.75)
-        self.assertGreater(self.alarm["promised_per_s"], 1.1 * self.baseline["promised_per_s"])
+    def test_the_baselines_hold_the_alarm_too_and_the_default_router_beats_them(self) -> None:
+        for baseline in (self.etx, self.mta):
+            self.assertGreater(baseline["promised_share"], 0.93, "without holding, a baseline falls short of this")
+            self.assertGreater(self.alarm["promised_per_s"], baseline["promised_per_s"])
 
     def test_three_hundred_sensors_in_earshot_of_each_other_settle(self) -> None:
         self.assertEqual(self.herd["broken"], {})

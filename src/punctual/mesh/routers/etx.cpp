@@ -1,5 +1,5 @@
+#include "punctual/mesh/routers/baseline.hpp"
 #include "punctual/mesh/routers/expected_tries.hpp"
-#include "punctual/mesh/routers/router.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -9,7 +9,7 @@ constexpr double switch_threshold = 0.5;
 
 /// The one best parent by expected transmissions, and first in, first out, as in CTP (Gnawali et al., SenSys 2009).
 /// It has no notion of delay, so every flow with a route fits.
-class EtxRouter final : public Router {
+class EtxRouter final : public Baseline {
 public:
     [[nodiscard]] Instant turn(Instant now, const Message& /*message*/) const override { return now; }
 

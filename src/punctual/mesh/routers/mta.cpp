@@ -1,7 +1,7 @@
 #include "punctual/mesh/frame/short_time.hpp"
+#include "punctual/mesh/routers/baseline.hpp"
 #include "punctual/mesh/routers/expected_tries.hpp"
 #include "punctual/mesh/routers/moments.hpp"
-#include "punctual/mesh/routers/router.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -18,7 +18,7 @@ constexpr Moments idle_hop = until_success({3, 1}, 0.95);
 /// left, it takes the cheapest. The queue is earliest deadline first. The bound is loose, so a message that none fits
 /// is not dropped: it goes last, by the cheapest parent.
 /// Its state is the path's ETX, mean delay and deviation.
-class MtaRouter final : public Router {
+class MtaRouter final : public Baseline {
 public:
     [[nodiscard]] Instant turn(Instant now, const Message& message) const override {
         return message.expires + (message.goes_down() || fits(now, message, path_up_) ? 0ms : last_in_line);

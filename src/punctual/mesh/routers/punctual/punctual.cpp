@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "punctual/mesh/routers/punctual/holding.hpp"
+#include "punctual/mesh/forward/holding.hpp"
 #include "punctual/mesh/routers/punctual/home.hpp"
 #include "punctual/mesh/routers/punctual/path.hpp"
 #include "punctual/mesh/routers/punctual/shedding.hpp"
@@ -68,7 +68,7 @@ public:
     void on_arrival(Instant now, const Message& message, bool own) override {
         if (message.goes_down()) return commands_.add(now, 1);
         if (message.has_deadline()) strain_.on_reading();
-        if (!own || message.is_reading()) holding_.on_arrival(now, own);
+        holding_.on_arrival(now, message, own);
         if (std::exchange(arrived_at_, now) != now) ++arrivals_;
     }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "punctual/mesh/routers/punctual/fading_rate.hpp"
+#include "punctual/mesh/forward/fading_rate.hpp"
 #include "punctual/mesh/routers/router.hpp"
 
 namespace punctual::mesh {
@@ -11,7 +11,8 @@ class Holding {
 public:
     Holding();
 
-    void on_arrival(Instant now, bool own);
+    /// A message has been queued: this node's own, or one to relay.
+    void on_arrival(Instant now, const Message& message, bool own);
     /// `mean_ms` is that of the path from here.
     [[nodiscard]] Instant release(const Outlook& outlook, double mean_ms, bool crowded) const;
 

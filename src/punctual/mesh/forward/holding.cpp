@@ -1,4 +1,4 @@
-#include "punctual/mesh/routers/punctual/holding.hpp"
+#include "punctual/mesh/forward/holding.hpp"
 
 #include <algorithm>
 
@@ -46,7 +46,8 @@ bool lease_runs_out(Instant now, const Message& message) {
 
 Holding::Holding() : relayed_frames_(rate_memory) {}
 
-void Holding::on_arrival(Instant now, bool own) {
+void Holding::on_arrival(Instant now, const Message& message, bool own) {
+    if (message.goes_down() || (own && !message.is_reading())) return;
     if (own) {
         own_gap_ = now - std::exchange(own_at_, now);
     } else if (std::exchange(relayed_at_, now) != now) {

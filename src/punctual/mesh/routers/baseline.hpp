@@ -1,0 +1,25 @@
+#pragma once
+
+#include "punctual/mesh/forward/holding.hpp"
+#include "punctual/mesh/routers/expected_tries.hpp"
+
+namespace punctual::mesh {
+
+/// What both baselines add to their papers: they hold messages to fill frames, by the default router's own rule. So a
+/// comparison with them does not credit holding to the routing. journal/baselines.md has the figures.
+class Baseline : public Router {
+public:
+    void on_arrival(Instant now, const Message& message, bool own) final { holding_.on_arrival(now, message, own); }
+
+    Instant hold_until(const Outlook& outlook) final {
+        return holding_.release(outlook, ms_per_try * slow_etx(outlook.ways.front()), is_crowded());
+    }
+
+private:
+    /// Turns a path's expected tries into its mean time. Chosen for the baselines' highest peak.
+    static constexpr double ms_per_try = 4;
+
+    Holding holding_;
+};
+
+}  // namespace punctual::mesh
