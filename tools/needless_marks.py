@@ -30,7 +30,7 @@ def simulate(args: argparse.Namespace, forced: list[str]) -> dict[str, audit.Flo
 
 def could_be_met(flow: audit.Flow, scenario: dict[str, Any], start: int, end: int) -> bool:
     checks = (audit.check_delivery(flow), audit.check_probability(flow), audit.check_silence(flow, scenario),
-              audit.check_noticed(flow, scenario, []))
+              audit.check_total_loss(flow, scenario), audit.check_noticed(flow, scenario, []))
     if [fault for check in checks for fault in check]:
         return False
     scored = flow.on_time[bisect_left(flow.sent.times, start):bisect_left(flow.sent.times, end)]

@@ -117,6 +117,19 @@ class CheckTest(unittest.TestCase):
         self.doctor(STANDBY, "status", READINGS, lambda lines: [["status", "1", READINGS, "admitted", "none", "", "0"]])
         self.assert_caught("window", "overpromised", "silent", "unnoticed")
 
+    def test_two_seconds_of_total_loss_without_a_mark(self) -> None:
+        self.doctor(STANDBY, "reading", READINGS,
+                    lambda lines: [line for line in lines if not micros(16) < int(line[1]) < micros(18.2)])
+        self.doctor(STANDBY, "status", READINGS, lambda lines: [["status", "1", READINGS, "admitted", "none", "", "0"]])
+        self.assertIn("nothing on time for 2 s from 1", " ".join(judge(PLANT, self.record).broken["silent"]))
+
+    def test_a_hopeless_flow_that_is_admitted_again_and_again(self) -> None:
+        self.add_a_calm("missing", delivered=False)
+        self.doctor(STANDBY, "status", SLOW, lambda lines: lines + [
+            ["status", str(micros(sent_s + after_s)), SLOW, state, "missing", "a reason", "0"]
+            for sent_s in range(60, 125, 4) for after_s, state in ((-0.5, "admitted"), (1, "degraded"))])
+        self.assert_caught("relapsing")
+
     def test_marks_that_break_the_rules(self) -> None:
         states = ["admitted", "degraded", "admitted", "refused"]
         self.doctor(STANDBY, "status", READINGS, lambda lines: [

@@ -47,6 +47,17 @@ def burst_of_losses(_: Record, flow: Flow, rng: random.Random) -> None:
 
 
 @damage
+def relapses(_: Record, flow: Flow, rng: random.Random) -> None:
+    """Each return ends in misses and another mark."""
+    flow.status = [(SECOND, "admitted", "")]
+    at, promised_for = near(rng, 10 * SECOND), rng.choice((SECOND // 4, SECOND, 3 * SECOND))
+    for _time in range(rng.choice((3, 4, 5, 20))):
+        lose(flow, {payload for t, payload in flow.sent if at - promised_for <= t < at})
+        mark(flow, at, 5 * SECOND - promised_for // 2)
+        at += 5 * SECOND + promised_for // 2
+
+
+@damage
 def budget_to_the_last_miss(_: Record, flow: Flow, rng: random.Random) -> None:
     budget = round((1 - flow.q) * 2000)
     first = len(flow.sent) // 7

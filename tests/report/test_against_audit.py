@@ -10,11 +10,11 @@ from pathlib import Path
 from typing import Any
 
 import audit
-from damage import DAMAGES
-from made_up_record import sound_record
+from damage import DAMAGES, lose, mark
+from made_up_record import SECOND, sound_record
 
-RULES = {"window", "overpromised", "late", "duplicate", "altered", "reordered", "false_receipt", "silent", "unnoticed",
-         "undecided", "no_reason", "flicker", "bad_state", "unreplicated", "bad_record"}
+RULES = {"window", "overpromised", "relapsing", "late", "duplicate", "altered", "reordered", "false_receipt", "silent",
+         "unnoticed", "undecided", "no_reason", "flicker", "bad_state", "unreplicated", "bad_record"}
 SEEDS = int(os.environ.get("PUNCTUAL_DAMAGE_SEEDS", "150"))
 
 
@@ -59,6 +59,15 @@ class AgainstAudit(unittest.TestCase):
             with self.subTest(seed=seed):
                 broken.update(self.agreed(punctual("report", *self.paths, "--json"), self.paths)["broken"].keys())
         self.assertEqual(set(broken), RULES)
+
+    def test_total_loss_must_be_marked_2_s_after_the_first_miss_was_due(self) -> None:
+        for late_us, broken in ((0, []), (1, ["silent"])):
+            record = sound_record(random.Random(0))
+            flow = record.flows[2]
+            lose(flow, {payload for _, payload in flow.sent[1000:1050]})
+            mark(flow, flow.sent[1000][0] + flow.deadline_ms * 1000 + 2 * SECOND + late_us, 4 * SECOND)
+            record.write(self.folder)
+            self.assertEqual(list(self.agreed(punctual("report", *self.paths, "--json"), self.paths)["broken"]), broken)
 
     def test_a_bad_row_is_named_by_file_and_line(self) -> None:
         for row, cause in (("nobody,5,00ff00ff", 'the plant has no flow "nobody"'), ("fast.PV,soon,00ff00ff", "soon"),

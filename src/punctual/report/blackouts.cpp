@@ -41,15 +41,9 @@ Blackouts blackouts_of(const Directory& directory, const Scenario& scenario) {
     for (std::size_t i = 0; i < directory.devices.size(); ++i) {
         if (directory.devices[i].role == Role::gateway) all.insert(i);
     }
-    std::set<TrueTime> edges{TrueTime{}, end_of_sending(scenario)};
-    for (const Event& event : scenario.events) {
-        const Span span = clipped(span_of(event), scenario);
-        edges.insert({span.from, span.until});
-    }
     Spans dark;
     Spans deaf;
-    for (auto edge = edges.begin(); std::next(edge) != edges.end(); ++edge) {
-        const Span span{*edge, *std::next(edge)};
+    for (const Span& span : unchanging_spans(scenario)) {
         const Gateways running = running_at(span.from, all, scenario);
         if (running.size() < 2) dark.push_back(span);
         if (in_reach_at(span.from, running, scenario).empty()) deaf.push_back(span);

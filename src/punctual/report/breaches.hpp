@@ -16,6 +16,7 @@ namespace punctual::report {
 enum class Rule : std::uint8_t {
     window,
     overpromised,
+    relapsing,
     late,
     duplicate,
     altered,
@@ -33,8 +34,8 @@ enum class Rule : std::uint8_t {
 };
 
 inline constexpr std::array<std::string_view, number(Rule::count)> rule_names{
-    "window",    "overpromised", "late",      "duplicate", "altered",   "reordered",    "false_receipt", "silent",
-    "unnoticed", "undecided",    "no_reason", "flicker",   "bad_state", "unreplicated", "bad_record"};
+    "window", "overpromised", "relapsing", "late",      "duplicate", "altered",   "reordered",    "false_receipt",
+    "silent", "unnoticed",    "undecided", "no_reason", "flicker",   "bad_state", "unreplicated", "bad_record"};
 
 struct Breach {
     static constexpr std::size_t most_examples = 3;

@@ -6,8 +6,6 @@
 namespace punctual::report {
 namespace {
 
-constexpr Duration receipt_wait = 1s;
-
 /// What the record says of one payload.
 struct Trace {
     std::optional<std::size_t> place;  ///< In `sent`.

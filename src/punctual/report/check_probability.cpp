@@ -8,6 +8,8 @@ namespace punctual::report {
 namespace {
 
 constexpr double implausible = 1e-9;
+/// In a steady stretch, only so many marks excuse the misses before them.
+constexpr std::size_t free_marks = 3;
 
 /// The chance of `misses` or more among `total` independent messages. Terms past the 500th add nothing that counts.
 double binomial_tail(std::uint64_t total, std::uint64_t misses, double chance) {
@@ -50,6 +52,41 @@ void check_probability(FlowCase& flow, Breaches& breaches) {
     const std::uint64_t judged = flow.promised - flow.excused;
     if (binomial_tail(judged, flow.unexcused, 1 - spec.q) < implausible) {
         breaches.add(Rule::overpromised, flow.flow.name, "{} of {} promised messages missed", flow.unexcused, judged);
+    }
+}
+
+// A mark excuses the misses before it, so without this a hopeless flow could be readmitted for ever.
+void check_relapses(const FlowCase& flow, const Spans& steady, Breaches& breaches) {
+    const FlowSpec& spec = flow.flow.spec;
+    const Sightings& sent = flow.rows.sent;
+    std::vector<TrueTime> all_marks;
+    for (const Change& change : flow.rows.states.changes()) {
+        if (StateLog::loses_admission(change)) all_marks.push_back(change.at);
+    }
+    if (all_marks.size() <= free_marks) return;
+    for (Span stretch : steady) {
+        // Later messages may meet the next change.
+        stretch.until -= spec.deadline + (spec.direction == Direction::down ? receipt_wait : 0us);
+        std::vector<TrueTime> marks;
+        std::ranges::copy_if(all_marks, std::back_inserter(marks), [&](TrueTime at) { return stretch.holds(at); });
+        if (marks.size() <= free_marks) continue;
+        std::uint64_t promised = 0;
+        std::uint64_t misses = 0;
+        std::uint64_t excused = 0;
+        for (std::size_t i = place_of(sent, stretch.from), end = place_of(sent, stretch.until); i < end; ++i) {
+            if (flow.fates[i].promised) ++promised;
+            if (!flow.fates[i].promised_miss()) continue;
+            ++misses;
+            const auto excuses = [&](TrueTime mark) {
+                return sent[i].at <= mark && mark <= sent[i].at + notice + spec.deadline;
+            };
+            if (std::ranges::any_of(std::span(marks).first(free_marks), excuses)) ++excused;
+        }
+        if (binomial_tail(promised - excused, misses - excused, 1 - spec.q) < implausible) {
+            breaches.add(Rule::relapsing, flow.flow.name,
+                         "marked {} times from {:g} s on, and {} of {} promised messages missed", marks.size(),
+                         in_seconds(stretch.from), misses, promised);
+        }
     }
 }
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration shortest_mark = 2s;
 constexpr Duration slice_length = 980ms;  // Short of a second, so that jitter can't put two 1 Hz messages in one.
+constexpr std::size_t fewest_in_total_loss = 5;
 constexpr TrueTime first_decision{60s};
 constexpr Duration decision_time = 10s;
 
@@ -36,6 +37,23 @@ void check_silence(const FlowCase& flow, Breaches& breaches) {
         const TrueTime due = std::max(sent[*third].at, sent[i].at + 2s) + flow.flow.spec.deadline + telling;
         if (due <= TrueTime{flow.scenario.duration} && flow.rows.states.admitted_throughout(sent[i].at, due)) {
             breaches.add(Rule::silent, flow.flow.name, "missing from {} us on, and still admitted", in_us(sent[i].at));
+            return;
+        }
+    }
+}
+
+// Where nothing gets through there is no doubt to allow for: the mark is due 2 s after the first miss was.
+void check_total_loss(const FlowCase& flow, Breaches& breaches) {
+    const Sightings& sent = flow.rows.sent;
+    for (std::size_t i = 0; i < sent.size(); ++i) {
+        if (!flow.fates[i].promised_miss()) continue;
+        const std::size_t end = place_of(sent, sent[i].at + notice + 1us, i);
+        const bool lost = end - i >= fewest_in_total_loss && sent[end - 1].at - sent[i].at >= notice * 3 / 4 &&
+                          std::ranges::none_of(std::span(flow.fates).subspan(i, end - i), &Fate::on_time);
+        const TrueTime due = sent[i].at + flow.flow.spec.deadline + notice;
+        if (lost && due <= TrueTime{flow.scenario.duration} && flow.rows.states.admitted_throughout(sent[i].at, due)) {
+            breaches.add(Rule::silent, flow.flow.name, "nothing on time for 2 s from {} us, and still admitted",
+                         in_us(sent[i].at));
             return;
         }
     }
@@ -113,6 +131,7 @@ void check_status(const FlowCase& flow, Breaches& breaches) {
     for (Span& life : lives) life = clipped(life, flow.scenario);
     const Spans cuts = clipped_union(flow.events.stops, flow.events.cut_offs, flow.scenario);
     check_silence(flow, breaches);
+    check_total_loss(flow, breaches);
     check_noticed(flow, cuts, "its device", breaches);
     check_noticed(flow, clipped_union(flow.blackouts.dark, flow.blackouts.deaf, flow.scenario), "the gateways",
                   breaches);

@@ -14,6 +14,8 @@ inline constexpr std::size_t window_messages = 2000;
 inline std::size_t miss_budget(double q) { return static_cast<std::size_t>((1 - q) * window_messages + 1e-6); }
 /// The time that a mark may take.
 inline constexpr Duration notice = 2s;
+/// A receipt may come this long after the deadline.
+inline constexpr Duration receipt_wait = 1s;
 /// The time allowed for news to reach the controller's application.
 inline constexpr Duration telling = 250ms;
 
@@ -34,6 +36,11 @@ struct Blackouts {
 };
 
 Blackouts blackouts_of(const Directory& directory, const Scenario& scenario);
+
+/// The spans between one change of the scenario and the next, from its start to where the applications stop sending.
+Spans unchanging_spans(const Scenario& scenario);
+/// The same, less the time that a plant may take to settle.
+Spans steady_stretches(const Scenario& scenario);
 
 /// `span`, cut short where the applications stop sending.
 inline Span clipped(Span span, const Scenario& scenario) {
@@ -63,6 +70,8 @@ struct FlowCase {
 void check_delivery(FlowCase& flow, Breaches& breaches);
 /// The stated probability holds.
 void check_probability(FlowCase& flow, Breaches& breaches);
+/// Marks are no excuse for ever.
+void check_relapses(const FlowCase& flow, const Spans& steady, Breaches& breaches);
 /// No flow misses silently.
 void check_status(const FlowCase& flow, Breaches& breaches);
 /// The applications sent what the scenario asks for.

@@ -36,6 +36,11 @@ public:
     [[nodiscard]] std::span<const Change> changes() const { return std::span(entries_).subspan(1); }
     /// What held before one of `changes()`.
     [[nodiscard]] static const Change& before(const Change& change) { return *(&change - 1); }
+    /// Whether one of `changes()` ends a promise that the application still wanted.
+    [[nodiscard]] static bool loses_admission(const Change& change) {
+        return before(change).state == State::admitted && change.state != State::admitted &&
+               change.state != State::closed;
+    }
     [[nodiscard]] const Change& at(TrueTime time) const { return entries_[index_at(time)]; }
     /// From `first` to `last`, both included.
     [[nodiscard]] std::span<const Change> during(TrueTime first, TrueTime last) const;

@@ -15,11 +15,6 @@ Counts counts_of(const Fate& fate) {
             one_if(fate.promised_miss() && fate.delay)};
 }
 
-bool loses_admission(const Change& change) {
-    return StateLog::before(change).state == State::admitted && change.state != State::admitted &&
-           change.state != State::closed;
-}
-
 }  // namespace
 
 Counts& Counts::operator+=(const Counts& other) {
@@ -31,7 +26,7 @@ Counts& Counts::operator+=(const Counts& other) {
     return *this;
 }
 
-Judge::Judge(const Scenario& scenario) : scored_(scored_span(scenario)) {
+Judge::Judge(const Scenario& scenario) : scored_(scored_span(scenario)), steady_(steady_stretches(scenario)) {
     findings_.moment_length = 100ms * std::chrono::ceil<std::chrono::hours>(scenario.duration).count();
     findings_.timeline.resize(static_cast<std::size_t>((scenario.duration - 1us) / findings_.moment_length) + 1);
 }
@@ -39,6 +34,7 @@ Judge::Judge(const Scenario& scenario) : scored_(scored_span(scenario)) {
 void Judge::hear(FlowCase& flow, const FlowDrops& drops) {
     check_delivery(flow, findings_.breaches);
     check_probability(flow, findings_.breaches);
+    check_relapses(flow, steady_, findings_.breaches);
     check_status(flow, findings_.breaches);
     check_offered(flow, findings_.breaches);
 
@@ -105,7 +101,7 @@ void Judge::count_marks(const FlowCase& flow, FlowFindings& found) {
         MarkTally& tally = findings_.marks[{change.state_text, change.cause}];
         if (tally.example.empty()) tally.example = fmt::format("{}: {}", flow.flow.name, change.reason);
         if (i > 0) ++tally.marks;
-        if (i > 0 && loses_admission(change)) ++found.marks;
+        if (i > 0 && StateLog::loses_admission(change)) ++found.marks;
         if (counted.insert(&tally).second) ++tally.flows;
         tally.messages += messages;
         if (change.is_mark() && messages >= dearest) {
@@ -123,7 +119,7 @@ void Judge::count_state_changes(const FlowCase& flow) {
         auto& changes = moment_at(change.at).state_changes;
         --changes[number(StateLog::before(change).state)];
         ++changes[number(change.state)];
-        if (!loses_admission(change)) continue;
+        if (!StateLog::loses_admission(change)) continue;
         if (losses.size() >= 2 && change.at - losses[losses.size() - 2] < chatter_time) chatters = true;
         losses.push_back(change.at);
     }

@@ -32,6 +32,7 @@ private:
     Moment& moment_at(TrueTime time);
 
     Span scored_;
+    Spans steady_;
     Findings findings_;
     std::vector<ClassTotals> classes_;  ///< In the order of their first flows.
     std::map<FlowClass, std::size_t> class_places_;

@@ -17,7 +17,7 @@ struct Promise {
 };
 
 constexpr std::array promises{
-    Promise{"The stated probability holds", Rule::window, Rule::overpromised},
+    Promise{"The stated probability holds", Rule::window, Rule::relapsing},
     Promise{"Delivery is clean", Rule::late, Rule::false_receipt},
     Promise{"No flow misses silently", Rule::silent, Rule::bad_state},
     Promise{"Acknowledged means safe", Rule::unreplicated, Rule::unreplicated},

@@ -18,7 +18,7 @@ endfunction()
 plant_bug(acknowledging_after_one_disk gateway/replicator.cpp
     "flight.first_disk == disk" "false" unsynced)
 plant_bug(skipping_the_deadline_check controller/reading_flow.cpp
-    "if (delay > " "if (false && delay > " late)
+    "expires = arrival.sent_after + " "expires = arrival.sent_after + 1h + " late)
 plant_bug(reusing_serials_after_a_restart mesh/device.cpp
     "blocks_.first() * serial_block" "serial_block" serial_reused)
 plant_bug(reusing_nonces_after_a_restart mesh/link/frame_guard.cpp
