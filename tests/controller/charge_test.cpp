@@ -1,4 +1,4 @@
-#include "punctual/controller/charge.hpp"
+#include "punctual/controller/delivery/charge.hpp"
 
 #include <gtest/gtest.h>
 

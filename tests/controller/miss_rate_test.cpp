@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "punctual/controller/miss_window.hpp"
+#include "punctual/controller/promise/miss_window.hpp"
 #include "punctual/core/random.hpp"
 
 namespace punctual::control {

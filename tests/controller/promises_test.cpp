@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "controller/bench.hpp"
-#include "punctual/controller/saved_budget.hpp"
+#include "punctual/controller/standby/saved_budget.hpp"
 #include "punctual/core/random.hpp"
 
 // Random weather on one flow, judged by a plain reading of the promises that shares nothing with the controller.

@@ -4,7 +4,7 @@
 
 #include <stdexcept>
 
-#include "punctual/controller/reading_flow.hpp"
+#include "punctual/controller/delivery/reading_flow.hpp"
 
 namespace punctual {
 namespace {

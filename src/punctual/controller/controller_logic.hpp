@@ -1,7 +1,7 @@
 #pragma once
 
 #include "punctual/controller/flow_table.hpp"
-#include "punctual/controller/history_reader.hpp"
+#include "punctual/controller/history/history_reader.hpp"
 
 namespace punctual {
 

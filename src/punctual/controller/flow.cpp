@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "punctual/controller/reasons.hpp"
+#include "punctual/controller/explain/reasons.hpp"
 
 namespace punctual::control {
 namespace {

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "punctual/controller/admission.hpp"
-#include "punctual/controller/delay_estimate.hpp"
-#include "punctual/controller/miss_window.hpp"
-#include "punctual/controller/path_news.hpp"
-#include "punctual/controller/saved_budget.hpp"
-#include "punctual/controller/silence_watch.hpp"
+#include "punctual/controller/explain/delay_estimate.hpp"
+#include "punctual/controller/promise/admission.hpp"
+#include "punctual/controller/promise/miss_window.hpp"
+#include "punctual/controller/promise/path_news.hpp"
+#include "punctual/controller/promise/silence_watch.hpp"
+#include "punctual/controller/standby/saved_budget.hpp"
 #include "punctual/controller/surroundings.hpp"
 
 namespace punctual::control {

@@ -1,6 +1,6 @@
 #include "punctual/controller/flow_table.hpp"
 
-#include "punctual/controller/reading_flow.hpp"
+#include "punctual/controller/delivery/reading_flow.hpp"
 #include "punctual/core/prefetch.hpp"
 
 namespace punctual::control {

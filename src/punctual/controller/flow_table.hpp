@@ -4,7 +4,7 @@
 #include <queue>
 #include <vector>
 
-#include "punctual/controller/valve_flow.hpp"
+#include "punctual/controller/delivery/valve_flow.hpp"
 
 namespace punctual::control {
 

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "punctual/controller/lookout.hpp"
+#include "punctual/controller/promise/terms.hpp"
 #include "punctual/controller/status.hpp"
-#include "punctual/controller/terms.hpp"
 #include "punctual/wire/control.hpp"
 #include "punctual/wire/wire.hpp"
 

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "punctual/controller/terms.hpp"
+#include "punctual/controller/promise/terms.hpp"
 
 namespace punctual::control {
 namespace {

@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "punctual/controller/controller.hpp"
+#include "punctual/controller/explain/roster.hpp"
+#include "punctual/controller/history/note_writer.hpp"
 #include "punctual/controller/miss_rate.hpp"
-#include "punctual/controller/note_writer.hpp"
-#include "punctual/controller/roster.hpp"
 
 namespace punctual::control {
 

@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "punctual/controller/lookout.hpp"
+#include "punctual/controller/promise/terms.hpp"
 #include "punctual/controller/status.hpp"
-#include "punctual/controller/terms.hpp"
 #include "punctual/core/evidence.hpp"
 
 namespace punctual::control {

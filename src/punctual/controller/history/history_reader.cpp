@@ -1,4 +1,4 @@
-#include "punctual/controller/history_reader.hpp"
+#include "punctual/controller/history/history_reader.hpp"
 
 #include <fmt/format.h>
 

@@ -3,8 +3,8 @@
 #include <functional>
 #include <map>
 
+#include "punctual/controller/explain/roster.hpp"
 #include "punctual/controller/history.hpp"
-#include "punctual/controller/roster.hpp"
 
 namespace punctual::control {
 

@@ -1,4 +1,4 @@
-#include "punctual/controller/routes_down.hpp"
+#include "punctual/controller/delivery/routes_down.hpp"
 
 namespace punctual::control {
 namespace {

@@ -1,8 +1,8 @@
-#include "punctual/controller/miss_window.hpp"
+#include "punctual/controller/promise/miss_window.hpp"
 
 #include <algorithm>
 
-#include "punctual/controller/terms.hpp"
+#include "punctual/controller/promise/terms.hpp"
 
 namespace punctual::control {
 

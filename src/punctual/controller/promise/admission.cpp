@@ -1,8 +1,8 @@
-#include "punctual/controller/admission.hpp"
+#include "punctual/controller/promise/admission.hpp"
 
 #include <utility>
 
-#include "punctual/controller/path_news.hpp"
+#include "punctual/controller/promise/path_news.hpp"
 
 namespace punctual::control {
 namespace {

@@ -1,6 +1,6 @@
-#include "punctual/controller/reading_flow.hpp"
+#include "punctual/controller/delivery/reading_flow.hpp"
 
-#include "punctual/controller/reasons.hpp"
+#include "punctual/controller/explain/reasons.hpp"
 
 namespace punctual::control {
 namespace {

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "punctual/controller/lookout.hpp"
-#include "punctual/controller/terms.hpp"
+#include "punctual/controller/promise/terms.hpp"
 #include "punctual/core/ids.hpp"
 
 namespace punctual::control {

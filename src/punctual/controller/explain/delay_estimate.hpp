@@ -3,7 +3,7 @@
 #include <array>
 #include <optional>
 
-#include "punctual/controller/terms.hpp"
+#include "punctual/controller/promise/terms.hpp"
 #include "punctual/core/flow.hpp"
 
 namespace punctual::control {

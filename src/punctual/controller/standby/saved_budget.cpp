@@ -1,4 +1,4 @@
-#include "punctual/controller/saved_budget.hpp"
+#include "punctual/controller/standby/saved_budget.hpp"
 
 namespace punctual::control {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "punctual/controller/lookout.hpp"
-#include "punctual/controller/terms.hpp"
+#include "punctual/controller/promise/terms.hpp"
 #include "punctual/core/flow.hpp"
 
 namespace punctual::control {

@@ -1,4 +1,4 @@
-#include "punctual/controller/valve_flow.hpp"
+#include "punctual/controller/delivery/valve_flow.hpp"
 
 namespace punctual::control {
 namespace {

@@ -1,4 +1,4 @@
-#include "punctual/controller/path_news.hpp"
+#include "punctual/controller/promise/path_news.hpp"
 
 namespace punctual::control {
 namespace {

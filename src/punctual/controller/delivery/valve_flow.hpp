@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "punctual/controller/charge.hpp"
+#include "punctual/controller/delivery/charge.hpp"
+#include "punctual/controller/delivery/routes_down.hpp"
 #include "punctual/controller/flow.hpp"
-#include "punctual/controller/routes_down.hpp"
 
 namespace punctual::control {
 

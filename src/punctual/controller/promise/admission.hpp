@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "punctual/controller/lookout.hpp"
+#include "punctual/controller/promise/terms.hpp"
 #include "punctual/controller/status.hpp"
-#include "punctual/controller/terms.hpp"
 
 namespace punctual::control {
 

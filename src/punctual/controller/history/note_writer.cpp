@@ -1,4 +1,4 @@
-#include "punctual/controller/note_writer.hpp"
+#include "punctual/controller/history/note_writer.hpp"
 
 #include <iterator>
 

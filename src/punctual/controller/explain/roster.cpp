@@ -1,4 +1,4 @@
-#include "punctual/controller/roster.hpp"
+#include "punctual/controller/explain/roster.hpp"
 
 #include <fmt/format.h>
 

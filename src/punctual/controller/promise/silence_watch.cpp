@@ -1,4 +1,4 @@
-#include "punctual/controller/silence_watch.hpp"
+#include "punctual/controller/promise/silence_watch.hpp"
 
 namespace punctual::control {
 namespace {

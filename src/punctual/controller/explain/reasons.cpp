@@ -1,4 +1,4 @@
-#include "punctual/controller/reasons.hpp"
+#include "punctual/controller/explain/reasons.hpp"
 
 #include <fmt/format.h>
 

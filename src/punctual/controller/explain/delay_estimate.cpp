@@ -1,4 +1,4 @@
-#include "punctual/controller/delay_estimate.hpp"
+#include "punctual/controller/explain/delay_estimate.hpp"
 
 #include <algorithm>
 #include <cmath>
