@@ -1,8 +1,10 @@
 """The page in a real browser, as `punctual view` serves it."""
+import contextlib
 import csv
 import http.client
 import os
 import shutil
+import socket
 import subprocess
 import tempfile
 import unittest
@@ -135,6 +137,20 @@ class Page(unittest.TestCase):
             self.assertEqual(connection.getresponse().status, status, (method, path, host))
         second = self.start("view", PILOT, self.folder / "record", "--port", str(address.port))
         self.assertEqual(second.wait(PATIENCE_S), 2)
+
+    def test_a_body_is_never_served_as_a_request(self) -> None:
+        address = urlsplit(self.view(PILOT, self.folder / "record"))
+        # httplib drops what it has read ahead, so the body follows the answer.
+        body = b"GET /plant.json HTTP/1.1\r\nHost: localhost\r\n\r\n"
+        for method, host in ("POST", "other.invalid"), ("GET", "other.invalid"), ("GET", "localhost"), ("ODD", "a"):
+            client = self.enterContext(socket.create_connection(("127.0.0.1", address.port or 0), PATIENCE_S))
+            client.sendall(f"{method} / HTTP/1.1\r\nHost: {host}\r\nContent-Length: {len(body)}\r\n\r\n".encode())
+            answers = client.recv(1)
+            with contextlib.suppress(ConnectionError):
+                client.sendall(body)
+                while more := client.recv(1 << 16):
+                    answers += more
+            self.assertEqual(answers.count(b"HTTP/1.1 "), 1, (method, host))
 
     def test_a_live_plant_and_then_a_server_that_has_gone(self) -> None:
         state = self.folder / "state"

@@ -67,6 +67,8 @@ struct Server::Parts {
 Server::Server(Source& source, const std::string& address, std::uint16_t port) : parts_(std::make_unique<Parts>()) {
     httplib::Server& http = parts_->http;
     http.set_payload_max_length(0);
+    // httplib leaves the body of a refused or malformed request unread, and would take it for the next request.
+    http.set_keep_alive_max_count(1);
     http.set_keep_alive_timeout(2);
     http.set_tcp_nodelay(true);
     // The default is SO_REUSEPORT, with which a second server would share the port and answer for another plant.
