@@ -4,6 +4,7 @@
 #include "air/statistics.hpp"
 #include "punctual/air/link_histories.hpp"
 #include "punctual/air/survey.hpp"
+#include "punctual/plant/limits.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace punctual {
@@ -50,6 +51,18 @@ protected:
         const std::uint64_t before = bench.tries(TryFate::succeeded);
         for (int i = 0; i < frames; ++i) bench.complete(transmission);
         return static_cast<double>(bench.tries(TryFate::succeeded) - before) / frames;
+    }
+
+    /// From `sender` to each of the four nodes, in percent.
+    std::vector<int> ratios(std::string_view text, std::size_t sender, Duration time = 0s, Channel channel = 11) {
+        const SeriesByEnds series = sort_into_series(read_k7(write(text)));
+        LinkHistories histories = link_histories(series, {0, 1, 2, 3}).value();
+        std::vector<int> percents;
+        for (std::size_t receiver = 0; receiver < 4; ++receiver) {
+            const auto state = histories[{sender, receiver}].at(channel, time).value_or(LinkHistory::State{});
+            percents.push_back(static_cast<int>(std::lround(100 * state.delivery_ratio)));
+        }
+        return percents;
     }
 
     /// The public traces are not part of the project. They are looked for in ../shared/data.
@@ -102,6 +115,58 @@ TEST_F(Traces, ABurstWithNoRowDeliversNothing) {
     EXPECT_THAT(second, ElementsAre(1, 1, 0, 0, 0, 0));
 }
 
+TEST_F(Traces, AReportHoldsUntilItsLinksNextAndBothWaysUnlessTheOtherEndReports) {
+    const auto reports = [](std::string_view head, std::string_view channel) {
+        return fmt::format(
+            "{0}2020-01-01T00:00:00Z,0,1,{1},-60,0.9\n2020-01-01T00:15:00Z,0,2,{1},-60,0.8\n"
+            "2020-01-01T01:30:00+01:00,0,1,{1},-60,0.7\n2020-01-01T00:45:00Z,2,0,{1},-60,0.6\n"
+            "2020-01-01T00:45:00Z,0,3,{1},-60,0.5\n2020-01-01T00:45:00Z,3,0,{1},,0\n",
+            head, channel);
+    };
+    const std::string smart_mesh = R"({"type": "SOL_TYPE_DUST_NOTIF_HRNEIGHBORS", )" + std::string(k7_head.substr(1));
+    for (const std::string& text : {reports(k7_head, ""), reports(k7_head, "11-25"), reports(smart_mesh, "11")}) {
+        EXPECT_THAT(ratios(text, 0), ElementsAre(0, 90, 80, 50));
+        EXPECT_THAT(ratios(text, 0, 29min), ElementsAre(0, 90, 80, 50));
+        EXPECT_THAT(ratios(text, 0, 24h), ElementsAre(0, 70, 80, 50));
+        EXPECT_THAT(ratios(text, 1, 31min), ElementsAre(70, 0, 0, 0));
+        EXPECT_THAT(ratios(text, 2), ElementsAre(60, 0, 0, 0));
+        EXPECT_THAT(ratios(text, 3), ElementsAre(0, 0, 0, 0));
+    }
+    EXPECT_THAT(ratios(reports(k7_head, "11-25"), 0, 0s, 26), ElementsAre(0, 0, 0, 0));
+    EXPECT_THAT(ratios(reports(k7_head, "11"), 1), ElementsAre(0, 0, 0, 0));
+}
+
+TEST_F(Traces, AnEmptyEndMeansAllNeighbours) {
+    const std::string named = fmt::format(
+        "{}2020-01-01 00:00:00,0,1,11,-60,0.9\n2020-01-01 00:00:00,2,0,11,-60,0.8\n"
+        "2020-01-01 00:00:00,3,2,11,-60,0.7\n",
+        k7_head);
+    EXPECT_THAT(ratios(named + "2020-01-01 00:00:00,0,,11,-60,0.5", 0), ElementsAre(0, 90, 50, 0));
+    EXPECT_THAT(ratios(named + "2020-01-01 00:10:00,0,,11,-60,0.5", 0, 10min), ElementsAre(0, 50, 50, 0));
+    EXPECT_THAT(ratios(named + "2020-01-01 00:10:00,,0,11,-60,0.5", 2, 10min), ElementsAre(50, 0, 0, 0));
+    EXPECT_THAT(ratios(named + "2020-01-01 00:10:00,,,11,-60,0.5", 2, 10min), ElementsAre(50, 0, 0, 50));
+    // No row names a neighbour.
+    const std::string head(k7_head);
+    EXPECT_THAT(ratios(head + "2020-01-01 00:00:00,,,11,-60,0.7", 2), ElementsAre(70, 70, 0, 70));
+    EXPECT_THAT(ratios(head + "2020-01-01 00:00:00,1,,,-60,0.7", 1), ElementsAre(70, 0, 70, 70));
+    EXPECT_THAT(ratios(head + "2020-01-01 00:00:00,1,,,-60,0.7", 2), ElementsAre(0, 70, 0, 0));
+}
+
+TEST_F(Traces, InWhichNoFrameCouldBeAcknowledgedAreRefused) {
+    const std::string one_way = "2020-01-01 00:00:00,0,1,11,-60,1\n";
+    EXPECT_THAT(mistakes_of(with_rows(one_way)), HasSubstr("no link between the plant's devices works both ways"));
+    EXPECT_EQ(mistakes_of(with_rows(one_way + "2020-01-01 00:00:00,1,0,11,-60,1\n")), "");
+}
+
+TEST_F(Traces, PastTheLimitsAreRefused) {
+    const std::string commas(limits::row_bytes + 1, ',');
+    EXPECT_THAT(mistakes_of(with_rows(commas)), HasSubstr("trace:3: the row is longer than the limit of 1 MiB"));
+    EXPECT_THAT(mistakes_of(on_trace(write(commas))), HasSubstr("trace:1: is longer than the limit of 1 MiB"));
+    const auto everyone =
+        write("{\"node_count\": 1001}\ndatetime,src,dst,channel,mean_rssi,pdr\n2020-01-01 00:00:00,,,,,1");
+    EXPECT_THAT(mistakes_of(on_trace(everyone, 1001)), HasSubstr("more than the limit of 1000000 links"));
+}
+
 TEST_F(Traces, LessPowerLosesAsMuchAsTheTracesWeakerLinks) {
     Bench bench(with_rows("2020-01-01T00:00:00,0,1,11,-70,1,100\n2020-01-01T00:00:00,2,3,11,-88,0.2,100\n"));
     EXPECT_NEAR(delivered(bench, frame(0, address_of(1)), -18), 0.2, 0.025);
@@ -118,9 +183,9 @@ TEST_F(Traces, ColumnsMayBeEmptyReorderedOrSavedOnWindows) {
 
 TEST_F(Traces, EveryMistakeIsNamedWithItsLine) {
     EXPECT_THAT(mistakes_of(with_rows("2020-01-01T00:00:00,0,1,27,-60,1,100\nnoon,0,1,11,-60,95,100\n"
-                                      "2020-01-01T00:00:00,,1,11,loud,1,100\n")),
+                                      "2020-01-01T00:00:00,0,1,11-x,loud,1,100\n")),
                 AllOf(HasSubstr("trace:3: channel is 27"), HasSubstr("trace:4: datetime is \"noon\""),
-                      HasSubstr("trace:4: pdr is 95"), HasSubstr("trace:5: src is empty"),
+                      HasSubstr("trace:4: pdr is 95"), HasSubstr("trace:5: channel is \"x\""),
                       HasSubstr("trace:5: mean_rssi is \"loud\"")));
     EXPECT_THAT(mistakes_of(with_rows("")), HasSubstr("has no measurements"));
     EXPECT_THAT(mistakes_of(on_trace(write("datetime,src\n"))), HasSubstr("trace:1: is not the JSON object"));
@@ -138,12 +203,18 @@ TEST_F(Traces, InterferenceNeedsPositions) {
 TEST_F(Traces, GrenobleHasItsKnownLinksOnceMissingRowsCountAsZero) {
     const std::filesystem::path file = outside("grenoble.k7.gz");
     if (!exists(file)) GTEST_SKIP() << "needs " << file;
-    const LinkHistories histories = link_histories(read_k7(file));
+    const SeriesByEnds series = sort_into_series(read_k7(file));
+    std::set<std::size_t> nodes;
+    while (nodes.size() < 50) nodes.insert(nodes.size());
+    const LinkHistories histories = link_histories(series, nodes).value();
     EXPECT_EQ(histories.size(), 477);
     Samples ratios;
-    for (const auto& [nodes, channels] : histories) {
-        for (const LinkHistory& history : channels) {
-            for (const LinkHistory::Step& step : history.steps) ratios.push_back(step.delivery_ratio);
+    for (const auto& [ends, history] : histories) {
+        for (const LinkSeries& turns : series.at({ends.first, std::nullopt})) {
+            for (const LinkSeries::Step& turn : turns.steps) {
+                if (const auto state = history.at(turns.channels.first, turn.from))
+                    ratios.push_back(state->delivery_ratio);
+            }
         }
     }
     // 6,261 links and channels in 19 sweeps, of which the file has 108,659 rows, whose ratios add up to 95,072.75.

@@ -1,5 +1,6 @@
 import csv
 import gzip
+import json
 import math
 import statistics
 import sys
@@ -46,6 +47,14 @@ class LinksTest(ProgramTest):
         self.assertCountEqual(self.punctual("links", "plant").splitlines()[1:], expected)
         trace.write_bytes(gzip.compress(TRACE.encode()))
         self.assertCountEqual(self.punctual("links", "plant").splitlines()[1:], expected)
+
+    def test_a_plant_works_on_links_that_only_one_end_reports(self) -> None:
+        rows = "".join(f"2020-01-01 00:{minute:02}:00,{link},,-60,0.99,100\n"
+                       for minute, link in enumerate(["3,0", "3,1", "4,1", "4,2", "0,1", "2,1"] * 3))
+        self.measured_plant("trace.k7", f"{{}}\ndatetime,src,dst,channel,mean_rssi,pdr,tx_count\n{rows}".encode())
+        self.assertIn("1,gateway", (self.scratch / "plant/devices.csv").read_text())
+        summary = json.loads(self.punctual("sim", "plant", "plant/scenarios/quiet.toml", "--seed", "1", "--json"))
+        self.assertGreaterEqual(summary["promised_share"], 0.99)
 
     def test_the_generator_makes_an_alarm_for_a_measured_plant_or_says_why_not(self) -> None:
         self.measured_plant("trace.k7", TRACE.encode())

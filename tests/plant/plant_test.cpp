@@ -162,6 +162,39 @@ TEST_F(PlantFiles, LoadUpToTheLimitAndNoFurther) {
     EXPECT_THAT(mistakes(), ElementsAre("devices.csv:60002: more than the limit of 60000 rows"));
 }
 
+std::string repeated(std::string_view piece, std::size_t times) {
+    std::string text;
+    for (std::size_t i = 0; i < times; ++i) text += piece;
+    return text;
+}
+
+TEST_F(PlantFiles, WithAnEndlessRowAreRefused) {
+    const std::string commas(limits::row_bytes + 1, ',');
+    write("flows.csv", commas);
+    EXPECT_THAT(mistakes(), testing::Contains("flows.csv:1: the row is longer than the limit of 1 MiB"));
+    write("flows.csv", std::string(clean_flows) + commas);
+    EXPECT_THAT(mistakes(), ElementsAre("flows.csv:4: the row is longer than the limit of 1 MiB"));
+    write("flows.csv", std::string(clean_flows) + "\"" + repeated("a\n", limits::row_bytes));
+    EXPECT_THAT(mistakes(),
+                ElementsAre("flows.csv:4: the row is longer than the limit of 1 MiB; is a quote (\") never closed?"));
+    write("flows.csv", std::string(clean_flows) + commas.substr(1));
+    EXPECT_THAT(mistakes(), ElementsAre());
+}
+
+TEST_F(PlantFiles, WithAnEndlessTomlKeyOrListAreRefused) {
+    for (const std::string_view part : {"a.", "\"#,\" . ", "'\\'.", R"("\"=".)"}) {
+        const std::string key = repeated(part, 50'000) + "z";
+        for (const std::string& line : {key + " = 1", "[" + key + "]", "[[" + key + "]]", "b = {" + key + " = 1}"}) {
+            write("plant.toml", "name = \"\"\"it's \"so\"\"\"\" # it's\n" + line);
+            EXPECT_THAT(mistakes(), ElementsAre("plant.toml:2: a key has more than the limit of 8 dotted parts"));
+        }
+    }
+    write("plant.toml", "a = [" + repeated("1,", limits::toml_items) + "]");
+    EXPECT_THAT(mistakes(), ElementsAre("plant.toml:1: more than the limit of 500000 keys and values"));
+    write("plant.toml", "# ..........\nname = 'a..........'\nradio.channels = [" + repeated("#.\n", 10) + "11]");
+    EXPECT_THAT(mistakes(), ElementsAre());
+}
+
 TEST_F(PlantFiles, ThatAreDamagedAtRandomAreLoadedOrRefused) {
     const std::string_view settings = "name = \"x\"\n[radio]\nchannels = [11, 12] # two\nfading_db = 2.5\n";
     constexpr std::string_view letters = ",;\"\r\n\t .-%e[]{}=#09\xff\xc2";

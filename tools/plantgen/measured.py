@@ -15,10 +15,15 @@ VALVE_SHARE = 0.1
 def good_neighbours(trace: Path) -> dict[str, set[str]]:
     """Those that hear each other at least half as well as the trace's best link. A missing row adds nothing."""
     delivered: Counter[tuple[str, str]] = Counter()
+    reported: set[tuple[str, str]] = set()
     content = gzip.decompress(trace.read_bytes()) if trace.suffix == ".gz" else trace.read_bytes()
     for row in csv.DictReader(content.decode().splitlines()[1:]):
         if row.get("src") and row.get("dst") and row.get("pdr"):
             delivered[row["src"], row["dst"]] += round(100 * float(row["pdr"]))
+            if not (row.get("channel") or "").isdigit():
+                reported.add((row["src"], row["dst"]))
+    # A working network's report on a link speaks for both directions.
+    delivered.update({(dst, src): delivered[src, dst] for src, dst in reported if (dst, src) not in delivered})
     if not delivered:
         raise ValueError(f"{trace} has no rows with src, dst and pdr")
     good = max(delivered.values()) / 2

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 #include <ctime>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -16,15 +17,33 @@ namespace {
 
 constexpr std::array<std::string_view, 6> needed_columns{"datetime", "src", "dst", "channel", "mean_rssi", "pdr"};
 
-/// Such as 2018-01-11T16:32:22.0, or the same with a space.
+/// Such as 2018-01-11T16:32:22.0, the same with a space, or with a zone: Z or +01:00.
 std::optional<Duration> parse_datetime(std::string text) {
     std::ranges::replace(text, 'T', ' ');
     std::tm fields{};
-    const char* fraction = strptime(text.c_str(), "%Y-%m-%d %H:%M:%S", &fields);
-    if (fraction == nullptr) return std::nullopt;
-    const auto more_s = parse_sheet_number(fmt::format("0{}", fraction), '.');
-    if (!more_s || *more_s >= 1) return std::nullopt;
-    return std::chrono::seconds(timegm(&fields)) + from_seconds(*more_s);
+    const char* rest = strptime(text.c_str(), "%Y-%m-%d %H:%M:%S", &fields);
+    if (rest == nullptr) return std::nullopt;
+    const std::string fraction(rest, std::strcspn(rest, " Z+-"));
+    rest += fraction.size();
+    if (*rest != '\0') rest = strptime(rest, "%z", &fields);
+    const auto more_s = parse_sheet_number("0" + fraction, '.');
+    if (rest == nullptr || *rest != '\0' || !more_s || *more_s >= 1) return std::nullopt;
+    const std::chrono::seconds east(fields.tm_gmtoff);
+    return std::chrono::seconds(timegm(&fields)) - east + from_seconds(*more_s);
+}
+
+/// Such as 11 or 11-25. An unknown channel stands for all.
+ChannelRange parse_channels(const Place& place, std::string_view text) {
+    if (text.empty()) return {};
+    const auto channel = [&](std::string_view part) {
+        const auto number = place.whole("channel", trace_number(place, "channel", part, limits::channel));
+        return number ? std::optional(static_cast<Channel>(*number)) : std::nullopt;
+    };
+    const std::size_t dash = text.find('-', 1);
+    const auto first = channel(text.substr(0, dash));
+    const auto last = dash == std::string_view::npos ? first : channel(text.substr(dash + 1));
+    if (!first || !last) return {};
+    return {std::min(*first, *last), std::max(*first, *last)};
 }
 
 class K7Reader {
@@ -35,12 +54,12 @@ public:
         const std::size_t header_bytes = std::min(text.find_first_of("\r\n"), text.size());
         read_header(text.substr(0, header_bytes));
         mistakes_.throw_if_any();
-        const auto unclosed = split_csv(text.substr(header_bytes), ',', [&](const CsvRow& row) {
+        const auto fault = split_csv(text.substr(header_bytes), ',', [&](const CsvRow& row) {
             if (columns_.empty()) return read_columns(row);
             read_row(row);
             return true;
         });
-        if (unclosed) mistakes_.add(name_, *unclosed, "has a quote that is never closed");
+        if (fault) mistakes_.add(name_, fault->line, fault->cause);
         if (trace_.rows.empty() && mistakes_.count() == 0) mistakes_.add(name_, 0, "has no measurements");
         mistakes_.throw_if_any();
 
@@ -52,8 +71,13 @@ public:
 
 private:
     void read_header(std::string_view line) {
+        if (line.size() > limits::row_bytes) {
+            return mistakes_.add(name_, 1, fmt::format("is longer than the limit of {} MiB", limits::row_bytes >> 20));
+        }
         const auto header = nlohmann::json::parse(line, nullptr, false);
         if (!header.is_object()) return mistakes_.add(name_, 1, "is not the JSON object that a k7 trace begins with");
+        const auto type = header.find("type");
+        trace_.health_reports = type != header.end() && *type == "SOL_TYPE_DUST_NOTIF_HRNEIGHBORS";
         const auto count = header.find("node_count");
         if (count == header.end() || !count->is_number_unsigned()) return;
         for (std::size_t i = 0; i < std::min(count->get<std::size_t>(), limits::devices); ++i) node(std::to_string(i));
@@ -83,12 +107,9 @@ private:
         } else {
             place.blame(fmt::format("datetime is {}, but must be like 2018-01-11T16:32:22.0", shown(text("datetime"))));
         }
-        if (text("src").empty()) place.blame("src is empty");
-        row.sender = node(text("src"));
+        if (!text("src").empty()) row.sender = node(text("src"));
         if (!text("dst").empty()) row.receiver = node(text("dst"));
-        if (const auto channel = place.whole("channel", value("channel", limits::channel))) {
-            row.channel = static_cast<Channel>(*channel);
-        }
+        row.channels = parse_channels(place, text("channel"));
         if (const auto dbm = value("mean_rssi", measured_dbm)) row.rssi_dbm = static_cast<float>(*dbm);
         row.delivery_ratio = static_cast<float>(value("pdr", {0, 1}).value_or(0));
         trace_.rows.push_back(row);

@@ -2,106 +2,128 @@
 
 #include <algorithm>
 
+#include "punctual/plant/limits.hpp"
+
 namespace punctual {
 namespace {
 
-/// The receivers of one burst report it at different times: up to 11 s apart in the Grenoble trace.
-constexpr Duration burst_spread = 30s;
+using Kind = LinkSeries::Kind;
+using Sources = std::vector<const LinkSeries*>;
+
 /// For a link whose rows never give its strength: the weakest that IEEE 802.15.4 requires a radio to receive.
 constexpr float assumed_rssi_dbm = -85;
 
-struct MeasuredBurst {
-    Duration time{};
-    std::map<std::size_t, const K7File::Row*> heard_by;
-};
-using Series = std::vector<MeasuredBurst>;
-/// By sender and channel index.
-using AllSeries = std::map<std::pair<std::size_t, std::size_t>, Series>;
+bool any_heard(const Sources& sources) { return std::ranges::any_of(sources, &LinkSeries::heard); }
 
-AllSeries group_into_bursts(const K7File& trace) {
-    AllSeries all;
-    for (const K7File::Row& row : trace.rows) {
-        for (std::size_t channel = 0; channel < channel_count; ++channel) {
-            if (row.channel && channel_index(*row.channel) != channel) continue;
-            Series& series = all[{row.sender, channel}];
-            if (series.empty() || row.time - series.back().time > burst_spread ||
-                (row.receiver && series.back().heard_by.contains(*row.receiver) && row.time > series.back().time)) {
-                series.push_back({.time = row.time});
+/// Works out which links the rows stand for.
+class LinkFinder {
+public:
+    LinkFinder(const SeriesByEnds& series, const std::set<std::size_t>& nodes) : series_(series), nodes_(nodes) {}
+
+    std::optional<LinkHistories> find() {
+        std::set<std::size_t> unplaced = nodes_;
+        for (const auto& [ends, list] : series_) {
+            if (!ends.first || !ends.second || !std::ranges::any_of(list, &LinkSeries::heard)) continue;
+            unplaced.erase(*ends.first);
+            unplaced.erase(*ends.second);
+            if (!add_neighbours(*ends.first, *ends.second)) return std::nullopt;
+        }
+        // Where no row names a node's neighbours, a row on all of them can only mean every node.
+        for (const std::size_t node : unplaced) {
+            if (!any_heard(series_of({{node, {}}, {{}, node}, {}}))) continue;
+            for (const std::size_t other : nodes_) {
+                if (!add_neighbours(node, other)) return std::nullopt;
             }
-            if (row.receiver) series.back().heard_by[*row.receiver] = &row;
         }
+        return std::move(links_);
     }
-    return all;
-}
 
-/// The usual time until a sender's next turn on a channel, if most senders had more than one.
-std::optional<Duration> sweep_period(const AllSeries& all) {
-    std::vector<Duration> gaps;
-    std::size_t repeated = 0;
-    for (const auto& [key, series] : all) {
-        if (series.size() > 1) ++repeated;
-        for (std::size_t i = 1; i < series.size(); ++i) gaps.push_back(series[i].time - series[i - 1].time);
+private:
+    bool add_neighbours(std::size_t one, std::size_t other) {
+        if (one == other || !nodes_.contains(one) || !nodes_.contains(other)) return true;
+        add_link(one, other);
+        add_link(other, one);
+        return links_.size() <= limits::measured_links;
     }
-    if (2 * repeated <= all.size()) return std::nullopt;
-    std::ranges::sort(gaps);
-    return gaps[gaps.size() / 2];
-}
 
-/// A burst that nobody heard shows only as a missed turn.
-void add_unheard_bursts(Series& series, Duration period, Duration trace_end) {
-    Series whole;
-    if (series.front().time >= period) whole.push_back({.time = 0us});
-    for (std::size_t i = 0; i < series.size(); ++i) {
-        const Duration due = series[i].time + period;
-        const Duration next = i + 1 < series.size() ? series[i + 1].time : trace_end;
-        whole.push_back(std::move(series[i]));
-        if (next > due + period / 2) whole.push_back({.time = due});
-    }
-    series = std::move(whole);
-}
-
-LinkHistory history_of(const Series& series, std::size_t receiver) {
-    double sum_dbm = 0;
-    double readings = 0;
-    for (const MeasuredBurst& burst : series) {
-        const auto found = burst.heard_by.find(receiver);
-        if (found == burst.heard_by.end()) continue;
-        if (const auto dbm = found->second->rssi_dbm) {
-            sum_dbm += *dbm;
-            ++readings;
+    void add_link(std::size_t from, std::size_t to) {
+        Sources sources = series_between(from, to);
+        if (std::ranges::all_of(sources, [](const LinkSeries* series) { return series->kind == Kind::turns; })) {
+            std::ranges::copy_if(series_between(to, from), std::back_inserter(sources),
+                                 [](const LinkSeries* series) { return series->kind == Kind::reports; });
         }
+        std::ranges::stable_partition(sources, [](const LinkSeries* series) { return series->kind != Kind::turns; });
+        if (any_heard(sources)) links_[{from, to}] = {std::move(sources)};
     }
-    LinkHistory history{.mean_rssi_dbm = readings > 0 ? static_cast<float>(sum_dbm / readings) : assumed_rssi_dbm};
-    for (const MeasuredBurst& burst : series) {
-        const auto found = burst.heard_by.find(receiver);
-        const K7File::Row row = found == burst.heard_by.end() ? K7File::Row{} : *found->second;
-        history.steps.push_back({burst.time, row.rssi_dbm.value_or(history.mean_rssi_dbm), row.delivery_ratio});
+
+    [[nodiscard]] Sources series_between(std::size_t from, std::size_t to) const {
+        return series_of({{from, to}, {from, {}}, {{}, to}, {}});
     }
-    return history;
-}
+
+    /// In the order of `wanted`, and then from the fewest channels to the most.
+    [[nodiscard]] Sources series_of(std::initializer_list<LinkEnds> wanted) const {
+        Sources sources;
+        for (const LinkEnds& ends : wanted) {
+            const auto found = series_.find(ends);
+            if (found == series_.end()) continue;
+            for (const LinkSeries& series : found->second) sources.push_back(&series);
+            std::ranges::stable_sort(
+                sources.end() - std::ssize(found->second), sources.end(), {},
+                [](const LinkSeries* series) { return series->channels.last - series->channels.first; });
+        }
+        return sources;
+    }
+
+    const SeriesByEnds& series_;
+    const std::set<std::size_t>& nodes_;
+    LinkHistories links_;
+};
 
 }  // namespace
 
-const LinkHistory::Step& LinkHistory::at(Duration time) const {
-    return *std::prev(std::ranges::upper_bound(steps.begin() + 1, steps.end(), time, {}, &Step::from));
+std::optional<float> LinkHistory::mean_rssi_dbm(Channel channel) const {
+    bool heard = false;
+    double sum_dbm = 0;
+    double strengths = 0;
+    for (const LinkSeries* series : sources) {
+        if (!series->channels.contains(channel)) continue;
+        heard |= series->heard;
+        sum_dbm += series->sum_dbm;
+        strengths += series->strengths;
+    }
+    if (!heard) return std::nullopt;
+    return strengths > 0 ? static_cast<float>(sum_dbm / strengths) : assumed_rssi_dbm;
 }
 
-LinkHistories link_histories(const K7File& trace) {
-    AllSeries all = group_into_bursts(trace);
-    const std::optional<Duration> period = sweep_period(all);
-    LinkHistories histories;
-    for (auto& [key, series] : all) {
-        const auto [sender, channel] = key;
-        if (period) add_unheard_bursts(series, *period, trace.rows.back().time);
-        for (const MeasuredBurst& burst : series) {
-            for (const auto& [receiver, row] : burst.heard_by) {
-                if (receiver == sender || (row->delivery_ratio == 0 && !row->rssi_dbm)) continue;
-                LinkHistory& history = histories[{sender, receiver}].at(channel);
-                if (history.steps.empty()) history = history_of(series, receiver);
-            }
-        }
+std::optional<LinkHistory::State> LinkHistory::at(Channel channel, Duration time) const {
+    const std::optional<float> mean_dbm = mean_rssi_dbm(channel);
+    if (!mean_dbm) return std::nullopt;
+    // The last step that has begun, or else the first that will.
+    const auto distance = [time](const LinkSeries::Step& step) {
+        return std::pair(step.from > time, std::chrono::abs(step.from - time));
+    };
+    std::optional<LinkSeries::Step> nearest;
+    for (const LinkSeries* series : sources) {
+        if (!series->channels.contains(channel)) continue;
+        const auto& steps = series->steps;
+        const auto step =
+            std::prev(std::ranges::upper_bound(steps.begin() + 1, steps.end(), time, {}, &LinkSeries::Step::from));
+        if (!nearest || distance(*step) < distance(*nearest)) nearest = *step;
     }
-    return histories;
+    if (!nearest) return std::nullopt;
+    return State{nearest->rssi_dbm.value_or(*mean_dbm), nearest->delivery_ratio};
+}
+
+float LinkHistory::strongest_dbm() const {
+    float strongest = std::numeric_limits<float>::lowest();
+    for (const LinkSeries* series : sources) {
+        if (series->heard) strongest = std::max(strongest, series->strongest_dbm.value_or(assumed_rssi_dbm));
+    }
+    return strongest;
+}
+
+std::optional<LinkHistories> link_histories(const SeriesByEnds& series, const std::set<std::size_t>& nodes) {
+    return LinkFinder(series, nodes).find();
 }
 
 }  // namespace punctual

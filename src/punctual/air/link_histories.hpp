@@ -1,30 +1,33 @@
 #pragma once
 
-#include <array>
 #include <map>
+#include <set>
 
-#include "punctual/air/k7_file.hpp"
-#include "punctual/air/layout.hpp"
+#include "punctual/air/link_series.hpp"
 
 namespace punctual {
 
-/// One link on one channel over time. It is empty if nothing was ever heard.
+/// One direction of a link over time. It points into the series that speak of it.
 struct LinkHistory {
-    struct Step {
-        Duration from{};  ///< It holds until the next one, and the first holds from 0.
+    struct State {
         float rssi_dbm = 0;
         float delivery_ratio = 0;
     };
-    std::vector<Step> steps;
-    float mean_rssi_dbm = 0;  ///< Over the bursts that were heard.
+    /// Where two have a step at one time, the one that is listed first counts.
+    std::vector<const LinkSeries*> sources;
 
-    [[nodiscard]] const Step& at(Duration time) const;
+    /// This and the next give nothing for a channel on which nothing was ever heard.
+    [[nodiscard]] std::optional<float> mean_rssi_dbm(Channel channel) const;
+    /// A step holds until the next one, and the first holds from 0.
+    [[nodiscard]] std::optional<State> at(Channel channel, Duration time) const;
+    /// No state is stronger.
+    [[nodiscard]] float strongest_dbm() const;
 };
 
-/// By sender and receiver as the trace counts them, then by channel.
-using LinkHistories = std::map<std::pair<std::size_t, std::size_t>, std::array<LinkHistory, channel_count>>;
+/// By sender and receiver as the trace counts them.
+using LinkHistories = std::map<std::pair<std::size_t, std::size_t>, LinkHistory>;
 
-/// A trace has no row for a burst of which the receiver heard nothing. This puts those bursts back, as ratio 0.
-LinkHistories link_histories(const K7File& trace);
+/// The links between `nodes`. Nothing if there are more than `limits::measured_links`.
+std::optional<LinkHistories> link_histories(const SeriesByEnds& series, const std::set<std::size_t>& nodes);
 
 }  // namespace punctual

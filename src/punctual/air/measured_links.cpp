@@ -73,21 +73,27 @@ MeasuredLinks::MeasuredLinks(const std::filesystem::path& file, const Plant& pla
     const K7File trace = read_k7(file);
     const auto devices = match_devices(trace, plant, file.string());
     usual_ratios_ = usual_ratios(trace);
-    for (auto& [nodes, channels] : link_histories(trace)) {
-        const auto from = devices[nodes.first];
-        const auto to = devices[nodes.second];
-        if (from && to) links_[*from][layout.first_radio(*to)] = std::move(channels);
+    series_ = sort_into_series(trace);
+    std::set<std::size_t> nodes;
+    for (std::size_t node = 0; node < devices.size(); ++node) {
+        if (devices[node]) nodes.insert(node);
+    }
+    auto histories = link_histories(series_, nodes);
+    if (!histories) {
+        throw BadInput(fmt::format("{}: gives the plant's devices more than the limit of {} links", file.string(),
+                                   limits::measured_links));
+    }
+    for (auto& [ends, history] : *histories) {
+        links_[devices[ends.first].value()][layout.first_radio(devices[ends.second].value())] = std::move(history);
     }
     for (std::size_t device = 0; device < layout.devices(); ++device) links_[device][layout.first_radio(device)] = {};
 }
 
 void MeasuredLinks::for_each_pair(float least_db, const Visit& visit) const {
     for (RadioId from = 0; from < layout_.radios(); ++from) {
-        for (const auto& [first, channels] : links_[layout_.device_of(from)]) {
-            float best_db = within_device({from, first}) ? between_own_radios_db : silence_db;
-            for (const LinkHistory& history : channels) {
-                for (const LinkHistory::Step& step : history.steps) best_db = std::max(best_db, gain_of(step));
-            }
+        for (const auto& [first, history] : links_[layout_.device_of(from)]) {
+            const float best_db =
+                within_device({from, first}) ? between_own_radios_db : gain_of({history.strongest_dbm(), 1});
             for (RadioId to = first; to < layout_.end_radio(layout_.device_of(first)); ++to) {
                 if (to != from && best_db >= least_db) visit(from, to, best_db);
             }
@@ -97,42 +103,39 @@ void MeasuredLinks::for_each_pair(float least_db, const Visit& visit) const {
 
 float MeasuredLinks::mean_gain_db(Link link, float least_db) const {
     if (within_device(link)) return unless_under(least_db, between_own_radios_db);
-    const LinkHistory* history = find(link);
-    return history == nullptr ? silence_db : unless_under(least_db, history->mean_rssi_dbm - full_power_dbm_);
+    const std::optional<float> dbm = history_of(link).mean_rssi_dbm(link.channel);
+    return dbm ? unless_under(least_db, *dbm - full_power_dbm_) : silence_db;
 }
 
 void MeasuredLinks::answer(std::span<Probe> probes, TrueTime time) {
     for (Probe& probe : probes) {
-        const LinkHistory* history = find(probe.link);
-        probe.gain_db = history == nullptr
-                            ? mean_gain_db(probe.link, probe.least_db)
-                            : unless_under(probe.least_db, gain_of(history->at(time.time_since_epoch())));
+        const auto state = history_of(probe.link).at(probe.link.channel, time.time_since_epoch());
+        probe.gain_db =
+            state ? unless_under(probe.least_db, gain_of(*state)) : mean_gain_db(probe.link, probe.least_db);
     }
 }
 
 float MeasuredLinks::delivery_ratio(Link link, float under_full_power_db, TrueTime now) const {
-    const LinkHistory* history = find(link);
-    if (history == nullptr) return 1;
-    const LinkHistory::Step& step = history->at(now.time_since_epoch());
+    const auto state = history_of(link).at(link.channel, now.time_since_epoch());
+    if (!state) return 1;
     // The trace has no burst at a lower power, so the link is taken to lose as much as its weaker links do.
-    const float usual = usual_ratio(step.rssi_dbm);
-    return step.delivery_ratio * (usual > 0 ? usual_ratio(step.rssi_dbm - under_full_power_db) / usual : 1);
+    const float usual = usual_ratio(state->rssi_dbm);
+    return state->delivery_ratio * (usual > 0 ? usual_ratio(state->rssi_dbm - under_full_power_db) / usual : 1);
 }
 
-const LinkHistory* MeasuredLinks::find(Link link) const {
+const LinkHistory& MeasuredLinks::history_of(Link link) const {
+    static const LinkHistory none;
     const auto& receivers = links_[layout_.device_of(link.from)];
     const auto found = receivers.find(layout_.first_radio(layout_.device_of(link.to)));
-    if (found == receivers.end()) return nullptr;
-    const LinkHistory& history = found->second.at(channel_index(link.channel));
-    return history.steps.empty() ? nullptr : &history;
+    return found == receivers.end() ? none : found->second;
 }
 
 bool MeasuredLinks::within_device(Link link) const {
     return layout_.device_of(link.from) == layout_.device_of(link.to);
 }
 
-float MeasuredLinks::gain_of(const LinkHistory::Step& step) const {
-    return (step.delivery_ratio > 0 ? std::max(step.rssi_dbm, weakest_dbm_) : step.rssi_dbm) - full_power_dbm_;
+float MeasuredLinks::gain_of(const LinkHistory::State& state) const {
+    return (state.delivery_ratio > 0 ? std::max(state.rssi_dbm, weakest_dbm_) : state.rssi_dbm) - full_power_dbm_;
 }
 
 float MeasuredLinks::usual_ratio(float rssi_dbm) const {

@@ -19,20 +19,19 @@ public:
     [[nodiscard]] float delivery_ratio(Link link, float under_full_power_db, TrueTime now) const override;
 
 private:
-    using Channels = std::array<LinkHistory, channel_count>;
-
-    /// Null for a link that the trace does not have.
-    [[nodiscard]] const LinkHistory* find(Link link) const;
+    /// Has no sources for a link that the trace does not have.
+    [[nodiscard]] const LinkHistory& history_of(Link link) const;
     [[nodiscard]] bool within_device(Link link) const;
-    [[nodiscard]] float gain_of(const LinkHistory::Step& step) const;
+    [[nodiscard]] float gain_of(const LinkHistory::State& state) const;
     /// The mean delivery ratio of the trace's rows of this strength, made to rise with it.
     [[nodiscard]] float usual_ratio(float rssi_dbm) const;
 
     const Layout& layout_;
     float full_power_dbm_;
     float weakest_dbm_;
+    SeriesByEnds series_;
     /// For each sending device, by the receiving device's first radio.
-    std::vector<std::map<RadioId, Channels>> links_;
+    std::vector<std::map<RadioId, LinkHistory>> links_;
     std::map<int, float> usual_ratios_;  ///< By whole dBm.
 };
 

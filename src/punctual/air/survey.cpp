@@ -1,11 +1,27 @@
 #include "punctual/air/survey.hpp"
 
 #include <algorithm>
+#include <set>
 
+#include "punctual/air/decibels.hpp"
 #include "punctual/air/links.hpp"
 #include "punctual/air/trace_file.hpp"
 
 namespace punctual {
+namespace {
+
+bool has_two_way_link(const Plant& plant) {
+    const Layout layout(plant);
+    std::set<std::pair<std::size_t, std::size_t>> links;
+    make_links(plant, layout, 0)->for_each_pair(silence_db, [&](RadioId from, RadioId to, float /*best_gain_db*/) {
+        links.emplace(layout.device_of(from), layout.device_of(to));
+    });
+    return std::ranges::any_of(links, [&](const auto& link) {
+        return link.first != link.second && links.contains({link.second, link.first});
+    });
+}
+
+}  // namespace
 
 void survey_links(const Plant& plant, double least_dbm, const std::function<void(const SurveyedLink&)>& visit) {
     const Layout layout(plant);
@@ -33,7 +49,11 @@ void survey_links(const Plant& plant, double least_dbm, const std::function<void
 }
 
 void check_traces(const Plant& plant) {
-    if (plant.radio.links) make_links(plant, Layout(plant), 0);
+    if (plant.radio.links && !has_two_way_link(plant)) {
+        throw BadInput(plant.radio.links->string() +
+                       ": no link between the plant's devices works both ways. A row with one channel is a test of "
+                       "one direction; if the rows are a working network's reports, leave their channel empty");
+    }
     if (plant.radio.noise_trace) read_noise_trace(*plant.radio.noise_trace);
 }
 

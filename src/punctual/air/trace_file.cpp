@@ -50,7 +50,7 @@ std::vector<float> read_noise_trace(const std::filesystem::path& file) {
     const std::string name = file.string();
     Mistakes mistakes;
     std::vector<float> readings;
-    const auto unclosed = split_csv(read_trace_text(file), ',', [&](const CsvRow& row) {
+    const auto fault = split_csv(read_trace_text(file), ',', [&](const CsvRow& row) {
         const Place place{mistakes, name, row.line};
         if (row.cells.size() > 1) {
             place.blame("has a comma, but must be one reading in dBm, such as -97.5");
@@ -59,7 +59,7 @@ std::vector<float> read_noise_trace(const std::filesystem::path& file) {
         }
         return true;
     });
-    if (unclosed) mistakes.add(name, *unclosed, "has a quote that is never closed");
+    if (fault) mistakes.add(name, fault->line, fault->cause);
     if (readings.empty() && mistakes.count() == 0) mistakes.add(name, 0, "has no readings");
     mistakes.throw_if_any();
     return readings;

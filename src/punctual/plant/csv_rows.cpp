@@ -1,6 +1,7 @@
 #include "punctual/plant/csv_rows.hpp"
 
 #include <csv.h>
+#include <fmt/core.h>
 
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
@@ -8,6 +9,7 @@
 #include <utility>
 
 #include "punctual/core/check.hpp"
+#include "punctual/plant/limits.hpp"
 
 namespace punctual {
 namespace {
@@ -16,20 +18,27 @@ struct Splitting {
     const std::function<bool(CsvRow&&)>& take;
     CsvRow row{.line = 1};
     std::size_t line = 1;
+    std::size_t cells = 0;  ///< Of the row so far, empty ones included.
+    std::size_t bytes = 0;
     bool wanted = true;
 };
 
 void end_cell(void* bytes, std::size_t size, void* context) {
-    std::string cell = size == 0 ? "" : std::string(static_cast<const char*>(bytes), size);
+    auto& state = *static_cast<Splitting*>(context);
+    ++state.cells;
+    if (size == 0) return;
+    std::string cell(static_cast<const char*>(bytes), size);
     for (const char* no_break_space : {"\u00a0", "\u202f"}) boost::replace_all(cell, no_break_space, " ");
     boost::trim(cell, std::locale::classic());
-    static_cast<Splitting*>(context)->row.cells.push_back(std::move(cell));
+    if (cell.empty()) return;
+    state.row.cells.resize(state.cells - 1);
+    state.row.cells.push_back(std::move(cell));
 }
 
 void end_row(int /*terminator*/, void* context) {
     auto& state = *static_cast<Splitting*>(context);
     CsvRow row = std::exchange(state.row, {.line = state.line + 1});
-    while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
+    state.cells = state.bytes = 0;
     if (!row.cells.empty() && state.wanted) state.wanted = state.take(std::move(row));
 }
 
@@ -41,7 +50,7 @@ std::size_t first_line_length(std::string_view text) {
 
 }  // namespace
 
-std::optional<std::size_t> split_csv(std::string_view text, char separator, const std::function<bool(CsvRow&&)>& take) {
+std::optional<CsvFault> split_csv(std::string_view text, char separator, const std::function<bool(CsvRow&&)>& take) {
     csv_parser parser{};
     check(csv_init(&parser, CSV_REPALL_NL | CSV_STRICT_FINI) == 0, "the CSV parser starts");
     const std::unique_ptr<csv_parser, decltype(&csv_free)> owner(&parser, csv_free);
@@ -52,14 +61,20 @@ std::optional<std::size_t> split_csv(std::string_view text, char separator, cons
     Splitting state{take};
     for (; !text.empty() && state.wanted; ++state.line) {
         const std::size_t length = first_line_length(text);
+        state.bytes += length;
+        if (state.bytes > limits::row_bytes) {
+            return CsvFault{state.row.line,
+                            fmt::format("the row is longer than the limit of {} MiB{}", limits::row_bytes >> 20,
+                                        state.line > state.row.line ? "; is a quote (\") never closed?" : "")};
+        }
         check(csv_parse(&parser, text.data(), length, end_cell, end_row, &state) == length,
               "a CSV cell fits in memory");
         text.remove_prefix(length);
     }
     // libcsv reports an open quote only when it is strict, and then it would also refuse the inch mark in 6" line.
     csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);
-    if (csv_fini(&parser, end_cell, end_row, &state) != 0) return state.row.line;
-    return std::nullopt;
+    if (csv_fini(&parser, end_cell, end_row, &state) == 0) return std::nullopt;
+    return CsvFault{state.row.line, "a quote (\") opens here and is never closed"};
 }
 
 }  // namespace punctual

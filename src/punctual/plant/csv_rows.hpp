@@ -13,8 +13,14 @@ struct CsvRow {
     std::vector<std::string> cells;  ///< Trimmed, and without the empty ones at its end.
 };
 
+/// Why a text could not be split to its end.
+struct CsvFault {
+    std::size_t line = 0;  ///< Where the row begins.
+    std::string cause;
+};
+
 /// Hands over each row that is not empty, for as long as `take` returns true. Lines may end in LF, CR or both.
-/// Returns the line of a row whose opening quote is never closed.
-std::optional<std::size_t> split_csv(std::string_view text, char separator, const std::function<bool(CsvRow&&)>& take);
+/// Stops at a row that is longer than `limits::row_bytes`, or whose opening quote is never closed.
+std::optional<CsvFault> split_csv(std::string_view text, char separator, const std::function<bool(CsvRow&&)>& take);
 
 }  // namespace punctual

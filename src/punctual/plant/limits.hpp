@@ -13,6 +13,12 @@ inline constexpr std::size_t gateways = 250;
 inline constexpr std::size_t events = 10'000;
 inline constexpr std::size_t name_bytes = 64;
 inline constexpr std::size_t file_bytes = std::size_t{64} << 20;
+/// These bound what a file takes once it is parsed, which may be a hundred times its size.
+inline constexpr std::size_t row_bytes = std::size_t{1} << 20;
+inline constexpr std::size_t toml_items = 500'000;
+inline constexpr std::size_t toml_key_parts = 8;
+/// Between a plant's devices, each direction counted.
+inline constexpr std::size_t measured_links = 1'000'000;
 
 struct Range {
     double least;

@@ -24,6 +24,7 @@ struct Header {
     CsvRow row;
     char separator = ',';
     std::ptrdiff_t known_columns = 0;
+    std::optional<CsvFault> fault;  ///< What may have kept it from being found.
 };
 
 // The early row, and the way of splitting it, that names the most of the required columns.
@@ -32,12 +33,13 @@ Header find_header(std::string_view text, const Sheet::Layout& layout) {
     Header best;
     for (const char separator : {',', ';', '\t', '|'}) {
         std::size_t rows = 0;
-        split_csv(text, separator, [&](CsvRow&& row) {
+        auto fault = split_csv(text, separator, [&](CsvRow&& row) {
             const auto known = std::ranges::count_if(
                 row.cells, [&](const std::string& cell) { return has(layout.required, column_name(cell)); });
             if (known > best.known_columns) best = {std::move(row), separator, known};
             return ++rows <= most_title_rows;
         });
+        if (!best.fault) best.fault = std::move(fault);
     }
     return best;
 }
@@ -50,6 +52,7 @@ Sheet::Sheet(const std::filesystem::path& file, const Layout& layout, Mistakes& 
     if (!text) return;
     const Header header = find_header(*text, layout);
     if (header.known_columns == 0) {
+        if (header.fault) mistakes.add(file_, header.fault->line, header.fault->cause);
         whole_file().blame(fmt::format("has no header row with the columns {}", fmt::join(layout.required, ",")));
         return;
     }
@@ -67,7 +70,8 @@ void Sheet::read_header(const CsvRow& header, const Layout& layout) {
     for (std::size_t i = 0; i < header.cells.size(); ++i) {
         const std::string name = column_name(header.cells[i]);
         if (std::erase(absent, name) > 0) {
-            columns_.emplace(name, i);
+            columns_.emplace(name, places_in_file_.size());
+            places_in_file_.push_back(i);
         } else if (columns_.contains(name)) {
             place.blame(fmt::format("the column {} is there twice", name));
         } else {
@@ -87,14 +91,22 @@ void Sheet::read_header(const CsvRow& header, const Layout& layout) {
 }
 
 void Sheet::read_rows(std::string_view text, char separator, const CsvRow& header, const Layout& layout) {
-    const auto open_quote = split_csv(text, separator, [&](CsvRow&& row) {
+    const auto fault = split_csv(text, separator, [&](CsvRow&& row) {
         // Printed and pasted lists repeat their header.
         if (row.line <= header.line || row.cells == header.cells) return true;
-        rows_.push_back(std::move(row));
+        if (row.cells.size() > header.cells.size()) {
+            mistakes_.add(file_, row.line,
+                          fmt::format("{} cells, but the header has {}; put quotes around a cell that has {:?} in it",
+                                      row.cells.size(), header.cells.size(), separator));
+        }
+        CsvRow& kept = rows_.emplace_back(CsvRow{row.line});
+        for (const std::size_t place : places_in_file_) {
+            kept.cells.push_back(place < row.cells.size() ? std::move(row.cells[place]) : "");
+        }
         return rows_.size() <= layout.most_rows;
     });
-    if (open_quote) {
-        mistakes_.add(file_, *open_quote, "a quote (\") opens here and is never closed");
+    if (fault) {
+        mistakes_.add(file_, fault->line, fault->cause);
         readable_ = false;
     }
     if (rows_.size() > layout.most_rows) {
@@ -102,13 +114,7 @@ void Sheet::read_rows(std::string_view text, char separator, const CsvRow& heade
         rows_.clear();
         readable_ = false;
     }
-    for (const CsvRow& cells : rows_) {
-        const Row row(*this, cells);
-        if (cells.cells.size() > header.cells.size()) {
-            row.place().blame(
-                fmt::format("{} cells, but the header has {}; put quotes around a cell that has {:?} in it",
-                            cells.cells.size(), header.cells.size(), separator));
-        }
+    for (const Row& row : rows()) {
         std::vector<std::string_view> empty = layout.required;
         std::erase_if(empty, [&](auto column) { return !columns_.contains(column) || !row.text(column).empty(); });
         if (!empty.empty()) row.place().blame(fmt::format("no value for {}", fmt::join(empty, ", ")));
@@ -140,7 +146,7 @@ std::vector<Sheet::Row> Sheet::rows() const {
 
 std::string_view Sheet::Row::text(std::string_view column) const {
     const auto found = sheet_.columns_.find(column);
-    if (found == sheet_.columns_.end() || found->second >= row_.cells.size()) return {};
+    if (found == sheet_.columns_.end()) return {};
     return row_.cells[found->second];
 }
 

@@ -52,8 +52,9 @@ private:
     std::string file_;
     Mistakes& mistakes_;
     bool readable_ = false;
-    std::map<std::string, std::size_t, std::less<>> columns_;
-    std::vector<CsvRow> rows_;
+    std::map<std::string, std::size_t, std::less<>> columns_;  ///< Places in `rows_`.
+    std::vector<std::size_t> places_in_file_;
+    std::vector<CsvRow> rows_;  ///< Without the user's own columns, of which there may be thousands.
     std::optional<char> decimal_mark_;
 };
 

@@ -4,9 +4,12 @@
 
 #include <algorithm>
 
+#include "punctual/plant/toml_size.hpp"
+
 namespace punctual {
 
 std::optional<toml::table> parse_toml(std::string_view text, const std::string& file, Mistakes& mistakes) {
+    if (!check_toml_size(text, file, mistakes)) return std::nullopt;
     try {
         return toml::parse(text);
     } catch (const toml::parse_error& error) {

@@ -54,7 +54,7 @@ void read_csv(const std::filesystem::path& path, const std::vector<std::string_v
     const auto at_line = [&](std::size_t line, const char* cause) {
         return BadInput(fmt::format("{}:{}: {}", path.string(), line, cause));
     };
-    const auto open_quote =
+    const auto fault =
         split_csv({static_cast<const char*>(text.get_address()), text.get_size()}, ',', [&](CsvRow&& row) {
             try {
                 places.empty() ? take_header(row.cells) : take_row(row.cells);
@@ -63,7 +63,7 @@ void read_csv(const std::filesystem::path& path, const std::vector<std::string_v
             }
             return true;
         });
-    if (open_quote) throw at_line(*open_quote, "a quote is never closed");
+    if (fault) throw at_line(fault->line, fault->cause.c_str());
 }
 
 }  // namespace punctual
