@@ -65,6 +65,15 @@ struct Proof {
     std::optional<PathReport> path;
     /// The reading `next_serial` followed the one before it by no less than this, but by less than `min_period`.
     std::optional<Duration> short_gap;
+    /// In the first reports of a sensor's life: in its earlier lives, every reading from this serial on, but for a
+    /// life's first, followed the one before by at least `untold_gap` of the flow's `period`.
+    std::optional<Serial> steady_from;
+    /// A warning: this node, on the flow's path, has found its own hop bad. It says nothing of what the flow can bear,
+    /// but a miss near that time was no chance. It comes with the flow's messages for as long as the hop is bad.
+    std::optional<Address> weak_hop;
 };
+
+/// A hop that loses a message, and has not proved itself good since, warns within this time.
+inline constexpr Duration time_to_warn = 900ms;
 
 }  // namespace punctual

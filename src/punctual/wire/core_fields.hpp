@@ -73,8 +73,8 @@ struct Fields<PathReport> {
 template <>
 struct Fields<Proof> {
     static auto of(auto& self) {
-        auto& [flow, next_serial, sent_after, path, short_gap] = self;
-        return std::tie(flow, next_serial, sent_after, path, short_gap);
+        auto& [flow, next_serial, sent_after, path, short_gap, steady_from, weak_hop] = self;
+        return std::tie(flow, next_serial, sent_after, path, short_gap, steady_from, weak_hop);
     }
 };
 
