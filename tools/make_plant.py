@@ -5,7 +5,7 @@ import random
 from dataclasses import replace
 from pathlib import Path
 
-from plantgen import measured, scenarios, shapes, site
+from plantgen import kinds, measured, scenarios, shapes, site, variants
 from plantgen.files import Plant, read_plant, scenario_text, write_plant
 
 
@@ -16,6 +16,14 @@ def make_site(arguments: argparse.Namespace) -> None:
                      uneven_traffic=arguments.uneven_traffic, seed=arguments.seed)
     plant = site.make(plan, arguments.folder.name)
     write_plant(plant, scenarios.standard_set(plant, random.Random(arguments.seed)), arguments.folder)
+
+
+def make_uneven(arguments: argparse.Namespace) -> None:
+    write_plant(*kinds.make(arguments.kind, arguments.seed), arguments.folder)
+
+
+def make_variant(arguments: argparse.Namespace) -> None:
+    variants.vary(arguments.plant, arguments.folder, arguments.radios, arguments.settle)
 
 
 def make_line(arguments: argparse.Namespace) -> None:
@@ -80,6 +88,13 @@ def main() -> None:
                          help="other periods, deadlines and payloads, several flows a device, and repeaters")
     command.add_argument("--seed", type=int, default=1)
 
+    command = commands.add_parser("uneven", help="one of five kinds of site that are unlike Marrowind")
+    command.set_defaults(make=make_uneven)
+    command.add_argument("kind", choices=kinds.KINDS,
+                         help=" ".join(f"{name}: {kind.__doc__}" for name, kind in kinds.KINDS.items()))
+    command.add_argument("folder", type=Path)
+    command.add_argument("--seed", type=int, default=1)
+
     command = commands.add_parser("line", help="a line of sensors with a valve at its end")
     command.set_defaults(make=make_line)
     command.add_argument("folder", type=Path)
@@ -117,6 +132,14 @@ def main() -> None:
     command.add_argument("plant", type=Path)
     command.add_argument("folder", type=Path)
     command.add_argument("--min-period-ms", type=float, required=True)
+
+    command = commands.add_parser("vary", help="copy a plant, with another number of radios or more time to settle")
+    command.set_defaults(make=make_variant)
+    command.add_argument("plant", type=Path)
+    command.add_argument("folder", type=Path)
+    command.add_argument("--radios", type=positive, help="for each gateway")
+    command.add_argument("--settle", type=positive, default=0, metavar="SECONDS",
+                         help="puts off the scored seconds, the end, and each event that does not hold from the start")
 
     arguments = parser.parse_args()
     try:

@@ -6,6 +6,7 @@ from collections import Counter
 from pathlib import Path
 
 from plantgen.files import Plant, read_plant
+from plantgen.kinds import KINDS
 from program import SOURCE, ProgramTest
 
 
@@ -46,6 +47,23 @@ class MakePlant(ProgramTest):
         self.assertNotEqual(first.devices, other.devices)
         self.assertIn("repeater", {device.role for device in first.devices})
         self.assertGreater(max(Counter(flow.device for flow in first.flows).values()), 1)
+
+    def test_each_uneven_kind_is_a_sound_plant_of_its_own_size(self) -> None:
+        sizes = {}
+        for kind in KINDS:
+            self.make("uneven", kind, kind, "--seed", "2")
+            self.punctual("check", kind, *(self.scratch / kind).glob("scenarios/*.toml"))
+            sizes[kind] = len(read_plant(self.scratch / kind).flows)
+        self.assertEqual(sizes, {"works": 2760, "hall": 1248, "rack": 540, "yard": 707, "skid": 510})
+
+    def test_a_variant_keeps_what_holds_from_the_start(self) -> None:
+        self.make("uneven", "hall", "hall")
+        self.make("vary", "hall", "later", "--radios", "5", "--settle", "100")
+        self.assertEqual(read_plant(self.scratch / "later").radio,
+                         read_plant(self.scratch / "hall").radio | {"gateway_radios": 5})
+        alarm = tomllib.loads((self.scratch / "later/scenarios/alarm.toml").read_text())
+        self.assertEqual((alarm["duration_s"], alarm["score"], [event["at_s"] for event in alarm["event"]]),
+                         (255, [160, 250], [0, 0, 160]))
 
     def test_the_line_ends_in_its_valve(self) -> None:
         plant = self.plant("line", "line", "--hops", "5")

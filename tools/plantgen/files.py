@@ -64,6 +64,10 @@ def toml_lines(keys: Keys) -> str:
     return "".join(f"{key} = {json.dumps(value, ensure_ascii=False)}\n" for key, value in keys.items())
 
 
+def settings_text(keys: Keys, radio: Keys) -> str:
+    return f"{toml_lines(keys)}\n[radio]\n{toml_lines(radio)}"
+
+
 def scenario_text(scenario: Scenario) -> str:
     events = "".join(f"\n[[event]]\n{toml_lines(event)}" for event in scenario.events)
     return f"# {scenario.comment}\n{toml_lines(scenario.keys)}{events}"
@@ -80,7 +84,7 @@ def write_plant(plant: Plant, scenarios: dict[str, Scenario], folder: Path) -> N
     if (folder / "plant.toml").exists():
         raise FileExistsError(f"{folder} holds a plant already")
     (folder / "scenarios").mkdir(parents=True, exist_ok=True)
-    (folder / "plant.toml").write_text(f"{toml_lines({'name': plant.name})}\n[radio]\n{toml_lines(plant.radio)}")
+    (folder / "plant.toml").write_text(settings_text({"name": plant.name}, plant.radio))
     write_csv(folder / "devices.csv", (column.name for column in fields(Device)), map(astuple, plant.devices))
     write_csv(folder / "flows.csv", (column.name for column in fields(Flow)), map(astuple, plant.flows))
     for name, scenario in scenarios.items():
