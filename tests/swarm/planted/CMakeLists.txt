@@ -17,7 +17,7 @@ endfunction()
 
 plant_bug(acknowledging_after_one_disk gateway/replicator.cpp
     "flight.first_disk == disk" "false" unsynced)
-plant_bug(skipping_the_deadline_check controller/reading_flow.cpp
+plant_bug(skipping_the_deadline_check controller/delivery/reading_flow.cpp
     "expires = arrival.sent_after + " "expires = arrival.sent_after + 1h + " late)
 plant_bug(reusing_serials_after_a_restart mesh/device.cpp
     "blocks_.first() * serial_block" "serial_block" serial_reused)
