@@ -62,7 +62,7 @@ inline Transmission assessed(Transmission transmission, Csma csma = {.backoffs =
 
 /// An Air whose radios all listen on channel 11, and all that they have told their hosts.
 /// Times count from `zero`, when the radios have long been tuned.
-class Bench final : public AirListener {
+class Bench : public AirListener {
 public:
     static constexpr TrueTime zero{1s};
 
@@ -76,6 +76,7 @@ public:
         std::vector<Told<Reception>> frames;
         std::vector<Told<TransmitResult>> results;
         std::vector<Told<float>> energies;
+        std::vector<Told<WindowFailure>> failures;
     };
 
     explicit Bench(const Plant& plant, const AirOptions& options = {})
@@ -97,6 +98,9 @@ public:
     void send_at(Duration time, Transmission transmission) {
         transmission.at = local(number(transmission.frame.source), time);
         send(transmission);
+    }
+    void open_window(std::size_t device, Channel channel, Duration from, Duration length, std::uint8_t id = 0) {
+        radio(device).open_window({channel, local(device, from), length, id});
     }
     /// Sends, waits until the air is quiet, and gives the result.
     TransmitResult complete(const Transmission& transmission) {
@@ -132,6 +136,9 @@ public:
     }
     void on_energy(TrueTime time, RadioPlace place, Channel /*channel*/, float dbm) override {
         hosts[place.device].energies.push_back({time - zero, place.radio, dbm});
+    }
+    void on_window_failed(TrueTime time, RadioPlace place, const WindowFailure& failure) override {
+        hosts[place.device].failures.push_back({time - zero, place.radio, failure});
     }
 
     Air air;

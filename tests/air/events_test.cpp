@@ -16,7 +16,7 @@ TEST(Interference, ArrivesUnderTheDistanceLossAloneWhileItLasts) {
     bench.run_to(1s);
     EXPECT_NEAR(bench.energy_dbm(0, 14), -60, 0.01);
     EXPECT_NEAR(bench.energy_dbm(0, 15), -60, 0.01);
-    EXPECT_NEAR(bench.energy_dbm(0, 16), -93.24, 0.01);  // -95 and the noise.
+    EXPECT_EQ(bench.energy_dbm(0, 16), -93);  // -95 and the noise make -93.24.
     EXPECT_NEAR(bench.energy_dbm(0, 17), -98, 0.01);
     bench.run_to(1001s);
     EXPECT_NEAR(bench.energy_dbm(0, 14), -98, 0.01);

@@ -110,7 +110,7 @@ TEST(Propagation, FixedTermsDependOnlyOnTheSiteSeedAndTheNames) {
     for (const std::uint64_t seed : {1, 2}) {
         Bench bench(unfading, {.seed = seed});
         bench.complete(frame(0, address_of(1), -40));
-        EXPECT_EQ(bench.hosts[1].frames.at(0).event.rssi_dbm, survey(plant).at({"D0", "D1", 11}));
+        EXPECT_EQ(bench.hosts[1].frames.at(0).event.rssi_dbm, std::round(survey(plant).at({"D0", "D1", 11})));
     }
 }
 

@@ -41,6 +41,9 @@ private:
         } else if (choice < 30 && !transmitting) {
             ++transmissions.at(device);
             radio.transmit(any_transmission(device));
+        } else if (choice >= 96) {
+            const Duration from = bench.now() + random_.between(-1ms, 4ms);
+            bench.open_window(device, channel(), from, random_.between(1us, 3ms));
         }
     }
 

@@ -41,7 +41,21 @@ TEST(Reception, ARadioLocksFromOneDbOverTheNoise) {
     EXPECT_EQ(bench.tries(TryFate::too_weak), 100);
     for (int i = 0; i < 100; ++i) bench.complete(frame(0, address_of(1), -96.95F));
     EXPECT_GE(bench.heard(1).size(), 97);
-    EXPECT_NEAR(bench.hosts[1].frames.at(0).event.rssi_dbm, -96.95, 0.001);
+}
+
+TEST(Reception, RssiIsAllPowerInWholeDb) {
+    Bench bench(huddle(3));
+    const auto rssi_dbm = [&](float dbm) {
+        bench.complete(frame(0, address_of(1), dbm));
+        return bench.hosts[1].frames.back().event.rssi_dbm;
+    };
+    EXPECT_EQ(rssi_dbm(-60.4F), -60);
+    EXPECT_EQ(rssi_dbm(-60.6F), -61);
+    EXPECT_EQ(rssi_dbm(-95), -93) << "with the noise, -93.24";
+    bench.send_at(bench.now() + 200us, frame(2, Address{77}, -67));
+    EXPECT_EQ(rssi_dbm(-60.2F), -59) << "with the other frame, -59.38";
+    bench.radio(1).load_ack({}, -55);
+    EXPECT_EQ(bench.complete(acked(frame(0, address_of(1)))).ack_rssi_dbm, -93);
 }
 
 TEST(Reception, ARadioIsDeafUntilItsFirstListenAndOnOtherChannels) {

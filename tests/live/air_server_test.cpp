@@ -36,6 +36,9 @@ struct Node final : RadioHost {
         results.push_back(result);
     }
     void on_energy(Instant /*now*/, std::size_t /*radio*/, Channel /*channel*/, float /*dbm*/) override { ++energies; }
+    void on_window_failed(Instant /*now*/, std::size_t /*radio*/, const WindowFailure& failure) override {
+        failures.push_back(failure);
+    }
     void on_wakeup(Instant /*now*/) override {}
     [[nodiscard]] Instant next_wakeup() const override { return never; }
 
@@ -44,6 +47,7 @@ struct Node final : RadioHost {
     host::RemoteRadios radios;
     std::vector<Reception> frames;
     std::vector<TransmitResult> results;
+    std::vector<WindowFailure> failures;
     int energies = 0;
 };
 
@@ -144,6 +148,33 @@ TEST_F(RemoteAir, GetsItsSettingsBackAfterARestartAndDoesNotResendAFrame) {
     EXPECT_EQ(sender.results[1].ack_body, AckBody{42});
 }
 
+TEST_F(RemoteAir, KeepsAnAppointmentBetweenUnrelatedClocks) {
+    Node sender(loop, device_host, 0, 1000h);
+    Node receiver(loop, device_host, 1, 7h);
+    attach(sender, receiver);
+    const net::MachineTime appointment = net::machine_now() + 1s;
+    receiver.radio().open_window({20, receiver.clock.at(appointment - 200ms), 400ms});
+    Transmission timed = on_channel(20, acked(frame(0, address_of(1))));
+    timed.at = sender.clock.at(appointment);
+    sender.radio().transmit(timed);
+    ASSERT_TRUE(loop.run_until([&] { return !sender.results.empty(); }, patience));
+    EXPECT_EQ(sender.results[0].outcome, Outcome::acknowledged);
+    EXPECT_THAT(receiver.failures, IsEmpty());
+}
+
+TEST_F(RemoteAir, TellsOfOrdersThatCameTooLate) {
+    Node late(loop, device_host, 0, 3h);
+    attach(late, late);
+    late.radio().open_window({20, late.clock.now(), 1s, 7});
+    Transmission timed = frame(0, broadcast);
+    timed.at = late.clock.now();
+    late.radio().transmit(timed);
+    ASSERT_TRUE(loop.run_until([&] { return !late.results.empty() && !late.failures.empty(); }, patience));
+    EXPECT_EQ(late.results[0].outcome, Outcome::too_late);
+    EXPECT_EQ(late.failures[0].id, 7);
+    EXPECT_EQ(late.failures[0].cause, WindowFailure::Cause::too_late);
+}
+
 TEST_F(RemoteAir, GivesRadiosOnlyToTheirOwnCredential) {
     expect_refusal(Node(loop, as({"historian", net::Rights::commander}), 0, 0s), "not for that node");
     expect_refusal(Node(loop, device_host, 2, 0s), "not for that node");
@@ -170,7 +201,7 @@ TEST_F(RemoteAir, NamesItsVersionToAHostOfAnother) {
          [&](ByteView bytes) { refusal = std::get<host::Refusal>(decode<host::ToHost>(bytes).value()).reason; },
          [] {}});
     ASSERT_TRUE(loop.run_until([&] { return !refusal.empty(); }, patience));
-    EXPECT_THAT(refusal, HasSubstr("version 1"));
+    EXPECT_THAT(refusal, HasSubstr("version 2"));
 }
 
 }  // namespace

@@ -23,6 +23,7 @@ public:
     virtual void on_frame(TrueTime now, RadioPlace place, const Reception& reception) = 0;
     virtual void on_transmit_done(TrueTime now, RadioPlace place, const TransmitResult& result) = 0;
     virtual void on_energy(TrueTime now, RadioPlace place, Channel channel, float dbm) = 0;
+    virtual void on_window_failed(TrueTime /*now*/, RadioPlace /*place*/, const WindowFailure& /*failure*/) {}
 };
 
 struct AirOptions {

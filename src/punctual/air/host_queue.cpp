@@ -33,6 +33,8 @@ bool HostQueue::tell_next(TrueTime now) {
         listener_.on_frame(now, place, *reception);
     } else if (const auto* result = std::get_if<TransmitResult>(&entry.event)) {
         listener_.on_transmit_done(now, place, *result);
+    } else if (const auto* failure = std::get_if<WindowFailure>(&entry.event)) {
+        listener_.on_window_failed(now, place, *failure);
     } else {
         const Energy& energy = std::get<Energy>(entry.event);
         listener_.on_energy(now, place, energy.channel, energy.dbm);

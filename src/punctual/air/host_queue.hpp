@@ -12,7 +12,7 @@ struct Energy {
     Channel channel = lowest_channel;
     float dbm = 0;
 };
-using RadioEvent = std::variant<Reception, TransmitResult, Energy>;
+using RadioEvent = std::variant<Reception, TransmitResult, Energy, WindowFailure>;
 
 /// Events on their way from radios to hosts. A radio has at most its receive buffers and its answers in here.
 class HostQueue {

@@ -62,26 +62,32 @@ bool Medium::stands_out(const Signal& signal, Hearer hearer) {
     return hearer.dbm >= to_db(unwanted_milliwatts(just_before.from)) + lock_db_;
 }
 
-Decoding Medium::decode(const Signal& signal, RadioId receiver, float received_dbm) {
+Decoded Medium::decode(const Signal& signal, RadioId receiver, float received_dbm) {
     const TrueTime now = signal.during.until;
     gather(receiver, signal.channel, signal.during, signal.sender);
-    const double risk = hazard(signal.during, from_db(received_dbm));
+    const float milliwatts = from_db(received_dbm);
+    const double risk = hazard(signal.during, milliwatts);
     const bool damaged = risk > 0 && !random_.chance(std::exp(-risk));
-    if (damaged && random_.below(fcs_values) != 0) return Decoding::bit_errors;
+    if (damaged && random_.below(fcs_values) != 0) return {Decoding::bit_errors};
 
     const float ratio =
         links_->delivery_ratio({signal.sender, receiver, signal.channel}, full_power_dbm_ - signal.power_dbm, now);
-    if (ratio < 1 && !random_.chance(ratio)) return Decoding::dropped;
+    if (ratio < 1 && !random_.chance(ratio)) return {Decoding::dropped};
     const Mishap mishap = disturbances_.draw_mishap(receiver, now);
-    if (mishap == Mishap::dropped) return Decoding::dropped;
-    return damaged || mishap == Mishap::corrupted ? Decoding::damaged_unnoticed : Decoding::intact;
+    if (mishap == Mishap::dropped) return {Decoding::dropped};
+    return {damaged || mishap == Mishap::corrupted ? Decoding::damaged_unnoticed : Decoding::intact,
+            to_db(milliwatts + mean_milliwatts(signal.during))};
 }
 
 float Medium::energy_dbm(RadioId radio, Channel channel, Span during) {
     gather(radio, channel, during, radio);
+    return to_db(mean_milliwatts(during));
+}
+
+float Medium::mean_milliwatts(Span during) const {
     float energy = 0;
     for (const Burst& burst : bursts_) energy += burst.milliwatts * static_cast<float>(burst.during.length().count());
-    return to_db(energy / static_cast<float>(during.length().count()));
+    return energy / static_cast<float>(during.length().count());
 }
 
 void Medium::gather(RadioId radio, Channel channel, Span during, RadioId wanted) {

@@ -13,6 +13,11 @@ namespace punctual {
 /// What became of a frame that a radio followed to its end.
 enum class Decoding : std::uint8_t { intact, damaged_unnoticed, bit_errors, dropped };
 
+struct Decoded {
+    Decoding decoding = Decoding::intact;
+    float total_dbm = 0;  ///< The mean of all power at the radio during the frame, the frame's own too.
+};
+
 struct Hearer {
     RadioId radio = 0;
     float dbm = 0;
@@ -32,7 +37,7 @@ public:
     /// Valid until the next call.
     [[nodiscard]] std::span<const Hearer> hearers(const Signal& signal, const RadioSet& listeners);
     /// For a signal that ends now.
-    [[nodiscard]] Decoding decode(const Signal& signal, RadioId receiver, float received_dbm);
+    [[nodiscard]] Decoded decode(const Signal& signal, RadioId receiver, float received_dbm);
     /// The mean of all power, noise included, over an interval that ends now.
     [[nodiscard]] float energy_dbm(RadioId radio, Channel channel, Span during);
 
@@ -53,6 +58,8 @@ private:
     void gather(RadioId radio, Channel channel, Span during, RadioId wanted);
     [[nodiscard]] float received_dbm(float sent_dbm, const Probe& probe, TrueTime now) const;
     [[nodiscard]] bool stands_out(const Signal& signal, Hearer hearer);
+    /// The mean of all power in `bursts_`.
+    [[nodiscard]] float mean_milliwatts(Span during) const;
     /// Noise and weighted interference in `bursts_` at one time.
     [[nodiscard]] float unwanted_milliwatts(TrueTime time) const;
     /// A frame amid `bursts_` has no bit error with probability exp(-hazard).

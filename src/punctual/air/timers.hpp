@@ -12,8 +12,9 @@ namespace punctual {
 /// Each radio has one timer of each kind.
 enum class TimerKind : std::uint8_t {
     // Timers that are due at once run in this order. So a frame that ends never overlaps one that begins, and an
-    // acknowledgement that begins as the wait for it ends is too late.
+    // acknowledgement that begins as the wait for it ends is too late. So is a frame that begins as a window ends.
     signal_end,
+    window,
     job,
     ack_start,
     count

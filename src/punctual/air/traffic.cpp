@@ -36,6 +36,8 @@ void Traffic::run_timer() {
         land(owner);
     } else if (due.kind == TimerKind::job) {
         owner.on_job_timer();
+    } else if (due.kind == TimerKind::window) {
+        owner.on_window_timer();
     } else {
         owner.on_ack_timer();
     }
@@ -95,12 +97,12 @@ void Traffic::land(Transceiver& sender) {
 
 TryFate Traffic::deliver(const Emission& emission, Hearer follower) {
     if (!ether_.receivers.still_follows(follower.radio, emission.signal)) return TryFate::receiver_left;
-    const Decoding decoding = ether_.medium.decode(emission.signal, follower.radio, follower.dbm);
+    const auto [decoding, total_dbm] = ether_.medium.decode(emission.signal, follower.radio, follower.dbm);
     if (decoding == Decoding::bit_errors) return TryFate::bit_errors;
     if (decoding == Decoding::dropped) return TryFate::dropped;
     Transceiver& receiver = transceivers_[follower.radio];
-    const bool taken = decoding == Decoding::intact ? receiver.on_received(emission, emission.frame, follower.dbm)
-                                                    : receiver.on_received(emission, damaged(emission), follower.dbm);
+    const bool taken = decoding == Decoding::intact ? receiver.on_received(emission, emission.frame, total_dbm)
+                                                    : receiver.on_received(emission, damaged(emission), total_dbm);
     return taken ? TryFate::succeeded : TryFate::dropped;
 }
 

@@ -1,6 +1,8 @@
 #include "punctual/air/transceiver.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "punctual/core/check.hpp"
 #include "punctual/radio/seal.hpp"
@@ -19,7 +21,23 @@ void Transceiver::listen(Channel channel) {
     if (!powered_) return;
     check_channel(channel);
     home_ = channel;
-    settle();
+    windows_.close();
+    follow_windows();
+}
+
+void Transceiver::open_window(const ReceiveWindow& window) {
+    if (!powered_) return;
+    check_channel(window.channel);
+    check(window.length > 0us && window.length <= furthest_order, "a window's length is over 0 and at most a day");
+    const bool late = is_past(window.from);
+    if (late || !windows_.has_room()) {
+        using enum WindowFailure::Cause;
+        return ether_.hosts.push(ether_.now, id_, WindowFailure{window.id, late ? too_late : no_room});
+    }
+    windows_.add({.turn_at = std::max(clock_.when(window.from) - ether_.timing.turnaround, ether_.now),
+                  .until = clock_.when(window.from + window.length),
+                  .channel = window.channel});
+    on_window_timer();
 }
 
 void Transceiver::set_overhearing(bool all_frames) {
@@ -47,9 +65,11 @@ void Transceiver::transmit(const Transmission& transmission) {
     check(transmission.message_bytes <= transmission.frame.body.size(), "message bytes are part of the body");
     check(!transmission.seal || (key_ && transmission.retries == 0 && transmission.frame.body.size() >= seal_bytes),
           "a sealed frame has a key, room for its seal and no retries");
+    const bool late = transmission.at && is_past(*transmission.at);
     job_ = transmission;
     result_ = {};
     phase_ = Phase::waiting;
+    if (late) return finish(Outcome::too_late);
     if (measuring_ == Receivers::untuned) begin_try();
 }
 
@@ -72,13 +92,14 @@ void Transceiver::set_power(bool on) {
     powered_ = on;
     if (on) return;
     if (on_air_) antenna_.cut(emission_);
-    for (const TimerKind kind : {TimerKind::signal_end, TimerKind::job, TimerKind::ack_start}) {
+    for (const TimerKind kind : {TimerKind::signal_end, TimerKind::window, TimerKind::job, TimerKind::ack_start}) {
         ether_.timers.clear(id_, kind);
     }
     ether_.receivers.turn(id_, Receivers::untuned, ether_.now, ether_.now);
     ether_.receivers.filter(id_) = {.address = receiver().filter.address};
     phase_ = Phase::idle;
-    on_air_ = false;
+    on_air_ = held_by_window_ = false;
+    windows_ = {};
     home_ = measuring_ = Receivers::untuned;
     ack_ends_ = TrueTime::min();
     ack_power_dbm_ = std::numeric_limits<float>::max();
@@ -86,7 +107,27 @@ void Transceiver::set_power(bool on) {
     key_.reset();
 }
 
+void Transceiver::on_window_timer() {
+    const TrueTime change = windows_.next_change();
+    // The wait for an acknowledgement is not the window's, nor is what it hears.
+    const bool finishes_frame = windows_.open() && phase_ != Phase::awaiting_ack && receiver().lock.from < change;
+    const TrueTime due = finishes_frame ? std::max(change, receiving_until()) : change;
+    if (due > ether_.now) return ether_.timers.set(id_, TimerKind::window, due);
+    if (windows_.advance(ether_.now) && receiver().hears_from != end_of_time && phase_ != Phase::awaiting_ack) {
+        ether_.receivers.turn(id_, home(), ether_.now, ether_.now + ether_.timing.turnaround);
+    }
+    follow_windows();
+}
+
+void Transceiver::follow_windows() {
+    ether_.timers.set(id_, TimerKind::window, std::max(windows_.next_change(), ether_.now));
+    if (!windows_.open() && std::exchange(held_by_window_, false)) ether_.timers.set(id_, TimerKind::job, ether_.now);
+    settle();
+}
+
 void Transceiver::on_job_timer() {
+    held_by_window_ = windows_.open() && (assessing() || phase_ == Phase::backing_off);
+    if (held_by_window_) return;
     if (measuring_ != Receivers::untuned) return finish_measuring();
     switch (phase_) {
         case Phase::waiting:
@@ -108,7 +149,8 @@ void Transceiver::on_job_timer() {
 void Transceiver::begin_try() {
     TrueTime begins = job_.at ? clock_.when(*job_.at) : ether_.now;
     if (!job_.csma) {
-        begins = std::max(std::max(begins, may_send_from_) - ether_.timing.turnaround, ack_ends_);
+        begins = std::max({std::max(begins, may_send_from_) - ether_.timing.turnaround, ack_ends_, ether_.now});
+        if (begins > timed_turn()) return finish(Outcome::too_late);
     } else if (ether_.options.ifs_before_backoff) {
         begins = std::max(begins, may_send_from_);
     }
@@ -137,12 +179,7 @@ void Transceiver::back_off() {
 }
 
 void Transceiver::leave_home() {
-    // Whom a frame is for shows only once its header is in.
-    const Span lock = receiver().lock;
-    const TrueTime lock_held = receiver().locked_onto == Receivers::Interest::frame
-                                   ? lock.until
-                                   : std::min(lock.until, lock.from + ether_.timing.until_destination);
-    const TrueTime free_at = std::max(receiver().channel == home_ ? lock_held : ether_.now, ack_ends_);
+    const TrueTime free_at = std::max(receiver().channel == home_ ? receiving_until() : ether_.now, ack_ends_);
     if (free_at > ether_.now) return enter(Phase::backing_off, free_at);
     phase_ = Phase::assessing;
     settle();
@@ -164,6 +201,7 @@ void Transceiver::assess() {
 void Transceiver::turn_to_send() {
     ether_.receivers.turn(id_, job_.channel, ether_.now, end_of_time);
     enter(Phase::turning, ether_.now + ether_.timing.turnaround);
+    if (windows_.open()) follow_windows();  // It may have been kept open for the frame that this turn drops.
 }
 
 void Transceiver::send() {
@@ -219,13 +257,14 @@ void Transceiver::finish(Outcome outcome) {
 void Transceiver::finish_measuring() {
     if (assessable_at() > ether_.now) return enter(phase_, assessable_at());
     const float dbm = ether_.medium.energy_dbm(id_, measuring_, {ether_.now - ether_.timing.assessment, ether_.now});
-    ether_.hosts.push(ether_.now, id_, Energy{measuring_, dbm});
+    ether_.hosts.push(ether_.now, id_, Energy{measuring_, std::round(dbm)});
     measuring_ = Receivers::untuned;
     if (phase_ == Phase::waiting) return begin_try();
     settle();
 }
 
 bool Transceiver::on_received(const Emission& emission, const Frame& frame, float dbm) {
+    dbm = std::round(dbm);
     if (emission.kind != Emission::Kind::frame) return take_ack(emission, frame, dbm);
     if (!receiver().filter.passes(frame.destination) || !ether_.hosts.has_free_buffer(id_)) return false;
     ether_.hosts.push(ether_.now, id_,
@@ -247,8 +286,10 @@ bool Transceiver::take_ack(const Emission& emission, const Frame& frame, float d
 
 void Transceiver::acknowledge(const Emission& emission, const Frame& frame) {
     const TrueTime start = ether_.now + ether_.timing.turnaround;
-    ack_ends_ =
+    const TrueTime end =
         start + ether_.timing.on_air(ack_body_.empty() ? short_ack_bytes : mac_overhead_bytes + ack_body_.size());
+    if (end > timed_turn()) return;
+    ack_ends_ = end;
     // The body is the one loaded beforehand: the host can't answer this frame in it.
     emission_.kind = ack_body_.empty() ? Emission::Kind::short_ack : Emission::Kind::long_ack;
     emission_.wants_ack = false;
@@ -271,6 +312,7 @@ void Transceiver::on_ack_timer() {
 
 void Transceiver::enter(Phase phase, TrueTime until) {
     phase_ = phase;
+    held_by_window_ = false;
     ether_.receivers.filter(id_).awaits_ack = phase == Phase::awaiting_ack;
     ether_.timers.set(id_, TimerKind::job, until);
     settle();
@@ -278,8 +320,12 @@ void Transceiver::enter(Phase phase, TrueTime until) {
 
 void Transceiver::settle() {
     if (receiver().hears_from == end_of_time) return;
-    const bool away = phase_ == Phase::assessing || phase_ == Phase::awaiting_ack;
-    const Channel channel = measuring_ != Receivers::untuned ? measuring_ : away ? job_.channel : home_;
+    Channel channel = home();
+    if (phase_ == Phase::awaiting_ack) {
+        channel = job_.channel;
+    } else if (assessing() && !windows_.open()) {
+        channel = measuring_ != Receivers::untuned ? measuring_ : job_.channel;
+    }
     if (channel != receiver().channel) {
         ether_.receivers.turn(id_, channel, ether_.now, ether_.now + ether_.timing.turnaround);
     }
@@ -293,6 +339,25 @@ void Transceiver::turn_back() {
 
 TrueTime Transceiver::assessable_at() const {
     return (acknowledging() ? ack_ends_ + ether_.timing.turnaround : receiver().hears_from) + ether_.timing.assessment;
+}
+
+TrueTime Transceiver::receiving_until() const {
+    // Whom a frame is for shows only once its header is in.
+    const Span lock = receiver().lock;
+    return receiver().locked_onto == Receivers::Interest::frame
+               ? lock.until
+               : std::min(lock.until, lock.from + ether_.timing.until_destination);
+}
+
+TrueTime Transceiver::timed_turn() const {
+    const bool timed = phase_ == Phase::waiting && job_.at && !job_.csma && result_.transmissions == 0;
+    return timed ? clock_.when(*job_.at) - ether_.timing.turnaround : end_of_time;
+}
+
+bool Transceiver::is_past(Instant time) const {
+    const Instant now = clock_.local(ether_.now);
+    check(time <= now + furthest_order, "an order is for a time within a day");
+    return time < now;
 }
 
 float Transceiver::limited(float power_dbm) const {

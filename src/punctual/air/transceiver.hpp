@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/air/ether.hpp"
+#include "punctual/air/windows.hpp"
 
 namespace punctual {
 
@@ -32,6 +33,7 @@ public:
         : ether_(ether), antenna_(antenna), clock_(clock), id_(id) {}
 
     void listen(Channel channel) override;
+    void open_window(const ReceiveWindow& window) override;
     void set_overhearing(bool all_frames) override;
     void join_group(std::optional<Address> group) override;
     void load_ack(const AckBody& body, float power_dbm) override;
@@ -43,9 +45,11 @@ public:
     void set_power(bool on);
     void on_job_timer();
     void on_ack_timer();
+    void on_window_timer();
     /// Its own signal has ended.
     void on_sent();
-    /// `frame` is the emission's, perhaps damaged. Returns whether the radio took it.
+    /// `frame` is the emission's, perhaps damaged, and `dbm` all the power during it. Returns whether the radio took
+    /// it.
     bool on_received(const Emission& emission, const Frame& frame, float dbm);
 
     [[nodiscard]] const Emission& emission() const { return emission_; }
@@ -53,7 +57,8 @@ public:
     [[nodiscard]] bool on_air() const { return on_air_; }
     [[nodiscard]] bool about_to_send() const { return phase_ == Phase::turning; }
     [[nodiscard]] bool assessing() const { return phase_ == Phase::assessing || measuring_ != Receivers::untuned; }
-    [[nodiscard]] Channel home() const { return home_; }
+    /// Where it listens when it has nothing to send.
+    [[nodiscard]] Channel home() const { return windows_.open() ? windows_.open()->channel : home_; }
 
 private:
     /// How far the host's transmission has got. Acknowledging is apart from this, and goes first.
@@ -79,6 +84,8 @@ private:
     void acknowledge(const Emission& emission, const Frame& frame);
     bool take_ack(const Emission& emission, const Frame& frame, float dbm);
 
+    /// Tunes and goes on after a window has opened or closed.
+    void follow_windows();
     /// Moves to `phase`, tunes for it, and waits until `until`.
     void enter(Phase phase, TrueTime until);
     /// Tunes to the channel that the radio should be on now, unless it is sending or about to.
@@ -87,8 +94,14 @@ private:
     void turn_back();
     /// The soonest that an assessment on the present channel can end.
     [[nodiscard]] TrueTime assessable_at() const;
+    /// Until when the signal that it is locked onto may be a frame for it.
+    [[nodiscard]] TrueTime receiving_until() const;
+    /// When it must turn for a frame that goes at its time or not at all. `end_of_time` if it has none.
+    [[nodiscard]] TrueTime timed_turn() const;
     [[nodiscard]] bool acknowledging() const { return ack_ends_ != TrueTime::min(); }
     [[nodiscard]] const Receivers::Receiver& receiver() const { return ether_.receivers[id_]; }
+    /// For the time of an order. Throws if that is too far ahead.
+    [[nodiscard]] bool is_past(Instant time) const;
     [[nodiscard]] float limited(float power_dbm) const;
     void check_channel(Channel channel) const;
 
@@ -99,11 +112,13 @@ private:
     Phase phase_ = Phase::idle;
     bool powered_ = true;
     bool on_air_ = false;
+    bool held_by_window_ = false;  ///< The job timer ran out in a window, and runs again when that closes.
     Channel home_ = Receivers::untuned;
     Channel measuring_ = Receivers::untuned;
     std::uint8_t busy_assessments_ = 0;
     TrueTime ack_ends_ = TrueTime::min();
     TrueTime may_send_from_;
+    Windows windows_;
     float ack_power_dbm_ = std::numeric_limits<float>::max();
     AckBody ack_body_;
     TransmitResult result_;

@@ -8,7 +8,7 @@
 // Every instant but a clock beat's is on the receiver's clock, and is the earliest that it can be there.
 namespace punctual::host {
 
-inline constexpr std::uint8_t radio_protocol_version = 1;
+inline constexpr std::uint8_t radio_protocol_version = 2;
 
 /// A host with a clock of its own is taken to have lost power when no beat has come from it for this long.
 inline constexpr Duration radio_silence_limit = 500ms;
@@ -51,7 +51,9 @@ struct MeasureEnergy {
 
 struct RadioCommand {
     std::uint8_t radio = 0;
-    std::variant<Listen, SetOverhearing, JoinGroup, LoadAck, LoadKey, Transmission, Cancel, MeasureEnergy> what;
+    std::variant<Listen, SetOverhearing, JoinGroup, LoadAck, LoadKey, Transmission, Cancel, MeasureEnergy,
+                 ReceiveWindow>
+        what;
     static auto fields(auto& self) { return std::tie(self.radio, self.what); }
 };
 
@@ -64,7 +66,7 @@ struct Energy {
 struct RadioEvent {
     std::uint8_t radio = 0;
     Instant at;  ///< When it happened, so that the host can measure how late it hears.
-    std::variant<Reception, TransmitResult, Energy> what;
+    std::variant<Reception, TransmitResult, Energy, WindowFailure> what;
     static auto fields(auto& self) { return std::tie(self.radio, self.at, self.what); }
 };
 
@@ -82,7 +84,9 @@ using ToHost = std::variant<Refusal, ClockBeat, RadioEvent>;
 namespace punctual {
 
 template <>
-inline constexpr TransmitResult::Outcome last_value<TransmitResult::Outcome> = TransmitResult::Outcome::cancelled;
+inline constexpr TransmitResult::Outcome last_value<TransmitResult::Outcome> = TransmitResult::Outcome::too_late;
+template <>
+inline constexpr WindowFailure::Cause last_value<WindowFailure::Cause> = WindowFailure::Cause::no_room;
 
 template <>
 struct Fields<Frame> {
@@ -121,6 +125,22 @@ struct Fields<TransmitResult> {
     static auto of(auto& self) {
         auto& [outcome, transmissions, started_at, ack_body, ack_rssi_dbm] = self;
         return std::tie(outcome, transmissions, started_at, ack_body, ack_rssi_dbm);
+    }
+};
+
+template <>
+struct Fields<ReceiveWindow> {
+    static auto of(auto& self) {
+        auto& [channel, from, length, id] = self;
+        return std::tie(channel, from, length, id);
+    }
+};
+
+template <>
+struct Fields<WindowFailure> {
+    static auto of(auto& self) {
+        auto& [id, cause] = self;
+        return std::tie(id, cause);
     }
 };
 

@@ -17,6 +17,10 @@ public:
     void measure_energy(Channel channel) override { set(measuring_, {channel}); }
     void cancel() override { set(cancel_, {}); }
 
+    void open_window(const ReceiveWindow& window) override {
+        if (owner_.usable_) forward(window);
+    }
+
     void load_ack(const AckBody& body, float power_dbm) override {
         if (const LoadAck ack{body, power_dbm}; ack != ack_) set(ack_, ack);
     }
@@ -51,6 +55,8 @@ private:
         if constexpr (std::is_same_v<Command, Transmission>) {
             if (command.at) command.at = owner_.on_radio_clock(*command.at);
             if (command.seal) command.seal->stamp_base = owner_.on_radio_clock(command.seal->stamp_base);
+        } else if constexpr (std::is_same_v<Command, ReceiveWindow>) {
+            command.from = owner_.on_radio_clock(command.from);
         }
         send<ToRadio>(*owner_.dialer_.link(), RadioCommand{index_, std::move(command)});
     }
@@ -133,15 +139,17 @@ void RemoteRadios::on_event(const RadioEvent& event) {
     waker_.enter([&](Instant now) {
         // A survey's answers cost no try when they are late, and at a cold start they would be most of the events.
         if (!std::holds_alternative<Energy>(event.what)) delays_.add(now - event.at);
-        std::visit(Overloaded{[&](const Reception& reception) { host_->on_frame(now, event.radio, reception); },
-                              [&](const TransmitResult& result) {
-                                  if (proxy.end_transmission()) host_->on_transmit_done(now, event.radio, result);
-                              },
-                              [&](const Energy& energy) {
-                                  proxy.end_measuring();
-                                  host_->on_energy(now, event.radio, energy.channel, energy.dbm);
-                              }},
-                   event.what);
+        std::visit(
+            Overloaded{[&](const Reception& reception) { host_->on_frame(now, event.radio, reception); },
+                       [&](const TransmitResult& result) {
+                           if (proxy.end_transmission()) host_->on_transmit_done(now, event.radio, result);
+                       },
+                       [&](const Energy& energy) {
+                           proxy.end_measuring();
+                           host_->on_energy(now, event.radio, energy.channel, energy.dbm);
+                       },
+                       [&](const WindowFailure& failure) { host_->on_window_failed(now, event.radio, failure); }},
+            event.what);
     });
 }
 

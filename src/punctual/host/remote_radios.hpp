@@ -16,6 +16,7 @@ struct RadioEvent;
 /// A host's radios, at the far end of a link. A port to real hardware replaces this and nothing else.
 ///
 /// While the link is down, settings are kept and a transmission waits. The radios get both when it is back.
+/// Windows are lost: their time would be over.
 class RemoteRadios {
 public:
     RemoteRadios(Waker& waker, net::Connector connector, Address address, std::size_t count, const Hardware& hardware);

@@ -192,9 +192,10 @@ void AirServer::obey(Host& host, const host::RadioCommand& command) {
                           [&](const host::LoadKey& order) { radio.load_key(order.key); },
                           [&](const Transmission& transmission) { radio.transmit(transmission); },
                           [&](const host::Cancel& /*order*/) { radio.cancel(); },
-                          [&](const host::MeasureEnergy& order) { radio.measure_energy(order.channel); }},
+                          [&](const host::MeasureEnergy& order) { radio.measure_energy(order.channel); },
+                          [&](const ReceiveWindow& window) { radio.open_window(window); }},
                command.what);
-    if (!std::holds_alternative<host::Cancel>(command.what)) {
+    if (!std::holds_alternative<host::Cancel>(command.what) && !std::holds_alternative<ReceiveWindow>(command.what)) {
         host.standing.insert_or_assign({command.radio, command.what.index()}, command);
     }
 }
@@ -236,6 +237,10 @@ void AirServer::on_transmit_done(TrueTime now, RadioPlace place, const TransmitR
 
 void AirServer::on_energy(TrueTime now, RadioPlace place, Channel channel, float dbm) {
     tell(now, place, host::Energy{channel, dbm});
+}
+
+void AirServer::on_window_failed(TrueTime now, RadioPlace place, const WindowFailure& failure) {
+    tell(now, place, failure);
 }
 
 }  // namespace punctual::live

@@ -36,7 +36,7 @@ public:
     /// May be called on any thread. `plant` must have the nodes of the model in use, in their places, and may have
     /// more.
     [[nodiscard]] std::unique_ptr<Model> build(const Plant& plant);
-    /// Returns the old model. Radios keep their settings, and the transmissions under way fail.
+    /// Returns the old model. Radios keep their settings, lose their windows, and the transmissions under way fail.
     std::unique_ptr<Model> replace(std::unique_ptr<Model> model);
 
     /// Of the model in use.
@@ -51,6 +51,7 @@ private:
     void on_frame(TrueTime now, RadioPlace place, const Reception& reception) override;
     void on_transmit_done(TrueTime now, RadioPlace place, const TransmitResult& result) override;
     void on_energy(TrueTime now, RadioPlace place, Channel channel, float dbm) override;
+    void on_window_failed(TrueTime now, RadioPlace place, const WindowFailure& failure) override;
     template <class Event>
     void tell(TrueTime at, RadioPlace place, Event event);
 

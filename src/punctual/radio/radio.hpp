@@ -67,7 +67,9 @@ struct Transmission {
     float power_dbm = 0;  ///< Held to the hardware's most.
     bool wants_ack = false;
     std::uint8_t retries = 0;
-    std::optional<Instant> at;  ///< When to begin (the backoff, if there is one). Default: now.
+    /// Without CSMA, the first bit: exactly then, or the outcome is `too_late`. With CSMA, the start of the backoff.
+    /// Default: as soon as may be, which is also when retries go.
+    std::optional<Instant> at;
     std::optional<Csma> csma;
     std::optional<Seal> seal;
     /// For the report alone: how many of the body's bytes belong to readings and commands, with their own
@@ -76,38 +78,86 @@ struct Transmission {
 };
 
 struct TransmitResult {
-    enum class Outcome : std::uint8_t { sent, acknowledged, no_ack, channel_busy, cancelled };
+    enum class Outcome : std::uint8_t { sent, acknowledged, no_ack, channel_busy, cancelled, too_late };
     Outcome outcome = Outcome::sent;
     std::uint8_t transmissions = 0;  ///< How often the frame went on the air.
     Instant started_at;              ///< The first bit of the last of those.
     AckBody ack_body;
-    float ack_rssi_dbm = 0;
+    float ack_rssi_dbm = 0;  ///< Like `Reception::rssi_dbm`.
 };
 
 struct Reception {
     Frame frame;
     Channel channel = 11;
-    float rssi_dbm = 0;
+    float rssi_dbm = 0;  ///< The mean of all power during the frame, noise and interference too, in whole dB.
     Instant started_at;  ///< Its first bit.
 };
 
+/// Windows that a radio has been given and has not yet begun to turn for.
+inline constexpr std::size_t most_pending_windows = 2;
+/// How far ahead a window or a timed frame may be, and how long a window.
+inline constexpr Duration furthest_order = 24h;
+
+/// An order to hear the frames whose first bit comes in [from, from + length).
+struct ReceiveWindow {
+    Channel channel = 11;
+    Instant from;
+    Duration length{};
+    std::uint8_t id = 0;  ///< The host's own, to know a failure by.
+};
+
+struct WindowFailure {
+    enum class Cause : std::uint8_t {
+        too_late,  ///< The order reached the radio after `from`.
+        no_room,   ///< `most_pending_windows` were pending.
+    };
+    std::uint8_t id = 0;
+    Cause cause = Cause::too_late;
+};
+
 /// What a host may ask. No call is answered before it returns: answers come later, through RadioHost.
-/// A radio that has just got power is deaf until the first `listen`.
+/// A radio that has just got power is deaf until the first `listen` or window.
+///
+/// Where two things want the radio, the one higher in this list has it. Times are those at 250 kbit/s.
+///
+/// 1. Its own frame or acknowledgement, from the turn to send (192 us before the first bit) to the last bit, and then
+///    the wait for that frame's acknowledgement. Only `cancel` in the turn cuts this short. A window opens late, for
+///    what is left of it.
+/// 2. A timed frame without CSMA. Its turn drops a frame that is being received, in a window too. A frame whose
+///    acknowledgement would not be over by that turn reaches the host unacknowledged. The outcome is `too_late`, at
+///    once, if the order comes under 192 us before `at`, if an acknowledgement already under way would outlast the
+///    turn, or if `at` is within the interframe space (640 us) after the radio's last frame or its acknowledgement.
+/// 3. An acknowledgement that is due, in a window too.
+/// 4. A frame with neither a time nor CSMA, such as the answer to a poll. It drops a frame that is being received.
+///    After it or a timed frame, the radio goes back to a window that is still open.
+/// 5. A frame that began in a window, even past the window's end and the next one's start. One that is not for this
+///    radio holds it only until its destination is in, 416 us after its first bit.
+/// 6. A window. The radio turns 192 us before `from`, even if it is on that channel already. That drops any other frame
+///    that it is receiving, and ends an earlier window. An order that comes during those 192 us opens that much later.
+///    A window stays open for more frames until its end, and the way back to another channel takes 192 us.
+/// 7. CSMA and `measure_energy`. A backoff runs on through a window, but the assessment waits until no window is open,
+///    and one that a window interrupts is made again. The radio does not look ahead: a frame that is cleared just
+///    before a window goes, and covers it. To prevent that, bound the backoff or `cancel` in time.
+/// 8. The channel of `listen`.
 class Radio {
 public:
     virtual ~Radio() = default;
-    /// The channel to listen on whenever the radio is not sending or waiting for an acknowledgement.
+    /// The channel to listen on whenever the radio has nothing else to do. This ends a window that the radio has
+    /// turned for, and leaves those that are pending.
     virtual void listen(Channel channel) = 0;
+    /// Windows may be given in any order, and at any time. Only a failure is answered, by `on_window_failed`.
+    virtual void open_window(const ReceiveWindow& window) = 0;
     virtual void set_overhearing(bool all_frames) = 0;
     virtual void join_group(std::optional<Address> group) = 0;
     /// What later acknowledgements carry, and their power. An empty body gives the 5-byte form.
     virtual void load_ack(const AckBody& body, float power_dbm) = 0;
     virtual void load_key(const Key& key) = 0;
-    /// One at a time; each is answered by exactly one `on_transmit_done`.
+    /// One at a time, timed or not; each is answered by exactly one `on_transmit_done`.
     virtual void transmit(const Transmission& transmission) = 0;
     /// Ends the transmission as `cancelled` if its frame is not yet on the air.
     virtual void cancel() = 0;
-    /// Answered by `on_energy`. Not while a transmission is under way.
+    /// Answered by `on_energy`. Not while a transmission is under way. One that is ordered meanwhile waits for
+    /// the answer, even if it is timed.
     virtual void measure_energy(Channel channel) = 0;
 };
 
@@ -118,7 +168,10 @@ public:
     virtual ~RadioHost() = default;
     virtual void on_frame(Instant now, std::size_t radio, const Reception& reception) = 0;
     virtual void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) = 0;
+    /// The mean of all power over 128 us, noise too, in whole dB.
     virtual void on_energy(Instant now, std::size_t radio, Channel channel, float dbm) = 0;
+    /// Only a host that opens windows needs this.
+    virtual void on_window_failed(Instant /*now*/, std::size_t /*radio*/, const WindowFailure& /*failure*/) {}
     virtual void on_wakeup(Instant now) = 0;
     [[nodiscard]] virtual Instant next_wakeup() const = 0;
 };

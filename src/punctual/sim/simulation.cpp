@@ -65,6 +65,11 @@ public:
         stations[place.device]->on_energy(place.radio, channel, dbm);
     }
 
+    void on_window_failed(TrueTime now, RadioPlace place, const WindowFailure& failure) override {
+        agenda.move_to(now);
+        stations[place.device]->on_window_failed(place.radio, failure);
+    }
+
     std::chrono::steady_clock::time_point began = std::chrono::steady_clock::now();
     Plant plant;
     Scenario scenario;

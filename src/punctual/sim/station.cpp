@@ -10,6 +10,7 @@ public:
     TappedRadio(World& world, RadioPlace place) : world_(world), place_(place), radio_(world.air.radio(place)) {}
 
     void listen(Channel channel) override { radio_.listen(channel); }
+    void open_window(const ReceiveWindow& window) override { radio_.open_window(window); }
     void set_overhearing(bool all_frames) override { radio_.set_overhearing(all_frames); }
     void join_group(std::optional<Address> group) override { radio_.join_group(group); }
     void load_ack(const AckBody& body, float power_dbm) override { radio_.load_ack(body, power_dbm); }
@@ -50,6 +51,10 @@ void Station::on_transmit_done(std::size_t radio, const TransmitResult& result) 
 
 void Station::on_energy(std::size_t radio, Channel channel, float dbm) {
     call([&](Instant now) { host().on_energy(now, radio, channel, dbm); });
+}
+
+void Station::on_window_failed(std::size_t radio, const WindowFailure& failure) {
+    call([&](Instant now) { host().on_window_failed(now, radio, failure); });
 }
 
 void Station::stop() { world_.air.set_power(index_, false); }

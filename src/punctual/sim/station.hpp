@@ -29,6 +29,7 @@ public:
     void on_frame(std::size_t radio, const Reception& reception);
     void on_transmit_done(std::size_t radio, const TransmitResult& result);
     void on_energy(std::size_t radio, Channel channel, float dbm);
+    void on_window_failed(std::size_t radio, const WindowFailure& failure);
 
 protected:
     [[nodiscard]] virtual RadioHost& host() = 0;

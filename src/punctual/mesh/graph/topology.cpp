@@ -1,5 +1,7 @@
 #include "punctual/mesh/graph/topology.hpp"
 
+#include "punctual/mesh/link/signal_margin.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -126,7 +128,7 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
         known != nullptr ? beacons_.answer(now, known->channel) : beacons_.repeat(now);
     }
     if (packet.hello) {
-        const double margin_db = reception.rssi_dbm - sensitivity_dbm_;
+        const double margin_db = signal_margin_db(reception.rssi_dbm, sensitivity_dbm_);
         // One that has a route wants to hear only of a better one.
         const bool wanted = reception.frame.destination != broadcast || rank() + rank_per_hop < packet.advert.rank;
         if (packet.solicits && announced_ && wanted) on_solicit(now, sender, packet, margin_db);
@@ -170,7 +172,7 @@ void Topology::learn_from(Instant now, Neighbour& neighbour, bool acknowledged, 
                           float rssi_dbm) {
     LinkEstimate& link = neighbour.link;
     const bool was_broken = link.broken();
-    acknowledged ? link.on_success(now, rssi_dbm - sensitivity_dbm_) : link.on_failure(now);
+    acknowledged ? link.on_success(now, signal_margin_db(rssi_dbm, sensitivity_dbm_)) : link.on_failure(now);
 
     if (advert) {
         if (advert->rank == neighbour.advert.rank && advert->pulse.gateway == neighbour.advert.pulse.gateway &&
