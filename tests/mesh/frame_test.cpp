@@ -2,6 +2,7 @@
 
 #include "mesh/fakes.hpp"
 #include "mesh/random_packet.hpp"
+#include "punctual/mesh/frame/message_key.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
 
@@ -136,7 +137,7 @@ TEST(Messages, QIsRoundedUpToAClass) {
     FlowSpec flow = sensor_flow;
     for (const double q : {0.5, 0.9, 0.91, 0.95, 0.99, 0.999, 0.9999}) {
         flow.q = q;
-        const Message message = make_message(Kind::reading, flow, 1, {}, start, CmacKey(Key{}));
+        const Message message = make_message(Kind::reading, flow, 1, {}, start, MessageKey(Key{}));
         EXPECT_GE(q_classes.at(message.q_class), std::min(q, q_classes.back()));
         EXPECT_TRUE(message.q_class == 0 || q_classes.at(message.q_class - 1) < q);
     }

@@ -2,6 +2,7 @@
 
 #include "mesh/rig.hpp"
 #include "punctual/core/check.hpp"
+#include "punctual/mesh/frame/message_key.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
 
 namespace punctual::mesh {
@@ -112,9 +113,8 @@ private:
         }
         for (Message& message : packet.messages) {
             const std::optional<ProofBody> proof = decode_proof(message.payload);
-            const Serial serial = proof && proof->report ? proof->report->next_serial : message.serial;
-            if (number(message.flow) >= flow_count) continue;
-            message.tag = end_to_end_tag(message, flows_[number(message.flow)], serial, device_key_);
+            if (proof && proof->report && message.kind == Kind::proof) message.serial = proof->report->next_serial;
+            if (number(message.flow) < flow_count) device_key_.seal(message, flows_[number(message.flow)]);
         }
         const Lifetime receiver = rig_.lifetime(victim(bits));
         guard.seal(rig_.now, packet, to_all ? nullptr : &receiver, transmission);
@@ -143,7 +143,7 @@ private:
 
     Rig rig_;
     ChannelSet channels_;
-    CmacKey device_key_{keys_of(device_address).device};
+    MessageKey device_key_{keys_of(device_address).device};
     std::deque<Stranger> strangers_;
     std::array<FlowSpec, flow_count> flows_;
     std::size_t packets_ = 0;

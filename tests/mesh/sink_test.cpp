@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "mesh/fakes.hpp"
+#include "punctual/mesh/ends/serial_window.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
 #include "punctual/mesh/frame/receipts.hpp"
 
@@ -35,7 +36,7 @@ protected:
     }
 
     FlowSpec flow = sensor_flow;
-    CmacKey key{keys_of(device_address).device};
+    MessageKey key{keys_of(device_address).device};
     GatewayLog log;
     Drops drops;
     Sink sink{plant_key, log, drops};
@@ -58,41 +59,56 @@ TEST_F(Sinks, LearnAFarBlockFromAReportOrFromAnotherGateway) {
     EXPECT_EQ(take(sent(Kind::reading, 2 * far + 1)), 2 * far + 1);
 }
 
-TEST_F(Sinks, FindABriefReadingsSerialOutOfOrderAndAfterALongAbsence) {
-    sink.learn_serial(flow.id, serial_block);
-    for (const Serial serial : {3, 4, 9, 7, 500, 488, 16'383, 16'384, 16'380, 49'000}) {
-        EXPECT_EQ(take(brief(serial_block + serial)), serial_block + serial);
+TEST_F(Sinks, FindABriefReadingsSerialOutOfOrderAndAfterAnAbsence) {
+    sink.learn_serial(flow.id, 2 * serial_block - 200);
+    for (const Serial back : {197, 196, 191, 193, 76, 88, 1}) {
+        EXPECT_EQ(take(brief(2 * serial_block - back)), 2 * serial_block - back);
+    }
+    EXPECT_EQ(take(brief(2 * serial_block)), 2 * serial_block);
+}
+
+TEST_F(Sinks, RefuseBriefReadingsFarAheadUntilOneHasMoreOfItsSerial) {
+    for (Serial serial = 5000; serial < 5100; ++serial) EXPECT_FALSE(take(brief(serial)));
+    EXPECT_EQ(take(sent(Kind::vital_reading, 5100)), 5100);
+    EXPECT_EQ(take(brief(5101)), 5101);
+}
+
+TEST_F(Sinks, GiveATrueReadingItsOwnSerialOrNoneWhateverTheyKnow) {
+    Random random(1, 0);
+    for (int i = 0; i < 20'000; ++i) {
+        const Serial own = random.bits() >> (29 + i % 35);
+        const Message message = i % 2 == 0 ? brief(own) : sent(Kind::reading, own);
+        const Contents contents = key.open(message, flow);
+        EXPECT_EQ(expected_serial(message, contents, own), own);
+        // The second belief is the nearest to have the same trace.
+        for (const Serial latest : {random.bits() % (2 * own + 1), own + Contents::traces})
+            EXPECT_EQ(expected_serial(message, contents, latest).value_or(own), own);
     }
 }
 
-TEST_F(Sinks, SearchFarOnlyOnceForAFlowWhoseTagsFailAndAgainAfterOneFits) {
-    Message forged = brief(1);
-    forged.tag ^= 1;
-    EXPECT_FALSE(take(forged));
-    EXPECT_FALSE(take(brief(5000)));
-    EXPECT_TRUE(take(sent(Kind::vital_reading, 5001)));
-    EXPECT_EQ(take(brief(10'000)), 10'000);
-}
-
-TEST(SerialSearch, NeverTriesASerialAboveABriefReadingsOwn) {
-    for (Serial own = serial_block - most_overtakers; own < serial_block + 100; ++own) {
-        const auto fits = [&](Serial serial) {
-            EXPECT_LE(serial, own);
-            return serial == own;
-        };
-        EXPECT_EQ(SerialSearch().find({.brief = true, .serial = own % serial_page}, serial_block, true, fits), own);
+// A forgery deciphers to a random trace, so its chance is the number of traces that would do.
+TEST(SerialWindow, GivesAForgerEightTries) {
+    const Serial latest = 9 * serial_block + 77;
+    for (const Message& forged : {Message{.brief = true, .serial = 3}, Message{.serial = 999},
+                                  Message{.kind = Kind::proof, .serial = 0}, Message{.kind = Kind::receipt}}) {
+        int accepted = 0;
+        for (std::uint32_t trace = 0; trace < 4'000'000; ++trace) {
+            for (const Serial base : {Serial{0}, Contents::traces})
+                accepted += expected_serial(forged, {static_cast<std::uint32_t>(base + trace)}, latest) ? 1 : 0;
+        }
+        EXPECT_EQ(accepted, 8);
     }
 }
 
-TEST(SerialSearch, GivesForgersEightTriesAMessageOnceItsSavingsAreSpent) {
-    SerialSearch search;
-    std::size_t tries = 0;
-    constexpr std::size_t forgeries = 10'000;
-    for (std::size_t i = 0; i < forgeries; ++i) {
-        search.find({.brief = true}, serial_block, true, [&](Serial /*serial*/) { return ++tries == 0; });
+TEST_F(Sinks, TakeNoLuckyFitFromADeviceWhoseMessagesAreNoise) {
+    Message noise = brief(1);
+    noise.tag ^= 1;
+    for (Serial serial = 1; serial < 4; ++serial) {
+        for (int i = 0; i < KeyDoubt::longest_run; ++i) take(noise);
+        take(sent(Kind::proof, serial, encode(ProofBody{})));
+        EXPECT_FALSE(take(brief(serial)));
     }
-    EXPECT_LE(tries, 8 * forgeries + (1 << 20));
-    EXPECT_TRUE(search.find({.brief = true}, serial_block, true, [](Serial s) { return s == serial_block + 16; }));
+    EXPECT_EQ(take(brief(4)), 4);
 }
 
 TEST_F(Sinks, WorkOutWhenAReadingWasSentAtAnyDeadline) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "mesh/rig.hpp"
+#include "punctual/mesh/frame/message_key.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -18,7 +19,7 @@ protected:
 
     [[nodiscard]] Message issued(Serial serial) const {
         return make_message(Kind::command, flow, serial, numbered(serial), now + flow.deadline,
-                            CmacKey(keys_of(device_address).device));
+                            MessageKey(keys_of(device_address).device));
     }
 
     FlowSpec flow = valve_flow;

@@ -45,7 +45,7 @@ private:
 struct DeviceKeys {
     Key frame{};   ///< Shared by the mesh; tags each frame for one hop.
     Key ack{};     ///< Shared by the mesh; tags the state on acknowledgements.
-    Key device{};  ///< This device's own; tags its messages from end to end.
+    Key device{};  ///< This device's own; hides and tags its messages from end to end.
 };
 
 DeviceKeys derive_keys(const Key& plant_key, Address address, std::uint32_t hardware);

@@ -115,7 +115,7 @@ private:
 
     Blocks blocks_;
     Station station_;
-    CmacKey key_;
+    MessageKey key_;
     Random random_;
     EndContext context_;
     DeviceListener& listener_;

@@ -23,7 +23,7 @@ constexpr Duration tight_report_gap = 100ms;
 
 }  // namespace
 
-Reporter::Reporter(Instant now, const FlowSpec& flow, Forwarder& forwarder, const CmacKey& key, Random& random)
+Reporter::Reporter(Instant now, const FlowSpec& flow, Forwarder& forwarder, const MessageKey& key, Random& random)
     : forwarder_(forwarder),
       key_(key),
       random_(random),

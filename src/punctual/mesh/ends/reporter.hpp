@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/mesh/forwarder.hpp"
+#include "punctual/mesh/frame/message_key.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
 
 namespace punctual::mesh {
@@ -9,7 +10,7 @@ namespace punctual::mesh {
 /// on its path.
 class Reporter {
 public:
-    Reporter(Instant now, const FlowSpec& flow, Forwarder& forwarder, const CmacKey& key, Random& random);
+    Reporter(Instant now, const FlowSpec& flow, Forwarder& forwarder, const MessageKey& key, Random& random);
 
     void change(const FlowSpec& flow);
     /// Whether a reading, `gap` after the last, should serve as a proof of life. A slow flow's heartbeats are timed
@@ -38,7 +39,7 @@ private:
 
     FlowSpec flow_;
     Forwarder& forwarder_;
-    const CmacKey& key_;
+    const MessageKey& key_;
     Random& random_;
     Duration longest_silence_{};
     Duration silence_{};  ///< The most after the last proof.

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "punctual/mesh/ends/serial_window.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
 #include "punctual/mesh/frame/receipts.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
@@ -42,9 +43,9 @@ void Sink::set_directory(const Directory& directory) {
 
 const Sink::Flow* Sink::find(FlowId flow) {
     if (number(flow) >= flows_.size() || !flows_[number(flow)]) return nullptr;
-    auto& [spec, hardware, keyed, eludes] = *flows_[number(flow)];
+    auto& [spec, hardware, keyed, proofs, payloads] = *flows_[number(flow)];
     if (!keyed)
-        keyed = std::make_unique<Flow>(Flow{spec, CmacKey(derive_keys(plant_key_, spec.device, hardware).device)});
+        keyed = std::make_unique<Flow>(Flow{spec, MessageKey(derive_keys(plant_key_, spec.device, hardware).device)});
     return keyed.get();
 }
 
@@ -58,43 +59,39 @@ void Sink::note_serial(FlowId flow, Serial serial) {
     learn_serial(flow, serial);
 }
 
-std::optional<Serial> Sink::whole_serial(const Flow& flow, const Message& message) {
-    bool& eludes = flows_[number(message.flow)]->eludes;
-    const std::optional<Serial> found = search_.find(
-        message, latest_[number(message.flow)], !eludes,
-        [&](Serial serial) { return end_to_end_tag(message, flow.spec, serial, flow.key) == message.tag; });
-    eludes = !found && (eludes || message.brief);
-    return found;
+bool Sink::believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::optional<Serial> serial) {
+    if (!serial && !is_plausible(contents, latest_[number(flow)])) doubt.on_noise();
+    if (!serial || !doubt.on_fit()) return false;
+    note_serial(flow, *serial);
+    return true;
 }
 
 void Sink::on_message(Instant now, const Message& message) {
     const Flow* flow = find(message.flow);
-    const bool authentic = flow != nullptr && (message.kind == Kind::proof ? take_proof(now, *flow, message)
-                                                                           : take_payload(now, *flow, message));
-    if (!authentic) drops_.on_drop(message.flow, DropReason::bad_tag);
+    const auto take = message.kind == Kind::proof ? &Sink::take_proof : &Sink::take_payload;
+    if (flow == nullptr || !(this->*take)(now, *flow, message, flow->key.open(message, flow->spec)))
+        drops_.on_drop(message.flow, DropReason::bad_tag);
 }
 
-bool Sink::take_proof(Instant now, const Flow& flow, const Message& message) {
-    const std::optional<ProofBody> body = decode_proof(message.payload);
-    if (!body) return false;
-    Proof proof{.flow = message.flow, .sent_after = sent_after(now, flow.spec, message), .short_gap = body->short_gap};
-    if (body->report) {
-        proof.next_serial = body->report->next_serial;
-        proof.path = body->report->path;
-    } else {
-        // A valve that has had no command since it started is at serial 0, however far its controller is.
-        proof.next_serial = whole_serial(flow, message).value_or(0);
-    }
-    if (end_to_end_tag(message, flow.spec, proof.next_serial, flow.key) != message.tag) return false;
-    note_serial(message.flow, proof.next_serial);
+bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, const Contents& contents) {
+    const std::optional<ProofBody> body = decode_proof(contents.payload);
+    std::optional<Serial> serial;
+    if (body && !body->report) serial = expected_serial(message, contents, latest_[number(message.flow)]);
+    if (body && body->report && contents.is_of(body->report->next_serial)) serial = body->report->next_serial;
+    if (!believe(flows_[number(message.flow)]->proofs, message.flow, contents, serial)) return false;
+    Proof proof{.flow = message.flow,
+                .next_serial = *serial,
+                .sent_after = sent_after(now, flow.spec, message),
+                .short_gap = body->short_gap};
+    if (body->report) proof.path = body->report->path;
     listener_.on_proof(now, proof);
     return true;
 }
 
-bool Sink::take_payload(Instant now, const Flow& flow, const Message& message) {
-    const std::optional<Serial> serial = whole_serial(flow, message);
-    if (!serial || message.is_reading() != (flow.spec.direction == Direction::up)) return false;
-    note_serial(message.flow, *serial);
+bool Sink::take_payload(Instant now, const Flow& flow, const Message& message, const Contents& contents) {
+    if (message.is_reading() != (flow.spec.direction == Direction::up)) return false;
+    const std::optional<Serial> serial = expected_serial(message, contents, latest_[number(message.flow)]);
+    if (!believe(flows_[number(message.flow)]->payloads, message.flow, contents, serial)) return false;
     const Instant sent = sent_after(now, flow.spec, message);
     if (message.kind == Kind::late_reading) {
         // Between them, these say when it was sent. A slow flow would else be marked for what it might have lost.
@@ -105,10 +102,10 @@ bool Sink::take_payload(Instant now, const Flow& flow, const Message& message) {
     const Duration rounding = TimeLeft::step_at(life_of(message.kind, flow.spec)) + stamp_unit;
     const Duration uncertainty = most_rounded(now - sent, rounding);
     if (message.is_reading()) {
-        listener_.on_arrival(now, {message.flow, *serial, message.payload, sent, uncertainty, !message.is_spare()});
+        listener_.on_arrival(now, {message.flow, *serial, contents.payload, sent, uncertainty, !message.is_spare()});
         return true;
     }
-    for (const Receipt& receipt : receipts_in(message, *serial, sent)) {
+    for (const Receipt& receipt : receipts_in(contents.payload, message.bundled, *serial, sent)) {
         listener_.on_arrival(now, {message.flow, receipt.serial, receipt.payload, receipt.at,
                                    uncertainty + (receipt.serial < *serial ? bundle_age_unit : 0us)});
     }

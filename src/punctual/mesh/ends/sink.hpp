@@ -4,18 +4,19 @@
 #include <optional>
 #include <vector>
 
-#include "punctual/mesh/ends/serial_search.hpp"
+#include "punctual/mesh/ends/key_doubt.hpp"
+#include "punctual/mesh/frame/message_key.hpp"
 #include "punctual/mesh/root.hpp"
 
 namespace punctual::mesh {
 
-/// Where readings, receipts and proofs leave the mesh, at a gateway. It restores each one's whole serial, checks its
-/// end-to-end tag, and works out when it was sent.
+/// Where readings, receipts and proofs leave the mesh, at a gateway. It deciphers each, checks that its serial is one
+/// that it expects, and works out when it was sent.
 class Sink {
 public:
     struct Flow {
         FlowSpec spec;
-        CmacKey key;
+        MessageKey key;
     };
 
     Sink(const Key& plant_key, RootListener& listener, DropSink& drops)
@@ -37,18 +38,19 @@ private:
         std::uint32_t hardware = 0;
         /// Made when first needed: a key takes 200 bytes, and a gateway hears only its own part of a large plant.
         std::unique_ptr<Flow> keyed;
-        /// A long search has failed, and none has succeeded since. A device with an old key must not use up the tries.
-        bool eludes = false;
+        /// Apart, since a device with an outdated deadline still sends good proofs.
+        KeyDoubt proofs;
+        KeyDoubt payloads;
     };
 
-    bool take_proof(Instant now, const Flow& flow, const Message& message);
-    bool take_payload(Instant now, const Flow& flow, const Message& message);
-    [[nodiscard]] std::optional<Serial> whole_serial(const Flow& flow, const Message& message);
+    bool take_proof(Instant now, const Flow& flow, const Message& message, const Contents& contents);
+    bool take_payload(Instant now, const Flow& flow, const Message& message, const Contents& contents);
+    /// Whether to take a message, given the `serial` that it fits, if any. If so, that is noted.
+    bool believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::optional<Serial> serial);
 
     Key plant_key_;
     RootListener& listener_;
     DropSink& drops_;
-    SerialSearch search_;
     std::vector<std::optional<Listing>> flows_;  ///< By flow number.
     std::vector<Serial> latest_;                 ///< Likewise.
 };

@@ -7,7 +7,7 @@ namespace punctual::mesh {
 /// What the ends of a device's flows share.
 struct EndContext {
     Forwarder& forwarder;
-    const CmacKey& key;
+    const MessageKey& key;
     Blocks& blocks;
     Random& random;
     DropSink& drops;

@@ -46,7 +46,10 @@ void Valve::arm_watchdog(Instant now) { watchdog_at_ = now + periods_to_watchdog
 void Valve::on_command(Instant now, Message command) {
     if (!command.whole_serial && next_serial_ > 0) command.serial += (next_serial_ - 1) / serial_block * serial_block;
     const auto place = std::ranges::lower_bound(waiting_, command.serial, {}, &Message::serial);
-    if (command.tag != end_to_end_tag(command, flow_, command.serial, context_.key)) {
+    const Contents contents = context_.key.open(command, flow_);
+    command.payload = contents.payload;
+    if (!contents.is_of(command.serial)) doubt_.on_noise();
+    if (!contents.is_of(command.serial) || !doubt_.on_fit()) {
         context_.drops.on_drop(flow_.id, DropReason::bad_tag);
     } else if (command.expires - life_of(command.kind, flow_) < device_started_) {
         context_.drops.on_drop(flow_.id, DropReason::sent_before_start);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/mesh/device.hpp"
+#include "punctual/mesh/ends/key_doubt.hpp"
 #include "punctual/mesh/ends/source.hpp"
 #include "punctual/mesh/frame/receipts.hpp"
 
@@ -39,6 +40,7 @@ private:
     DeviceListener& listener_;
     const FreshClock& clock_;
     Reporter reporter_;
+    KeyDoubt doubt_;
     Serial next_serial_ = 0;
     std::vector<Message> waiting_;         ///< In order of serial.
     Receipts receipts_;                    ///< Those that wait for the next.

@@ -31,7 +31,7 @@ inline constexpr Duration longest_life = 4s;
 inline constexpr std::array<double, 4> q_classes{0.9, 0.95, 0.99, 0.999};
 inline constexpr std::uint8_t lowest_priority = 3;
 
-/// A brief reading has only its serial's place in a run of this many. A gateway finds the rest by trying the tag.
+/// A brief reading has only its serial's place in a run of this many. A gateway reads the rest off its tag.
 inline constexpr Serial serial_page = 16;
 /// It looks no further back than this from the latest serial that it knows.
 inline constexpr Serial most_overtakers = 12;
@@ -49,7 +49,7 @@ struct Message {
     Tag tag = 0;
     Serial serial = 0;  ///< Past the first hop, only the bits below `serial_span()`, unless `whole_serial`.
     Instant expires;    ///< Never later than the true deadline.
-    Payload payload;
+    Payload payload;    ///< Enciphered together with the tag: see message_key.hpp.
 
     [[nodiscard]] bool goes_down() const { return kind == Kind::command || kind == Kind::spare_command; }
     [[nodiscard]] bool is_spare() const { return kind == Kind::spare_reading || kind == Kind::spare_command; }
@@ -66,12 +66,5 @@ struct Message {
 
 /// The time that a message of this kind has when it sets out.
 Duration life_of(Kind kind, const FlowSpec& flow);
-
-/// A message of `flow`, tagged with its device's key.
-Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Payload& payload, Instant expires,
-                     const CmacKey& device_key);
-
-/// The end-to-end tag that `message` would have if its whole serial were `serial`.
-Tag end_to_end_tag(const Message& message, const FlowSpec& flow, Serial serial, const CmacKey& device_key);
 
 }  // namespace punctual::mesh

@@ -8,7 +8,7 @@
 namespace punctual::mesh {
 namespace {
 
-constexpr std::uint8_t version = 3;
+constexpr std::uint8_t version = 4 % 4;  // The field has its two low bits.
 constexpr Duration uptime_unit = 1ms;
 
 constexpr std::size_t serial_bits = std::countr_zero(serial_block);

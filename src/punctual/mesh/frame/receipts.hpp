@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/mesh/frame/message_key.hpp"
 #include "punctual/mesh/frame/packet.hpp"
 
 namespace punctual::mesh {
@@ -21,8 +22,8 @@ using Receipts = Few<Receipt, most_bundled>;
 
 [[nodiscard]] bool can_join(const Receipts& receipts, const Receipt& next);
 /// The message has the serial and the age of the last.
-Message to_message(const Receipts& receipts, const FlowSpec& flow, const CmacKey& device_key);
-/// `serial` is the message's whole one, and `sent` when it set out. None if it is malformed.
-Receipts receipts_in(const Message& message, Serial serial, Instant sent);
+Message to_message(const Receipts& receipts, const FlowSpec& flow, const MessageKey& key);
+/// Takes a receipt's deciphered payload and whole serial, and when it set out. None if it is malformed.
+Receipts receipts_in(const Payload& body, bool bundled, Serial serial, Instant sent);
 
 }  // namespace punctual::mesh

@@ -1,0 +1,68 @@
+#include "punctual/mesh/frame/message_key.hpp"
+
+#include <algorithm>
+
+namespace punctual::mesh {
+namespace {
+
+/// All that a relay must not change, besides the payload and the rest of the serial.
+WideCipher::Tweak tweak_of(const Message& message, const FlowSpec& flow) {
+    // Relays turn one kind of reading into another, so it has only the family.
+    const Kind family = message.is_reading() ? Kind::reading : message.goes_down() ? Kind::command : message.kind;
+    WideCipher::Tweak tweak{static_cast<std::uint8_t>(number(family) | (message.bundled ? 0x80 : 0))};
+    put_uint(tweak, number(message.flow), 2);
+    // A valve takes a long command's serial on trust, and the trace alone would fit many.
+    message.goes_down() ? put_uint(tweak, message.serial, 8) : put_uint(tweak, message.serial % serial_page, 1);
+    // A gateway works a reading's age out from its time left, so it must know the same deadline as the device.
+    if (message.is_reading()) put_uint(tweak, static_cast<std::uint64_t>(life_of(family, flow).count()), 3);
+    return tweak;
+}
+
+WideCipher::Text joined(std::uint64_t head, const Payload& payload) {
+    WideCipher::Text text;
+    put_uint(text, head, tag_bytes);
+    text.insert(text.end(), payload.begin(), payload.end());
+    return text;
+}
+
+void split(const WideCipher::Text& text, std::uint32_t& head, Payload& payload) {
+    head = static_cast<std::uint32_t>(ByteReader(view(text)).take_uint(tag_bytes));
+    payload.assign(text.begin() + tag_bytes, text.end());
+}
+
+}  // namespace
+
+// Earlier versions of the air used the device's key itself for CMAC, and no key should serve two modes.
+MessageKey::MessageKey(const Key& device_key) : cipher_(CmacKey(device_key).digest(std::array{std::uint8_t{'m'}})) {}
+
+void MessageKey::seal(Message& message, const FlowSpec& flow) const {
+    WideCipher::Text text = joined(message.serial % Contents::traces, message.payload);
+    cipher_.encipher(tweak_of(message, flow), text);
+    split(text, message.tag, message.payload);
+}
+
+Contents MessageKey::open(const Message& message, const FlowSpec& flow) const {
+    WideCipher::Text text = joined(message.tag, message.payload);
+    cipher_.decipher(tweak_of(message, flow), text);
+    Contents contents;
+    split(text, contents.trace, contents.payload);
+    return contents;
+}
+
+Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Payload& payload, Instant expires,
+                     const MessageKey& key, bool bundled) {
+    const auto* q_class = std::lower_bound(q_classes.begin(), q_classes.end() - 1, flow.q);
+    Message message{.kind = kind,
+                    .priority = std::min(flow.priority, lowest_priority),
+                    .q_class = static_cast<std::uint8_t>(q_class - q_classes.begin()),
+                    .bundled = bundled,
+                    .flow = flow.id,
+                    .serial = serial,
+                    .expires = expires,
+                    .payload = payload};
+    message.whole_serial = message.goes_down();
+    key.seal(message, flow);
+    return message;
+}
+
+}  // namespace punctual::mesh

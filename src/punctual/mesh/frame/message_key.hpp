@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "punctual/core/wide_cipher.hpp"
+#include "punctual/mesh/frame/message.hpp"
+
+namespace punctual::mesh {
+
+/// What a message holds, once deciphered. It is authentic only if its trace is that of a serial that was expected.
+struct Contents {
+    /// A prime near 2^32 over the golden ratio, which keeps the traces of controllers' terms well apart.
+    static constexpr Serial traces = 2'654'435'761;
+
+    /// The serial modulo `traces`. A wrong key, or any change on the way, makes it 32 random bits.
+    std::uint32_t trace = 0;
+    Payload payload;
+
+    /// The first serial from `lowest` up that has this trace.
+    [[nodiscard]] std::optional<Serial> serial_from(Serial lowest) const {
+        if (trace >= traces) return std::nullopt;
+        return lowest + (trace + traces - lowest % traces) % traces;
+    }
+    [[nodiscard]] bool is_of(Serial serial) const { return trace == serial % traces; }
+};
+
+/// Hides and authenticates one device's messages from end to end. A payload and its serial's trace are enciphered as
+/// one block, whose first four bytes travel as the tag. So the receiver reads the serial off, and need not guess it.
+class MessageKey {
+public:
+    explicit MessageKey(const Key& device_key);
+
+    /// Enciphers the payload and sets the tag. The message must have its whole serial.
+    void seal(Message& message, const FlowSpec& flow) const;
+    /// A command must have its whole serial again. Of any other, the bits of a brief one are enough.
+    [[nodiscard]] Contents open(const Message& message, const FlowSpec& flow) const;
+
+private:
+    WideCipher cipher_;
+};
+
+/// A sealed message of `flow`. Only a receipt may be `bundled`.
+Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Payload& payload, Instant expires,
+                     const MessageKey& key, bool bundled = false);
+
+}  // namespace punctual::mesh
