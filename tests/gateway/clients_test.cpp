@@ -110,7 +110,7 @@ TEST(Checkpoints, TheHighestSurvivesARestart) {
 TEST(SerialBlocks, ReachEveryGatewayAndSurviveABlackout) {
     Cluster cluster(3);
     cluster.power_off(2);
-    cluster.act(0, [](WiredSide& side, Instant /*now*/) { side.on_serial_block(sensor, 3 * serial_block); });
+    cluster.act(0, [](WiredSide& side, Instant /*now*/) { side.on_serial_news(sensor, 3 * serial_block); });
     cluster.run_for(1s);
     EXPECT_EQ(cluster[1].learnt[sensor], 3 * serial_block);
     cluster.power_off(0);
@@ -119,6 +119,15 @@ TEST(SerialBlocks, ReachEveryGatewayAndSurviveABlackout) {
     cluster.start(2);
     cluster.run_for(1ms);
     EXPECT_EQ(cluster[2].learnt[sensor], 3 * serial_block);
+}
+
+TEST(SerialBlocks, PeersHearOfEachStrideWithinABlock) {
+    Cluster cluster(3);
+    for (const Serial serial : {serial_block + 32, serial_block + 64}) {
+        cluster.act(0, [&](WiredSide& side, Instant /*now*/) { side.on_serial_news(sensor, serial); });
+        cluster.run_for(600ms);
+        EXPECT_EQ(cluster[2].learnt[sensor], serial);
+    }
 }
 
 TEST(SerialBlocks, OfACommandReachPeersBeforeItsReceiptCanAndLaterControllersToo) {

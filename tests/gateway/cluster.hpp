@@ -38,7 +38,7 @@ public:
         void send_command(Instant /*now*/, FlowId flow, Serial serial, const Payload& /*payload*/, Instant /*expires*/,
                           Handling /*handling*/) override {
             commands.push_back(serial);
-            if (serial >= serial_block) side->on_serial_block(flow, serial);
+            if (serial >= serial_block) side->on_serial_news(flow, serial);
         }
         void send(LinkId link, ByteView message) override { cluster.carry(index, link, message); }
         void close(LinkId /*link*/) override {}

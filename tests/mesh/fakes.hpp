@@ -63,12 +63,12 @@ struct GatewayLog final : RootListener {
                        Duration /*cost*/) override {
         way_down = path;
     }
-    void on_serial_block(FlowId /*flow*/, Serial serial) override { new_blocks.push_back(serial / serial_block); }
+    void on_serial_news(FlowId /*flow*/, Serial serial) override { serial_news.push_back(serial); }
 
     std::vector<Arrival> arrivals;
     std::vector<Proof> proofs;
     std::optional<PathReport> way_down;
-    std::vector<Serial> new_blocks;
+    std::vector<Serial> serial_news;
 };
 
 inline Directory directory_of(const std::vector<FlowSpec>& flows, std::uint32_t hardware = 0) {

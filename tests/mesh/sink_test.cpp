@@ -46,7 +46,19 @@ TEST_F(Sinks, RestoreWholeSerialsAcrossBlocksAndTellOfEachNewOne) {
     for (const Serial serial : {2 * serial_block - 2, 2 * serial_block, 2 * serial_block - 1, 5 * serial_block + 3}) {
         EXPECT_EQ(take(sent(Kind::reading, serial)), serial);
     }
-    EXPECT_THAT(log.new_blocks, testing::ElementsAre(1, 2, 5));
+    EXPECT_THAT(log.serial_news, testing::ElementsAre(2 * serial_block - 2, 2 * serial_block, 5 * serial_block + 3));
+}
+
+TEST_F(Sinks, TellOfASensorsSerialsOftenEnoughForAnotherGatewayToTakeOver) {
+    GatewayLog other_log;
+    Sink other(plant_key, other_log, drops);
+    other.set_directory(directory_of({flow}));
+    for (Serial serial = 0; serial < 1000; ++serial) take(brief(serial));
+    EXPECT_EQ(log.serial_news.size(), 1000 / serial_stride);
+    other.learn_serial(flow.id, log.serial_news.back());
+    other.on_message(start, brief(1080));
+    ASSERT_EQ(other_log.arrivals.size(), 1);
+    EXPECT_EQ(other_log.arrivals[0].serial, 1080);
 }
 
 TEST_F(Sinks, LearnAFarBlockFromAReportOrFromAnotherGateway) {

@@ -35,7 +35,7 @@ public:
     void on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) override {
         wired.on_route_down(now, flow, path, cost);
     }
-    void on_serial_block(FlowId flow, Serial serial) override { wired.on_serial_block(flow, serial); }
+    void on_serial_news(FlowId flow, Serial serial) override { wired.on_serial_news(flow, serial); }
 
     void set_directory(const Directory& directory) override { root.set_directory(directory); }
     void set_serving(Instant now, bool serving) override { root.set_serving(now, serving); }

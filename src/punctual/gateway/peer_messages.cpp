@@ -47,7 +47,8 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                    [&](const wire::Page& page) { repair.on_page(now, peer, page); },
                    [&](const wire::SerialBlocks& news) {
                        for (const wire::Checkpoint& block : news.blocks) {
-                           if (serial_blocks.keep(block)) ports.mesh.learn_serial(block.flow, block.next_serial);
+                           keep_block_of(block);
+                           ports.mesh.learn_serial(block.flow, block.next_serial);
                        }
                    },
                    [&](const wire::DirectoryStamp& theirs) {

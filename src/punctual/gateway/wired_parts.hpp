@@ -20,6 +20,8 @@ struct WiredSide::Parts {
     /// Does what is due. It ends every event.
     void advance(Instant now);
     void tick(Instant now);
+    /// The disk has only the block, so that a fast flow does not keep it busy.
+    void keep_block_of(const wire::Checkpoint& news);
     void share_blocks(Instant now);
     void report(Instant now, const std::string& not_ready);
     void on_synced(Instant now, const BatchId& batch, BatchLog::Source source);

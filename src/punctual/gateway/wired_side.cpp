@@ -72,6 +72,10 @@ void WiredSide::Parts::tick(Instant now) {
     report(now, not_ready);
 }
 
+void WiredSide::Parts::keep_block_of(const wire::Checkpoint& news) {
+    serial_blocks.keep({news.flow, news.next_serial / serial_block * serial_block});
+}
+
 void WiredSide::Parts::share_blocks(Instant now) {
     if (unshared_blocks.blocks.empty()) return;
     share_at = now + share_period;
@@ -139,9 +143,9 @@ void WiredSide::on_route_down(Instant now, FlowId flow, const std::optional<Path
     parts_->clients.add(now, wire::RouteDown{flow, path, cost});
 }
 
-void WiredSide::on_serial_block(FlowId flow, Serial serial) {
-    const wire::Checkpoint block{flow, serial};
-    if (parts_->serial_blocks.keep(block)) parts_->unshared_blocks.blocks.push_back(block);
+void WiredSide::on_serial_news(FlowId flow, Serial serial) {
+    parts_->keep_block_of({flow, serial});
+    parts_->unshared_blocks.blocks.push_back({flow, serial});
 }
 
 void WiredSide::on_link_up(Instant now, LinkId link, const Peer& peer) {

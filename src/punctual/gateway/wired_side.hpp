@@ -41,7 +41,7 @@ public:
     void on_arrival(Instant now, const Arrival& arrival) override;
     void on_proof(Instant now, const Proof& proof) override;
     void on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) override;
-    void on_serial_block(FlowId flow, Serial serial) override;
+    void on_serial_news(FlowId flow, Serial serial) override;
 
     void on_link_up(Instant now, LinkId link, const Peer& peer) override;
     void on_link_message(Instant now, LinkId link, ByteView message) override;

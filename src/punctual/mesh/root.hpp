@@ -25,10 +25,9 @@ public:
     /// This gateway's way down to a valve: once a second while there is one, and at once when it is lost.
     /// Of several gateways, the one with the least `cost` is best placed to send.
     virtual void on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) = 0;
-    /// A flow's serials have entered a new block. The air carries only their low bits, so a gateway that does
-    /// not know the block may have to wait for the device's next report. Pass this to the other gateways'
-    /// `learn_serial`, and to this one's after a restart. It comes about once in 16,000 messages.
-    virtual void on_serial_block(FlowId flow, Serial serial) = 0;
+    /// A flow's serials have entered a new block, or a sensor's a new stride of 32. A gateway takes only serials near
+    /// the latest that it knows, so pass this to the others' `learn_serial`, and new blocks to this one's next start.
+    virtual void on_serial_news(FlowId flow, Serial serial) = 0;
 };
 
 struct RootConfig {

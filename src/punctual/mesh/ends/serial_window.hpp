@@ -9,6 +9,9 @@ namespace punctual::mesh {
 
 /// So many serials that end in a message's bits are acceptable, and each gives a forger one chance in 2^32.
 inline constexpr Serial tries_a_message = 8;
+/// Gateways tell each other when a sensor's serials have risen by this many. The rest of the window of a brief reading
+/// is for the time that this takes, and for the readings that are lost while their gateway fails.
+inline constexpr Serial serial_stride = 32;
 
 /// The serial of a message that goes up, if it is one that a gateway expects. `latest` is the highest that it knows.
 inline std::optional<Serial> expected_serial(const Message& message, const Contents& contents, Serial latest) {

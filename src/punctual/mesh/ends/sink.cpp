@@ -55,7 +55,8 @@ void Sink::learn_serial(FlowId flow, Serial serial) {
 }
 
 void Sink::note_serial(FlowId flow, Serial serial) {
-    if (serial / serial_block > latest_[number(flow)] / serial_block) listener_.on_serial_block(flow, serial);
+    const Serial step = flows_[number(flow)]->spec.direction == Direction::up ? serial_stride : serial_block;
+    if (serial / step > latest_[number(flow)] / step) listener_.on_serial_news(flow, serial);
     learn_serial(flow, serial);
 }
 

@@ -24,7 +24,7 @@ public:
 
     void set_directory(const Directory& directory);
     void learn_serial(FlowId flow, Serial serial);
-    /// Learns a serial, and tells the listener if it is in a new block.
+    /// Learns a serial of a listed flow, and tells the listener if other gateways need it.
     void note_serial(FlowId flow, Serial serial);
     void on_message(Instant now, const Message& message);
 

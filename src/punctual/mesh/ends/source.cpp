@@ -105,7 +105,7 @@ void Source::send(Instant now, const Payload& payload) {
     const Duration life = scaled(life_of(kind, flow_), 1 - 2e-6 * context_.clock_ppm);
     Message reading = make_message(kind, flow_, serial, payload, now + life, context_.key);
     reading.urgent = reporter_.urgent() && !reading.is_spare();
-    reading.brief = kind == Kind::reading && steady_readings_ > readings_before_brief &&
+    reading.brief = kind == Kind::reading && steady_readings_ == readings_before_brief &&
                     life <= brief_life_periods * flow_.min_period;
     context_.forwarder.submit(now, reading);
     if (reporter_.wants_company(now)) reporter_.send(now, next_serial_, path_);
