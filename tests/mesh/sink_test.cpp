@@ -91,25 +91,49 @@ TEST_F(Sinks, GiveATrueReadingItsOwnSerialOrNoneWhateverTheyKnow) {
         const Serial own = random.bits() >> (29 + i % 35);
         const Message message = i % 2 == 0 ? brief(own) : sent(Kind::reading, own);
         const Contents contents = key.open(message, flow);
-        EXPECT_EQ(expected_serial(message, contents, own), own);
+        const auto found_with = [&](Serial latest) {
+            SerialWindow window;
+            window.learn(latest);
+            return window.find(message, contents, flow, start);
+        };
+        EXPECT_EQ(found_with(own), own);
         // The second belief is the nearest to have the same trace.
         for (const Serial latest : {random.bits() % (2 * own + 1), own + Contents::traces})
-            EXPECT_EQ(expected_serial(message, contents, latest).value_or(own), own);
+            EXPECT_EQ(found_with(latest).value_or(own), own);
     }
 }
 
 // A forgery deciphers to a random trace, so its chance is the number of traces that would do.
 TEST(SerialWindow, GivesAForgerEightTries) {
-    const Serial latest = 9 * serial_block + 77;
-    for (const Message& forged : {Message{.brief = true, .serial = 3}, Message{.serial = 999},
-                                  Message{.kind = Kind::proof, .serial = 0}, Message{.kind = Kind::receipt}}) {
-        int accepted = 0;
-        for (std::uint32_t trace = 0; trace < 4'000'000; ++trace) {
-            for (const Serial base : {Serial{0}, Contents::traces})
-                accepted += expected_serial(forged, {static_cast<std::uint32_t>(base + trace)}, latest) ? 1 : 0;
+    FlowSpec flow = sensor_flow;
+    flow.min_period = 50ms;
+    SerialWindow window;
+    window.learn(9 * serial_block + 77);
+    window.on_heard(window.latest(), start);
+    for (const Duration silence : {0s, 10s, 1000s}) {
+        for (const Message& forged :
+             {Message{.brief = true, .serial = 3}, Message{.serial = 999}, Message{.kind = Kind::proof, .serial = 0}}) {
+            int accepted = 0;
+            for (std::uint32_t trace = 0; trace < 1'000'000; ++trace) {
+                for (const Serial base : {Serial{0}, Contents::traces})
+                    accepted +=
+                        window.find(forged, {static_cast<std::uint32_t>(base + trace)}, flow, start + silence) ? 1 : 0;
+            }
+            EXPECT_EQ(accepted, 8);
         }
-        EXPECT_EQ(accepted, 8);
     }
+}
+
+TEST(SerialWindow, ExpectsWhatAFlowWouldHaveReachedAtEitherPace) {
+    FlowSpec flow = sensor_flow;
+    flow.min_period = 50ms;
+    SerialWindow window;
+    window.on_heard(0, start);
+    const auto takes = [&](std::uint32_t serial) {
+        return window.find({.brief = true, .serial = serial % serial_page}, {serial}, flow, start + 1000s) == serial;
+    };
+    for (const std::uint32_t serial : {1, 50, 3990, 4010, 19'990, 20'010}) EXPECT_TRUE(takes(serial)) << serial;
+    EXPECT_FALSE(takes(10'000));
 }
 
 TEST_F(Sinks, TakeNoLuckyFitFromADeviceWhoseMessagesAreNoise) {

@@ -13,22 +13,31 @@ inline constexpr Serial tries_a_message = 8;
 /// is for the time that this takes, and for the readings that are lost while their gateway fails.
 inline constexpr Serial serial_stride = 32;
 
-/// The serial of a message that goes up, if it is one that a gateway expects. `latest` is the highest that it knows.
-inline std::optional<Serial> expected_serial(const Message& message, const Contents& contents, Serial latest) {
-    const Serial span = message.serial_span();
-    // A valve that has had no command since it started is at serial 0, however far its controller is.
-    const bool may_be_zero = message.kind == Kind::proof && message.serial == 0;
-    if (may_be_zero && contents.is_of(0)) return 0;
-    const Serial lowest = latest - std::min(latest, message.brief ? most_overtakers : serial_block);
-    const Serial pages = tries_a_message - (may_be_zero ? 1 : 0);
-    const std::optional<Serial> serial = contents.serial_from(lowest);
-    return serial && *serial - lowest < pages * span && *serial % span == message.serial ? serial : std::nullopt;
-}
+/// The serials that a gateway accepts of one flow: those near the latest that it knows of, and for a brief reading
+/// those that the flow would have reached by now at either of its declared paces.
+class SerialWindow {
+public:
+    [[nodiscard]] Serial latest() const { return latest_; }
+    void learn(Serial serial) { latest_ = std::max(latest_, serial); }
+    /// This gateway has itself taken a message.
+    void on_heard(Serial serial, Instant sent) { heard_ = {serial, sent}; }
 
-/// Whether the contents look like those of a true message of the flow, even if it is too far ahead to be taken.
-inline bool is_plausible(const Contents& contents, Serial latest) {
-    const Serial lowest = latest - std::min(latest, serial_block);
-    return contents.serial_from(lowest).value_or(lowest + Contents::traces) - lowest < tries_a_message * serial_block;
-}
+    /// The whole serial of a message that goes up, if it is acceptable.
+    [[nodiscard]] std::optional<Serial> find(const Message& message, const Contents& contents, const FlowSpec& flow,
+                                             Instant sent) const;
+    /// Whether the contents look like those of a true message of the flow, even if it is too far ahead to be taken.
+    [[nodiscard]] bool is_plausible(const Contents& contents) const;
+
+private:
+    struct Heard {
+        Serial serial = 0;
+        Instant sent;
+    };
+
+    [[nodiscard]] Serial back_by(Serial steps) const { return latest_ - std::min(latest_, steps); }
+
+    Serial latest_ = 0;
+    std::optional<Heard> heard_;
+};
 
 }  // namespace punctual::mesh

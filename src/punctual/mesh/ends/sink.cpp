@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "punctual/mesh/ends/serial_window.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
 #include "punctual/mesh/frame/receipts.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
@@ -50,20 +49,28 @@ const Sink::Flow* Sink::find(FlowId flow) {
 }
 
 void Sink::learn_serial(FlowId flow, Serial serial) {
-    if (number(flow) >= latest_.size()) latest_.resize(number(flow) + 1);
-    latest_[number(flow)] = std::max(latest_[number(flow)], serial);
+    if (number(flow) >= windows_.size()) windows_.resize(number(flow) + 1);
+    windows_[number(flow)].learn(serial);
+}
+
+std::vector<Serial> Sink::latest_serials() const {
+    std::vector<Serial> latest(windows_.size());
+    std::ranges::transform(windows_, latest.begin(), &SerialWindow::latest);
+    return latest;
 }
 
 void Sink::note_serial(FlowId flow, Serial serial) {
     const Serial step = flows_[number(flow)]->spec.direction == Direction::up ? serial_stride : serial_block;
-    if (serial / step > latest_[number(flow)] / step) listener_.on_serial_news(flow, serial);
+    if (serial / step > windows_[number(flow)].latest() / step) listener_.on_serial_news(flow, serial);
     learn_serial(flow, serial);
 }
 
-bool Sink::believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::optional<Serial> serial) {
-    if (!serial && !is_plausible(contents, latest_[number(flow)])) doubt.on_noise();
+bool Sink::believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::optional<Serial> serial, Instant sent) {
+    SerialWindow& window = windows_[number(flow)];
+    if (!serial && !window.is_plausible(contents)) doubt.on_noise();
     if (!serial || !doubt.on_fit()) return false;
     note_serial(flow, *serial);
+    window.on_heard(*serial, sent);
     return true;
 }
 
@@ -76,14 +83,12 @@ void Sink::on_message(Instant now, const Message& message) {
 
 bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, const Contents& contents) {
     const std::optional<ProofBody> body = decode_proof(contents.payload);
+    const Instant sent = sent_after(now, flow.spec, message);
     std::optional<Serial> serial;
-    if (body && !body->report) serial = expected_serial(message, contents, latest_[number(message.flow)]);
+    if (body && !body->report) serial = windows_[number(message.flow)].find(message, contents, flow.spec, sent);
     if (body && body->report && contents.is_of(body->report->next_serial)) serial = body->report->next_serial;
-    if (!believe(flows_[number(message.flow)]->proofs, message.flow, contents, serial)) return false;
-    Proof proof{.flow = message.flow,
-                .next_serial = *serial,
-                .sent_after = sent_after(now, flow.spec, message),
-                .short_gap = body->short_gap};
+    if (!believe(flows_[number(message.flow)]->proofs, message.flow, contents, serial, sent)) return false;
+    Proof proof{.flow = message.flow, .next_serial = *serial, .sent_after = sent, .short_gap = body->short_gap};
     if (body->report) proof.path = body->report->path;
     listener_.on_proof(now, proof);
     return true;
@@ -91,9 +96,9 @@ bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, con
 
 bool Sink::take_payload(Instant now, const Flow& flow, const Message& message, const Contents& contents) {
     if (message.is_reading() != (flow.spec.direction == Direction::up)) return false;
-    const std::optional<Serial> serial = expected_serial(message, contents, latest_[number(message.flow)]);
-    if (!believe(flows_[number(message.flow)]->payloads, message.flow, contents, serial)) return false;
     const Instant sent = sent_after(now, flow.spec, message);
+    const std::optional<Serial> serial = windows_[number(message.flow)].find(message, contents, flow.spec, sent);
+    if (!believe(flows_[number(message.flow)]->payloads, message.flow, contents, serial, sent)) return false;
     if (message.kind == Kind::late_reading) {
         // Between them, these say when it was sent. A slow flow would else be marked for what it might have lost.
         listener_.on_proof(now, {.flow = message.flow, .next_serial = *serial, .sent_after = sent});

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "punctual/mesh/ends/key_doubt.hpp"
-#include "punctual/mesh/frame/message_key.hpp"
+#include "punctual/mesh/ends/serial_window.hpp"
 #include "punctual/mesh/root.hpp"
 
 namespace punctual::mesh {
@@ -30,7 +30,7 @@ public:
 
     [[nodiscard]] const Flow* find(FlowId flow);
     /// By flow number.
-    [[nodiscard]] const std::vector<Serial>& latest_serials() const { return latest_; }
+    [[nodiscard]] std::vector<Serial> latest_serials() const;
 
 private:
     struct Listing {
@@ -46,13 +46,13 @@ private:
     bool take_proof(Instant now, const Flow& flow, const Message& message, const Contents& contents);
     bool take_payload(Instant now, const Flow& flow, const Message& message, const Contents& contents);
     /// Whether to take a message, given the `serial` that it fits, if any. If so, that is noted.
-    bool believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::optional<Serial> serial);
+    bool believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::optional<Serial> serial, Instant sent);
 
     Key plant_key_;
     RootListener& listener_;
     DropSink& drops_;
     std::vector<std::optional<Listing>> flows_;  ///< By flow number.
-    std::vector<Serial> latest_;                 ///< Likewise.
+    std::vector<SerialWindow> windows_;          ///< Likewise.
 };
 
 }  // namespace punctual::mesh

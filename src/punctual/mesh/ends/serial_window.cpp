@@ -1,0 +1,41 @@
+#include "punctual/mesh/ends/serial_window.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+constexpr Serial tries_a_forecast = 2;
+
+}  // namespace
+
+std::optional<Serial> SerialWindow::find(const Message& message, const Contents& contents, const FlowSpec& flow,
+                                         Instant sent) const {
+    const Serial span = message.serial_span();
+    const Serial lowest = back_by(message.brief ? most_overtakers : serial_block);
+    const std::optional<Serial> serial = contents.serial_from(lowest);
+    const auto is_among = [&](Serial first, Serial tries) {
+        return serial && *serial - first < tries * span && *serial % span == message.serial;
+    };
+    Serial tries = tries_a_message;
+    if (message.kind == Kind::proof && message.serial == 0) {
+        // A valve that has had no command since it started is at serial 0, however far its controller is.
+        if (contents.is_of(0)) return 0;
+        --tries;
+    }
+    if (message.brief && heard_ && sent > heard_->sent) {
+        const std::array paces{flow.min_period, flow.period};
+        for (const Duration pace : std::span(paces).first(may_burst(flow) ? 2 : 1)) {
+            const Serial forecast = heard_->serial + static_cast<Serial>((sent - heard_->sent) / pace);
+            if (forecast + span <= lowest + tries * span) continue;
+            if (is_among(forecast - span, tries_a_forecast)) return serial;
+            tries -= tries_a_forecast;
+        }
+    }
+    return is_among(lowest, tries) ? serial : std::nullopt;
+}
+
+bool SerialWindow::is_plausible(const Contents& contents) const {
+    const std::optional<Serial> serial = contents.serial_from(back_by(serial_block));
+    return serial && *serial < latest_ + tries_a_message * serial_block;
+}
+
+}  // namespace punctual::mesh
