@@ -77,6 +77,18 @@ TEST_F(NetworkTest, HoldsDataUntilTheLastPartitionHeals) {
     EXPECT_THAT(second.received, ElementsAre(1));
 }
 
+TEST_F(NetworkTest, AOneWayPartitionHoldsOnlyWhatTheLowerSideSends) {
+    const std::size_t cut = network.partition({{&first.port, 0}, {&second.port, 1}}, true);
+    first.send(1);
+    second.send(2);
+    pass(10s);
+    EXPECT_THAT(first.received, ElementsAre(2));
+    EXPECT_THAT(second.received, IsEmpty());
+    network.heal(cut);
+    pass(10ms);
+    EXPECT_THAT(second.received, ElementsAre(1));
+}
+
 TEST_F(NetworkTest, HoldsDataForAPausedProcess) {
     second.pause();
     first.send(1);

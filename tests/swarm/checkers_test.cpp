@@ -7,6 +7,7 @@
 #include "punctual/swarm/limits_of_promises.hpp"
 #include "punctual/swarm/owed_budget.hpp"
 #include "punctual/swarm/recovery_checker.hpp"
+#include "punctual/swarm/shared_budget.hpp"
 
 namespace punctual::swarm {
 namespace {
@@ -47,6 +48,25 @@ TEST_F(LedgerTest, AllowsTheDeadlineAndNotAMicrosecondMore) {
     controller(Stage::delivered, reading, 100ms + 1us, 1, Party::standby);
     EXPECT_THAT(failures.kinds, Contains(Key("late")));
     EXPECT_THAT(failures.kinds, Not(Contains(Key("duplicate"))));
+}
+
+TEST_F(LedgerTest, AValveHasOneBudgetForBothControllers) {
+    Directory directory = three_gateways_and_a_valve().directory;
+    directory.flows[number(command)].spec.q = 0.999;
+    StateLog primarys;
+    primarys.add({command, TrueTime{}, "admitted"});
+    TrueTime now{10ms};
+    SharedBudget budget([&] { return now; });
+    budget.on_status({.flow = command, .state = FlowState::admitted});
+    ledger.took_charge(Party::standby, command);
+    controller(Stage::sent, command, 1ms, 1);
+    controller(Stage::sent, command, 2ms, 2, Party::standby);  // Not yet promised.
+    controller(Stage::sent, command, 11ms, 3, Party::standby);
+    budget.check(directory, ledger, primarys, failures);
+    EXPECT_EQ(failures.text(), "");
+    controller(Stage::sent, command, 12ms, 4, Party::standby);
+    budget.check(directory, ledger, primarys, failures);
+    EXPECT_THAT(failures.kinds, Contains(Key("shared_window")));
 }
 
 TEST_F(LedgerTest, FindsEachUncleanHandOver) {
@@ -295,6 +315,27 @@ TEST(Trials, RepeatAndCoverEveryFaultAndPayloadSize) {
     EXPECT_EQ(events.size(), std::variant_size_v<decltype(Event::what)>);
     EXPECT_EQ(mishaps.size(), number(Mishap::Kind::count));
     EXPECT_EQ(sizes.size(), max_payload_bytes - min_payload_bytes + 1);
+}
+
+TEST(Trials, TheFirstFortyCoverEveryLastingCondition) {
+    std::set<std::string> seen;
+    for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+        const Trial trial = draw_trial(seed);
+        const auto lasting = [&]<class What>(const What& /*kind*/) {
+            return std::ranges::count_if(trial.scenario.events, [](const Event& event) {
+                return !event.lasts && std::holds_alternative<What>(event.what);
+            });
+        };
+        if (lasting(event::Loss{}) == 1) seen.insert("steady loss");
+        if (lasting(event::Loss{}) + lasting(event::Obstruct{}) >= 4) seen.insert("worsening links");
+        if (lasting(event::Interference{}) > 0) seen.insert("late noise");
+        if (!trial.heavy_flows.empty()) seen.insert("heavy flows");
+        for (const FlowEntry& flow : trial.plant.directory.flows) {
+            if (flow.spec.deadline > 3s) seen.insert("long deadlines");
+            if (flow.spec.period >= 250ms && trial.scenario.duration > 2000 * flow.spec.period) seen.insert("windows");
+        }
+    }
+    EXPECT_THAT(seen, testing::SizeIs(6));
 }
 
 }  // namespace

@@ -106,8 +106,8 @@ Network::Port& Network::add_port(Process& process, Peer identity) {
     return *ports_.emplace_back(std::move(port));
 }
 
-std::size_t Network::partition(Sides sides) {
-    partitions_.emplace(partitions_made_, std::move(sides));
+std::size_t Network::partition(Sides sides, bool one_way) {
+    partitions_.emplace(partitions_made_, Partition{std::move(sides), one_way});
     return partitions_made_++;
 }
 
@@ -129,7 +129,7 @@ void Network::dial() {
         if (old != nullptr && old->first.open && old->second.open) continue;
         // A handshake needs both processes, and not only their kernels.
         if (!pair.first->process_.running() || !pair.second->process_.running()) continue;
-        if (!reach(*pair.first, *pair.second)) continue;
+        if (!reach(*pair.first, *pair.second) || !reach(*pair.second, *pair.first)) continue;
         if (old != nullptr) {
             tell_down(old->first);
             tell_down(old->second);
@@ -153,7 +153,7 @@ void Network::release_held() {
 
 void Network::deliver(End& end) {
     if (end.inbox.empty() || end.port.process_.paused()) return;
-    if (end.inbox.front().kind != Delivery::Kind::closed_here && !reach(end.port, end.other.port)) return;
+    if (end.inbox.front().kind != Delivery::Kind::closed_here && !reach(end.other.port, end.port)) return;
     Delivery delivery = std::move(end.inbox.front());
     end.inbox.pop_front();
     if (!end.inbox.empty()) end.timer.set(end.inbox.front().due);
@@ -195,10 +195,11 @@ Network::End* Network::find(LinkId link) const {
     return number(link) % 2 == 0 ? &connections_[index]->first : &connections_[index]->second;
 }
 
-bool Network::reach(const Port& first, const Port& second) const {
+bool Network::reach(const Port& from, const Port& to) const {
     return std::ranges::none_of(partitions_, [&](const auto& partition) {
-        const Sides& sides = partition.second;
-        return sides.contains(&first) && sides.contains(&second) && sides.at(&first) != sides.at(&second);
+        const auto& [sides, one_way] = partition.second;
+        if (!sides.contains(&from) || !sides.contains(&to)) return false;
+        return one_way ? sides.at(&from) < sides.at(&to) : sides.at(&from) != sides.at(&to);
     });
 }
 

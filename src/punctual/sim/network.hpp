@@ -53,8 +53,9 @@ public:
     Port& add_port(Process& process, Peer identity);
     void set_tap(Tap tap) { tap_ = std::move(tap); }
 
-    /// Holds data back until it is healed. Partitions may overlap.
-    [[nodiscard]] std::size_t partition(Sides sides);
+    /// Holds data back until it is healed. Partitions may overlap. One that is `one_way` holds back only what a side
+    /// sends to a side with a higher number.
+    [[nodiscard]] std::size_t partition(Sides sides, bool one_way = false);
     void heal(std::size_t partition);
     /// Breaks a port's links, as a firewall that forgets them does. They are dialled again.
     void reset_links(const Port& port);
@@ -71,13 +72,18 @@ private:
         std::size_t connection;
     };
 
+    struct Partition {
+        Sides sides;
+        bool one_way = false;
+    };
+
     void dial();
     void release_held();
     void deliver(End& end);
     void hang_up(End& end);
     void tell_down(End& end);
     [[nodiscard]] End* find(LinkId link) const;
-    [[nodiscard]] bool reach(const Port& first, const Port& second) const;
+    [[nodiscard]] bool reach(const Port& from, const Port& to) const;
     [[nodiscard]] TrueTime arrival();
     void for_each_end(const std::function<void(End&)>& visit);
 
@@ -86,7 +92,7 @@ private:
     std::vector<std::unique_ptr<Port>> ports_;
     std::vector<Pair> pairs_;
     std::vector<std::unique_ptr<Connection>> connections_;  ///< By half their ends' ids; null once both have closed.
-    std::map<std::size_t, Sides> partitions_;
+    std::map<std::size_t, Partition> partitions_;
     std::size_t partitions_made_ = 0;
     Tap tap_;
     Timer dial_timer_;

@@ -20,6 +20,8 @@ CalmRun::CalmRun(const Trial& trial, std::uint64_t variant, Party commander)
     Scenario calm = trial.scenario;
     calm.events.clear();
     calm.duration -= trial.linger;
+    if (!trial.heavy_flows.empty())
+        calm.events.push_back({calm.duration, std::nullopt, event::Open{trial.heavy_flows}});
     calm.seed += variant << 32;
     sim::Options options = trial.options;
     options.record.reset();

@@ -1,6 +1,7 @@
 #include "punctual/swarm/checked_run.hpp"
 
 #include "punctual/report/findings.hpp"
+#include "punctual/report/flow_case.hpp"
 #include "punctual/scenario/flow_events.hpp"
 #include "punctual/swarm/limits_of_promises.hpp"
 #include "punctual/swarm/recovery_checker.hpp"
@@ -11,7 +12,7 @@ namespace punctual::swarm {
 CheckedRun::CheckedRun(Trial trial) : trial_(std::move(trial)) {
     if (trial_.standby) {
         standby_ = &simulation_.add_controller({.name = "standby", .role = ControllerRole::standby},
-                                               witness_.watch(Party::standby, standby_program));
+                                               witness_.watch(Party::standby, shared_budget_.watch(standby_program)));
     }
     for (const Mishap& mishap : trial_.mishaps) schedule(mishap);
     schedule_history_queries();
@@ -24,6 +25,24 @@ sim::Options CheckedRun::watched_options() {
     options.device_program = witness_.watch(options.device_program);
     options.control_program = witness_.watch(Party::primary, options.control_program);
     return options;
+}
+
+/// A mishap ends a steady stretch as any event does, so the report is given an event without effect for each.
+Scenario CheckedRun::scenario_to_judge() const {
+    Scenario scenario = trial_.scenario;
+    for (const Mishap& mishap : trial_.mishaps) scenario.events.push_back({mishap.at, mishap.lasts, event::Pause{}});
+    return scenario;
+}
+
+void CheckedRun::schedule_cut(const Mishap& mishap, sim::ControllerNode& controller, const DeviceIndexes& gateways) {
+    const bool deaf = mishap.kind == Mishap::Kind::controller_deaf;
+    const bool one_way = deaf || mishap.kind == Mishap::Kind::controller_mute;
+    sim::Network::Sides sides{{&controller.port(), deaf ? 2 : 0}};
+    for (const std::size_t gateway : gateways) sides[&simulation_.gateway(gateway).port()] = 1;
+    simulation_.at(mishap.span().from, [this, sides, one_way, until = mishap.span().until] {
+        const std::size_t cut = simulation_.network().partition(sides, one_way);
+        simulation_.at(until, [this, cut] { simulation_.network().heal(cut); });
+    });
 }
 
 void CheckedRun::schedule(const Mishap& mishap) {
@@ -52,6 +71,16 @@ void CheckedRun::schedule(const Mishap& mishap) {
         case Mishap::Kind::controller_paused:
             during([primary] { primary->pause(); }, [primary] { primary->resume(); });
             return during([this] { witness_.withdraw_promises(); }, restate);
+        case Mishap::Kind::replaced:
+            if (!installer_) installer_.emplace(simulation_);
+            for (const std::size_t device : mishap.devices)
+                simulation_.at(mishap.span().from, [this, device] { installer_->replace(device); });
+            return;
+        case Mishap::Kind::standby_apart:
+            return schedule_cut(mishap, *standby_, mishap.devices);
+        case Mishap::Kind::controller_mute:
+        case Mishap::Kind::controller_deaf:
+            return schedule_cut(mishap, *primary, simulation_.gateways());
         default:
             return during([this] { standby_->power_off(); }, [this] { standby_->power_on(); });
     }
@@ -83,6 +112,7 @@ Outcome CheckedRun::finish() {
         return {failures_};
     }
     history_.finish();
+    shared_budget_.check(trial_.plant.directory, ledger_, states_, failures_);
     RecoveryChecker recovery(trial_, ledger_, states_, failures_);
     recovery.check();
     const report::Findings& findings = *outcome.report.findings;
@@ -102,6 +132,9 @@ Outcome CheckedRun::finish() {
         }
     }
     outcome.failures = failures_;
+    for (const FlowEntry& flow : trial_.plant.directory.flows)
+        outcome.tally["flows_filling_a_window"] +=
+            ledger_.messages(flow.spec.id).size() > report::window_messages ? 1 : 0;
     outcome.tally.insert({{"faults", trial_.scenario.events.size() + trial_.mishaps.size()},
                           {"messages", findings.all.counts.sent},
                           {"messages_on_time", findings.all.counts.on_time},

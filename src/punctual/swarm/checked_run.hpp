@@ -1,8 +1,10 @@
 #pragma once
 
 #include "punctual/swarm/history_checker.hpp"
+#include "punctual/swarm/installer.hpp"
 #include "punctual/swarm/nonce_checker.hpp"
 #include "punctual/swarm/replayer.hpp"
+#include "punctual/swarm/shared_budget.hpp"
 #include "punctual/swarm/state_log.hpp"
 #include "punctual/swarm/trial.hpp"
 #include "punctual/swarm/witness.hpp"
@@ -31,7 +33,10 @@ public:
 
 private:
     [[nodiscard]] sim::Options watched_options();
+    [[nodiscard]] Scenario scenario_to_judge() const;
     void schedule(const Mishap& mishap);
+    /// Parts a controller from the gateways at these places.
+    void schedule_cut(const Mishap& mishap, sim::ControllerNode& controller, const DeviceIndexes& gateways);
     void schedule_history_queries();
 
     Trial trial_;
@@ -41,9 +46,11 @@ private:
     NonceChecker nonces_{failures_};
     Replayer replayer_{trial_.scenario.seed};
     Witness witness_{ledger_, [this] { return simulation_.now(); }};
-    sim::Simulation simulation_{trial_.plant, trial_.scenario, watched_options()};
+    SharedBudget shared_budget_{[this] { return simulation_.now(); }};
+    sim::Simulation simulation_{trial_.plant, scenario_to_judge(), watched_options()};
     HistoryChecker history_{simulation_, ledger_, failures_};
     sim::ControllerNode* standby_ = nullptr;
+    std::optional<Installer> installer_;
 };
 
 }  // namespace punctual::swarm

@@ -9,7 +9,9 @@ namespace {
 
 constexpr std::array disk_names{"kept", "empty", "old"};
 constexpr std::array<const char*, number(Mishap::Kind::count)> mishap_names{
-    "full disk", "broken links", "replays", "controller off", "controller paused", "standby off", "planned stop"};
+    "full disk",          "broken links",    "replays",        "controller off",
+    "controller paused",  "standby off",     "planned stop",   "replaced",
+    "standby apart from", "controller mute", "controller deaf"};
 
 /// Devices and flows are given by their places, which end their names.
 std::string list(const auto& values) { return fmt::format("[{}]", fmt::join(values, " ")); }
@@ -71,9 +73,11 @@ std::string describe(const Trial& trial) {
         faults.emplace(std::pair{event.at, event.lasts.value_or(trial.scenario.duration - event.at)},
                        std::visit([](const auto& what) { return text(what); }, event.what));
     }
-    for (const auto& [kind, at, lasts, gateway] : trial.mishaps) {
+    for (const auto& [kind, at, lasts, gateway, devices] : trial.mishaps) {
         const bool of_gateway = kind <= Mishap::Kind::broken_links || kind == Mishap::Kind::planned_stop;
-        const std::string where = of_gateway ? fmt::format(": [{}]", gateway) : "";
+        const std::string where = of_gateway        ? fmt::format(": [{}]", gateway)
+                                  : devices.empty() ? ""
+                                                    : ": " + list(devices);
         faults.emplace(std::pair{at, lasts}, mishap_names.at(number(kind)) + where);
     }
     for (const auto& [span, what] : faults) {

@@ -1,6 +1,7 @@
 #include "punctual/swarm/random_plant.hpp"
 
 #include <algorithm>
+#include <array>
 #include <numbers>
 
 #include "punctual/sim/plant_builder.hpp"
@@ -8,8 +9,13 @@
 namespace punctual::swarm {
 namespace {
 
-/// Keeps a trial quick. Alarms go far beyond it.
-constexpr double most_quiet_messages_per_s = 150;
+struct Measures {
+    std::size_t fewest_devices;
+    std::size_t most_devices;
+    double most_quiet_messages_per_s;  ///< Keeps a trial quick. Alarms go far beyond it.
+};
+/// By `PlantSize`.
+constexpr std::array<Measures, 3> measures_by_size{{{2, 8, 40}, {2, 32, 150}, {60, 120, 900}}};
 
 /// Links are good up to about 25 m, and gone at about 45 m.
 Position near(Dice& dice, Position other, double least_m, double most_m) {
@@ -46,7 +52,8 @@ FlowSpec random_flow(Dice& dice) {
 
 }  // namespace
 
-Plant random_plant(Dice& dice, bool crowded) {
+Plant random_plant(Dice& dice, PlantSize size) {
+    const Measures& measures = measures_by_size.at(number(size));
     sim::PlantBuilder builder;
     builder.plant.name = "random";
     builder.plant.radio = random_radio(dice);
@@ -57,14 +64,15 @@ Plant random_plant(Dice& dice, bool crowded) {
         builder.add_device(Role::gateway, near(dice, *positions.back(), 10, 60));
     }
     const double straggle = dice.one_of({0.0, 0.5, 0.9});
+    const double long_deadlines = dice.chance(0.15) ? dice.one_of({0.3, 1.0}) : 0;
     double messages_per_s = 0;
-    for (std::size_t left = crowded ? dice.count(60, 120) : dice.count(2, 32); left > 0; --left) {
+    for (std::size_t left = dice.count(measures.fewest_devices, measures.most_devices); left > 0; --left) {
         const Position other = dice.chance(straggle) ? *positions.back() : *dice.one_of(positions);
         std::vector<FlowSpec> flows(builder.plant.directory.flows.empty() ? 2 : dice.one_of({0, 1, 1, 1, 2, 2, 5}));
         for (FlowSpec& flow : flows) {
             flow = random_flow(dice);
-            if (messages_per_s > most_quiet_messages_per_s * (crowded ? 6 : 1))
-                flow.period = std::max<Duration>(flow.period, 1s);
+            if (dice.chance(long_deadlines)) flow.deadline = dice.one_of<Duration>({4s, 5s, 5s, 10s, 60s});
+            if (messages_per_s > measures.most_quiet_messages_per_s) flow.period = std::max<Duration>(flow.period, 1s);
             messages_per_s += 1 / to_seconds(flow.period);
         }
         const bool valve = std::ranges::count(flows, Direction::down, &FlowSpec::direction) > 0;

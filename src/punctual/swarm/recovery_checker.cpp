@@ -26,7 +26,11 @@ RecoveryChecker::RecoveryChecker(const Trial& trial, const Ledger& ledger, const
     const auto cover = [&](Span span) {
         faults_ = {std::min(faults_.from, span.from), std::max(faults_.until, span.until)};
     };
-    for (const Event& event : trial.scenario.events) cover(span_of(event));
+    for (const Event& event : trial.scenario.events) {
+        // Heavy flows stay open, and the others have the usual time to be rid of them.
+        const bool stays_open = std::holds_alternative<event::Open>(event.what) && !event.lasts;
+        cover(stays_open ? Span{TrueTime{event.at}, TrueTime{event.at}} : span_of(event));
+    }
     for (const Mishap& mishap : trial.mishaps) cover(mishap.span());
 }
 
@@ -36,6 +40,8 @@ void RecoveryChecker::check() {
     std::vector<FlowEntry> flows = trial_.plant.directory.flows;
     std::ranges::stable_sort(flows, {}, [](const FlowEntry& flow) { return flow.spec.priority; });
     for (const FlowEntry& flow : flows) {
+        // A heavy flow that does fit is its equal.
+        if (!trial_.heavy_flows.empty() && flow.spec.priority == lowest_priority) continue;
         const FlowId id = flow.spec.id;
         const auto has_a_path = [&](const CalmRun& calm) { return calm.holds_with_ease(id); };
         const auto carries = [&](const CalmRun& calm) { return calm.carries_in_last(id, watched); };

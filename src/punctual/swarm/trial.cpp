@@ -4,19 +4,22 @@
 
 #include "punctual/air/mixing.hpp"
 #include "punctual/sim/gateway_node.hpp"
-#include "punctual/swarm/random_plant.hpp"
+#include "punctual/swarm/hardships.hpp"
 
 namespace punctual::swarm {
 namespace {
 
-/// Every fault is over this long before the end: flows have 60 s to come back, and are then watched for 10 s.
-constexpr Duration closing_calm = 73s;
+PlantSize size_for(std::uint64_t seed) {
+    if (seed % 16 == 8) return PlantSize::crowded;
+    return seed % 8 == 4 ? PlantSize::small : PlantSize::usual;
+}
 
 /// Draws a trial's faults. Each trial uses only some kinds, so that a rare meeting of two is not drowned by the rest
 /// (Groce et al., "Swarm Testing", ISSTA 2012).
 class FaultDraw {
 public:
-    FaultDraw(Dice& dice, Trial& trial) : dice_(dice), trial_(trial), flows_(trial.plant.directory.flows.size()) {
+    FaultDraw(Dice& dice, Trial& trial)
+        : dice_(dice), trial_(trial), flows_(trial.plant.directory.flows.size() - trial.heavy_flows.size()) {
         std::iota(flows_.begin(), flows_.end(), 0);
         const auto& devices = trial.plant.directory.devices;
         for (std::size_t i = 0; i < devices.size(); ++i) {
@@ -25,14 +28,15 @@ public:
         }
     }
 
-    void draw() {
+    void draw(std::size_t most) {
         const std::vector<void (FaultDraw::*)()> all{
-            &FaultDraw::alarm,       &FaultDraw::interference,   &FaultDraw::obstruct,  &FaultDraw::loss,
-            &FaultDraw::devices_off, &FaultDraw::gateways_off,   &FaultDraw::disk_lost, &FaultDraw::devices_paused,
-            &FaultDraw::partition,   &FaultDraw::gateway_paused, &FaultDraw::slow_disk, &FaultDraw::clock_step,
-            &FaultDraw::open,        &FaultDraw::mishap,         &FaultDraw::mishap,    &FaultDraw::restart_storm};
+            &FaultDraw::alarm,        &FaultDraw::interference,     &FaultDraw::obstruct,  &FaultDraw::loss,
+            &FaultDraw::devices_off,  &FaultDraw::gateways_off,     &FaultDraw::disk_lost, &FaultDraw::devices_paused,
+            &FaultDraw::partition,    &FaultDraw::gateway_paused,   &FaultDraw::slow_disk, &FaultDraw::clock_step,
+            &FaultDraw::open,         &FaultDraw::mishap,           &FaultDraw::mishap,    &FaultDraw::restart_storm,
+            &FaultDraw::replacements, &FaultDraw::split_controllers};
         const auto kinds = dice_.some_of(all, dice_.one_of({0.15, 0.4, 0.8}));
-        for (std::size_t left = dice_.count(1, 16); left > 0; --left) {
+        for (std::size_t left = dice_.count(1, most); left > 0; --left) {
             choose_time();
             (this->*dice_.one_of(kinds))();
         }
@@ -106,6 +110,43 @@ private:
             at_ += lasts_ + dice_.spread(1ms, 3s);
         }
     }
+    /// Budgets run out only when a fault comes again.
+    void again_and_again(std::size_t times, Duration shortest, Duration longest, const std::function<void()>& fault) {
+        const Duration last = trial_.scenario.duration - closing_calm;
+        for (; times > 0 && at_ < last; --times) {
+            lasts_ = std::min(dice_.spread(shortest, longest), last - at_);
+            fault();
+            at_ += lasts_ + dice_.between(2s, 12s);
+        }
+    }
+    void replacements() {
+        const FlowSpec& flow = trial_.plant.directory.flows[dice_.one_of(flows_)].spec;
+        const DeviceIndexes victim{dice_.chance(0.8) ? number(flow.device) : dice_.one_of(devices_)};
+        again_and_again(dice_.one_of({1, 3, 8}), 10ms, 5s, [&] {
+            add(event::PowerOff{victim});
+            trial_.mishaps.push_back({Mishap::Kind::replaced, at_, lasts_, 0, victim});
+        });
+    }
+    void split_controllers() {
+        trial_.standby = true;
+        again_and_again(dice_.one_of({1, 3, 6}), 300ms, 15s, [this] { split_once(); });
+    }
+    /// Each controller has its own side of the gateways, or the primary is cut off in one direction.
+    void split_once() {
+        if (dice_.chance(0.3)) {
+            const auto kind = dice_.one_of({Mishap::Kind::controller_mute, Mishap::Kind::controller_deaf});
+            return trial_.mishaps.push_back({kind, at_, lasts_});
+        }
+        // A side needs two gateways to promise anything.
+        const std::size_t primarys_count = dice_.chance(0.7) ? gateways_.size() / 2 : dice_.count(0, gateways_.size());
+        const std::size_t first = dice_.count(0, gateways_.size() - 1);
+        event::Partition::Side primarys{.controller = true};
+        event::Partition::Side standbys;
+        for (std::size_t i = 0; i < gateways_.size(); ++i)
+            (i < primarys_count ? primarys : standbys).gateways.push_back(gateways_[(first + i) % gateways_.size()]);
+        add(event::Partition{{primarys, standbys}});
+        trial_.mishaps.push_back({Mishap::Kind::standby_apart, at_, lasts_, 0, primarys.gateways});
+    }
     void devices_paused() { add(event::Pause{some_devices()}); }
     void gateway_paused() { add(event::Pause{some_gateways()}); }
     void partition() {
@@ -143,9 +184,12 @@ private:
 
 Trial draw_trial(std::uint64_t seed) {
     Dice dice(mix(seed, "trial"));
-    Trial trial{.plant = random_plant(dice, seed % 16 == 8)};
+    const PlantSize size = size_for(seed);
+    Trial trial{.plant = random_plant(dice, size), .size = size};
     trial.scenario.seed = seed;
-    trial.scenario.duration = std::chrono::seconds(dice.count(125, 165));
+    trial.scenario.duration =
+        std::chrono::seconds(size == PlantSize::small ? dice.count(600, 1200) : dice.count(125, 165));
+
     trial.scenario.score_from = 25s;
     trial.scenario.score_until = trial.scenario.duration - 3s;
     if (dice.chance(0.3)) trial.options.router = dice.one_of(router_names());
@@ -153,8 +197,10 @@ Trial draw_trial(std::uint64_t seed) {
     // The next block of these is the first whose number needs another byte.
     if (dice.chance(0.3)) trial.options.boot_count = dice.one_of({0xffU, 0xffffU, 0xff'ffffU}) - dice.below(3);
     trial.standby = dice.chance(0.2);
+    // Every fault cuts a steady stretch short, and a relapse takes a long one to show.
+    const bool few_faults = draw_hardships(dice, trial) && dice.chance(0.5);
     FaultDraw faults(dice, trial);
-    faults.draw();
+    faults.draw(few_faults ? 2 : size == PlantSize::small ? 48 : 16);
     for (int i = 0; i < 12; ++i) trial.history_queries.push_back(dice.between(20s, trial.scenario.duration - 65s));
     if (dice.chance(0.3)) faults.draw_planned_restarts();
     return trial;

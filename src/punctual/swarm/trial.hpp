@@ -5,8 +5,13 @@
 
 #include "punctual/scenario/flow_events.hpp"
 #include "punctual/sim/options.hpp"
+#include "punctual/swarm/random_plant.hpp"
 
 namespace punctual::swarm {
+
+/// Every fault is over this long before the end: flows have 60 s to come back, and are then watched for 10 s.
+inline constexpr Duration closing_calm = 73s;
+inline constexpr std::uint8_t lowest_priority = 3;
 
 /// A fault that a scenario file can't hold.
 struct Mishap {
@@ -17,13 +22,18 @@ struct Mishap {
         controller_off,
         controller_paused,
         standby_off,
-        planned_stop,  ///< The gateway begins to stop. A power_off must follow, which may cut that short.
+        planned_stop,     ///< The gateway begins to stop. A power_off must follow, which may cut that short.
+        replaced,         ///< The `devices` get new hardware. A power_off must begin with it.
+        standby_apart,    ///< The standby can't reach the gateways in `devices`.
+        controller_mute,  ///< What the primary sends is held back, while it still hears.
+        controller_deaf,
         count
     };
     Kind kind = Kind::full_disk;
     Duration at{};
     Duration lasts{};
     std::size_t gateway = 0;
+    DeviceIndexes devices{};
 
     [[nodiscard]] Span span() const { return {TrueTime{at}, TrueTime{at + lasts}}; }
     [[nodiscard]] bool stops_the_controller() const {
@@ -37,6 +47,9 @@ struct Trial {
     Scenario scenario;
     sim::Options options;
     std::vector<Mishap> mishaps;
+    PlantSize size = PlantSize::usual;
+    /// Too heavy for their paths, and of the lowest priority. The others must fare as if these were not there.
+    FlowIndexes heavy_flows;
     bool standby = false;  ///< A second controller opens every flow, and commands the valves that it has charge of.
     /// When to ask for some of the history. Every flow's whole history is asked for at the end.
     std::vector<Duration> history_queries;
