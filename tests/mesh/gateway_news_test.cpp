@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "mesh/fakes.hpp"
 
 namespace punctual::mesh {
@@ -65,6 +67,18 @@ TEST_F(News, AnEchoOfDisprovedNewsIsNotBelievedButASecondDeathIs) {
     EXPECT_TRUE(news.gone(now + 2s).empty());
     news.on_news(now + 3s, other(2500ms), false);
     EXPECT_EQ(news.to_pass_on(now + 3s), other(2500ms));
+}
+
+TEST_F(News, NoTwoGatewaysShareANameWhateverTheirEpochs) {
+    std::map<GatewayName, Address> owners;
+    for (const std::uint16_t address : {0, 1, 2, 97, 255, 256, 257, 65534}) {
+        for (std::uint32_t epoch = 0; epoch < 600; ++epoch) {
+            const GatewayName name = pulse_of(Address{address}, {.epoch = epoch, .began = now}, now).gateway;
+            ASSERT_GT(name, 0);
+            ASSERT_LT(name, 1U << byte_bits * gateway_name_bytes);
+            ASSERT_EQ(owners.emplace(name, Address{address}).first->second, Address{address});
+        }
+    }
 }
 
 TEST_F(News, ARestartedGatewayHasAnotherName) {

@@ -8,7 +8,7 @@ namespace punctual::mesh {
 inline std::uint8_t random_byte(Random& random) { return static_cast<std::uint8_t>(random.bits()); }
 
 /// Of one of a few gateways, or of none.
-inline Pulse random_pulse(Random& random) { return {static_cast<std::uint8_t>(random.below(4)), random_byte(random)}; }
+inline Pulse random_pulse(Random& random) { return {random.below(4) << byte_bits, random_byte(random)}; }
 
 /// Mostly of a rank that a node would build on.
 inline Advert random_advert(Random& random) {

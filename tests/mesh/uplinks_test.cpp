@@ -70,6 +70,41 @@ TEST_F(Graph, ANeighbourIsAskedAgainSoonHoweverManyTriesOneFadeCost) {
     EXPECT_LT(uplinks.question().due, now + 1s);
 }
 
+/// The node has a solid link to a gateway, at which this share of its tries has been failing.
+class GatewayLink : public Graph {
+protected:
+    void use(double failing) {
+        beacon(parent, 0);
+        for (int i = 0; i < 3000; ++i) try_once(!random.chance(failing));
+        try_once(true);
+    }
+
+    void try_once(bool acknowledged) {
+        Neighbour& gateway = *neighbours.find(parent);
+        now += 10ms;
+        acknowledged ? gateway.link.on_success(now, 30) : gateway.link.on_failure(now);
+        uplinks.on_try(now, gateway, acknowledged);
+    }
+
+    Duration silence_until_suspected() {
+        const Instant from = now;
+        while (uplinks.news().own_suspicion(now) == Pulse{} && now < from + 1s) try_once(false);
+        return now - from;
+    }
+};
+
+TEST_F(GatewayLink, AnIdleGatewayIsSuspectedAfterADozenQuestions) {
+    use(0.05);
+    EXPECT_LE(silence_until_suspected(), 400ms);
+}
+
+TEST_F(GatewayLink, ABusyOneGetsAsManyMoreAsItsLoadCanExplain) {
+    use(0.65);
+    const Duration silence = silence_until_suspected();
+    EXPECT_GE(silence, 480ms);
+    EXPECT_LE(silence, 700ms);
+}
+
 TEST_F(Graph, EveryWayButADetourLeadsToALowerRankWhateverIsHeard) {
     int attached = 0;
     for (int round = 0; round < 20'000; ++round) {

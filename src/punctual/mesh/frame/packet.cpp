@@ -114,7 +114,9 @@ void put_hello(auto& out, const Hello& hello, Pulse own) {
     out.put(static_cast<std::uint64_t>(hello.uptime / uptime_unit), 40);
     for (const Pulse pulse : {own, hello.suspicion, hello.gone}) {
         out.put_flag(pulse != Pulse{});
-        if (pulse != Pulse{}) out.put_bytes(std::array{pulse.gateway, pulse.tick});
+        if (pulse == Pulse{}) continue;
+        out.put(pulse.gateway, byte_bits * gateway_name_bytes);
+        out.put(pulse.tick, byte_bits);
     }
 }
 
@@ -124,7 +126,7 @@ Hello take_hello(BitReader& in, Pulse& own) {
                 .epoch = in.take<std::uint32_t>(24),
                 .uptime = uptime_unit * in.take<std::int64_t>(40)};
     for (Pulse* pulse : {&own, &hello.suspicion, &hello.gone})
-        *pulse = in.take_flag() ? Pulse{in.take_byte(), in.take_byte()} : Pulse{};
+        *pulse = in.take_flag() ? Pulse{in.take<GatewayName>(byte_bits * gateway_name_bytes), in.take_byte()} : Pulse{};
     return hello;
 }
 

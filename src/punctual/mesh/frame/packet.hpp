@@ -19,10 +19,14 @@ inline constexpr Rank no_rank = 0xff;
 /// What a router says about a path. Its meaning is the router's own.
 using RouterState = std::array<std::uint8_t, 3>;
 
+/// One life of a gateway: its address plus one, and below that the low byte of its epoch. No two gateways share one.
+using GatewayName = std::uint32_t;
+inline constexpr std::size_t gateway_name_bytes = 3;
+
 /// A moment in the life of a gateway. Zeros stand for no gateway and no moment.
 struct Pulse {
-    std::uint8_t gateway = 0;  ///< A short name, which differs for each start.
-    std::uint8_t tick = 0;     ///< Of its uptime.
+    GatewayName gateway = 0;
+    std::uint8_t tick = 0;  ///< Of its uptime.
 
     bool operator==(const Pulse&) const = default;
 };

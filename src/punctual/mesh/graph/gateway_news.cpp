@@ -21,8 +21,7 @@ constexpr Duration disproof_memory = 12s;
 
 Pulse pulse_of(Address gateway, const Lifetime& lifetime, Instant now) {
     // A restart sets the clock back, so it changes the name too.
-    constexpr std::uint32_t names_per_start = 97;
-    return {.gateway = static_cast<std::uint8_t>(1 + (number(gateway) + names_per_start * lifetime.epoch) % 255),
+    return {.gateway = (number(gateway) + 1U) << byte_bits | lifetime.epoch % 256,
             .tick = static_cast<std::uint8_t>(1 + (now - lifetime.began) / tick_time % ticks)};
 }
 
@@ -102,7 +101,7 @@ int GatewayNews::hearings(Instant now) const {
     return death != nullptr ? death->hearings : 0;
 }
 
-Pulse GatewayNews::pulse(Instant now, std::uint8_t gateway) const {
+Pulse GatewayNews::pulse(Instant now, GatewayName gateway) const {
     return upward_.at(now).gateway == gateway ? upward_.pulse : Pulse{.gateway = gateway};
 }
 

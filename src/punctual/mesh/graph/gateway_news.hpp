@@ -14,12 +14,12 @@ bool is_later(Pulse a, Pulse b);
 /// Every rank names the gateway that it leads to, and the last time, on that gateway's clock, that it answered anyone
 /// along the path. When two of its neighbours find that it has answered nothing since some time, they call it gone.
 /// That word spreads, and voids all ranks that lead there at once: they can't count up, and the ranks of other gateways
-/// can be believed without waiting. Any later answer disproves it, so a gateway that is merely busy alarms nobody.
+/// can be believed without waiting. Any later answer disproves it, and a gateway that hears of it gives one at once.
 class GatewayNews {
 public:
     /// Of gateways that are gone, or were said to be. More than this at once, and the oldest news is forgotten.
     static constexpr std::size_t most_deaths = 6;
-    using Names = Few<std::uint8_t, most_deaths>;
+    using Names = Few<GatewayName, most_deaths>;
 
     /// A neighbour with a route has told its pulse. `leads_up` if it is nearer to this node's own gateway.
     void on_answer(Instant now, Pulse pulse, bool leads_up);
@@ -37,7 +37,7 @@ public:
     /// How often that news has been heard.
     [[nodiscard]] int hearings(Instant now) const;
     /// The pulse to pass on with a rank that leads to `gateway`.
-    [[nodiscard]] Pulse pulse(Instant now, std::uint8_t gateway) const;
+    [[nodiscard]] Pulse pulse(Instant now, GatewayName gateway) const;
     /// Whether the gateway is known to have answered someone after `pulse`.
     [[nodiscard]] bool answered_after(Instant now, Pulse pulse) const { return is_later(latest_.at(now), pulse); }
 

@@ -26,6 +26,7 @@ constexpr int news_ranks = 3 * rank_per_hop;
 /// have.
 constexpr Duration gone_news_spread = 40ms;
 constexpr int enough_hearings = 4;
+constexpr Duration denial_gap = 500ms;
 
 }  // namespace
 
@@ -96,6 +97,14 @@ void Topology::on_solicit(Instant now, Address sender, const Packet& packet, dou
     if (pleas_.on_solicit(now, sender, packet.hello->epoch)) move_channel(now);
 }
 
+/// Nobody else can, once its neighbours have stopped sending to it.
+void Topology::deny_death(Instant now, const Hello& hello) {
+    const auto is_of_self = [&](Pulse pulse) { return pulse.gateway >> byte_bits == number(self_) + 1U; };
+    if (now < may_deny_at_ || !(is_of_self(hello.suspicion) || is_of_self(hello.gone))) return;
+    may_deny_at_ = now + denial_gap;
+    beacons_.announce(now);
+}
+
 void Topology::check_earshot(Instant now) {
     const Neighbour* parent = uplinks_.best();
     const bool faint = announced_ && parent != nullptr && parent->inward_margin_db < weak_margin_db;
@@ -132,6 +141,7 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
         // One that has a route wants to hear only of a better one.
         const bool wanted = reception.frame.destination != broadcast || rank() + rank_per_hop < packet.advert.rank;
         if (packet.solicits && announced_ && wanted) on_solicit(now, sender, packet, margin_db);
+        if (is_root_ && announced_) deny_death(now, *packet.hello);
         const Need need = downlinks_.need_for(now, packet);
         const Neighbour* entry = neighbours_.find(sender);
         const bool known = entry != nullptr;

@@ -68,6 +68,7 @@ private:
                     float rssi_dbm);
     void refresh(Instant now);
     void on_solicit(Instant now, Address sender, const Packet& packet, double margin_db);
+    void deny_death(Instant now, const Hello& hello);
     void return_home(Channel home);
     void check_earshot(Instant now);
     void move_channel(Instant now);
@@ -90,12 +91,13 @@ private:
     Instant settle_at_ = never;
     bool announced_ = false;
     Rank announced_rank_ = no_rank;
-    std::uint8_t gateway_ = 0;  ///< The one that the rank led to at the last `refresh`.
+    GatewayName gateway_ = 0;  ///< The one that the rank led to at the last `refresh`.
     Instant attached_at_;       ///< When the node last had a route, or started.
     Unrest unrest_;
     Pleas pleas_;
     Earshot earshot_;
     Instant ask_for_beacon_at_ = never;
+    Instant may_deny_at_ = Instant::min();
     bool graph_changed_ = false;
 };
 

@@ -27,10 +27,13 @@ constexpr Duration bad_news_memory = 2s;
 constexpr int most_tries_to_verify = 4;
 /// A gateway whose radios have all failed for this long is in doubt. Bursts of interference are shorter.
 constexpr Duration gateway_patience = 250ms;
-/// It is suspect when this many questions have failed after that.
-constexpr int tries_to_suspect = 12;
+/// It is suspect when so many questions have failed after that, that its usual load would do it with this chance.
+/// Hundreds of its neighbours run that test many times a second.
+constexpr double chance_of_bad_luck = 1e-7;
+constexpr int fewest_tries_to_suspect = 12;
 /// Only a node with a link as solid as this may say so: two weak links fade at once now and then.
 constexpr double witness_outage = 0.02;
+constexpr double witness_samples = 1.5;
 /// How far two nodes' reckonings of its clock may differ.
 constexpr Duration clock_doubt = 30ms;
 /// One that is gone will announce its restart, but not the end of a pause or a jam.
@@ -55,6 +58,11 @@ constexpr double unanswered_question = 0.1;
 constexpr Duration beacons_time = 1500ms;
 
 double rank_through(const Neighbour& neighbour) { return neighbour.advert.rank + rank_cost(neighbour.link); }
+
+int tries_to_suspect(const LinkEstimate& gateway) {
+    const double failing = std::clamp(1 - gateway.free_chance(), chance_of_bad_luck, 0.99);
+    return std::max(fewest_tries_to_suspect, static_cast<int>(std::log(chance_of_bad_luck) / std::log(failing)));
+}
 
 }  // namespace
 
@@ -140,11 +148,12 @@ void Uplinks::on_gateway_failure(Instant now, Neighbour& gateway, bool asked) {
         gateway_doubted_from_ = now + gateway_patience;
         first_unanswered_ = pulse_of(gateway.address, gateway.lifetime, now + clock_doubt);
         unanswered_ = next_opinion_after_ = 0;
-        is_witness_ = gateway.link.outage() < witness_outage;
+        tries_to_suspect_ = tries_to_suspect(gateway.link);
+        is_witness_ = gateway.link.outage() < witness_outage && gateway.link.samples() >= witness_samples;
     }
     // Another has waited already.
     if (news_.others_suspicion(now).gateway == gateway_) gateway_doubted_from_ = std::min(gateway_doubted_from_, now);
-    if (!asked || now < gateway_doubted_from_ || ++unanswered_ < tries_to_suspect) return;
+    if (!asked || now < gateway_doubted_from_ || ++unanswered_ < tries_to_suspect_) return;
     if (is_witness_) news_.on_suspicion(now, first_unanswered_, true);
     neighbours_.for_each(gateway.address, [](Neighbour& radio) { radio.heard_at = Instant::min(); });
     refresh(now);
@@ -247,11 +256,15 @@ void Uplinks::find_question(Instant now) {
     }
 }
 
-/// Between questions to a gateway in doubt, each other way is asked once: its other radios, and those who may hear it.
+/// Between questions to a gateway in doubt, each other way is asked until it tells what it knows: its other radios, and
+/// those who may hear it. In a crowd, most questions fail or get a bare acknowledgement.
 Neighbour* Uplinks::whom_to_ask_about(Neighbour& gateway) const {
-    Neighbour* other = std::ranges::min(ways_, {}, [](const Way& way) { return way.next->link.tried_at(); }).next;
+    const auto has_told = [&](const Neighbour& one) { return one.heard_at >= gateway_doubted_from_; };
+    Neighbour* other = std::ranges::min(ways_, {}, [&](const Way& way) {
+                           return std::pair(has_told(*way.next), way.next->link.tried_at());
+                       }).next;
     const bool others_turn = gateway.link.tried_at() >= gateway_doubted_from_ && unanswered_ > next_opinion_after_;
-    return others_turn && other->link.tried_at() < gateway_doubted_from_ ? other : &gateway;
+    return others_turn && !has_told(*other) ? other : &gateway;
 }
 
 bool Uplinks::is_shaky(Instant now) const {

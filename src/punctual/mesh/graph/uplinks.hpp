@@ -42,7 +42,7 @@ public:
     /// Whether the node has lately lost a route, and the one that it has rests on a weak link.
     [[nodiscard]] bool is_shaky(Instant now) const;
     /// As of the last `refresh`.
-    [[nodiscard]] bool is_gone(std::uint8_t gateway) const { return std::ranges::count(gone_, gateway) > 0; }
+    [[nodiscard]] bool is_gone(GatewayName gateway) const { return std::ranges::count(gone_, gateway) > 0; }
 
     /// A neighbour to ask for its rank, and when.
     struct Question {
@@ -85,6 +85,7 @@ private:
     Instant gateway_doubted_from_ = never;  ///< Unless it acknowledges something before then.
     int unanswered_ = 0;                    ///< Urgent questions to the best parent, in a row.
     int next_opinion_after_ = 0;            ///< So many of those, while it is a gateway in doubt.
+    int tries_to_suspect_ = 0;              ///< And so many make it suspect.
     Pulse first_unanswered_;                ///< When that doubt began.
     bool is_witness_ = false;               ///< The link was solid until then.
     double questions_ = 0;                  ///< Asked lately.
@@ -92,7 +93,7 @@ private:
     Instant may_ask_gone_at_ = Instant::min();
     GatewayNews news_;
     GatewayNews::Names gone_;
-    std::uint8_t gateway_ = 0;  ///< The one that the rank last led to.
+    GatewayName gateway_ = 0;  ///< The one that the rank last led to.
     Question question_;
     Ways ways_;
 };

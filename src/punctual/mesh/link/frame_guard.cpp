@@ -22,7 +22,7 @@ constexpr std::size_t most_recent_senders = 4096;
 constexpr std::uint32_t most_frames_unseen = 127;
 constexpr Duration longest_unseen = replay_window / 2;
 
-constexpr std::size_t ack_state_bytes = 7;
+constexpr std::size_t ack_state_bytes = 6 + gateway_name_bytes;
 constexpr std::size_t ack_tag_bytes = 3;
 constexpr Tag ack_tag_mask = (Tag{1} << (8 * ack_tag_bytes)) - 1;
 
@@ -119,7 +119,7 @@ bool FrameGuard::is_new(Instant now, Address sender, std::uint32_t counter) {
 }
 
 Tag FrameGuard::ack_tag(Address sender, std::uint32_t epoch, std::int64_t second, ByteView state) const {
-    Bytes<16> covered(state.begin(), state.end());
+    Bytes<ack_state_bytes + 9> covered(state.begin(), state.end());
     put_uint(covered, number(sender), 2);
     put_uint(covered, epoch, 3);
     put_uint(covered, static_cast<std::uint64_t>(second), 4);
@@ -130,7 +130,8 @@ AckBody FrameGuard::make_ack(Instant now, const Advert& advert) const {
     const std::int64_t second = lifetime_.seconds(now);
     AckBody body{advert.rank, static_cast<std::uint8_t>(advert.hops << 2 | (second & 3))};
     body.insert(body.end(), advert.state.begin(), advert.state.end());
-    body.insert(body.end(), {advert.pulse.gateway, advert.pulse.tick});
+    body.push_back(advert.pulse.tick);
+    put_uint(body, advert.pulse.gateway, gateway_name_bytes);
     put_uint(body, ack_tag(self_, lifetime_.epoch, second, view(body)), ack_tag_bytes);
     return body;
 }
@@ -148,7 +149,7 @@ std::optional<Advert> FrameGuard::open_ack(Instant now, Address sender, const Li
     return Advert{.rank = body[0],
                   .hops = static_cast<std::uint8_t>(body[1] >> 2),
                   .state = {body[2], body[3], body[4]},
-                  .pulse = {body[5], body[6]}};
+                  .pulse = {static_cast<GatewayName>(ByteReader(state.last(gateway_name_bytes)).take_uint(gateway_name_bytes)), body[5]}};
 }
 
 }  // namespace punctual::mesh

@@ -20,7 +20,7 @@ constexpr double new_path_hops = 2.5;
 
 }  // namespace
 
-bool Home::follow(Instant now, std::uint8_t gateway, int hops) {
+bool Home::follow(Instant now, GatewayName gateway, int hops) {
     const Duration elapsed = now - std::exchange(followed_at_, now);
     if (recent_hops_ == 0) {
         recent_hops_ = usual_hops_ = hops;

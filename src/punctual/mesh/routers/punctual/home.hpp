@@ -1,8 +1,6 @@
 #pragma once
 
-#include <cstdint>
-
-#include "punctual/core/time.hpp"
+#include "punctual/mesh/frame/packet.hpp"
 
 namespace punctual::mesh {
 
@@ -11,7 +9,7 @@ namespace punctual::mesh {
 class Home {
 public:
     /// Returns whether the node was away, and its path has just become much shorter. A `gateway` of 0 is unknown.
-    bool follow(Instant now, std::uint8_t gateway, int hops);
+    bool follow(Instant now, GatewayName gateway, int hops);
     void on_death() { bereft_ = true; }
     /// Whether the node is on a longer path to another gateway. In some minutes, that becomes its home.
     [[nodiscard]] bool is_away() const { return away_; }
@@ -24,7 +22,7 @@ private:
     Duration known_for_{};
     double recent_hops_ = 0;
     double usual_hops_ = 0;
-    std::uint8_t gateway_ = 0;
+    GatewayName gateway_ = 0;
     bool away_ = false;
     bool bereft_ = false;  ///< It has heard of a death since it last reached `gateway_`.
 };
