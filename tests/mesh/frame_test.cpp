@@ -46,6 +46,7 @@ TEST(Packets, AReadingHasTheDocumentedLayout) {
     const Packet packet{.counter = 0x04030201,
                         .clock = 0x2a5,
                         .advert = {.rank = 9},
+                        .only_way = true,
                         .messages = {{.kind = Kind::vital_reading,
                                       .priority = 2,
                                       .q_class = 1,
@@ -57,14 +58,14 @@ TEST(Packets, AReadingHasTheDocumentedLayout) {
     const Frame frame = frame_of(packet);
     EXPECT_EQ(frame.sequence, 1);
     EXPECT_THAT(frame.body,
-                testing::ElementsAre(0x20, 0xa5, 0x04, 0x06, 0x08, 0x12, 0xcc, 0x10, 0x1a, 0x39, 0x00, 0x90, 0x0a, 0x10,
-                                     0x18, 0x20, 0x28, 0x50, 0xdd, 0x65, 0xee, 0x06, 0, 0, 0, 0, 0));
+                testing::ElementsAre(0x20, 0xa5, 0x04, 0x06, 0x08, 0x12, 0x9a, 0x21, 0x34, 0x72, 0x00, 0x20, 0x15, 0x20,
+                                     0x30, 0x40, 0x50, 0xa0, 0xba, 0xcb, 0xdc, 0x0d, 0, 0, 0, 0, 0));
 }
 
 void expect_same(const Message& got, const Message& sent) {
     const auto fields = [](const Message& m) {
-        return std::tie(m.kind, m.priority, m.q_class, m.whole_serial, m.bundled, m.urgent, m.brief, m.flow, m.tag,
-                        m.payload);
+        return std::tie(m.kind, m.priority, m.q_class, m.whole_serial, m.bundled, m.urgent, m.brief, m.weak_hop, m.flow,
+                        m.tag, m.payload);
     };
     EXPECT_EQ(fields(got), fields(sent));
     EXPECT_EQ(got.serial, sent.whole_serial ? sent.serial : sent.serial % sent.serial_span());
@@ -83,8 +84,8 @@ TEST(Packets, ComeBackAsTheyWentWithNoMoreTimeLeft) {
         const auto fields = [](const Packet& p) {
             const Hello hello = p.hello.value_or(Hello{});
             return std::tuple(p.short_counter, p.short_counter ? p.counter % 256 : p.counter, p.clock, p.advert.rank,
-                              p.has_advert ? p.advert : Advert{}, p.solicits, p.returned, p.peers, hello.channels,
-                              hello.root_channels, hello.epoch, hello.uptime);
+                              p.has_advert ? p.advert : Advert{}, p.solicits, p.returned, p.only_way, p.peers,
+                              hello.channels, hello.root_channels, hello.epoch, hello.uptime);
         };
         EXPECT_EQ(fields(got), fields(sent));
         EXPECT_TRUE(std::ranges::equal(got.offers, sent.offers, [](const RouteOffer& a, const RouteOffer& b) {
@@ -109,7 +110,10 @@ TEST(Packets, EightUsualReadingsFitAFrameThoughTheirPrioritiesDiffer) {
 
 TEST(Packets, TheLargestCommandAndTheFullestOfferFitAFrame) {
     Packet command{.has_advert = true,
-                   .messages = {{.kind = Kind::command, .whole_serial = true, .payload = Payload(max_payload_bytes)}}};
+                   .messages = {{.kind = Kind::command,
+                                 .whole_serial = true,
+                                 .weak_hop = Address{1},
+                                 .payload = Payload(max_payload_bytes)}}};
     EXPECT_LE(encoded_bits(command), max_body_bits);
     Packet offer{.advert = {.pulse = {1, 1}}, .has_advert = true, .hello = Hello{.suspicion = {1, 1}, .gone = {1, 1}}};
     offer.offers.resize(most_offers);

@@ -32,6 +32,7 @@ inline Message random_message(Random& random, Instant now) {
     message.bundled = message.kind == Kind::receipt && random.chance(0.5);
     message.brief = message.may_be_brief() && random.chance(0.5);
     message.urgent = random.chance(0.2);
+    if (random.chance(0.2)) message.weak_hop = static_cast<Address>(random.bits());
     message.payload.resize(random.chance(0.6) ? 5 : 1 + random.below(max_payload_bytes));
     for (std::uint8_t& byte : message.payload) byte = random_byte(random);
     return message;
@@ -61,6 +62,7 @@ inline Packet random_packet(Random& random, Instant now) {
         packet.peers.resize(random.below(most_peers + 1));
         for (Address& peer : packet.peers) peer = static_cast<Address>(random.below(32));
     }
+    packet.only_way = random.chance(0.3);
     packet.short_counter = !packet.hello && random.chance(0.3);
     while (!packet.hello && packet.messages.size() < most_messages && random.chance(0.85)) {
         Message message = random_message(random, now);

@@ -75,6 +75,9 @@ class GatewayLink : public Graph {
 protected:
     void use(double failing) {
         beacon(parent, 0);
+        Neighbour& gateway = *neighbours.find(parent);
+        gateway.advert.pulse = pulse_of(parent, gateway.lifetime, now);
+        uplinks.refresh(now);
         for (int i = 0; i < 3000; ++i) try_once(!random.chance(failing));
         try_once(true);
     }

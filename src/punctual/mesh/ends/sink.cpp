@@ -89,6 +89,7 @@ bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, con
     if (body && body->report && contents.is_of(body->report->next_serial)) serial = body->report->next_serial;
     if (!believe(flows_[number(message.flow)]->proofs, message.flow, contents, serial, sent)) return false;
     Proof proof{.flow = message.flow, .next_serial = *serial, .sent_after = sent, .short_gap = body->short_gap};
+    proof.weak_hop = message.weak_hop;
     if (body->report) proof.path = body->report->path;
     listener_.on_proof(now, proof);
     return true;
@@ -99,10 +100,12 @@ bool Sink::take_payload(Instant now, const Flow& flow, const Message& message, c
     const Instant sent = sent_after(now, flow.spec, message);
     const std::optional<Serial> serial = windows_[number(message.flow)].find(message, contents, flow.spec, sent);
     if (!believe(flows_[number(message.flow)]->payloads, message.flow, contents, serial, sent)) return false;
+    Proof proof{.flow = message.flow, .next_serial = *serial, .sent_after = sent, .weak_hop = message.weak_hop};
+    if (message.weak_hop || message.kind == Kind::late_reading) listener_.on_proof(now, proof);
     if (message.kind == Kind::late_reading) {
-        // Between them, these say when it was sent. A slow flow would else be marked for what it might have lost.
-        listener_.on_proof(now, {.flow = message.flow, .next_serial = *serial, .sent_after = sent});
-        listener_.on_proof(now, {.flow = message.flow, .next_serial = *serial + 1, .sent_after = sent});
+        // Between them, the two say when it was sent. A slow flow would else be marked for what it might have lost.
+        ++proof.next_serial;
+        listener_.on_proof(now, proof);
         return true;
     }
     const Duration rounding = TimeLeft::step_at(life_of(message.kind, flow.spec)) + stamp_unit;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "punctual/core/bytes.hpp"
 #include "punctual/core/crypto.hpp"
@@ -45,6 +46,8 @@ struct Message {
     bool bundled = false;       ///< A receipt for several commands: see receipts.hpp.
     bool urgent = false;        ///< No hop waits for company for it, or for a command's receipt.
     bool brief = false;         ///< A reading with little of its serial.
+    /// A node on its way has found its own hop bad. Any relay may say so, since no promise can be gained by it.
+    std::optional<Address> weak_hop;
     FlowId flow{};
     Tag tag = 0;
     Serial serial = 0;  ///< Past the first hop, only the bits below `serial_span()`, unless `whole_serial`.

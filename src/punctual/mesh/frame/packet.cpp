@@ -30,6 +30,7 @@ struct Form {
     std::uint8_t q_class = 0;
     std::uint8_t length = usual_length;
     std::uint8_t high_flow = 0;
+    std::optional<Address> weak_hop;
 
     bool operator==(const Form&) const = default;
 };
@@ -40,23 +41,32 @@ Form form_of(const Message& message) {
             .length = static_cast<std::uint8_t>((message.payload.size() - 1) |
                                                 (message.whole_serial || message.bundled ? long_form : 0) |
                                                 (message.urgent ? urgent : 0)),
-            .high_flow = static_cast<std::uint8_t>(number(message.flow) >> low_flow_bits)};
+            .high_flow = static_cast<std::uint8_t>(number(message.flow) >> low_flow_bits),
+            .weak_hop = message.weak_hop};
 }
 
 void put_form(auto& out, Form form) {
     out.put(form.priority, 2);
     out.put(form.q_class, 2);
-    out.put_flag(form.length != usual_length);
-    if (form.length != usual_length) out.put(form.length, byte_bits);
+    const bool unusual = form.length != usual_length || form.weak_hop;
+    out.put_flag(unusual);
+    if (unusual) {
+        out.put(form.length, byte_bits);
+        out.put_flag(form.weak_hop.has_value());
+        if (form.weak_hop) out.put(number(*form.weak_hop), 16);
+    }
     out.put_flag(form.high_flow != 0);
     if (form.high_flow != 0) out.put(form.high_flow, 16 - low_flow_bits);
 }
 
 Form take_form(BitReader& in) {
-    return {.priority = in.take<std::uint8_t>(2),
-            .q_class = in.take<std::uint8_t>(2),
-            .length = in.take_flag() ? in.take_byte() : usual_length,
-            .high_flow = in.take<std::uint8_t>(in.take_flag() ? 16 - low_flow_bits : 0)};
+    Form form{.priority = in.take<std::uint8_t>(2), .q_class = in.take<std::uint8_t>(2)};
+    if (in.take_flag()) {
+        form.length = in.take_byte();
+        if (in.take_flag()) form.weak_hop = in.take<Address>(16);
+    }
+    form.high_flow = in.take<std::uint8_t>(in.take_flag() ? 16 - low_flow_bits : 0);
+    return form;
 }
 
 void put_message(auto& out, const Message& message, const Message* previous, Instant base) {
@@ -82,6 +92,7 @@ bool take_message(BitReader& in, Form form, Instant base, Message& message) {
     message.brief = usual || (message.kind == Kind::spare_reading && in.take_flag());
     message.priority = form.priority;
     message.q_class = form.q_class;
+    message.weak_hop = form.weak_hop;
     const bool is_long = (form.length & long_form) != 0;
     message.urgent = (form.length & urgent) != 0;
     message.whole_serial = is_long && message.goes_down();
@@ -174,6 +185,7 @@ void put_packet(auto& out, const Packet& packet, Instant base) {
     out.put(packet.clock, clock_bits - 1);
     if (!packet.short_counter) out.put(packet.counter >> byte_bits, 24);
     out.put(packet.expected_rank.value_or(packet.advert.rank), byte_bits);
+    out.put_flag(packet.only_way);
     if (packet.has_advert) put_path(out, packet.advert);
     if (packet.hello) put_hello(out, *packet.hello, packet.advert.pulse);
     if (!packet.offers.empty()) put_offers(out, packet);
@@ -224,6 +236,7 @@ bool decode(const Frame& frame, Instant base, Packet& packet) {
     packet.clock = static_cast<std::uint16_t>(clock_top << (clock_bits - 1) | in.take(clock_bits - 1));
     packet.counter = in.take<std::uint32_t>(packet.short_counter ? 0 : 24) << byte_bits | frame.sequence;
     packet.advert = {.rank = in.take_byte()};
+    packet.only_way = in.take_flag();
     if (packet.has_advert) take_path(in, packet.advert);
     packet.hello.reset();
     if (has_hello) packet.hello = take_hello(in, packet.advert.pulse);

@@ -94,6 +94,7 @@ struct Packet {
     bool returned = false;      ///< Its commands are going back up from a dead end.
     /// Only the sequence number of `counter` is on the air. The receiver has the rest from the sender's last frame.
     bool short_counter = false;
+    bool only_way = false;  ///< The sender has no sound link but this for what the frame holds.
     /// With commands, in place of the sender's own rank: what it takes the receiver's way to the first one's valve to
     /// cost. If they are `returned`, why: one of the three below.
     std::optional<Rank> expected_rank;

@@ -92,7 +92,7 @@ private:
     bool announced_ = false;
     Rank announced_rank_ = no_rank;
     GatewayName gateway_ = 0;  ///< The one that the rank led to at the last `refresh`.
-    Instant attached_at_;       ///< When the node last had a route, or started.
+    Instant attached_at_;      ///< When the node last had a route, or started.
     Unrest unrest_;
     Pleas pleas_;
     Earshot earshot_;

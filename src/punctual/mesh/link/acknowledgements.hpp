@@ -5,7 +5,7 @@
 
 namespace punctual::mesh {
 
-/// Decides what a node's acknowledgements say. One with state takes 864 us of air and a bare one 352, so a node that
+/// Decides what a node's acknowledgements say. One with state takes 928 us of air and a bare one 352, so a node that
 /// hears many frames sends its state only part of the time: its children still hear it many times a second.
 class Acknowledgements {
 public:

@@ -146,10 +146,12 @@ std::optional<Advert> FrameGuard::open_ack(Instant now, Address sender, const Li
     if (second < expected - 1 || reader.take_uint(ack_tag_bytes) != ack_tag(sender, lifetime.epoch, second, state)) {
         return std::nullopt;
     }
-    return Advert{.rank = body[0],
-                  .hops = static_cast<std::uint8_t>(body[1] >> 2),
-                  .state = {body[2], body[3], body[4]},
-                  .pulse = {static_cast<GatewayName>(ByteReader(state.last(gateway_name_bytes)).take_uint(gateway_name_bytes)), body[5]}};
+    return Advert{
+        .rank = body[0],
+        .hops = static_cast<std::uint8_t>(body[1] >> 2),
+        .state = {body[2], body[3], body[4]},
+        .pulse = {static_cast<GatewayName>(ByteReader(state.last(gateway_name_bytes)).take_uint(gateway_name_bytes)),
+                  body[5]}};
 }
 
 }  // namespace punctual::mesh
