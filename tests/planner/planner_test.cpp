@@ -3,8 +3,10 @@
 #include <nlohmann/json.hpp>
 
 #include "punctual/planner/excerpt.hpp"
+#include "punctual/planner/offers.hpp"
 #include "punctual/planner/plan_text.hpp"
 #include "punctual/sim/plant_builder.hpp"
+#include "punctual/sim/simulation.hpp"
 
 namespace punctual::planner {
 namespace {
@@ -43,12 +45,42 @@ TEST(Planner, TellsQuietFromWhatHappensInAnAlarmLateInTheScenario) {
     const Plant plant = small_plant();
     const Scenario scenario{.duration = 2000s,
                             .events = {{1200s, 60s, event::Alarm{{0}, 50ms}}, {1205s, {}, event::Obstruct{{2}, 120}}}};
-    const Plan plan = make_plan(plant, scenario, {});
+    const Plan plan = make_plan(plant, scenario, {.watch = 15s});
 
     EXPECT_EQ(plan.watched_from, 1200s);
     EXPECT_TRUE(plan.trials.at(0).admitted[0]);
     EXPECT_FALSE(plan.trials.at(1).admitted[0]);
     EXPECT_FALSE(plan.offers[0]);
+}
+
+TEST(Planner, AgreesWithSimOnAFaultLateInTheAlarmAndDoesNotSendAnyoneToCheckAnInstrument) {
+    const Plant plant = small_plant();
+    const Scenario scenario{
+        .duration = 200s,
+        .score_from = 70s,
+        .score_until = 150s,
+        .events = {
+            {70s, {}, event::Alarm{{0}, 50ms}}, {130s, {}, event::PowerOff{{2}}}, {160s, {}, event::PowerOff{{0}}}}};
+    const Plan plan = make_plan(plant, scenario, {});
+    const report::Findings simulated = *sim::Simulation(plant, scenario).finish().findings;
+
+    EXPECT_FALSE(plan.trials.at(1).admitted[0]);
+    for (std::size_t i = 0; i < simulated.flows.size(); ++i) {
+        EXPECT_EQ(plan.trials[1].admitted[i], simulated.flows[i].held);
+        EXPECT_EQ(plan.trials[1].findings.flows[i].counts.sent, simulated.flows[i].counts.sent);
+    }
+    const std::string text = plan_text(plant, plan, {});
+    EXPECT_THAT(text, testing::HasSubstr("the scenario stops " + plant.directory.devices[2].name));
+    EXPECT_THAT(text, testing::HasSubstr("out of the mesh's reach"));
+    EXPECT_THAT(text, testing::HasSubstr("played no part: 1"));
+    EXPECT_THAT(text + plan_json(plant, plan, {}), testing::Not(testing::ContainsRegex("check|power")));
+}
+
+TEST(Offers, NoDeadlineIsRaisedBeyondTheLifeOfAMessage) {
+    using testing::ElementsAre;
+    EXPECT_THAT(terms_to_try({.deadline = 2s, .q = 0.95}, {}), ElementsAre(Terms{3s, 0.95}, Terms{4s, 0.9}));
+    EXPECT_THAT(terms_to_try({.deadline = 4s, .q = 0.95}, {}), ElementsAre(Terms{4s, 0.9}, Terms{4s, 0.8}));
+    EXPECT_THAT(terms_to_try({.deadline = 9s, .q = 0.95}, {}), ElementsAre(Terms{9s, 0.9}, Terms{9s, 0.8}));
 }
 
 TEST(Excerpt, KeepsEventsInStepWithTheWatchedSeconds) {

@@ -2,15 +2,15 @@
 
 #include <algorithm>
 
-#include "punctual/plant/limits.hpp"
+#include "punctual/mesh/frame/message.hpp"
 
 namespace punctual::planner {
 namespace {
 
-/// Up to a figure that an engineer would write.
-Duration round_deadline(Duration least) {
+/// Up to a figure that an engineer would write. No message lives beyond `longest_life`, so more gains nothing.
+Duration longer_deadline(const FlowSpec& flow, Duration least) {
     const Duration step = least <= 200ms ? 10ms : least <= 1s ? 50ms : 500ms;
-    return std::min((least + step - 1us) / step * step, from_ms(limits::deadline_ms.most));
+    return std::max(flow.deadline, std::min((least + step - 1us) / step * step, mesh::longest_life));
 }
 
 double next_lower(double q) {
@@ -26,9 +26,10 @@ std::array<Terms, offer_steps> terms_to_try(const FlowSpec& flow, const report::
     // More time is no help to a flow whose window is too small to see an outage out.
     const bool short_of_budget = found.mark && found.mark->cause == "budget_spent" && found.counts.promised == 0;
     const Duration needed = std::max(flow.deadline, bound);
-    const Terms nearest =
-        short_of_budget ? Terms{flow.deadline, next_lower(flow.q)} : Terms{round_deadline(scaled(needed, 1.5)), flow.q};
-    return {nearest, Terms{round_deadline(4 * needed), next_lower(nearest.q)}};
+    const Terms nearest = short_of_budget || flow.deadline >= mesh::longest_life
+                              ? Terms{flow.deadline, next_lower(flow.q)}
+                              : Terms{longer_deadline(flow, scaled(needed, 1.5)), flow.q};
+    return {nearest, Terms{longer_deadline(flow, 4 * needed), next_lower(nearest.q)}};
 }
 
 }  // namespace punctual::planner

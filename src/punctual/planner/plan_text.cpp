@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "punctual/planner/advice.hpp"
 #include "punctual/record/names.hpp"
 #include "punctual/report/cause_titles.hpp"
 #include "punctual/report/summary.hpp"
@@ -26,15 +27,23 @@ std::size_t count_admitted(const Trial& trial) {
     return static_cast<std::size_t>(std::ranges::count(trial.admitted, true));
 }
 
-Json outcome_json(const Trial& trial, std::size_t flow, const Names& names) {
+std::string reason_of(const Plant& plant, const Trial& trial, std::size_t flow) {
+    return planning_reason(plant, trial.scenario, plant.directory.flows[flow].spec,
+                           obstacle(trial.findings.flows[flow]));
+}
+
+double watched_s(const Trial& trial) { return to_seconds(trial.scenario.score_until - trial.scenario.score_from); }
+
+Json outcome_json(const Plant& plant, const Trial& trial, std::size_t flow, const Names& names) {
     const report::FlowFindings& found = trial.findings.flows[flow];
     Json outcome{{"admitted", trial.admitted[flow]},
                  {"hops", found.hops > 0 ? Json(found.hops) : Json()},
                  {"bound_ms", found.path && found.path->bound ? Json(to_ms(*found.path->bound)) : Json()}};
     if (trial.admitted[flow]) return outcome;
     const report::Change& why = obstacle(found);
-    outcome.update(
-        {{"cause", cause_of(why)}, {"blame", why.blame ? Json(names.of(why.blame)) : Json()}, {"reason", why.reason}});
+    outcome.update({{"cause", cause_of(why)},
+                    {"blame", why.blame ? Json(names.of(why.blame)) : Json()},
+                    {"reason", reason_of(plant, trial, flow)}});
     return outcome;
 }
 
@@ -54,7 +63,7 @@ std::string trial_text(const Plant& plant, const Plan& plan, const Trial& trial)
             text += fmt::format(
                 "  {} {} {}\n      {}\n", flow.name, terms_text(flow.spec.deadline, flow.spec.q),
                 offer ? "could have " + terms_text(offer->deadline, offer->q) : "and no weaker terms were found",
-                obstacle(trial.findings.flows[i]).reason);
+                reason_of(plant, trial, i));
         }
     }
     return text;
@@ -68,7 +77,7 @@ std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& o
                 {"plant", plant.name},
                 {"router", options.router},
                 {"seed", options.seed},
-                {"watched_s", to_seconds(options.watch)}};
+                {"watched_s", watched_s(plan.trials.front())}};
     for (const Trial& trial : plan.trials) {
         result[trial.name] = {{"admitted", count_admitted(trial)},
                               {"not_admitted", trial.admitted.size() - count_admitted(trial)},
@@ -76,12 +85,16 @@ std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& o
                               {"loops_held", trial.findings.loops_held},
                               {"promises_kept", trial.findings.breaches.empty()}};
     }
-    if (plan.trials.size() > 1) result["scenario"]["watched_from_s"] = to_seconds(plan.watched_from);
+    if (plan.trials.size() > 1) {
+        result["scenario"].update({{"watched_from_s", to_seconds(plan.watched_from)},
+                                   {"watched_s", watched_s(plan.trials.back())},
+                                   {"later_events", plan.later_events}});
+    }
     Json& flows = result["flows"] = Json::array();
     for (std::size_t i = 0; i < plant.directory.flows.size(); ++i) {
         const FlowEntry& flow = plant.directory.flows[i];
         Json row{{"flow", flow.name}, {"deadline_ms", to_ms(flow.spec.deadline)}, {"q", flow.spec.q}};
-        for (const Trial& trial : plan.trials) row[trial.name] = outcome_json(trial, i, names);
+        for (const Trial& trial : plan.trials) row[trial.name] = outcome_json(plant, trial, i, names);
         const auto& offer = plan.offers[i];
         row["offer"] = offer ? Json{{"deadline_ms", to_ms(offer->deadline)}, {"q", offer->q}} : Json();
         flows.push_back(std::move(row));
@@ -90,18 +103,21 @@ std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& o
 }
 
 std::string plan_text(const Plant& plant, const Plan& plan, const PlanOptions& options) {
-    std::string text = fmt::format("{}: router {}, seed {}, each case watched for {:g} s\n", plant.name, options.router,
-                                   options.seed, to_seconds(options.watch));
+    std::string text = fmt::format("{}: router {}, seed {}\n", plant.name, options.router, options.seed);
     for (const Trial& trial : plan.trials) text += trial_text(plant, plan, trial);
     text += '\n';
     for (const Trial& trial : plan.trials) {
         const bool quiet = &trial == &plan.trials.front();
         text += fmt::format(
             "{}: {} of {} flows admitted, {} of {} loops whole{}\n",
-            quiet ? "Quiet" : fmt::format("Scenario from {:g} s", to_seconds(plan.watched_from)), count_admitted(trial),
-            trial.admitted.size(), trial.findings.loops_held, trial.findings.loops,
+            quiet ? "Quiet"
+                  : fmt::format("Scenario from {:g} to {:g} s", to_seconds(plan.watched_from),
+                                to_seconds(plan.watched_from) + watched_s(trial)),
+            count_admitted(trial), trial.admitted.size(), trial.findings.loops_held, trial.findings.loops,
             trial.findings.breaches.empty() ? "" : "; a promise was BROKEN, and `punctual sim` tells which");
     }
+    if (plan.later_events > 0)
+        text += fmt::format("Events that begin later, and so played no part: {}\n", plan.later_events);
     if (const auto offers = std::ranges::count_if(plan.offers, [](const auto& offer) { return offer.has_value(); })) {
         text +=
             fmt::format("{} of the others were admitted on the weaker terms shown, in a run of their own\n", offers);

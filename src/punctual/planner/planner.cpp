@@ -16,7 +16,7 @@ constexpr Duration full_settling = 60s;
 constexpr Duration brief_settling = 25s;
 
 Trial run_trial(const std::string& name, const Plant& plant, const Scenario& scenario, const std::string& router) {
-    Trial trial{name, *sim::Simulation(plant, scenario, {.router = router}).finish().findings};
+    Trial trial{name, scenario, *sim::Simulation(plant, scenario, {.router = router}).finish().findings};
     for (std::size_t i = 0; i < trial.findings.flows.size(); ++i) {
         const report::FlowFindings& found = trial.findings.flows[i];
         // A flow that opens or closes while it is watched can't be admitted throughout.
@@ -58,7 +58,8 @@ void find_offers(Plan& plan, const Plant& plant, const Scenario& scenario, const
         const Trial trial = runs[step].get();
         for (const std::size_t i : asking) {
             const FlowSpec& spec = steps[step].directory.flows[i].spec;
-            if (trial.admitted[i] && !plan.offers[i]) plan.offers[i] = Terms{spec.deadline, spec.q};
+            const bool weaker = spec != plant.directory.flows[i].spec;
+            if (trial.admitted[i] && weaker && !plan.offers[i]) plan.offers[i] = Terms{spec.deadline, spec.q};
         }
     }
 }
@@ -68,18 +69,24 @@ void find_offers(Plan& plan, const Plant& plant, const Scenario& scenario, const
 Plan make_plan(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options) {
     const Scenario quiet;
     const Scenario& hardest = scenario ? *scenario : quiet;
-    Plan plan{.offers = std::vector<std::optional<Terms>>(plant.directory.flows.size()),
-              .watched_from = moment_of_interest(hardest)};
-    const auto watched = [&](const Scenario& whole, Duration settling) {
-        Scenario part = excerpt(whole, plan.watched_from, options.watch, settling);
+    const bool as_scored = scenario && !options.watch;
+    const Duration briefly = options.watch.value_or(quiet_watch);
+    const Duration from = as_scored ? hardest.score_from : moment_of_interest(hardest);
+    const Duration length = as_scored ? hardest.score_until - from : briefly;
+    Plan plan{.offers = std::vector<std::optional<Terms>>(plant.directory.flows.size()), .watched_from = from};
+    for (const Event& event : hardest.events) plan.later_events += event.at >= from + length ? 1 : 0;
+    const auto watched = [&](const Scenario& whole, Duration watch, Duration settling) {
+        Scenario part = excerpt(whole, from, watch, settling);
         part.seed = options.seed;
         return part;
     };
     std::vector<std::future<Trial>> runs;
-    runs.push_back(start_trial("quiet", plant, watched(quiet, full_settling), options.router));
-    if (scenario) runs.push_back(start_trial("scenario", plant, watched(*scenario, full_settling), options.router));
+    runs.push_back(start_trial("quiet", plant, watched(quiet, briefly, full_settling), options.router));
+    // With all the time before its scored seconds, this is the very run that `sim` makes.
+    const Duration settling = as_scored ? std::max(from, full_settling) : full_settling;
+    if (scenario) runs.push_back(start_trial("scenario", plant, watched(*scenario, length, settling), options.router));
     for (auto& run : runs) plan.trials.push_back(run.get());
-    find_offers(plan, plant, watched(hardest, brief_settling), options.router);
+    find_offers(plan, plant, watched(hardest, length, brief_settling), options.router);
     return plan;
 }
 

@@ -10,10 +10,14 @@
 
 namespace punctual::planner {
 
+inline constexpr Duration quiet_watch = 15s;
+
 struct PlanOptions {
     std::string router{router_names().front()};
     std::uint64_t seed = 1;
-    Duration watch = 15s;  ///< How long a flow must stay admitted.
+    /// How long a flow must stay admitted. Without it, `quiet_watch` when quiet, and all of a scenario's scored
+    /// seconds.
+    std::optional<Duration> watch;
 };
 
 /// A pair <D, q>.
@@ -26,7 +30,8 @@ struct Terms {
 
 /// One simulated run of the plant.
 struct Trial {
-    std::string name;  ///< "quiet" or "scenario".
+    std::string name;   ///< "quiet" or "scenario".
+    Scenario scenario;  ///< As it was run.
     report::Findings findings;
     std::vector<bool> admitted;  ///< For each flow: it was admitted for as long as it was watched.
 };
@@ -37,6 +42,7 @@ struct Plan {
     std::vector<std::optional<Terms>> offers;
     /// Where the watched seconds begin in the scenario as it was given.
     Duration watched_from{};
+    std::size_t later_events = 0;  ///< The scenario's events that begin after the watched seconds.
 };
 
 /// Runs the real protocol in the simulator, two runs at a time.
