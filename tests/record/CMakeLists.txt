@@ -1,1 +1,2 @@
 punctual_tests(record punctual_record)
+punctual_python_tests(record)

@@ -11,27 +11,37 @@
 namespace punctual::cli {
 namespace {
 
-void print(bool json, UtcTime time, const std::string& flow, const std::string& words,
+void print(bool json, UtcTime time, const std::string& subject, const std::string& words,
            const nlohmann::ordered_json& fields) {
     if (json) {
-        nlohmann::ordered_json line{{"time", to_text(time)}, {"flow", flow}};
+        nlohmann::ordered_json line{{"time", to_text(time)}, {"flow", subject}};
         line.update(fields);
         fmt::print("{}\n", line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
     } else {
-        fmt::print("{}  {:<14} {}\n", to_text(time), flow, words);
+        fmt::print("{}  {:<14} {}\n", to_text(time), subject, words);
     }
     std::fflush(stdout);
+}
+
+std::string state_words(std::string_view state, const std::string& reason) {
+    return fmt::format("is {}{}{}", state, reason.empty() ? "" : ": ", reason);
 }
 
 }  // namespace
 
 EventPrinter::EventPrinter(ControlPort& port, Style style) : style_(style) {
     on_directory(port.directory());
+    for (const GatewayStatus& gateway : port.gateways()) {
+        if (gateway.state != GatewayState::unknown) on_gateway(gateway);
+    }
     port.subscribe(*this);
 }
 
 void EventPrinter::on_directory(const Directory& directory) {
     for (const FlowEntry& flow : directory.flows) flows_[flow.spec.id].name = flow.name;
+    for (const DeviceEntry& device : directory.devices) {
+        if (device.role == Role::gateway) gateways_[device.address] = device.name;
+    }
 }
 
 void EventPrinter::on_reading(const Reading& reading) {
@@ -52,9 +62,18 @@ void EventPrinter::on_reading(const Reading& reading) {
 
 void EventPrinter::on_status(const FlowStatus& status) {
     flows_.at(status.flow).state = status.state;
-    print(style_.json, net::utc_now(), flows_.at(status.flow).name,
-          fmt::format("is {}{}{}", name(status.state), status.reason.empty() ? "" : ": ", status.reason),
+    print(style_.json, net::utc_now(), flows_.at(status.flow).name, state_words(name(status.state), status.reason),
           {{"event", "status"}, {"state", name(status.state)}, {"reason", status.reason}});
+}
+
+void EventPrinter::on_gateway(const GatewayStatus& status) {
+    const std::string& gateway = gateways_.at(status.gateway);
+    print(style_.json, net::utc_now(), gateway, state_words(name(status.state), status.reason),
+          {{"flow", nullptr},
+           {"event", "gateway"},
+           {"gateway", gateway},
+           {"state", name(status.state)},
+           {"reason", status.reason}});
 }
 
 void EventPrinter::on_charge(FlowId flow, bool in_charge) {

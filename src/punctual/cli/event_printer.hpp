@@ -18,6 +18,7 @@ public:
 
     void on_reading(const Reading& reading) override;
     void on_status(const FlowStatus& status) override;
+    void on_gateway(const GatewayStatus& status) override;
     void on_charge(FlowId flow, bool in_charge) override;
     void on_directory(const Directory& directory) override;
 
@@ -30,6 +31,7 @@ private:
 
     Style style_;
     std::map<FlowId, Known> flows_;
+    std::map<Address, std::string> gateways_;
 };
 
 }  // namespace punctual::cli

@@ -32,8 +32,8 @@ FlowChoice::FlowChoice(const Directory& directory, const std::vector<std::string
 }
 
 bool FlowChoice::has(const FlowEntry& flow) const {
-    return (flows_.empty() && loops_.empty() && devices_.empty()) || flows_.contains(flow.spec.id) ||
-           devices_.contains(flow.spec.device) || loops_.contains(folded(flow.loop));
+    return has_all() || flows_.contains(flow.spec.id) || devices_.contains(flow.spec.device) ||
+           loops_.contains(folded(flow.loop));
 }
 
 }  // namespace punctual::cli

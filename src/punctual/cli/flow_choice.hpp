@@ -16,8 +16,11 @@ public:
 
     /// Also right for a flow that has joined the plant since.
     [[nodiscard]] bool has(const FlowEntry& flow) const;
+    [[nodiscard]] bool has(const DeviceEntry& device) const { return has_all() || devices_.contains(device.address); }
 
 private:
+    [[nodiscard]] bool has_all() const { return flows_.empty() && loops_.empty() && devices_.empty(); }
+
     std::set<FlowId> flows_;
     std::set<std::string> loops_;
     std::set<Address> devices_;

@@ -51,7 +51,7 @@ public:
         arguments.add("--from", from_, "A UTC time such as 2027-01-05T11:25, or an age such as 10m").called("TIME");
         arguments.add("--to", to_, "Likewise; not included").called("TIME");
         arguments.add("--kind", kind_, "Default: a sensor's readings, and a valve's commands")
-            .one_of({"readings", "receipts", "commands", "status"});
+            .one_of({"readings", "receipts", "commands", "status", "gateways"});
         arguments.flag("--json", json_, "Print a JSON object on each line, not CSV");
         arguments.footer(
             "Example, for every mark of the night in order of time: punctual history --kind status --from 12h\n"
@@ -77,7 +77,7 @@ public:
             query.flow = flow.spec.id;
             query.kind = kind_of(flow);
             const std::string doubt = read_all(loop, plant, query, [&](const HistoryRow& row) {
-                if (row.kind != RowKind::status) return table.print(flow.name, row);
+                if (row.kind != RowKind::status && row.kind != RowKind::gateway) return table.print(flow.name, row);
                 if (changes.size() == most_changes)
                     throw BadInput(fmt::format("there are over {} changes of status: ask for less", most_changes));
                 changes.emplace_back(row, &flow);
@@ -96,6 +96,7 @@ private:
     [[nodiscard]] std::vector<FlowEntry> chosen_in(const Directory& directory) const {
         const FlowChoice choice(directory, plant_.words());
         std::vector<FlowEntry> flows;
+        if (kind_ == "gateways") return gateways_in(directory, choice);
         std::ranges::copy_if(directory.flows, std::back_inserter(flows), [&](const FlowEntry& flow) {
             const bool sensor = flow.spec.direction == Direction::up;
             return choice.has(flow) && (!kind_ || kind_ == "status" || (kind_ == "readings") == sensor);
@@ -104,7 +105,19 @@ private:
         return flows;
     }
 
+    /// History keeps a gateway's rows under its address, as if that were a flow's number.
+    static std::vector<FlowEntry> gateways_in(const Directory& directory, const FlowChoice& choice) {
+        std::vector<FlowEntry> gateways;
+        for (const DeviceEntry& device : directory.devices) {
+            if (device.role == Role::gateway && choice.has(device))
+                gateways.push_back({.name = device.name, .spec = {.id = FlowId{number(device.address)}}});
+        }
+        if (gateways.empty()) throw BadInput("nothing that is named is a gateway");
+        return gateways;
+    }
+
     [[nodiscard]] RowKind kind_of(const FlowEntry& flow) const {
+        if (kind_ == "gateways") return RowKind::gateway;
         if (kind_ == "status") return RowKind::status;
         return flow.spec.direction == Direction::down && kind_ != "receipts" ? RowKind::command : RowKind::arrival;
     }

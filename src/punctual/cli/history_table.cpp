@@ -6,6 +6,7 @@
 
 #include "punctual/cli/time_text.hpp"
 #include "punctual/client/value.hpp"
+#include "punctual/controller/gateway_status.hpp"
 #include "punctual/controller/status.hpp"
 #include "punctual/record/csv_file.hpp"
 
@@ -15,6 +16,12 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 Json fields_of(const std::string& flow, const HistoryRow& row) {
+    if (row.kind == RowKind::gateway) {
+        return {{"time", to_text(row.at)},
+                {"gateway", flow},
+                {"state", name(static_cast<GatewayState>(row.code))},
+                {"reason", row.text}};
+    }
     Json fields{{"time", to_text(row.at)}, {"flow", flow}, {"uncertainty_ms", to_ms(row.uncertainty)}};
     if (row.kind == RowKind::status) {
         fields.update({{"state", name(static_cast<FlowState>(row.code))}, {"reason", row.text}});

@@ -3,6 +3,7 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/record/record_folder.hpp"
+#include "punctual/record/terms.hpp"
 #include "punctual/report/recorder.hpp"
 
 namespace punctual::cli {
@@ -15,11 +16,13 @@ public:
         arguments.add("SCENARIO", scenario_file_, "The scenario that was run").required();
         arguments.add("RECORD", record_, "The folder that --record wrote").required();
         declare_json(arguments, json_);
-        arguments.footer("Reads the record's rows alone, so drops and air figures are empty. It changes no file.");
+        arguments.footer(
+            "Reads the record's rows alone, so drops and air figures are empty. It changes no file.\n"
+            "Flows are held to the terms that they had in the record, whatever the plant says now.");
     }
 
     ExitStatus run() override {
-        const Plant plant = plant_.load();
+        const Plant plant = recorded_plant(record_, plant_.load());
         const Scenario scenario = load_scenario(scenario_file_, plant);
         Recorder recorder(plant, scenario, std::nullopt);
         read_record(record_, plant.directory, recorder);

@@ -111,6 +111,8 @@ Instant ControllerClient::now() const {
 
 const Directory& ControllerClient::directory() const { return parts_->controller.directory(); }
 FlowStatus ControllerClient::status(FlowId flow) const { return parts_->controller.status(flow); }
+
+std::vector<GatewayStatus> ControllerClient::gateways() const { return parts_->controller.gateways(); }
 void ControllerClient::subscribe(ControlListener& listener) { parts_->controller.subscribe(listener); }
 
 void ControllerClient::open(FlowId flow) {

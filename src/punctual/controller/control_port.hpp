@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "punctual/controller/gateway_status.hpp"
 #include "punctual/controller/history.hpp"
 #include "punctual/controller/status.hpp"
 #include "punctual/core/bytes.hpp"
@@ -43,6 +44,8 @@ public:
     virtual void on_reading(const Reading& /*reading*/) {}
     /// The flow's state, or the cause of its mark, changed at `status.since`.
     virtual void on_status(const FlowStatus& /*status*/) {}
+    /// A gateway's state changed at `status.since`.
+    virtual void on_gateway(const GatewayStatus& /*status*/) {}
     /// Once for each command, at the latest when D + 1 s has passed, and never from inside the `send` that made it.
     virtual void on_command_result(const CommandResult& /*result*/) {}
     /// This controller has taken a valve over, or has been fenced from it.
@@ -58,6 +61,8 @@ public:
     [[nodiscard]] virtual Instant now() const = 0;
     [[nodiscard]] virtual const Directory& directory() const = 0;
     [[nodiscard]] virtual FlowStatus status(FlowId flow) const = 0;
+    /// Each gateway of the directory, in its order.
+    [[nodiscard]] virtual std::vector<GatewayStatus> gateways() const = 0;
     /// The listener must outlive the port. There may be several.
     virtual void subscribe(ControlListener& listener) = 0;
 

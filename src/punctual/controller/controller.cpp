@@ -53,6 +53,8 @@ const Directory& Controller::directory() const { return logic_->directory; }
 
 FlowStatus Controller::status(FlowId flow) const { return logic_->flow(flow).status(); }
 
+std::vector<GatewayStatus> Controller::gateways() const { return logic_->around.gateway_states.all(); }
+
 void Controller::subscribe(ControlListener& listener) { logic_->listeners.push_back(&listener); }
 
 void Controller::open(FlowId flow) {

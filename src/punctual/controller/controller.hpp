@@ -56,6 +56,7 @@ public:
     [[nodiscard]] Instant now() const override;
     [[nodiscard]] const Directory& directory() const override;
     [[nodiscard]] FlowStatus status(FlowId flow) const override;
+    [[nodiscard]] std::vector<GatewayStatus> gateways() const override;
     void subscribe(ControlListener& listener) override;
     void open(FlowId flow) override;
     void close(FlowId flow) override;

@@ -31,6 +31,7 @@ Controller::Logic::Logic(Instant now, const ControllerConfig& config, const Dire
       history(around.gateways, directory),
       next_beat_(now + beat_period) {
     flows.set_directory(directory);
+    around.gateway_states.set_directory(now, directory);
 }
 
 void Controller::Logic::advance(Instant now) {
@@ -123,6 +124,7 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::DirectoryUpdat
     directory = update.directory;
     if (proposed_ && proposed_->directory.version <= directory.version) proposed_.reset();
     flows.set_directory(directory);
+    around.gateway_states.set_directory(around.now, directory);
     around.notices.emplace_back(control::DirectoryChange{});
 }
 
@@ -155,6 +157,10 @@ void Controller::Logic::review_gateways() {
 void Controller::Logic::beat() {
     next_beat_ = around.now + beat_period;
     around.gateways.beat(around.now);
+    for (GatewayStatus& change : around.gateway_states.beat(around.now, around.gateways)) {
+        around.note(control::history_row(change, around.time_of_day(change.since)));
+        around.notices.emplace_back(std::move(change));
+    }
     review_gateways();
     history.poll(around.now);
     if (proposed_) around.gateways.send(around.gateways.choose(around.now, 1), *proposed_);
@@ -247,6 +253,8 @@ bool Controller::Logic::tell(ControlListener& listener, control::Notice& notice)
         listener.on_command_result(*result);
     } else if (const auto* status = std::get_if<FlowStatus>(&notice)) {
         listener.on_status(*status);
+    } else if (const auto* gateway = std::get_if<GatewayStatus>(&notice)) {
+        listener.on_gateway(*gateway);
     } else if (const auto* change = std::get_if<control::ChargeChange>(&notice)) {
         listener.on_charge(change->flow, change->in_charge);
     } else {

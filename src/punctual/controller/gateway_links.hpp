@@ -19,6 +19,7 @@ struct GatewayLink {
     bool ready = false;
     bool gave_checkpoints = false;
     std::string trouble;
+    wire::DiskReport disk;
 
     /// The link has worked both ways within the last second.
     [[nodiscard]] bool answering(Instant now) const { return clock.answered().value_or(long_ago) + 1s > now; }

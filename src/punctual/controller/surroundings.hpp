@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "punctual/controller/controller.hpp"
+#include "punctual/controller/explain/gateway_watch.hpp"
 #include "punctual/controller/explain/roster.hpp"
 #include "punctual/controller/history/note_writer.hpp"
 #include "punctual/controller/miss_rate.hpp"
@@ -25,7 +26,7 @@ struct DueReading {
 };
 
 /// Waits until the controller's state is whole again, since a listener may call back.
-using Notice = std::variant<DueReading, FlowStatus, CommandResult, ChargeChange, DirectoryChange>;
+using Notice = std::variant<DueReading, FlowStatus, GatewayStatus, CommandResult, ChargeChange, DirectoryChange>;
 
 /// What all the flows of one controller share.
 struct Surroundings {
@@ -46,12 +47,15 @@ struct Surroundings {
         Instant heard = long_ago;
     } other;
     Roster roster;
+    GatewayWatch gateway_states;
     ClassTallies classes;
     NoteWriter notes;
     std::vector<Notice> notices;
     /// The flows whose checkpoints are out of date, once each.
     std::vector<FlowId> unsaved;
 
+    /// Only the keeper writes to the history, but this controller may be about to become it.
+    void note(wire::HistoryRow row) { keeper ? notes.add(std::move(row)) : notes.set_aside(std::move(row)); }
     [[nodiscard]] bool observer() const { return config.role == ControllerRole::observer; }
     [[nodiscard]] UtcTime time_of_day(Instant at) const { return UtcTime{at.time_since_epoch() + day_offset}; }
 };

@@ -97,6 +97,7 @@ void BatchLog::flush(Instant now) {
 
 void BatchLog::on_written(Instant now, const std::optional<std::string>& error) {
     last_write_took_ = now - writing_since_.value();
+    mean_write_ += (last_write_took_ - mean_write_) / 8;
     last_write_ended_ = now;
     writing_since_.reset();
     error_ = error;
@@ -232,6 +233,11 @@ std::vector<BatchLog::Extent> BatchLog::overlapping(wire::TimeSpan span) const {
 std::optional<UtcTime> BatchLog::newest_time() const {
     const UtcTime newest = std::max(open_.latest(), index_.newest() != nullptr ? index_.newest()->latest() : UtcTime{});
     return newest == UtcTime{} ? std::nullopt : std::optional(newest);
+}
+
+Duration BatchLog::sync_time(Instant now) const {
+    const Duration under_way = writing_since_ ? now - *writing_since_ : 0us;
+    return under_way > slow_sync ? std::max(under_way, mean_write_) : mean_write_;
 }
 
 wire::DiskHealth BatchLog::health(Instant now) const {

@@ -60,6 +60,8 @@ public:
     [[nodiscard]] std::optional<UtcTime> newest_time() const;
     [[nodiscard]] std::size_t waiting_bytes() const { return next_.entry.size(); }
     [[nodiscard]] wire::DiskHealth health(Instant now) const;
+    /// The mean of the last few syncs, or the age of one under way that has stalled.
+    [[nodiscard]] Duration sync_time(Instant now) const;
     [[nodiscard]] const std::optional<std::string>& error() const { return error_; }
 
 private:
@@ -103,6 +105,7 @@ private:
     std::optional<Instant> writing_since_;
     Instant last_write_ended_;
     Duration last_write_took_{};
+    Duration mean_write_{};
     std::optional<std::string> error_;
 
     std::deque<Read> reads_;

@@ -29,16 +29,16 @@ public:
         return found == devices_.end() ? std::nullopt : std::optional{found->second};
     }
     template <class Number>
-    static Number whole(const std::string& text) {
+    static Number number(const std::string& text) {
         Number value{};
         const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
         if (error != std::errc{} || *end != '\0')
-            throw BadInput(fmt::format("{:?} is not a whole number in range", text));
+            throw BadInput(fmt::format("{:?} is not a {}number in range", text, std::integral<Number> ? "whole " : ""));
         return value;
     }
-    static TrueTime time(const std::string& text) { return TrueTime{Duration{whole<std::int64_t>(text)}}; }
+    static TrueTime time(const std::string& text) { return TrueTime{Duration{number<std::int64_t>(text)}}; }
     static std::optional<Duration> bound(const std::string& text) {
-        return text.empty() ? std::nullopt : std::optional{Duration{whole<std::int64_t>(text)}};
+        return text.empty() ? std::nullopt : std::optional{Duration{number<std::int64_t>(text)}};
     }
     static Payload payload(const std::string& text) {
         if (text.size() % 2 != 0 || text.size() > 2 * max_payload_bytes ||

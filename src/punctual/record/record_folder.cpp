@@ -52,7 +52,8 @@ RecordWriter::RecordWriter(const fs::path& folder, const Directory& directory)
                  {folder / stage_files[1], message_header},
                  {folder / stage_files[2], message_header}}},
       statuses_(folder / "status.csv", "flow,t_us,state,reason,cause,blame"),
-      paths_(folder / "paths.csv", "flow,t_us,bound_us,chebyshev_us,hops,via,budget_left") {
+      paths_(folder / "paths.csv", "flow,t_us,bound_us,chebyshev_us,hops,via,budget_left"),
+      gateways_(folder / "gateways.csv", "gateway,t_us,state,reason") {
     for (const DeviceEntry& device : directory.devices) {
         if (device.role == Role::gateway)
             disks_.try_emplace(device.address, disk_file(folder, device.name), "flow,payload");
@@ -78,10 +79,16 @@ void RecordWriter::add(const StoredRow& row) {
     disks_.at(row.gateway).row("{},{}\n", csv_field(names_.of(row.flow)), Hex(row.payload).text());
 }
 
+void RecordWriter::add_gateway(const GatewayRow& row) {
+    gateways_.row("{},{},{},{}\n", csv_field(names_.of(row.gateway)), in_us(row.at), csv_field(row.state),
+                  csv_field(row.reason));
+}
+
 void RecordWriter::flush() {
     for (CsvWriter& file : messages_) file.flush();
     statuses_.flush();
     paths_.flush();
+    gateways_.flush();
     for (auto& [gateway, file] : disks_) file.flush();
 }
 
@@ -99,14 +106,27 @@ void read_application_rows(const fs::path& folder, const Directory& directory, R
     if (const fs::path paths = folder / "paths.csv"; fs::exists(paths)) {
         read_csv(paths, {"flow", "t_us", "bound_us", "chebyshev_us", "hops", "via", "budget_left"}, 7, [&](auto row) {
             sink.add(PathRow{read.flow(row[0]), Read::time(row[1]), Read::bound(row[2]), Read::bound(row[3]),
-                             Read::whole<std::uint8_t>(row[4]), read.device(row[5]),
-                             Read::whole<std::int16_t>(row[6])});
+                             Read::number<std::uint8_t>(row[4]), read.device(row[5]),
+                             Read::number<std::int16_t>(row[6])});
         });
     }
 }
 
+void read_gateway_rows(const fs::path& folder, const Directory& directory,
+                       const std::function<void(const GatewayRow&)>& take) {
+    const fs::path file = folder / "gateways.csv";
+    if (!fs::exists(file)) return;
+    const FieldReader read(directory);
+    read_csv(file, {"gateway", "t_us", "state", "reason"}, 4, [&](auto row) {
+        const auto gateway = read.device(row[0]);
+        if (!gateway) throw BadInput(fmt::format("the plant has no gateway {:?}", row[0]));
+        take({*gateway, FieldReader::time(row[1]), row[2], row[3]});
+    });
+}
+
 void read_record(const fs::path& folder, const Directory& directory, RowSink& sink) {
     read_application_rows(folder, directory, sink);
+    read_gateway_rows(folder, directory, [&](const GatewayRow& row) { sink.add_gateway(row); });
     const FieldReader read(directory);
     for (const DeviceEntry& device : directory.devices) {
         const fs::path disk = disk_file(folder, device.name);

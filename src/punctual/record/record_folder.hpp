@@ -20,6 +20,7 @@ public:
     void add(const StatusRow& row) override;
     void add(const PathRow& row) override;
     void add(const StoredRow& row) override;
+    void add_gateway(const GatewayRow& row) override;
     /// Must follow the last row.
     void flush();
 
@@ -29,12 +30,16 @@ private:
     std::array<CsvWriter, 3> messages_;  ///< By Stage.
     CsvWriter statuses_;
     CsvWriter paths_;
+    CsvWriter gateways_;
     std::map<Address, CsvWriter> disks_;
 };
 
 /// Passes on every row of a record. Throws BadInput, naming file, line and cause.
 void read_record(const std::filesystem::path& folder, const Directory& directory, RowSink& sink);
-/// The same without the gateways' disks, which are half of it.
+/// The flows' rows alone, without the gateways' disks, which are half of it.
 void read_application_rows(const std::filesystem::path& folder, const Directory& directory, RowSink& sink);
+/// The changes in the gateways' states, if the record has them.
+void read_gateway_rows(const std::filesystem::path& folder, const Directory& directory,
+                       const std::function<void(const GatewayRow&)>& take);
 
 }  // namespace punctual

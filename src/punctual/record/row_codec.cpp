@@ -7,7 +7,7 @@ namespace punctual {
 namespace {
 
 /// The first three are the values of Stage.
-enum class Kind : std::uint8_t { sent, delivered, confirmed, status, path, stored };
+enum class Kind : std::uint8_t { sent, delivered, confirmed, status, path, stored, gateway };
 
 constexpr std::size_t time_bytes = 6;  // Four years either side of the start.
 constexpr std::int64_t time_offset = std::int64_t{1} << 47;
@@ -86,6 +86,11 @@ bool decode_row(ByteReader& in, RowSink& sink) {
                                    static_cast<std::int16_t>(in.take_uint(2))});
         case Kind::stored:
             return pass_on(StoredRow{static_cast<Address>(in.take_uint(2)), flow, take_payload(in)});
+        case Kind::gateway: {
+            const GatewayRow row{Address{number(flow)}, take_time(in), take_text(in), take_text(in)};
+            if (in.ok()) sink.add_gateway(row);
+            return in.ok();
+        }
     }
     return false;
 }
@@ -127,6 +132,15 @@ void RowEncoder::add(const StoredRow& row) {
     put_uint(out, number(row.gateway), 2);
     put_payload(out, row.payload);
     put(row.flow, view(out));
+}
+
+void RowEncoder::add_gateway(const GatewayRow& row) {
+    const FlowId subject{number(row.gateway)};
+    long_row_.clear();
+    put_head(long_row_, Kind::gateway, subject);
+    put_time(long_row_, row.at);
+    for (const std::string_view text : {row.state, row.reason}) put_text(long_row_, text);
+    put(subject, view(long_row_));
 }
 
 std::size_t decode_rows(ByteView bytes, RowSink& sink) {

@@ -51,6 +51,14 @@ struct StoredRow {
     ByteView payload;
 };
 
+/// A change in a gateway's state that the controller was told of.
+struct GatewayRow {
+    Address gateway{};
+    TrueTime at;
+    std::string_view state;
+    std::string_view reason;
+};
+
 /// Takes rows. Those of one kind and flow come in time order; otherwise any order will do.
 class RowSink {
 public:
@@ -59,6 +67,8 @@ public:
     virtual void add(const StatusRow& row) = 0;
     virtual void add(const PathRow& row) = 0;
     virtual void add(const StoredRow& row) = 0;
+    /// No promise rests on these, so a sink that only judges may leave them.
+    virtual void add_gateway(const GatewayRow& /*row*/) {}
 };
 
 }  // namespace punctual

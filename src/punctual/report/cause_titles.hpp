@@ -6,7 +6,8 @@
 
 namespace punctual::report {
 
-/// A heading for people, for a cause as status.csv names it. One that is not listed is its own heading.
+/// A heading for people, for a cause as status.csv names it, or for "gateway_" and a gateway's state.
+/// One that is not listed is its own heading.
 inline std::string_view cause_title(std::string_view cause) {
     using Entry = std::pair<std::string_view, std::string_view>;
     static constexpr std::array titles{
@@ -24,6 +25,12 @@ inline std::string_view cause_title(std::string_view cause) {
         Entry{"budget_spent", "miss budget too low"},
         Entry{"other_controller", "not this controller's valve"},
         Entry{"on_trial", "on trial"},
+        Entry{"no_controller", "no controller in charge"},
+        Entry{"slow_disk", "slow disks"},
+        Entry{"gateway_lost", "gateway lost"},
+        Entry{"gateway_not_ready", "gateway not ready"},
+        Entry{"gateway_disk_failed", "disk failed"},
+        Entry{"gateway_slow_disk", "slow disk"},
     };
     const auto* found = std::ranges::find(titles, cause, &Entry::first);
     return found == titles.end() ? cause : found->second;

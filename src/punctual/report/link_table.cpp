@@ -22,7 +22,7 @@ std::vector<LinkLoad> read_link_table(const std::filesystem::path& file, const D
     read_csv(file, {"from", "to", "frames"}, 3, [&](auto row) {
         const auto from = read.device(row[0]);
         const auto to = read.device(row[1]);
-        if (from && to) links.push_back({*from, *to, FieldReader::whole<std::uint64_t>(row[2])});
+        if (from && to) links.push_back({*from, *to, FieldReader::number<std::uint64_t>(row[2])});
     });
     return links;
 }

@@ -5,6 +5,7 @@
 
 #include "punctual/record/record_folder.hpp"
 #include "punctual/record/spool.hpp"
+#include "punctual/record/terms.hpp"
 #include "punctual/report/judge.hpp"
 #include "punctual/report/link_table.hpp"
 #include "punctual/report/summary.hpp"
@@ -21,6 +22,7 @@ public:
         }
         try {
             if (folder_) writer_.emplace(*folder_, plant.directory);
+            if (folder_) write_terms(*folder_, plant);
         } catch (const std::system_error& error) {
             throw BadInput(
                 fmt::format("{}: cannot write a record here: {}", folder_->string(), error.code().message()));
@@ -31,6 +33,10 @@ public:
     void add(const Row& row) {
         spool_.add(row);
         if (writer_) writer_->add(row);
+    }
+
+    void add_gateway(const GatewayRow& row) {
+        if (writer_) writer_->add_gateway(row);
     }
 
     void note_time(TrueTime time) { scoring_ = scored_span(scenario_).holds(time); }
@@ -95,6 +101,7 @@ void Recorder::add(const MessageRow& row) {
 void Recorder::add(const StatusRow& row) { parts_->add(row); }
 void Recorder::add(const PathRow& row) { parts_->add(row); }
 void Recorder::add(const StoredRow& row) { parts_->add(row); }
+void Recorder::add_gateway(const GatewayRow& row) { parts_->add_gateway(row); }
 void Recorder::on_drop(FlowId flow, DropReason reason) { parts_->add_drops(flow, reason, 1, true); }
 
 void Recorder::add_drops(FlowId flow, DropReason reason, std::uint64_t count) {

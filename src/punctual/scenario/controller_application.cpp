@@ -55,6 +55,10 @@ void ControllerApplication::on_status(const FlowStatus& status) {
     setting_.rows.add(status_row(status, setting_.clock.when(status.since)));
 }
 
+void ControllerApplication::on_gateway(const GatewayStatus& status) {
+    setting_.rows.add_gateway(gateway_row(status, setting_.clock.when(status.since)));
+}
+
 void ControllerApplication::on_command_result(const CommandResult& result) {
     if (result.outcome != CommandOutcome::confirmed) return;
     const TrueTime at = setting_.clock.when(result.ended);

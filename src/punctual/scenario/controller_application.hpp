@@ -23,6 +23,7 @@ private:
 
     void on_reading(const Reading& reading) override;
     void on_status(const FlowStatus& status) override;
+    void on_gateway(const GatewayStatus& status) override;
     void on_command_result(const CommandResult& result) override;
     void note_paths(Instant now);
 

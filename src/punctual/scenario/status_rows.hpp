@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/controller/gateway_status.hpp"
 #include "punctual/controller/status.hpp"
 #include "punctual/record/rows.hpp"
 
@@ -9,6 +10,11 @@ namespace punctual {
 inline StatusRow status_row(const FlowStatus& status, TrueTime at) {
     const std::string_view cause = status.cause == Cause::none ? "" : name(status.cause);
     return {status.flow, at, name(status.state), status.reason, cause, status.blame};
+}
+
+/// Likewise.
+inline GatewayRow gateway_row(const GatewayStatus& status, TrueTime at) {
+    return {status.gateway, at, name(status.state), status.reason};
 }
 
 inline PathRow path_row(const FlowStatus& status, TrueTime at) {

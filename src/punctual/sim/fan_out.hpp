@@ -16,6 +16,9 @@ struct FanOut final : RowSink, DropSink {
     void add(const StatusRow& row) override { pass_on(row); }
     void add(const PathRow& row) override { pass_on(row); }
     void add(const StoredRow& row) override { pass_on(row); }
+    void add_gateway(const GatewayRow& row) override {
+        for (RowSink* sink : row_sinks) sink->add_gateway(row);
+    }
     void on_drop(FlowId flow, DropReason reason) override {
         for (DropSink* sink : drop_sinks) sink->on_drop(flow, reason);
     }

@@ -22,13 +22,21 @@ struct Hello {
     static auto fields(auto& self) { return std::tie(self.controller, self.name, self.observer); }
 };
 
+/// How a gateway's own disk is doing.
+struct DiskReport {
+    Duration sync{};    ///< What a sync has lately taken.
+    std::string error;  ///< Why the last write failed, if it did.
+    static auto fields(auto& self) { return std::tie(self.sync, self.error); }
+};
+
 /// A gateway's clock beat. A controller's is a plain ClockBeat.
 struct Pulse {
     ClockBeat beat;
     /// It can get a reading onto two disks. False within 600 ms of that ending.
     bool ready = false;
     std::string trouble;  ///< Why it is not ready.
-    static auto fields(auto& self) { return std::tie(self.beat, self.ready, self.trouble); }
+    DiskReport disk;
+    static auto fields(auto& self) { return std::tie(self.beat, self.ready, self.trouble, self.disk); }
 };
 
 struct RouteDown {
@@ -95,7 +103,8 @@ struct Checkpoints {
     static auto fields(auto& self) { return std::tie(self.checkpoints); }
 };
 
-enum class RowKind : std::uint8_t { arrival, status, command };
+/// A `gateway` row is a change in a gateway's state, and has the gateway's address for its flow.
+enum class RowKind : std::uint8_t { arrival, status, command, gateway };
 
 /// One line of a flow's history. Flow, kind and serial name it, and it never changes.
 struct HistoryRow {
@@ -107,7 +116,7 @@ struct HistoryRow {
     UtcTime at;
     Duration uncertainty{};
     Payload payload;
-    std::uint8_t code = 0;  ///< A `FlowState` or a `CommandOutcome`.
+    std::uint8_t code = 0;  ///< A `FlowState`, a `CommandOutcome` or a `GatewayState`.
     std::string text;       ///< A status's reason, or a command's issuer.
 
     bool operator==(const HistoryRow&) const = default;
@@ -175,4 +184,4 @@ using ToController =
 }  // namespace punctual::wire
 
 template <>
-inline constexpr punctual::wire::RowKind punctual::last_value<punctual::wire::RowKind> = wire::RowKind::command;
+inline constexpr punctual::wire::RowKind punctual::last_value<punctual::wire::RowKind> = wire::RowKind::gateway;

@@ -12,8 +12,9 @@ std::optional<Address> to_blame(const FlowStatus& status, const FlowSpec& spec, 
         case Cause::other_controller:
             return std::nullopt;
         case Cause::no_replica: {
-            const GatewayLink* link = around.gateways.troubled(around.now);
-            return link != nullptr ? std::optional(link->gateway) : std::nullopt;
+            // The gateway that complains is the one that works.
+            const std::vector<Address> missed = around.gateway_states.without_disk(around.now, around.gateways);
+            return missed.empty() ? std::nullopt : std::optional(missed.front());
         }
         case Cause::device_silent:
             return around.roster.first_silent(around.now, spec.device, around.gateways);
@@ -36,9 +37,14 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
         case Cause::no_gateway:
             return "the controller hears no gateway: check the gateways' power and the wired network";
         case Cause::no_replica: {
+            std::vector<std::string> missed;
+            for (const Address gateway : around.gateway_states.without_disk(around.now, around.gateways))
+                missed.push_back(around.roster.name(gateway));
+            if (!missed.empty())
+                return fmt::format("no gateway can reach two disks: bring back {}", fmt::join(missed, " or "));
             const GatewayLink* link = around.gateways.troubled(around.now);
-            return fmt::format("no gateway can reach two disks ({}): bring a second gateway back",
-                               link != nullptr ? blamed + ": " + link->trouble : "none answers");
+            return fmt::format("no gateway can reach two disks ({}): check the wired network between them",
+                               link != nullptr ? link->trouble : "none is ready");
         }
         case Cause::never_heard:
             return fmt::format("{} has not been heard: check its power and key, or add a repeater near it", device);
