@@ -50,5 +50,24 @@ TEST(LiveSource, AnObserverSeesRoutesDelaysAndOneAlarmForADeadRelay) {
     EXPECT_EQ(after["alarms"][0]["flows"].size(), 4U);
 }
 
+TEST(LiveSource, ValvesThatNoControllerHasAskedForRaiseNoAlarm) {
+    sim::PlantBuilder builder;
+    builder.add_device(Role::gateway, {0, 0});
+    builder.add_device(Role::gateway, {-5, 0});
+    builder.add_flow(builder.add_device(Role::actuator, {5, 0}),
+                     {.direction = Direction::down, .period = 250ms, .deadline = 500ms, .q = 0.9});
+    sim::Simulation simulation(builder.plant, {}, {.control_program = sim::idle_controller});
+    sim::ControllerNode& observer = simulation.add_controller({.name = "page", .role = ControllerRole::observer});
+    simulation.run_for(1s);
+    std::optional<LiveSource> live;
+    observer.act([&](ControlPort& port) { live.emplace(builder.plant, port, UtcTime{}); });
+    simulation.run_for(90s);
+    observer.act([&](ControlPort&) { live->note_paths(); });
+
+    const json moment = json::parse(moment_document(live->source(), std::nullopt));
+    EXPECT_EQ(moment["alarms"], json::array());
+    EXPECT_EQ(moment["flows"][0]["state"], "pending");
+}
+
 }  // namespace
 }  // namespace punctual::page

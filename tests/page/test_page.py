@@ -2,17 +2,19 @@
 import contextlib
 import csv
 import http.client
+import json
 import os
 import shutil
 import socket
 import subprocess
 import tempfile
+import time
 import unittest
 from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from selenium.webdriver import Chrome, ChromeOptions
+from selenium.webdriver import ActionChains, Chrome, ChromeOptions, Keys
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.wait import WebDriverWait
@@ -28,6 +30,32 @@ score = [60, 80]
 type = "power_off"
 at_s = 70
 devices = ["PT-1040"]
+"""
+# Eight hours of a plant that is cheap to simulate, in which one gateway is out for less than a step of the page.
+LONG_SCENARIO = """
+duration_s = 28800
+score = [60, 28790]
+[[event]]
+type = "power_off"
+at_s = 10000
+for_s = 30
+devices = ["GW-1"]
+"""
+LONG_PLANT = {"plant.toml": 'name = "long"\n',
+              "devices.csv": "device,role,x_m,y_m\nGW-1,gateway,0,0\nGW-2,gateway,9,0\n"
+                             "GW-3,gateway,0,9\nPT-1,sensor,1,1\n",
+              "flows.csv": "flow,device,direction,period_ms,deadline_ms,q\nPT-1.PV,PT-1,up,8000,4000,0.9\n"}
+TWO_LOST = """
+duration_s = 123
+score = [60, 120]
+[[event]]
+type = "power_off"
+at_s = 70
+devices = ["GW-1"]
+[[event]]
+type = "power_off"
+at_s = 110
+devices = ["GW-2"]
 """
 
 
@@ -101,6 +129,94 @@ class Page(unittest.TestCase):
         self.assertEqual({urlsplit(name).netloc for name in fetched}, {urlsplit(url).netloc})
         self.assertEqual(self.browser.get_log("browser"), [])
 
+    def record_of(self, name: str, plant: Path, scenario: str) -> Path:
+        (self.folder / f"{name}.toml").write_text(scenario)
+        subprocess.run([PUNCTUAL, "sim", plant, self.folder / f"{name}.toml", "--record", self.folder / name],
+                       stdout=subprocess.DEVNULL, check=False)
+        return self.folder / name
+
+    def test_a_lost_gateway_is_an_alarm_while_it_is_lost_and_the_sound_one_is_not_blamed(self) -> None:
+        url = self.view(PILOT, self.record_of("two lost", PILOT, TWO_LOST))
+        for seconds, lost in ((69, range(0)), (72, range(1)), (109, range(1)), (120, range(2))):
+            self.browser.get(f"{url}#t={seconds}")
+            self.wait_for_text("#clock", f"At {seconds} s")
+            self.assertEqual(self.texts("#gateways"), [f"{3 - len(lost)} of 3"])
+            titles = [text for text in self.texts(".alarm b") if "Gateway" in text]
+            self.assertEqual(titles, [f"Gateway lost: GW-{each + 1}" for each in lost])
+            self.assertNotIn("GW-3", "".join(self.texts(".alarm b")))
+            moment = self.browser.execute_script(f"return fetch('moment/{seconds - 1}.json').then((r) => r.json())")
+            self.assertFalse({device["via"] for device in moment["devices"]} & set(lost))
+            self.assertEqual([moment["devices"][each]["load"] for each in lost], [0] * len(lost))
+
+    def test_a_long_record_opens_at_a_gateways_short_loss(self) -> None:
+        plant = self.folder / "long plant"
+        plant.mkdir()
+        for name, text in LONG_PLANT.items():
+            (plant / name).write_text(text)
+        self.browser.get(self.view(plant, self.record_of("long", plant, LONG_SCENARIO)))
+        self.wait_for_text(".alarm", "Gateway lost: GW-1")
+        self.assertRegex(self.texts(".alarm")[0], r"from 1000[01](\.\d)? s to 1003\d(\.\d)? s")
+
+    def test_the_table_is_whole_at_any_width(self) -> None:
+        self.addCleanup(self.browser.set_window_size, 1400, 1000)
+        self.browser.get(self.view(PILOT, self.folder / "record"))
+        self.wait_for_text("#flow-count", "69")
+        for width in (1920, 1400, 1366, 1280, 1216, 1201, 1180, 1024, 820):
+            self.browser.set_window_size(width, 768)
+            self.wait_for(lambda: self.browser.execute_script("return outerWidth") == width)
+            beyond = self.browser.execute_script(
+                "const right = (selector) => document.querySelector(selector).getBoundingClientRect().right;"
+                "const edge = document.documentElement.clientWidth;"
+                "return [right('.head > :last-child') - right('#table-panel'), right('#flow-panel') - edge,"
+                "        right('#rows .row > :last-child') - right('#rows')]")
+            self.assertLessEqual(max(beyond), 0, width)
+
+    def test_a_link_pasted_into_an_open_tab_is_followed(self) -> None:
+        self.browser.get(self.view(PILOT, self.folder / "record") + "#t=75")
+        self.wait_for_text("#clock", "At 75 s")
+        self.browser.execute_script("location.hash = 'flow=PV-1003.OUT&t=62'")
+        self.wait_for_text("#clock", "At 62 s")
+        self.wait_for_text("#flow-name", "PV-1003.OUT")
+
+    def test_a_search_with_no_match_shows_no_flow(self) -> None:
+        self.browser.get(self.view(PILOT, self.folder / "record"))
+        self.wait_for_text("#flow-name", "<")
+        self.browser.find_element(By.ID, "search").send_keys("nothing of the kind")
+        self.wait_for_text("#flow-name", "No flow matches")
+        self.assertEqual(self.texts("#flow-note"), [""])
+        self.assertFalse(self.browser.find_element(By.ID, "flow-chart").is_displayed())
+        self.browser.find_element(By.ID, "clear").click()
+        self.wait_for_text("#flow-name", "<")
+
+    def test_the_map_answers_to_keys_and_to_two_fingers(self) -> None:
+        self.browser.get(self.view(PILOT, self.folder / "record"))
+        self.wait_for_text("#flow-count", "69")
+        # The last thing that the map writes is its scale.
+        self.browser.execute_script(
+            "const pen = document.getElementById('map').getContext('2d');"
+            "pen.fillText = (text) => { window.scale = parseFloat(text); }")
+
+        def scale_m() -> float:
+            return float(self.browser.execute_script("return window.scale"))
+
+        for _ in range(10):
+            if self.browser.switch_to.active_element.get_attribute("id") != "map":
+                ActionChains(self.browser).send_keys(Keys.TAB).perform()
+        ActionChains(self.browser).send_keys(Keys.ARROW_RIGHT).perform()
+        first, whole = self.texts("#tip")[0], scale_m()
+        ActionChains(self.browser).send_keys(Keys.ARROW_LEFT, Keys.ENTER, "++++").perform()
+        second = self.texts("#tip")[0]
+        self.assertNotEqual(second, first)
+        self.wait_for_text("#flow-count", f"at or through {second.partition(',')[0]}")
+        self.assertLess(scale_m(), whole)
+        ActionChains(self.browser).send_keys("0").perform()
+        self.assertEqual(scale_m(), whole)
+
+        for kind, apart in (("touchStart", 20), ("touchMove", 60), ("touchMove", 150), ("touchEnd", None)):
+            fingers = [{"x": 400 + side * apart, "y": 300, "id": side + 1} for side in (-1, 1)] if apart else []
+            self.browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": kind, "touchPoints": fingers})
+        self.wait_for(lambda: scale_m() < whole)
+
     def test_the_table_makes_only_the_rows_in_view_and_can_be_searched(self) -> None:
         self.browser.get(self.view(PILOT, self.folder / "record"))
         self.wait_for_text("#flow-count", "69")
@@ -113,12 +229,12 @@ class Page(unittest.TestCase):
         self.assertEqual(len(self.texts("#rows .row")), 1)
 
     def test_users_text_stays_text(self) -> None:
-        plant = shutil.copytree(PILOT, self.folder / "odd")
         record = shutil.copytree(self.folder / "record", self.folder / "odd record")
-        (plant / "plant.toml").write_text(f'name = "{MARKUP}"\n')
+        terms = json.loads((record / "terms.json").read_text())
+        (record / "terms.json").write_text(json.dumps(terms | {"plant": MARKUP}))
         with open(record / "status.csv", "a", newline="", encoding="utf-8") as file:
             csv.writer(file).writerow(["PT-1040.PV", 82_500_000, "refused", MARKUP, MARKUP, ""])
-        self.browser.get(self.view(plant, record) + "#t=83&flow=PT-1040.PV")
+        self.browser.get(self.view(record) + "#t=83&flow=PT-1040.PV")
         for selector in ("h1", ".alarm b", ".alarm span", "#flow-note"):
             self.wait_for_text(selector, MARKUP)
         self.assertEqual(self.texts("img"), [])
@@ -167,5 +283,19 @@ class Page(unittest.TestCase):
         self.wait_for(lambda: any(count != "0" for count in self.texts("#states .admitted b")))
         self.browser.find_element(By.ID, "search").send_keys(".PV")
         self.wait_for_text("#rows .figure", " ms")
+
+        # The page refreshes once a second, so at least once during this click.
+        button = self.browser.find_element(By.CSS_SELECTOR, "#states .closed")
+        ActionChains(self.browser, 0).click_and_hold(button).pause(2.5).release().perform()
+        self.wait_for_text("#flow-count", "closed")
+
+        self.browser.find_element(By.ID, "time").send_keys(Keys.ARROW_LEFT * 2)
+        self.wait_for(lambda: self.texts("#clock")[0].startswith("At "))
+        time.sleep(1.5)
+        clock, link = self.texts("#clock")[0], self.browser.current_url
+        self.browser.get("about:blank")
+        self.browser.get(link)
+        self.wait_for_text("#clock", clock)
+
         self.server.terminate()
         self.wait_for(lambda: self.browser.find_element(By.ID, "trouble").is_displayed())

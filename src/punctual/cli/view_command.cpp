@@ -6,6 +6,7 @@
 #include "punctual/page/live_source.hpp"
 #include "punctual/page/saved_source.hpp"
 #include "punctual/page/server.hpp"
+#include "punctual/record/terms.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -13,7 +14,7 @@ namespace {
 class ViewCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
-        arguments.add("PLANT", folder_, "The plant's folder, which gives the map").required();
+        arguments.add("PLANT", folder_, "The plant's folder, or a record's by itself").required();
         arguments.add("RECORD", record_, "A folder that --record wrote. Without it, the plant as it runs now");
         arguments.add("--port", endpoint_.port, "0 takes any that is free");
         arguments.add("--host", endpoint_.host,
@@ -23,11 +24,11 @@ public:
     }
 
     ExitStatus run() override {
-        if (exists(folder_ / "sent.csv") && !exists(folder_ / "plant.toml"))
-            throw BadInput(folder_.string() + " is a record, and has no map: punctual view PLANT RECORD");
-        const Plant plant = load_plant(folder_);
-
         net::Loop loop;
+        if (!record_ && exists(folder_ / terms_file)) return serve(loop, *page::saved_source({}, folder_));
+        if (exists(folder_ / "sent.csv") && !exists(folder_ / "plant.toml") && !exists(folder_ / terms_file))
+            throw BadInput(folder_.string() + " is a record that has no map: punctual view PLANT RECORD");
+        const Plant plant = load_plant(folder_);
         if (record_) return serve(loop, *page::saved_source(plant, *record_));
 
         live_.choose_plant(folder_);

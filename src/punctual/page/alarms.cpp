@@ -75,13 +75,37 @@ void join_lone_alarms(std::vector<Mark>& marks) {
     }
 }
 
+/// Takes the marks that it accounts for. That no gateway has a second disk is an alarm of its own.
+std::vector<Alarm> gateway_alarms(const Board& board, Board::Step step, std::vector<Mark>& marks) {
+    std::vector<Alarm> alarms;
+    for (const auto& [gateway, spells] : board.spells()) {
+        const Spell* spell = board.spell(gateway, step);
+        if (spell == nullptr || !spell->at_fault()) continue;
+        Alarm alarm{.cause = "gateway_" + spell->state,
+                    .blame = gateway,
+                    .reason = spell->reason,
+                    .since = spell->from,
+                    .spell = spell};
+        const auto own = std::ranges::stable_partition(
+            marks, [&](const Mark& mark) { return mark.key.second != alarm.blame || mark.key.first == "no_replica"; });
+        for (const Mark& mark : own) {
+            const std::uint8_t priority = board.directory().flows[mark.flow].spec.priority;
+            alarm.priority = alarm.flows.empty() ? priority : std::min(alarm.priority, priority);
+            alarm.flows.push_back(mark.flow);
+        }
+        marks.erase(own.begin(), own.end());
+        alarms.push_back(std::move(alarm));
+    }
+    return alarms;
+}
+
 }  // namespace
 
 std::vector<Alarm> alarms_at(const Board& board, Board::Step step) {
     std::vector<Mark> marks = marks_at(board, step);
     blame_silent_relays(board, marks);
+    std::vector<Alarm> alarms = gateway_alarms(board, step, marks);
     join_lone_alarms(marks);
-    std::vector<Alarm> alarms;
     std::map<Key, std::size_t> places;
     std::set<Key> explained;
     for (const Mark& mark : marks) {
@@ -98,7 +122,7 @@ std::vector<Alarm> alarms_at(const Board& board, Board::Step step) {
         alarm.flows.push_back(mark.flow);
     }
     std::ranges::stable_sort(alarms, {}, [](const Alarm& alarm) {
-        return std::pair{alarm.priority, -std::ssize(alarm.flows)};
+        return std::tuple{alarm.spell == nullptr, alarm.priority, -std::ssize(alarm.flows)};
     });
     return alarms;
 }

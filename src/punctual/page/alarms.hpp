@@ -8,7 +8,7 @@
 
 namespace punctual::page {
 
-/// Marked flows that have one thing wrong with them.
+/// One thing that is wrong, and the flows that are marked for it. A gateway's alarm may have none.
 struct Alarm {
     std::string cause;
     std::optional<Address> blame;  ///< Absent if no one device is.
@@ -16,10 +16,12 @@ struct Alarm {
     TrueTime since;                ///< Likewise.
     std::uint8_t priority = 0;     ///< The most important among its flows.
     std::vector<std::size_t> flows;
+    const Spell* spell = nullptr;  ///< If it is a gateway's. It lies in the board.
 };
 
 /// Groups the flows that are degraded or refused at `step`, by cause and device to blame. The gravest comes first.
 ///
+/// A gateway at fault has an alarm for as long as that lasts, ahead of the others, with the flows that blame it.
 /// A flow that was marked when a device on its way up fell silent belongs to that device's alarm, whatever its own
 /// cause. If more than three devices have one cause and each harms only itself, they share an alarm.
 std::vector<Alarm> alarms_at(const Board& board, Board::Step step);

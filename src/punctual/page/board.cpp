@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 namespace punctual::page {
 
@@ -62,6 +63,26 @@ void Board::add_change(std::size_t flow, report::Change change) {
         changes.pop_front();
 }
 
+void Board::add_gateway(const GatewayRow& row) {
+    std::deque<Spell>& spells = spells_[row.gateway];
+    if (!spells.empty() && !spells.back().until) spells.back().until = row.at;
+    if (row.state == name(GatewayState::working) || row.state == name(GatewayState::unknown)) return;
+    spells.push_back({row.gateway, std::string(row.state), std::string(row.reason), row.at});
+    if (spells.size() > most_changes) spells.pop_front();
+}
+
+const Spell* Board::spell(Address gateway, Step step) const {
+    const auto found = spells_.find(gateway);
+    if (found == spells_.end()) return nullptr;
+    const auto gravity = [](const Spell& spell) { return std::pair{spell.lost(), spell.at_fault()}; };
+    const Spell* shown = nullptr;
+    for (const Spell& spell : found->second) {
+        if (step_of(spell.from) > step || (spell.until && last_showing(*spell.until) < step)) continue;
+        if (shown == nullptr || gravity(spell) >= gravity(*shown)) shown = &spell;
+    }
+    return shown;
+}
+
 const Slot& Board::path(std::size_t flow, Step step) const {
     // Paths are stated about once a second, so a step may have none.
     const Step oldest = std::max(first_step(), step - 2);
@@ -71,8 +92,13 @@ const Slot& Board::path(std::size_t flow, Step step) const {
 
 const report::Change& Board::state(std::size_t flow, Step step) const {
     const auto& all = changes(flow);
-    return *std::prev(std::partition_point(std::next(all.begin()), all.end(),
-                                           [&](const report::Change& change) { return step_of(change.at) <= step; }));
+    const auto at_end_of = [&](Step wanted) {
+        return std::prev(std::partition_point(std::next(all.begin()), all.end(), [&](const report::Change& change) {
+            return step_of(change.at) <= wanted;
+        }));
+    };
+    const auto last = at_end_of(step);
+    return *std::find_if(step_ > 1s ? at_end_of(step - 1) : last, last, std::mem_fn(&report::Change::is_mark));
 }
 
 }  // namespace punctual::page

@@ -2,9 +2,11 @@
 
 #include <deque>
 #include <limits>
+#include <map>
 #include <optional>
 #include <vector>
 
+#include "punctual/controller/gateway_status.hpp"
 #include "punctual/core/directory.hpp"
 #include "punctual/report/flow_rows.hpp"
 
@@ -25,12 +27,25 @@ struct Slot {
     std::uint8_t hops = 0;
 };
 
+/// A time for which a gateway was in one state, other than working.
+struct Spell {
+    Address gateway{};
+    std::string state;
+    std::string reason;
+    TrueTime from;
+    std::optional<TrueTime> until;  ///< Absent while it lasts.
+
+    [[nodiscard]] bool lost() const { return state == name(GatewayState::lost); }
+    /// Whether the gateway itself needs looking at.
+    [[nodiscard]] bool at_fault() const { return state != name(GatewayState::alone); }
+};
+
 /// What the page shows: each flow's states, delays and path over the newest steps of time. Older steps are forgotten.
 /// Flows are named by their places in the directory, and steps count from time 0.
 class Board {
 public:
     using Step = std::int64_t;
-    static constexpr std::size_t most_changes = 1000;  ///< Of one flow. The oldest goes first.
+    static constexpr std::size_t most_changes = 1000;  ///< Of one flow or gateway. The oldest goes first.
 
     Board(Directory directory, Duration step, std::size_t steps);
 
@@ -41,6 +56,7 @@ public:
     void add_misses(std::size_t flow, TrueTime sent, std::uint32_t count);
     void add_path(std::size_t flow, const PathRow& path);
     void add_change(std::size_t flow, report::Change change);
+    void add_gateway(const GatewayRow& row);
 
     [[nodiscard]] const Directory& directory() const { return directory_; }
     [[nodiscard]] Duration step_length() const { return step_; }
@@ -56,8 +72,15 @@ public:
     [[nodiscard]] const Slot& path(std::size_t flow, Step step) const;
     /// In order. The first holds from the start.
     [[nodiscard]] const std::deque<report::Change>& changes(std::size_t flow) const { return flows_[flow].changes; }
-    /// What held at the end of `step`.
+    /// What held at the end of `step`. A step of over a second gives its first mark, if it had any, or an incident
+    /// could hide in it.
     [[nodiscard]] const report::Change& state(std::size_t flow, Step step) const;
+    /// Each gateway's, in order.
+    [[nodiscard]] const std::map<Address, std::deque<Spell>>& spells() const { return spells_; }
+    /// The spell that `step` shows, by the same rule as for marks. Of several, the gateway's loss comes first.
+    [[nodiscard]] const Spell* spell(Address gateway, Step step) const;
+    /// The last step that shows a mark or spell which ended at this time.
+    [[nodiscard]] Step last_showing(TrueTime until) const { return step_of(until) - (step_ > 1s ? 0 : 1); }
 
 private:
     struct Flow {
@@ -73,6 +96,7 @@ private:
     Step last_ = 0;
     std::vector<Flow> flows_;
     std::vector<Slot> totals_;
+    std::map<Address, std::deque<Spell>> spells_;
 };
 
 }  // namespace punctual::page

@@ -82,7 +82,25 @@ Recent recent_of(const Source& source, std::size_t flow, Step step) {
     return found;
 }
 
-Json timeline_json(const Source& source) {
+Json until_json(const Spell* spell) {
+    return spell != nullptr && spell->until ? Json(in_seconds(*spell->until)) : Json();
+}
+
+Json spells_json(const Board& board, const DevicePlaces& place_of) {
+    Json found = Json::array();
+    for (const auto& [gateway, spells] : board.spells()) {
+        for (const Spell& spell : spells) {
+            if (!spell.at_fault() || (spell.until && board.step_of(*spell.until) < board.first_step())) continue;
+            found.push_back({{"gateway", place_of(gateway)},
+                             {"state", spell.state},
+                             {"since_s", in_seconds(spell.from)},
+                             {"until_s", until_json(&spell)}});
+        }
+    }
+    return found;
+}
+
+Json timeline_json(const Source& source, const DevicePlaces& place_of) {
     const Board& board = source.board;
     const Step first = board.first_step();
     const Step last = last_whole_step(source);
@@ -95,15 +113,21 @@ Json timeline_json(const Source& source) {
     std::vector<int> marked(static_cast<std::size_t>(last - first + 2));
     for (std::size_t flow = 0; flow < board.directory().flows.size(); ++flow) {
         bool was_marked = false;
+        Step counted_to = first;  // Two marks in one long step are one marked flow.
         for (const report::Change& change : board.changes(flow)) {
             if (std::exchange(was_marked, change.is_mark()) == change.is_mark()) continue;
-            marked[static_cast<std::size_t>(std::clamp(board.step_of(change.at), first, last + 1) - first)] +=
-                was_marked ? 1 : -1;
+            const Step edge = was_marked ? board.step_of(change.at) : board.last_showing(change.at) + 1;
+            counted_to = std::clamp(edge, counted_to, last + 1);
+            marked[static_cast<std::size_t>(counted_to - first)] += was_marked ? 1 : -1;
         }
     }
     marked.pop_back();
     std::partial_sum(marked.begin(), marked.end(), marked.begin());
-    return {{"first", first}, {"on_time", on_time}, {"missed", missed}, {"marked", marked}};
+    return {{"first", first},
+            {"on_time", on_time},
+            {"missed", missed},
+            {"marked", marked},
+            {"spells", spells_json(board, place_of)}};
 }
 
 Json alarms_json(const Board& board, Step step, const DevicePlaces& place_of) {
@@ -113,6 +137,8 @@ Json alarms_json(const Board& board, Step step, const DevicePlaces& place_of) {
                           {"blame", place_of(alarm.blame)},
                           {"reason", alarm.reason},
                           {"since_s", in_seconds(alarm.since)},
+                          {"until_s", until_json(alarm.spell)},
+                          {"gateway", alarm.spell != nullptr ? Json(alarm.spell->state) : Json()},
                           {"priority", alarm.priority},
                           {"flows", alarm.flows}});
     }
@@ -142,6 +168,7 @@ std::string plant_document(const Source& source) {
                               {"started_ms", source.started ? Json(to_ms(source.started->time_since_epoch())) : Json()},
                               {"step_s", to_seconds(source.board.step_length())},
                               {"summary", source.summary.empty() ? Json() : Json::parse(source.summary)},
+                              {"has_gateway_states", !source.board.spells().empty()},
                               {"devices", devices_json(source)},
                               {"flows", flows},
                               {"links", links}});
@@ -173,13 +200,15 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
         const auto hop = routes.first_hops().find(device.address);
         devices.push_back({{"via", hop == routes.first_hops().end() ? Json() : place_of(hop->second)},
                            {"load", tenths(loads[device.address])}});
+        if (const Spell* spell = board.spell(device.address, step))
+            devices.back().update({{"state", spell->state}, {"reason", spell->reason}});
     }
     return report::json_text({{"version", directory.version},
                               {"step", step},
                               {"flows", flows},
                               {"devices", devices},
                               {"alarms", alarms_json(board, step, place_of)},
-                              {"timeline", timeline_json(source)}});
+                              {"timeline", timeline_json(source, place_of)}});
 }
 
 std::string flow_document(const Source& source, std::size_t flow) {

@@ -27,6 +27,7 @@ void LiveSource::on_directory(const Directory& directory) {
     flows_.clear();
     waiting_.clear();
     for (std::size_t i = 0; i < flows.size(); ++i) flows_[flows[i].spec.id] = {i};
+    for (const GatewayStatus& gateway : port_.gateways()) on_gateway(gateway);
     for (const FlowEntry& flow : flows) {
         on_status(port_.status(flow.spec.id));
         port_.open(flow.spec.id);
@@ -63,9 +64,19 @@ void LiveSource::on_reading(const Reading& reading) {
 void LiveSource::on_status(const FlowStatus& status) {
     const auto found = flows_.find(status.flow);
     if (found == flows_.end()) return;
+    StatusRow row = status_row(status, since_start(std::max(status.since, started_)));
+    // To an observer this cause means that a valve has no controller. One that has had none has not been asked for.
+    if (status.cause == Cause::other_controller) {
+        row.cause = "no_controller";
+        if (status.state == FlowState::refused) row.state = name(FlowState::pending);
+    }
     const std::scoped_lock lock(source_.mutex);
-    source_.board.add_change(found->second.place,
-                             report::change_of(status_row(status, since_start(std::max(status.since, started_)))));
+    source_.board.add_change(found->second.place, report::change_of(row));
+}
+
+void LiveSource::on_gateway(const GatewayStatus& status) {
+    const std::scoped_lock lock(source_.mutex);
+    source_.board.add_gateway(gateway_row(status, since_start(std::max(status.since, started_))));
 }
 
 }  // namespace punctual::page

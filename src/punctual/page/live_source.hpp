@@ -32,6 +32,7 @@ private:
 
     void on_reading(const Reading& reading) override;
     void on_status(const FlowStatus& status) override;
+    void on_gateway(const GatewayStatus& status) override;
     void on_directory(const Directory& directory) override;
     [[nodiscard]] TrueTime since_start(Instant instant) const { return TrueTime{instant - started_}; }
 

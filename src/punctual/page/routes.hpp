@@ -7,7 +7,7 @@
 
 namespace punctual::page {
 
-/// Each device's preferred first hop towards a gateway at one step, as its flows state it.
+/// Each device's preferred first hop towards a gateway at one step, as its flows state it. None is a lost gateway.
 class Routes {
 public:
     Routes(const Board& board, Board::Step step);

@@ -6,6 +6,7 @@
 #include "punctual/plant/limits.hpp"
 #include "punctual/record/record_folder.hpp"
 #include "punctual/record/spool.hpp"
+#include "punctual/record/terms.hpp"
 #include "punctual/report/flow_case.hpp"
 #include "punctual/report/link_table.hpp"
 
@@ -40,7 +41,8 @@ void add_flow(Board& board, std::size_t index, const Spool& spool) {
 
 }  // namespace
 
-std::unique_ptr<Source> saved_source(const Plant& plant, const std::filesystem::path& record) {
+std::unique_ptr<Source> saved_source(const Plant& today, const std::filesystem::path& record) {
+    const Plant plant = recorded_plant(record, today);
     const nlohmann::json summary = read_summary(record / "summary.json");
     const Duration duration = from_seconds(summary["duration_s"].get<double>());
     const Duration step = std::max(1s, std::chrono::ceil<std::chrono::seconds>(duration / most_steps));
@@ -49,6 +51,7 @@ std::unique_ptr<Source> saved_source(const Plant& plant, const std::filesystem::
     Spool spool;
     read_application_rows(record, plant.directory, spool);
     for (std::size_t i = 0; i < plant.directory.flows.size(); ++i) add_flow(board, i, spool);
+    read_gateway_rows(record, plant.directory, [&](const GatewayRow& row) { board.add_gateway(row); });
     auto source = std::make_unique<Source>(plant, std::move(board));
     source->summary = summary.dump();
     source->links = report::read_link_table(record / "links.csv", plant.directory);

@@ -7,7 +7,7 @@
 
 namespace punctual::page {
 
-/// Reads a record of `plant`. Throws BadInput.
-std::unique_ptr<Source> saved_source(const Plant& plant, const std::filesystem::path& record);
+/// Reads a record, on its own terms. `today` gives the map of one that has none. Throws BadInput.
+std::unique_ptr<Source> saved_source(const Plant& today, const std::filesystem::path& record);
 
 }  // namespace punctual::page

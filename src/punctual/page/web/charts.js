@@ -1,4 +1,4 @@
-import { colour, find, freshPen, roundUp, timeText } from "./dom.js";
+import { colour, find, freshPen, gatewayTone, roundUp, timeText } from "./dom.js";
 /** @typedef {import("./types.js").Plant} Plant */
 
 const MARGIN = 44;
@@ -87,6 +87,18 @@ class Chart {
     this.pen.stroke();
   }
 
+  /**
+   * A band along the top, wide enough to be seen however short it is.
+   * @param {number} from
+   * @param {number} until
+   * @param {string} tone
+   */
+  strip(from, until, tone) {
+    const left = this.x(Math.max(0, from - this.first));
+    this.pen.fillStyle = colour(tone);
+    this.pen.fillRect(left, 0, Math.max(6, Math.min(this.right, this.x(until - this.first)) - left), 5);
+  }
+
   /** @param {number} step */
   cursor(step) {
     this.pen.fillStyle = colour("chosen");
@@ -106,6 +118,10 @@ export function drawTimeline(plant, { timeline, step }) {
   chart.bars(onTime, most, "on-time");
   const mostMarked = roundUp(1.3 * Math.max(1, ...timeline.marked));
   chart.line(timeline.marked, mostMarked, "degraded");
+  for (const spell of timeline.spells) {
+    const until = spell.until_s === null ? Infinity : spell.until_s;
+    chart.strip(spell.since_s / plant.step_s, until / plant.step_s, gatewayTone(spell.state));
+  }
   chart.label(mostMarked.toLocaleString(), chart.right + 5, chart.top, "left", "degraded");
   chart.cursor(step);
 }

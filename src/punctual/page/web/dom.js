@@ -40,16 +40,39 @@ export function button(key, className, pressed, onClick, parts) {
 }
 
 /**
- * Replaces children, and keeps the keyboard's focus on the button with the same key.
+ * Replaces children. A button whose key is there already is only brought up to date, since a click or a key press
+ * that has begun on it would end with it.
  * @param {HTMLElement} parent
  * @param {HTMLElement[]} children
  */
 export function refill(parent, children) {
   const focused = document.activeElement;
-  const key = focused instanceof HTMLElement && parent.contains(focused) ? focused.dataset.key : null;
-  parent.replaceChildren(...children);
-  const heir = children.find((child) => child.dataset.key === key);
-  if (heir) heir.focus({ preventScroll: true });
+  const present = /** @type {HTMLElement[]} */ ([...parent.children]);
+  const buttons = new Map(present.filter((child) => child.dataset.key).map((child) => [child.dataset.key, child]));
+  const wanted = children.map((child) => {
+    const kept = buttons.get(child.dataset.key);
+    if (!kept) return child;
+    buttons.delete(child.dataset.key);
+    for (const { name, value } of child.attributes) kept.setAttribute(name, value);
+    kept.onclick = child.onclick;
+    kept.replaceChildren(...child.childNodes);
+    return kept;
+  });
+  for (const child of present) if (!wanted.includes(child)) child.remove();
+  wanted.forEach((child, i) => {
+    if (parent.children[i] !== child) parent.insertBefore(child, parent.children[i] || null);
+  });
+  const moved = wanted.find((child) => child === focused);
+  if (moved) moved.focus({ preventScroll: true });
+}
+
+/**
+ * The colour of a gateway's state, by its name in page.css.
+ * @param {string | undefined} state
+ */
+export function gatewayTone(state) {
+  if (!state || state === "alone") return "ink";
+  return state === "slow_disk" ? "degraded" : "refused";
 }
 
 /**

@@ -1,4 +1,4 @@
-import { button, counted, element, find, refill, setText, timeText } from "./dom.js";
+import { button, counted, element, find, gatewayTone, refill, setText, timeText } from "./dom.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
 /** @typedef {import("./types.js").Filter} Filter */
@@ -30,6 +30,16 @@ export function showStates(moment, chosen, onFilter) {
   );
 }
 
+/** @param {Plant} plant @param {Moment} moment */
+export function showGateways(plant, moment) {
+  const states = moment.devices.filter((_, i) => plant.devices[i].role === "gateway").map(({ state }) => state);
+  const faulty = states.filter((state) => gatewayTone(state) !== "ink").length;
+  setText("gateways", `${states.length - faulty} of ${states.length}`);
+  find("gateways", HTMLElement).className = faulty ? "broken" : "";
+  // A record from before gateways had states says nothing of them.
+  find("gateway-figure", HTMLElement).hidden = !plant.has_gateway_states;
+}
+
 /** @param {Alarm} alarm */
 function keyOf(alarm) {
   return `${alarm.title} ${alarm.blame}`;
@@ -46,8 +56,10 @@ export function showAlarms(plant, moment, chosen, onFilter) {
     const valves = flows.filter((flow) => flow.down).length;
     const loops = new Set(flows.map((flow) => flow.loop).filter(Boolean)).size;
     const facts = [
-      `since ${timeText(plant, alarm.since_s)}`,
-      `priority ${alarm.priority}`,
+      alarm.until_s === null
+        ? `since ${timeText(plant, alarm.since_s)}`
+        : `from ${timeText(plant, alarm.since_s)} to ${timeText(plant, alarm.until_s)}`,
+      flows.length && `priority ${alarm.priority}`,
       valves && counted(valves, "valve"),
       loops && counted(loops, "loop"),
     ];
@@ -56,12 +68,12 @@ export function showAlarms(plant, moment, chosen, onFilter) {
     const members = (now) => now.alarms.flatMap((each) => (keyOf(each) === key ? each.flows : []));
     return button(
       key,
-      `alarm ${moment.flows[alarm.flows[0]].state}`,
+      `alarm ${alarm.gateway ? gatewayTone(alarm.gateway) : moment.flows[alarm.flows[0]].state}`,
       key === chosen,
       () => onFilter({ key, label, flows: members }),
       [
         element("b", label),
-        element("b", counted(flows.length, "flow")),
+        element("b", flows.length ? counted(flows.length, "flow") : "no flow is marked"),
         element("span", sample + alarm.reason),
         element("span", facts.filter(Boolean).join(" · "), "note"),
       ],
@@ -69,8 +81,11 @@ export function showAlarms(plant, moment, chosen, onFilter) {
   });
   if (alarms.length > MOST_ALARMS) entries.push(element("p", `and ${alarms.length - MOST_ALARMS} lesser ones`, "note"));
   if (alarms.length === 0) entries.push(element("p", "No flow is degraded or refused.", "note"));
+  const waiting = plant.summary ? 0 : flowsIn(moment, "pending").filter((i) => plant.flows[i].down).length;
+  if (waiting)
+    entries.push(element("p", `Waiting for a controller to admit them: ${counted(waiting, "valve")}.`, "note"));
   const marked = alarms.reduce((sum, alarm) => sum + alarm.flows.length, 0);
-  setText("alarm-count", marked ? `${alarms.length} for ${counted(marked, "flow")}` : "");
+  setText("alarm-count", alarms.length ? `${alarms.length} for ${counted(marked, "flow")}` : "");
   refill(find("alarms", HTMLElement), entries);
 }
 

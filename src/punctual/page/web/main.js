@@ -1,6 +1,6 @@
 import { drawFlow, drawTimeline } from "./charts.js";
 import { counted, element, find, setText, timeText } from "./dom.js";
-import { STATES, showAlarms, showFlows, showStates, termsText } from "./lists.js";
+import { STATES, showAlarms, showFlows, showGateways, showStates, termsText } from "./lists.js";
 import { PlantMap, wayUp } from "./map.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
@@ -52,14 +52,19 @@ function showHeading({ name, summary, devices, flows, links }) {
 }
 
 /**
- * The scored step at which most flows were marked.
+ * The scored step at which most flows were marked, of those at which most gateways were at fault.
  * @param {Plant} plant
  * @param {Moment} moment
  */
-function worstStep({ summary, step_s }, { timeline }) {
+function worstStep({ summary, step_s, flows }, { timeline }) {
   if (!summary) return null;
   const [from, until] = summary.score_s.map((seconds) => Math.floor(seconds / step_s));
-  const scored = timeline.marked.slice(from, until + Number(from === until));
+  const scored = timeline.marked.slice(from, until + Number(from === until)).map((marked, i) => {
+    const [start, end] = [(from + i) * step_s, (from + i + 1) * step_s];
+    const shownFrom = step_s > 1 ? start : end;
+    const faults = timeline.spells.filter((s) => s.since_s < end && (s.until_s === null || s.until_s >= shownFrom));
+    return faults.length * (flows.length + 1) + marked;
+  });
   return from + scored.lastIndexOf(Math.max(...scored));
 }
 
@@ -69,12 +74,12 @@ class Page {
   constructor(plant, moment) {
     this.plant = plant;
     this.moment = moment;
-    const address = new URLSearchParams(location.hash.slice(1));
-    /** Null follows a live plant. */
-    this.step = address.has("t")
-      ? Math.max(0, Math.ceil(Number(address.get("t")) / plant.step_s) - 1) || 0
-      : worstStep(plant, moment);
-    this.flow = plant.flows.findIndex((flow) => flow.name === address.get("flow"));
+    /**
+     * Null follows a live plant.
+     * @type {number | null}
+     */
+    this.step = null;
+    this.flow = -1;
     /** @type {Filter | null} */
     this.filter = null;
     /** @type {import("./types.js").FlowSeries} */
@@ -94,6 +99,20 @@ class Page {
     linkKind.onchange = () => this.draw();
     window.onresize = () => this.draw();
     scroller.onscroll = () => this.drawTable();
+    window.onhashchange = () => this.obeyAddress();
+  }
+
+  /** A record's moment is in seconds. A live plant's is a time of day, which outlasts a restart of the server. */
+  obeyAddress() {
+    const { plant } = this;
+    const address = new URLSearchParams(location.hash.slice(1));
+    const t = address.get("t") || "";
+    const seconds = plant.started_ms === null ? parseFloat(t) : (Date.parse(t) - Math.floor(plant.started_ms)) / 1000;
+    this.step = Number.isFinite(seconds) ? Math.ceil(seconds / plant.step_s) - 1 : worstStep(plant, this.moment);
+    this.flow = plant.flows.findIndex((flow) => flow.name === address.get("flow"));
+    this.filter = null;
+    search.value = "";
+    return this.refresh();
   }
 
   /** One request at a time: dragging the slider asks faster than a large plant can answer. */
@@ -104,10 +123,10 @@ class Page {
     try {
       while (this.outdated) {
         this.outdated = false;
-        const moment = await fetchJson(`moment/${this.step === null ? "newest" : this.step}.json`);
+        const moment = await fetchJson(`moment/${this.step === null ? "newest" : Math.max(0, this.step)}.json`);
         if (moment.version !== this.plant.version || !find("trouble", HTMLElement).hidden) return location.reload();
         this.moment = moment;
-        if (this.flow < 0 && moment.flows.length > 0) this.flow = this.flowsToShow().concat(0)[0];
+        if (this.flow < 0) this.flow = this.flowsToShow().concat(-1)[0];
         if (this.flow >= 0) this.series = await fetchJson(`flow/${this.flow}.json`);
         this.draw();
       }
@@ -121,7 +140,11 @@ class Page {
   /** The address keeps the choice, for a reload or a colleague. */
   remember() {
     const address = new URLSearchParams(this.flow < 0 ? {} : { flow: this.plant.flows[this.flow].name });
-    if (this.plant.summary) address.set("t", String((Number(this.step) + 1) * this.plant.step_s));
+    const { started_ms, step_s } = this.plant;
+    if (this.step !== null) {
+      const seconds = (this.step + 1) * step_s;
+      address.set("t", started_ms === null ? String(seconds) : new Date(started_ms + 1000 * seconds).toISOString());
+    }
     history.replaceState(null, "", `#${address}`);
     this.refresh();
   }
@@ -143,7 +166,7 @@ class Page {
     this.filter = filter;
     scroller.scrollTop = 0;
     const shown = this.flowsToShow();
-    this.choose(shown.includes(this.flow) ? this.flow : shown.concat(this.flow)[0]);
+    this.choose(shown.includes(this.flow) ? this.flow : shown.concat(-1)[0]);
   }
 
   /** @param {number} device */
@@ -179,7 +202,12 @@ class Page {
 
   drawChosenFlow() {
     const flow = this.plant.flows[this.flow];
-    if (!flow) return;
+    find("flow-chart", HTMLElement).hidden = !flow;
+    if (!flow) {
+      setText("flow-name", "No flow matches");
+      setText("flow-note", "");
+      return;
+    }
     const now = this.moment.flows[this.flow];
     const way = wayUp(this.moment, flow.device)
       .map((device) => this.plant.devices[device].name)
@@ -190,6 +218,14 @@ class Page {
     if (this.series.steps.length > 0) drawFlow(this.plant, flow, this.series, this.moment.step);
   }
 
+  clockText() {
+    const { plant, moment, step } = this;
+    const [start, end] = [moment.step, moment.step + 1].map((each) => timeText(plant, each * plant.step_s));
+    if (step === null) return `Now, ${end}`;
+    const gone = step < moment.timeline.first && !plant.summary ? ", the oldest moment that is still kept" : "";
+    return (plant.step_s > 1 ? `The worst from ${start} to ${end}` : `At ${end}`) + gone;
+  }
+
   draw() {
     const { plant, moment, filter } = this;
     const key = filter ? filter.key : "";
@@ -197,9 +233,10 @@ class Page {
     const toggle = (clicked) => this.narrow(clicked.key === key ? null : clicked);
     this.shown = this.flowsToShow();
     showStates(moment, key, toggle);
+    showGateways(plant, moment);
     showAlarms(plant, moment, key, toggle);
     setText("flow-count", this.shown.length.toLocaleString() + (filter ? `, ${filter.label}` : ""));
-    setText("clock", `${this.step === null ? "Now," : "At"} ${timeText(plant, (moment.step + 1) * plant.step_s)}`);
+    setText("clock", this.clockText());
     find("clear", HTMLElement).hidden = !filter && !search.value;
     find("follow", HTMLElement).hidden = this.step === null || plant.summary !== null;
     const { first, marked } = moment.timeline;
@@ -220,7 +257,7 @@ async function start() {
   showHeading(plant);
   const page = new Page(plant, await fetchJson("moment/newest.json"));
   if (!plant.summary) setInterval(() => page.refresh(), 1000);
-  await page.refresh();
+  await page.obeyAddress();
 }
 
 start().catch(showTrouble);

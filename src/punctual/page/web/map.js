@@ -1,4 +1,4 @@
-import { colour, counted, find, freshPen, roundUp, setText } from "./dom.js";
+import { colour, counted, find, freshPen, gatewayTone, roundUp, setText } from "./dom.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
 /** @typedef {{plant: Plant, moment: Moment, flow: number, shown: number[], measured: boolean}} Scene */
@@ -8,6 +8,11 @@ const STATES = ["closed", "admitted", "pending", "degraded", "refused"];
 const PADDING = 22;
 const LABEL = { width: 56, height: 13 };
 const PICK_DISTANCE = 12;
+const WHOLE = { zoom: 1, x: 0, y: 0 };
+/** @type {Record<string, [number, number]>} */
+const ARROWS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
+/** @type {Record<string, number>} */
+const ZOOMS = { "+": 1.5, "=": 1.5, "-": 1 / 1.5 };
 
 /**
  * Devices without a position stand in a ring.
@@ -31,28 +36,41 @@ export function wayUp(moment, device) {
   return way;
 }
 
-/** The wheel zooms, dragging moves, and a double click shows it all again. */
+/** The wheel or two fingers zoom, dragging moves, and a double click shows it all again. `press` has the keys. */
 export class PlantMap {
   /** @param {(device: number) => void} onPick */
   constructor(onPick) {
     this.canvas = find("map", HTMLCanvasElement);
     this.tip = find("tip", HTMLElement);
-    this.view = { zoom: 1, x: 0, y: 0 };
+    this.view = WHOLE;
+    this.onPick = onPick;
     this.dragged = 0;
     /** @type {Scene | null} */
     this.scene = null;
     // Where each device was last drawn.
     /** @type {[number, number][]} */
     this.points = [];
-    this.canvas.onwheel = (event) => this.zoom(event);
-    this.canvas.onpointerdown = () => {
-      this.dragged = 0;
+    // Where each finger, or the mouse with a button down, was last.
+    /** @type {Map<number, [number, number]>} */
+    this.pointers = new Map();
+    // The device that the keyboard is on.
+    this.cursor = -1;
+    this.canvas.onwheel = (event) => {
+      event.preventDefault();
+      this.zoom(Math.exp(-event.deltaY / 400), [event.offsetX, event.offsetY]);
     };
-    this.canvas.onpointermove = (event) => (event.buttons ? this.drag(event) : this.hover(event));
-    this.canvas.onpointerleave = () => {
-      this.tip.hidden = true;
+    this.canvas.onpointerdown = (event) => {
+      if (this.pointers.size === 0) this.dragged = 0;
+      this.pointers.set(event.pointerId, [event.offsetX, event.offsetY]);
+      this.canvas.setPointerCapture(event.pointerId);
     };
-    this.canvas.ondblclick = () => this.look({ zoom: 1, x: 0, y: 0 });
+    this.canvas.onlostpointercapture = (event) => this.pointers.delete(event.pointerId);
+    this.canvas.onpointermove = (event) =>
+      this.pointers.has(event.pointerId) ? this.drag(event) : this.describe(this.deviceAt(event));
+    this.canvas.onpointerleave = () => this.describe(-1);
+    this.canvas.onkeydown = (event) => this.press(event);
+    this.canvas.onblur = () => this.moveCursor(-1);
+    this.canvas.ondblclick = () => this.look(WHOLE);
     this.canvas.onclick = (event) => {
       const device = this.deviceAt(event);
       if (device >= 0 && this.dragged < 4) onPick(device);
@@ -65,22 +83,82 @@ export class PlantMap {
     if (this.scene) this.draw(this.scene);
   }
 
-  /** @param {WheelEvent} event */
-  zoom(event) {
-    event.preventDefault();
+  /** @param {number} factor @param {number[]} about */
+  zoom(factor, [left, top]) {
     const { zoom, x, y } = this.view;
-    const by = Math.min(60, Math.max(1, zoom * Math.exp(-event.deltaY / 400))) / zoom;
-    this.look({
-      zoom: zoom * by,
-      x: event.offsetX - (event.offsetX - x) * by,
-      y: event.offsetY - (event.offsetY - y) * by,
-    });
+    const by = Math.min(60, Math.max(1, zoom * factor)) / zoom;
+    this.look({ zoom: zoom * by, x: left - (left - x) * by, y: top - (top - y) * by });
   }
 
-  /** @param {PointerEvent} event */
-  drag({ movementX, movementY }) {
-    this.dragged += Math.hypot(movementX, movementY);
-    this.look({ zoom: this.view.zoom, x: this.view.x + movementX, y: this.view.y + movementY });
+  /** @param {number} right @param {number} down */
+  pan(right, down) {
+    this.look({ zoom: this.view.zoom, x: this.view.x + right, y: this.view.y + down });
+  }
+
+  /**
+   * What lies under each finger stays under it, as far as it can without turning.
+   * @param {PointerEvent} event
+   */
+  drag({ pointerId, offsetX, offsetY }) {
+    const grip = () => {
+      const [one, other = one] = this.pointers.values();
+      const middle = [0, 1].map((axis) => (one[axis] + other[axis]) / 2);
+      return { middle, span: Math.max(1, Math.hypot(one[0] - other[0], one[1] - other[1])) };
+    };
+    const before = grip();
+    this.pointers.set(pointerId, [offsetX, offsetY]);
+    const after = grip();
+    const [right, down] = [0, 1].map((axis) => after.middle[axis] - before.middle[axis]);
+    this.dragged += Math.hypot(right, down);
+    if (this.pointers.size > 1) this.zoom(after.span / before.span, before.middle);
+    this.pan(right, down);
+  }
+
+  /** @param {KeyboardEvent} event */
+  press(event) {
+    if (event.ctrlKey || event.metaKey || event.altKey) return;
+    const { key } = event;
+    const at = this.points[this.cursor] || this.middle();
+    if (key in ARROWS) this.cursor = this.nextDevice(at, ARROWS[key]);
+    else if (key in ZOOMS) this.zoom(ZOOMS[key], at);
+    else if (key === "0") this.look(WHOLE);
+    else if (key === "Enter" && this.cursor >= 0) this.onPick(this.cursor);
+    else return;
+    event.preventDefault();
+    this.moveCursor(this.cursor);
+  }
+
+  middle() {
+    return [this.canvas.clientWidth / 2, this.canvas.clientHeight / 2];
+  }
+
+  /**
+   * The nearest device that way, with those straight ahead preferred, or else the one that the keyboard is on.
+   * @param {number[]} from
+   * @param {number[]} way
+   */
+  nextDevice([left, top], [dx, dy]) {
+    const costs = this.points.map(([x, y], i) => {
+      const ahead = (x - left) * dx + (y - top) * dy;
+      // Devices at one spot are taken in the order of their rows.
+      const onward = ahead > 0 || (x === left && y === top && (i - this.cursor) * (dx + dy) > 0);
+      return onward ? ahead + 2 * Math.abs((x - left) * dy + (y - top) * dx) + 1e-9 * i * (dx + dy) : Infinity;
+    });
+    const least = costs.reduce((a, b) => Math.min(a, b), Infinity);
+    return least === Infinity ? this.cursor : costs.indexOf(least);
+  }
+
+  /**
+   * Brings the device into view. -1 is none.
+   * @param {number} device
+   */
+  moveCursor(device) {
+    this.cursor = device;
+    const middle = this.middle();
+    const [right, down] = (this.points[device] || middle).map((at, axis) => middle[axis] - at);
+    if (Math.abs(right) > middle[0] || Math.abs(down) > middle[1]) this.pan(right, down);
+    else this.look(this.view);
+    this.describe(device);
   }
 
   /**
@@ -92,9 +170,11 @@ export class PlantMap {
     return distances.indexOf(distances.reduce((a, b) => Math.min(a, b), PICK_DISTANCE));
   }
 
-  /** @param {PointerEvent} event */
-  hover(event) {
-    const device = this.deviceAt(event);
+  /**
+   * Shows the tip. -1 hides it.
+   * @param {number} device
+   */
+  describe(device) {
     this.tip.hidden = device < 0;
     if (device < 0 || !this.scene) return;
     const { plant, moment } = this.scene;
@@ -102,13 +182,15 @@ export class PlantMap {
     const flows = plant.flows.flatMap((flow, i) =>
       flow.device === device ? [`${flow.name}: ${moment.flows[i].state}`] : [],
     );
+    const { load, state } = moment.devices[device];
+    const [x, y] = this.points[device];
     this.tip.textContent = [
-      `${name}, ${role}`,
-      `${moment.devices[device].load} messages/s by preferred routes`,
+      `${name}, ${role}${state ? `: ${state.replace("_", " ")}` : ""}`,
+      `${load} messages/s by preferred routes`,
       ...flows,
     ].join("\n");
-    this.tip.style.left = `${Math.min(event.offsetX + 14, this.canvas.clientWidth - this.tip.offsetWidth)}px`;
-    this.tip.style.top = `${Math.min(event.offsetY + 14, this.canvas.clientHeight - this.tip.offsetHeight)}px`;
+    this.tip.style.left = `${Math.min(x + 14, this.canvas.clientWidth - this.tip.offsetWidth)}px`;
+    this.tip.style.top = `${Math.min(y + 14, this.canvas.clientHeight - this.tip.offsetHeight)}px`;
   }
 
   /**
@@ -247,11 +329,14 @@ export class PlantMap {
     if (chosen) this.trace(pen, wayUp(moment, chosen.device));
     plant.devices.forEach(({ role }, i) => {
       if (role !== "gateway") return;
-      name(i, "ink");
-      pen.fillStyle = colour("ink");
+      const tone = gatewayTone(moment.devices[i].state);
+      name(i, tone);
+      pen.fillStyle = colour(tone);
       pen.fillRect(this.points[i][0] - 5, this.points[i][1] - 5, 10, 10);
     });
     if (chosen) ring(chosen.device, "chosen");
-    for (const { blame } of moment.alarms.slice(0, 8)) if (blame !== null) ring(blame, "refused");
+    for (const { blame, gateway } of moment.alarms.slice(0, 8))
+      if (blame !== null) ring(blame, gateway ? gatewayTone(gateway) : "refused");
+    if (this.cursor >= 0) ring(this.cursor, "ink");
   }
 }

@@ -7,15 +7,18 @@
  * @typedef {{driver: string, router: string, seed: number, score_s: [number, number], broken: object,
  *            promised_share: number, held: number, flows: number, loops_held: number, loops: number}} Summary
  * @typedef {{name: string, version: number, started_ms: number | null, step_s: number, summary: Summary | null,
- *            devices: Device[], flows: Flow[], links: [number, number, number][]}} Plant
+ *            devices: Device[], flows: Flow[], links: [number, number, number][], has_gateway_states: boolean}} Plant
  *
  * @typedef {{state: string, reason: string, hops: number, bound_ms: number | null, budget_left: number | null,
  *            longest_ms: number | null, missed: number}} FlowNow
- * @typedef {{title: string, blame: number | null, reason: string, since_s: number, priority: number,
- *            flows: number[]}} Alarm
- * @typedef {{first: number, on_time: number[], missed: number[], marked: number[]}} Timeline
- * @typedef {{version: number, step: number, flows: FlowNow[], devices: {via: number | null, load: number}[],
- *            alarms: Alarm[], timeline: Timeline}} Moment
+ * @typedef {{title: string, blame: number | null, reason: string, since_s: number, until_s: number | null,
+ *            gateway: string | null, priority: number, flows: number[]}} Alarm
+ * @typedef {{gateway: number, state: string, since_s: number, until_s: number | null}} Spell
+ * @typedef {{first: number, on_time: number[], missed: number[], marked: number[], spells: Spell[]}} Timeline
+ * A device has a state and a reason only if it is a gateway, and not simply working.
+ * @typedef {{via: number | null, load: number, state?: string, reason?: string}} DeviceNow
+ * @typedef {{version: number, step: number, flows: FlowNow[], devices: DeviceNow[], alarms: Alarm[],
+ *            timeline: Timeline}} Moment
  *
  * @typedef {{state: string, missed: number, mean_ms: number | null, longest_ms: number | null,
  *            bound_ms: number | null, budget_left: number | null}} FlowStep
