@@ -40,6 +40,18 @@ TEST(BootCounterFile, SharesNoValueWithTheNextStartOnceItHasLetGo) {
     EXPECT_THROW(old.write(9), std::system_error);
 }
 
+TEST(BootCounterFile, KeepsItsNoteUntilItIsErasedOrTheMachineRestarts) {
+    const ScratchFolder scratch;
+    const auto path = scratch.path() / "1.boot";
+    EXPECT_EQ(BootCounterFile(path).read_note(), 0);
+    BootCounterFile(path).write_note(77);
+    EXPECT_EQ(BootCounterFile(path).read_note(), 77);
+    BootCounterFile(path).write_note(0);
+    EXPECT_EQ(BootCounterFile(path).read_note(), 0);
+    net::write_private_file(scratch.path() / "1.note", "77 00000000-0000-4000-8000-000000000000\n");
+    EXPECT_EQ(BootCounterFile(path).read_note(), 0);
+}
+
 TEST(BootCounterFile, RefusesToGuessAtADamagedValue) {
     const ScratchFolder scratch;
     net::write_private_file(scratch.path() / "1.boot", "punctual boot counter 1: 00000");

@@ -40,8 +40,14 @@ struct Flash final : BootCounter {
         value = written;
         ++writes;
     }
+    [[nodiscard]] std::uint64_t read_note() const override { return note; }
+    void write_note(std::uint64_t written) override {
+        note = written;
+        ++writes;
+    }
 
     std::uint64_t value = 0;
+    std::uint64_t note = 0;
     int writes = 0;
 };
 

@@ -149,9 +149,10 @@ TEST(Messages, QIsRoundedUpToAClass) {
 
 TEST(Proofs, AReportComesBackWithBoundsNoSmaller) {
     const PathReport sent{.verdict = Verdict::shed, .bound = 33'333us, .hops = 7, .via = Address{513}};
-    const ProofBody got = decode_proof(encode(ProofBody{9, ProofBody::Report{sent, Serial{1} << 63}})).value();
+    const ProofBody got = decode_proof(encode(ProofBody{9, ProofBody::Report{sent, Serial{1} << 63, 5}})).value();
     EXPECT_EQ(got.beat, 9);
-    const auto& [path, next_serial] = got.report.value();
+    const auto& [path, next_serial, steady_from] = got.report.value();
+    EXPECT_EQ(steady_from, 5);
     EXPECT_EQ(next_serial, Serial{1} << 63);
     EXPECT_EQ(std::tie(path.verdict, path.hops, path.via), std::tie(sent.verdict, sent.hops, sent.via));
     EXPECT_GE(path.bound, sent.bound);
@@ -162,7 +163,9 @@ TEST(Proofs, AReportComesBackWithBoundsNoSmaller) {
 TEST(Proofs, OfAnyOtherLengthOrWithAnUnknownVerdictAreRefused) {
     Payload report = encode(ProofBody{.report = ProofBody::Report{}});
     for (std::size_t size = 0; size <= max_payload_bytes; ++size) {
-        EXPECT_EQ(decode_proof(Payload(size)).has_value(), size == 1 || size == 2 || size == report.size()) << size;
+        EXPECT_EQ(decode_proof(Payload(size)).has_value(),
+                  size == 1 || size == 2 || size == report.size() || size == report.size() + 8)
+            << size;
     }
     report[1] = 0xff;
     EXPECT_FALSE(decode_proof(report));

@@ -13,6 +13,11 @@ constexpr std::string_view heading = "punctual boot counter 1: ";
 
 std::string line_for(std::uint64_t value) { return fmt::format("{}{:010}\n", heading, value); }
 
+std::filesystem::path note_path(std::filesystem::path counter) { return counter.replace_extension(".note"); }
+
+/// A line that differs for each start of each machine.
+std::string machine_start() { return net::read_file("/proc/sys/kernel/random/boot_id"); }
+
 }  // namespace
 
 std::filesystem::path boot_counter_path(const std::filesystem::path& folder, Address address) {
@@ -36,6 +41,21 @@ BootCounterFile::BootCounterFile(const std::filesystem::path& path)
 void BootCounterFile::write(std::uint64_t value) {
     if (value != stored_) store(value);
     value_ = value;
+}
+
+std::uint64_t BootCounterFile::read_note() const {
+    if (!std::filesystem::exists(note_path(path_))) return 0;
+    const std::string text = net::read_file(note_path(path_));
+    std::uint64_t value = 0;
+    const char* rest = std::from_chars(text.data(), text.data() + text.size(), value).ptr;
+    return rest == " " + machine_start() ? value : 0;
+}
+
+void BootCounterFile::write_note(std::uint64_t value) {
+    // This works on a full disk too.
+    std::filesystem::remove(note_path(path_));
+    if (value != 0)
+        net::write_private_file(note_path(path_), fmt::format("{} {}", value, machine_start()), net::Sync::no);
 }
 
 void BootCounterFile::let_go() {

@@ -20,6 +20,10 @@ public:
 
     [[nodiscard]] std::uint64_t read() const override { return value_; }
     void write(std::uint64_t value) override;
+    /// The note is in a file beside it. A sync would hold up an alarm's first reading, so there is none, and the note
+    /// counts only until the machine itself restarts.
+    [[nodiscard]] std::uint64_t read_note() const override;
+    void write_note(std::uint64_t value) override;
     /// Takes one more value, and leaves the file to the next start. Writing any higher value then throws.
     void let_go();
 

@@ -16,6 +16,12 @@ public:
     [[nodiscard]] virtual std::uint64_t read() const = 0;
     /// Durable when it returns. Called at each start, and about once in 16,000 messages or 65,000 frames.
     virtual void write(std::uint64_t value) = 0;
+
+    /// Eight more bytes, in which a sensor notes whether it is bursting. Without them, each loss of power costs it more
+    /// of its budget. Give the last value written, or 0 if that may have been lost, but never an earlier one.
+    [[nodiscard]] virtual std::uint64_t read_note() const { return 0; }
+    /// Called at a start, and otherwise less than once a minute on average. A reading waits for it.
+    virtual void write_note(std::uint64_t /*value*/) {}
 };
 
 /// What devices and gateways alike need in order to take part in the mesh.

@@ -13,9 +13,12 @@ class Flash final : public BootCounter {
 public:
     [[nodiscard]] std::uint64_t read() const override { return value_; }
     void write(std::uint64_t value) override { value_ = value; }
+    [[nodiscard]] std::uint64_t read_note() const override { return note_; }
+    void write_note(std::uint64_t value) override { note_ = value; }
 
 private:
     std::uint64_t value_ = 0;
+    std::uint64_t note_ = 0;
 };
 
 /// A process with radios: a device or a gateway.

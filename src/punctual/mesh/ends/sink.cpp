@@ -90,7 +90,10 @@ bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, con
     if (!believe(flows_[number(message.flow)]->proofs, message.flow, contents, serial, sent)) return false;
     Proof proof{.flow = message.flow, .next_serial = *serial, .sent_after = sent, .short_gap = body->short_gap};
     proof.weak_hop = message.weak_hop;
-    if (body->report) proof.path = body->report->path;
+    if (body->report) {
+        proof.path = body->report->path;
+        proof.steady_from = body->report->steady_from;
+    }
     listener_.on_proof(now, proof);
     return true;
 }

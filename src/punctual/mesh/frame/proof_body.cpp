@@ -23,6 +23,7 @@ Payload encode(const ProofBody& proof) {
                        {number(path.verdict), path.hops, bound_byte(path.bound), bound_byte(path.chebyshev_bound)});
         put_uint(payload, number(path.via), 2);
         put_uint(payload, proof.report->next_serial, 8);
+        if (proof.report->steady_from) put_uint(payload, *proof.report->steady_from, 8);
     } else if (proof.short_gap) {
         put_uint(payload, ByteTime::floor(*proof.short_gap), 1);
     }
@@ -42,6 +43,7 @@ std::optional<ProofBody> decode_proof(const Payload& payload) {
         path.chebyshev_bound = take_bound(reader);
         path.via = static_cast<Address>(reader.take_uint(2));
         proof.report->next_serial = reader.take_uint(8);
+        if (reader.left() > 0) proof.report->steady_from = reader.take_uint(8);
         if (path.verdict > Verdict::over_rate) return std::nullopt;
     }
     return reader.ok() && reader.left() == 0 ? std::optional(proof) : std::nullopt;

@@ -1,0 +1,88 @@
+#include "punctual/mesh/evidence/burst_note.hpp"
+
+#include <gtest/gtest.h>
+
+#include "mesh/fakes.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+constexpr FlowSpec slow{.period = 1s, .min_period = 50ms};
+
+class Bursts : public testing::Test {
+protected:
+    Bursts() { restart(); }
+
+    /// What the new life says of the earlier ones.
+    std::optional<Serial> restart() {
+        note.reset();
+        blocks.emplace(flash);
+        note.emplace(now, flash, *blocks);
+        next = blocks->first() * serial_block;
+        return note->to_tell(now);
+    }
+
+    void send(Duration gap, Duration time) {
+        for (const Instant end = now + time; now < end;) note->on_reading(now += gap, slow, next++, gap);
+    }
+
+    Instant now = start;
+    Flash flash;
+    std::optional<Blocks> blocks;
+    std::optional<BurstNote> note;
+    Serial next = 0;
+};
+
+TEST_F(Bursts, ANewDeviceVouchesForNothingAndASteadyOneForAllItsLives) {
+    EXPECT_EQ(note->to_tell(now), std::nullopt);
+    const Serial first = next;
+    send(1s, 30s);
+    EXPECT_EQ(restart(), first);
+    send(950ms, 30s);
+    EXPECT_EQ(restart(), first);
+}
+
+TEST_F(Bursts, OneFastReadingIsRememberedThroughAnyNumberOfRestarts) {
+    send(1s, 30s);
+    send(900ms, 900ms);
+    const Serial fast = next - 1;
+    EXPECT_EQ(restart(), std::nullopt);
+    EXPECT_GT(restart(), fast);
+}
+
+TEST_F(Bursts, WhatFollowsABurstIsVouchedForAgain) {
+    send(50ms, 60s);
+    const Serial first_steady = next;
+    send(1s, 120s);
+    EXPECT_EQ(restart(), first_steady);
+}
+
+TEST_F(Bursts, ASlowFlowDoesNotVouchForAFastOneOfTheSameDevice) {
+    const Serial first = next;
+    send(50ms, 60s);
+    const Serial first_steady = std::exchange(next, first);
+    send(50ms, 1s);
+    send(1s, 120s);
+    EXPECT_EQ(restart(), first_steady);
+}
+
+TEST_F(Bursts, TheFlashIsWrittenLessThanOnceAMinuteHoweverOftenTheyCome) {
+    flash.writes = 0;
+    for (const Instant end = now + 600min; now < end;) {
+        send(50ms, 1s);
+        send(1s, 7s);
+    }
+    EXPECT_LE(flash.writes, 600);
+    EXPECT_GE(flash.writes, 500);
+}
+
+TEST_F(Bursts, ItIsToldForSomeSecondsFromTheFirstReport) {
+    restart();
+    note->on_told(now + 1min);
+    note->on_told(now + 65s);
+    EXPECT_TRUE(note->to_tell(now + 65s));
+    EXPECT_FALSE(note->to_tell(now + 72s));
+}
+
+}  // namespace
+}  // namespace punctual::mesh
