@@ -48,7 +48,7 @@ std::uint64_t BootCounterFile::read_note() const {
     const std::string text = net::read_file(note_path(path_));
     std::uint64_t value = 0;
     const char* rest = std::from_chars(text.data(), text.data() + text.size(), value).ptr;
-    return rest == " " + machine_start() ? value : 0;
+    return rest == fmt::format(" {}", machine_start()) ? value : 0;
 }
 
 void BootCounterFile::write_note(std::uint64_t value) {

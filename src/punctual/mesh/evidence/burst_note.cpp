@@ -1,5 +1,8 @@
 #include "punctual/mesh/evidence/burst_note.hpp"
 
+#include <algorithm>
+#include <utility>
+
 #include "punctual/core/evidence.hpp"
 
 namespace punctual::mesh {
