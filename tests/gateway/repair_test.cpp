@@ -80,6 +80,54 @@ TEST_P(Damage, ThatAReadFindsIsMended) {
     EXPECT_EQ(mended.gap, "");
 }
 
+TEST(Repair, DamageThatNobodyAsksAboutIsFoundAndMended) {
+    Cluster cluster(3);
+    cluster.run_with_readings(20s, 3ms);
+    cluster.run_for(10ms);
+    cluster.power_off(1);
+    cluster[1].disk.entries.erase(10);
+    cluster.start(1);
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.on_disk(1).size(), cluster.heard.size());
+    cluster[1].disk.entries.erase(20);
+    cluster.run_for(61min);
+    EXPECT_EQ(cluster.on_disk(1).size(), cluster.heard.size());
+    EXPECT_EQ(cluster[1].counters().trouble, "");
+}
+
+TEST(Repair, DamageToACopyThatWasKeptAsAStandInIsMended) {
+    Cluster cluster(6);
+    cluster.power_off(1);
+    cluster.power_off(2);
+    cluster.run_for(1s);
+    const Serial serial = cluster.hear(0);
+    cluster.run_for(1s);
+    cluster.start(1);
+    cluster.start(2);
+    cluster.run_for(5s);
+    ASSERT_TRUE(cluster.on_disk(3).contains(serial));
+    for (auto& [position, entry] : cluster[3].disk.entries) entry.back() ^= 1;
+    EXPECT_THAT(cluster.history(3).gap, HasSubstr("damaged"));
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.history(3).gap, "");
+}
+
+TEST(Repair, DamageThatCannotBeMendedIsReportedAfterARestartAndOnlyForItsTime) {
+    Cluster cluster(3);
+    cluster.run_with_readings(20s, 3ms);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) {
+        auto& entries = cluster[gateway].disk.entries;
+        for (LogPosition position = 0; position < 100; ++position) entries.at(position).back() ^= 1;
+        cluster.history(gateway);
+    }
+    cluster.run_for(5s);
+    cluster.power_off(0);
+    cluster.start(0);
+    cluster.run_for(5s);
+    EXPECT_THAT(cluster.history(0).gap, HasSubstr("damaged"));
+    EXPECT_EQ(cluster.ask(0, {1, sensor, wire::RowKind::arrival, cluster.utc() - 1s, cluster.utc(), 0, 10}).gap, "");
+}
+
 TEST(Repair, TheLastTenMinutesComeFirstAndTheRestAtTheStatedRate) {
     Cluster cluster(3, {.old_repair_bytes_per_s = 100'000});
     cluster.run_with_readings(40min, 100ms);

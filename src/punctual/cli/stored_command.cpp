@@ -1,7 +1,5 @@
 #include <fmt/format.h>
 
-#include <map>
-
 #include "punctual/cli/command.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/gateway_setup.hpp"
@@ -22,17 +20,25 @@ public:
     }
 
     ExitStatus run() override {
-        std::map<FlowId, std::string> names;
         const auto setup = host::read_setup<live::GatewaySetup>(folder_ / live::gateway_setup_file);
-        for (const FlowEntry& flow : setup.directory.flows) names[flow.spec.id] = csv_field(flow.name);
         const live::Path disk = disk_.value_or(folder_ / live::disk_folder);
         if (!is_directory(disk))
             throw BadInput(fmt::format("{}: no such folder; name the store's with --disk", disk.string()));
+        FlowNames names = stored_flow_names(disk);
+        for (const FlowEntry& flow : setup.directory.flows) names[flow.spec.id] = flow.name;
+        for (auto& [flow, name] : names) name = csv_field(name);
         fmt::print("flow,payload\n");
-        read_back(disk, [&](FlowId flow, Serial /*serial*/, const Payload& payload) {
-            if (names.contains(flow)) fmt::print("{},{:02x}\n", names.at(flow), fmt::join(payload, ""));
+        const bool whole = read_back(disk, [&](FlowId flow, Serial /*serial*/, const Payload& payload) {
+            if (!names.contains(flow)) {
+                names[flow] = fmt::format("#{}", number(flow));
+                fmt::print(stderr, "Flow {} has been removed. The state folder's {} has its name.\n", names[flow],
+                           live::numbering_file);
+            }
+            fmt::print("{},{:02x}\n", names.at(flow), fmt::join(payload, ""));
         });
-        return ExitStatus::ok;
+        if (whole) return ExitStatus::ok;
+        fmt::print(stderr, "Part of the store in {} is damaged. The rest is listed.\n", disk.string());
+        return ExitStatus::broken;
     }
 
 private:

@@ -18,7 +18,7 @@ constexpr Duration probe_period = 1s;
 constexpr Duration longest_uncertainty = std::chrono::years(10'000);
 
 constexpr std::string_view segment_prefix = "segment/";
-constexpr const char* horizon_note = "horizon";
+constexpr const char* damage_note = "damaged";
 constexpr const char* uncertainty_note = "uncertainty";
 
 std::string note_name(const Segment& segment) { return fmt::format("{}{:016x}", segment_prefix, segment.from); }
@@ -29,11 +29,17 @@ BatchLog::Extent extent_of(const Segment& segment) { return {segment.from, segme
 
 BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& counters, Notes& found,
                    OnSynced on_synced)
-    : store_(store), retention_(retention), counters_(counters), on_synced_(std::move(on_synced)) {
-    StoreContents contents = store_.contents();
+    : BatchLog(store, retention, counters, store.contents(), found, std::move(on_synced)) {}
+
+BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& counters, StoreContents contents,
+                   Notes& found, OnSynced on_synced)
+    : store_(store),
+      counters_(counters),
+      on_synced_(std::move(on_synced)),
+      expiry_(retention, contents.notes, trim_.notes) {
     found = std::move(contents.notes);
+    if (auto kept = find_note<Damage>(found, damage_note); kept && kept->batches.well_formed()) damage_ = *kept;
     for (const auto& [name, note] : found) {
-        if (name == horizon_note) horizon_ = from_note<UtcTime>(note);
         if (name == uncertainty_note) most_uncertainty_ = from_note<Duration>(note).value_or(most_uncertainty_);
         if (!name.starts_with(segment_prefix)) continue;
         std::optional<Segment> segment = from_note<Segment>(note);
@@ -79,20 +85,30 @@ void BatchLog::set_note(const std::string& name, Buffer note) {
 }
 
 bool BatchLog::has_saved(const std::string& name) const {
-    return !closed_ && !next_.notes.contains(name) && !(writing_since_ && retry_.notes.contains(name));
+    return !closed_ && !next_.notes.contains(name) && !(writing_since_ && writing_notes_.contains(name));
 }
 
 void BatchLog::flush(Instant now) {
     if (writing_since_) return;
-    const bool chores = !next_.notes.empty() || next_.trim_to > next_.trim_from;
+    const bool trims = trim_.trim_to > trim_.trim_from;
+    if (std::exchange(trim_alone_, false) && trims) return start_write(now, {});
+    const bool chores = !next_.notes.empty() || !trim_.notes.empty();
     if (next_.entry.empty() && (!chores || error_)) return;
 
     if (!next_.entry.empty()) seal_record(next_.entry);
-    retry_ = {{}, next_.notes, next_.trim_from, next_.trim_to};
-    writing_bytes_ = next_.entry.size();
     writing_waiters_.swap(next_waiters_);
+    start_write(now, std::exchange(next_, {}));
+}
+
+void BatchLog::start_write(Instant now, StoreWrite write) {
+    writing_bytes_ = write.entry.size();
+    writing_notes_ = write.notes;
+    writing_trim_ = std::exchange(trim_, {});
     writing_since_ = now;
-    store_.write(std::exchange(next_, {}));
+    for (const auto& [name, note] : writing_trim_.notes) write.notes[name] = note;
+    write.trim_from = writing_trim_.trim_from;
+    write.trim_to = writing_trim_.trim_to;
+    store_.write(std::move(write));
 }
 
 void BatchLog::on_written(Instant now, const std::optional<std::string>& error) {
@@ -103,10 +119,14 @@ void BatchLog::on_written(Instant now, const std::optional<std::string>& error) 
     error_ = error;
     if (error) {
         ++counters_.failed_syncs;
-        next_.notes.merge(retry_.notes);
-        next_.trim_from = retry_.trim_from;
-        next_.trim_to = retry_.trim_to;
+        const bool was_alone = writing_bytes_ == 0 && writing_notes_.empty();
+        next_.notes.merge(writing_notes_);
+        trim_.notes.merge(writing_trim_.notes);
+        trim_.trim_from = writing_trim_.trim_from;
+        trim_.trim_to = writing_trim_.trim_to;
         writing_waiters_.clear();
+        plan_trim();
+        trim_alone_ = !was_alone;
         return;
     }
     ++counters_.syncs;
@@ -125,17 +145,23 @@ void BatchLog::on_written(Instant now, const std::optional<std::string>& error) 
 void BatchLog::close_segment() {
     // The summary is written only after its entries are safe, so it never lists what a power cut took.
     set_note(note_name(open_), to_note(open_));
+    if (!closed_) expiry_.save_age();
     const LogPosition end = open_.to;
     index_.add(std::exchange(open_, {end, end}));
 }
 
 void BatchLog::tick(Instant now, UtcTime utc) {
-    // A time of day that leaps ahead must not wipe the disk, so rows age at most twice as fast as this clock runs.
-    if (!first_tick_) first_tick_ = {now, newest_time().value_or(utc)};
-    aged_before_ = std::min(utc, first_tick_->second + 2 * (now - first_tick_->first)) - retention_.age;
-    damaged_.remove(holdings_);
+    if (closed_) return;
+    // Rows that an earlier start dated ahead would hide the times of all that shared their segment.
+    if (!std::exchange(ticked_, true) && open_.latest() > utc) close_segment();
+    expiry_.tick(now, utc, index_, newest_time());
+    if (!damage_.batches.empty()) {
+        damage_.batches.remove(holdings_);
+        if (expiry_.is_past(damage_.times.to)) damage_.batches = {};
+        if (damage_.batches.empty()) set_note(damage_note, {});
+    }
     counters_.stored_bytes = index_.bytes() + open_.bytes;
-    if (writing_since_ || closed_) return;
+    if (writing_since_) return;
     plan_trim();
     // Peers send nothing to a disk that is slow or has failed, so it has to find out by itself that it is well again.
     if (health(now) != wire::DiskHealth::good && now - last_write_ended_ >= probe_period && next_.entry.empty()) {
@@ -144,19 +170,22 @@ void BatchLog::tick(Instant now, UtcTime utc) {
 }
 
 void BatchLog::plan_trim() {
-    const Segment* oldest = index_.oldest();
-    if (closed_ || oldest == nullptr || next_.trim_to > next_.trim_from) return;
-    if (index_.bytes() + open_.bytes <= retention_.bytes && oldest->latest() >= aged_before_) return;
-
-    const Segment segment = index_.take_oldest();
-    holdings_.remove(segment.batches);
-    next_.trim_from = segment.from;
-    next_.trim_to = segment.to;
-    set_note(note_name(segment), {});
-    if (segment.times && segment.latest() > horizon_) {
-        horizon_ = segment.latest();
-        set_note(horizon_note, to_note(*horizon_));
+    if (closed_ || trim_.trim_to > trim_.trim_from) return;
+    const std::uint64_t bytes = index_.bytes() + open_.bytes;
+    const Segment* due = expiry_.due(index_, bytes, false);
+    if (due == nullptr && store_.short_of_room()) {
+        due = expiry_.due(index_, bytes, true);
+        if (due != nullptr) ++counters_.trims_for_room;
     }
+    if (due == nullptr) return;
+
+    const Segment segment = index_.take(*due);
+    holdings_.remove(segment.batches);
+    trim_.trim_from = segment.from;
+    trim_.trim_to = segment.to;
+    next_.notes.erase(note_name(segment));
+    trim_.notes[note_name(segment)] = {};
+    expiry_.on_trimmed(segment, index_);
 }
 
 void BatchLog::read(const Extent& extent, std::optional<FlowId> flow, OnRead on_read) {
@@ -176,41 +205,41 @@ void BatchLog::on_read(Instant now, const std::vector<StoreEntry>& entries) {
 
     std::vector<wire::Batch> batches;
     bool whole = read.flow || entries.size() == read.extent.to - read.extent.from;
+    std::uint64_t bytes = 0;
     for (const StoreEntry& entry : entries) {
+        bytes += entry.bytes.size();
         if (!for_each_batch(entry.bytes, [&](const wire::Batch& batch) { batches.push_back(batch); })) whole = false;
     }
-    // Only a read of all of a closed segment can tell which batches are gone.
-    if (!whole && read.extent.from == open_.from) {
-        const Extent all = extent_of(open_);
-        close_segment();
-        return this->read(all, std::nullopt, read.on_read);
+    if (!whole && read.extent.from == open_.from) close_segment();
+    const Segment* segment = whole ? nullptr : index_.last_below(read.extent.from + 1);
+    if (segment != nullptr && segment->from == read.extent.from) {
+        // Only a read of all of a closed segment can tell which batches are gone.
+        if (read.flow || read.extent.to != segment->to) return this->read(extent_of(*segment), {}, read.on_read);
+        forget_unreadable(*segment, batches, bytes);
     }
-    if (!whole && read.flow) {
-        return this->read(read.extent, std::nullopt, read.on_read);
-    }
-    if (!whole) forget_unreadable(read.extent, batches);
     read.on_read(now, batches);
 }
 
 // What this disk no longer claims, repair brings back.
-void BatchLog::forget_unreadable(const Extent& extent, const std::vector<wire::Batch>& readable) {
-    std::optional<Segment> segment = index_.take(extent.latest, extent.from);
-    if (!segment) return;
+void BatchLog::forget_unreadable(const Segment& listed, const std::vector<wire::Batch>& readable, std::uint64_t bytes) {
     Holdings left;
     for (const wire::Batch& batch : readable) left.add(batch.id);
-    const bool lost_some = segment->to == extent.to && segment->batches != left;
-    if (lost_some) {
-        ++counters_.torn_entries;
-        segment->batches.remove(left);
-        damaged_.add(segment->batches);
-        segment->batches = std::move(left);
-        set_note(note_name(*segment), to_note(*segment));
-    }
-    index_.add(std::move(*segment));
-    if (lost_some) {
-        holdings_ = index_.holdings();
-        holdings_.add(open_.batches);
-    }
+    Holdings lost = listed.batches;
+    lost.remove(left);
+    if (lost.empty()) return;
+
+    ++counters_.torn_entries;
+    holdings_.remove(lost);
+    const wire::TimeSpan times = listed.times.value_or(wire::TimeSpan{});
+    damage_.times = damage_.batches.empty() ? times : damage_.times.joined(times);
+    damage_.batches.add(lost);
+    set_note(damage_note, to_note(damage_));
+
+    Segment segment = index_.take(listed);
+    segment.batches = std::move(left);
+    segment.bytes = bytes;
+    set_note(note_name(segment), to_note(segment));
+    index_.add(std::move(segment));
 }
 
 std::optional<BatchLog::Extent> BatchLog::newest_with(const Holdings& wanted, std::optional<UtcTime> no_later) const {
@@ -221,17 +250,32 @@ std::optional<BatchLog::Extent> BatchLog::newest_with(const Holdings& wanted, st
     return closed == nullptr ? std::nullopt : std::optional(extent_of(*closed));
 }
 
+wire::TimeSpan BatchLog::widened(wire::TimeSpan span) const {
+    return {std::max(span.from, UtcTime::min() + most_uncertainty_) - most_uncertainty_, span.to};
+}
+
+bool BatchLog::damaged_in(const wire::TimeSpan& span) const {
+    return !damage_.batches.empty() && damage_.times.overlaps(widened(span));
+}
+
+std::optional<BatchLog::Extent> BatchLog::last_below(std::optional<LogPosition> position) const {
+    if (!position && open_.to > open_.from) return extent_of(open_);
+    const Segment* segment = index_.last_below(position.value_or(open_.to));
+    return segment == nullptr ? std::nullopt : std::optional(extent_of(*segment));
+}
+
 std::vector<BatchLog::Extent> BatchLog::overlapping(wire::TimeSpan span) const {
-    // Segments are listed by their rows' earliest times.
-    span.from = std::max(span.from, UtcTime::min() + most_uncertainty_) - most_uncertainty_;
+    span = widened(span);
     std::vector<Extent> extents;
     for (const Segment* segment : index_.overlapping(span)) extents.push_back(extent_of(*segment));
     if (open_.times && open_.times->overlaps(span)) extents.push_back(extent_of(open_));
     return extents;
 }
 
-std::optional<UtcTime> BatchLog::newest_time() const {
-    const UtcTime newest = std::max(open_.latest(), index_.newest() != nullptr ? index_.newest()->latest() : UtcTime{});
+std::optional<UtcTime> BatchLog::newest_time(UtcTime no_later) const {
+    const Segment* closed = index_.last_until(no_later);
+    const UtcTime newest = std::max(open_.latest() <= no_later ? open_.latest() : UtcTime{},
+                                    closed != nullptr ? closed->latest() : UtcTime{});
     return newest == UtcTime{} ? std::nullopt : std::optional(newest);
 }
 

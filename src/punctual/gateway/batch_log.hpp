@@ -6,6 +6,7 @@
 
 #include "punctual/gateway/config.hpp"
 #include "punctual/gateway/counters.hpp"
+#include "punctual/gateway/expiry.hpp"
 #include "punctual/gateway/segment_index.hpp"
 #include "punctual/gateway/stored_format.hpp"
 
@@ -34,6 +35,8 @@ public:
     /// What waits is still written. Later batches and notes are dropped unanswered.
     void close() { closed_ = true; }
     [[nodiscard]] bool closed() const { return closed_ && !writing_since_; }
+    [[nodiscard]] bool writing() const { return writing_since_.has_value(); }
+    [[nodiscard]] bool reading() const { return !reads_.empty(); }
     /// Goes with the next write, and is tried again until it is written.
     void set_note(const std::string& name, Buffer note);
     /// Whether the last `set_note` of this name is known to be synced.
@@ -47,17 +50,21 @@ public:
     void read(const Extent& extent, std::optional<FlowId> flow, OnRead on_read);
     [[nodiscard]] std::optional<Extent> newest_with(const Holdings& wanted, std::optional<UtcTime> no_later) const;
     [[nodiscard]] std::vector<Extent> overlapping(wire::TimeSpan span) const;
+    /// The last segment that starts below this position, or the last of all.
+    [[nodiscard]] std::optional<Extent> last_below(std::optional<LogPosition> position) const;
 
     void on_written(Instant now, const std::optional<std::string>& error) override;
     void on_read(Instant now, const std::vector<StoreEntry>& entries) override;
 
     /// What is synced.
     [[nodiscard]] const Holdings& holdings() const { return holdings_; }
-    /// Whether a read has found batches damaged that have not been fetched again.
-    [[nodiscard]] bool damaged() const { return !damaged_.empty(); }
-    /// Rows up to this time may have been trimmed.
-    [[nodiscard]] std::optional<UtcTime> horizon() const { return horizon_; }
-    [[nodiscard]] std::optional<UtcTime> newest_time() const;
+    /// The batches that a read has found damaged, and that have not been fetched again.
+    [[nodiscard]] const Holdings& damaged() const { return damage_.batches; }
+    [[nodiscard]] bool damaged_in(const wire::TimeSpan& span) const;
+    /// Whether rows of this time may have been trimmed.
+    [[nodiscard]] bool is_past_retention(UtcTime time) const { return expiry_.is_past(time); }
+    /// Of the segments that end no later than this.
+    [[nodiscard]] std::optional<UtcTime> newest_time(UtcTime no_later = UtcTime::max()) const;
     [[nodiscard]] std::size_t waiting_bytes() const { return next_.entry.size(); }
     [[nodiscard]] wire::DiskHealth health(Instant now) const;
     /// The mean of the last few syncs, or the age of one under way that has stalled.
@@ -76,30 +83,45 @@ private:
         OnRead on_read;
     };
 
+    struct Damage {
+        Holdings batches;
+        wire::TimeSpan times;
+        static auto fields(auto& self) { return std::tie(self.batches, self.times); }
+    };
+
+    BatchLog(Store& store, const Retention& retention, GatewayCounters& counters, StoreContents contents, Notes& found,
+             OnSynced on_synced);
+
     void load_tail(LogPosition end);
     void close_segment();
     void plan_trim();
+    void start_write(Instant now, StoreWrite write);
     void start_read();
-    void forget_unreadable(const Extent& extent, const std::vector<wire::Batch>& readable);
+    void forget_unreadable(const Segment& listed, const std::vector<wire::Batch>& readable, std::uint64_t bytes);
+    /// Segments are listed by their rows' earliest times, so one that holds part of `span` overlaps this.
+    [[nodiscard]] wire::TimeSpan widened(wire::TimeSpan span) const;
 
     Store& store_;
-    Retention retention_;
     GatewayCounters& counters_;
     OnSynced on_synced_;
 
     SegmentIndex index_;
     Segment open_;
     Holdings holdings_;
-    Holdings damaged_;
-    std::optional<UtcTime> horizon_;
+    Damage damage_;
     Duration most_uncertainty_ = 1s;  ///< No row's is more.
-    std::optional<UtcTime> aged_before_;
-    std::optional<std::pair<Instant, UtcTime>> first_tick_;
+
+    /// The trim that is due and the notes that go with it. After a failure it is written alone, to make room.
+    StoreWrite trim_;
+    Expiry expiry_;
+    bool trim_alone_ = false;
+    bool ticked_ = false;
 
     bool closed_ = false;
     StoreWrite next_;
     std::vector<Waiter> next_waiters_;
-    StoreWrite retry_;  ///< The notes and trim of the write under way.
+    Notes writing_notes_;
+    StoreWrite writing_trim_;
     std::size_t writing_bytes_ = 0;
     std::vector<Waiter> writing_waiters_;
     std::optional<Instant> writing_since_;

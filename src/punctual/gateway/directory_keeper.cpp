@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "punctual/gateway/stored_messages.hpp"
+
 namespace punctual {
 namespace {
 
@@ -36,6 +38,8 @@ bool makes_sense(const Directory& directory) {
 
 DirectoryKeeper::DirectoryKeeper(std::shared_ptr<const Directory> given, const Notes& notes, BatchLog& log)
     : log_(log) {
+    if (const auto names = notes.find(flow_names_note); names != notes.end()) names_ = names->second;
+    keep_names(*given);
     std::optional<Directory> kept = find_note<Directory>(notes, directory_note);
     put_in_force(kept && kept->version > given->version ? std::make_shared<const Directory>(std::move(*kept))
                                                         : std::move(given));
@@ -55,8 +59,18 @@ bool DirectoryKeeper::note_saving() {
     return true;
 }
 
+void DirectoryKeeper::keep_names(const Directory& directory) {
+    FlowNames names = flow_names_in(names_);
+    const std::size_t known = names.size();
+    for (const FlowEntry& flow : directory.flows) names.emplace(flow.spec.id, flow.name);
+    if (names.size() == known) return;
+    names_ = to_flow_names_note(names);
+    log_.set_note(flow_names_note, names_);
+}
+
 void DirectoryKeeper::put_in_force(std::shared_ptr<const Directory> directory) {
     directory_ = std::move(directory);
+    keep_names(*directory_);
     stamp_ = stamp_of(*directory_);
     specs_.clear();
     for (const FlowEntry& flow : directory_->flows) {

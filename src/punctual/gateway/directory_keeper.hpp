@@ -28,8 +28,10 @@ public:
 
 private:
     void put_in_force(std::shared_ptr<const Directory> directory);
+    void keep_names(const Directory& directory);
 
     BatchLog& log_;
+    Buffer names_;  ///< The note of every flow's name, in its stored form, which is the smallest.
     std::shared_ptr<const Directory> directory_;
     std::shared_ptr<const Directory> saved_;
     wire::DirectoryStamp stamp_;

@@ -38,7 +38,7 @@ void Repair::tick(Instant now) {
     }
     unsynced_.remove(log_.holdings());
     counters_.batches_to_repair = missing.size();
-    if (!missing.empty()) fetch_at_ = now;
+    if (!missing.empty() || !log_.damaged().empty()) fetch_at_ = now;
 }
 
 void Repair::make_offers(Instant now) {
@@ -92,6 +92,9 @@ void Repair::on_wakeup(Instant now) {
         if (member == nullptr || !member->answers(now) || now < donor.not_before) continue;
         settle(address, donor);
         Holdings wanted = donor.missing;
+        // A copy that this disk held as a stand-in is not offered to it again.
+        wanted.add(log_.damaged());
+        wanted.remove(declined_);
         wanted.remove(spoken_for);
         spoken_for.add(wanted);
         if (!donor.answer_by && !wanted.empty()) {
@@ -143,7 +146,7 @@ void Repair::on_page(Instant now, Address from, const wire::Page& page) {
     std::size_t bytes = 0;
     for (const wire::Batch& batch : page.batches) {
         bytes += batch.rows.size();
-        if (batch.times.to <= log_.horizon()) {
+        if (log_.is_past_retention(batch.times.to)) {
             declined_.add(batch.id);
         } else if (!log_.holdings().contains(batch.id) && !unsynced_.contains(batch.id)) {
             ++counters_.repaired_batches;

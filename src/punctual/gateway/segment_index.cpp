@@ -5,23 +5,34 @@
 namespace punctual {
 
 void SegmentIndex::add(Segment segment) {
+    if (by_position_.contains(segment.from)) return;
     bytes_ += segment.bytes;
     const std::pair key{segment.latest(), segment.from};
-    segments_.emplace(key, std::move(segment));
+    by_position_[key.second] = &segments_.emplace(key, std::move(segment)).first->second;
 }
 
-Segment SegmentIndex::take_oldest() { return take(oldest()->latest(), oldest()->from).value(); }
-
-std::optional<Segment> SegmentIndex::take(UtcTime latest, LogPosition from) {
-    auto node = segments_.extract({latest, from});
-    if (node.empty()) return std::nullopt;
-    bytes_ -= node.mapped().bytes;
-    return std::move(node.mapped());
+Segment SegmentIndex::take(const Segment& segment) {
+    bytes_ -= segment.bytes;
+    by_position_.erase(segment.from);
+    return std::move(segments_.extract({segment.latest(), segment.from}).mapped());
 }
 
 const Segment* SegmentIndex::oldest() const { return segments_.empty() ? nullptr : &segments_.begin()->second; }
 
-const Segment* SegmentIndex::newest() const { return segments_.empty() ? nullptr : &segments_.rbegin()->second; }
+const Segment* SegmentIndex::first_after(UtcTime time) const {
+    const auto place = segments_.upper_bound({time, std::numeric_limits<LogPosition>::max()});
+    return place == segments_.end() ? nullptr : &place->second;
+}
+
+const Segment* SegmentIndex::last_until(UtcTime time) const {
+    const auto place = segments_.upper_bound({time, std::numeric_limits<LogPosition>::max()});
+    return place == segments_.begin() ? nullptr : &std::prev(place)->second;
+}
+
+const Segment* SegmentIndex::last_below(LogPosition position) const {
+    const auto place = by_position_.lower_bound(position);
+    return place == by_position_.begin() ? nullptr : std::prev(place)->second;
+}
 
 const Segment* SegmentIndex::newest_with(const Holdings& wanted, UtcTime no_later) const {
     auto place = segments_.upper_bound({no_later, std::numeric_limits<LogPosition>::max()});

@@ -28,13 +28,19 @@ struct Segment {
 /// The closed segments of a log in order of time, which after a repair is not the order of position.
 class SegmentIndex {
 public:
+    SegmentIndex() = default;
+    SegmentIndex(const SegmentIndex&) = delete;
+    SegmentIndex& operator=(const SegmentIndex&) = delete;
+
     void add(Segment segment);
-    Segment take_oldest();
-    /// Nothing if no segment of that time and position is listed.
-    std::optional<Segment> take(UtcTime latest, LogPosition from);
+    /// `segment` must be one of these.
+    Segment take(const Segment& segment);
 
     [[nodiscard]] const Segment* oldest() const;
-    [[nodiscard]] const Segment* newest() const;
+    [[nodiscard]] const Segment* first_after(UtcTime time) const;
+    [[nodiscard]] const Segment* last_until(UtcTime time) const;
+    /// The last that starts below this position.
+    [[nodiscard]] const Segment* last_below(LogPosition position) const;
     [[nodiscard]] const Segment* newest_with(const Holdings& wanted, UtcTime no_later) const;
     [[nodiscard]] std::vector<const Segment*> overlapping(const wire::TimeSpan& span) const;
     [[nodiscard]] Holdings holdings() const;
@@ -42,6 +48,7 @@ public:
 
 private:
     std::map<std::pair<UtcTime, LogPosition>, Segment> segments_;
+    std::map<LogPosition, const Segment*> by_position_;
     std::uint64_t bytes_ = 0;
 };
 

@@ -23,8 +23,6 @@ std::string to_text(UtcTime time) {
                        unsigned{date.day()}, clock.hours().count(), clock.minutes().count(), clock.seconds().count());
 }
 
-bool covers(const wire::TimeSpan& outer, const wire::TimeSpan& inner) { return outer.joined(inner) == outer; }
-
 /// An empty disk lacks all that the other doubts, even if its own time of day was behind when it started.
 wire::TimeSpan beside(const wire::TimeSpan& doubt, const wire::TimeSpan& other) {
     return doubt.from == UtcTime{} ? doubt.joined(other) : doubt;
@@ -37,16 +35,25 @@ Standing::Standing(const GatewayConfig& config, UtcTime started, const Notes& no
       ring_(ring),
       own_{config.address, config.life},
       started_(started),
+      life_{started, started},
+      relived_(notes, log),
       new_(config.first_start && !log.newest_time()) {
     if (auto kept = find_note<std::vector<wire::PossibleLoss>>(notes, losses_note)) losses_ = std::move(*kept);
     // Every start raises the boot counter, so no other has come between that stop and this start.
     if (new_ || find_note<std::uint64_t>(notes, stop_note) == config.boot_count) return;
     const std::optional<UtcTime> newest = log.newest_time();
-    doubt_ = {newest ? std::min(*newest, started) - longest_travel : UtcTime{},
+    // Rows that are dated after the start don't show how far the disk goes.
+    doubt_ = {newest ? log.newest_time(started).value_or(started) - longest_travel : UtcTime{},
               std::max(newest.value_or(started), started)};
     // The doubt of a start that never caught up still stands.
     if (const auto earlier = find_note<wire::TimeSpan>(notes, doubt_note)) doubt_ = doubt_->joined(*earlier);
     log_.set_note(doubt_note, to_note(*doubt_));
+}
+
+void Standing::tick(const wire::TimeSpan& life) {
+    life_ = life;
+    correct_start(life.from);
+    relived_.tick(life.to, losses_);
 }
 
 void Standing::correct_start(UtcTime started) {
@@ -81,6 +88,10 @@ void Standing::on_offer(Address from, const wire::Offer& offer) {
     const wire::TimeSpan both{std::max(own.from, theirs.from), std::min(own.to, theirs.to)};
     met_ = {own.overlaps(theirs) ? both : own.joined(theirs), std::min(own_.origin, from), std::max(own_.origin, from)};
     record(*met_);
+    // Rows that are dated ahead give each start the same end, and an earlier start's loss is relived by now.
+    if (met_->span.from < started_ && met_->span.to > life_.to + clock_step) {
+        record({{met_->span.from, started_}, met_->first, met_->second});
+    }
 }
 
 void Standing::on_level_with(Address peer) {
@@ -94,10 +105,10 @@ void Standing::on_level_with(Address peer) {
 }
 
 void Standing::record(const wire::PossibleLoss& loss) {
-    const auto known = [&](const wire::PossibleLoss& old) { return covers(old.span, loss.span); };
-    if (loss.span.to < log_.horizon() || std::any_of(losses_.begin(), losses_.end(), known)) return;
+    const auto known = [&](const wire::PossibleLoss& old) { return relived_.covers(old.span, loss.span); };
+    if (log_.is_past_retention(loss.span.to) || std::any_of(losses_.begin(), losses_.end(), known)) return;
     std::erase_if(losses_, [&](const wire::PossibleLoss& old) {
-        return covers(loss.span, old.span) || old.span.to < log_.horizon();
+        return loss.span.joined(old.span) == loss.span || log_.is_past_retention(old.span.to);
     });
     losses_.push_back(loss);
     if (losses_.size() > max_losses) {
@@ -111,9 +122,11 @@ void Standing::record(const wire::PossibleLoss& loss) {
 
 std::string Standing::gap_in(const wire::TimeSpan& span) const {
     if (log_.error()) return fmt::format("{}'s disk has failed: {}", ring_.name_of(own_.origin), *log_.error());
-    if (log_.damaged())
+    if (log_.damaged_in(span))
         return fmt::format("part of {}'s disk is damaged, and not yet mended", ring_.name_of(own_.origin));
     if (!doubt_ || !doubt_->overlaps(span)) return {};
+    // However far ahead its rows are dated, the disk lacks nothing from after this start.
+    if (span.from > life_.from && span.from <= life_.to + clock_step) return {};
     std::vector<std::string> awaited;
     for (const Ring::Member& member : ring_.others()) {
         if (awaits(member.address)) awaited.push_back(member.name);
@@ -124,14 +137,14 @@ std::string Standing::gap_in(const wire::TimeSpan& span) const {
 
 std::string Standing::loss_in(const wire::TimeSpan& span) const {
     for (const wire::PossibleLoss& loss : losses_) {
-        if (!loss.span.overlaps(span)) continue;
+        if (!loss.span.overlaps(span) || relived_.excuses(loss.span, span)) continue;
         return fmt::format(
             "{} and {} both restarted with nothing on their disks from {} to {}: either they were "
             "off then, or both disks have lost it",
             ring_.name_of(loss.first), ring_.name_of(loss.second),
             loss.span.from == UtcTime{} ? "the beginning" : to_text(loss.span.from), to_text(loss.span.to));
     }
-    if (span.from <= log_.horizon())
+    if (log_.is_past_retention(span.from))
         return fmt::format("part of this time is past {}'s retention", ring_.name_of(own_.origin));
     return {};
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "punctual/gateway/batch_log.hpp"
+#include "punctual/gateway/relived.hpp"
 #include "punctual/gateway/ring.hpp"
 
 namespace punctual {
@@ -19,8 +20,8 @@ class Standing {
 public:
     Standing(const GatewayConfig& config, UtcTime started, const Notes& notes, BatchLog& log, const Ring& ring);
 
-    /// The time of the start, once the peers' clocks have had their say.
-    void correct_start(UtcTime started);
+    /// From the start until now, by the time of day as it is now that the peers' clocks have had their say.
+    void tick(const wire::TimeSpan& life);
 
     /// Notes that this disk is the whole of a life that ended at `boot_count`.
     void close(std::uint64_t boot_count);
@@ -39,12 +40,15 @@ public:
     [[nodiscard]] std::string loss_in(const wire::TimeSpan& span) const;
 
 private:
+    void correct_start(UtcTime started);
     void record(const wire::PossibleLoss& loss);
 
     BatchLog& log_;
     const Ring& ring_;
     StreamId own_;
-    UtcTime started_;
+    UtcTime started_;  ///< The latest that it has ever seemed to be.
+    wire::TimeSpan life_;
+    Relived relived_;
     /// As far as it knows, this gateway has never run before.
     bool new_;
     std::optional<wire::TimeSpan> doubt_;

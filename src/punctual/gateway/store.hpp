@@ -53,6 +53,9 @@ public:
 
     virtual void write(StoreWrite write) = 0;
     virtual void read(const StoreRead& read) = 0;
+
+    /// It should not grow, and has little room left within itself, so the oldest entries have to go.
+    [[nodiscard]] virtual bool short_of_room() const { return false; }
 };
 
 class StoreHost {

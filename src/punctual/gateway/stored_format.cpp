@@ -12,6 +12,12 @@ namespace {
 
 constexpr std::size_t checksum_bytes = 4;
 
+struct NamedFlow {
+    FlowId flow{};
+    std::string name;
+    static auto fields(auto& self) { return std::tie(self.flow, self.name); }
+};
+
 }  // namespace
 
 std::uint32_t checksum(ByteView bytes) { return static_cast<std::uint32_t>(crc32_z(0, bytes.data(), bytes.size())); }
@@ -45,6 +51,20 @@ bool for_each_stored_message(ByteView entry, const std::function<void(FlowId, Se
             visit(row.flow, row.serial, Payload(row.payload.data(), row.payload.data() + row.payload.size()));
         });
     });
+}
+
+Buffer to_flow_names_note(const FlowNames& names) {
+    std::vector<NamedFlow> list;
+    for (const auto& [flow, name] : names) list.push_back({flow, name});
+    return to_note(list);
+}
+
+FlowNames flow_names_in(ByteView note) {
+    FlowNames names;
+    for (NamedFlow& named : from_note<std::vector<NamedFlow>>(note).value_or(std::vector<NamedFlow>{})) {
+        names[named.flow] = std::move(named.name);
+    }
+    return names;
 }
 
 }  // namespace punctual

@@ -7,6 +7,7 @@
 #include "punctual/gateway/flow_notes.hpp"
 #include "punctual/gateway/repair.hpp"
 #include "punctual/gateway/replicator.hpp"
+#include "punctual/gateway/scrubber.hpp"
 #include "punctual/gateway/serving.hpp"
 #include "punctual/gateway/wired_side.hpp"
 
@@ -48,6 +49,7 @@ struct WiredSide::Parts {
     Outlet<wire::ToController> to_clients;
     Notes notes_at_start;
     BatchLog log;
+    Scrubber scrubber;
     DirectoryKeeper directory;
     FlowNotes serial_blocks;
     FlowNotes checkpoints;

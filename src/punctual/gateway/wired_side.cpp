@@ -18,6 +18,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       to_peers(ports.wire, counters),
       to_clients(ports.wire, counters),
       log(ports.store, config.retention, counters, notes_at_start, std::bind_front(&Parts::on_synced, this)),
+      scrubber(log, counters),
       directory(std::move(config.directory), notes_at_start, log),
       serial_blocks("serials/", notes_at_start, log),
       checkpoints("checkpoints/", notes_at_start, log),
@@ -54,8 +55,9 @@ void WiredSide::Parts::tick(Instant now) {
     }
     ring.watch(now, log.holdings());
     clock.update(now, ring);
-    standing.correct_start(clock.utc(started_at));
+    standing.tick({clock.utc(started_at), clock.utc(now)});
     log.tick(now, clock.utc(now));
+    scrubber.tick(now);
     repair.tick(now);
     serial_blocks.save_some();
     checkpoints.save_some();

@@ -14,6 +14,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view place_file = "place";
+/// More than the place of a gateway with thousands of devices takes.
+constexpr std::size_t place_bytes = 1 << 20;
 /// The longest that it waits for its commands to go, and then for its readings to reach two disks.
 constexpr Duration parting_time = 20ms;
 
@@ -50,7 +52,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
         if (name_ < name) wire_.dial(client::gateway_connector(loop, access, name));
     }
     if (settings.metrics) metrics_ = std::make_unique<MetricsServer>(*settings.metrics, name_);
-    if (const auto& aside = store_.set_aside()) say("its store was damaged, and is set aside as " + aside->string());
+    report_disk();
 }
 
 Gateway::Resumption GatewayNode::begin() {
@@ -58,8 +60,10 @@ Gateway::Resumption GatewayNode::begin() {
     if (fs::exists(folder_ / place_file)) {
         const std::string text = net::read_file(folder_ / place_file);
         resumption = gateway_.resume(waker_.clock().now(), Buffer(text.begin(), text.end()));
-        fs::remove(folder_ / place_file);
     }
+    const net::ReservedFile place(folder_ / place_file);
+    place.clear();
+    place.reserve(place_bytes);
     listener_ = net::listen_tls(waker_.loop(), credential_, endpoint_,
                                 [this](std::unique_ptr<net::Link> link) { admit(std::move(link)); });
     waker_.settle();
@@ -96,7 +100,7 @@ void GatewayNode::leave() {
     loop.run_until([this] { return gateway_.drained(); }, parting_time);
     loop.poll();
     // It is of no use after a power cut, so it needs no sync.
-    net::write_private_file(folder_ / place_file, std::string(place.begin(), place.end()), net::Sync::no);
+    net::ReservedFile(folder_ / place_file).write(std::string(place.begin(), place.end()));
 }
 
 bool GatewayNode::at_work() const {
@@ -106,6 +110,7 @@ bool GatewayNode::at_work() const {
 void GatewayNode::count(Tally& tally) {
     tally.acknowledged = gateway_.counters().acknowledged - figures_.counters.acknowledged;
     tally.host_delays = tally.gateway_delays = radios_.take_delays();
+    report_disk();
     figures_.counters = gateway_.counters();
     figures_.has_radios = radios_.trouble().empty();
     figures_.host_delay_p99 = tally.host_delays.quantile(0.99);
@@ -116,6 +121,16 @@ void GatewayNode::count(Tally& tally) {
 
     revoked_ = revoked_clients(folder_);
     wire_.expel([this](const Peer& peer) { return !peer.gateway && revoked_.contains(peer.name); });
+}
+
+void GatewayNode::report_disk() {
+    if (const auto aside = store_.take_set_aside()) {
+        say(fmt::format("its store was damaged, and is set aside as {}: delete that once it has caught up",
+                        aside->string()));
+    }
+    if (figures_.counters.trims_for_room == 0 && gateway_.counters().trims_for_room > 0) {
+        say("its disk is nearly full, so it drops its oldest history before its time");
+    }
 }
 
 UtcTime GatewayNode::utc(Instant now) const { return net::utc_now() + (now - waker_.clock().now()) + clock_step_; }

@@ -42,6 +42,7 @@ private:
     [[nodiscard]] UtcTime utc(Instant now) const override;
     void on_drop(FlowId flow, DropReason reason) override;
     void post(SqliteStore::Answer answer);
+    void report_disk();
     void admit(std::unique_ptr<net::Link> link);
 
     Path folder_;

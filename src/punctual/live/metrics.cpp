@@ -56,6 +56,7 @@ std::vector<MetricFamily> families_of(const std::string& gateway, const GatewayF
     out.add("syncs_total", counters.syncs, "Disk syncs");
     out.add("failed_syncs_total", counters.failed_syncs, "Disk syncs that failed");
     out.add("torn_entries_total", counters.torn_entries, "Damaged entries found on the disk");
+    out.add("trims_for_room_total", counters.trims_for_room, "Stretches of history dropped early for want of disk");
     out.add("repaired_batches_total", counters.repaired_batches, "Batches copied again after a disk was lost");
     out.add("history_pages_total", counters.history_pages, "Pages of history served");
     out.add("stored_bytes", counters.stored_bytes, "Bytes of history on the disk");

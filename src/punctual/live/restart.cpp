@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 /// Its lock is of the kind that names a process, and that a deputy does not inherit.
 constexpr std::string_view claim_file = "process.lock";
 constexpr std::string_view outcome_file = "restart.outcome";
+constexpr std::size_t outcome_bytes = 1024;
 
 bool within(Duration patience, const std::function<bool()>& done) {
     for (const net::MachineTime limit = net::machine_now() + patience; !done(); std::this_thread::sleep_for(1ms)) {
@@ -37,15 +38,20 @@ pid_t process_of(const Path& folder) {
 net::Descriptor claim_gateway(const Path& folder) {
     net::Descriptor file = net::open_file(folder / claim_file, O_RDWR | O_CREAT);
     struct flock lock = net::whole_file();
-    if (within(3s, [&] { return fcntl(file.number(), F_SETLK, &lock) == 0; })) return file;
-    throw std::runtime_error(fmt::format("{} is in use: that gateway is running already", folder.string()));
+    if (!within(3s, [&] { return fcntl(file.number(), F_SETLK, &lock) == 0; })) {
+        throw std::runtime_error(fmt::format("{} is in use: that gateway is running already", folder.string()));
+    }
+    const net::ReservedFile outcome(folder / outcome_file);
+    outcome.clear();
+    outcome.reserve(outcome_bytes);
+    return file;
 }
 
 void report_restart(const Path& folder, const RestartOutcome& outcome) {
     try {
-        net::write_private_file(folder / outcome_file, host::setup_text(outcome), net::Sync::no);
+        net::ReservedFile(folder / outcome_file).write(host::setup_text(outcome));
     } catch (const std::system_error&) {
-        return;  // A gateway with a full disk serves on.
+        return;  // A gateway whose disk has failed serves on.
     }
 }
 
@@ -54,7 +60,7 @@ bool gateway_runs(const Path& folder) { return process_of(folder) > 0; }
 RestartOutcome restart_gateway(const Path& folder) {
     const pid_t process = process_of(folder);
     if (process <= 0) return {.text = "it is not running on this machine"};
-    fs::remove(folder / outcome_file);
+    net::ReservedFile(folder / outcome_file).clear();
     net::require_success(kill(process, restart_signal) == 0, "signalling the gateway");
     if (within(30s, [&] { return fs::exists(folder / outcome_file); })) {
         return host::read_setup<RestartOutcome>(folder / outcome_file);

@@ -10,6 +10,17 @@
 #include <system_error>
 
 namespace punctual::net {
+namespace {
+
+void write_all(const Descriptor& file, std::string_view text, std::string_view name) {
+    while (!text.empty()) {
+        const ssize_t written = write(file.number(), text.data(), text.size());
+        require_success(written > 0, name);
+        text.remove_prefix(static_cast<std::size_t>(written));
+    }
+}
+
+}  // namespace
 
 Descriptor::~Descriptor() {
     if (number_ >= 0) close(number_);
@@ -37,14 +48,26 @@ void write_private_file(const std::filesystem::path& path, std::string_view text
     std::string draft = path.string() + ".XXXXXX";
     const Descriptor file(mkostemp(draft.data(), O_CLOEXEC));
     require_success(file.number() >= 0, path.native());
-    while (!text.empty()) {
-        const ssize_t written = write(file.number(), text.data(), text.size());
-        require_success(written > 0, draft);
-        text.remove_prefix(static_cast<std::size_t>(written));
-    }
+    write_all(file, text, draft);
     if (sync == Sync::yes) require_success(fsync(file.number()) == 0, draft);
     std::filesystem::rename(draft, path);
     if (sync == Sync::yes) sync_folder_of(path);
+}
+
+void keep_room(const std::filesystem::path& path, std::size_t bytes) noexcept {
+    const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    while (bytes > 0 && posix_fallocate(file.number(), 0, static_cast<off_t>(bytes)) == ENOSPC) bytes /= 2;
+}
+
+void ReservedFile::clear() const noexcept {
+    std::error_code absent;
+    std::filesystem::rename(path_, room_, absent);
+}
+
+void ReservedFile::write(std::string_view text) const {
+    write_all(open_file(room_, O_WRONLY | O_CREAT), text, room_.native());
+    std::filesystem::resize_file(room_, text.size());
+    std::filesystem::rename(room_, path_);
 }
 
 bool try_lock(const Descriptor& file) { return flock(file.number(), LOCK_EX | LOCK_NB) == 0; }

@@ -45,7 +45,26 @@ enum class Sync : bool { no, yes };
 
 /// Replaces the file in one step with one that only its owner can read.
 void write_private_file(const std::filesystem::path& path, std::string_view text, Sync sync = Sync::yes);
+/// Makes the file hold that much of the disk, or as much as there is. Its contents stay.
+void keep_room(const std::filesystem::path& path, std::size_t bytes) noexcept;
 /// Makes the folder and those above it, where they are missing, for their owner alone.
 void make_private_folder(const std::filesystem::path& path);
+
+/// A file that comes and goes, and can be written on a full disk, since its room is kept while it is not there.
+class ReservedFile {
+public:
+    explicit ReservedFile(const std::filesystem::path& path) : path_(path), room_(path.string() + ".room") {}
+
+    /// Removes the file, and keeps its room.
+    void clear() const noexcept;
+    /// Keeps at least that much room for the next `write`, if the disk has it.
+    void reserve(std::size_t bytes) const noexcept { keep_room(room_, bytes); }
+    /// Puts the file there in one step, without a sync.
+    void write(std::string_view text) const;
+
+private:
+    std::filesystem::path path_;
+    std::filesystem::path room_;
+};
 
 }  // namespace punctual::net

@@ -37,6 +37,19 @@ void Database::roll_back() noexcept {
     if (sqlite3_get_autocommit(handle()) == 0) sqlite3_exec(handle(), "ROLLBACK", nullptr, nullptr, nullptr);
 }
 
+bool Database::allot(File file, std::uint64_t bytes, int step) {
+    sqlite3_file* opened = nullptr;
+    const int which = file == File::database ? SQLITE_FCNTL_FILE_POINTER : SQLITE_FCNTL_JOURNAL_POINTER;
+    sqlite3_file_control(handle(), "main", which, static_cast<void*>(&opened));
+    if (opened == nullptr || opened->pMethods == nullptr) return false;
+    // The hint is ignored without a chunk size, which also keeps a checkpoint from cutting off what is allotted.
+    auto size = static_cast<sqlite3_int64>(bytes);
+    return opened->pMethods->xFileControl(opened, SQLITE_FCNTL_CHUNK_SIZE, &step) == SQLITE_OK &&
+           opened->pMethods->xFileControl(opened, SQLITE_FCNTL_SIZE_HINT, &size) == SQLITE_OK;
+}
+
+void Database::checkpoint() noexcept { sqlite3_wal_checkpoint(handle(), nullptr); }
+
 Statement::Statement(const Database& database, const char* text) : statement_(nullptr, sqlite3_finalize) {
     sqlite3_stmt* prepared = nullptr;
     if (sqlite3_prepare_v2(database.handle(), text, -1, &prepared, nullptr) != SQLITE_OK) {

@@ -28,11 +28,16 @@ private:
 class Database {
 public:
     enum class Access : std::uint8_t { read, write };
+    enum class File : std::uint8_t { database, write_ahead_log };
 
     Database(const std::filesystem::path& file, Access access);
     void execute(const std::string& statements);
     /// Ends a transaction without its changes, if SQLite has not done so already.
     void roll_back() noexcept;
+    /// Has the file system allot that many bytes to the file now, in steps of `step`. False if it won't.
+    [[nodiscard]] bool allot(File file, std::uint64_t bytes, int step);
+    /// Copies the write-ahead log into the database, so that the next transaction writes it from its start.
+    void checkpoint() noexcept;
     [[nodiscard]] sqlite3* handle() const { return connection_.get(); }
 
 private:

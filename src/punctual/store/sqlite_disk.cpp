@@ -5,10 +5,13 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 #include <utility>
 
+#include "punctual/gateway/stored_format.hpp"
 #include "punctual/gateway/stored_messages.hpp"
 #include "punctual/store/flow_index.hpp"
+#include "punctual/store/room.hpp"
 
 namespace punctual {
 namespace {
@@ -75,18 +78,65 @@ fs::path set_damaged_store_aside(const fs::path& folder) {
     return aside;
 }
 
+struct Failure {
+    std::string text;
+    bool damage = false;
+};
+
 }  // namespace
 
 struct DiskWriter::Connection {
-    explicit Connection(const fs::path& folder) : database(open_for_writing(folder)) {
+    enum class Chores : bool { left_undone, done };
+
+    explicit Connection(const fs::path& folder) : database(open_for_writing(folder)), room(database, file_in(folder)) {
         sql::Statement(database, "SELECT name, bytes FROM notes").for_each([&](const sql::Statement& row) {
             const ByteView name = row.bytes_at(0);
             const ByteView bytes = row.bytes_at(1);
-            notes_at_start[{name.begin(), name.end()}].assign(bytes.begin(), bytes.end());
+            notes[{name.begin(), name.end()}].assign(bytes.begin(), bytes.end());
         });
     }
 
+    /// One transaction. The chores are the trim and the index, which touch old pages.
+    std::optional<Failure> attempt(const StoreWrite& write, Chores chores) {
+        const LogPosition new_end = end + (write.entry.empty() ? 0 : 1);
+        try {
+            begin.run();
+            if (chores == Chores::done && write.trim_from < write.trim_to && new_end > 0) {
+                // The last entry stays, since it is what tells the next start where the log ends.
+                trim.run(write.trim_from, std::min(write.trim_to, new_end - 1));
+                index.trim(write.trim_from, std::min(write.trim_to, new_end));
+            }
+            if (!write.entry.empty()) append.run(end, view(write.entry));
+            for (const auto& [name, bytes] : write.notes) {
+                if (bytes.empty()) {
+                    remove_note.run(name);
+                } else {
+                    put_note.run(name, view(bytes));
+                }
+            }
+            if (chores == Chores::done) index.write_some();
+            room.secure();
+            commit.run();
+        } catch (const std::runtime_error& error) {
+            database.roll_back();
+            index.abandon();
+            const auto* of_sqlite = dynamic_cast<const sql::Error*>(&error);
+            return Failure{error.what(), of_sqlite != nullptr && of_sqlite->is_damage()};
+        }
+        if (!write.entry.empty()) index.add(end, write.entry);
+        end = new_end;
+        for (const auto& [name, bytes] : write.notes) {
+            if (bytes.empty()) {
+                notes.erase(name);
+            } else {
+                notes[name] = bytes;
+            }
+        }
+        return std::nullopt;
+    }
+
     sql::Database database;
+    Room room;
     sql::Statement begin{database, "BEGIN IMMEDIATE"};
     sql::Statement commit{database, "COMMIT"};
     sql::Statement append{database, "INSERT OR REPLACE INTO entries VALUES (?, ?)"};
@@ -95,10 +145,11 @@ struct DiskWriter::Connection {
     sql::Statement remove_note{database, "DELETE FROM notes WHERE name = ?"};
     FlowIndexWriter index{database};
     LogPosition end = sql::Statement(database, "SELECT max(position) + 1 FROM entries").number();
-    Notes notes_at_start;
+    Notes notes;  ///< As on the disk, for a store that has to replace this one.
 };
 
-DiskWriter::DiskWriter(const fs::path& folder) : lock_(take_folder(folder)) {
+DiskWriter::DiskWriter(const fs::path& folder) : folder_(folder), lock_(take_folder(folder)) {
+    release_opening_room(folder);
     try {
         connection_ = std::make_unique<Connection>(folder);
     } catch (const sql::Error& error) {
@@ -108,42 +159,94 @@ DiskWriter::DiskWriter(const fs::path& folder) : lock_(take_folder(folder)) {
     }
 }
 
-DiskWriter::~DiskWriter() = default;
+DiskWriter::~DiskWriter() {
+    connection_.reset();
+    keep_opening_room(folder_);
+}
 
-StoreContents DiskWriter::contents() { return {connection_->end, std::exchange(connection_->notes_at_start, {})}; }
+StoreContents DiskWriter::contents() { return {connection_->end, connection_->notes}; }
 
 std::optional<std::string> DiskWriter::write(const StoreWrite& write) {
-    Connection& connection = *connection_;
-    const LogPosition end = connection.end + (write.entry.empty() ? 0 : 1);
-    try {
-        connection.begin.run();
-        if (write.trim_from < write.trim_to && end > 0) {
-            // The last entry stays, since it is what tells the next start where the log ends.
-            connection.trim.run(write.trim_from, std::min(write.trim_to, end - 1));
-            connection.index.trim(write.trim_from, std::min(write.trim_to, end));
-        }
-        if (!write.entry.empty()) connection.append.run(connection.end, view(write.entry));
-        for (const auto& [name, bytes] : write.notes) {
-            if (bytes.empty()) {
-                connection.remove_note.run(name);
-            } else {
-                connection.put_note.run(name, view(bytes));
-            }
-        }
-        connection.index.write_some();
-        connection.commit.run();
-    } catch (const sql::Error& error) {
-        connection.database.roll_back();
-        connection.index.abandon();
-        return error.what();
-    }
-    if (!write.entry.empty()) connection.index.add(connection.end, write.entry);
-    connection.end = end;
-    return std::nullopt;
+    if (spoilt_) return "its store is damaged, and has yet to be replaced";
+    std::optional<Failure> failure = connection_->attempt(write, Connection::Chores::done);
+    if (!failure) return std::nullopt;
+    // The write-ahead log may have had no room to grow.
+    connection_->database.checkpoint();
+    // Rows among damaged pages can't be deleted. They are no longer listed, so they only take up their room.
+    failure = connection_->attempt(write, failure->damage ? Connection::Chores::left_undone : Connection::Chores::done);
+    if (!failure) return std::nullopt;
+    if (failure->damage) spoilt_ = StoreContents{connection_->end, std::move(connection_->notes)};
+    return failure->text;
+}
+
+bool DiskWriter::short_of_room() const { return !spoilt_ && connection_->room.is_short(); }
+
+void DiskWriter::replace() {
+    connection_.reset();
+    if (!moved_) set_aside_ = set_damaged_store_aside(folder_);
+    moved_ = true;
+    auto fresh = std::make_unique<Connection>(folder_);
+    // An entry that holds nothing marks where the log ends.
+    const StoreContents& kept = spoilt_.value();
+    Buffer mark = blank_record();
+    seal_record(mark);
+    fresh->end = std::max<LogPosition>(kept.end, 1) - 1;
+    const auto failure = fresh->attempt({kept.end > 0 ? mark : Buffer{}, kept.notes}, Connection::Chores::done);
+    if (failure) throw std::runtime_error(failure->text);
+    connection_ = std::move(fresh);
+    spoilt_.reset();
+    moved_ = false;
 }
 
 struct DiskReader::Connection {
     explicit Connection(const fs::path& folder) : database(file_in(folder), sql::Database::Access::read) {}
+
+    /// Visits every entry of the range that can be read. False if it had to pass over damage.
+    bool scan(LogPosition from, LogPosition to, const std::function<void(LogPosition, ByteView)>& visit) {
+        const auto take = [&](const sql::Statement& row) {
+            visit(row.number_at(0), row.bytes_at(1));
+            from = row.number_at(0) + 1;
+        };
+        for (bool whole = true;; whole = false) {
+            try {
+                if (from < to) select.for_each(take, from, to);
+                return whole;
+            } catch (const sql::Error&) {
+                from = past_damage(from, to);
+            }
+        }
+    }
+
+    /// The first position after `bad` at which reading can start again, or `to`.
+    LogPosition past_damage(LogPosition bad, LogPosition to) {
+        LogPosition good = bad + 1;
+        for (LogPosition stride = 1; good < to && !readable(good); stride *= 2) {
+            bad = std::exchange(good, good + std::min(stride, to - good));
+        }
+        while (good - bad > 1) {
+            const LogPosition middle = bad + (good - bad) / 2;
+            (readable(middle) ? good : bad) = middle;
+        }
+        return good;
+    }
+
+    bool readable(LogPosition position) {
+        try {
+            select.run(position, position + 1);
+            return true;
+        } catch (const sql::Error&) {
+            return false;
+        }
+    }
+
+    /// A damaged index is as good as none.
+    std::optional<std::vector<LogPosition>> find(LogPosition position, FlowId flow) {
+        try {
+            return index.find(position, flow);
+        } catch (const sql::Error&) {
+            return std::nullopt;
+        }
+    }
 
     sql::Database database;
     sql::Statement select{database,
@@ -157,32 +260,39 @@ DiskReader::~DiskReader() = default;
 
 std::vector<StoreEntry> DiskReader::read(const StoreRead& read) {
     std::vector<StoreEntry> entries;
-    const auto take = [&](const sql::Statement& row) {
-        const ByteView bytes = row.bytes_at(1);
-        entries.push_back({row.number_at(0), {bytes.begin(), bytes.end()}});
+    const auto take = [&](LogPosition position, ByteView bytes) {
+        entries.push_back({position, {bytes.begin(), bytes.end()}});
     };
-    try {
-        for (LogPosition from = read.from, to = 0; from < read.to; from = to) {
-            to = std::min(read.to, from - from % index_block_entries + index_block_entries);
-            const auto positions = read.flow ? connection_->index.find(from, *read.flow) : std::nullopt;
-            if (!positions) {
-                connection_->select.for_each(take, from, to);
-                continue;
-            }
-            for (const LogPosition position : *positions) {
-                if (position >= from && position < to) connection_->select.for_each(take, position, position + 1);
-            }
+    bool whole = true;
+    for (LogPosition from = read.from, to = 0; from < read.to; from = to) {
+        to = std::min(read.to, from - from % index_block_entries + index_block_entries);
+        const auto positions = read.flow ? connection_->find(from, *read.flow) : std::nullopt;
+        if (!positions) {
+            const std::size_t before = entries.size();
+            connection_->scan(from, to, take);
+            whole &= entries.size() - before == to - from;
+            continue;
         }
-    } catch (const sql::Error&) {
-        // The gateway takes an entry with no bytes for a damaged one, and has the rest of the range repaired.
-        entries.push_back({read.to - 1, {}});
+        for (const LogPosition position : *positions) {
+            if (position >= from && position < to) whole &= connection_->scan(position, position + 1, take);
+        }
     }
+    // With a flow, the gateway can't tell by counting that something is missing. An entry with no bytes tells it.
+    if (!whole && read.flow) entries.push_back({read.to - 1, {}});
     return entries;
 }
 
-void DiskReader::for_each_entry(const std::function<void(ByteView)>& visit) {
-    sql::Statement(connection_->database, "SELECT bytes FROM entries ORDER BY position")
-        .for_each([&](const sql::Statement& row) { visit(row.bytes_at(0)); });
+bool DiskReader::for_each_entry(const std::function<void(ByteView)>& visit) {
+    return connection_->scan(0, std::numeric_limits<std::int64_t>::max(),
+                             [&](LogPosition /*position*/, ByteView bytes) { visit(bytes); });
+}
+
+std::optional<Buffer> DiskReader::note(const std::string& name) {
+    std::optional<Buffer> found;
+    sql::Statement(connection_->database, "SELECT bytes FROM notes WHERE name = ?")
+        .for_each([&](const sql::Statement& row) { found.emplace(row.bytes_at(0).begin(), row.bytes_at(0).end()); },
+                  name);
+    return found;
 }
 
 void DiskReader::copy_to(const fs::path& to) {
@@ -193,9 +303,17 @@ void DiskReader::copy_to(const fs::path& to) {
 
 void check_store(const fs::path& folder) { has_store(folder); }
 
-void read_back(const fs::path& folder, const std::function<void(FlowId, Serial, const Payload&)>& visit) {
-    if (!has_store(folder)) return;
-    DiskReader(folder).for_each_entry([&](ByteView entry) { for_each_stored_message(entry, visit); });
+bool read_back(const fs::path& folder, const std::function<void(FlowId, Serial, const Payload&)>& visit) {
+    if (!has_store(folder)) return true;
+    bool sound = true;
+    const bool readable =
+        DiskReader(folder).for_each_entry([&](ByteView entry) { sound &= for_each_stored_message(entry, visit); });
+    return readable && sound;
+}
+
+FlowNames stored_flow_names(const fs::path& folder) {
+    const auto note = has_store(folder) ? DiskReader(folder).note(flow_names_note) : std::nullopt;
+    return note ? flow_names_in(*note) : FlowNames{};
 }
 
 void copy_disk(const fs::path& from, const fs::path& to) {

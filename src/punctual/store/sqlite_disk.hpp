@@ -6,6 +6,7 @@
 
 #include "punctual/core/bytes.hpp"
 #include "punctual/gateway/store.hpp"
+#include "punctual/gateway/stored_messages.hpp"
 #include "punctual/net/files.hpp"
 
 // A gateway's disk as a SQLite database in a folder of its own. Every call here blocks.
@@ -21,14 +22,25 @@ public:
     StoreContents contents();
     /// Durable when it returns, unless it returns an error.
     std::optional<std::string> write(const StoreWrite& write);
-    /// Where a damaged store was moved to at this start.
+    /// As `Store::short_of_room`, after the last write.
+    [[nodiscard]] bool short_of_room() const;
+
+    /// Whether damage is in the way of new entries or notes. Every write then fails until `replace` has worked.
+    [[nodiscard]] bool spoilt() const { return spoilt_.has_value(); }
+    /// Sets a spoilt store aside, and goes on in a new one with its notes and none of its entries. This process must
+    /// have no reader open. If it throws, it may be called again.
+    void replace();
+    /// Where a damaged store was last moved to.
     [[nodiscard]] const std::optional<std::filesystem::path>& set_aside() const { return set_aside_; }
 
 private:
     struct Connection;
 
+    std::filesystem::path folder_;
     net::Descriptor lock_;
     std::unique_ptr<Connection> connection_;
+    std::optional<StoreContents> spoilt_;  ///< What the next store starts with.
+    bool moved_ = false;                   ///< The spoilt one is out of the way.
     std::optional<std::filesystem::path> set_aside_;
 };
 
@@ -40,8 +52,9 @@ public:
 
     /// Leaves out what can't be read.
     std::vector<StoreEntry> read(const StoreRead& read);
-    /// Throws if something can't be read.
-    void for_each_entry(const std::function<void(ByteView)>& visit);
+    /// False if it had to leave out something that can't be read.
+    bool for_each_entry(const std::function<void(ByteView)>& visit);
+    std::optional<std::vector<std::uint8_t>> note(const std::string& name);
     /// Makes a store in the folder `to`, in place of any that is there, as this one is at one instant.
     void copy_to(const std::filesystem::path& to);
 
@@ -54,7 +67,11 @@ private:
 void check_store(const std::filesystem::path& folder);
 
 /// Visits every reading and receipt in a store, some more than once. A folder without a store has none.
-void read_back(const std::filesystem::path& folder, const std::function<void(FlowId, Serial, const Payload&)>& visit);
+/// False if it had to pass over damage.
+bool read_back(const std::filesystem::path& folder, const std::function<void(FlowId, Serial, const Payload&)>& visit);
+
+/// The names of the flows that its gateway has ever known, as far as the store has them.
+FlowNames stored_flow_names(const std::filesystem::path& folder);
 
 /// A backup of a running gateway's store. If `from` has none, `to` is left with none.
 void copy_disk(const std::filesystem::path& from, const std::filesystem::path& to);

@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "punctual/store/sqlite_disk.hpp"
@@ -10,12 +11,48 @@
 namespace punctual {
 
 struct SqliteStore::Parts {
-    Parts(const std::filesystem::path& folder, std::function<void(Answer)> given_post)
-        : post(std::move(given_post)), writer(folder), reader(folder) {}
+    Parts(std::filesystem::path given_folder, std::function<void(Answer)> given_post)
+        : folder(std::move(given_folder)),
+          post(std::move(given_post)),
+          writer(folder),
+          reader(folder),
+          set_aside(writer.set_aside()) {}
 
+    std::optional<std::string> write(const StoreWrite& write) {
+        std::optional<std::string> error = writer.write(write);
+        if (writer.spoilt()) {
+            const std::scoped_lock lock(reader_mutex);
+            try {
+                reader.reset();
+                writer.replace();
+            } catch (const std::runtime_error& failure) {
+                error = failure.what();
+            }
+            const std::scoped_lock news_lock(news_mutex);
+            set_aside = writer.set_aside();
+        }
+        short_of_room = writer.short_of_room();
+        return error;
+    }
+
+    std::vector<StoreEntry> read(const StoreRead& read) {
+        const std::scoped_lock lock(reader_mutex);
+        try {
+            if (!reader) reader.emplace(folder);
+        } catch (const std::runtime_error&) {
+            return {{read.to - 1, {}}};
+        }
+        return reader->read(read);
+    }
+
+    std::filesystem::path folder;
     std::function<void(Answer)> post;
     DiskWriter writer;
-    DiskReader reader;
+    std::mutex reader_mutex;
+    std::optional<DiskReader> reader;
+    std::mutex news_mutex;
+    std::optional<std::filesystem::path> set_aside;
+    std::atomic<bool> short_of_room = false;
     std::atomic<Duration> sync_delay{};
     // Last, so that they are joined before anything that they use goes.
     asio::thread_pool writing{1};
@@ -29,20 +66,20 @@ SqliteStore::~SqliteStore() = default;
 
 StoreContents SqliteStore::contents() { return parts_->writer.contents(); }
 
-std::vector<StoreEntry> SqliteStore::read_now(const StoreRead& read) { return parts_->reader.read(read); }
+std::vector<StoreEntry> SqliteStore::read_now(const StoreRead& read) { return parts_->read(read); }
 
 void SqliteStore::write(StoreWrite write) {
     if (!parts_) return;
     asio::post(parts_->writing, [&parts = *parts_, write = std::move(write)] {
         std::this_thread::sleep_for(parts.sync_delay.load());
-        parts.post([error = parts.writer.write(write)](Instant now, StoreHost& host) { host.on_written(now, error); });
+        parts.post([error = parts.write(write)](Instant now, StoreHost& host) { host.on_written(now, error); });
     });
 }
 
 void SqliteStore::read(const StoreRead& read) {
     if (!parts_) return;
     asio::post(parts_->reading, [&parts = *parts_, read] {
-        parts.post([entries = parts.reader.read(read)](Instant now, StoreHost& host) { host.on_read(now, entries); });
+        parts.post([entries = parts.read(read)](Instant now, StoreHost& host) { host.on_read(now, entries); });
     });
 }
 
@@ -54,6 +91,12 @@ void SqliteStore::set_sync_delay(Duration least) {
     if (parts_) parts_->sync_delay = least;
 }
 
-const std::optional<std::filesystem::path>& SqliteStore::set_aside() const { return parts_->writer.set_aside(); }
+bool SqliteStore::short_of_room() const { return parts_ && parts_->short_of_room; }
+
+std::optional<std::filesystem::path> SqliteStore::take_set_aside() {
+    if (!parts_) return std::nullopt;
+    const std::scoped_lock lock(parts_->news_mutex);
+    return std::exchange(parts_->set_aside, std::nullopt);
+}
 
 }  // namespace punctual

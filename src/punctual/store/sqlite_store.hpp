@@ -24,14 +24,15 @@ public:
     std::vector<StoreEntry> read_now(const StoreRead& read) override;
     void write(StoreWrite write) override;
     void read(const StoreRead& read) override;
+    [[nodiscard]] bool short_of_room() const override;
 
     /// Closes the store and frees its folder, on a thread of its own. Later writes and reads are never answered.
     [[nodiscard]] std::future<void> close();
 
     /// For a scenario's slow disk: each later write takes at least this long.
     void set_sync_delay(Duration least);
-    /// Where a damaged store was moved to at this start.
-    [[nodiscard]] const std::optional<std::filesystem::path>& set_aside() const;
+    /// Where a damaged store was moved to since the last call.
+    [[nodiscard]] std::optional<std::filesystem::path> take_set_aside();
 
 private:
     struct Parts;

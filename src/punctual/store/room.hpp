@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+
+#include "punctual/store/database.hpp"
+
+// Keeps a store working on a full disk. To delete rows SQLite needs room in its write-ahead log, and that log can be
+// used again only once the database has taken its pages. So both have their blocks allotted before they are needed,
+// and whatever else fills the disk, the store can go on within them.
+namespace punctual {
+
+class Room {
+public:
+    Room(sql::Database& database, std::filesystem::path file);
+
+    /// Just before a commit: has the database's new pages allotted. Throws std::runtime_error if the disk is full.
+    void secure();
+    /// Whether the file has little unused room, and the disk too little for it to grow.
+    [[nodiscard]] bool is_short() const { return short_; }
+
+private:
+    void allot_log();
+    [[nodiscard]] bool may_grow(std::uint64_t size) const;
+
+    sql::Database& database_;
+    std::filesystem::path file_;
+    sql::Statement pages_;
+    sql::Statement free_pages_;
+    std::uint64_t page_bytes_;
+    std::uint64_t log_allotted_ = 0;
+    bool short_ = false;
+};
+
+/// A store that closes gives back its write-ahead log. These hold some of that room until it is opened again.
+void keep_opening_room(const std::filesystem::path& folder) noexcept;
+void release_opening_room(const std::filesystem::path& folder);
+
+}  // namespace punctual

@@ -1,0 +1,106 @@
+// Every gateway's time of day is wrong for a while, and is then put right.
+#include <gmock/gmock.h>
+
+#include "gateway/cluster.hpp"
+
+namespace punctual::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr Duration month = std::chrono::days{30};
+
+void reboot_with_clocks(Cluster& cluster, Duration step) {
+    cluster.run_for(10ms);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
+    cluster.run_for(10s);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster[gateway].clock_step = step;
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.start(gateway);
+    cluster.run_for(1s);
+}
+
+wire::HistoryReply since(Cluster& cluster, UtcTime from, std::size_t gateway = 0) {
+    return cluster.ask(gateway, {1, sensor, wire::RowKind::arrival, from, cluster.utc() + 12 * month, 0, 10});
+}
+
+void expect_the_present_whole(Cluster& cluster) {
+    const UtcTime from = cluster.utc();
+    cluster.run_with_readings(1s, 100ms);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) {
+        if (!cluster[gateway].side) continue;
+        const wire::HistoryReply reply = since(cluster, from, gateway);
+        EXPECT_EQ(reply.loss + reply.gap, "");
+    }
+}
+
+/// The parameter is how many boots had their clocks ahead.
+class ClocksAhead : public ::testing::TestWithParam<int> {
+protected:
+    void run_ahead(Cluster& cluster, Duration each) {
+        for (int boot = 0; boot < GetParam(); ++boot) {
+            reboot_with_clocks(cluster, month);
+            cluster.run_with_readings(each, 3ms);
+        }
+        reboot_with_clocks(cluster, 0s);
+    }
+};
+INSTANTIATE_TEST_SUITE_P(WrongClocks, ClocksAhead, ::testing::Values(1, 2));
+
+TEST_P(ClocksAhead, SpoilNoLaterQueryOfThePresentAndWipeNothing) {
+    Cluster cluster(3);
+    cluster.run_with_readings(20s, 3ms);
+    const UtcTime before = cluster.utc();
+    run_ahead(cluster, 10s);
+    expect_the_present_whole(cluster);
+    EXPECT_THAT(since(cluster, before).loss, HasSubstr("both restarted"));
+    EXPECT_EQ(cluster.on_disk(0).size(), cluster.heard.size());
+
+    // A later power cut is reported like any other, and a restart of one gateway changes nothing.
+    cluster.run_for(1min);
+    const UtcTime cut = cluster.utc();
+    EXPECT_EQ(since(cluster, cut).loss, "");
+    reboot_with_clocks(cluster, 0s);
+    EXPECT_THAT(since(cluster, cut).loss, HasSubstr("both restarted"));
+    const UtcTime after = cluster.utc();
+    cluster.run_for(1min);
+    cluster.power_off(2);
+    cluster.power_off(0);
+    cluster.start(0);
+    cluster.run_for(1s);
+    EXPECT_EQ(since(cluster, after).loss, "");
+    expect_the_present_whole(cluster);
+}
+
+TEST_P(ClocksAhead, LeaveAFullLogToThePresent) {
+    Cluster cluster(3, {.retention = {.bytes = 1 << 20}});
+    run_ahead(cluster, 1min);
+    const Serial first = cluster.heard.size();
+    cluster.run_with_readings(15s, 3ms);
+    expect_the_present_whole(cluster);
+    const std::set<Serial> kept = cluster.on_disk(0);
+    EXPECT_EQ(std::distance(kept.lower_bound(first), kept.end()), cluster.heard.size() - first);
+    EXPECT_THAT(cluster.history(0).loss, ::testing::Not(""));
+}
+
+TEST(WrongClocks, ABootInThePastForgetsNoLossAndNoTrim) {
+    Cluster cluster(3, {.retention = {.bytes = 1 << 20}});
+    const UtcTime trimmed = cluster.utc() + 1s;
+    cluster.run_with_readings(1min, 3ms);
+    const UtcTime lost = cluster.utc() + 5s;
+    reboot_with_clocks(cluster, 0s);
+    reboot_with_clocks(cluster, -12 * month);
+    cluster.run_with_readings(5s, 100ms);
+    const auto loss_at = [&](UtcTime at) {
+        return cluster.ask(0, {1, sensor, wire::RowKind::arrival, at, at + 1s, 0, 10}).loss;
+    };
+    EXPECT_NE(loss_at(trimmed), "");
+    EXPECT_NE(loss_at(lost), "");
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster[gateway].clock_step = 0s;
+    cluster.run_for(2s);
+    EXPECT_NE(loss_at(trimmed), "");
+    EXPECT_NE(loss_at(lost), "");
+    expect_the_present_whole(cluster);
+}
+
+}  // namespace
+}  // namespace punctual::testing

@@ -1,0 +1,161 @@
+// A gateway's log on a real store, whose file is damaged or whose disk is full.
+#include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <set>
+
+#include "punctual/store/database.hpp"
+#include "punctual/store/sqlite_disk.hpp"
+#include "store/running_log.hpp"
+#include "support/scratch_folder.hpp"
+
+namespace punctual {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t mib = 1 << 20;
+constexpr std::size_t page_bytes = 4096;
+
+class BadDisk : public ::testing::Test {
+protected:
+    void zero_pages(std::size_t first, std::size_t count) const {
+        std::fstream out(file, std::ios::in | std::ios::out | std::ios::binary);
+        out.seekp(static_cast<std::streamoff>((first - 1) * page_bytes)) << std::string(count * page_bytes, '\0');
+    }
+    [[nodiscard]] std::uint64_t query(const char* text) const {
+        return sql::Statement(sql::Database(file, sql::Database::Access::write), text).number();
+    }
+    [[nodiscard]] std::set<Serial> readable() const {
+        std::set<Serial> serials;
+        read_back(folder, [&](FlowId, Serial serial, const Payload&) { serials.insert(serial); });
+        return serials;
+    }
+
+    ScratchFolder scratch;
+    fs::path folder = scratch.path() / "disk";
+    fs::path file = folder / "store.sqlite";
+};
+
+/// The parameter is the readings in a batch: many rows to a page, or many pages to a row.
+class ZeroedPages : public BadDisk, public ::testing::WithParamInterface<std::size_t> {
+protected:
+    void SetUp() override {
+        ASSERT_EQ(RunningLog(folder, 0).add(batches, GetParam()), batches);
+        zero_pages(query("PRAGMA page_count") / 2, 2);
+    }
+    std::size_t batches = 20'000 / GetParam();
+};
+INSTANTIATE_TEST_SUITE_P(BadDisk, ZeroedPages, ::testing::Values(20, 200));
+
+TEST_P(ZeroedPages, DoNotStopWritesWhenRetentionReachesThem) {
+    RunningLog running(folder, batches, {.bytes = mib});
+    EXPECT_EQ(running.add(3 * batches, GetParam()), 3 * batches);
+    EXPECT_EQ(running.counters.failed_syncs, 0);
+    EXPECT_LT(fs::file_size(file), 4 * mib);
+}
+
+TEST_P(ZeroedPages, AreFoundUnaskedAndCostOnlyTheirOwnRows) {
+    const std::set<Serial> left = readable();
+    EXPECT_GE(left.size(), batches - 6);
+    EXPECT_FALSE(read_back(folder, [](FlowId, Serial, const Payload&) {}));
+    {
+        RunningLog running(folder, batches);
+        running.scrub();
+        EXPECT_EQ(running.log.holdings().size(), left.size());
+    }
+    const RunningLog again(folder, batches);
+    EXPECT_EQ(again.log.damaged().size(), batches - left.size());
+    EXPECT_FALSE(again.log.damaged().empty());
+}
+
+TEST_F(BadDisk, AStoreThatCanTakeNoEntryIsReplacedAndItsNotesAreKept) {
+    {
+        RunningLog running(folder, 0);
+        running.log.set_note("kept", to_note(7));
+        ASSERT_EQ(running.add(200), 200);
+    }
+    ASSERT_EQ(RunningLog(folder, 200, {.bytes = mib}).add(1), 1);
+    // Bytes 32 to 35 of the file name the first page of the list of free pages, from which each new row takes its own.
+    std::ifstream header(file, std::ios::binary);
+    header.seekg(32);
+    std::size_t trunk = 0;
+    for (int count = 0; count < 4; ++count) trunk = trunk << 8 | static_cast<std::size_t>(header.get());
+    zero_pages(trunk, 1);
+    {
+        RunningLog running(folder, 201);
+        EXPECT_EQ(running.add(20), 19);
+        EXPECT_TRUE(exists(running.store.take_set_aside().value() / "store.sqlite"));
+        EXPECT_TRUE(DiskReader(folder).read({190, 195, FlowId{}}).at(0).bytes.empty());
+        running.scrub();
+        EXPECT_EQ(running.log.holdings().size(), 19);
+        EXPECT_TRUE(running.log.damaged().contains({{}, 200}));
+    }
+    const RunningLog again(folder, 221);
+    EXPECT_EQ(find_note<int>(again.notes, "kept"), 7);
+    EXPECT_EQ(again.log.holdings().size(), 19);
+    EXPECT_EQ(readable().size(), 19);
+}
+
+/// The disk is 24 MiB of memory, which only this process sees.
+class FullDisk : public BadDisk {
+protected:
+    void SetUp() override {
+        const std::string user = "0 " + std::to_string(getuid()) + " 1";
+        const std::string group = "0 " + std::to_string(getgid()) + " 1";
+        if (unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) GTEST_SKIP() << "this process can't have mounts of its own";
+        std::ofstream("/proc/self/setgroups") << "deny";
+        std::ofstream("/proc/self/uid_map") << user;
+        std::ofstream("/proc/self/gid_map") << group;
+        if (mount("none", scratch.path().c_str(), "tmpfs", 0, "size=24m") != 0) GTEST_SKIP() << "no tmpfs";
+    }
+    void TearDown() override { umount2(scratch.path().c_str(), MNT_DETACH); }
+
+    void fill() const {
+        std::ofstream filler(scratch.path() / "filler", std::ios::app);
+        while (filler << std::string(page_bytes, 'x') << std::flush) continue;
+        ASSERT_EQ(fs::space(folder).available, 0);
+    }
+};
+
+TEST_F(FullDisk, ByDefaultTheStoreStopsGrowingBeforeTheDiskIsFull) {
+    RunningLog running(folder, 0);
+    EXPECT_EQ(running.add(3000), 3000);
+    EXPECT_EQ(running.counters.failed_syncs, 0);
+    EXPECT_GT(running.counters.trims_for_room, 0);
+    EXPECT_GT(fs::space(folder).available, 8 * mib);
+    EXPECT_GT(running.counters.stored_bytes, 7 * mib);
+}
+
+TEST_F(FullDisk, AStoreGoesOnWithinItsOwnRoomAcrossRestarts) {
+    {
+        RunningLog running(folder, 0);
+        running.add(200);
+        fill();
+        EXPECT_EQ(running.add(1000), 1000);
+        EXPECT_GT(running.counters.stored_bytes, 2 * mib);
+    }
+    fill();
+    RunningLog again(folder, 1200);
+    fill();
+    EXPECT_EQ(again.add(1000), 1000);
+    fs::remove(scratch.path() / "filler");
+    again.add(200);
+    EXPECT_GT(again.counters.stored_bytes, 5 * mib);
+}
+
+TEST_F(FullDisk, RoomIsMadeForANoteThatDoesNotFit) {
+    RunningLog running(folder, 0);
+    running.add(300);
+    fill();
+    running.log.set_note("large", Buffer(2 * mib, 1));
+    running.settle();
+    EXPECT_TRUE(running.log.has_saved("large"));
+    EXPECT_EQ(running.add(100), 100);
+}
+
+}  // namespace
+}  // namespace punctual

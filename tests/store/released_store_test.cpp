@@ -1,0 +1,63 @@
+// format-1.sqlite is a gateway's store as 0.1.0 left it, after four runs of a small plant. In the first a controller
+// commanded the valve, and flow 0 was removed with `apply`. The second ended in a kill of every process.
+#include <gmock/gmock.h>
+
+#include "punctual/gateway/directory_keeper.hpp"
+#include "punctual/gateway/flow_notes.hpp"
+#include "punctual/store/sqlite_disk.hpp"
+#include "store/running_log.hpp"
+#include "support/scratch_folder.hpp"
+
+namespace punctual {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Field;
+
+class ReleasedStore : public ::testing::Test {
+protected:
+    ReleasedStore() {
+        std::filesystem::copy(PUNCTUAL_SOURCE_DIR "/tests/store/format-1.sqlite", folder / "store.sqlite");
+    }
+
+    [[nodiscard]] std::vector<std::size_t> rows_by_flow() const {
+        std::vector<std::size_t> counts(4);
+        EXPECT_TRUE(read_back(folder, [&](FlowId flow, Serial, const Payload&) { ++counts.at(number(flow)); }));
+        return counts;
+    }
+
+    ScratchFolder scratch;
+    std::filesystem::path folder = scratch.path();
+};
+
+TEST_F(ReleasedStore, HasAllItsRowsAndTakesMore) {
+    EXPECT_THAT(rows_by_flow(), ElementsAre(64, 7253, 7242, 20));
+    {
+        RunningLog running(folder, 0);
+        const Holdings listed = running.log.holdings();
+        EXPECT_EQ(listed.size(), 3928);
+        running.scrub();
+        EXPECT_EQ(running.log.holdings(), listed);
+        EXPECT_EQ(running.counters.torn_entries, 0);
+        EXPECT_FALSE(running.store.take_set_aside());
+        EXPECT_EQ(running.add(30), 30);
+    }
+    EXPECT_THAT(rows_by_flow(), ElementsAre(64 + 30 * 200, 7253, 7242, 20));
+}
+
+TEST_F(ReleasedStore, HasAllItsNotes) {
+    RunningLog running(folder, 0);
+    const DirectoryKeeper keeper(std::make_shared<const Directory>(), running.notes, running.log);
+    EXPECT_EQ(keeper.directory().version, 2);
+    EXPECT_EQ(keeper.directory().devices.size(), 6);
+    const auto named = [](const char* name) { return Field(&FlowEntry::name, name); };
+    EXPECT_THAT(keeper.directory().flows, ElementsAre(named("PT-2.PV"), named("PT-3.PV"), named("PV-1.OUT")));
+    EXPECT_EQ(FlowNotes("checkpoints/", running.notes, running.log).all().at(0).size(), 4);
+    EXPECT_EQ(FlowNotes("serials/", running.notes, running.log).all().at(0).size(), 4);
+    EXPECT_EQ(find_note<std::vector<wire::PossibleLoss>>(running.notes, "losses").value().size(), 1);
+    EXPECT_TRUE(find_note<std::uint64_t>(running.notes, "stopped"));
+    EXPECT_TRUE(find_note<Segment>(running.notes, "segment/0000000000000000"));
+}
+
+}  // namespace
+}  // namespace punctual
