@@ -5,6 +5,7 @@
 #include "punctual/bridge/mqtt_topics.hpp"
 #include "punctual/bridge/quality.hpp"
 #include "punctual/bridge/register_map.hpp"
+#include "punctual/bridge/valve_writes.hpp"
 #include "punctual/client/value.hpp"
 
 namespace punctual::bridge {
@@ -13,12 +14,13 @@ namespace {
 constexpr FlowSpec flow{.period = 250ms, .deadline = 120ms};
 
 TEST(Quality, IsGoodOnlyWhileFreshAndAdmitted) {
+    EXPECT_EQ(life_of(flow), 370ms);
     const Payload payload = client::value_payload(1, 5);
     for (const FlowState state :
          {FlowState::pending, FlowState::admitted, FlowState::degraded, FlowState::refused, FlowState::closed}) {
-        EXPECT_EQ(quality_of(payload, 370ms, flow, state),
+        EXPECT_EQ(quality_of(payload, true, {}, state),
                   state == FlowState::admitted ? Quality::good : Quality::degraded);
-        EXPECT_EQ(quality_of(payload, 370ms + 1us, flow, state), Quality::stale);
+        EXPECT_EQ(quality_of(payload, false, {}, state), Quality::stale);
     }
 }
 
@@ -26,9 +28,51 @@ TEST(Quality, FollowsWhatTheDeviceSaysOfItsValue) {
     Payload flagged = client::value_payload(1, 5);
     flagged[4] = 0x80;
     for (const Payload& bad : {flagged, client::value_payload(NAN, 5), client::value_payload(INFINITY, 4)}) {
-        EXPECT_EQ(quality_of(bad, 0ms, flow, FlowState::admitted), Quality::fault);
+        EXPECT_EQ(quality_of(bad, true, {}, FlowState::admitted), Quality::fault);
     }
-    EXPECT_EQ(quality_of(client::value_payload(1, 4), 0ms, flow, FlowState::admitted), Quality::good);
+    EXPECT_EQ(quality_of(client::value_payload(1, 4), true, {}, FlowState::admitted), Quality::good);
+}
+
+TEST(Quality, IsAFaultOutsideTheFlowsRange) {
+    for (const float value : {-0.1F, 0.F, 100.F, 100.1F}) {
+        EXPECT_EQ(quality_of(client::value_payload(value, 5), true, {0, 100}, FlowState::admitted),
+                  value == 0 || value == 100 ? Quality::good : Quality::fault);
+    }
+}
+
+Reception received(Duration earliest, Duration latest, std::uint64_t connection = 1) {
+    return {Instant{earliest}, Instant{latest}, connection};
+}
+
+TEST(ValveWrites, AreNotSentOnceTheyHaveWaited) {
+    const ValveWrites writes;
+    EXPECT_TRUE(writes.may_send(received(0ms, 100ms), flow, Instant{119ms}));
+    EXPECT_FALSE(writes.may_send(received(0ms, 100ms), flow, Instant{120ms}));
+    EXPECT_TRUE(writes.may_send(received(0ms, 0ms), {.deadline = 4s}, Instant{199ms}));
+    EXPECT_FALSE(writes.may_send(received(0ms, 0ms), {.deadline = 4s}, Instant{200ms}));
+}
+
+TEST(ValveWrites, AreNotSentAfterOneThatMayBeNewer) {
+    ValveWrites writes;
+    writes.on_sent(received(10ms, 20ms), flow);
+    EXPECT_FALSE(writes.may_send(received(5ms, 5ms, 2), flow, Instant{30ms}));
+    EXPECT_FALSE(writes.may_send(received(19ms, 25ms, 2), flow, Instant{30ms}));
+    EXPECT_TRUE(writes.may_send(received(21ms, 21ms, 2), flow, Instant{30ms}));
+    EXPECT_TRUE(writes.may_send(received(10ms, 20ms, 1), flow, Instant{30ms}));
+}
+
+TEST(ValveWrites, KeepAValueFreshUntilOneIsLateOrUnconfirmed) {
+    ValveWrites writes;
+    for (const Duration time : {0ms, 250ms, 500ms, 750ms}) writes.on_sent(received(time, time), flow);
+    EXPECT_TRUE(writes.kept_up_since(Instant{0ms}, flow, Instant{1120ms}));
+    EXPECT_FALSE(writes.kept_up_since(Instant{750ms}, flow, Instant{1121ms}));
+    writes.on_unconfirmed(Instant{250ms});
+    EXPECT_FALSE(writes.kept_up_since(Instant{0ms}, flow, Instant{1s}));
+    EXPECT_TRUE(writes.kept_up_since(Instant{500ms}, flow, Instant{1s}));
+    // The watchdog may have fired in the gap, so a new write does not revive the old value.
+    writes.on_sent(received(2s, 2s), flow);
+    EXPECT_FALSE(writes.kept_up_since(Instant{750ms}, flow, Instant{2s}));
+    EXPECT_TRUE(writes.kept_up_since(Instant{2s}, flow, Instant{2100ms}));
 }
 
 TEST(RegisterMap, GivesEveryPossibleFlowRegistersOfItsOwn) {
@@ -43,8 +87,8 @@ TEST(RegisterMap, GivesEveryPossibleFlowRegistersOfItsOwn) {
 TEST(RegisterMap, KeepsANameInOneCell) {
     FlowSpec spec = flow;
     spec.id = FlowId{16385};
-    const std::string map = register_map({.flows = {{"a,\"b\"", "", spec}}});
-    EXPECT_EQ(map.substr(map.find('\n') + 1), "\"a,\"\"b\"\"\",up,2,4,6,7,370\n");
+    const std::string map = register_map({.flows = {{"a,\"b\"", "", spec}}, .ranges = {{spec.id, {.max = 0.1F}}}});
+    EXPECT_EQ(map.substr(map.find('\n') + 1), "\"a,\"\"b\"\"\",up,2,4,6,7,370,,0.1\n");
 }
 
 TEST(Topics, KeepANameInOneLevelThatNoOtherNameHas) {

@@ -6,10 +6,19 @@ import signal
 import socket
 import struct
 import subprocess
+import time
 
-from live_plant import FLOWS, LiveTest, children_of, eventually
+from live_plant import FLOWS, LiveTest, children_of, eventually, state_of
 
-NONE, GOOD, DEGRADED, STALE = range(4)
+NONE, GOOD, DEGRADED, STALE, FAULT = range(5)
+
+
+def request(body: bytes, unit: int = 1) -> bytes:
+    return struct.pack(">HHHB", 7, 0, len(body) + 1, unit) + body
+
+
+def write_request(address: int, value: float) -> bytes:
+    return request(struct.pack(">BHHBf", 16, address, 2, 4, value))
 
 
 class Modbus(LiveTest):
@@ -44,8 +53,10 @@ class Modbus(LiveTest):
         return self.enterContext(socket.create_connection(("127.0.0.1", self.port), timeout=30))
 
     def ask(self, client: socket.socket, pdu: str, unit: int = 1) -> str:
-        body = bytes.fromhex(pdu)
-        client.sendall(struct.pack(">HHHB", 7, 0, len(body) + 1, unit) + body)
+        client.sendall(request(bytes.fromhex(pdu), unit))
+        return self.answer(client, unit)
+
+    def answer(self, client: socket.socket, unit: int = 1) -> str:
         transaction, protocol, length, answering = struct.unpack(">HHHB", client.recv(7, socket.MSG_WAITALL))
         self.assertEqual((transaction, protocol, answering), (7, 0, unit))
         return client.recv(length - 1, socket.MSG_WAITALL).hex()
@@ -95,6 +106,105 @@ class Modbus(LiveTest):
 
         reader = self.punctual("credential", "historian").strip()
         self.assertIn("may not command", self.punctual("modbus", "--access", reader, "--allow-writes", status=2))
+
+    def command(self, client: socket.socket, valve: int, value: float) -> bool:
+        client.sendall(write_request(valve, value))
+        return self.answer(client).startswith("10")
+
+    def commands(self) -> list[float]:
+        """In the order in which the valve would take them."""
+        rows = [row for row in self.attempt("history", "PV-1.OUT") if row["value"] is not None]
+        return [row["value"] for row in sorted(rows, key=lambda row: row["serial"])]
+
+    def test_writes_that_waited_out_a_pause_are_refused(self) -> None:
+        self.start("run", self.plant)
+        server = self.serve("--allow-writes")
+        valve = self.register_map()["PV-1.OUT"]
+        patient, hasty = self.connect(), self.connect()
+        eventually(lambda: self.command(patient, valve, 1) and self.look(valve)[0] == 1)
+        server.send_signal(signal.SIGSTOP)
+        eventually(lambda: state_of(server.pid) == "T")
+        patient.sendall(write_request(valve, 11))
+        hasty.sendall(write_request(valve, 12))
+        unaccepted = self.connect()
+        unaccepted.sendall(write_request(valve, 13))
+        unaccepted.close()
+        # Less than D, and the kernel gives the write that waits the time of the one that follows it.
+        time.sleep(0.3)
+        hasty.sendall(request(bytes.fromhex("04 0000 0001")))
+        server.send_signal(signal.SIGCONT)
+        self.assertEqual((self.answer(patient), self.answer(hasty)), ("900a", "900a"))
+        eventually(lambda: self.command(patient, valve, 2) and self.look(valve)[0] == 2)
+        self.finish(server, interrupt=True)
+        self.assertEqual(set(self.commands()), {1, 2})
+
+    def test_writes_go_out_in_the_order_in_which_they_came(self) -> None:
+        self.start("run", self.plant)
+        server = self.serve("--allow-writes")
+        valve = self.register_map()["PV-1.OUT"]
+        clients = [self.connect() for _ in range(8)]
+        eventually(lambda: self.command(clients[0], valve, 0))
+        clients[0].sendall(write_request(valve, 1) + write_request(valve, 2))
+        self.assertEqual([self.answer(clients[0])[:2] for _ in range(2)], ["10", "10"])
+        for turn in range(1, 6):
+            server.send_signal(signal.SIGSTOP)
+            for place, client in enumerate(reversed(clients)):
+                client.sendall(write_request(valve, 10 * turn + place))
+                time.sleep(0.002)
+            server.send_signal(signal.SIGCONT)
+            for client in clients:
+                self.answer(client)
+            time.sleep(0.3)
+        eventually(lambda: self.command(clients[0], valve, 99) and self.look(valve)[0] == 99)
+        self.finish(server, interrupt=True)
+        sent = self.commands()
+        self.assertEqual(sent, sorted(sent))
+        self.assertTrue(any(10 <= value < 99 for value in sent))
+
+    def test_a_valve_that_is_written_at_its_period_is_never_stale_and_the_sensors_marks_are_kept(self) -> None:
+        (self.plant / "flows.csv").write_text(FLOWS.replace("down,250,500", "down,250,150"))
+        # Its valves always keep their receipts for company, as the default router's do in a crowded mesh.
+        self.start("run", self.plant, "--router", "etx")
+        server = self.serve("--allow-writes")
+        valve = self.register_map()["PV-1.OUT"]
+        client = self.connect()
+        qualities: list[int] = []
+        while len(qualities) < 400:
+            self.command(client, valve, 5)
+            for _ in range(10):
+                quality = int(self.ask(client, f"04 {valve + 2:04x} 0001")[4:], 16)
+                if qualities or quality in (GOOD, DEGRADED):
+                    qualities.append(quality)
+                time.sleep(0.023)
+        self.assertEqual(qualities.count(STALE), 0)
+        self.finish(server, interrupt=True)
+        self.assertIn("admitted", str(self.attempt("history", "PT-1.PV", "--kind", "status")))
+
+    def test_values_keep_to_their_word_order_and_range(self) -> None:
+        limited = FLOWS.replace(",q", ",q,min,max").replace("down,250,500,0.9", "down,250,500,0.9,0,100")
+        (self.plant / "flows.csv").write_text(limited)
+        self.start("run", self.plant)
+        server = self.serve("--allow-writes", "--low-word-first")
+        addresses = self.register_map()
+        valve = addresses["PV-1.OUT"]
+
+        def poll(*words: str) -> str:
+            command = "mbpoll", "-1", "-0", "-p", str(self.port), "-t", "4:float", "-r", str(valve), "127.0.0.1"
+            return subprocess.run([*command, *words], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
+
+        eventually(lambda: "Written 1" in poll("42.1") and "42.1" in poll())
+        for wrong in ("100.5",), ("--", "-1"), ("-B", "42.1"), ("-B", "50"):
+            self.assertIn("Slave device or server failure", poll(*wrong))
+        self.assertIn("over its max of 100", self.punctual("send", "PV-1.OUT", "101", status=2))
+        self.assertIn("under its min of 0", self.punctual("send", "PV-1.OUT", "--hex", "bf80000000", status=2))
+
+        self.await_quality(addresses["PT-1.PV"], GOOD)
+        (self.plant / "flows.csv").write_text(limited.replace("0.9\nPT-2", "0.9,,20\nPT-2").replace("0,100", "0,40"))
+        self.attempt("apply", self.plant)
+        self.await_quality(addresses["PT-1.PV"], FAULT)
+        self.assertIn("Slave device or server failure", poll("42.1"))
+        self.finish(server, interrupt=True)
+        self.assertEqual(set(self.commands()), {42.1})
 
     def test_mistaken_requests_and_forgotten_connections_cost_a_working_client_nothing(self) -> None:
         self.start("run", self.plant)

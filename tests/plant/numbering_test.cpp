@@ -16,7 +16,7 @@ public:
     /// Goes through the file, as a restart does, and returns the difference.
     std::vector<std::string> apply(const std::string& devices, const std::string& flows) {
         write("devices.csv", "device,role,x_m,y_m,hardware\nGW,gateway,0,0\n" + devices);
-        write("flows.csv", "flow,device,direction,period_ms,deadline_ms,q,loop\n" + flows);
+        write("flows.csv", "flow,device,direction,period_ms,deadline_ms,q,loop,min,max\n" + flows);
         const Numbering previous = load_numbering(folder / "numbering.json");
         const Numbering next = renumber(load_plant(folder).directory, previous);
         write("numbering.json", to_text(next));
@@ -42,6 +42,22 @@ TEST_F(RunningPlant, IsUnchangedBySortingItsRows) {
     EXPECT_EQ(now.version, first.version);
     EXPECT_THAT(now.flows, ElementsAre(first.flows[1], first.flows[0]));
     EXPECT_THAT(now.devices, ElementsAre(first.devices[0], first.devices[2], first.devices[1]));
+}
+
+TEST_F(RunningPlant, KeepsARangeWithItsFlow) {
+    apply("A,sensor,1,1\n", "a,A,up,100,50,0.9\nb,A,up,100,50,0.9\n");
+    const std::uint64_t version = now.version;
+    EXPECT_THAT(apply("A,sensor,1,1\n", "b,A,up,100,50,0.9,,,0.1\na,A,up,100,50,0.9\n"),
+                ElementsAre("~ flow b: max (none) -> 0.1"));
+    EXPECT_EQ(now.version, version + 1);
+    EXPECT_THAT(now.ranges, ElementsAre(FlowRange{FlowId{1}, {.max = 0.1F}}));
+}
+
+TEST_F(RunningPlant, ReadsANumberingFromBeforeRanges) {
+    const Numbering numbering = renumber(load_plant(folder).directory, {});
+    const std::string old = boost::erase_first_copy(to_text(numbering), R"("ranges":[],)");
+    ASSERT_THAT(old, testing::Not(HasSubstr("ranges")));
+    EXPECT_EQ(parse_numbering(old, "old"), numbering);
 }
 
 TEST_F(RunningPlant, NeverGivesARetiredNumberToAnotherName) {

@@ -27,6 +27,18 @@ TEST_F(PlantFiles, GiveEveryColumnAndDefault) {
                 "PV-1.OUT", "PIC-1", {FlowId{1}, Address{3}, Direction::down, 250ms, 250ms, 62500us, 0.999, 2, 5, 1}}));
 }
 
+TEST_F(PlantFiles, MayGiveAFlowARange) {
+    const std::string head = "flow;device;direction;period_ms;deadline_ms;q;";
+    write("flows.csv", head + "Min;MAX\na;PT-1;up;9;9;0,9\nb;PT-1;up;9;9;0,9;-0,5\nc;PV-1;down;9;9;0,9;0;1.000");
+    EXPECT_THAT(load_plant(folder).directory.ranges,
+                ElementsAre(FlowRange{FlowId{1}, {.min = -0.5F}}, FlowRange{FlowId{2}, {0, 1000}}));
+    write("flows.csv", head + "min;max\na;PT-1;up;9;9;0,9;2;1\nb;PT-1;up;9;9;0,9;;full");
+    EXPECT_THAT(mistakes(), ElementsAre("flows.csv:2: min is 2, but cannot be more than max, which is 1",
+                                        "flows.csv:3: max is \"full\", which is not a number"));
+    write("flows.csv", head + "line;mac\na;PT-1;up;9;9;0,9;north;ab");
+    EXPECT_THAT(mistakes(), ElementsAre());
+}
+
 TEST_F(PlantFiles, MeanTheSameHoweverASpreadsheetSavesThem) {
     const Directory clean = load_plant(folder).directory;
     for (const char* flows : {

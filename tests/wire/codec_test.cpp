@@ -44,6 +44,16 @@ TEST(Codec, EveryCutOrLengthenedMessageIsRejected) {
     EXPECT_FALSE(decode_message<wire::ToPeer>(bytes));
 }
 
+TEST(Codec, ADirectoryFromBeforeRangesIsRead) {
+    Directory directory{.version = 7, .devices = {{"PV-1"}}, .flows = {{"PV-1.OUT"}}};
+    Buffer old = encoded(directory.version);
+    encode(old, directory.devices);
+    encode(old, directory.flows);
+    EXPECT_EQ(decode<Directory>(view(old)), directory);
+    directory.ranges = {{FlowId{0}, {.max = 0.1F}}};
+    EXPECT_EQ(decode<Directory>(view(encoded(directory))), directory);
+}
+
 TEST(Codec, ValuesOutOfRangeAreRejected) {
     EXPECT_FALSE(decode<std::uint16_t>(encoded(65536U)));
     EXPECT_FALSE(decode<bool>(encoded(2U)));

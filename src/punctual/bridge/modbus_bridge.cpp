@@ -4,14 +4,13 @@
 
 namespace punctual::bridge {
 
-ModbusBridge::ModbusBridge(net::Loop& loop, const client::Access& access, const net::Endpoint& endpoint, Writes writes)
-    : loop_(loop), observer_(loop, access, {.role = ControllerRole::observer}) {
-    if (writes == Writes::allowed) {
-        commander_.emplace(loop, access).connect();
-        commander_->subscribe(*this);
-    }
-    observer_.connect();
-    bank_.emplace(observer_, commander_ ? &*commander_ : nullptr);
+ModbusBridge::ModbusBridge(net::Loop& loop, const client::Access& access, const net::Endpoint& endpoint,
+                           const ModbusOptions& options)
+    : loop_(loop),
+      plant_(loop, access, {.role = options.allow_writes ? ControllerRole::primary : ControllerRole::observer}) {
+    plant_.connect();
+    plant_.subscribe(*this);
+    bank_.emplace(plant_, options);
     releases_.emplace(loop, 250ms, [this] { bank_->release_idle_valves(); });
     server_.emplace(
         endpoint, [this](ModbusRequest& request, const std::stop_token& stop) { return pass_to_loop(request, stop); });
@@ -19,16 +18,15 @@ ModbusBridge::ModbusBridge(net::Loop& loop, const client::Access& access, const 
 
 void ModbusBridge::finish() {
     server_.reset();
-    if (commander_) commander_->finish();
+    plant_.finish();
 }
 
 Refusal ModbusBridge::pass_to_loop(ModbusRequest& request, const std::stop_token& stop) {
     using Reply = std::pair<Refusal, ModbusRequest>;
-    const auto task = std::make_shared<std::packaged_task<Reply()>>(
-        [this, copy = request, received = host::machine_clock().now()]() mutable {
-            const Refusal refusal = answer(copy, received);
-            return Reply{refusal, std::move(copy)};
-        });
+    const auto task = std::make_shared<std::packaged_task<Reply()>>([this, copy = request]() mutable {
+        const Refusal refusal = answer(copy);
+        return Reply{refusal, std::move(copy)};
+    });
     std::future<Reply> reply = task->get_future();
     loop_.post([task] { (*task)(); });
     while (reply.wait_for(20ms) != std::future_status::ready) {
@@ -39,16 +37,13 @@ Refusal ModbusBridge::pass_to_loop(ModbusRequest& request, const std::stop_token
     return done.first;
 }
 
-Refusal ModbusBridge::answer(ModbusRequest& request, Instant received) {
+Refusal ModbusBridge::answer(ModbusRequest& request) {
     // This process may have been stopped for a while. Marks that have fallen due come before any answer.
-    const auto catch_up = [this] {
-        observer_.at_once([](Instant /*now*/) {});
-        if (commander_) commander_->at_once([](Instant /*now*/) {});
-    };
+    const auto catch_up = [this] { plant_.at_once([](Instant /*now*/) {}); };
     catch_up();
     if (!request.writes) return bank_->read(request.first, request.words);
     unsent_ = false;
-    const Refusal refusal = bank_->write(request.first, request.words, received);
+    const Refusal refusal = bank_->write(request.first, request.words, request.reception);
     // A command that can't be sent ends at once, but the controller says so only at its next turn.
     catch_up();
     return unsent_ ? Refusal::path_unavailable : refusal;

@@ -15,8 +15,11 @@ net::Descriptor listen_at(const net::Endpoint& endpoint) {
     const std::unique_ptr<modbus_t, decltype(&modbus_free)> context(
         modbus_new_tcp_pi(endpoint.host.c_str(), std::to_string(endpoint.port).c_str()), modbus_free);
     net::Descriptor listener(context ? modbus_tcp_pi_listen(context.get(), ModbusServer::most_clients) : -1);
-    if (listener.number() >= 0) return listener;
-    throw BadInput(fmt::format("cannot listen on {}: {}", to_string(endpoint), modbus_strerror(errno)));
+    if (listener.number() < 0) {
+        throw BadInput(fmt::format("cannot listen on {}: {}", to_string(endpoint), modbus_strerror(errno)));
+    }
+    stamp_arrivals(listener.number());
+    return listener;
 }
 
 }  // namespace
@@ -32,7 +35,8 @@ ModbusServer::~ModbusServer() {
 }
 
 void ModbusServer::accept_clients(const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
+    SocketWatch watch(listener_.number(), started_);
+    for (std::uint64_t connections = 0; watch.await() && !stop.stop_requested();) {
         net::Descriptor socket(accept4(listener_.number(), nullptr, nullptr, SOCK_CLOEXEC));
         sessions_.remove_if([](const ModbusSession& session) { return session.ended(); });
         if (socket.number() < 0) {
@@ -42,7 +46,7 @@ void ModbusServer::accept_clients(const std::stop_token& stop) {
         if (sessions_.size() == most_clients) {
             sessions_.erase(std::ranges::min_element(sessions_, {}, &ModbusSession::last_request));
         }
-        sessions_.emplace_back(std::move(socket), answer_);
+        sessions_.emplace_back(std::move(socket), ++connections, watch.empty_at(), answer_);
     }
 }
 

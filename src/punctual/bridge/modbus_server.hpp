@@ -24,6 +24,7 @@ private:
     void accept_clients(const std::stop_token& stop);
 
     AnswerRequest answer_;
+    net::MachineTime started_ = net::machine_now();
     net::Descriptor listener_;
     std::list<ModbusSession> sessions_;
     std::jthread acceptor_;

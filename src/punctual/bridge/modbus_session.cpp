@@ -3,7 +3,6 @@
 #include <modbus.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <boost/endian/conversion.hpp>
@@ -21,23 +20,17 @@ constexpr std::size_t count_at = 10;
 constexpr std::size_t byte_count_at = 12;
 constexpr std::size_t values_at = 13;
 
-// Half a write that is finished much later must not move a valve.
-constexpr timeval rest_of_request{.tv_usec = 500'000};
-
 using Adu = std::array<std::uint8_t, MODBUS_TCP_MAX_ADU_LENGTH>;
 
 std::uint16_t word_at(const Adu& adu, std::size_t place) { return boost::endian::load_big_u16(&adu.at(place)); }
 
 /// Returns the request's length, or 0 if the connection is of no more use. libmodbus would take the length from the
 /// function code and not from the header, and so lose its place after a request that it does not expect.
-int receive(int socket, Adu& adu) {
+int receive(TimedInput& input, Adu& adu) {
     const auto take = [&](std::size_t from, std::size_t to) {
-        return recv(socket, &adu.at(from), to - from, MSG_WAITALL) == static_cast<ssize_t>(to - from);
+        return input.take(std::span(adu).subspan(from, to - from));
     };
-    pollfd waiting{.fd = socket, .events = POLLIN};
-    while (poll(&waiting, 1, -1) < 0 && errno == EINTR) {
-    }
-    if (!take(0, unit_at) || word_at(adu, protocol_at) != 0) return 0;
+    if (!input.begin_request() || !take(0, unit_at) || word_at(adu, protocol_at) != 0) return 0;
     const std::size_t length = unit_at + word_at(adu, length_at);
     return length > function_at && length <= adu.size() && take(unit_at, length) ? static_cast<int>(length) : 0;
 }
@@ -73,21 +66,26 @@ int reply(modbus_t* context, const Adu& adu, int length, ModbusRequest& request)
 
 }  // namespace
 
-ModbusSession::ModbusSession(net::Descriptor socket, const AnswerRequest& answer)
-    : socket_(std::move(socket)), answer_(answer), thread_([this](const std::stop_token& stop) { serve(stop); }) {}
+ModbusSession::ModbusSession(net::Descriptor socket, std::uint64_t number, net::MachineTime made_after,
+                             const AnswerRequest& answer)
+    : socket_(std::move(socket)),
+      number_(number),
+      input_(socket_.number(), made_after),
+      answer_(answer),
+      thread_([this](const std::stop_token& stop) { serve(stop); }) {}
 
 ModbusSession::~ModbusSession() { shutdown(socket_.number(), SHUT_RDWR); }
 
 void ModbusSession::serve(const std::stop_token& stop) {
     const int on = 1;
     setsockopt(socket_.number(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-    setsockopt(socket_.number(), SOL_SOCKET, SO_RCVTIMEO, &rest_of_request, sizeof rest_of_request);
     const std::unique_ptr<modbus_t, decltype(&modbus_free)> context(modbus_new_tcp(nullptr, 0), modbus_free);
     modbus_set_socket(context.get(), socket_.number());
     Adu adu{};
-    while (const int length = receive(socket_.number(), adu)) {
+    while (const int length = receive(input_, adu)) {
         last_request_ = net::machine_now();
-        ModbusRequest request;
+        ModbusRequest request{.reception = input_.reception()};
+        request.reception.connection = number_;
         Refusal refusal = parse(adu, length, request);
         if (refusal == Refusal::none) refusal = answer_(request, stop);
         const int sent = refusal == Refusal::none ? reply(context.get(), adu, length, request)

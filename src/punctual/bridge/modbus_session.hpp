@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "punctual/bridge/register_bank.hpp"
+#include "punctual/bridge/timed_input.hpp"
 #include "punctual/net/files.hpp"
 #include "punctual/net/machine_clock.hpp"
 
@@ -15,6 +16,7 @@ struct ModbusRequest {
     bool writes = false;
     RegisterPlace first;
     std::vector<std::uint16_t> words;  ///< To write, or to be filled in.
+    Reception reception;
 };
 
 /// Is called on the client's own thread, as soon as the request has been read. It must give up at `stop`.
@@ -23,8 +25,9 @@ using AnswerRequest = std::function<Refusal(ModbusRequest& request, const std::s
 /// One client's connection, served on a thread of its own until either side ends it.
 class ModbusSession {
 public:
-    /// `answer` must outlive this.
-    ModbusSession(net::Descriptor socket, const AnswerRequest& answer);
+    /// `answer` must outlive this. The connection was not yet made at `made_after`.
+    ModbusSession(net::Descriptor socket, std::uint64_t number, net::MachineTime made_after,
+                  const AnswerRequest& answer);
     ~ModbusSession();
     ModbusSession(const ModbusSession&) = delete;
     ModbusSession& operator=(const ModbusSession&) = delete;
@@ -37,6 +40,8 @@ private:
     void serve(const std::stop_token& stop);
 
     net::Descriptor socket_;
+    std::uint64_t number_;
+    TimedInput input_;
     const AnswerRequest& answer_;
     std::atomic<bool> ended_ = false;
     std::atomic<net::MachineTime> last_request_{net::MachineTime::min()};

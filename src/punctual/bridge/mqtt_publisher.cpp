@@ -37,11 +37,12 @@ MqttMessage MqttPublisher::will(const std::string& prefix) { return bridge_messa
 
 void MqttPublisher::on_directory(const Directory& directory) {
     std::vector<Tag> listed;
+    auto ranges = ranges_by_flow(directory);
     for (const FlowEntry& entry : directory.flows) {
         const FlowId id = entry.spec.id;
         listed.resize(std::max<std::size_t>(listed.size(), number(id) + 1));
         const Tag* before = find(id);
-        listed[number(id)] = {entry.spec, entry.name, topic_level(entry.name),
+        listed[number(id)] = {entry.spec, entry.name, topic_level(entry.name), ranges[id],
                               before != nullptr ? before->state : FlowState::pending};
     }
     tags_ = std::move(listed);
@@ -56,10 +57,10 @@ void MqttPublisher::on_reading(const Reading& reading) {
     const Tag* tag = find(reading.flow);
     if (tag == nullptr) return;
     const Duration age = reading.handed_over - reading.sent_after;
-    const Duration life = tag->flow.period + tag->flow.deadline;
+    const Duration life = life_of(tag->flow);
     const Json json{{"flow", tag->name},
                     {"value", client::decimal_value_of(reading.payload)},
-                    {"quality", name(quality_of(reading.payload, age, tag->flow, tag->state))},
+                    {"quality", name(quality_of(reading.payload, age <= life, tag->range, tag->state))},
                     {"sampled_ms", unix_ms(reading.sampled)},
                     {"valid_until_ms", unix_ms(reading.sampled + life)},
                     {"serial", reading.serial},

@@ -34,6 +34,7 @@ private:
         FlowSpec flow;
         std::string name;  ///< Empty if there is no such flow.
         std::string level;
+        ValueRange range;
         FlowState state = FlowState::pending;
     };
 

@@ -11,9 +11,9 @@ std::string_view name(Quality quality) {
     return names.at(number(quality));
 }
 
-Quality quality_of(const Payload& payload, Duration age, const FlowSpec& flow, FlowState state) {
-    if (age > flow.period + flow.deadline) return Quality::stale;
-    if (!client::is_sound(payload)) return Quality::fault;
+Quality quality_of(const Payload& payload, bool fresh, const ValueRange& range, FlowState state) {
+    if (!fresh) return Quality::stale;
+    if (!client::is_sound(payload) || !range.contains(client::value_of(payload))) return Quality::fault;
     return state == FlowState::admitted ? Quality::good : Quality::degraded;
 }
 

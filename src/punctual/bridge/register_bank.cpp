@@ -11,38 +11,44 @@ namespace punctual::bridge {
 namespace {
 
 constexpr std::uint16_t oldest_age = 0xffff;
-constexpr std::uint16_t not_a_number = 0x7fc0;
+constexpr std::uint32_t not_a_number = 0x7fc0'0000;
 /// A valve is given up this long after its watchdog must have fired.
 constexpr Duration release_delay = 2s;
 
-}  // namespace
-
-RegisterBank::RegisterBank(ControlPort& observer, ControlPort* commander) : observer_(observer), commander_(commander) {
-    observer.subscribe(*this);
-    if (commander != nullptr) commander->subscribe(*this);
-    RegisterBank::on_directory(observer.directory());
+/// From a value's bits to its two registers, or back.
+std::uint32_t in_word_order(std::uint32_t bits, const ModbusOptions& options) {
+    return options.low_word_first ? std::rotl(bits, 16) : bits;
 }
 
-// The two ports learn of a change a moment apart. The observer's list is the one that is served.
-void RegisterBank::on_directory(const Directory& /*of_either_port*/) {
+}  // namespace
+
+RegisterBank::RegisterBank(ControlPort& port, const ModbusOptions& options) : port_(port), options_(options) {
+    port.subscribe(*this);
+    RegisterBank::on_directory(port.directory());
+}
+
+void RegisterBank::on_directory(const Directory& directory) {
     std::vector<Tag> before = std::exchange(tags_, {});
-    for (const FlowEntry& entry : observer_.directory().flows) {
+    auto ranges = ranges_by_flow(directory);
+    for (const FlowEntry& entry : directory.flows) {
         const std::size_t place = number(entry.spec.id);
         tags_.resize(std::max(tags_.size(), place + 1));
         if (place < before.size() && before[place].flow && before[place].flow->direction == entry.spec.direction) {
             tags_[place] = before[place];
         }
         tags_[place].flow = entry.spec;
+        tags_[place].range = ranges[entry.spec.id];
     }
-    for (const FlowEntry& entry : observer_.directory().flows) {
-        if (entry.spec.direction == Direction::up) observer_.open(entry.spec.id);
+    for (const FlowEntry& entry : directory.flows) {
+        if (entry.spec.direction == Direction::up) port_.open(entry.spec.id);
     }
 }
 
 void RegisterBank::on_reading(const Reading& reading) { keep(reading.flow, reading.payload, reading.sent_after); }
 
 void RegisterBank::on_command_result(const CommandResult& result) {
-    if (result.outcome == CommandOutcome::confirmed) keep(result.flow, result.payload, result.issued);
+    if (result.outcome == CommandOutcome::confirmed) return keep(result.flow, result.payload, result.issued);
+    if (find(result.flow) != nullptr) tags_[number(result.flow)].writes.on_unconfirmed(result.issued);
 }
 
 void RegisterBank::on_status(const FlowStatus& status) {
@@ -64,13 +70,19 @@ const RegisterBank::Tag* RegisterBank::find(FlowId flow) const {
 
 std::array<std::uint16_t, registers_per_flow> RegisterBank::registers_of(FlowId flow) const {
     const Tag* tag = find(flow);
-    if (tag == nullptr || tag->payload.empty()) return {not_a_number, 0, number(Quality::none), oldest_age};
-    const ControlPort& port = tag->flow->direction == Direction::up ? observer_ : *commander_;
-    const Duration age = port.now() - tag->sent_after;
-    const auto bits = std::bit_cast<std::uint32_t>(client::value_of(tag->payload));
-    return {static_cast<std::uint16_t>(bits >> 16), static_cast<std::uint16_t>(bits),
-            number(quality_of(tag->payload, age, *tag->flow, tag->state)),
-            static_cast<std::uint16_t>(std::clamp<std::int64_t>((age + age_unit - 1us) / age_unit, 0, oldest_age))};
+    const auto registers = [this](std::uint32_t value, Quality quality, std::int64_t age) {
+        const std::uint32_t bits = in_word_order(value, options_);
+        return std::array{static_cast<std::uint16_t>(bits >> 16), static_cast<std::uint16_t>(bits), number(quality),
+                          static_cast<std::uint16_t>(std::clamp<std::int64_t>(age, 0, oldest_age))};
+    };
+    if (tag == nullptr || tag->payload.empty()) return registers(not_a_number, Quality::none, oldest_age);
+    const Instant now = port_.now();
+    const Duration age = now - tag->sent_after;
+    const bool fresh = tag->flow->direction == Direction::up
+                           ? age <= life_of(*tag->flow)
+                           : tag->writes.kept_up_since(tag->sent_after, *tag->flow, now);
+    return registers(std::bit_cast<std::uint32_t>(client::value_of(tag->payload)),
+                     quality_of(tag->payload, fresh, tag->range, tag->state), (age + age_unit - 1us) / age_unit);
 }
 
 Refusal RegisterBank::read(RegisterPlace first, std::span<std::uint16_t> words) const {
@@ -86,8 +98,8 @@ Refusal RegisterBank::read(RegisterPlace first, std::span<std::uint16_t> words) 
     return Refusal::none;
 }
 
-Refusal RegisterBank::write(RegisterPlace first, std::span<const std::uint16_t> words, Instant received) {
-    if (commander_ == nullptr) return Refusal::illegal_function;
+Refusal RegisterBank::write(RegisterPlace first, std::span<const std::uint16_t> words, const Reception& reception) {
+    if (!options_.allow_writes) return Refusal::illegal_function;
     const auto id = flow_at(first);
     if (!id) return Refusal::path_unavailable;
     const Tag* tag = find(*id);
@@ -96,23 +108,24 @@ Refusal RegisterBank::write(RegisterPlace first, std::span<const std::uint16_t> 
         return Refusal::illegal_address;
     }
     const FlowSpec flow = *tag->flow;
-    const auto value = std::bit_cast<float>(std::uint32_t{words[0]} << 16 | words[1]);
-    if (!std::isfinite(value)) return Refusal::device_failure;
-    if (commander_->directory().version != observer_.directory().version) return Refusal::path_unavailable;
+    const auto value = std::bit_cast<float>(in_word_order(std::uint32_t{words[0]} << 16 | words[1], options_));
+    // A round value in the wrong word order is subnormal. It would pass for 0, and shut the valve.
+    if (!tag->range.contains(value) || std::fpclassify(value) == FP_SUBNORMAL) return Refusal::device_failure;
+    if (!tag->writes.may_send(reception, flow, port_.now())) return Refusal::path_unavailable;
 
-    release_at_[flow.id] = commander_->now() + 3 * flow.period + flow.deadline + release_delay;
-    commander_->open(flow.id);
-    if (!commander_->status(flow.id).in_charge) return Refusal::path_unavailable;
-    commander_->send(flow.id, client::value_payload(value, flow.payload_bytes), received);
+    release_at_[flow.id] = port_.now() + 3 * flow.period + flow.deadline + release_delay;
+    port_.open(flow.id);
+    if (!port_.status(flow.id).in_charge) return Refusal::path_unavailable;
+    tags_[number(flow.id)].writes.on_sent(reception, flow);
+    port_.send(flow.id, client::value_payload(value, flow.payload_bytes), reception.earliest);
     return Refusal::none;
 }
 
 void RegisterBank::release_idle_valves() {
-    if (commander_ == nullptr || commander_->directory().version != observer_.directory().version) return;
     std::erase_if(release_at_, [this](const auto& valve) {
         const auto& [flow, due] = valve;
-        if (commander_->now() < due) return false;
-        if (find(flow) != nullptr) commander_->close(flow);
+        if (port_.now() < due) return false;
+        if (find(flow) != nullptr) port_.close(flow);
         return true;
     });
 }

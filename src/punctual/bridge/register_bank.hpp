@@ -5,6 +5,7 @@
 #include <span>
 
 #include "punctual/bridge/register_map.hpp"
+#include "punctual/bridge/valve_writes.hpp"
 #include "punctual/controller/control_port.hpp"
 
 namespace punctual::bridge {
@@ -19,26 +20,32 @@ enum class Refusal : std::uint8_t {
     path_unavailable = 0x0a,
 };
 
+struct ModbusOptions {
+    bool allow_writes = false;
+    bool low_word_first = false;
+};
+
 /// What a plant's registers hold, and what a write to them does. It does no I/O.
 class RegisterBank final : private ControlListener {
 public:
-    /// Opens every flow of readings on `observer`, now and as they are added. Without a `commander`, writes are
-    /// refused. Both must stop before this does.
-    RegisterBank(ControlPort& observer, ControlPort* commander);
+    /// Opens every flow of readings on `port`, now and as they are added. The port must stop before this does.
+    RegisterBank(ControlPort& port, const ModbusOptions& options);
 
-    /// Qualities and ages are worked out at the observer's `now`. The registers must all be within one unit.
+    /// Qualities and ages are worked out at the port's `now`. The registers must all be within one unit.
     Refusal read(RegisterPlace first, std::span<std::uint16_t> words) const;
-    /// Sends one command, whose deadline counts from `received`. The first write to a valve takes charge of it.
-    Refusal write(RegisterPlace first, std::span<const std::uint16_t> words, Instant received);
+    /// Sends one command, whose deadline counts from its reception. The first write to a valve takes charge of it.
+    Refusal write(RegisterPlace first, std::span<const std::uint16_t> words, const Reception& reception);
     /// Gives up the valves that are no longer written to, so that other controllers may have them.
     void release_idle_valves();
 
 private:
     struct Tag {
         std::optional<FlowSpec> flow;
+        ValueRange range;
         FlowState state = FlowState::pending;
         Payload payload;  ///< The last reading, or the last command that the valve confirmed.
         Instant sent_after = Instant::min();
+        ValveWrites writes;
     };
 
     void on_reading(const Reading& reading) override;
@@ -50,8 +57,8 @@ private:
     [[nodiscard]] const Tag* find(FlowId flow) const;
     [[nodiscard]] std::array<std::uint16_t, registers_per_flow> registers_of(FlowId flow) const;
 
-    ControlPort& observer_;
-    ControlPort* commander_;
+    ControlPort& port_;
+    ModbusOptions options_;
     std::vector<Tag> tags_;  ///< By flow number.
     std::map<FlowId, Instant> release_at_;
 };

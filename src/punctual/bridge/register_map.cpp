@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "punctual/bridge/quality.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/record/csv_file.hpp"
 
@@ -29,12 +30,14 @@ std::optional<FlowId> flow_at(RegisterPlace place) {
 std::string register_map(const Directory& directory) {
     std::map<FlowId, const FlowEntry*> flows;
     for (const FlowEntry& flow : directory.flows) flows[flow.spec.id] = &flow;
-    std::string text = "flow,direction,unit,value_address,quality_address,age_address,stale_after_ms\n";
+    std::string text = "flow,direction,unit,value_address,quality_address,age_address,stale_after_ms,min,max\n";
+    auto ranges = ranges_by_flow(directory);
     for (const auto& [id, flow] : flows) {
         const auto [unit, address] = place_of(id);
-        text += fmt::format("{},{},{},{},{},{},{}\n", csv_field(flow->name),
+        text += fmt::format("{},{},{},{},{},{},{},{},{}\n", csv_field(flow->name),
                             direction_names.at(number(flow->spec.direction)), unit, address, address + value_registers,
-                            address + value_registers + 1, to_ms(flow->spec.period + flow->spec.deadline));
+                            address + value_registers + 1, to_ms(life_of(flow->spec)), ranges[id].min_text(),
+                            ranges[id].max_text());
     }
     return text;
 }

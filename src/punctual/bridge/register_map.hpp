@@ -8,7 +8,7 @@
 // A flow's registers follow from its number alone. A name keeps its number for good, so they never move.
 namespace punctual::bridge {
 
-/// Two for the value, with its high word first, then the quality, then the age.
+/// Two for the value, then the quality, then the age.
 inline constexpr int registers_per_flow = 4;
 inline constexpr int value_registers = 2;
 inline constexpr int registers_per_unit = 1 << 16;

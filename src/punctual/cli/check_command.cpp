@@ -32,6 +32,11 @@ nlohmann::ordered_json as_read(const Plant& plant) {
                                  {"payload_bytes", spec.payload_bytes},
                                  {"loop", loop}});
     }
+    for (const auto& [flow, range] : directory.ranges) {
+        for (const auto& [column, text] : {std::pair("min", range.min_text()), std::pair("max", range.max_text())}) {
+            if (!text.empty()) json["flows"][number(flow)][column] = nlohmann::ordered_json::parse(text);
+        }
+    }
     return json;
 }
 

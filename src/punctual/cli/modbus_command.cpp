@@ -15,7 +15,9 @@ public:
         arguments
             .add("--listen", listen_, "Modbus has no authentication: any other host than loopback exposes the plant")
             .called("[HOST:]PORT");
-        arguments.flag("--allow-writes", allow_writes_, "Let every client command valves");
+        arguments.flag("--allow-writes", options_.allow_writes, "Let every client command valves");
+        arguments.flag("--low-word-first", options_.low_word_first,
+                       "A value's first register is its low word, as mbpoll without -B has it");
         arguments.flag("--map", map_, "Print the register map as CSV, and serve nothing");
         arguments.footer("Example: mbpoll -p 1502 -0 -r 36 -t 3:float -B 127.0.0.1");
     }
@@ -30,11 +32,11 @@ public:
             fmt::print("{}", bridge::register_map(plant.directory()));
             return ExitStatus::ok;
         }
-        if (allow_writes_) require_command_right(access);
-        bridge::ModbusBridge server(loop, access, endpoint, bridge::ModbusBridge::Writes{allow_writes_});
+        if (options_.allow_writes) require_command_right(access);
+        bridge::ModbusBridge server(loop, access, endpoint, options_);
         loop.stop_on_signals();
         fmt::print(stderr, "serving {} flows on {}, {}; Ctrl-C stops\n", server.directory().flows.size(),
-                   to_string(endpoint), allow_writes_ ? "with writes to valves" : "read-only");
+                   to_string(endpoint), options_.allow_writes ? "with writes to valves" : "read-only");
         loop.run();
         server.finish();
         return ExitStatus::ok;
@@ -43,7 +45,7 @@ public:
 private:
     LivePlantOptions plant_;
     std::string listen_ = "1502";
-    bool allow_writes_ = false;
+    bridge::ModbusOptions options_;
     bool map_ = false;
 };
 

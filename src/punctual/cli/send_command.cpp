@@ -34,6 +34,16 @@ Payload number_payload(std::string_view text, std::size_t bytes) {
     return client::value_payload(value, bytes);
 }
 
+void require_within(const ValueRange& range, const Payload& payload, const std::string& flow) {
+    const float value = client::value_of(payload);
+    // A flow without a range may have raw bytes that are no number at all.
+    if (range == ValueRange{} || range.contains(value)) return;
+    const std::string why = value < range.min   ? fmt::format("is under its min of {}", range.min)
+                            : value > range.max ? fmt::format("is over its max of {}", range.max)
+                                                : "is not a number";
+    throw BadInput(fmt::format("{} was not sent to {}: it {}", value, flow, why));
+}
+
 class SendCommand final : public Command, private ControlListener {
 public:
     void declare(Arguments& arguments) override {
@@ -64,6 +74,7 @@ public:
             throw BadInput(fmt::format("{} carries readings, not commands", shown(words[0])));
         const Payload payload =
             (hex_ ? hex_payload(words[1], flow.payload_bytes) : number_payload(words[1], flow.payload_bytes));
+        require_within(ranges_by_flow(plant.directory())[flow.id], payload, words[0]);
 
         plant.subscribe(*this);
         plant.open(flow.id);

@@ -13,6 +13,8 @@ namespace {
 using Cells = std::vector<std::pair<std::string_view, std::string>>;
 using Rows = std::map<std::uint16_t, Cells>;
 
+constexpr std::string_view none = "(none)";
+
 Rows device_rows(const Directory& directory) {
     Rows rows;
     for (const DeviceEntry& device : directory.devices) {
@@ -25,6 +27,8 @@ Rows device_rows(const Directory& directory) {
 
 Rows flow_rows(const Directory& directory, const Rows& devices) {
     Rows rows;
+    auto ranges = ranges_by_flow(directory);
+    const auto or_none = [](const std::string& text) { return text.empty() ? std::string(none) : text; };
     for (const auto& [name, loop, spec] : directory.flows) {
         rows[number(spec.id)] = {{"flow", name},
                                  {"device", devices.at(number(spec.device)).front().second},
@@ -35,7 +39,9 @@ Rows flow_rows(const Directory& directory, const Rows& devices) {
                                  {"q", fmt::to_string(spec.q)},
                                  {"priority", fmt::to_string(spec.priority)},
                                  {"payload_bytes", fmt::to_string(spec.payload_bytes)},
-                                 {"loop", loop.empty() ? "(none)" : loop}};
+                                 {"loop", or_none(loop)},
+                                 {"min", or_none(ranges[spec.id].min_text())},
+                                 {"max", or_none(ranges[spec.id].max_text())}};
     }
     return rows;
 }
@@ -45,7 +51,7 @@ std::string describe(const Cells* before, const Cells& after) {
     for (std::size_t i = 0; i < after.size(); ++i) {
         const auto& [column, value] = after[i];
         if (before == nullptr) {
-            if (i > 0) parts.push_back(fmt::format("{} {}", column, value));
+            if (i > 0 && value != none) parts.push_back(fmt::format("{} {}", column, value));
         } else if ((*before)[i].second != value) {
             parts.push_back(fmt::format("{} {} -> {}", column, (*before)[i].second, value));
         }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "punctual/plant/difference.hpp"
 #include "punctual/plant/limits.hpp"
@@ -42,8 +43,10 @@ Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes 
         renumbered[device.address] = address;
         device.address = address;
     }
+    std::map<FlowId, FlowId> new_ids;
     for (auto& [name, loop, spec] : next.directory.flows) {
-        spec.id = FlowId{number_for(name, next.flows, 0)};
+        const FlowId id{number_for(name, next.flows, 0)};
+        new_ids[std::exchange(spec.id, id)] = id;
         spec.device = renumbered.at(spec.device);
         spec.loop = loop.empty() ? 0 : number_for(loop, next.loops, 1);
         const FlowOwner owner{spec.device, spec.direction};
@@ -55,6 +58,7 @@ Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes 
                                  shown(name)));
     }
     mistakes.throw_if_any();
+    for (FlowRange& range : next.directory.ranges) range.flow = new_ids.at(range.flow);
     const bool changed = !differences(previous.directory, next.directory).empty();
     next.directory.version = previous.directory.version + (changed ? 1 : 0);
     return next;

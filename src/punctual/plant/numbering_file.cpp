@@ -21,7 +21,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowSpec, id, device, direction, period, min_
                                    payload_bytes, loop)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeviceEntry, name, address, role, hardware)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowEntry, name, loop, spec)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Directory, version, devices, flows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueRange, min, max)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowRange, flow, range)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Directory, version, devices, flows, ranges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HardwareCount, listed, returns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowOwner, device, direction)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Numbering, directory, addresses, flows, loops, hardware, owners)
@@ -61,6 +63,8 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
     Numbering numbering;
     try {
         auto json = nlohmann::json::parse(text);
+        // Files of the first release have none.
+        if (json.contains("directory")) json["directory"].emplace("ranges", nlohmann::json::array());
         if (json.at("format") == 1) upgrade_first_format(json);
         if (json.at("format") != format_version) {
             throw BadInput(fmt::format("{}: has format {}, but this version of Punctual reads format {}", source,

@@ -112,6 +112,17 @@ FlowSpec read_spec(const Sheet::Row& row) {
     return spec;
 }
 
+ValueRange read_range(const Sheet::Row& row) {
+    ValueRange range;
+    const limits::Range floats{range.min, range.max};
+    range.min = static_cast<float>(row.number("min", floats).value_or(range.min));
+    range.max = static_cast<float>(row.number("max", floats).value_or(range.max));
+    if (range.min > range.max) {
+        row.place().blame(fmt::format("min is {}, but cannot be more than max, which is {}", range.min, range.max));
+    }
+    return range;
+}
+
 Address read_flow_device(const Sheet::Row& row, const NameIndex& names, const Directory& directory) {
     if (row.text("device").empty()) return {};
     const auto place = row.place().look_up("device", row.text("device"), names);
@@ -137,7 +148,10 @@ void read_flows(const Sheet& sheet, const NameIndex* devices, Directory& directo
             flow.loop = loops.names()[place];
             flow.spec.loop = static_cast<std::uint16_t>(place + 1);
         }
-        if (names.add(row)) directory.flows.push_back(std::move(flow));
+        const ValueRange range = read_range(row);
+        if (!names.add(row)) continue;
+        if (range != ValueRange{}) directory.ranges.push_back({flow.spec.id, range});
+        directory.flows.push_back(std::move(flow));
     }
 }
 
@@ -159,8 +173,9 @@ Plant load_plant(const std::filesystem::path& folder, const std::vector<std::str
     const Sheet flows(folder / "flows.csv",
                       {.required = {"flow", "device", "direction", "period_ms", "deadline_ms", "q"},
                        .optional = {"min_period_ms", "priority", "payload_bytes", "loop"},
-                       .numeric = {"period_ms", "min_period_ms", "deadline_ms", "q"},
-                       .most_rows = limits::flows},
+                       .numeric = {"period_ms", "min_period_ms", "deadline_ms", "q", "min", "max"},
+                       .most_rows = limits::flows,
+                       .short_optional = {"min", "max"}},
                       mistakes);
     read_flows(flows, devices.readable() ? &device_names.index() : nullptr, plant.directory);
     mistakes.throw_if_any();

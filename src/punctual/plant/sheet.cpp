@@ -66,6 +66,7 @@ void Sheet::read_header(const CsvRow& header, const Layout& layout) {
     const Place place{mistakes_, file_, header.line};
     std::vector<std::string_view> absent = layout.required;
     absent.insert(absent.end(), layout.optional.begin(), layout.optional.end());
+    absent.insert(absent.end(), layout.short_optional.begin(), layout.short_optional.end());
     std::vector<std::string> others;
     for (std::size_t i = 0; i < header.cells.size(); ++i) {
         const std::string name = column_name(header.cells[i]);
@@ -78,6 +79,7 @@ void Sheet::read_header(const CsvRow& header, const Layout& layout) {
             others.push_back(name);
         }
     }
+    for (const std::string_view name : layout.short_optional) std::erase(absent, name);
     // Other columns are the user's own, unless one looks like a column that we would otherwise fill with defaults.
     for (const std::string& name : others) {
         if (const auto meant = nearest(name, absent)) {

@@ -16,6 +16,8 @@ public:
         std::vector<std::string_view> optional;
         std::vector<std::string_view> numeric;  ///< Their cells show which decimal mark the file uses.
         std::size_t most_rows = 0;
+        /// Optional too, but so short that the user's own columns, such as `mac`, would pass for misspellings.
+        std::vector<std::string_view> short_optional;
     };
 
     /// Each accessor gives nothing for an empty cell, and for a wrong one, which adds a mistake.

@@ -42,7 +42,14 @@ struct Fields {
 template <class Enum>
 inline constexpr Enum last_value = static_cast<Enum>(std::numeric_limits<std::underlying_type_t<Enum>>::max());
 
+/// Specialise it for the type of a last field that files of earlier releases lack. If a file ends before that field,
+/// it keeps its default. A message must have it.
+template <class T>
+inline constexpr bool absent_from_old_files = false;
+
 namespace codec {
+
+enum class Source : bool { file, message };
 
 template <class T, template <class...> class Template>
 inline constexpr bool is_a = false;
@@ -106,10 +113,11 @@ private:
 /// A decoded ByteView points into the input.
 class Decoder {
 public:
-    explicit Decoder(ByteView bytes) : rest_(bytes) {}
+    explicit Decoder(ByteView bytes, Source source = Source::file) : rest_(bytes), source_(source) {}
 
     template <class T>
     void take(T& value) {
+        if (absent_from_old_files<T> && source_ == Source::file && at_end()) return;
         if constexpr (std::is_enum_v<T>) {
             value = static_cast<T>(take_up_to(static_cast<std::uint64_t>(last_value<T>)));
         } else if constexpr (std::is_unsigned_v<T>) {
@@ -189,6 +197,7 @@ private:
     }
 
     ByteView rest_;
+    Source source_;
     std::size_t allowance_ = max_decoded_bytes;
     bool ok_ = true;
 };
@@ -218,9 +227,9 @@ Buffer encoded(const T& value) {
 
 /// The value, if the bytes are exactly one.
 template <class T>
-std::optional<T> decode(ByteView bytes) {
+std::optional<T> decode(ByteView bytes, codec::Source source = codec::Source::file) {
     T value{};
-    codec::Decoder decoder(bytes);
+    codec::Decoder decoder(bytes, source);
     decoder.take(value);
     if (!decoder.ok() || !decoder.at_end()) return std::nullopt;
     return value;
@@ -242,7 +251,7 @@ ByteView encode_message(Buffer& out, const Message& message) {
 template <class Protocol>
 std::optional<Protocol> decode_message(ByteView bytes) {
     if (bytes.empty() || bytes[0] != wire_version) return std::nullopt;
-    return decode<Protocol>(bytes.subspan(1));
+    return decode<Protocol>(bytes.subspan(1), codec::Source::message);
 }
 
 }  // namespace punctual

@@ -47,10 +47,23 @@ struct Fields<FlowEntry> {
 };
 
 template <>
+struct Fields<FlowRange> {
+    static auto of(auto& self) {
+        auto& [flow, range] = self;
+        auto& [min, max] = range;
+        return std::tie(flow, min, max);
+    }
+};
+
+/// So a directory must stay the last thing in a gateway's note and setup file.
+template <>
+inline constexpr bool absent_from_old_files<std::vector<FlowRange>> = true;
+
+template <>
 struct Fields<Directory> {
     static auto of(auto& self) {
-        auto& [version, devices, flows] = self;
-        return std::tie(version, devices, flows);
+        auto& [version, devices, flows, ranges] = self;
+        return std::tie(version, devices, flows, ranges);
     }
 };
 

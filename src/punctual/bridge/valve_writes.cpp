@@ -1,0 +1,25 @@
+#include "punctual/bridge/valve_writes.hpp"
+
+#include <algorithm>
+
+#include "punctual/bridge/quality.hpp"
+
+namespace punctual::bridge {
+
+bool ValveWrites::may_send(const Reception& write, const FlowSpec& flow, Instant now) const {
+    return now < write.earliest + std::min(flow.deadline, longest_wait) &&
+           (write.connection == last_.connection || write.earliest >= last_.latest);
+}
+
+void ValveWrites::on_sent(const Reception& write, const FlowSpec& flow) {
+    if (write.earliest > last_.earliest + life_of(flow)) broken_after_ = last_.earliest;
+    last_ = write;
+}
+
+void ValveWrites::on_unconfirmed(Instant issued) { broken_after_ = std::max(broken_after_, issued); }
+
+bool ValveWrites::kept_up_since(Instant confirmed, const FlowSpec& flow, Instant now) const {
+    return confirmed > broken_after_ && now <= last_.earliest + life_of(flow);
+}
+
+}  // namespace punctual::bridge
