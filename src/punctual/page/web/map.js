@@ -327,16 +327,15 @@ export class PlantMap {
     const chosen = plant.flows[flow];
     Object.assign(pen, { lineWidth: 2.5, strokeStyle: colour("chosen") });
     if (chosen) this.trace(pen, wayUp(moment, chosen.device));
-    plant.devices.forEach(({ role }, i) => {
-      if (role !== "gateway") return;
-      const tone = gatewayTone(moment.devices[i].state);
-      name(i, tone);
-      pen.fillStyle = colour(tone);
-      pen.fillRect(this.points[i][0] - 5, this.points[i][1] - 5, 10, 10);
-    });
+    const gateways = plant.devices.flatMap(({ role }, i) => (role === "gateway" ? [i] : []));
+    for (const i of gateways) name(i, gatewayTone(moment.devices[i].state));
     if (chosen) ring(chosen.device, "chosen");
     for (const { blame, gateway } of moment.alarms.slice(0, 8))
       if (blame !== null) ring(blame, gateway ? gatewayTone(gateway) : "refused");
+    for (const i of gateways) {
+      pen.fillStyle = colour(gatewayTone(moment.devices[i].state));
+      pen.fillRect(this.points[i][0] - 5, this.points[i][1] - 5, 10, 10);
+    }
     if (this.cursor >= 0) ring(this.cursor, "ink");
   }
 }
