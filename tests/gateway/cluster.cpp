@@ -125,6 +125,8 @@ void Cluster::start(std::size_t gateway) {
     config.directory = std::make_shared<const Directory>(directory);
     config.first_start = node.life == 0;
     config.life = node.life = random_.bits();
+    ++node.boots;
+    node.epoch.reset();
     node.clock_offset = random_.between(-1000h, 1000h);
     node.wakeup_at = never;
     node.side = std::make_unique<WiredSide>(node.now(), config, WiredPorts{node, node, node, node, node});

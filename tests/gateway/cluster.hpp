@@ -33,6 +33,8 @@ public:
         Node(Cluster& owner, std::size_t place) : cluster(owner), index(place) {}
 
         void set_directory(const Directory& given) override { mesh_directory = given; }
+        [[nodiscard]] std::uint64_t boot_count() const override { return boots; }
+        void go_on_air(Instant /*now*/, std::uint64_t first_count) override { epoch = boots = first_count; }
         void set_serving(Instant /*now*/, bool value) override { serving = value; }
         void learn_serial(FlowId flow, Serial serial) override { learnt[flow] = serial; }
         void send_command(Instant /*now*/, FlowId flow, Serial serial, const Payload& /*payload*/, Instant /*expires*/,
@@ -67,6 +69,8 @@ public:
         std::size_t reads = 0;
 
         Directory mesh_directory;
+        std::uint64_t boots = 0;
+        std::optional<std::uint64_t> epoch;  ///< None while it is off the air.
         bool serving = false;
         std::map<FlowId, Serial> learnt;
         std::vector<Serial> commands;

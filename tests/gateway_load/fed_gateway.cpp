@@ -16,6 +16,8 @@ namespace {
 
 struct NoMesh final : MeshSide, WallClock {
     void set_directory(const Directory& /*directory*/) override {}
+    [[nodiscard]] std::uint64_t boot_count() const override { return 1; }
+    void go_on_air(Instant /*now*/, std::uint64_t /*first_count*/) override {}
     void set_serving(Instant /*now*/, bool /*serving*/) override {}
     void learn_serial(FlowId /*flow*/, Serial /*serial*/) override {}
     void send_command(Instant /*now*/, FlowId /*flow*/, Serial /*serial*/, const Payload& /*payload*/,

@@ -8,6 +8,7 @@ namespace punctual::mesh {
 namespace {
 
 constexpr Duration frame_time = 2ms;
+constexpr std::uint64_t random_seed = 1;
 constexpr float strong_dbm = -70;
 constexpr int most_steps_at_once = 100;
 
@@ -44,13 +45,14 @@ void Rig::restart_gateway() {
         radios[i] = &radios_[i];
     }
     root.emplace(now, RootConfig{config(gateway_address), plant_key}, radios, root_flash_, gateway, drops);
-    root_life_ = {.epoch = static_cast<std::uint32_t>(root_flash_.value), .began = now};
+    root_life_ = {.epoch = static_cast<std::uint32_t>(root_flash_.value), .began = now - first_uptime(random_seed)};
     list_flows();
+    root->go_on_air(now, root->boot_count());
     root->set_serving(now, true);
 }
 
 StationConfig Rig::config(Address address) const {
-    return {.address = address, .hardware = settings_.hardware, .router = settings_.router, .random_seed = 1};
+    return {.address = address, .hardware = settings_.hardware, .router = settings_.router, .random_seed = random_seed};
 }
 
 void Rig::restart_device() {
@@ -58,7 +60,7 @@ void Rig::restart_device() {
     DeviceListener& listener = *this;
     device.emplace(now, DeviceConfig{config(device_address), keys_of(device_address), {[this] { return now; }}},
                    radios_.emplace_back(*this, device_address, 0), device_flash, listener, drops);
-    device_life_ = {.epoch = static_cast<std::uint32_t>(device_flash.value), .began = now};
+    device_life_ = {.epoch = static_cast<std::uint32_t>(device_flash.value), .began = now - first_uptime(random_seed)};
     for (const auto& [id, flow] : flows_) device->open(now, flow);
 }
 

@@ -38,6 +38,8 @@ public:
     void on_serial_news(FlowId flow, Serial serial) override { wired.on_serial_news(flow, serial); }
 
     void set_directory(const Directory& directory) override { root.set_directory(directory); }
+    [[nodiscard]] std::uint64_t boot_count() const override { return root.boot_count(); }
+    void go_on_air(Instant now, std::uint64_t first_count) override { root.go_on_air(now, first_count); }
     void set_serving(Instant now, bool serving) override { root.set_serving(now, serving); }
     void learn_serial(FlowId flow, Serial serial) override { root.learn_serial(flow, serial); }
     void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
@@ -106,6 +108,7 @@ Buffer Gateway::leave(Instant now) const {
                               .left_at = now,
                               .left_at_utc = logic_->wall_clock.utc(now),
                               .plant_time = logic_->wired.plant_time(),
+                              .on_air = logic_->wired.on_air(),
                               .serving = counters().serving,
                               .mesh = logic_->root.place()});
 }
@@ -115,6 +118,7 @@ Gateway::Resumption Gateway::resume(Instant now, ByteView place) {
     if (!saved || saved->version != SavedPlace::this_version)
         return {.obstacle = "what it left is damaged, or of another release"};
     if (saved->boot_count != logic_->boot_count_before) return {.obstacle = "another start has come between"};
+    if (!saved->on_air) return {.obstacle = "no other gateway had confirmed its boot counter"};
     const Duration away = now - saved->left_at;
     if (abs(logic_->wall_clock.utc(now) - saved->left_at_utc - away) > most_clock_disagreement || away < 0s) {
         return {.obstacle = "its clock has been set or started anew"};

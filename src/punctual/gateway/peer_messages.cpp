@@ -1,14 +1,23 @@
+#include <algorithm>
+
 #include "punctual/gateway/wired_parts.hpp"
 
 // What a gateway does with each message from another.
 namespace punctual {
 namespace {
 
+/// A serial has room for no more blocks.
+constexpr std::uint64_t most_boots = ~Serial{0} / serial_block;
+
 bool makes_sense(const wire::ToPeer& message, Address sender) {
     return std::visit(Overloaded{
                           [&](const wire::Batch& batch) { return batch.id.stream.origin == sender; },
                           [](const wire::Offer& offer) { return offer.batches.well_formed(); },
                           [](const wire::Want& want) { return want.batches.well_formed(); },
+                          [](const wire::BootCounts& news) {
+                              return std::ranges::all_of(news.counts,
+                                                         [](const auto& boot) { return boot.count < most_boots; });
+                          },
                           [](const auto& /*other*/) { return true; },
                       },
                       message);
@@ -22,6 +31,7 @@ void WiredSide::Parts::on_peer_link(Instant now, LinkId link, Address peer) {
     ring.on_link_up(now, link, peer);
     to_peers.send(link, directory.stamp());
     if (ring.find(peer) == nullptr) return;
+    boots.on_link_up(peer);
     for (auto& blocks : serial_blocks.all()) {
         if (!blocks.empty()) to_peers.send(link, wire::SerialBlocks{std::move(blocks)});
     }
@@ -51,6 +61,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                            ports.mesh.learn_serial(block.flow, block.next_serial);
                        }
                    },
+                   [&](const wire::BootCounts& news) { boots.on_counts(now, peer, news); },
                    [&](const wire::DirectoryStamp& theirs) {
                        if (theirs < directory.stamp())
                            to_peers.send(link, wire::DirectoryUpdate{directory.directory()});

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "punctual/gateway/boot_keeper.hpp"
 #include "punctual/gateway/clients.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/flow_notes.hpp"
@@ -29,6 +30,8 @@ struct WiredSide::Parts {
     void on_safe(Instant now, const std::vector<Arrival>& arrivals, std::optional<Replicator::Writer> writer);
     void adopt(Instant now, const Directory& newer);
     void confirm_directory();
+    /// Why devices should not send here; empty if they may.
+    [[nodiscard]] std::string obstacle(Instant now) const;
     [[nodiscard]] bool has_controller(Instant now) const;
 
     void on_peer_link(Instant now, LinkId link, Address peer);
@@ -54,6 +57,7 @@ struct WiredSide::Parts {
     FlowNotes serial_blocks;
     FlowNotes checkpoints;
     Ring ring;
+    BootKeeper boots;
     PlantClock clock;
     Standing standing;
     Replicator replicator;

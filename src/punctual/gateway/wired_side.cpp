@@ -23,6 +23,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       serial_blocks("serials/", notes_at_start, log),
       checkpoints("checkpoints/", notes_at_start, log),
       ring(config.address, to_peers),
+      boots(now, config, notes_at_start, log, ring, ports.mesh),
       clock(now, ports.wall_clock, config.clock_ppm),
       standing(config, clock.utc(now), notes_at_start, log, ring),
       replicator(config, log, ring, to_peers, clock, ports.drops, counters, std::bind_front(&Parts::on_safe, this)),
@@ -59,11 +60,12 @@ void WiredSide::Parts::tick(Instant now) {
     log.tick(now, clock.utc(now));
     scrubber.tick(now);
     repair.tick(now);
+    boots.tick(now);
     serial_blocks.save_some();
     checkpoints.save_some();
     if (now >= share_at) share_blocks(now);
 
-    const std::string not_ready = why_not_ready(now, log, ring);
+    const std::string not_ready = obstacle(now);
     for (const Clients::Client& client : clients.all()) {
         send_pulse(now, client, not_ready);
         for (const auto& request : client.history->requests())
@@ -123,6 +125,11 @@ void WiredSide::Parts::confirm_directory() {
     for (const Clients::Client& client : clients.all()) {
         if (client.hello) to_clients.send(client.link, update);
     }
+}
+
+std::string WiredSide::Parts::obstacle(Instant now) const {
+    const std::string why = why_not_ready(now, log, ring);
+    return why.empty() && !boots.on_air() ? "it keeps off the air until other gateways confirm its boot counter" : why;
 }
 
 bool WiredSide::Parts::has_controller(Instant now) const { return clients.has_controller(now - controller_silence); }
@@ -194,6 +201,7 @@ void WiredSide::on_read(Instant now, const std::vector<StoreEntry>& entries) {
 }
 
 void WiredSide::close_disk(Instant now, std::uint64_t boot_count) {
+    parts_->boots.close();
     parts_->serial_blocks.save_all();
     parts_->checkpoints.save_all();
     parts_->standing.close(boot_count);
@@ -205,9 +213,12 @@ bool WiredSide::disk_closed() const { return parts_->log.closed(); }
 
 bool WiredSide::drained() const { return parts_->replicator.idle() && parts_->clients.next_wakeup() == never; }
 
+bool WiredSide::on_air() const { return parts_->boots.on_air(); }
+
 PlantClock::Reckoning WiredSide::plant_time() const { return parts_->clock.reckoning(); }
 
 void WiredSide::resume(Instant now, bool serving, PlantClock::Reckoning plant_time) {
+    parts_->boots.resume(now);
     parts_->clock.resume(plant_time);
     parts_->clients.expect_back(now);
     if (!serving) return;

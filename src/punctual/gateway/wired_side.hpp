@@ -16,6 +16,8 @@ class MeshSide {
 public:
     virtual ~MeshSide() = default;
     virtual void set_directory(const Directory& directory) = 0;
+    [[nodiscard]] virtual std::uint64_t boot_count() const = 0;
+    virtual void go_on_air(Instant now, std::uint64_t first_count) = 0;
     virtual void set_serving(Instant now, bool serving) = 0;
     virtual void learn_serial(FlowId flow, Serial serial) = 0;
     virtual void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
@@ -54,6 +56,8 @@ public:
     void close_disk(Instant now, std::uint64_t boot_count);
     [[nodiscard]] bool disk_closed() const;
     [[nodiscard]] bool drained() const;
+    /// Whether its boot count has been confirmed.
+    [[nodiscard]] bool on_air() const;
     [[nodiscard]] PlantClock::Reckoning plant_time() const;
     /// The last start has only just stopped, so its peers and clients are about to come back.
     void resume(Instant now, bool serving, PlantClock::Reckoning plant_time);

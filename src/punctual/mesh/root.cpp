@@ -33,7 +33,17 @@ public:
           listener_(listener),
           drops_(drops),
           clock_ppm_(config.station.hardware.clock_ppm),
-          check_routes_at_(now) {}
+          check_routes_at_(now) {
+        station_.set_on_air(now, false);
+    }
+
+    void go_on_air(Instant now, std::uint64_t first_count) {
+        if (first_count > blocks_.first()) {
+            blocks_.begin_again(first_count);
+            station_.guard().begin_epoch();
+        }
+        station_.set_on_air(now, true);
+    }
 
     void send_command(Instant now, FlowId id, Serial serial, const Payload& payload, Instant expires,
                       Handling handling) {
@@ -61,6 +71,7 @@ public:
     }
 
     [[nodiscard]] Instant next_wakeup() const { return std::min(station_.next_wakeup(), check_routes_at_); }
+    [[nodiscard]] const Blocks& blocks() const { return blocks_; }
     Station& station() { return station_; }
     Sink& sink() { return sink_; }
 
@@ -106,6 +117,10 @@ Root::~Root() = default;
 void Root::set_directory(const Directory& directory) { logic_->sink().set_directory(directory); }
 
 void Root::learn_serial(FlowId flow, Serial serial) { logic_->sink().learn_serial(flow, serial); }
+
+std::uint64_t Root::boot_count() const { return logic_->blocks().highest(); }
+
+void Root::go_on_air(Instant now, std::uint64_t first_count) { logic_->go_on_air(now, first_count); }
 
 void Root::set_serving(Instant now, bool serving) {
     logic_->station().topology().set_serving(now, serving);

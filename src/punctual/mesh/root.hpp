@@ -44,6 +44,10 @@ public:
 
     /// Messages of flows that are not listed are dropped. Call it first, and after each change.
     void set_directory(const Directory& directory);
+    /// The highest value that its boot counter has reached.
+    [[nodiscard]] std::uint64_t boot_count() const;
+    /// A root neither sends nor listens before this. If its life began below `first_count`, a new one begins there.
+    void go_on_air(Instant now, std::uint64_t first_count);
     /// Whether devices should send here. A root starts with false. Withdrawing moves a whole cell to other
     /// gateways, which takes a second or two, so don't do it for a hiccup.
     void set_serving(Instant now, bool serving);

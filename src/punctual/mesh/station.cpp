@@ -14,7 +14,7 @@ constexpr Duration noise_gap = 400ms;
 Station::Station(Instant now, const StationConfig& config, Role role, const DeviceKeys& keys,
                  const std::vector<Radio*>& radios, Blocks& blocks, DropSink& drops, Forwarder::Deliver deliver)
     : random_(config.random_seed, number(config.address)),
-      guard_(now, config.address, keys, blocks),
+      guard_(now - first_uptime(config.random_seed), config.address, keys, blocks),
       radios_(radios, config.hardware, keys.frame, guard_, random_),
       topology_(now, config, role == Role::root ? radios.size() : 0, random_,
                 [this](Instant at, const Ways& ways) { return forwarder_.summarise(at, Direction::down, ways); }),
@@ -24,7 +24,13 @@ Station::Station(Instant now, const StationConfig& config, Role role, const Devi
       next_survey_(topology_.to_survey() ? now : never),
       wakeup_(now) {}
 
+void Station::set_on_air(Instant now, bool on_air) {
+    on_air_ = on_air;
+    wakeup_ = on_air ? now : never;
+}
+
 void Station::on_frame(Instant now, const Reception& reception) {
+    if (!on_air_) return;
     Packet packet;
     const std::optional<FrameGuard::Opened> opened = guard_.open(now, reception, packet);
     if (!opened) {
@@ -57,6 +63,7 @@ void Station::on_energy(Instant now, Channel channel, float dbm) {
 }
 
 void Station::run(Instant now) {
+    if (!on_air_) return;
     if (now >= next_survey_ && radios_.all_idle()) {
         next_survey_ = never;
         measuring_ = true;

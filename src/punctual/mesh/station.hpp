@@ -20,6 +20,8 @@ public:
     void on_frame(Instant now, const Reception& reception);
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result);
     void on_energy(Instant now, Channel channel, float dbm);
+    /// While it is off the air, it starts nothing and takes no frame. It begins on it.
+    void set_on_air(Instant now, bool on_air);
     /// Starts whatever is due.
     void run(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return wakeup_; }
@@ -48,6 +50,7 @@ private:
     Instant next_second_;
     Instant next_survey_;
     Instant wakeup_;
+    bool on_air_ = true;
     bool measuring_ = false;
     NoiseFloor noise_;
 };

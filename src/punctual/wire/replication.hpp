@@ -97,8 +97,22 @@ struct DirectoryStamp {
     static auto fields(auto& self) { return std::tie(self.version, self.checksum); }
 };
 
-using ToPeer =
-    std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate>;
+/// How far a node's boot counter has come. The life is random, and differs at each start.
+struct BootCount {
+    Address node{};
+    std::uint64_t count = 0;
+    std::uint64_t life = 0;
+    static auto fields(auto& self) { return std::tie(self.node, self.count, self.life); }
+};
+
+/// If the sender's own is among them, the receiver answers with the one that it then has on record for the sender.
+struct BootCounts {
+    std::vector<BootCount> counts;
+    static auto fields(auto& self) { return std::tie(self.counts); }
+};
+
+using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
+                            BootCounts>;
 
 }  // namespace punctual::wire
 

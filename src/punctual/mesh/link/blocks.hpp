@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "punctual/mesh/station_config.hpp"
@@ -13,6 +14,13 @@ public:
     explicit Blocks(BootCounter& flash) : flash_(flash), highest_(flash.read()) { enter(highest_ + 1); }
 
     [[nodiscard]] std::uint64_t first() const { return first_; }
+    [[nodiscard]] std::uint64_t highest() const { return highest_; }
+
+    /// Acts as a new start, at `block` or above. For a node that has learnt that its flash has gone back.
+    void begin_again(std::uint64_t block) {
+        first_ = std::max(block, highest_ + 1);
+        enter(first_);
+    }
 
     /// Call this before using a number of `block`.
     void enter(std::uint64_t block) {

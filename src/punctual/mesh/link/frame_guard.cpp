@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "punctual/core/random.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -52,13 +54,20 @@ std::int64_t nearest(std::int64_t expected, std::int64_t ending, int width) {
 
 }  // namespace
 
-FrameGuard::FrameGuard(Instant now, Address self, const DeviceKeys& keys, Blocks& blocks)
-    : self_(self),
-      blocks_(blocks),
-      lifetime_{.epoch = static_cast<std::uint32_t>(blocks.first()) & epoch_mask, .began = now},
-      counter_(blocks.first() << counter_block_bits),
-      frame_key_(keys.frame),
-      ack_key_(keys.ack) {}
+Duration first_uptime(std::uint64_t random_seed) {
+    constexpr auto clock_turn_s = static_cast<std::uint32_t>(clock_unit * (std::int64_t{1} << 31) / 1s);
+    return 1s * Random(~random_seed).below(clock_turn_s);
+}
+
+FrameGuard::FrameGuard(Instant began, Address self, const DeviceKeys& keys, Blocks& blocks)
+    : self_(self), blocks_(blocks), lifetime_{.began = began}, frame_key_(keys.frame), ack_key_(keys.ack) {
+    begin_epoch();
+}
+
+void FrameGuard::begin_epoch() {
+    lifetime_.epoch = static_cast<std::uint32_t>(blocks_.first()) & epoch_mask;
+    counter_ = blocks_.first() << counter_block_bits;
+}
 
 bool FrameGuard::follows_closely(Instant now, Taken taken) const {
     return taken.at > now - longest_unseen && static_cast<std::uint32_t>(counter_) - taken.counter < most_frames_unseen;

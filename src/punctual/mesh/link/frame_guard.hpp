@@ -17,6 +17,10 @@ struct Lifetime {
     [[nodiscard]] std::int64_t seconds(Instant now) const { return (now - began) / 1s; }
 };
 
+/// What a node's uptime reads at its start: a random whole number of seconds. So a life that has an earlier one's
+/// epoch, because the flash has gone back, still has other nonces.
+Duration first_uptime(std::uint64_t random_seed);
+
 /// Authenticates frames and acknowledgements for one hop.
 ///
 /// A frame's nonce holds its receiver's epoch, and the receiver's uptime as the sender reckons it. So a recorded frame
@@ -42,7 +46,11 @@ public:
         Instant at = Instant::min();
     };
 
-    FrameGuard(Instant now, Address self, const DeviceKeys& keys, Blocks& blocks);
+    /// Its uptime is zero at `began`.
+    FrameGuard(Instant began, Address self, const DeviceKeys& keys, Blocks& blocks);
+
+    /// Takes its epoch and frame counter from the first of its blocks.
+    void begin_epoch();
 
     /// Carries on an earlier start's life. Without its senders, the frames that it took could be replayed.
     void resume(const Lifetime& lifetime, std::vector<Sender> recent_senders) {
@@ -73,7 +81,7 @@ private:
     Address self_;
     Blocks& blocks_;
     Lifetime lifetime_;
-    std::uint64_t counter_;
+    std::uint64_t counter_ = 0;
     CcmKey frame_key_;
     CmacKey ack_key_;
     std::vector<Sender> recent_senders_;

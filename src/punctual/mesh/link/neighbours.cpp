@@ -52,7 +52,8 @@ bool Neighbours::greet(Instant now, Address sender, const Packet& packet, Instan
         // A restart may move the frame counter by any amount.
         const bool newer = hello.epoch == known->lifetime.epoch ? counter_after(packet.counter, known->hello_counter)
                                                                 : epoch_after(hello.epoch, known->lifetime.epoch);
-        if (!newer) return false;
+        // If the later life no longer answers, this may be no old beacon but a node whose boot counter has gone back.
+        if (!newer && !known->link.broken()) return false;
         // A stranger applies for a place again, with the claim that it had.
         if (known->stranger && known->way_down_until > now) need = Need::best_way_down;
         std::erase_if(strangers_, [&](const Neighbour& old) { return old.address == sender; });

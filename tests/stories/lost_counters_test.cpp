@@ -1,0 +1,61 @@
+#include <set>
+
+#include "stories/story.hpp"
+
+namespace punctual {
+namespace {
+
+/// Nodes whose boot counter goes back. Every story also checks that no nonce comes twice.
+class LostCounters : public Story {
+protected:
+    void on_transmit(TrueTime /*now*/, RadioPlace /*place*/, const Transmission& transmission) override {
+        EXPECT_TRUE(nonces_.insert(transmission.seal->nonce).second);
+    }
+
+    /// They restart at 20 and 30 s. At 60 s they are off for a second, and come back with this count.
+    void lose_counters(const DeviceIndexes& nodes, std::uint64_t count) {
+        for (const Duration at : {20s, 30s}) happens(at, 100ms, event::PowerOff{nodes});
+        happens(60s, 1s, event::PowerOff{nodes, event::PowerOff::Disk::empty});
+        sim::Simulation& simulation = begin(150s);
+        run_until(60500ms);
+        for (const std::size_t node : nodes) simulation.station(node).boot_counter().write(count);
+    }
+
+private:
+    std::set<Nonce> nonces_;
+};
+
+/// The parameter is the count in the folder that it starts from: a new one, or a backup.
+class ReplacedGateway : public LostCounters, public testing::WithParamInterface<std::uint64_t> {};
+
+TEST_P(ReplacedGateway, CarriesItsCellAgainWithinThirtySeconds) {
+    gateway(0, 0);
+    gateway(9, 0);
+    gateway(0, 9);
+    const std::vector<FlowId> flows{flow(1, 0, reading), flow(2, 0, reading), flow(0, 1, command)};
+    lose_counters({0}, GetParam());
+    end();
+    for (const FlowId flow : flows) EXPECT_GE(arrived(flow, 70s, 145s), 0.99);
+}
+
+INSTANTIATE_TEST_SUITE_P(FromAFolder, ReplacedGateway, testing::Values(0, 1, 2));
+
+TEST_F(LostCounters, ThePlantWorksAgainWhenEveryGatewayHasLostItsOwn) {
+    two_gateways();
+    const std::vector<FlowId> flows{flow(1, 0, reading), flow(2, 0, reading), flow(0, 1, command)};
+    lose_counters({0, 1}, 0);
+    run_until(145s);
+    for (const FlowId flow : flows) EXPECT_GE(arrived(flow, 90s, 140s), 0.99);
+}
+
+TEST_F(LostCounters, ARepeaterIsUsedAgain) {
+    two_gateways();
+    const std::size_t relay = repeater(1, 0);
+    const std::vector<FlowId> flows{flow(2, 0, reading), flow(2, 0, command)};
+    lose_counters({relay}, 0);
+    end();
+    for (const FlowId flow : flows) EXPECT_GE(arrived(flow, 90s, 145s), 0.99);
+}
+
+}  // namespace
+}  // namespace punctual
