@@ -199,6 +199,12 @@ TEST_F(Recovery, AReturnAfterSixtySecondsIsLate) {
     EXPECT_THAT(failures_if(), HasSubstr("not_readmitted"));
 }
 
+TEST_F(Recovery, AMarkMustStopBlamingGatewaysThatAreBack) {
+    EXPECT_THAT(failures_if(), Not(HasSubstr("stale_cause")));
+    becomes("refused", 33s, "no_replica");
+    EXPECT_THAT(failures_if(), HasSubstr("stale_cause"));
+}
+
 TEST_F(Recovery, AFlowThatStopsCarryingIsStuck) {
     EXPECT_THAT(failures_if({TrueTime{30s}, TrueTime{200s}}), HasSubstr("stuck"));
 }

@@ -40,6 +40,10 @@ void RecoveryChecker::check() {
     std::vector<FlowEntry> flows = trial_.plant.directory.flows;
     std::ranges::stable_sort(flows, {}, [](const FlowEntry& flow) { return flow.spec.priority; });
     for (const FlowEntry& flow : flows) {
+        const std::string cause = states_.cause(flow.spec.id, due);
+        if (cause == name(Cause::no_gateway) || cause == name(Cause::no_replica))
+            failures_.add("stale_cause",
+                          fmt::format("{} blames gateways that work, {}: {}", flow.name, at_time(due), cause));
         // A heavy flow that does fit is its equal.
         if (!trial_.heavy_flows.empty() && flow.spec.priority == lowest_priority) continue;
         const FlowId id = flow.spec.id;

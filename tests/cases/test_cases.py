@@ -1,0 +1,35 @@
+"""Small plants that each once broke a promise, or lost one needlessly. Every run must keep every promise."""
+import json
+from pathlib import Path
+from typing import Any
+
+from program import ProgramTest
+
+CASES = Path(__file__).resolve().parent
+SEEDS = range(1, 21)
+
+
+class Cases(ProgramTest):
+    def report(self, plant: Path, seed: int) -> dict[str, Any]:
+        report: dict[str, Any] = json.loads(
+            self.punctual("sim", plant, plant / "scenarios/s.toml", f"--seed={seed}", "--json"))
+        return report
+
+    def expect(self, case: str | Path, share: float = 0, valves: float = 0, median_under_ms: float = 0) -> None:
+        for seed in SEEDS:
+            with self.subTest(seed=seed):
+                report = self.report(CASES / case, seed)
+                self.assertEqual(report["broken"], {})
+                self.assertGreaterEqual(report["promised_share"], share)
+                if valves:
+                    self.assertGreaterEqual(report["by_priority"]["0"], valves)
+                if median_under_ms:
+                    self.assertLess(report["delay_ms"]["p50"], median_under_ms)
+
+    def test_a_trace_that_reports_each_link_from_one_end(self) -> None:
+        self.expect("one-way-trace", share=0.99)
+
+    def test_a_plan_sees_a_late_fault_as_the_simulator_does(self) -> None:
+        plant = CASES / "plan-ignores-late-fault"
+        plan = json.loads(self.punctual("plan", plant, plant / "scenarios/s.toml", "--json"))
+        self.assertEqual(plan["scenario"]["loops_held"], self.report(plant, 1)["loops_held"])
