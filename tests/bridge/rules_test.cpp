@@ -2,11 +2,13 @@
 
 #include <cmath>
 
+#include "punctual/bridge/mqtt_link.hpp"
 #include "punctual/bridge/mqtt_topics.hpp"
 #include "punctual/bridge/quality.hpp"
 #include "punctual/bridge/register_map.hpp"
 #include "punctual/bridge/valve_writes.hpp"
 #include "punctual/client/value.hpp"
+#include "punctual/plant/plant.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -89,6 +91,40 @@ TEST(RegisterMap, KeepsANameInOneCell) {
     spec.id = FlowId{16385};
     const std::string map = register_map({.flows = {{"a,\"b\"", "", spec}}, .ranges = {{spec.id, {.max = 0.1F}}}});
     EXPECT_EQ(map.substr(map.find('\n') + 1), "\"a,\"\"b\"\"\",up,2,4,6,7,370,,0.1\n");
+}
+
+TEST(BrokerLag, IsAStallOnceAProbeIsOverdueByMoreThanTheRoundTrip) {
+    const auto at = [](Duration time) { return net::MachineTime{time}; };
+    BrokerLag lag;
+    lag.on_probe(1, at(0ms));
+    EXPECT_FALSE(lag.wants_probe(at(49ms)));
+    lag.on_answer(1, at(200ms));
+    EXPECT_FALSE(lag.stalled(at(1s)));
+    lag.on_probe(2, at(1s));
+    EXPECT_FALSE(lag.stalled(at(1450ms)));
+    EXPECT_TRUE(lag.stalled(at(1451ms)));
+    lag.on_probe(3, at(2s));
+    lag.on_probe(4, at(5s));
+    lag.on_answer(3, at(5s));
+    EXPECT_FALSE(lag.stalled(at(5450ms)));
+    EXPECT_TRUE(lag.stalled(at(5451ms)));
+}
+
+TEST(Password, GoesOnlyOverTlsOrLoopback) {
+    const auto check = [](const char* host, bool has_password, bool has_authority) {
+        BrokerSettings settings;
+        settings.broker.host = host;
+        settings.user = "plant";
+        if (has_password) settings.password = "sesame";
+        if (has_authority) settings.authority = "authority.pem";
+        check_password_is_safe(settings);
+    };
+    for (const char* host : {"127.0.0.1", "127.8.0.1", "::1", "localhost"}) EXPECT_NO_THROW(check(host, true, false));
+    for (const char* host : {"192.0.2.1", "::", "broker.invalid", "127.0.0.1.invalid", "localhost.invalid"}) {
+        EXPECT_THROW(check(host, true, false), BadInput);
+        EXPECT_NO_THROW(check(host, true, true));
+        EXPECT_NO_THROW(check(host, false, false));
+    }
 }
 
 TEST(Topics, KeepANameInOneLevelThatNoOtherNameHas) {

@@ -1,10 +1,13 @@
 """The MQTT bridge, with Debian's mosquitto on loopback."""
+import itertools
 import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
@@ -84,6 +87,49 @@ class Mqtt(LiveTest):
         self.start("mqtt", "--broker", self.port, "--ca-file", trusted)
         eventually(lambda: self.messages("punctual/readings/PT-1.PV", "--cafile", str(trusted)))
 
+    def test_an_expired_certificate_is_named(self) -> None:
+        self.call("openssl", "req", "-newkey", "ed25519", "-nodes", "-subj", "/CN=localhost", "-keyout", "broker.key",
+                  "-out", "request.pem")
+        self.call("openssl", "x509", "-req", "-in", "request.pem", "-key", "broker.key", "-days", "-1", "-out", "old.pem")
+        self.start_broker(f"certfile {self.scratch / 'old.pem'}\nkeyfile {self.scratch / 'broker.key'}")
+        refusal = self.punctual("mqtt", "--broker", f"localhost:{self.port}", "--ca-file", "old.pem", status=3)
+        self.assertIn("certificate has expired", refusal)
+
+    def test_a_password_is_not_sent_in_clear_beyond_loopback(self) -> None:
+        # Linux takes 0.0.0.0 to this listener, but it is not a loopback address.
+        listener = self.enterContext(socket.create_server(("127.0.0.1", int(self.port))))
+        with mock.patch.dict(os.environ, PUNCTUAL_MQTT_PASSWORD="sesame"):
+            refusal = self.punctual("mqtt", "--broker", f"0.0.0.0:{self.port}", "--user", "plant", status=2)
+        self.assertIn("--ca-file", refusal)
+        listener.setblocking(False)
+        self.assertRaises(BlockingIOError, listener.accept)
+
+    def test_it_waits_for_a_broker_that_is_not_there_yet(self) -> None:
+        command = [os.environ["PUNCTUAL"], "mqtt", "--broker", self.port]
+        bridge = self.enterContext(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        self.addCleanup(bridge.kill)
+        assert bridge.stderr
+        self.assertRegex(bridge.stderr.readline(), "waiting for the broker at .*refused")
+        self.start_broker()
+        eventually(lambda: self.messages("punctual/readings/PT-1.PV"))
+
+    def test_a_stalled_broker_gets_no_backlog_of_readings(self) -> None:
+        broker = self.start_broker()
+        self.start("mqtt", "--broker", self.port)
+        subscriber = self.start("-h", "127.0.0.1", "-p", self.port, "-t", "punctual/readings/PT-1.PV",
+                                program=Path("mosquitto_sub"))
+        assert subscriber.stdout
+        sampled_ms = (json.loads(line)["sampled_ms"] for line in subscriber.stdout)
+        next(sampled_ms)
+        broker.send_signal(signal.SIGSTOP)
+        stopped_ms = 1000 * time.time()
+        time.sleep(4)
+        resumed_ms = 1000 * time.time()
+        broker.send_signal(signal.SIGCONT)
+        old = itertools.takewhile(lambda time_ms: time_ms < resumed_ms, sampled_ms)
+        # The next message after the stall takes a probe along, so it may go a period later, and then 300 ms more.
+        self.assertEqual([time_ms for time_ms in old if stopped_ms + 500 < time_ms < resumed_ms - 500], [])
+
     def test_a_frozen_broker_does_not_keep_it_from_stopping(self) -> None:
         broker = self.start_broker()
         bridge = self.start("mqtt", "--broker", self.port)
@@ -93,7 +139,6 @@ class Mqtt(LiveTest):
         self.finish(bridge, interrupt=True)
 
     def test_it_says_why_it_cannot_publish(self) -> None:
-        self.assertIn("refused", self.punctual("mqtt", "--broker", self.port, status=3))
         self.assertIn("can't begin a topic", self.punctual("mqtt", "--broker", self.port, "--prefix", "a/#", status=2))
         passwords = self.scratch / "passwords"
         self.call("mosquitto_passwd", "-c", "-b", passwords, "plant", "sesame")

@@ -3,8 +3,12 @@
 #include <fmt/format.h>
 #include <mosquitto.h>
 #include <mqtt_protocol.h>
+#include <openssl/ssl.h>
+
+#include <asio/ip/address.hpp>
 
 #include "punctual/net/machine_clock.hpp"
+#include "punctual/plant/plant.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -14,6 +18,8 @@ constexpr int keep_alive_s = 5;
 constexpr Duration patience = 5s;
 constexpr Duration retry_delay = 500ms;
 constexpr int turn_ms = 100;
+/// A broker answers an UNSUBSCRIBE in its turn, and it changes nothing. libmosquitto offers no ping.
+constexpr const char* probe_topic = "punctual-probe";
 
 void require(int result, const std::string& what) {
     if (result != MOSQ_ERR_SUCCESS) throw std::runtime_error(fmt::format("{}: {}", what, mosquitto_strerror(result)));
@@ -29,12 +35,26 @@ mosquitto* new_client(void* owner) {
 
 int size_of(const MqttMessage& message) { return static_cast<int>(message.text.size()); }
 
+/// Any other name may resolve to another machine by the next connection.
+bool is_loopback(const std::string& host) {
+    std::error_code error;
+    const asio::ip::address address = asio::ip::make_address(host, error);
+    return error ? host == "localhost" : address.is_loopback();
+}
+
 }  // namespace
 
-MqttLink::MqttLink(const BrokerSettings& settings, const MqttMessage& will)
+void check_password_is_safe(const BrokerSettings& settings) {
+    if (!settings.user || !settings.password || settings.authority || is_loopback(settings.broker.host)) return;
+    throw BadInput(
+        fmt::format("the password would go to {} in clear: give --ca-file to use TLS", to_string(settings.broker)));
+}
+
+MqttLink::MqttLink(const BrokerSettings& settings, const MqttMessage& will,
+                   const std::function<void(const std::string&)>& on_wait)
     : client_(new_client(this), mosquitto_destroy) {
+    check_password_is_safe(settings);
     mosquitto* client = client_.get();
-    const std::string broker = "the broker at " + to_string(settings.broker);
     require(mosquitto_int_option(client, MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5), "MQTT 5");
     require(mosquitto_int_option(client, MOSQ_OPT_TCP_NODELAY, 1), "TCP_NODELAY");
     require(mosquitto_will_set(client, will.topic.c_str(), size_of(will), will.text.data(), 0, will.retained),
@@ -48,17 +68,42 @@ MqttLink::MqttLink(const BrokerSettings& settings, const MqttMessage& will)
                 settings.authority->string());
     }
     set_callbacks();
-    require(mosquitto_connect(client, settings.broker.host.c_str(), settings.broker.port, keep_alive_s), broker);
-    const net::MachineTime limit = net::machine_now() + patience;
-    int result = MOSQ_ERR_SUCCESS;
-    while (answer_ < 0 && result == MOSQ_ERR_SUCCESS && net::machine_now() < limit) {
-        result = mosquitto_loop(client, turn_ms, 1);
+    for (std::string told; const auto why = connect_first(settings.broker); std::this_thread::sleep_for(retry_delay)) {
+        if (std::exchange(told, *why) != *why) on_wait(*why);
     }
-    if (answer_ > 0) throw std::runtime_error(fmt::format("{}: {}", broker, mosquitto_reason_string(answer_)));
-    require(result, broker);
-    if (answer_ < 0) throw std::runtime_error(broker + " does not answer");
     mosquitto_threaded_set(client, true);
     thread_ = std::jthread([this](const std::stop_token& stop) { keep_up(stop); });
+}
+
+std::optional<std::string> MqttLink::connect_first(const net::Endpoint& broker) {
+    int result = mosquitto_connect(client_.get(), broker.host.c_str(), broker.port, keep_alive_s);
+    const net::MachineTime limit = net::machine_now() + patience;
+    while (answer_ < 0 && result == MOSQ_ERR_SUCCESS && net::machine_now() < limit) {
+        result = mosquitto_loop(client_.get(), turn_ms, 1);
+    }
+    if (connected_) return std::nullopt;
+    const std::string failure = result == MOSQ_ERR_SUCCESS ? "it does not answer" : mosquitto_strerror(result);
+    const std::string name = "the broker at " + to_string(broker);
+    if (const std::string why = objection(); !why.empty()) throw std::runtime_error(fmt::format("{}: {}", name, why));
+    if (result == MOSQ_ERR_TLS || result == MOSQ_ERR_PROTOCOL) require(result, name);
+    answer_ = -1;
+    return fmt::format("{}: {}", name, failure);
+}
+
+/// What no further try will mend, if anything.
+std::string MqttLink::objection() const {
+    if (const long error = certificate_error_; error != X509_V_OK) {
+        return fmt::format("its certificate is refused: {}", X509_verify_cert_error_string(error));
+    }
+    const int answer = answer_;
+    const bool may_pass = answer == MQTT_RC_SERVER_UNAVAILABLE || answer == MQTT_RC_SERVER_BUSY;
+    return answer > 0 && !may_pass ? mosquitto_reason_string(answer) : "";
+}
+
+std::string MqttLink::trouble() const {
+    if (connected_) return "is too slow";
+    const std::string why = objection();
+    return why.empty() ? "is gone" : fmt::format("can't be used ({})", why);
 }
 
 MqttLink::~MqttLink() {
@@ -82,6 +127,9 @@ void MqttLink::set_callbacks() {
         MqttLink& link = *static_cast<MqttLink*>(owner);
         // A new connection starts with nothing queued.
         link.waiting_ = 0;
+        link.certificate_error_ = X509_V_OK;
+        const std::scoped_lock lock(link.lag_mutex_);
+        link.lag_ = {};
         link.connected_ = reason == 0;
         link.answer_ = reason;
     });
@@ -91,10 +139,30 @@ void MqttLink::set_callbacks() {
     mosquitto_publish_callback_set(client_.get(), [](mosquitto* /*client*/, void* owner, int /*message*/) {
         --static_cast<MqttLink*>(owner)->waiting_;
     });
+    mosquitto_unsubscribe_callback_set(client_.get(), [](mosquitto* /*client*/, void* owner, int message) {
+        MqttLink& link = *static_cast<MqttLink*>(owner);
+        const std::scoped_lock lock(link.lag_mutex_);
+        link.lag_.on_answer(message, net::machine_now());
+    });
+    // Its errors say only that the check failed, and it frees the session that knows why before it returns.
+    mosquitto_log_callback_set(client_.get(), [](mosquitto* client, void* owner, int level, const char* /*text*/) {
+        const auto* session = level == MOSQ_LOG_ERR ? static_cast<const SSL*>(mosquitto_ssl_get(client)) : nullptr;
+        if (session != nullptr) static_cast<MqttLink*>(owner)->certificate_error_ = SSL_get_verify_result(session);
+    });
+}
+
+bool MqttLink::keeps_up() {
+    const std::scoped_lock lock(lag_mutex_);
+    const net::MachineTime now = net::machine_now();
+    int id = 0;
+    if (lag_.wants_probe(now) && mosquitto_unsubscribe(client_.get(), &id, probe_topic) == MOSQ_ERR_SUCCESS) {
+        lag_.on_probe(id, now);
+    }
+    return !lag_.stalled(now);
 }
 
 void MqttLink::publish(const MqttMessage& message) {
-    if (!connected_ || waiting_ >= most_waiting) {
+    if (!connected_ || waiting_ >= most_waiting || !(keeps_up() || message.may_wait)) {
         ++dropped_;
         return;
     }

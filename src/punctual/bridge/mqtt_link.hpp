@@ -2,11 +2,14 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <thread>
 
+#include "punctual/bridge/broker_lag.hpp"
 #include "punctual/core/time.hpp"
 #include "punctual/net/endpoint.hpp"
 
@@ -20,6 +23,8 @@ struct MqttMessage {
     bool retained = false;
     /// The broker discards the message after this long, and a retained one too.
     std::optional<std::chrono::seconds> life;
+    /// It tells of a change, and so is worth having late. Others are dropped while the broker lags.
+    bool may_wait = false;
 };
 
 struct BrokerSettings {
@@ -29,33 +34,46 @@ struct BrokerSettings {
     std::optional<std::filesystem::path> authority;  ///< With one, the link is TLS.
 };
 
+/// Throws BadInput if the password would cross a network in clear.
+void check_password_is_safe(const BrokerSettings& settings);
+
 /// A link to an MQTT 5 broker, which a thread of its own keeps up.
 class MqttLink {
 public:
-    /// With this many messages waiting for a slow broker, more are dropped.
+    /// With this many messages not yet in the socket, even those that may wait are dropped.
     static constexpr std::int64_t most_waiting = 100'000;
 
     /// The broker publishes `will` when the link ends, however it does.
-    /// Throws std::runtime_error, with the reason, unless the broker accepts the first connection.
-    MqttLink(const BrokerSettings& settings, const MqttMessage& will);
+    /// Waits for a broker that is not there yet, and tells `on_wait` why at first and whenever the cause changes.
+    /// Throws std::runtime_error, with the reason, if the broker refuses the first connection or fails its check.
+    MqttLink(const BrokerSettings& settings, const MqttMessage& will,
+             const std::function<void(const std::string&)>& on_wait);
     ~MqttLink();
     MqttLink(const MqttLink&) = delete;
     MqttLink& operator=(const MqttLink&) = delete;
 
     /// At most once. Nothing is kept while the link is down, as it would be out of date when it is up again.
     void publish(const MqttMessage& message);
-    [[nodiscard]] bool connected() const { return connected_; }
+    /// What is wrong with the broker, if messages are being dropped.
+    [[nodiscard]] std::string trouble() const;
     [[nodiscard]] std::uint64_t published() const { return published_; }
     [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
 
 private:
     void set_callbacks();
+    /// Returns why no broker was reached, or nothing once one has accepted.
+    std::optional<std::string> connect_first(const net::Endpoint& broker);
+    [[nodiscard]] std::string objection() const;
+    [[nodiscard]] bool keeps_up();
     void keep_up(const std::stop_token& stop);
 
     std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
     std::atomic<int> answer_ = -1;  ///< The reason code of the broker's last CONNACK.
     std::atomic<bool> connected_ = false;
     std::atomic<std::int64_t> waiting_ = 0;
+    std::atomic<long> certificate_error_ = 0;  ///< OpenSSL's, since the last connection that was accepted.
+    std::mutex lag_mutex_;
+    BrokerLag lag_;
     std::uint64_t published_ = 0;
     std::uint64_t dropped_ = 0;
     std::jthread thread_;

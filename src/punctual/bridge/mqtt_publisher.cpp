@@ -72,16 +72,16 @@ void MqttPublisher::on_reading(const Reading& reading) {
 
 void MqttPublisher::on_status(const FlowStatus& status) {
     if (Tag* tag = find(status.flow)) tag->state = status.state;
-    publish_status(status);
+    publish_status(status, true);
 }
 
-void MqttPublisher::publish_status(const FlowStatus& status) {
+void MqttPublisher::publish_status(const FlowStatus& status, bool is_change) {
     const Tag* tag = find(status.flow);
     if (tag == nullptr) return;
     const Json json{{"flow", tag->name},       {"state", name(status.state)},
                     {"reason", status.reason}, {"deadline_ms", to_ms(status.deadline)},
                     {"q", status.q},           {"valid_until_ms", unix_ms(time_of_day_() + status_life)}};
-    publish_({prefix_ + "/status/" + tag->level, text_of(json), true, status_life});
+    publish_({prefix_ + "/status/" + tag->level, text_of(json), true, status_life, is_change});
 }
 
 void MqttPublisher::renew() {
@@ -92,7 +92,7 @@ void MqttPublisher::renew() {
         publish_(online);
     }
     for (std::size_t i = turn_; i < tags_.size(); i += turns) {
-        if (!tags_[i].name.empty()) publish_status(port_.status(tags_[i].flow.id));
+        if (!tags_[i].name.empty()) publish_status(port_.status(tags_[i].flow.id), false);
     }
     turn_ = (turn_ + 1) % turns;
 }
@@ -104,7 +104,8 @@ void MqttPublisher::withdraw() {
                         .state = FlowState::closed,
                         .reason = "the bridge has stopped",
                         .deadline = tag.flow.deadline,
-                        .q = tag.flow.q});
+                        .q = tag.flow.q},
+                       true);
     }
 }
 

@@ -41,7 +41,7 @@ private:
     void on_reading(const Reading& reading) override;
     void on_status(const FlowStatus& status) override;
     void on_directory(const Directory& directory) override;
-    void publish_status(const FlowStatus& status);
+    void publish_status(const FlowStatus& status, bool is_change);
     [[nodiscard]] Tag* find(FlowId flow);
 
     ControlPort& port_;

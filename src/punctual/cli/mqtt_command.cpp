@@ -17,7 +17,10 @@ public:
         plant_.declare_alone(arguments);
         arguments.add("--broker", broker_, "An MQTT 5 broker").called("[HOST:]PORT");
         arguments.add("--prefix", prefix_, "What every topic begins with. Give each bridge its own").called("TOPIC");
-        arguments.add("--user", settings_.user, "Log in, with the password in PUNCTUAL_MQTT_PASSWORD").called("NAME");
+        arguments
+            .add("--user", settings_.user,
+                 "Log in, with the password in PUNCTUAL_MQTT_PASSWORD. It goes only over TLS or loopback")
+            .called("NAME");
         arguments.add("--ca-file", settings_.authority, "Use TLS, and trust this authority").called("FILE");
         arguments.footer("Topics: PREFIX/readings/FLOW, PREFIX/status/FLOW and PREFIX/bridge. It takes no commands.");
     }
@@ -28,7 +31,8 @@ public:
         // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
         if (const char* password = std::getenv("PUNCTUAL_MQTT_PASSWORD")) settings_.password = password;
         const client::Access access = plant_.access();
-        bridge::MqttLink link(settings_, bridge::MqttPublisher::will(prefix_));
+        bridge::MqttLink link(settings_, bridge::MqttPublisher::will(prefix_),
+                              [](const std::string& why) { fmt::print(stderr, "waiting for {}\n", why); });
         net::Loop loop;
         client::ControllerClient plant(loop, access, {.role = ControllerRole::observer});
         plant.connect();
@@ -49,9 +53,9 @@ public:
 private:
     void tell_of_losses(const bridge::MqttLink& link) {
         const bool losing = std::exchange(dropped_, link.dropped()) != link.dropped();
-        if (std::exchange(losing_, losing) == losing) return;
-        const char* cause = link.connected() ? "is too slow" : "is gone";
-        fmt::print(stderr, "the broker {}\n", losing ? fmt::format("{}, so messages are dropped", cause) : "is back");
+        const std::string trouble = losing ? link.trouble() : "";
+        if (std::exchange(trouble_, trouble) == trouble) return;
+        fmt::print(stderr, "the broker {}\n", losing ? trouble + ", so messages are dropped" : "is back");
     }
 
     LivePlantOptions plant_;
@@ -59,7 +63,7 @@ private:
     std::string prefix_ = "punctual";
     bridge::BrokerSettings settings_;
     std::uint64_t dropped_ = 0;
-    bool losing_ = false;
+    std::string trouble_;
 };
 
 const Registration<MqttCommand> registration{"mqtt", "Publish a running plant's readings and status to an MQTT broker"};

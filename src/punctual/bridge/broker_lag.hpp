@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "punctual/net/machine_clock.hpp"
+
+namespace punctual::bridge {
+
+/// How far a broker is behind, by the probes that it has yet to answer.
+///
+/// A message at QoS 0 gets no answer, and sockets hold megabytes, so a broker that has stalled looks like one at work.
+class BrokerLag {
+public:
+    static constexpr Duration probe_gap = 50ms;
+    /// Beyond the shortest round trip. It outlasts TCP's 200 ms before a lost segment is sent again.
+    static constexpr Duration most_lag = 250ms;
+
+    [[nodiscard]] bool wants_probe(net::MachineTime now) const { return now >= next_probe_; }
+    void on_probe(int id, net::MachineTime now);
+    /// An answer also stands for the probes before its own.
+    void on_answer(int id, net::MachineTime now);
+    [[nodiscard]] bool stalled(net::MachineTime now) const;
+
+private:
+    struct Probe {
+        int id = 0;
+        net::MachineTime sent;
+    };
+
+    std::deque<Probe> unanswered_;
+    net::MachineTime next_probe_ = net::MachineTime::min();
+    std::optional<Duration> round_trip_;
+};
+
+}  // namespace punctual::bridge
