@@ -1,6 +1,7 @@
 """Parts that are started by themselves, each on a clock that owes nothing to the air's."""
 import http.client
 import shutil
+import socket
 from pathlib import Path
 
 from live_plant import GATEWAYS, LiveTest, eventually
@@ -31,7 +32,9 @@ class Spread(LiveTest):
         self.start("controller", *access)
         eventually(lambda: self.attempt("history", "PV-1.OUT", "--kind", "receipts", *access))
 
-        scrape = http.client.HTTPConnection("127.0.0.1", metrics)
+        for half_a_request in [b"", b"GET /met"] * 50:
+            self.enterContext(socket.create_connection(("127.0.0.1", metrics), timeout=10)).sendall(half_a_request)
+        scrape = http.client.HTTPConnection("127.0.0.1", metrics, timeout=10)
         self.addCleanup(scrape.close)
         scrape.request("GET", "/metrics")
         self.assertRegex(scrape.getresponse().read().decode(), r'punctual_gateway_syncs_total\{gateway="GW-1"\} [1-9]')

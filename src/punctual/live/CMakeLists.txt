@@ -1,3 +1,3 @@
 find_package(prometheus-cpp CONFIG REQUIRED GLOBAL)
 punctual_part(live punctual_client punctual_air punctual_gateway punctual_store punctual_scenario punctual_report)
-target_link_libraries(punctual_live PRIVATE prometheus-cpp::pull)
+target_link_libraries(punctual_live PRIVATE prometheus-cpp::core)

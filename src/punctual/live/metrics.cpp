@@ -1,11 +1,8 @@
 #include "punctual/live/metrics.hpp"
 
 #include <fmt/core.h>
-#include <prometheus/collectable.h>
-#include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
-
-#include <mutex>
+#include <prometheus/text_serializer.h>
 
 namespace punctual::live {
 namespace {
@@ -80,44 +77,19 @@ std::vector<MetricFamily> families_of(const std::string& gateway, const GatewayF
 
 }  // namespace
 
-class MetricsServer::Snapshot final : public prometheus::Collectable {
-public:
-    explicit Snapshot(std::string gateway) : gateway_(std::move(gateway)) {}
+MetricsServer::MetricsServer(const net::Endpoint& endpoint, std::string gateway)
+    : gateway_(std::move(gateway)), server_(endpoint, [this] { return text(); }) {}
 
-    void set(const GatewayFigures& figures) {
-        const std::scoped_lock lock(mutex_);
-        figures_ = figures;
-    }
-
-    std::vector<MetricFamily> Collect() const override {
-        std::unique_lock lock(mutex_);
-        const GatewayFigures figures = figures_;
-        lock.unlock();
-        return families_of(gateway_, figures);
-    }
-
-private:
-    std::string gateway_;
-    mutable std::mutex mutex_;
-    GatewayFigures figures_;
-};
-
-struct MetricsServer::Listener : prometheus::Exposer {
-    using Exposer::Exposer;
-};
-
-MetricsServer::MetricsServer(const net::Endpoint& endpoint, const std::string& gateway)
-    : snapshot_(std::make_shared<Snapshot>(gateway)) {
-    try {
-        listener_ = std::make_unique<Listener>(to_string(endpoint));
-    } catch (const std::runtime_error&) {
-        throw std::runtime_error(fmt::format("cannot serve metrics on {}", to_string(endpoint)));
-    }
-    listener_->RegisterCollectable(snapshot_);
+void MetricsServer::publish(const GatewayFigures& figures) {
+    const std::scoped_lock lock(mutex_);
+    figures_ = figures;
 }
 
-MetricsServer::~MetricsServer() = default;
-
-void MetricsServer::publish(const GatewayFigures& figures) { snapshot_->set(figures); }
+std::string MetricsServer::text() {
+    std::unique_lock lock(mutex_);
+    const GatewayFigures figures = figures_;
+    lock.unlock();
+    return prometheus::TextSerializer().Serialize(families_of(gateway_, figures));
+}
 
 }  // namespace punctual::live

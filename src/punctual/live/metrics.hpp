@@ -1,12 +1,12 @@
 #pragma once
 
 #include <array>
-#include <memory>
+#include <mutex>
 
 #include "punctual/core/drops.hpp"
 #include "punctual/core/time.hpp"
 #include "punctual/gateway/counters.hpp"
-#include "punctual/net/endpoint.hpp"
+#include "punctual/live/scrape_server.hpp"
 
 namespace punctual::live {
 
@@ -21,16 +21,17 @@ struct GatewayFigures {
 class MetricsServer {
 public:
     /// Throws std::runtime_error if it can't listen there.
-    MetricsServer(const net::Endpoint& endpoint, const std::string& gateway);
-    ~MetricsServer();
+    MetricsServer(const net::Endpoint& endpoint, std::string gateway);
 
     void publish(const GatewayFigures& figures);
 
 private:
-    class Snapshot;
-    struct Listener;
-    std::shared_ptr<Snapshot> snapshot_;
-    std::unique_ptr<Listener> listener_;
+    [[nodiscard]] std::string text();
+
+    std::string gateway_;
+    std::mutex mutex_;
+    GatewayFigures figures_;
+    ScrapeServer server_;
 };
 
 }  // namespace punctual::live
