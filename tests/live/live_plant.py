@@ -126,6 +126,13 @@ class LiveTest(ProgramTest):
         holder.bind(("127.0.0.1", 0))
         return int(holder.getsockname()[1])
 
+    def provision(self) -> Path:
+        lines = [f'air = "127.0.0.1:{self.free_port()}"', "[gateways]"]
+        lines += [f'{name} = "127.0.0.1:{self.free_port()}"' for name in GATEWAYS]
+        (self.scratch / "addresses.toml").write_text("\n".join(lines))
+        self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state")
+        return self.scratch / "state"
+
     def audit(self) -> dict[str, Any]:
         figures: dict[str, Any] = json.loads(
             self.call(sys.executable, SOURCE / "tools/audit.py", self.plant, self.scenario, self.record, "--json"))
