@@ -43,6 +43,17 @@ class Scenarios(LiveTest):
             self.assertTrue((self.record / "stored" / f"{gateway}.csv").exists())
         self.assertEqual(list((self.scratch / "home/punctual").iterdir()), [])
 
+    def test_settle_puts_the_scenario_off_in_every_process(self) -> None:
+        self.scenario.write_text('duration_s = 8\nevent = [{ type = "open", at_s = 1, flows = ["PT-3.PV", "PV-1.OUT"] }]\n')
+        ran = json.loads(self.finish(self.start("run", self.plant, self.scenario, "--settle=4", "--record", self.record,
+                                                "--json")))
+        for flow in ("PT-3.PV", "PV-1.OUT"):
+            sent_s = [int(row["t_us"]) / 1e6 for row in rows(self.record / "sent.csv") if row["flow"] == flow]
+            self.assertTrue(min(sent_s) >= 5 and max(sent_s) > 8, sent_s)
+        judged = self.finish(self.start("report", self.plant, self.scenario, self.record, "--settle=4", "--json"))
+        self.assertEqual(json.loads(judged)["promised_share"], ran["promised_share"])
+        self.assertEqual(ran["score_s"], [4, 12])
+
     def test_runs_at_the_same_time_do_not_collide(self) -> None:
         self.scenario.write_text("duration_s = 8\n")
         runs = [self.start("run", self.plant, self.scenario, "--json", f"--device-processes={n}") for n in (7, 1)]

@@ -8,6 +8,7 @@ import unittest
 from pathlib import Path
 
 import audit
+from plantgen import variants
 
 PUNCTUAL = os.environ["PUNCTUAL"]
 PILOT = Path(__file__).parents[2] / "plants" / "pilot"
@@ -46,6 +47,16 @@ class SimCommand(unittest.TestCase):
             for name in ("quiet", "alarm"):
                 with self.subTest(router=router, scenario=name):
                     self.expect_the_audit_to_pass(name, "--router", router)
+
+    def test_settle_gives_the_run_of_a_scenario_that_was_put_off(self) -> None:
+        variants.vary(PILOT, self.scratch / "later", settle_s=20)
+        for name in ("faults", "interference"):
+            with self.subTest(name):
+                self.sim(scenario(name), "--settle=20", "--record", self.scratch / "option")
+                self.sim(self.scratch / f"later/scenarios/{name}.toml", "--record", self.scratch / "file")
+                for table in ("delivered.csv", "status.csv", "flows.csv"):
+                    by_option, by_file = ((self.scratch / way / table).read_bytes() for way in ("option", "file"))
+                    self.assertTrue(by_option == by_file, table)
 
     def test_a_seed_repeats_to_the_byte(self) -> None:
         def record(folder: str, seed: str) -> dict[Path, bytes]:

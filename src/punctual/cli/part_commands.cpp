@@ -14,7 +14,7 @@
 namespace punctual::cli {
 namespace {
 
-/// PLANT [SCENARIO] --folder DIR [--seed N]
+/// PLANT [SCENARIO] --folder DIR [--seed N] [--settle SECONDS]
 class PlantPart : public Command {
 protected:
     void declare_plant(Arguments& arguments, const std::string& folder_help) {
@@ -22,6 +22,7 @@ protected:
         arguments.add("SCENARIO", options.scenario_file, "A scenario, whose 0 is when this part starts");
         arguments.add("--folder", folder, folder_help).required().called("DIR");
         arguments.add("--seed", options.seed, "Use this seed in place of the scenario's").called("N");
+        declare_settle(arguments, options.settle_s);
     }
 
     RunOptions options;

@@ -15,6 +15,7 @@ public:
         plant_.declare(arguments);
         arguments.add("SCENARIO", scenario_file_, "The scenario that was run").required();
         arguments.add("RECORD", record_, "The folder that --record wrote").required();
+        declare_settle(arguments, settle_s_);
         declare_json(arguments, json_);
         arguments.footer(
             "Reads the record's rows alone, so drops and air figures are empty. It changes no file.\n"
@@ -23,7 +24,8 @@ public:
 
     ExitStatus run() override {
         const Plant plant = recorded_plant(record_, plant_.load());
-        const Scenario scenario = load_scenario(scenario_file_, plant);
+        Scenario scenario = load_scenario(scenario_file_, plant);
+        put_off(scenario, from_seconds(settle_s_));
         Recorder recorder(plant, scenario, std::nullopt);
         read_record(record_, plant.directory, recorder);
         const Report report = recorder.finish({.driver = "report"});
@@ -35,6 +37,7 @@ private:
     PlantOptions plant_;
     std::filesystem::path scenario_file_;
     std::filesystem::path record_;
+    double settle_s_ = 0;
     bool json_ = false;
 };
 

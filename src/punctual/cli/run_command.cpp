@@ -34,11 +34,13 @@ public:
     }
 
     ExitStatus run() override {
+        if (options_.settle_s > 0 && !options_.scenario_file) throw BadInput("--settle needs a scenario");
         const Plant plant = options_.plant.load();
         const Scenario scenario = options_.load_scenario(plant);
         settings_.plant_folder = options_.plant.folder;
         settings_.overrides = options_.plant.overrides;
         settings_.scenario_file = options_.scenario_file;
+        settings_.settle_s = options_.settle_s;
         settings_.record = options_.record;
         settings_.router = options_.router;
         settings_.metrics = endpoint_option("--metrics", metrics_);

@@ -23,6 +23,7 @@ void RunOptions::declare(Arguments& arguments, Record with_record) {
     if (with_record == Record::yes) {
         arguments.add("--record", record, "Write what the applications sent and were handed to this folder")
             .called("DIR");
+        declare_settle(arguments, settle_s);
     }
     declare_router(arguments, router);
     arguments.add("--seed", seed, "Use this seed in place of the scenario's").called("N");
@@ -32,6 +33,7 @@ void RunOptions::declare(Arguments& arguments, Record with_record) {
 Scenario RunOptions::load_scenario(const Plant& loaded) const {
     Scenario scenario = scenario_file ? punctual::load_scenario(*scenario_file, loaded) : Scenario{};
     scenario.seed = seed.value_or(scenario.seed);
+    put_off(scenario, from_seconds(settle_s));
     return scenario;
 }
 
@@ -39,6 +41,12 @@ void declare_router(Arguments& arguments, std::string& router) {
     const std::vector<std::string_view> routers = router_names();
     router = routers.front();
     arguments.add("--router", router, "The router").one_of({routers.begin(), routers.end()}).called("NAME");
+}
+
+void declare_settle(Arguments& arguments, double& settle_s) {
+    arguments.add("--settle", settle_s, "Put off the scenario's events, scored seconds and end by this much")
+        .between(0, 86'400)
+        .called("SECONDS");
 }
 
 void declare_json(Arguments& arguments, bool& json) { arguments.flag("--json", json, "Print the report as JSON"); }

@@ -19,22 +19,24 @@ struct PlantOptions {
     [[nodiscard]] Plant load() const;
 };
 
-/// PLANT [SCENARIO] [--record DIR] [--router NAME] [--seed N] [--json] [--set radio.KEY=VALUE]...
+/// PLANT [SCENARIO] [--record DIR] [--settle SECONDS] [--router NAME] [--seed N] [--json] [--set radio.KEY=VALUE]...
 struct RunOptions {
     PlantOptions plant;
     std::optional<std::filesystem::path> scenario_file;
     std::optional<std::filesystem::path> record;
     std::string router;
     std::optional<std::uint64_t> seed;
+    double settle_s = 0;
     bool json = false;
 
     enum class Record : bool { no, yes };
     void declare(Arguments& arguments, Record with_record = Record::yes);
-    /// The file's scenario, or the default one, with `--seed` applied.
+    /// The file's scenario, or the default one, with `--seed` and `--settle` applied.
     [[nodiscard]] Scenario load_scenario(const Plant& loaded) const;
 };
 
 void declare_router(Arguments& arguments, std::string& router);
+void declare_settle(Arguments& arguments, double& settle_s);
 void declare_json(Arguments& arguments, bool& json);
 
 }  // namespace punctual::cli

@@ -20,6 +20,7 @@ Words with_plant(const std::string& name, const RunSettings& settings, const Sce
     Words command{this_program(), name, std::filesystem::absolute(settings.plant_folder)};
     if (settings.scenario_file) command.push_back(std::filesystem::absolute(*settings.scenario_file));
     command.insert(command.end(), {"--folder", folder, "--seed", std::to_string(scenario.seed)});
+    command.push_back(fmt::format("--settle={}", settings.settle_s));
     for (const std::string& change : settings.overrides) command.push_back("--set=" + change);
     return command;
 }

@@ -71,9 +71,10 @@ Report deferred_report(const RunSettings& settings, const std::vector<std::strin
         "The record still lacks the disks of {0}, so nothing is judged yet. On each one's machine:\n"
         "  punctual stored FOLDER > GATEWAY.csv\n"
         "Put those files in {1}, then:\n"
-        "  punctual report {2} {3} {4}\n",
+        "  punctual report {2} {3} {4}{5}\n",
         fmt::join(absent, ", "), (*settings.record / "stored").string(), settings.plant_folder.string(),
-        settings.scenario_file->string(), settings.record->string());
+        settings.scenario_file->string(), settings.record->string(),
+        settings.settle_s > 0 ? fmt::format(" --settle {}", settings.settle_s) : "");
     report.json = nlohmann::json{{"disks_not_read", absent}}.dump(2) + '\n';
     return report;
 }

@@ -13,6 +13,7 @@ struct RunSettings {
     Path plant_folder;
     std::vector<std::string> overrides;
     std::optional<Path> scenario_file;  ///< Without one, the plant serves until it is stopped.
+    double settle_s = 0;                ///< By which the scenario has been put off.
     std::optional<Path> record;
     std::string router;
     std::optional<Path> state;

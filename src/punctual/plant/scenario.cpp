@@ -203,6 +203,19 @@ Scenario read_scenario(TomlSection keys, const Plant& plant) {
 
 }  // namespace
 
+void put_off(Scenario& scenario, Duration time) {
+    scenario.duration += time;
+    scenario.score_from += time;
+    scenario.score_until += time;
+    for (Event& event : scenario.events) {
+        if (event.at > 0s) {
+            event.at += time;
+        } else if (event.lasts) {
+            *event.lasts += time;
+        }
+    }
+}
+
 Scenario load_scenario(const std::filesystem::path& file, const Plant& plant) {
     Mistakes mistakes;
     const std::string source = file.string();

@@ -82,6 +82,10 @@ struct Scenario {
     std::vector<Event> events;
 };
 
+/// Gives the plant this much longer to settle: puts off the scored seconds, the end, and every event that does not hold
+/// from the start. One that does lasts that much longer.
+void put_off(Scenario& scenario, Duration time);
+
 /// Throws BadInput.
 Scenario load_scenario(const std::filesystem::path& file, const Plant& plant);
 
