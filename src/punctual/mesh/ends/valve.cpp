@@ -101,6 +101,7 @@ void Valve::send_receipts(Instant now, bool urgent) {
     message.urgent = urgent;
     context_.forwarder.submit(now, message);
     reporter_.on_proof_sent(receipts_.back().at);
+    std::erase_if(sent_receipts_, [&](const Receipts& old) { return now - old.back().at >= oldest_to_repeat; });
     if (sent_receipts_.size() == most_to_repeat) sent_receipts_.erase(sent_receipts_.begin());
     sent_receipts_.push_back(receipts_);
     receipts_.clear();

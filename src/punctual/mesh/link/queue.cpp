@@ -13,6 +13,8 @@ constexpr Duration least_useful_time = 1500us;
 
 void Queue::insert(const Queued& item) {
     const auto order = [](const Queued& queued) { return std::pair(queued.message.is_spare(), queued.turn); };
+    // It holds one too many for a moment, which must not double its memory.
+    if (items_.size() == capacity_) items_.reserve(capacity_ + 1);
     items_.insert(std::ranges::upper_bound(items_, order(item), {}, order), item);
 }
 
