@@ -2,19 +2,11 @@
 import http.client
 import shutil
 import socket
-from pathlib import Path
 
 from live_plant import GATEWAYS, LiveTest, eventually
 
 
 class Spread(LiveTest):
-    def provision(self) -> Path:
-        lines = [f'air = "127.0.0.1:{self.free_port()}"', "[gateways]"]
-        lines += [f'{name} = "127.0.0.1:{self.free_port()}"' for name in GATEWAYS]
-        (self.scratch / "addresses.toml").write_text("\n".join(lines))
-        self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state")
-        return self.scratch / "state"
-
     def test_parts_start_by_themselves_in_any_order(self) -> None:
         state = self.provision()
         metrics = self.free_port()
