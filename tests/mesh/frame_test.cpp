@@ -47,6 +47,7 @@ TEST(Packets, AReadingHasTheDocumentedLayout) {
                         .clock = 0x2a5,
                         .advert = {.rank = 9},
                         .only_way = true,
+                        .home = 14,
                         .messages = {{.kind = Kind::vital_reading,
                                       .priority = 2,
                                       .q_class = 1,
@@ -58,8 +59,8 @@ TEST(Packets, AReadingHasTheDocumentedLayout) {
     const Frame frame = frame_of(packet);
     EXPECT_EQ(frame.sequence, 1);
     EXPECT_THAT(frame.body,
-                testing::ElementsAre(0x20, 0xa5, 0x04, 0x06, 0x08, 0x12, 0x9a, 0x21, 0x34, 0x72, 0x00, 0x20, 0x15, 0x20,
-                                     0x30, 0x40, 0x50, 0xa0, 0xba, 0xcb, 0xdc, 0x0d, 0, 0, 0, 0, 0));
+                testing::ElementsAre(0x20, 0xa5, 0x04, 0x06, 0x08, 0x12, 0x1a, 0x33, 0x84, 0x46, 0x0e, 0x00, 0xa4, 0x02,
+                                     0x04, 0x06, 0x08, 0x0a, 0x54, 0x77, 0x99, 0xbb, 0x01, 0, 0, 0, 0, 0));
 }
 
 void expect_same(const Message& got, const Message& sent) {

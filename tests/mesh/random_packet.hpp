@@ -63,6 +63,13 @@ inline Packet random_packet(Random& random, Instant now) {
         for (Address& peer : packet.peers) peer = static_cast<Address>(random.below(32));
     }
     packet.only_way = random.chance(0.3);
+    if (!packet.hello) packet.home = first_channel + random.below(channel_count);
+    if (!packet.hello && packet.offers.empty() && random.chance(0.1)) {
+        packet.grants.resize(1 + random.below(most_grants));
+        for (Grant& grant : packet.grants)
+            grant = {random_flow(random), static_cast<FlowState>(random.below(5)), random.chance(0.5)};
+        return packet;
+    }
     packet.short_counter = !packet.hello && random.chance(0.3);
     while (!packet.hello && packet.messages.size() < most_messages && random.chance(0.85)) {
         Message message = random_message(random, now);

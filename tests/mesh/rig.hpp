@@ -46,6 +46,7 @@ public:
 
     std::vector<Payload> commands;  ///< As handed to the device's application.
     std::vector<Instant> watchdogs;
+    std::vector<FlowState> states;
     std::function<void()> after_command;
     bool swallows = false;          ///< The gateway's radios acknowledge frames that its host never gets.
     std::size_t message_bytes = 0;  ///< Of all readings and commands sent.
@@ -78,6 +79,7 @@ private:
     };
 
     void on_command(Instant at, FlowId flow, const Payload& payload) override;
+    void on_state(Instant /*at*/, FlowId /*flow*/, FlowState state) override { states.push_back(state); }
     void on_watchdog(Instant at, FlowId /*flow*/) override { watchdogs.push_back(at); }
     [[nodiscard]] StationConfig config(Address address) const;
     void list_flows();

@@ -51,7 +51,8 @@ Spell play(const Story& story) {
         }
         const double since = at < story.overload_lasts ? story.overload_waste : story.waste_after;
         path.observe(now, at < 0s ? story.waste_before : since, false);
-        if (!shedding.is_shed(now, {story.flow, story.pace, story.bound, path, story.away, story.away})) continue;
+        if (!shedding.is_shed(now, {story.flow, story.pace, false, story.bound, path, story.away, story.away}))
+            continue;
         spell = {spell.left.value_or(at), at};
     }
     return spell;

@@ -6,10 +6,9 @@
 #include <string_view>
 
 #include "punctual/core/flow.hpp"
+#include "punctual/core/grant.hpp"
 
 namespace punctual {
-
-enum class FlowState : std::uint8_t { pending, admitted, degraded, refused, closed };
 
 /// Why a flow is degraded or refused. Marks with one cause and one device to blame are one alarm.
 enum class Cause : std::uint8_t {

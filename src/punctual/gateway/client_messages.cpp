@@ -56,6 +56,7 @@ bool WiredSide::Parts::on_client_message(Instant now, Clients::Client& client, c
                        if (client.clock.on_beat(now, beat)) send_pulse(now, client, why_not_ready(now, log, ring));
                    },
                    [&](const wire::Command& command) { on_command(now, command); },
+                   [&](const wire::Grants& news) { grants.take(client.link, news.grants); },
                    [&](const wire::Claims& claims) { clients.pass_on(now, claims, client.link); },
                    [&](const wire::Checkpoints& news) {
                        for (const wire::Checkpoint& checkpoint : news.checkpoints) {

@@ -6,6 +6,7 @@
 #include "punctual/gateway/clients.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/flow_notes.hpp"
+#include "punctual/gateway/grant_book.hpp"
 #include "punctual/gateway/repair.hpp"
 #include "punctual/gateway/replicator.hpp"
 #include "punctual/gateway/scrubber.hpp"
@@ -63,6 +64,7 @@ struct WiredSide::Parts {
     Replicator replicator;
     Repair repair;
     Clients clients;
+    GrantBook grants{ports.mesh};
     Serving serving;
 
     std::map<LinkId, Address> peer_links;

@@ -186,6 +186,7 @@ void WiredSide::on_link_down(Instant now, LinkId link) {
     parts_->peer_links.erase(link);
     parts_->ring.on_link_down(now, link);
     parts_->clients.remove(link);
+    parts_->grants.on_link_down(link);
     parts_->advance(now);
 }
 

@@ -17,7 +17,8 @@ public:
         : blocks_(boot_counter),
           station_(
               now, config.station, Station::Role::device, config.keys, {&radio}, blocks_, drops,
-              [this](Instant at, const Message& command) { valves_.at(command.flow).end->on_command(at, command); }),
+              [this](Instant at, const Message& command) { valves_.at(command.flow).end->on_command(at, command); },
+              [this](Instant at, const Grant& grant) { return take_grant(at, grant); }),
           key_(config.keys.device),
           random_(config.station.random_seed, number(broadcast)),
           context_{station_.forwarder(), key_, blocks_, random_, drops, config.station.hardware.clock_ppm},
@@ -29,7 +30,7 @@ public:
     void open(Instant now, const FlowSpec& flow) {
         if (flow.direction == Direction::up) {
             close_valve(now, flow.id);
-            open_end(sources_[flow.id], now, flow, blocks_.first() * serial_block, context_);
+            open_end(sources_[flow.id], now, flow, blocks_.first() * serial_block, context_, listener_);
         } else {
             close_source(flow.id);
             open_end(valves_[flow.id], now, flow, started_, context_, listener_, clock_);
@@ -79,6 +80,13 @@ private:
     };
     template <class End>
     using Slots = std::map<FlowId, Slot<End>>;
+
+    bool take_grant(Instant now, const Grant& grant) {
+        const auto source = sources_.find(grant.flow);
+        if (source == sources_.end()) return false;
+        source->second.end->on_grant(now, grant);
+        return true;
+    }
 
     void close_source(FlowId flow) {
         if (const auto source = sources_.find(flow); source != sources_.end()) source->second.open = false;

@@ -6,6 +6,7 @@
 #include "punctual/core/drops.hpp"
 #include "punctual/core/flow.hpp"
 #include "punctual/core/fresh_clock.hpp"
+#include "punctual/core/grant.hpp"
 #include "punctual/core/prefetch.hpp"
 #include "punctual/mesh/station_config.hpp"
 
@@ -19,6 +20,9 @@ public:
     virtual void on_command(Instant now, FlowId flow, const Payload& payload) = 0;
     /// The flow's commands have stopped, whatever the cause. Fires once, and again only after another command.
     virtual void on_watchdog(Instant now, FlowId flow) = 0;
+    /// What the controller now says of a flow of readings. It starts as `pending`, and goes back to that if nothing
+    /// has been heard for 150 s.
+    virtual void on_state(Instant /*now*/, FlowId /*flow*/, FlowState /*state*/) {}
 };
 
 struct DeviceConfig {

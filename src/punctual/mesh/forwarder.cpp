@@ -11,12 +11,20 @@ constexpr std::size_t root_scale = 16;
 constexpr std::size_t seen_messages = 256;
 /// Below this chance of a signal, a failed try counts less and less as a sign of load.
 constexpr double load_signal_chance = 0.33;
-/// When every way down has less chance of a signal, or has failed more often, a command goes back up.
-constexpr double dead_end_chance = 0.25;
+/// When every way down has faded, or has failed this often, a command goes back up.
 constexpr int dead_end_failures = 8;
+/// Two turns and a bare acknowledgement.
+constexpr Duration acknowledging_time = 736us;
+/// A neighbour that has sent within this time is alive, so failed tries show only that it is busy.
+constexpr Duration busy_memory = 100ms;
 constexpr int most_tries_to_stranger = 3 * dead_end_failures;
 
 Direction direction_of(const Message& message) { return message.goes_down() ? Direction::down : Direction::up; }
+
+bool answers(Instant now, const Way& way) {
+    const bool only_busy = way.next->took_from_at > now - busy_memory;
+    return !way.is_faded(now) && (only_busy || way.next->link.failures() < dead_end_failures);
+}
 
 Rank why_returned(Instant now, const Ways& ways) {
     if (ways.empty()) return no_way_left;
@@ -26,10 +34,7 @@ Rank why_returned(Instant now, const Ways& ways) {
 }  // namespace
 
 bool has_open_way(Instant now, const Ways& ways) {
-    return std::ranges::any_of(ways, [&](const Way& way) {
-        const LinkEstimate& link = way.next->link;
-        return !way.shunned && link.signal_chance(now) >= dead_end_chance && link.failures() < dead_end_failures;
-    });
+    return std::ranges::any_of(ways, [&](const Way& way) { return !way.shunned && answers(now, way); });
 }
 
 Forwarder::Forwarder(const StationConfig& config, Topology& topology, Radios& radios, DropSink& drops, Deliver deliver)
@@ -50,12 +55,16 @@ void Forwarder::submit(Instant now, const Message& message) {
     enqueue(now, message, broadcast);
 }
 
-void Forwarder::take_in(Instant now, Address sender, const Packet& packet) {
+void Forwarder::take_in(Instant now, const Reception& reception, const Packet& packet) {
+    const Address sender = reception.frame.source;
+    if (!packet.messages.empty() && !packet.expected_rank)
+        router_->on_received(now, now - reception.started_at + acknowledging_time);
     for (const Message& message : packet.messages) {
         const Downlinks::Route* route = message.goes_down() ? topology_.downlinks().find(message.flow) : nullptr;
         if (is_copy(now, message, sender, packet)) {
             drops_.on_drop(message.flow, DropReason::duplicate);
         } else if (message.goes_down() ? route != nullptr && route->own : topology_.is_root()) {
+            if (message.goes_down()) router_->on_delivered(now, message);
             deliver_(now, message);
         } else {
             // A returned command that finds no route here must go further up, and not back into its dead end.
@@ -113,7 +122,10 @@ bool Forwarder::send(Instant now, const Advert& advert) {
         }
         const std::optional<std::uint8_t> radio = radios_.free_for(next.channel);
         if (!radio) continue;
-        Packet packet{.advert = advert, .returned = back != nullptr, .short_counter = radios_.knows_counter(now, next)};
+        Packet packet{.advert = advert,
+                      .returned = back != nullptr,
+                      .short_counter = radios_.knows_counter(now, next),
+                      .home = topology_.listening().front()};
         if (!up) {
             packet.expected_rank = way != nullptr
                                        ? way->advert.rank
@@ -159,12 +171,15 @@ void Forwarder::pack(Instant now, const Neighbour& to, std::size_t first, std::u
 /// Where a command goes back to, if this node is a dead end for it.
 Neighbour* Forwarder::way_back(Instant now, const Queued& item, const Ways& ways) {
     // Try once first, or a fade that is over would never be noticed.
-    const bool goes_on = !ways.empty() && !ways.front().visited && (item.tries == 0 || has_open_way(now, ways));
+    const bool goes_on = !ways.empty() && !ways.front().visited &&
+                         (item.tries == 0 || std::ranges::any_of(ways, [&](const Way& way) {
+                              return answers(now, way) || (!way.is_faded(now) && item.tries < dead_end_failures);
+                          }));
     if (goes_on || topology_.is_root()) return nullptr;
     const Downlinks::Route* route = topology_.downlinks().find(item.message.flow);
     const std::optional<Address> above = route != nullptr ? route->came_from : item.from;
     Neighbour* back = above ? topology_.neighbours().likeliest(now, *above) : nullptr;
-    if (back != nullptr && back->link.signal_chance(now) >= dead_end_chance) return back;
+    if (back != nullptr && back->link.signal_chance(now) >= least_signal_chance) return back;
     // The link that it came by may work one way only. Any parent is nearer to where there are other ways.
     for (const Way& way : ways_for(now, Direction::up, item.message.flow)) {
         if (back == nullptr || (!way.detour && way.next->link.chance(now) > back->link.chance(now))) back = way.next;
@@ -176,6 +191,7 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     const bool up = ended.load == Try::Load::readings;
     if (ended.rest > 0us) rests_until_ = now + ended.rest;
     if (!up && ended.load != Try::Load::commands) return;
+    if (up && ended.went) router_->on_sent(now, ended.took);
     if (ended.to == nullptr) return queue_.finish(ended.radio, false);
     if (up && ended.went) first_hop_.on_try(now, ended.arrived, ended.took_with_waits);
     if (!ended.arrived) {
@@ -230,11 +246,11 @@ Advert Forwarder::summarise(Instant now, Direction direction, const Ways& ways) 
             .state = router_->summarise(seen)};
 }
 
-std::optional<PathReport> Forwarder::assess(Instant now, const FlowSpec& flow, std::optional<Duration> pace) {
+std::optional<PathReport> Forwarder::assess(Instant now, const FlowSpec& flow, std::optional<Offered> offered) {
     const Ways ways = ways_for(now, flow.direction, flow.id);
     if (ways.empty()) return std::nullopt;
     Outlook seen = outlook(now, flow.direction, ways);
-    seen.pace = pace;
+    seen.offered = offered;
     PathReport report = router_->assess(seen, flow);
     if (flow.direction == Direction::up && report.verdict == Verdict::fits && first_hop(flow).fails) {
         report.verdict = Verdict::weak_link;

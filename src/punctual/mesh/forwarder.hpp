@@ -23,7 +23,7 @@ public:
 
     /// A message that starts here.
     void submit(Instant now, const Message& message);
-    void take_in(Instant now, Address sender, const Packet& packet);
+    void take_in(Instant now, const Reception& reception, const Packet& packet);
     void expire(Instant now) { queue_.expire(now); }
     /// Starts one frame if it can. `advert` is this node's way up.
     bool send(Instant now, const Advert& advert);
@@ -41,7 +41,7 @@ public:
     /// What to tell others of these ways.
     Advert summarise(Instant now, Direction direction, const Ways& ways);
     /// The router's view of a flow that starts here, or nothing if there is no way for it.
-    std::optional<PathReport> assess(Instant now, const FlowSpec& flow, std::optional<Duration> pace = {});
+    std::optional<PathReport> assess(Instant now, const FlowSpec& flow, std::optional<Offered> offered = {});
     [[nodiscard]] FirstHop::Prospect first_hop(const FlowSpec& flow) const {
         return first_hop_.prospect(flow.deadline - wired_time, flow.q);
     }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "punctual/mesh/admission/grant_issuer.hpp"
 #include "punctual/mesh/ends/sink.hpp"
 #include "punctual/mesh/place.hpp"
 #include "punctual/mesh/station.hpp"
@@ -28,8 +29,7 @@ public:
         : blocks_(boot_counter),
           sink_(config.plant_key, listener, drops),
           station_(now, config.station, Station::Role::root, derive_keys(config.plant_key, config.station.address, 0),
-                   radios, blocks_, drops,
-                   [this](Instant at, const Message& message) { sink_.on_message(at, message); }),
+                   radios, blocks_, drops, [this](Instant at, const Message& message) { on_message(at, message); }),
           listener_(listener),
           drops_(drops),
           clock_ppm_(config.station.hardware.clock_ppm),
@@ -58,9 +58,12 @@ public:
         expires -= flow->spec.deadline - life_of(Kind::command, flow->spec);
         // The clocks that count its life down may all run slow.
         const Duration life = scaled(std::min(expires - now, longest_life), 1 - 2e-6 * clock_ppm_);
-        Message command = make_message(handling.promised ? Kind::command : Kind::spare_command, flow->spec, serial,
-                                       payload, now + life, flow->key);
+        Message command =
+            make_message(grants_.grant(id).spare && !handling.promised ? Kind::spare_command : Kind::command,
+                         flow->spec, serial, payload, now + life, flow->key);
         command.whole_serial = handling.in_doubt;
+        // A flow on trial gets air, but after the promised ones of its priority.
+        if (!handling.promised && command.priority < lowest_priority) ++command.priority;
         command.urgent = handling.urgent;
         station_.forwarder().submit(now, command);
     }
@@ -74,8 +77,17 @@ public:
     [[nodiscard]] const Blocks& blocks() const { return blocks_; }
     Station& station() { return station_; }
     Sink& sink() { return sink_; }
+    GrantIssuer& grants() { return grants_; }
 
 private:
+    void on_message(Instant now, const Message& message) {
+        sink_.on_message(now, message);
+        const Sink::Flow* flow = sink_.find(message.flow);
+        if (flow == nullptr || flow->spec.direction != Direction::up) return;
+        if (const auto grant = grants_.on_message(now, message, sink_.latest_serials()[number(message.flow)]))
+            station_.grants().carry(now, *grant);
+    }
+
     void check_routes(Instant now) {
         check_routes_at_ = now + route_check_gap;
         const bool report_all = ++checks_ % checks_per_report == 0;
@@ -99,6 +111,7 @@ private:
 
     Blocks blocks_;
     Sink sink_;
+    GrantIssuer grants_;
     Station station_;
     RootListener& listener_;
     DropSink& drops_;
@@ -121,6 +134,8 @@ void Root::learn_serial(FlowId flow, Serial serial) { logic_->sink().learn_seria
 std::uint64_t Root::boot_count() const { return logic_->blocks().highest(); }
 
 void Root::go_on_air(Instant now, std::uint64_t first_count) { logic_->go_on_air(now, first_count); }
+
+void Root::set_grant(const Grant& grant) { logic_->grants().set(grant); }
 
 void Root::set_serving(Instant now, bool serving) {
     logic_->station().topology().set_serving(now, serving);

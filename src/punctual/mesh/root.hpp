@@ -7,6 +7,7 @@
 #include "punctual/core/directory.hpp"
 #include "punctual/core/drops.hpp"
 #include "punctual/core/evidence.hpp"
+#include "punctual/core/grant.hpp"
 #include "punctual/mesh/station_config.hpp"
 
 namespace punctual {
@@ -51,6 +52,8 @@ public:
     /// Whether devices should send here. A root starts with false. Withdrawing moves a whole cell to other
     /// gateways, which takes a second or two, so don't do it for a hiccup.
     void set_serving(Instant now, bool serving);
+    /// It stands until the next. A sensor is told when it is next heard.
+    void set_grant(const Grant& grant);
     void learn_serial(FlowId flow, Serial serial);
     /// The valve hands it over only before `expires`, and only if it has seen no higher serial.
     void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,

@@ -8,17 +8,25 @@ namespace {
 constexpr Duration survey_gap = 1500us;
 /// A device that has found the band noisy goes on measuring until it is not.
 constexpr Duration noise_gap = 400ms;
+/// How many flows' ways back a node remembers.
+constexpr std::size_t relay_flows = 512;
+constexpr std::size_t root_flows = 16384;
+/// Grants that have waited this long for a gap between messages go before them.
+constexpr Duration grant_patience = 100ms;
 
 }  // namespace
 
 Station::Station(Instant now, const StationConfig& config, Role role, const DeviceKeys& keys,
-                 const std::vector<Radio*>& radios, Blocks& blocks, DropSink& drops, Forwarder::Deliver deliver)
+                 const std::vector<Radio*>& radios, Blocks& blocks, DropSink& drops, Forwarder::Deliver deliver,
+                 TakeGrant take_grant)
     : random_(config.random_seed, number(config.address)),
       guard_(now - first_uptime(config.random_seed), config.address, keys, blocks),
       radios_(radios, config.hardware, keys.frame, guard_, random_),
       topology_(now, config, role == Role::root ? radios.size() : 0, random_,
                 [this](Instant at, const Ways& ways) { return forwarder_.summarise(at, Direction::down, ways); }),
       forwarder_(config, topology_, radios_, drops, std::move(deliver)),
+      grants_(role == Role::root ? root_flows : relay_flows, random_),
+      take_grant_(std::move(take_grant)),
       acknowledgements_(now, role == Role::root),
       next_second_(now),
       next_survey_(topology_.to_survey() ? now : never),
@@ -32,21 +40,32 @@ void Station::set_on_air(Instant now, bool on_air) {
 void Station::on_frame(Instant now, const Reception& reception) {
     if (!on_air_) return;
     Packet packet;
-    const std::optional<FrameGuard::Opened> opened = guard_.open(now, reception, packet);
+    const std::optional<FrameGuard::Opened> opened = guard_.open(now, reception, packet, [this](Address sender) {
+        const Neighbour* parent = topology_.neighbours().find(sender);
+        return parent != nullptr ? &parent->lifetime : nullptr;
+    });
     if (!opened) {
-        if (reception.frame.destination == broadcast) return;
+        if (reception.frame.destination == broadcast || !packet.grants.empty()) return;
         // The radio has acknowledged it. Its sender may not know that this node has restarted.
         acknowledgements_.on_refused(now);
         return topology_.on_refused(now);
     }
     if (!packet.messages.empty()) acknowledgements_.on_frame();
-    if (packet.messages.empty() && !packet.hello) acknowledgements_.on_probe(now);
+    if (packet.messages.empty() && packet.grants.empty() && !packet.hello) acknowledgements_.on_probe(now);
     topology_.on_packet(now, reception, packet, *opened);
-    forwarder_.take_in(now, reception.frame.source, packet);
+    for (const Grant& grant : packet.grants) {
+        if (take_grant_ && !take_grant_(now, grant)) grants_.carry(now, grant);
+    }
+    for (const Message& message : packet.messages) {
+        if (!message.goes_down()) grants_.on_message(message.flow, {reception.frame.source, packet.home});
+    }
+    forwarder_.take_in(now, reception, packet);
 }
 
 void Station::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
     const Try ended = radios_.on_done(now, radio, result, topology_.neighbours());
+    if (ended.load == Try::Load::grants)
+        return grants_.on_try(now, result.outcome == TransmitResult::Outcome::acknowledged);
     forwarder_.on_try(now, ended);
     topology_.on_try(now, ended);
 }
@@ -80,7 +99,7 @@ void Station::run(Instant now) {
     }
     if (new_second || radios_.any_idle()) forwarder_.expire(now);
     for (bool sent = true; sent && radios_.any_idle();) {
-        const bool chore_first = topology_.chore_is_urgent(now);
+        const bool chore_first = topology_.chore_is_urgent(now) || grants_.due() <= now - grant_patience;
         sent = (chore_first && send_chore(now)) || forwarder_.send(now, acknowledgements_.advert()) ||
                (!chore_first && send_chore(now));
     }
@@ -92,11 +111,17 @@ void Station::run(Instant now) {
                         radios_.all_idle() ? std::min(chore_due(), next_survey_) : never});
 }
 
-Instant Station::chore_due() const { return std::max(topology_.chore_due(), radios_.paused_until(Direction::up)); }
+Instant Station::chore_due() const {
+    return std::max(std::min(topology_.chore_due(), grants_.due()), radios_.paused_until(Direction::up));
+}
 
 bool Station::send_chore(Instant now) {
     // Which channel a chore needs is known only once it is taken, and two radios must not share one.
     if (chore_due() > now || !radios_.all_idle()) return false;
+    if (grants_.due() < topology_.chore_due()) {
+        send_grants(now);
+        return true;
+    }
     Packet packet;
     const std::optional<Chore> chore = topology_.take_chore(now, guard_.lifetime(), packet);
     advertise(now, false);
@@ -105,6 +130,13 @@ bool Station::send_chore(Instant now) {
     packet.has_advert = packet.hello.has_value();
     radios_.transmit(now, radios_.free_for(chore->channel).value(), chore->channel, chore->to, packet);
     return true;
+}
+
+void Station::send_grants(Instant now) {
+    Packet packet{.advert = acknowledgements_.advert()};
+    const GrantCarrier::Child child = grants_.fill(packet);
+    const Neighbour to{.address = child.address, .channel = child.channel, .lifetime = guard_.lifetime()};
+    radios_.transmit(now, radios_.free_for(to.channel).value(), to.channel, &to, packet);
 }
 
 void Station::advertise(Instant now, bool new_second) {

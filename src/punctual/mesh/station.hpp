@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/mesh/admission/grant_carrier.hpp"
 #include "punctual/mesh/forwarder.hpp"
 #include "punctual/mesh/link/acknowledgements.hpp"
 #include "punctual/mesh/link/noise_floor.hpp"
@@ -14,8 +15,12 @@ class Station {
 public:
     enum class Role : std::uint8_t { device, root };
 
+    /// False if the flow is not this device's.
+    using TakeGrant = std::function<bool(Instant now, const Grant& grant)>;
+
     Station(Instant now, const StationConfig& config, Role role, const DeviceKeys& keys,
-            const std::vector<Radio*>& radios, Blocks& blocks, DropSink& drops, Forwarder::Deliver deliver);
+            const std::vector<Radio*>& radios, Blocks& blocks, DropSink& drops, Forwarder::Deliver deliver,
+            TakeGrant take_grant = {});
 
     void on_frame(Instant now, const Reception& reception);
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result);
@@ -28,6 +33,7 @@ public:
 
     Forwarder& forwarder() { return forwarder_; }
     Topology& topology() { return topology_; }
+    GrantCarrier& grants() { return grants_; }
     FrameGuard& guard() { return guard_; }
     [[gnu::always_inline]] void prefetch_tables() {
         forwarder_.prefetch_tables();
@@ -39,6 +45,7 @@ public:
 private:
     [[nodiscard]] Instant chore_due() const;
     bool send_chore(Instant now);
+    void send_grants(Instant now);
     void advertise(Instant now, bool new_second);
 
     Random random_;
@@ -46,6 +53,8 @@ private:
     Radios radios_;
     Topology topology_;
     Forwarder forwarder_;
+    GrantCarrier grants_;
+    TakeGrant take_grant_;
     Acknowledgements acknowledgements_;
     Instant next_second_;
     Instant next_survey_;

@@ -66,6 +66,12 @@ struct Command {
     }
 };
 
+/// How flows stand: all of them when a link comes up, and then those that change.
+struct Grants {
+    std::vector<Grant> grants;
+    static auto fields(auto& self) { return std::tie(self.grants); }
+};
+
 /// Says that a controller is in charge of a valve. The last four fields are for observers to show.
 struct Claim {
     FlowId flow{};
@@ -177,7 +183,8 @@ struct DirectoryUpdate {
     static auto fields(auto& self) { return std::tie(self.directory); }
 };
 
-using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate>;
+using ToGateway =
+    std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate, Grants>;
 using ToController =
     std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate, StillSearching>;
 

@@ -3,6 +3,7 @@
 #include "punctual/core/directory.hpp"
 #include "punctual/core/drops.hpp"
 #include "punctual/core/evidence.hpp"
+#include "punctual/core/grant.hpp"
 #include "punctual/wire/codec.hpp"
 
 // Field lists of the core's types. Each binds every member, so a new member does not compile until it is listed.
@@ -10,6 +11,8 @@ namespace punctual {
 
 template <>
 inline constexpr Direction last_value<Direction> = Direction::down;
+template <>
+inline constexpr FlowState last_value<FlowState> = FlowState::closed;
 template <>
 inline constexpr Role last_value<Role> = Role::repeater;
 template <>
@@ -72,6 +75,14 @@ struct Fields<Arrival> {
     static auto of(auto& self) {
         auto& [flow, serial, payload, sent_after, uncertainty, fits] = self;
         return std::tie(flow, serial, payload, sent_after, uncertainty, fits);
+    }
+};
+
+template <>
+struct Fields<Grant> {
+    static auto of(auto& self) {
+        auto& [flow, state, spare] = self;
+        return std::tie(flow, state, spare);
     }
 };
 

@@ -1,5 +1,7 @@
 #include "punctual/mesh/ends/source.hpp"
 
+#include "punctual/mesh/admission/grant_issuer.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -21,9 +23,11 @@ constexpr int brief_life_periods = most_overtakers - burst_messages - 1;
 
 }  // namespace
 
-Source::Source(Instant now, const FlowSpec& flow, Serial first_serial, const EndContext& context)
+Source::Source(Instant now, const FlowSpec& flow, Serial first_serial, const EndContext& context,
+               DeviceListener& listener)
     : flow_(flow),
       context_(context),
+      listener_(listener),
       reporter_(now, flow, context.forwarder, context.key, context.random),
       next_serial_(first_serial),
       paid_until_(now),
@@ -42,7 +46,7 @@ void Source::change(Instant now, const FlowSpec& flow) {
 std::optional<PathReport> Source::assess(Instant now) {
     if (now < assess_at_ && path_) return path_;
     assess_at_ = now + assess_gap;
-    path_ = context_.forwarder.assess(now, flow_, std::max(gap_, now - offered_at_));
+    path_ = context_.forwarder.assess(now, flow_, Offered{std::max(gap_, now - offered_at_), grant_.spare});
     if (!path_) return path_;
     const Verdict before = verdict_;
     const FirstHop::Prospect hop = context_.forwarder.first_hop(flow_);
@@ -96,7 +100,7 @@ void Source::send(Instant now, const Payload& payload) {
     }
     // Once the excess is dropped, the reports of it have had their time.
     if (verdict_ != Verdict::over_rate || spared_ <= spared_messages) reporter_.tell_of_gap(now, serial, gap_);
-    Kind kind = verdict_ == Verdict::fits ? Kind::reading : Kind::spare_reading;
+    Kind kind = verdict_ == Verdict::fits && !grant_.spare ? Kind::reading : Kind::spare_reading;
     if (kind == Kind::reading && reporter_.wants_proof(now, gap_)) {
         kind = Kind::vital_reading;
         reporter_.on_proof_sent(now);
@@ -111,7 +115,14 @@ void Source::send(Instant now, const Payload& payload) {
     if (reporter_.wants_company(now)) reporter_.send(now, next_serial_, path_);
 }
 
+void Source::on_grant(Instant now, const Grant& grant) {
+    grant_ = grant;
+    grant_expires_ = now + grant_life;
+}
+
 void Source::on_wakeup(Instant now) {
+    if (now >= grant_expires_) on_grant(now, {flow_.id});
+    if (std::exchange(told_state_, grant_.state) != grant_.state) listener_.on_state(now, flow_.id, grant_.state);
     // A slow flow's own readings would take seconds to settle the matter. Each report is a few more tries.
     if (verdict_ == Verdict::fits) {
         const FirstHop::Prospect hop = context_.forwarder.first_hop(flow_);

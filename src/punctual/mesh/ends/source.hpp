@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/mesh/device.hpp"
 #include "punctual/mesh/ends/reporter.hpp"
 
 namespace punctual::mesh {
@@ -18,10 +19,11 @@ struct EndContext {
 /// and follows the router's verdict on the flow.
 class Source {
 public:
-    Source(Instant now, const FlowSpec& flow, Serial first_serial, const EndContext& context);
+    Source(Instant now, const FlowSpec& flow, Serial first_serial, const EndContext& context, DeviceListener& listener);
 
     void change(Instant now, const FlowSpec& flow);
     void send(Instant now, const Payload& payload);
+    void on_grant(Instant now, const Grant& grant);
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return reporter_.due(); }
     [[nodiscard]] Serial next_serial() const { return next_serial_; }
@@ -33,6 +35,10 @@ private:
 
     FlowSpec flow_;
     EndContext context_;
+    DeviceListener& listener_;
+    Grant grant_;
+    Instant grant_expires_ = never;
+    FlowState told_state_ = FlowState::pending;
     Reporter reporter_;
     Serial next_serial_;
     Instant paid_until_;  ///< When the readings so far would have been sent, at the fastest declared rate.

@@ -15,6 +15,7 @@ constexpr std::size_t serial_bits = std::countr_zero(serial_block);
 constexpr std::size_t brief_serial_bits = std::countr_zero(serial_page);
 constexpr std::size_t serial_block_bits = 64 - serial_bits;
 constexpr std::size_t low_flow_bits = 12;
+constexpr std::size_t channel_bits = 4;
 constexpr std::size_t time_left_bits = 10;
 
 /// Five bytes of payload, and no flag.
@@ -172,6 +173,24 @@ bool take_offers(BitReader& in, Packet& packet) {
     return true;
 }
 
+void put_grants(auto& out, const Packet& packet) {
+    out.put(packet.grants.size(), std::bit_width(most_grants));
+    for (const Grant& grant : packet.grants) {
+        out.put(number(grant.flow), 16);
+        out.put(number(grant.state), 3);
+        out.put_flag(grant.spare);
+    }
+}
+
+bool take_grants(BitReader& in, Packet& packet) {
+    packet.grants.resize(in.take(std::bit_width(most_grants)));
+    for (Grant& grant : packet.grants) {
+        grant = {.flow = in.take<FlowId>(16), .state = in.take<FlowState>(3), .spare = in.take_flag()};
+        if (grant.state > FlowState::closed) return false;
+    }
+    return !packet.hello && packet.offers.empty() && in.at_end();
+}
+
 void put_packet(auto& out, const Packet& packet, Instant base) {
     out.put_flag(packet.has_advert);
     out.put_flag(packet.hello.has_value());
@@ -186,9 +205,12 @@ void put_packet(auto& out, const Packet& packet, Instant base) {
     if (!packet.short_counter) out.put(packet.counter >> byte_bits, 24);
     out.put(packet.expected_rank.value_or(packet.advert.rank), byte_bits);
     out.put_flag(packet.only_way);
+    out.put_flag(!packet.grants.empty());
+    if (!packet.hello) out.put(packet.home - first_channel, channel_bits);
     if (packet.has_advert) put_path(out, packet.advert);
     if (packet.hello) put_hello(out, *packet.hello, packet.advert.pulse);
     if (!packet.offers.empty()) put_offers(out, packet);
+    if (!packet.grants.empty()) put_grants(out, packet);
     const Message* previous = nullptr;
     for (const Message& message : packet.messages) put_message(out, message, std::exchange(previous, &message), base);
 }
@@ -237,12 +259,16 @@ bool decode(const Frame& frame, Instant base, Packet& packet) {
     packet.counter = in.take<std::uint32_t>(packet.short_counter ? 0 : 24) << byte_bits | frame.sequence;
     packet.advert = {.rank = in.take_byte()};
     packet.only_way = in.take_flag();
+    const bool has_grants = in.take_flag();
+    packet.home = first_channel + in.take<Channel>(has_hello ? 0 : channel_bits);
     if (packet.has_advert) take_path(in, packet.advert);
     packet.hello.reset();
     if (has_hello) packet.hello = take_hello(in, packet.advert.pulse);
     packet.offers.clear();
     packet.peers.clear();
     if (has_offers && !take_offers(in, packet)) return false;
+    packet.grants.clear();
+    if (has_grants && !take_grants(in, packet)) return false;
     packet.messages.clear();
     for (Form form; !in.at_end();) {
         if (packet.messages.size() == most_messages) return false;

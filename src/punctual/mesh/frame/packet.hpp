@@ -4,6 +4,7 @@
 #include <bitset>
 #include <optional>
 
+#include "punctual/core/grant.hpp"
 #include "punctual/mesh/frame/bits.hpp"
 #include "punctual/mesh/frame/message.hpp"
 #include "punctual/radio/seal.hpp"
@@ -76,6 +77,7 @@ using Few = boost::container::static_vector<Item, capacity>;
 
 inline constexpr std::size_t most_offers = 9;
 inline constexpr std::size_t most_peers = 3;
+inline constexpr std::size_t most_grants = 31;
 inline constexpr std::size_t most_messages = 9;
 
 inline constexpr int clock_bits = 10;
@@ -98,9 +100,13 @@ struct Packet {
     /// With commands, in place of the sender's own rank: what it takes the receiver's way to the first one's valve to
     /// cost. If they are `returned`, why: one of the three below.
     std::optional<Rank> expected_rank;
+    /// Where the sender listens. With a hello, that says it instead.
+    Channel home = first_channel;
     std::optional<Hello> hello;
     Few<RouteOffer, most_offers> offers;  ///< Without a hello, these only correct earlier ones.
     Few<Address, most_peers> peers;       ///< Others who get the same offers.
+    /// These go alone, to a child whose life the sender may not know. So their frame is sealed for the sender's own.
+    Few<Grant, most_grants> grants;
     Few<Message, most_messages> messages;
 };
 

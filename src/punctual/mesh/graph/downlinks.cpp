@@ -255,7 +255,10 @@ Ways Downlinks::ways(Instant now, const Route& route, Address avoid) const {
         const auto order = [](const Way& w) { return std::tuple(w.visited, w.shunned, w.detour, rank_through(w)); };
         found.insert(std::ranges::upper_bound(found, order(way), {}, order), way);
     }
-    const auto trouble = [](const Way& way) { return std::pair(way.visited, way.shunned); };
+    // A way that has sent a command back is still better than one that has no signal.
+    const bool shuns =
+        std::ranges::any_of(found, [&](const Way& way) { return !way.shunned && !way.visited && !way.is_faded(now); });
+    const auto trouble = [&](const Way& way) { return std::pair(way.visited, shuns && way.shunned); };
     while (!found.empty() && trouble(found.back()) != trouble(found.front())) found.pop_back();
     for (Way& way : found) way.detour |= way.advert.rank >= rank_through(found.front());
     return found;

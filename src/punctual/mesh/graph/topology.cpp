@@ -162,8 +162,9 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
     if (packet.expected_rank)
         return offers_.check_expectation(now, sender, packet.messages.front().flow, *packet.expected_rank);
     on_advert(now, sender, packet.advert, packet.has_advert);
-    if (!packet.messages.empty() && packet.advert.rank >= uplinks_.rank()) {
-        if (Neighbour* child = neighbours_.find(sender)) child->child_until = now + child_memory;
+    if (Neighbour* child = packet.messages.empty() ? nullptr : neighbours_.find(sender)) {
+        child->took_from_at = now;
+        if (packet.advert.rank >= uplinks_.rank()) child->child_until = now + child_memory;
     }
     downlinks_.on_offers(now, sender, packet);
     if (!packet.offers.empty()) offers_.check_changes(now);

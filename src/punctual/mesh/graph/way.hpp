@@ -4,6 +4,8 @@
 
 namespace punctual::mesh {
 
+inline constexpr double least_signal_chance = 0.25;
+
 /// A neighbour that a message could go to next, and what it last said of the rest of the path.
 struct Way {
     Neighbour* next = nullptr;
@@ -12,6 +14,9 @@ struct Way {
     bool sideways = false;  ///< `advert` is that of the node after it, but for the rank.
     bool shunned = false;   ///< It has just returned a command.
     bool visited = false;   ///< The command in hand has been there.
+
+    /// Whether its signal is probably too weak just now.
+    [[nodiscard]] bool is_faded(Instant now) const { return next->link.signal_chance(now) < least_signal_chance; }
 };
 
 /// In order of slow cost, detours last. Good until the neighbour table next changes.

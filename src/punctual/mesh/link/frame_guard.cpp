@@ -86,7 +86,8 @@ void FrameGuard::seal(Instant now, Packet& packet, const Lifetime* receiver, Tra
     transmission.seal = Seal{.stamp_base = now, .nonce = make_nonce(frame, packet.counter, epoch, clock)};
 }
 
-std::optional<FrameGuard::Opened> FrameGuard::open(Instant now, const Reception& reception, Packet& packet) {
+std::optional<FrameGuard::Opened> FrameGuard::open(Instant now, const Reception& reception, Packet& packet,
+                                                   const std::function<const Lifetime*(Address)>& life_of) {
     const Frame& frame = reception.frame;
     if (frame.source == self_ || !decode(frame, reception.started_at, packet)) return std::nullopt;
     if (frame.destination == broadcast) {
@@ -101,17 +102,19 @@ std::optional<FrameGuard::Opened> FrameGuard::open(Instant now, const Reception&
         if (last == recent_senders_.end()) return std::nullopt;
         packet.counter = last->counter + static_cast<std::uint8_t>(frame.sequence - last->counter);
     }
-    const std::int64_t clock = nearest((reception.started_at - lifetime_.began) / clock_unit, packet.clock, clock_bits);
+    const Lifetime* life = packet.grants.empty() ? &lifetime_ : life_of ? life_of(frame.source) : nullptr;
+    if (life == nullptr) return std::nullopt;
+    const std::int64_t clock = nearest((reception.started_at - life->began) / clock_unit, packet.clock, clock_bits);
     const std::optional<Duration> waited =
-        open_seal(frame, frame_key_, make_nonce(frame, packet.counter, lifetime_.epoch, clock));
+        open_seal(frame, frame_key_, make_nonce(frame, packet.counter, life->epoch, clock));
     if (!waited || frame.destination != self_) return std::nullopt;
     const Instant built_at = reception.started_at - *waited;
-    const Duration lateness = built_at - (lifetime_.began + clock * clock_unit);
+    const Duration lateness = built_at - (life->began + clock * clock_unit);
     if (abs(lateness) > most_clock_error || !is_new(now, frame.source, packet.counter)) return std::nullopt;
     // Both clocks were read to the microsecond.
     const Duration age = *waited + 2us + charge_for(lateness);
     for (Message& message : packet.messages) message.expires -= age;
-    return Opened{.built_at = built_at, .drifted = abs(lateness) > drift_to_correct};
+    return Opened{.built_at = built_at, .drifted = packet.grants.empty() && abs(lateness) > drift_to_correct};
 }
 
 bool FrameGuard::is_new(Instant now, Address sender, std::uint32_t counter) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -65,8 +66,9 @@ public:
     [[nodiscard]] bool follows_closely(Instant now, Taken taken) const;
     /// Numbers and encodes `packet`, and has the radio seal it. A broadcast has no `receiver`, and must have a hello.
     void seal(Instant now, Packet& packet, const Lifetime* receiver, Transmission& transmission);
-    /// Nothing for a frame that is malformed, forged or replayed.
-    std::optional<Opened> open(Instant now, const Reception& reception, Packet& packet);
+    /// Nothing for a frame that is malformed, forged or replayed. Grants are sealed for their sender's life.
+    std::optional<Opened> open(Instant now, const Reception& reception, Packet& packet,
+                               const std::function<const Lifetime*(Address)>& life_of = {});
 
     /// Good for the present second of uptime and the next.
     [[nodiscard]] AckBody make_ack(Instant now, const Advert& advert) const;

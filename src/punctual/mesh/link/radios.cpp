@@ -15,6 +15,7 @@ constexpr double command_pause_share = 0.25;
 Try::Load load_of(const Packet& packet) {
     if (!packet.messages.empty())
         return packet.messages.front().goes_down() ? Try::Load::commands : Try::Load::readings;
+    if (!packet.grants.empty()) return Try::Load::grants;
     return !packet.offers.empty() && packet.hello ? Try::Load::offers : Try::Load::other;
 }
 

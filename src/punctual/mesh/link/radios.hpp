@@ -8,7 +8,7 @@ namespace punctual::mesh {
 
 /// How one try ended.
 struct Try {
-    enum class Load : std::uint8_t { readings, commands, offers, other };
+    enum class Load : std::uint8_t { readings, commands, offers, grants, other };
 
     std::uint8_t radio = 0;
     Load load = Load::other;

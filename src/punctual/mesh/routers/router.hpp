@@ -13,6 +13,12 @@ namespace punctual::mesh {
 /// Of D, what a reading needs after a gateway has heard it.
 inline constexpr Duration wired_time = 5ms;
 
+/// How a flow of readings is being sent just now.
+struct Offered {
+    Duration pace{};     ///< The time between them.
+    bool spare = false;  ///< As in its grant.
+};
+
 /// What a router sees when it is asked something. There is always at least one way.
 struct Outlook {
     Instant now;
@@ -21,8 +27,7 @@ struct Outlook {
     std::span<const Queued> queue;
     bool gateway_died = false;  ///< There is recent news of it. Only `summarise` is told.
     bool is_valve = false;
-    /// When a flow of readings is assessed, the time between them just now.
-    std::optional<Duration> pace;
+    std::optional<Offered> offered;  ///< When a flow of readings is assessed.
 };
 
 /// A routing policy. The link layer does the rest: it finds the ways, packs frames, and tries until a message has been
@@ -41,6 +46,11 @@ public:
     virtual void on_late(std::size_t /*readings*/) {}
     /// A try has failed or found the channel busy, and took this long.
     virtual void on_wasted(Instant /*now*/, Duration /*time*/) {}
+    /// A frame of messages that go up has taken this long to receive, or to try.
+    virtual void on_received(Instant /*now*/, Duration /*time*/) {}
+    virtual void on_sent(Instant /*now*/, Duration /*time*/) {}
+    /// A command has ended here.
+    virtual void on_delivered(Instant /*now*/, const Message& /*command*/) {}
     /// Whether air is short on the way up, so that receipts should wait for one another.
     [[nodiscard]] virtual bool is_crowded() const { return true; }
     /// Until when the messages that go up should wait for others to share their frame.

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "punctual/mesh/admission/listening_reserve.hpp"
 #include "punctual/mesh/forward/holding.hpp"
 #include "punctual/mesh/routers/punctual/home.hpp"
 #include "punctual/mesh/routers/punctual/path.hpp"
@@ -51,6 +52,8 @@ constexpr Duration waste_memory = 250ms;
 constexpr double busy_waste = 0.1;
 /// Above this waste, air matters more than a quick receipt.
 constexpr double crowded_waste = 0.01;
+/// A node that is busy for 60% of its time then sheds as one that wastes all of it.
+constexpr double reserve_weight = 10;
 constexpr double usual_waste_gain = 0.03;
 
 /// The default router. It sends each try along the path that costs the least air, holds messages back to fill frames,
@@ -66,6 +69,7 @@ public:
     }
 
     void on_arrival(Instant now, const Message& message, bool own) override {
+        reserve_.on_message(now, message);
         if (message.goes_down()) return commands_.add(now, 1);
         if (message.has_deadline()) strain_.on_reading();
         holding_.on_arrival(now, message, own);
@@ -77,8 +81,12 @@ public:
         merged_ += fill_gain * (std::max(1, std::exchange(arrivals_, 0)) - merged_);
     }
     void on_late(std::size_t readings) override { strain_.on_late(readings); }
+    void on_received(Instant now, Duration time) override { reserve_.on_received(now, time); }
+    void on_sent(Instant now, Duration time) override { reserve_.on_sent(now, time); }
+    void on_delivered(Instant now, const Message& command) override { reserve_.on_message(now, command); }
     void on_wasted(Instant now, Duration time) override { wasted_ms_.add(now, to_ms(time)); }
     Instant hold_until(const Outlook& outlook) override {
+        if (const Instant until = reserve_.paused_until(outlook.now, outlook.queue); until > outlook.now) return until;
         return holding_.release(outlook, mean_ms_, is_crowded() || congestion_.in_alarm(outlook.now));
     }
     [[nodiscard]] bool is_crowded() const override { return usual_waste_ >= crowded_waste; }
@@ -86,7 +94,7 @@ public:
     const Way* choose(const Outlook& outlook, const Queued& item) override {
         const bool up = outlook.direction == Direction::up;
         const bool spare = item.message.is_spare();
-        if (spare && up && !congestion_.has_room()) return nullptr;
+        if (spare && !congestion_.has_room()) return nullptr;
         if (spare || item.message.has_deadline()) {
             const double hop_ms = spare && is_crowded() ? crowded_down_hop_ms : down_hop_ms;
             double quickest_ms = std::numeric_limits<double>::max();
@@ -121,7 +129,7 @@ public:
         const Path ahead = latest_word(outlook);
         const double weight = strain_.weight(outlook.now, congestion_.in_alarm(outlook.now)) *
                               (home_.is_evacuated() ? 1 + std::min(commands, most_weighed_commands) : 1);
-        path.waste = ahead.waste + wasted_ms_.at(outlook.now) * weight;
+        path.waste = ahead.waste + wasted_ms_.at(outlook.now) * weight + reserve_weight * reserve_.excess(outlook.now);
         usual_waste_ += usual_waste_gain * (path.waste - usual_waste_);
         mean_ms_ += mean_gain * (path.mean_ms - mean_ms_);
         path.alarm = outlook.now < own_alarm_until_ || hears_of_alarm(outlook);
@@ -138,9 +146,11 @@ public:
         PathReport report{.bound = gamma_bound(delay, flow.q),
                           .chebyshev_bound = chebyshev_bound(delay.moments, flow.q)};
         const Duration time = scaled(flow.deadline - (up ? wired_time : 0ms), leniency);
-        if (outlook.pace && *outlook.pace < flow.period * 3 / 4) own_alarm_until_ = outlook.now + alarm_word_life;
-        if (outlook.pace && shedding_.is_shed(outlook.now, {flow, *outlook.pace, *report.bound, congestion_,
-                                                            home_.is_away(), home_.is_evacuated()})) {
+        if (outlook.offered && outlook.offered->pace < flow.period * 3 / 4)
+            own_alarm_until_ = outlook.now + alarm_word_life;
+        if (outlook.offered &&
+            shedding_.is_shed(outlook.now, {flow, outlook.offered->pace, outlook.offered->spare, *report.bound,
+                                            congestion_, home_.is_away(), home_.is_evacuated()})) {
             report.verdict = Verdict::shed;
         } else if (report.bound > time) {
             const bool weak =
@@ -244,6 +254,7 @@ private:
     }
 
     Holding holding_;
+    ListeningReserve reserve_;
     Home home_;
     Congestion congestion_;
     Shedding shedding_;

@@ -13,6 +13,9 @@ namespace {
 /// Of priorities 1 to 3. On an overloaded path they are lower, and priorities count for more.
 constexpr std::array<double, lowest_priority> usual_limits{1.17, 0.95, 0.81};
 constexpr std::array<double, lowest_priority> wary_limits{0.92, 0.54, 0.13};
+/// Of spare flows, whatever their priority.
+constexpr double usual_spare_limit = 0.5;
+constexpr double wary_spare_limit = 0.1;
 /// The highest standing bears e to this power times as much as the lowest.
 constexpr double standing_spread = 0.25;
 
@@ -82,16 +85,17 @@ double allowance_of(const Shedding::Case& asked) {
 }
 
 double limit_of(const Shedding::Case& asked) {
+    const double spread = std::exp(standing_spread * (standing_of(asked.flow) - 0.5));
+    if (asked.spare) return (asked.path.overloaded() ? wary_spare_limit : usual_spare_limit) * spread;
     if (asked.away && asked.pace > away_pace) return away_limit;
     const std::uint8_t priority = std::min(asked.flow.priority, lowest_priority);
-    return (asked.path.overloaded() ? wary_limits : usual_limits).at(priority - 1U) * allowance_of(asked) *
-           std::exp(standing_spread * (standing_of(asked.flow) - 0.5));
+    return (asked.path.overloaded() ? wary_limits : usual_limits).at(priority - 1U) * allowance_of(asked) * spread;
 }
 
 }  // namespace
 
 bool Shedding::is_shed(Instant now, const Case& asked) {
-    if (asked.flow.priority == 0) return false;
+    if (asked.flow.priority == 0 && !asked.spare) return false;
     const State fresh{.asked_at = now, .out_until = now, .calm_since = now};
     State& state = flows_.try_emplace(asked.flow.id, fresh).first->second;
     const double seconds = to_seconds(now - std::exchange(state.asked_at, now));

@@ -21,6 +21,7 @@ public:
     struct Case {
         const FlowSpec& flow;
         Duration pace;   ///< The time between its readings just now.
+        bool spare;      ///< Its grant is for spare air only.
         Duration bound;  ///< The forecast of its delay.
         const Congestion& path;
         bool away = false;       ///< It takes a longer path than usual, to another gateway.

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+#include "punctual/core/ids.hpp"
+
+namespace punctual {
+
+enum class FlowState : std::uint8_t { pending, admitted, degraded, refused, closed };
+
+/// A controller's word on a flow, for the gateway or device where its messages enter the mesh.
+/// The default is what a flow has while nothing is said of it.
+struct Grant {
+    FlowId flow{};
+    FlowState state = FlowState::pending;
+    /// It is neither promised nor on trial, so it may use only air that no other flow needs.
+    bool spare = false;
+
+    bool operator==(const Grant&) const = default;
+};
+
+}  // namespace punctual

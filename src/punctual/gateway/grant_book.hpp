@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+
+#include "punctual/gateway/wired_side.hpp"
+#include "punctual/wire/control.hpp"
+
+namespace punctual {
+
+/// What each controller on a link says of the flows. The mesh is given the best of their words, since a promise by any
+/// of them needs its air.
+class GrantBook {
+public:
+    explicit GrantBook(MeshSide& mesh) : mesh_(mesh) {}
+
+    void take(LinkId controller, const std::vector<Grant>& grants);
+    void on_link_down(LinkId link);
+
+private:
+    void tell_mesh(FlowId flow);
+
+    MeshSide& mesh_;
+    std::map<LinkId, std::map<FlowId, Grant>> by_controller_;
+};
+
+}  // namespace punctual

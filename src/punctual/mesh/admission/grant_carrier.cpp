@@ -1,0 +1,54 @@
+#include "punctual/mesh/admission/grant_carrier.hpp"
+
+#include <algorithm>
+
+namespace punctual::mesh {
+namespace {
+
+/// Between frames. It keeps grants to a few percent of a radio's time, and lets them gather.
+constexpr Duration frame_gap = 60ms;
+constexpr Duration retry_gap = 30ms;
+constexpr int most_tries = 6;
+
+}  // namespace
+
+void GrantCarrier::on_message(FlowId flow, Child from) {
+    const auto place = std::ranges::lower_bound(ways_back_, flow, {}, &WayBack::flow);
+    if (place != ways_back_.end() && place->flow == flow) {
+        place->child = from;
+        return;
+    }
+    ways_back_.insert(place, {flow, from});
+    if (ways_back_.size() > capacity_)
+        ways_back_.erase(ways_back_.begin() + static_cast<std::ptrdiff_t>(next_evicted_++ % capacity_));
+}
+
+void GrantCarrier::carry(Instant now, const Grant& grant) {
+    const auto way = std::ranges::lower_bound(ways_back_, grant.flow, {}, &WayBack::flow);
+    if (way == ways_back_.end() || way->flow != grant.flow) return;
+    if (waiting_.empty()) due_ = std::max(due_, now + random_.between(0ms, frame_gap));
+    std::erase_if(waiting_, [&](const Waiting& old) { return old.grant.flow == grant.flow; });
+    if (waiting_.size() == capacity_) waiting_.erase(waiting_.begin());
+    waiting_.push_back({grant, way->child});
+}
+
+GrantCarrier::Child GrantCarrier::fill(Packet& packet) {
+    const Child child = waiting_.front().child;
+    for (Waiting& waiting : waiting_) {
+        waiting.in_flight = waiting.child == child && packet.grants.size() < most_grants;
+        if (waiting.in_flight) packet.grants.push_back(waiting.grant);
+    }
+    in_flight_ = true;
+    return child;
+}
+
+void GrantCarrier::on_try(Instant now, bool arrived) {
+    in_flight_ = false;
+    const bool over = arrived || ++tries_ == most_tries;
+    due_ = now + (over ? frame_gap : random_.between(retry_gap / 2, retry_gap));
+    if (!over) return;
+    tries_ = 0;
+    std::erase_if(waiting_, [](const Waiting& waiting) { return waiting.in_flight; });
+}
+
+}  // namespace punctual::mesh
