@@ -114,7 +114,7 @@ class Modbus(LiveTest):
     def commands(self) -> list[float]:
         """In the order in which the valve would take them."""
         rows = [row for row in self.attempt("history", "PV-1.OUT") if row["value"] is not None]
-        return [row["value"] for row in sorted(rows, key=lambda row: row["serial"])]
+        return [row["value"] for row in sorted(rows, key=lambda row: int(row["serial"]))]
 
     def test_writes_that_waited_out_a_pause_are_refused(self) -> None:
         self.start("run", self.plant)
@@ -190,7 +190,8 @@ class Modbus(LiveTest):
 
         def poll(*words: str) -> str:
             command = "mbpoll", "-1", "-0", "-p", str(self.port), "-t", "4:float", "-r", str(valve), "127.0.0.1"
-            return subprocess.run([*command, *words], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
+            done = subprocess.run([*command, *words], capture_output=True, text=True)
+            return done.stdout + done.stderr
 
         eventually(lambda: "Written 1" in poll("42.1") and "42.1" in poll())
         for wrong in ("100.5",), ("--", "-1"), ("-B", "42.1"), ("-B", "50"):

@@ -90,7 +90,8 @@ class Mqtt(LiveTest):
     def test_an_expired_certificate_is_named(self) -> None:
         self.call("openssl", "req", "-newkey", "ed25519", "-nodes", "-subj", "/CN=localhost", "-keyout", "broker.key",
                   "-out", "request.pem")
-        self.call("openssl", "x509", "-req", "-in", "request.pem", "-key", "broker.key", "-days", "-1", "-out", "old.pem")
+        self.call("openssl", "x509", "-req", "-in", "request.pem", "-key", "broker.key", "-days", "-1",
+                  "-out", "old.pem")
         self.start_broker(f"certfile {self.scratch / 'old.pem'}\nkeyfile {self.scratch / 'broker.key'}")
         refusal = self.punctual("mqtt", "--broker", f"localhost:{self.port}", "--ca-file", "old.pem", status=3)
         self.assertIn("certificate has expired", refusal)

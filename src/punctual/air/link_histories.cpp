@@ -52,7 +52,8 @@ private:
             std::ranges::copy_if(series_between(to, from), std::back_inserter(sources),
                                  [](const LinkSeries* series) { return series->kind == Kind::reports; });
         }
-        std::ranges::stable_partition(sources, [](const LinkSeries* series) { return series->kind != Kind::turns; });
+        std::stable_partition(sources.begin(), sources.end(),
+                              [](const LinkSeries* series) { return series->kind != Kind::turns; });
         if (any_heard(sources)) links_[{from, to}] = {std::move(sources)};
     }
 
