@@ -86,8 +86,17 @@ TEST(SilenceWatch, ALostReadingMayHaveBeenSentLateAlthoughItsNeighboursKeptThePa
 }
 
 TEST(SilenceWatch, TheFirstMissMayBeOneThatIsNotYetKnown) {
-    EXPECT_FALSE(News(bursting).nothing_until(60s).marked_for(61900ms));
-    EXPECT_TRUE(News(bursting).nothing_until(60s).marked_for(62s));
+    EXPECT_FALSE(News(bursting).nothing_until(60s).marked_for(61700ms));
+    EXPECT_TRUE(News(bursting).nothing_until(60s).marked_for(61751ms));
+}
+
+TEST(SilenceWatch, TwoSecondsOfTotalLossMarkAFlowHoweverWellItThenDoes) {
+    SilenceWatch watch;
+    for (const Duration sent : {0ms, 100ms, 200ms, 300ms, 1900ms}) watch.add(Instant{sent}, Fate::missing);
+    for (const Duration sent : {2010ms, 2020ms, 2030ms}) watch.add(Instant{sent}, Fate::on_time);
+    watch.account_until(Instant{2100ms});
+    Lookout lookout(Instant{2100ms});
+    EXPECT_TRUE(watch.must_mark(lookout, 100ms));
 }
 
 TEST(SilenceWatch, AFastFlowBearsALossThatCannotReachASecondSlice) {

@@ -113,16 +113,16 @@ TEST_F(Status, AFlowReturnsOnAGoodRecordThoughItIsNeverCleanForLong) {
     run_clean(400, 50ms);
     repeat(40, 50ms, [&](int i) { sample(pressure, i % 3 == 0 ? std::nullopt : std::optional(10ms)); });
     ASSERT_EQ(seat.state(pressure), FlowState::degraded);
-    repeat(80, 50ms, [&](int i) { sample(pressure, i % 28 == 14 ? std::nullopt : std::optional(10ms)); });
+    repeat(100, 50ms, [&](int i) { sample(pressure, i % 28 == 14 ? std::nullopt : std::optional(10ms)); });
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
-TEST_F(Status, AFlowThatHasGoneOnMissingNeedsALongerLull) {
+TEST_F(Status, AFlowThatFailedTheTestNeedsFourSecondsWithoutMisses) {
     admit(seat, pressure);
     repeat(400, 50ms, [&](int i) { sample(pressure, i % 3 == 0 ? std::nullopt : std::optional(10ms)); });
-    run_clean(90, 50ms);
+    run_clean(77, 50ms);
     EXPECT_EQ(seat.state(pressure), FlowState::degraded);
-    run_clean(20, 50ms);
+    run_clean(4, 50ms);
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
@@ -185,7 +185,7 @@ TEST_F(Status, ASlowFlowIsMarkedOnAGloomyForecastAndReturnsOnceItsRecordRefutesI
     EXPECT_GE(seat.statuses.back().since, worse + 20s);
 }
 
-TEST_F(Status, AForecastThatWaversMarksASlowFlowOnlyOnceUnlessItGetsMuchWorse) {
+TEST_F(Status, AForecastThatWaversMarksASlowFlowOnlyOnceUntilItMisses) {
     admit(seat, pressure);
     const auto run_under = [&](int count, Duration bound) {
         const bool fits = bound < 120ms;
@@ -200,7 +200,10 @@ TEST_F(Status, AForecastThatWaversMarksASlowFlowOnlyOnceUnlessItGetsMuchWorse) {
         run_under(5, 110ms);
     }
     EXPECT_EQ(seat.marks(pressure).size(), 1);
-    run_under(2, 200ms);
+    repeat(1, 1s, [&](int) { sample(pressure, 200ms); });
+    run_under(1, 130ms);
+    repeat(1, 1s, [&](int) { sample(pressure, 200ms); });
+    run_under(2, 130ms);
     EXPECT_EQ(seat.marks(pressure).size(), 2);
 }
 
@@ -286,11 +289,11 @@ TEST_F(Status, ASuccessorAnswersForTheReadingsThatWereWaitingInItsPredecessor) {
     directory.flows[0].spec.deadline = 3s;
     seat.running = false;
     Seat& patient = add({pressure});
-    repeat(250, 50ms, [&](int i) { sample(pressure, i == 200 ? std::nullopt : std::optional(10ms)); });
+    repeat(250, 50ms, [&](int i) { sample(pressure, i == 235 ? std::nullopt : std::optional(10ms)); });
     patient.running = false;
     Seat& successor = add({pressure});
     run_for(1s);
-    EXPECT_LE(successor.controller.status(pressure).budget_left, 100 - 50);
+    EXPECT_LE(successor.controller.status(pressure).budget_left, 100 - 41 - 10);
 }
 
 TEST_F(Status, AFlowWhoseNewsIsTooSlowForItsBudgetFailsItsTrial) {
@@ -301,51 +304,27 @@ TEST_F(Status, AFlowWhoseNewsIsTooSlowForItsBudgetFailsItsTrial) {
     EXPECT_THAT(strict.controller.status(pressure).reason, HasSubstr("too short to be sure of news"));
 }
 
-TEST_F(Status, TheCalmThatEndsTheWaitGrowsWithTheTimeBetweenTheMarks) {
+TEST_F(Status, EachRelapseDoublesTheTrialAndAPromiseThatPaysItsWayEndsThat) {
     admit(seat, pressure);
-    for (const auto& [seconds_apart, seconds_of_calm] : {std::pair{6, 10}, {12, 18}, {22, 30}}) {
-        SCOPED_TRACE(seconds_apart);
-        run_clean(60, 1s);
-        const std::size_t earlier = seat.marks(pressure).size();
-        for (int outage = 0; outage < 2; ++outage) {
-            run_clean(seconds_apart - 2, 1s);
-            run_for(2s);
-        }
-        ASSERT_EQ(seat.marks(pressure).size(), earlier + 2);
-        run_clean(seconds_of_calm - 1, 1s);
-        EXPECT_EQ(seat.state(pressure), FlowState::degraded);
-        run_clean(3, 1s);
-        EXPECT_EQ(seat.state(pressure), FlowState::admitted);
-    }
+    const auto seconds_out = [&] {
+        repeat(3, 1s, [&](int) { sample(pressure, std::nullopt); });
+        int seconds = 0;
+        for (; seat.state(pressure) != FlowState::admitted; ++seconds) run_clean(1, 1s);
+        run_clean(1, 1s);
+        return seconds;
+    };
+    for (const int trial : {1, 8, 16, 32}) EXPECT_NEAR(seconds_out(), trial + 1, 1);
+    run_clean(180, 1s);
+    EXPECT_LE(seconds_out(), 3);
 }
 
-TEST_F(Status, AFlowThatWasMarkedForMissesWaitsAgainstChatterForFifteenSecondsAtMost) {
+TEST_F(Status, AGatewayThatComesLetsAFlowThatKeptRelapsingBackSoon) {
+    gateways[2].running = false;
     admit(seat, pressure);
-    for (int spell = 0; spell < 2; ++spell) {
-        run_clean(25, 1s);
-        repeat(2, 1s, [&](int) {
-            sample(pressure, std::nullopt);
-            prove(pressure);
-        });
-    }
-    run_clean(14, 1s);
-    ASSERT_EQ(seat.marks(pressure).size(), 2);
-    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
-    run_clean(3, 1s);
-    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
-}
-
-TEST_F(Status, OneSilenceAfterAMarkForMissesDoesNotLengthenThatWait) {
-    admit(seat, pressure);
-    repeat(2, 1s, [&](int) {
-        sample(pressure, std::nullopt);
-        prove(pressure);
-    });
-    run_clean(25, 1s);
-    run_for(2s);
-    run_clean(17, 1s);
-    ASSERT_EQ(seat.marks(pressure).size(), 2);
-    EXPECT_EQ(seat.marks(pressure).back().cause, Cause::device_silent);
+    repeat(300, 1s, [&](int i) { sample(pressure, i % 25 < 3 ? std::nullopt : std::optional(10ms)); });
+    ASSERT_EQ(seat.state(pressure), FlowState::degraded);
+    gateways[2].running = true;
+    run_clean(5, 1s);
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
@@ -365,7 +344,7 @@ TEST_F(Status, AReadingThatWaitsBehindAGapDoesNotPutOffTheMarkForIt) {
     run_clean(2, 1s);
     prove(pressure);
     run_for(250ms);
-    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+    EXPECT_EQ(seat.marks(pressure).size(), 1);
 }
 
 TEST_F(Status, TwoControllersThatMarkAFlowAtOneInstantWriteRowsWithDifferentSerials) {
@@ -469,12 +448,10 @@ TEST_F(Status, ALullBetweenLateProofsIsNoRecovery) {
     EXPECT_EQ(seat.state(pressure), FlowState::degraded);
 }
 
-TEST_F(Status, AFlowThatKeepsFallingSilentIsNotMarkedThreeTimesInAMinute) {
+TEST_F(Status, AFlowThatKeepsFallingSilentIsSoonHeldOut) {
     admit(seat, pressure);
     repeat(600, 1s, [&](int i) { sample(pressure, i % 25 == 24 ? std::nullopt : std::optional(10ms)); });
-    const std::vector<FlowStatus> marks = seat.marks(pressure);
-    ASSERT_GE(marks.size(), 3);
-    for (std::size_t i = 2; i < marks.size(); ++i) EXPECT_GE(marks[i].since - marks[i - 2].since, 60s);
+    EXPECT_LE(seat.marks(pressure).size(), 4);
 }
 
 TEST_F(Status, ClosingDoesNotHideAnOutage) {
@@ -558,11 +535,11 @@ TEST_F(Status, TheBoundOfASlowFlowCoversQWhileItsDelaysKeepGrowing) {
     EXPECT_GE(covered, 95);
 }
 
-TEST_F(Status, AFlowThatHasComeThroughBadMomentsIsNotMarkedForAnother) {
+TEST_F(Status, BadMomentsOfAFewMissesDoNotAddUpToAMark) {
     admit(seat, pressure);
     repeat(6000, 50ms, [&](int i) {
         const int bad_moment = i % 500 - 400;
-        const bool lost = bad_moment >= 0 && bad_moment < (i < 500 ? 12 : 21) && bad_moment % 3 == 0;
+        const bool lost = bad_moment >= 0 && bad_moment < 15 && bad_moment % 3 == 0;
         sample(pressure, lost ? std::nullopt : std::optional(90ms));
     });
     EXPECT_TRUE(seat.marks(pressure).empty());

@@ -217,8 +217,8 @@ TEST_F(Valve, ClosingDoesNotHideABurstOfMisses) {
 
 TEST_F(Valve, ABudgetPassesToTheStandby) {
     Seat& standby = add({valve}, {.role = ControllerRole::standby});
-    repeat(405, 250ms, [&](int i) {
-        valve_alive = i % 80 != 79;
+    repeat(555, 250ms, [&](int i) {
+        valve_alive = i % 110 != 109;
         command(primary);
     });
     run_for(2s);
@@ -228,7 +228,7 @@ TEST_F(Valve, ABudgetPassesToTheStandby) {
     EXPECT_EQ(standby.controller.status(valve).budget_left, 15 - 4);
 }
 
-TEST_F(Valve, AControllerThatTakesAValveBackKeepsTheMissesThatTheOtherNeverHeardOf) {
+TEST_F(Valve, MissesThatNoGatewayKeptStayCountedThroughATakeoverAndBack) {
     valve_alive = false;
     repeat(7, 100ms, [&](int) { command(primary); });
     run_for(2s);
@@ -240,11 +240,11 @@ TEST_F(Valve, AControllerThatTakesAValveBackKeepsTheMissesThatTheOtherNeverHeard
     other.controller.take_over(valve);
     admit(other, valve);
     run_for(500ms);
-    ASSERT_EQ(other.controller.status(valve).budget_left, 20);
+    EXPECT_EQ(other.controller.status(valve).budget_left, 13) << "the first has told it";
     other.running = false;
     run_for(3s);
     ASSERT_TRUE(in_charge(primary));
-    EXPECT_LE(primary.controller.status(valve).budget_left, 13);
+    EXPECT_EQ(primary.controller.status(valve).budget_left, 13 - 4);
 }
 
 TEST_F(Valve, ABurstOfCommandsIsSavedWithoutWaitingForTheNextBeat) {
@@ -253,13 +253,13 @@ TEST_F(Valve, ABurstOfCommandsIsSavedWithoutWaitingForTheNextBeat) {
     primary.running = false;
     Seat& restarted = add({valve});
     run_for(1s);
-    EXPECT_THAT(restarted.controller.status(valve).budget_left, testing::AllOf(testing::Le(11), testing::Ge(9)));
+    EXPECT_THAT(restarted.controller.status(valve).budget_left, testing::AllOf(testing::Le(11), testing::Ge(11 - 4)));
 }
 
 TEST_F(Valve, CommandsAreUrgentOnceTheBudgetLeftCannotWaitForBundledReceipts) {
     const auto urgent_after = [&](int misses) {
-        repeat(80 * misses + 40, 100ms, [&](int i) {
-            valve_alive = i % 80 != 79;
+        repeat(110 * misses + 40, 100ms, [&](int i) {
+            valve_alive = i % 110 != 109;
             command(primary);
         });
         return gateways[0].commands.back().handling.urgent;

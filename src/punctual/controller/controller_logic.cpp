@@ -35,9 +35,11 @@ Controller::Logic::Logic(Instant now, const ControllerConfig& config, const Dire
 }
 
 void Controller::Logic::advance(Instant now) {
+    around.thawing = now - around.now > control::notice;
     around.now = std::max(around.now, now);
     if (next_gateway_review_ <= around.now) review_gateways();
     flows.review_due();
+    around.thawing = false;
     if (next_beat_ <= around.now) beat();
 }
 
@@ -162,6 +164,13 @@ void Controller::Logic::beat() {
         around.notices.emplace_back(std::move(change));
     }
     review_gateways();
+    const auto answering = std::ranges::count_if(around.gateways.all(),
+                                                 [&](const GatewayLink& link) { return link.answering(around.now); });
+    if (answering > std::exchange(answering_, answering)) {
+        // A gateway has come. There are new paths, and it may have missed checkpoints, or bring another controller.
+        flows.pardon_all();
+        flows.save_all();
+    }
     history.poll(around.now);
     if (proposed_) around.gateways.send(around.gateways.choose(around.now, 1), *proposed_);
     if (around.observer()) return;
@@ -187,16 +196,22 @@ bool Controller::Logic::send_claims() {
 }
 
 void Controller::Logic::send_checkpoints() {
-    if (!around.keeper || around.unsaved.empty()) return;
+    // A valve's account is its writer's own, whoever is in charge.
+    std::vector<FlowId>& valves = around.unsaved[number(Direction::down)];
+    std::vector<FlowId>& sensors = around.unsaved[number(Direction::up)];
+    if (valves.empty() && (!around.keeper || sensors.empty())) return;
     const std::vector<LinkId> links = around.gateways.choose(around.now, copies);
     if (links.empty()) return;
     wire::Checkpoints message;
-    const auto end =
-        around.unsaved.begin() + static_cast<std::ptrdiff_t>(std::min(around.unsaved.size(), checkpoints_per_beat));
-    for (auto id = around.unsaved.begin(); id != end; ++id) {
-        if (auto checkpoint = flows.take_checkpoint(*id)) message.checkpoints.push_back(std::move(*checkpoint));
-    }
-    around.unsaved.erase(around.unsaved.begin(), end);
+    const auto take_from = [&](std::vector<FlowId>& unsaved) {
+        auto id = unsaved.begin();
+        for (; id != unsaved.end() && message.checkpoints.size() < checkpoints_per_beat; ++id) {
+            if (auto checkpoint = flows.take_checkpoint(*id)) message.checkpoints.push_back(std::move(*checkpoint));
+        }
+        unsaved.erase(unsaved.begin(), id);
+    };
+    take_from(valves);
+    if (around.keeper) take_from(sensors);
     if (!message.checkpoints.empty()) around.gateways.send(links, message);
 }
 

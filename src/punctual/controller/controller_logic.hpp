@@ -50,6 +50,7 @@ private:
     void withhold(const control::DueReading& due);
 
     Instant next_beat_;
+    std::ptrdiff_t answering_ = 0;  ///< Gateways, at the last beat.
     Instant next_gateway_review_ = never;
     std::optional<wire::DirectoryUpdate> proposed_;
     bool telling_ = false;

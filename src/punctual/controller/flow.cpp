@@ -12,14 +12,8 @@ constexpr Duration decision_after_start = 45s;
 constexpr Duration decision_after_opening = 9s;
 // A flow that was shed reports only every 6 s.
 constexpr Duration shed_silence = 15s;
-// A flow that was admitted on older news than this would be marked again at once.
-constexpr Duration fresh_news = 1200ms;
 // At this pace, a flow's own messages show a bad path about as soon as the router can.
 constexpr Duration telling_pace = 300ms;
-// A pace counts once this many more messages have kept it than not.
-constexpr int pace_votes = 3;
-// What the mesh takes to adapt to an alarm.
-constexpr Duration settling = 5s;
 
 }  // namespace
 
@@ -33,7 +27,8 @@ Flow::Flow(Surroundings& around, const FlowSpec& spec) : around_(around) {
 void Flow::open() {
     if (open_) return;
     open_ = true;
-    heard_ = long_ago;
+    lease_.forget();
+    trial_.clear();
     admission_.open(std::max(around_.started + decision_after_start, around_.now + decision_after_opening));
     if (admission_.state() != FlowState::closed) return;
     admission_.enter(around_.now, FlowState::pending, Cause::none);
@@ -43,10 +38,12 @@ void Flow::open() {
 void Flow::close() {
     if (!open_) return;
     open_ = false;
-    if (admission_.admitted() && !forced_ && (overdue() || rate_.overpromised_by(at_risk()))) {
+    if (admission_.admitted() && !forced_ &&
+        (overdue() || ledger_.overdrawn_since() || ledger_.beyond_chance(at_risk()))) {
         // Closing must not hide an outage that has begun, or misses that no later mark could leave aside.
         admission_.enter(around_.now, FlowState::degraded, Cause::missing);
-        on_judged();
+        on_marked();
+        announce();
     }
     admission_.close(around_.now);
     silence_.clear();
@@ -68,9 +65,8 @@ void Flow::change(const FlowSpec& wanted) {
 std::string Flow::obstacle(const FlowSpec& wanted) const {
     if (!admission_.admitted() || (wanted.deadline >= spec_.deadline && wanted.q <= spec_.q)) return {};
     const int budget = miss_budget(wanted.q);
-    if (budget - window_.misses() < reserve(budget)) {
-        return fmt::format("q = {:g} allows {} misses in a window, and {} are in it", wanted.q, budget,
-                           window_.misses());
+    if (budget - spent() < reserve(budget)) {
+        return fmt::format("q = {:g} allows {} misses in a window, and {} are in it", wanted.q, budget, spent());
     }
     if (delays_.shows(spec_.deadline, wanted.q, wanted.deadline)) return {};
     return fmt::format("its delays do not show that {:g}% of its messages take under {:g} ms", 100 * wanted.q,
@@ -79,12 +75,14 @@ std::string Flow::obstacle(const FlowSpec& wanted) const {
 
 void Flow::adopt(const FlowSpec& spec) {
     if (spec.deadline != spec_.deadline) delays_ = {};
-    if (spec.deadline != spec_.deadline || spec.q != spec_.q) rate_.reset(spec.q);
+    if (spec.deadline != spec_.deadline || spec.q != spec_.q) {
+        test_ = MissTest(spec.q);
+        ledger_.reset(spec.q);
+    }
     spec_ = spec;
     spec_.min_period = std::clamp(spec.min_period, 1us, std::max(spec.period, 1us));
     spec_.period = std::max(spec.period, spec_.min_period);
     budget_ = miss_budget(spec.q);
-    rate_.join(around_.classes.of(spec_, alarmed_));
 }
 
 Instant Flow::review() {
@@ -92,130 +90,150 @@ Instant Flow::review() {
     settle(lookout);
     if (open_ && !follow_other(lookout)) judge(lookout);
     // A successor must answer for the promises that are open, and for no others.
-    if (saved_unaccounted_ > 0 && std::min(unaccounted(), budget_) != saved_unaccounted_) save();
+    if (saved_.if_cut_off > 0) {
+        const Unsaved open = unsaved();
+        if (std::min(open.if_cut_off, budget_) != saved_.if_cut_off ||
+            std::min(open.if_stopped, budget_) > saved_.if_stopped)
+            save();
+    }
     if (wanted_) change(FlowSpec(*wanted_));
     return lookout.next();
 }
 
 void Flow::judge(Lookout& lookout) {
-    const auto changed = [&] {
-        return admission_.judge(lookout, find_trouble(lookout),
-                                {.gateway_lost = around_.gateways.lost_one(around_.now),
-                                 .misses_ageing = budget_left() < reserve(budget_)});
-    };
+    // A controller that did not run could tell its application nothing, but the lease ran out all the same.
+    const Instant lapsed = around_.thawing ? lease_.end() : around_.now;
     if (forced_) {
         silence_.clear();
-        if (admission_.admitted() || !changed()) return;
+        if (admission_.admitted() || !admission_.judge(lookout, find_trouble(lookout), lapsed)) return;
         admission_.enter(around_.now, FlowState::admitted, Cause::none);
         announce();
         return;
     }
     // The rules differ between states, so a change needs another look.
-    while (changed()) on_judged();
-}
-
-void Flow::on_judged() {
-    if (admission_.admitted()) {
-        on_admitted();
-    } else {
-        constexpr Duration doubt_in_times = 100ms;
-        if (rate_.too_high() && admission_.cause() == Cause::missing && !around_.gateways.lost_one(around_.now))
-            admission_.marked_for_rate();
-        rate_.marked(around_.now - notice - spec_.deadline + doubt_in_times);
-        silence_.clear();
+    for (bool was = admission_.admitted(); admission_.judge(lookout, find_trouble(lookout), lapsed); announce()) {
+        if (std::exchange(was, admission_.admitted())) {
+            on_marked();
+        } else if (was) {
+            marked_ = false;
+            test_.restart();
+            ledger_.admitted(trial_.earned());
+            on_admitted();
+        }
     }
-    announce();
 }
 
 Cause Flow::find_trouble(Lookout& lookout) {
-    if (around_.gateway_trouble != Cause::none) return around_.gateway_trouble;
-    const Cause own = own_trouble(lookout);
-    if (own == Cause::none || !admission_.admitted()) return own;
+    const bool own = around_.gateway_trouble == Cause::none;
+    const Cause trouble = own ? own_trouble(lookout) : around_.gateway_trouble;
+    if (!admission_.admitted()) return run_trial(lookout, trouble);
+    if (!own || trouble == Cause::none) return trouble;
     // A flow may feel the gateways' trouble before their lease ends. It is not the flow's fault.
     const Cause doubt = around_.gateways.doubt(around_.now);
-    return doubt != Cause::none ? doubt : own;
+    return doubt != Cause::none ? doubt : trouble;
 }
 
 Cause Flow::own_trouble(Lookout& lookout) {
     if (const Cause first = first_trouble(); first != Cause::none) return first;
-    if (heard_ == long_ago) return Cause::never_heard;
-    if (lookout.passed(lease_end()))
-        return path_.shed() && !lookout.passed(heard_ + shed_silence) ? Cause::shed : Cause::device_silent;
+    if (!lease_.ever_heard()) return Cause::never_heard;
+    if (lookout.passed(lease_.end() - around_.config.lateness))
+        return path_.shed() && !lookout.passed(lease_.heard() + shed_silence) ? Cause::shed : Cause::device_silent;
     const bool admitted = admission_.admitted();
-    if (const Cause verdict = path_.trouble(lookout, spec_.direction, admitted);
-        verdict != Cause::none && !refutes(verdict))
-        return verdict;
-    if (budget_left() < (admitted ? 1 : reserve(budget_))) return Cause::budget_spent;
-    if (const Cause unseen = unseen_trouble(lookout); unseen != Cause::none) return unseen;
-    if (!admitted && around_.now - heard_ > fresh_news) return Cause::on_trial;
-    if (rate_.too_high() || silence_.must_mark(lookout, spec_.deadline - around_.config.lateness))
-        return Cause::missing;
-    return Cause::none;
+    const Cause verdict = path_.trouble(lookout, spec_.direction, admitted);
+    if (verdict != Cause::none && !refutes(verdict)) return verdict;
+    if (budget_left() < (admitted ? 1 : reserve(budget_)) || may_overdraw(lookout)) return Cause::budget_spent;
+    return admitted && misses_too_often(lookout) ? Cause::missing : Cause::none;
 }
 
 bool Flow::refutes(Cause verdict) const {
     if (!is_forecast(verdict) || overdue()) return false;
-    if (!admission_.admitted()) return static_cast<double>(admission_.streak()) * (1 - spec_.q) >= 1;
-    return !rate_.suspect() &&
-           (pace_ <= telling_pace || path_.has_cried_wolf() || path_.unfit_since() < admission_.admitted_from());
+    if (!admission_.admitted()) return path_.refuted();
+    return !test_.suspect() && (path_.refuted() || pace_.last() <= telling_pace);
 }
 
-Instant Flow::lease_end() const { return heard_ + notice - drift_over(notice) - around_.config.lateness; }
+bool Flow::misses_too_often(Lookout& lookout) {
+    if (test_.failed() || presumed_lost(lookout, test_.misses_to_fail())) return true;
+    // The messages that follow may yet pay for a miss, so the mark waits for as long as it would leave that miss aside.
+    const std::optional<Instant> overdrawn = ledger_.overdrawn_since();
+    if (overdrawn && lookout.passed(*overdrawn + notice - drift_over(notice) - around_.config.lateness)) return true;
+    if (const std::int64_t misses = doubted(lookout); misses > 0 && !ledger_.covers(misses)) return true;
+    return silence_.must_mark(lookout, spec_.deadline - around_.config.lateness);
+}
+
+Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
+    // While old misses age, the path can prove itself.
+    if (trouble == Cause::none || (trouble == Cause::budget_spent && budget_left() < reserve(budget_))) {
+        trial_.run(around_.now);
+    } else {
+        trial_.interrupt(around_.now, ledger_);
+    }
+    if (trouble != Cause::none) return trouble;
+    if (!trial_.passed(lookout, ledger_)) return trial_.failing() ? Cause::missing : Cause::on_trial;
+    // Misses are counted only when news comes, so a lull in them may just be a lull in news.
+    return lease_.fresh(around_.now) && up_to_date() ? Cause::none : Cause::on_trial;
+}
+
+bool Flow::on_trial() const {
+    return open_ && !admission_.admitted() && trial_.running() && budget_left() >= reserve(budget_);
+}
+
+void Flow::on_marked() {
+    const Cause cause = admission_.cause();
+    const bool plant_wide =
+        cause == Cause::no_gateway || cause == Cause::no_replica || cause == Cause::other_controller;
+    const Ledger::Mark own = test_.failed() ? Ledger::Mark::failed_test : Ledger::Mark::trouble;
+    const Duration aside = notice + spec_.deadline;
+    ledger_.marked(around_.now, around_.now - aside + drift_over(aside), plant_wide ? Ledger::Mark::nothing : own);
+    marked_ = true;
+    trial_.clear();
+    silence_.clear();
+}
 
 void Flow::heard(Instant at) {
-    heard_ = std::max(heard_, std::min(at, around_.now));
-    around_.roster.heard(spec_.device, heard_);
+    lease_.renew(std::min(at, around_.now));
+    around_.roster.heard(spec_.device, lease_.heard());
+}
+
+void Flow::follow_pace(Instant sent, std::int64_t messages) {
+    if (pace_.follow(sent, messages)) save();
 }
 
 void Flow::count_on_time(Instant sent, Duration delay) {
-    admission_.on_time(spec_.q);
     path_.on_time(spec_.q);
     add_to_window(1, 0);
     delays_.add(around_.now, spec_, delay);
-    if (admission_.promised(sent)) rate_.on_time();
+    if (admission_.promised(sent)) ledger_.on_time(around_.now);
+    if (admission_.admitted()) {
+        test_.on_time();
+    } else {
+        trial_.on_time(spec_.q, ledger_);
+    }
 }
 
 void Flow::count_missed(const MissRun& run) {
-    admission_.missed(std::min(around_.now, run.last_sent), run.at_least);
+    const std::int64_t promised = run.promised_at_most;
     path_.missed(run.at_least);
-    const Circumstances circumstances{window_.misses(), pace_, hurried() && run.sent_after < hurried_at_ + settling};
-    add_to_window(run.at_least, run.promised_at_most);
+    add_to_window(run.at_least, promised);
+    if (!admission_.admitted()) trial_.missed(spec_.q, std::min(around_.now, run.last_sent), run.at_least, ledger_);
+    if (promised == 0 || forced_) return;
     // Misses that come to light after a mark were sent shortly before it.
-    if (run.promised_at_most == 0 || !admission_.admitted() || forced_) return;
-    rate_.missed(std::max(run.sent_after, admission_.admitted_from()), run.promised_at_most, circumstances);
+    if (marked_) return ledger_.missed_before_mark(promised);
+    test_.missed(promised);
+    ledger_.missed(std::max(run.sent_after, admission_.admitted_from()), promised);
     delays_.add(around_.now, spec_, std::nullopt);
+}
+
+void Flow::refund(std::int64_t position, std::int64_t misses) {
+    window_.refund(position, misses);
+    ledger_.refund(misses);
+    save();
 }
 
 void Flow::add_to_window(std::int64_t messages, std::int64_t misses) {
     const int before = window_.misses();
     window_.add(messages, misses);
-    if (others_.window.misses() > 0 && checkpoint_serial() >= others_.from) others_.window.add(messages, 0);
+    unsaved_misses_ += misses;
     if (misses > 0 || window_.misses() != before) save();
-}
-
-void Flow::follow_pace(Instant sent, std::int64_t messages) {
-    const bool was_hurried = hurried();
-    pace_ = (sent - std::exchange(last_sent_, sent)) / messages;
-    const bool fast = pace_ < spec_.period * 3 / 4;
-    const auto votes = static_cast<int>(std::min<std::int64_t>(messages, pace_votes));
-    hurry_ = std::clamp(hurry_ + (fast ? votes : -votes), 1 - pace_votes, pace_votes);
-    if (hurried() == was_hurried) return;
-    hurried_at_ = sent;
-    save();
-    if (!std::exchange(alarmed_, true)) rate_.join(around_.classes.of(spec_, true));
-}
-
-void Flow::told_of_gap(Instant at, Duration gap) {
-    // One telling may be lost.
-    const Instant until = at + 2 * std::max(gap, short_gap_repeat) + short_gap_repeat / 2;
-    const bool again = heard_ < told_.stands_until;
-    told_ = {again ? std::min(gap, told_.gap) : gap, std::max(until, told_.stands_until), again};
-}
-
-Duration Flow::proven_pace() const { return may_burst(spec_) && !told_.again ? spec_.min_period : fastest_pace(); }
-
-Duration Flow::fastest_pace() const {
-    return heard_ < told_.stands_until ? std::clamp(told_.gap, 1us, spec_.min_period) : spec_.min_period;
 }
 
 std::optional<Duration> Flow::bound() const {
@@ -272,48 +290,36 @@ void Flow::announce() {
 }
 
 void Flow::save() {
-    if (around_.observer() || admission_.admitted_from() == long_ago || std::exchange(unsaved_, true)) return;
-    around_.unsaved.push_back(spec_.id);
+    const bool has_record = admission_.has_promised() || spent_by_others() > 0;
+    if (around_.observer() || !has_record || std::exchange(to_be_saved_, true)) return;
+    around_.unsaved.at(number(spec_.direction)).push_back(spec_.id);
 }
 
 std::optional<wire::Checkpoint> Flow::take_checkpoint() {
-    unsaved_ = false;
-    const std::optional<Serial> serial = checkpoint_serial();
+    to_be_saved_ = false;
+    const Unsaved open = unsaved();
+    SavedBudget saving{.own = {.writer = around_.config.instance,
+                               .stamp = stamp_ + 1,
+                               .miss_ages = window_.ages(),
+                               .if_cut_off = static_cast<std::uint16_t>(std::min(open.if_cut_off, budget_)),
+                               .if_stopped = static_cast<std::uint16_t>(std::min(open.if_stopped, budget_))},
+                       .messages = static_cast<std::uint64_t>(ledger_.tally().messages),
+                       .misses = static_cast<std::uint64_t>(ledger_.tally().misses),
+                       .debt = static_cast<std::uint32_t>(std::ceil(ledger_.debt())),
+                       .trial = ledger_.standing_trial()};
+    const std::optional<Serial> serial = complete(saving);
     if (!serial) return std::nullopt;
-    saved_unaccounted_ = std::min(unaccounted(), budget_);
-    MissWindow worse = window_;
-    worse.merge(others_.window);
-    // A standby saves only in a primary's place, which may have died with promises open.
-    const int left_open = around_.config.role == ControllerRole::primary ? 0 : others_.unaccounted;
-    const SavedBudget saved{.writer = around_.config.instance,
-                            .miss_ages = worse.ages(),
-                            .unaccounted = static_cast<std::uint16_t>(saved_unaccounted_),
-                            .left_open = static_cast<std::uint16_t>(left_open),
-                            .messages = static_cast<std::uint64_t>(rate_.tally().messages),
-                            .misses = static_cast<std::uint64_t>(rate_.tally().misses)};
-    return wire::Checkpoint{spec_.id, *serial, encoded(saved)};
+    ++stamp_;
+    saved_ = {saving.own.if_cut_off, saving.own.if_stopped};
+    unsaved_misses_ = 0;
+    return wire::Checkpoint{spec_.id, *serial, encoded(saving)};
 }
 
-MissWindow Flow::window_now(const SavedBudget& saved, Serial saved_at) const {
-    return {saved.miss_ages, sent_between(saved_at, checkpoint_serial())};
-}
-
-void Flow::keep_for_other(const SavedBudget& saved, Serial saved_at) {
-    others_ = {window_now(saved, saved_at), std::max(saved.unaccounted, saved.left_open), saved_at};
-}
-
-void Flow::restore(const SavedBudget& saved, Serial saved_at, Since since) {
-    const MissWindow own = std::exchange(window_, window_now(saved, saved_at));
-    rate_.restore({static_cast<std::int64_t>(saved.messages), static_cast<std::int64_t>(saved.misses)});
-    admission_.inherit(around_.started);
-    // An observer promises nothing, and shows the budget as it was written.
-    if (around_.observer()) return;
-    // The other may have started with no record at all, or taken over before it heard of this one's last misses.
-    if (since == Since::watched || admission_.admitted_from() != long_ago) window_.merge(own);
-    // What nobody can account for has missed.
-    if (since != Since::watched)
-        window_.add(0, std::max<int>(saved.left_open, since == Since::unknown ? saved.unaccounted : 0));
-    others_.unaccounted = since == Since::unknown ? 0 : saved.unaccounted;
+void Flow::inherit_ledger(const SavedBudget& saved) {
+    ledger_.restore({static_cast<std::int64_t>(saved.messages), static_cast<std::int64_t>(saved.misses)}, saved.debt,
+                    saved.trial);
+    // That controller may have marked it just before this one started.
+    admission_.hold_mark(around_.started);
 }
 
 }  // namespace punctual::control

@@ -1,17 +1,23 @@
 #pragma once
 
+#include "punctual/controller/delivery/pace.hpp"
 #include "punctual/controller/explain/delay_estimate.hpp"
 #include "punctual/controller/promise/admission.hpp"
+#include "punctual/controller/promise/lease.hpp"
+#include "punctual/controller/promise/ledger.hpp"
+#include "punctual/controller/promise/miss_test.hpp"
 #include "punctual/controller/promise/miss_window.hpp"
 #include "punctual/controller/promise/path_news.hpp"
 #include "punctual/controller/promise/silence_watch.hpp"
+#include "punctual/controller/promise/trial.hpp"
 #include "punctual/controller/standby/saved_budget.hpp"
 #include "punctual/controller/surroundings.hpp"
 
 namespace punctual::control {
 
-/// The status rules, which are the same for readings and commands and for every router. A subclass finds out which
-/// messages were on time, and how many more might be missing unseen.
+/// Decides a flow's status from its lease and three rules: the budget, the test and the ledger (docs/promises.md).
+/// They are the same for readings and commands and for every router. A subclass finds out which messages were on time,
+/// and how many more might be missing unseen.
 class Flow {
 public:
     Flow(Surroundings& around, const FlowSpec& spec);
@@ -27,22 +33,28 @@ public:
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
     /// Why the last change that this controller proposed was left out.
     void set_change_refused(std::string why) { change_refused_ = std::move(why); }
+    /// The plant has changed, so the flow's relapses are not held against it.
+    void pardon() { ledger_.pardon(); }
 
     virtual void on_arrival(Address gateway, const Arrival& arrival) = 0;
     virtual void on_proof(const Proof& proof) = 0;
     virtual void on_checkpoint(const wire::Checkpoint& checkpoint) = 0;
     /// The device is another transmitter now, whose serials start afresh.
-    virtual void on_replaced() {}
+    virtual void on_replaced() { lease_.forget(); }
     /// Call it after every event. It acts on all that is due, and returns when to call it again.
     Instant review();
 
     [[nodiscard]] virtual FlowStatus status() const;
     [[nodiscard]] const FlowSpec& spec() const { return spec_; }
     [[nodiscard]] bool is_open() const { return open_; }
+    /// Whether only its trial stands between the flow and admission. It can't pass unless its messages are carried.
+    [[nodiscard]] bool on_trial() const;
     /// Asks for a checkpoint to be written, if there is anything to keep.
     void save();
-    /// Nothing if the budget is another controller's to keep.
+    /// Nothing if there is nothing to keep.
     std::optional<wire::Checkpoint> take_checkpoint();
+    /// Whether more may have missed than a successor would charge, so that a checkpoint can't wait for the next beat.
+    [[nodiscard]] bool outran_checkpoint() const { return at_risk() + unsaved_misses_ > saved_.if_stopped; }
 
 protected:
     /// Messages in a row that missed.
@@ -54,11 +66,10 @@ protected:
         Instant last_sent = sent_after;
     };
 
-    /// What is known of the messages that followed a checkpoint.
-    enum class Since : std::uint8_t {
-        unknown,
-        writer_ran,  ///< Its writer was still running when this controller began to see them.
-        watched,     ///< This controller has seen them all.
+    /// The most promised misses that could go unrecorded after a checkpoint, as in `Account`.
+    struct Unsaved {
+        int if_cut_off = 0;
+        int if_stopped = 0;
     };
 
     /// Settles the messages whose time is up.
@@ -68,101 +79,89 @@ protected:
     virtual void on_admitted() {}
     /// Trouble that comes before all other, but for that of the gateways.
     virtual Cause first_trouble() { return Cause::none; }
-    /// Whether the misses that can't be seen yet could overdraw the budget, or show an outage.
-    virtual Cause unseen_trouble(Lookout& lookout) = 0;
-    /// Whether the last few messages seem to be missing.
-    [[nodiscard]] virtual bool overdue() const = 0;
+
     /// How many promised messages may have missed, beyond those that are counted.
     [[nodiscard]] virtual int at_risk() const = 0;
+    /// Whether what can't be seen yet could overdraw the budget.
+    virtual bool may_overdraw(Lookout& lookout) const = 0;
     /// The budget that an outage needs, without which the flow is not admitted.
     [[nodiscard]] virtual int reserve(int budget) const = 0;
-    /// Where the budget stands, if it is this controller's to keep.
-    [[nodiscard]] virtual std::optional<Serial> checkpoint_serial() const = 0;
-    /// The most promised misses that could go unrecorded if this controller died before its next checkpoint.
-    [[nodiscard]] virtual int unaccounted() const = 0;
+    /// Whether the last few messages seem to be missing.
+    [[nodiscard]] virtual bool overdue() const = 0;
+    /// Whether so many messages in a row, not yet counted, are as good as lost.
+    virtual bool presumed_lost(Lookout& lookout, std::int64_t messages) const = 0;
+    /// How many promised messages are long overdue, but for a long deadline that keeps them from being counted.
+    virtual std::int64_t doubted(Lookout& lookout) const = 0;
+    /// Whether all that was promised is counted, and no miss is waiting to be.
+    [[nodiscard]] virtual bool up_to_date() const = 0;
+
+    /// What other controllers have spent, besides the misses in this one's window.
+    [[nodiscard]] virtual int spent_by_others() const { return 0; }
+    [[nodiscard]] virtual Unsaved unsaved() const = 0;
+    /// Adds what it keeps for other controllers, and returns where the budget stands. Nothing if that is not known.
+    virtual std::optional<Serial> complete(SavedBudget& saving) = 0;
     [[nodiscard]] virtual std::string_view rival() const { return {}; }
 
     void heard(Instant at);
-    /// The last of this many further messages was sent at about `sent`. Call it before counting them, so that an
-    /// alarm's misses go to the class of flows in alarm.
+    /// The last of this many further messages was sent at about `sent`.
     void follow_pace(Instant sent, std::int64_t messages);
-    /// Messages were only this far apart.
-    void told_of_gap(Instant at, Duration gap);
-    /// Its last pace, within what it has declared.
-    [[nodiscard]] Duration pace() const { return std::clamp(pace_, spec_.min_period, spec_.period); }
-    /// When the `nth` message from now on should be sent, at the flow's last pace.
-    [[nodiscard]] Instant expected(std::int64_t nth) const { return last_sent_ + nth * pace(); }
     void count_on_time(Instant sent, Duration delay);
     void count_missed(const MissRun& run);
-    /// Another controller has sent this many messages in this one's place.
-    void age_misses(std::int64_t messages) { window_.add(messages, 0); }
-    /// Takes on a budget that was saved at the serial `saved_at`.
-    void restore(const SavedBudget& saved, Serial saved_at, Since since);
-    /// Another controller has promised at other times, and may return. So its misses stay in what this one saves.
-    void keep_for_other(const SavedBudget& saved, Serial saved_at);
+    /// This many of the misses that were counted at `position` in the window never happened.
+    void refund(std::int64_t position, std::int64_t misses);
+    /// Takes on the ledger of a controller that had the flow before.
+    void inherit_ledger(const SavedBudget& saved);
     void announce();
 
     [[nodiscard]] std::optional<Duration> bound() const;
-    [[nodiscard]] int saved_unaccounted() const { return saved_unaccounted_; }
     [[nodiscard]] int budget() const { return budget_; }
-    [[nodiscard]] int budget_left() const { return budget_ - window_.misses(); }
-    /// Whether it has been sending faster than its `period` lately.
-    [[nodiscard]] bool hurried() const { return hurry_ > 0; }
-    [[nodiscard]] Duration declared_pace() const { return hurried() ? spec_.min_period : spec_.period; }
-    /// The closest that its messages may follow each other: `min_period`, unless it is known to break that.
-    [[nodiscard]] Duration fastest_pace() const;
-    /// The same for what is past. One short gap may be only an alarm's beginning or end, and says nothing of earlier
-    /// ones.
-    [[nodiscard]] Duration proven_pace() const;
-    [[nodiscard]] bool alive() const { return around_.now < lease_end(); }
+    [[nodiscard]] int budget_left() const { return budget_ - spent(); }
+    [[nodiscard]] std::uint64_t stamp() const { return stamp_; }
 
     [[nodiscard]] Surroundings& around() const { return around_; }
     [[nodiscard]] Admission& admission() { return admission_; }
     [[nodiscard]] const Admission& admission() const { return admission_; }
+    [[nodiscard]] const Lease& lease() const { return lease_; }
+    [[nodiscard]] MissWindow& window() { return window_; }
+    [[nodiscard]] Pace& pace() { return pace_; }
+    [[nodiscard]] const Pace& pace() const { return pace_; }
     [[nodiscard]] PathNews& path() { return path_; }
     [[nodiscard]] SilenceWatch& silence() { return silence_; }
 
 private:
+    void judge(Lookout& lookout);
     Cause find_trouble(Lookout& lookout);
     Cause own_trouble(Lookout& lookout);
     /// A router's bound is a forecast. Messages on time outweigh it if they are frequent, or have done so for long.
     [[nodiscard]] bool refutes(Cause verdict) const;
-    void judge(Lookout& lookout);
-    void on_judged();
-    void adopt(const FlowSpec& spec);
+    bool misses_too_often(Lookout& lookout);
+    /// What keeps a flow that is not promised from being admitted, given its other trouble.
+    Cause run_trial(Lookout& lookout, Cause trouble);
+    void on_marked();
 
-    [[nodiscard]] MissWindow window_now(const SavedBudget& saved, Serial saved_at) const;
+    void adopt(const FlowSpec& spec);
     void add_to_window(std::int64_t messages, std::int64_t misses);
-    [[nodiscard]] Instant lease_end() const;
+    [[nodiscard]] int spent() const { return window_.misses() + spent_by_others(); }
 
     Surroundings& around_;
     FlowSpec spec_;
     int budget_ = 0;
     bool open_ = false;
     bool forced_ = false;
-    bool unsaved_ = false;
-    int saved_unaccounted_ = 0;
-    bool alarmed_ = false;  ///< It has ever been hurried.
-    int hurry_ = 0;
-    Instant hurried_at_ = long_ago;
-    Instant last_sent_ = long_ago;
-    Duration pace_ = Duration::max();
-    struct {
-        Duration gap{};
-        Instant stands_until = long_ago;  ///< By the time of the latest news.
-        bool again = false;
-    } told_;
-    Instant heard_ = long_ago;
+    bool marked_ = false;  ///< Its last promise ended in a mark, which leaves aside the misses that are found later.
     Admission admission_;
+    Lease lease_;
     MissWindow window_;
-    struct {
-        MissWindow window;
-        int unaccounted = 0;
-        Serial from = 0;  ///< Only later messages age its misses.
-    } others_;
-    MissRate rate_;
+    MissTest test_;
+    Ledger ledger_;
+    Trial trial_;
+    Pace pace_{spec_};
     SilenceWatch silence_;
     PathNews path_;
+    bool to_be_saved_ = false;
+    std::int64_t unsaved_misses_ = 0;
+    Unsaved saved_;
+    std::uint64_t stamp_ = 0;
     std::optional<FlowSpec> wanted_;
     std::string change_waiting_;
     std::string change_refused_;

@@ -24,7 +24,8 @@ void FlowTable::set_directory(const Directory& directory) {
             valves_.push_back(valve);
         }
     }
-    review_all();
+    // A repeater may have been added, or load taken off.
+    pardon_all();
 }
 
 void FlowTable::list(const FlowSpec& spec) {
@@ -101,6 +102,13 @@ void FlowTable::save_all() {
     for (Slot& slot : slots_) {
         if (slot.flow) slot.flow->save();
     }
+}
+
+void FlowTable::pardon_all() {
+    for (Slot& slot : slots_) {
+        if (slot.flow) slot.flow->pardon();
+    }
+    review_all();
 }
 
 }  // namespace punctual::control

@@ -27,6 +27,7 @@ public:
     void review_due();
     void review_all();
     void save_all();
+    void pardon_all();
     std::optional<wire::Checkpoint> take_checkpoint(FlowId flow) {
         return slots_[number(flow)].flow->take_checkpoint();
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <variant>
 #include <vector>
 
@@ -7,7 +8,7 @@
 #include "punctual/controller/explain/gateway_watch.hpp"
 #include "punctual/controller/explain/roster.hpp"
 #include "punctual/controller/history/note_writer.hpp"
-#include "punctual/controller/miss_rate.hpp"
+#include "punctual/controller/standby/stops.hpp"
 
 namespace punctual::control {
 
@@ -37,6 +38,8 @@ struct Surroundings {
     Instant started;
     /// The time of day less the clock's reading.
     Duration day_offset{};
+    /// While it catches up with a time in which it did not run, and every lease ran out.
+    bool thawing = false;
     /// The same for every flow, so it is worked out once.
     Cause gateway_trouble = Cause::no_gateway;
     /// It writes the checkpoints and the history of status: a primary, or a standby in charge of a valve.
@@ -48,11 +51,11 @@ struct Surroundings {
     } other;
     Roster roster;
     GatewayWatch gateway_states;
-    ClassTallies classes;
+    Stops stops;
     NoteWriter notes;
     std::vector<Notice> notices;
-    /// The flows whose checkpoints are out of date, once each.
-    std::vector<FlowId> unsaved;
+    /// The flows whose checkpoints are out of date, once each, by direction.
+    std::array<std::vector<FlowId>, 2> unsaved;
 
     /// Only the keeper writes to the history, but this controller may be about to become it.
     void note(wire::HistoryRow row) { keeper ? notes.add(std::move(row)) : notes.set_aside(std::move(row)); }

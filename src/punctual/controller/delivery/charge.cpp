@@ -64,8 +64,8 @@ void Charge::release() {
     if (next_) released_at_ = std::exchange(next_, std::nullopt);
 }
 
-std::int64_t Charge::used_in_term(Serial serial) {
-    return static_cast<std::int64_t>(serial % (Serial{1} << count_bits));
+std::int64_t Charge::sent_since(Serial serial) const {
+    return term_of(serial) == term_of(highest_) && serial < highest_ ? static_cast<std::int64_t>(highest_ - serial) : 0;
 }
 
 Serial Charge::use_serial() {

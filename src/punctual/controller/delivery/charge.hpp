@@ -34,8 +34,8 @@ public:
     [[nodiscard]] std::optional<Serial> next_serial() const { return next_; }
     /// Only while it is held.
     Serial use_serial();
-    /// How many commands of its own term came before a serial.
-    static std::int64_t used_in_term(Serial serial);
+    /// How many commands are known to have followed a serial in its term.
+    [[nodiscard]] std::int64_t sent_since(Serial serial) const;
 
 private:
     std::uint64_t instance_;

@@ -10,9 +10,15 @@ constexpr std::size_t max_waiting = 256;
 // So few are not worth a checkpoint.
 constexpr std::size_t briefly_waiting = 4;
 constexpr Duration slow_reading = 500ms;
-// A cell that has not found another gateway by then needs a second or two more, which costs a fast flow the budget that
-// it needs to return.
-constexpr Duration quick_failover = 350ms;
+// A reading that another has overtaken is waited for until it is this old, or twice as old as any lately took to come.
+// Waiting out a long deadline would hold up every reading behind every loss.
+constexpr Duration least_patience = 1s;
+constexpr double slowest_fades_by = 0.99;
+// A checkpoint allows for this much silence before its writer stops, and is written again if there is more.
+constexpr Duration usual_silence = 400ms;
+constexpr std::size_t most_estimates = 8;
+// A cell that has not found another gateway by then needs a second or two more.
+constexpr Duration quick_failover = 250ms;
 constexpr Serial remembered_serials = 64;
 // A reading's uncertainty is for two dozen hops that each round by the most that they can. On average they round by
 // half.
@@ -29,6 +35,7 @@ void ReadingFlow::on_arrival(Address gateway, const Arrival& arrival) {
     if (!wanted(arrival.sent_after)) return;
     heard(arrival.sent_after);
     path().on_message(arrival.sent_after, arrival.fits);
+    slowest_ = std::max(scaled(slowest_, slowest_fades_by), around().now - arrival.sent_after);
     const std::optional<Address> last_gateway = std::exchange(gateway_, gateway);
     if (arrival.sent_after < not_before_) {
         // A controller before this one may have handed it over.
@@ -57,6 +64,10 @@ bool ReadingFlow::is_lost(Address gateway) const {
     return link == nullptr || !link->prompt(around().now);
 }
 
+Duration ReadingFlow::patience() const {
+    return std::min(longest_wait(spec()), std::max(least_patience, 2 * slowest_));
+}
+
 void ReadingFlow::wait_for_earlier(const Arrival& arrival) {
     const auto place = std::partition_point(
         waiting_.begin(), waiting_.end(), [&](const Waiting& other) { return other.arrival.serial < arrival.serial; });
@@ -66,8 +77,7 @@ void ReadingFlow::wait_for_earlier(const Arrival& arrival) {
     }
     // Waiting is of use until the deadline of the reading before, and safe until shortly before this one's own.
     const Duration margin = 2 * around().config.lateness + drift_over(spec().deadline);
-    const Instant until =
-        arrival.sent_after + longest_wait(spec()) - std::max(spec().min_period - arrival.uncertainty, margin);
+    const Instant until = arrival.sent_after + patience() - std::max(fastest_pace() - arrival.uncertainty, margin);
     const auto added = waiting_.insert(place, {arrival, until});
     for (auto earlier = waiting_.begin(); earlier != added; ++earlier) earlier->until = std::min(earlier->until, until);
     if (const auto later = std::next(added); later != waiting_.end()) added->until = std::min(until, later->until);
@@ -77,6 +87,7 @@ void ReadingFlow::on_proof(const Proof& proof) {
     if (!wanted(proof.sent_after)) return;
     heard(proof.sent_after);
     if (proof.short_gap) told_of_gap(proof.sent_after, *proof.short_gap);
+    if (proof.steady_from) on_steady({*proof.steady_from, proof.next_serial});
     path().on_sign_of_life(proof.sent_after);
     if (proof.path) {
         path().on_report(proof.sent_after, *proof.path);
@@ -96,30 +107,40 @@ void ReadingFlow::on_proof(const Proof& proof) {
 }
 
 void ReadingFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
-    std::optional<SavedBudget> saved = saved_in(checkpoint);
-    if (!saved || saved->writer == around().config.instance || checkpoint.next_serial < saved_at_) return;
-    saved_at_ = checkpoint.next_serial;
-    if (admission().admitted_from() != long_ago) return keep_for_other(*saved, saved_at_);
-    const bool watched = watching_ && watching_->from <= saved_at_;
-    restore(*saved, saved_at_, watched ? Since::watched : Since::unknown);
-    inherited_ = watched ? std::nullopt : std::move(saved);
-}
-
-void ReadingFlow::review_inheritance() {
-    if (!inherited_ || !watching_) return;
-    const bool writer_ran = around().other.instance == inherited_->writer && around().other.heard > watching_->since;
-    const bool has_promised = admission().admitted_from() != long_ago;
-    if (writer_ran && !has_promised) restore(*inherited_, saved_at_, Since::writer_ran);
-    if (writer_ran || has_promised) inherited_.reset();
+    const std::optional<SavedBudget> saved = saved_in(checkpoint);
+    if (!saved || saved->own.writer == around().config.instance) return;
+    if (succession_.on_checkpoint(*saved, checkpoint.next_serial) && !admission().has_promised())
+        inherit_ledger(*saved);
 }
 
 void ReadingFlow::on_replaced() {
+    // The old transmitter's key is void, so the promise ends here, and all that it has not delivered is lost.
     if (next_) skip_to((*next_ / serial_block + 2) * serial_block, {around().now, around().now});
+    Flow::on_replaced();
     not_before_ = around().now;
     next_.reset();
     waiting_.clear();
     first_offered_.reset();
     last_offered_.reset();
+    estimates_.clear();
+    steady_.reset();
+}
+
+void ReadingFlow::on_steady(Steady steady) {
+    steady_ = steady;
+    for (Estimate& estimate : estimates_) {
+        const std::int64_t too_many = estimate.charged - most_lost_in(estimate);
+        if (too_many > 0) refund(estimate.position, too_many);
+        estimate.charged -= too_many;
+    }
+}
+
+std::int64_t ReadingFlow::most_lost_in(const Estimate& estimate) const {
+    const Serial life = estimate.until / serial_block;
+    if (!steady_ || steady_->from > estimate.from || steady_->life / serial_block < life) return estimate.charged;
+    // Each life's first reading may come at once, and the serials of the last life say how many it had.
+    const auto besides = static_cast<std::int64_t>(life - estimate.from / serial_block + estimate.until % serial_block);
+    return std::min(estimate.charged, estimate.promised_for / scaled(spec().period, untold_gap) + besides);
 }
 
 FlowStatus ReadingFlow::status() const {
@@ -129,7 +150,6 @@ FlowStatus ReadingFlow::status() const {
 }
 
 void ReadingFlow::settle(Lookout& lookout) {
-    review_inheritance();
     for (;;) {
         const Waiting* first = waiting_.empty() ? nullptr : waiting_.data();
         if (first != nullptr && (first->arrival.serial == next_ || ends_waiting(lookout))) {
@@ -142,6 +162,10 @@ void ReadingFlow::settle(Lookout& lookout) {
             }
             first_offered_ = std::exchange(last_offered_, std::nullopt);
         } else {
+            if (!admission().has_promised()) succession_.inherit(window());
+            // By then, its checkpoint allows for too little.
+            if (admission().admitted() && pace().declared() < usual_silence)
+                lookout.passed(settled_until_ + usual_silence);
             // Only a promised miss can make a mark due.
             const Instant promised_from = admission().admitted() ? admission().admitted_from() : around().now;
             silence().account_until(std::max(settled_until_, promised_from));
@@ -204,6 +228,7 @@ void ReadingFlow::on_withheld(const DueReading& due) {
 void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     if (!next_ || serial <= *next_) return;
     const Duration span = std::max(witness.latest - settled_until_, 0us);
+    const Duration proven_pace = pace().proven(lease().heard());
     const bool restarted = serial / serial_block != (*next_ - 1) / serial_block;
     // The most that were lost in a time that ends by the witness. An alarm's first may follow the one before at once,
     // and so may a new life's.
@@ -218,18 +243,21 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     if (restarted) {
         // The device may have restarted, and then nobody knows what it sent last: charge its fastest rate.
         at_least = std::min(at_most, static_cast<std::int64_t>(serial % serial_block));
-        at_most = std::max(at_least, std::min(at_most, most_lost(settled_until_, never, proven_pace())));
+        at_most = std::max(at_least, std::min(at_most, most_lost(settled_until_, never, proven_pace)));
     }
     // A sensor that sends faster than it may is charged for what it really sent.
-    const Duration closest = std::clamp(span / (at_least + 1), 1us, proven_pace());
+    const Duration closest = std::clamp(span / (at_least + 1), 1us, proven_pace);
     // Its own word of that was lost with them.
     if (at_least > 2 && span / (at_least - 2) < spec().min_period) told_of_gap(witness.earliest, closest);
     const Instant from = std::max(settled_until_, admission().admitted_from());
     const Instant until = std::min(witness.latest, admission().admitted_until());
-    const std::int64_t promised = until < from ? 0 : std::min(at_most, most_lost(from, until, closest));
+    Estimate charge{*next_, serial, until - from,
+                    until < from ? 0 : std::min(at_most, most_lost(from, until, closest))};
+    if (restarted) charge.charged = most_lost_in(charge);
+    const std::int64_t promised = charge.charged;
 
     const auto estimate = [&](std::int64_t nth) {
-        return std::max(settled_until_, std::min(expected(nth), witness.earliest));
+        return std::max(settled_until_, std::min(pace().expected(nth), witness.earliest));
     };
     const Instant last = estimate(at_most);
     if (at_least > 0) follow_pace(estimate(at_least), at_least);
@@ -237,6 +265,11 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     const std::int64_t after_mark =
         settled_until_ >= admission().admitted_from() ? std::max<std::int64_t>(0, at_least - promised) : 0;
     count_missed({settled_until_, at_least - after_mark, promised, last});
+    if (restarted && promised > 0) {
+        if (estimates_.size() == most_estimates) estimates_.erase(estimates_.begin());
+        charge.position = window().position();
+        estimates_.push_back(charge);
+    }
     if (after_mark > 0) count_missed({settled_until_, after_mark, 0, last});
     if (admission().admitted()) silence().add_lost(std::min(promised, window_messages), {from, until});
 }
@@ -246,10 +279,7 @@ void ReadingFlow::advance(Serial next, Instant sent_after) {
     handed_over_ = step < remembered_serials ? handed_over_ << step : 0;
     next_ = next;
     settled_until_ = std::max(settled_until_, sent_after);
-    if (watching_) return;
-    watching_ = {next, around().now};
-    // Only now is it known how far the inherited misses have aged.
-    if (inherited_) restore(*inherited_, saved_at_, Since::unknown);
+    succession_.on_settled(next);
 }
 
 Instant ReadingFlow::budget_lasts_until() const {
@@ -274,24 +304,36 @@ Instant ReadingFlow::budget_lasts_until() const {
     return until;
 }
 
-Cause ReadingFlow::unseen_trouble(Lookout& lookout) {
-    // The last promise must be settled before the next begins.
-    if (!admission().admitted() && settled_until_ <= admission().admitted_until()) return Cause::on_trial;
-    // Only a flow that a whole lease of silence would cost a quarter of its budget.
-    if (admission().admitted() && gateway_ && pace() * budget() <= 4 * notice &&
-        lookout.passed(expected(3) + std::max(spec().deadline, quick_failover)) && is_lost(*gateway_))
-        return Cause::missing;
-    const bool overdrawn = lookout.passed(budget_lasts_until() - around().config.lateness);
-    // Misses are counted only when the next news comes, so a lull in them may just be a lull in news.
-    if (!overdrawn)
-        return !admission().admitted() && overdue() && around().now > settled_until_ + spec().deadline ? Cause::on_trial
-                                                                                                       : Cause::none;
-    // After an outage, the first proof takes D to settle.
-    const bool after_outage = first_offered_ && first_offered_->came > settled_until_ + notice;
-    return !admission().admitted() && after_outage ? Cause::on_trial : Cause::budget_spent;
+bool ReadingFlow::may_overdraw(Lookout& lookout) const {
+    // A trial asks whether news comes often enough for the budget. It can't tell until the outage before it is settled.
+    const bool unsettled = settled_until_ <= admission().admitted_until() ||
+                           (first_offered_ && first_offered_->came > settled_until_ + notice);
+    return (admission().admitted() || !unsettled) && lookout.passed(budget_lasts_until() - around().config.lateness);
 }
 
-bool ReadingFlow::overdue() const { return around().now > expected(3) + std::min(spec().deadline, slow_reading); }
+bool ReadingFlow::overdue() const {
+    return around().now > pace().expected(3) + std::min(spec().deadline, slow_reading);
+}
+
+// Readings that don't come may never have been sent, as when an alarm ends. But not if their gateway is lost too.
+bool ReadingFlow::presumed_lost(Lookout& lookout, std::int64_t messages) const {
+    return gateway_ && lookout.passed(pace().expected(messages) + std::max(patience(), quick_failover)) &&
+           is_lost(*gateway_);
+}
+
+std::int64_t ReadingFlow::doubted(Lookout& lookout) const {
+    if (!next_ || !first_offered_ || first_offered_->next_serial <= *next_ ||
+        !lookout.passed(first_offered_->came + patience()))
+        return 0;
+    const Serial offered = first_offered_->next_serial;
+    const auto come = std::ranges::count_if(waiting_, [&](const Waiting& one) { return one.arrival.serial < offered; });
+    return std::min<std::int64_t>(static_cast<std::int64_t>(std::min(offered - *next_, serial_block)) - come,
+                                  at_risk());
+}
+
+bool ReadingFlow::up_to_date() const {
+    return settled_until_ > admission().admitted_until() && (!overdue() || around().now <= settled_until_ + patience());
+}
 
 int ReadingFlow::at_risk() const {
     return static_cast<int>(
@@ -304,14 +346,22 @@ int ReadingFlow::reserve(int budget) const {
         std::max<std::int64_t>(2, std::min<std::int64_t>(notice / spec().min_period + 2, budget * 3 / 4)));
 }
 
-int ReadingFlow::unaccounted() const {
-    if (!admission().admitted() && settled_until_ > admission().admitted_until()) return 0;
-    const std::int64_t unseen = notice / declared_pace() + 1;
+Flow::Unsaved ReadingFlow::unsaved() const {
+    if (!admission().admitted() && settled_until_ > admission().admitted_until()) return {};
     const std::int64_t waiting = waiting_.size() > briefly_waiting ? std::ssize(waiting_) : 0;
     // A mark ends what can still turn out to have been promised.
     const std::int64_t before_mark =
         admission().admitted() ? window_messages : (admission().admitted_until() - settled_until_) / fastest_pace() + 2;
-    return static_cast<int>(std::min({window_messages, unseen + waiting, before_mark}));
+    const auto lost_in = [&](Duration silence) {
+        return static_cast<int>(std::min({window_messages, silence / pace().declared() + 1 + waiting, before_mark}));
+    };
+    return {lost_in(notice),
+            lost_in(around().now < settled_until_ + usual_silence ? usual_silence + beat_period : notice)};
+}
+
+std::optional<Serial> ReadingFlow::complete(SavedBudget& saving) {
+    succession_.keep_for_other(saving, window());
+    return next_;
 }
 
 }  // namespace punctual::control

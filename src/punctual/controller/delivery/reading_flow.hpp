@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/controller/flow.hpp"
+#include "punctual/controller/standby/succession.hpp"
 
 namespace punctual::control {
 
@@ -30,24 +31,42 @@ private:
         Instant came;
     };
 
-    /// The first `next_`, and when it became known.
-    struct Watching {
+    /// The readings that were lost around a restart, of which nobody has yet said how many there were.
+    struct Estimate {
         Serial from = 0;
-        Instant since;
+        Serial until = 0;
+        Duration promised_for{};
+        std::int64_t charged = 0;
+        std::int64_t position = 0;  ///< In the window.
+    };
+
+    /// The device's word: in its lives before the one with the serial `life`, no reading from `from` on came sooner
+    /// than its `period`.
+    struct Steady {
+        Serial from = 0;
+        Serial life = 0;
     };
 
     enum class Witness : std::uint8_t { reading, other };
 
     void settle(Lookout& lookout) override;
-    Cause unseen_trouble(Lookout& lookout) override;
-    [[nodiscard]] bool overdue() const override;
     [[nodiscard]] int at_risk() const override;
+    bool may_overdraw(Lookout& lookout) const override;
     [[nodiscard]] int reserve(int budget) const override;
-    [[nodiscard]] std::optional<Serial> checkpoint_serial() const override { return next_; }
-    [[nodiscard]] int unaccounted() const override;
+    [[nodiscard]] bool overdue() const override;
+    bool presumed_lost(Lookout& lookout, std::int64_t messages) const override;
+    std::int64_t doubted(Lookout& lookout) const override;
+    [[nodiscard]] bool up_to_date() const override;
+    [[nodiscard]] Unsaved unsaved() const override;
+    std::optional<Serial> complete(SavedBudget& saving) override;
 
-    /// A controller that is still running will account for its own promises.
-    void review_inheritance();
+    void on_steady(Steady steady);
+    /// The estimate's charge, or less if the device's word shows that it was too high.
+    [[nodiscard]] std::int64_t most_lost_in(const Estimate& estimate) const;
+    /// How old a reading may be and still be expected.
+    [[nodiscard]] Duration patience() const;
+    [[nodiscard]] Duration fastest_pace() const { return pace().fastest(lease().heard()); }
+    void told_of_gap(Instant at, Duration gap) { pace().told_of_gap(at, gap, lease().heard()); }
     /// When the budget could be overdrawn, if no more news came.
     [[nodiscard]] Instant budget_lasts_until() const;
     [[nodiscard]] bool wanted(Instant sent_after) const;
@@ -76,9 +95,10 @@ private:
     std::vector<Waiting> waiting_;  ///< By serial.
     std::optional<Offered> first_offered_;
     std::optional<Offered> last_offered_;
-    Serial saved_at_ = 0;                   ///< Of the latest checkpoint from another controller.
-    std::optional<SavedBudget> inherited_;  ///< What that held, while more may be learnt of what followed it.
-    std::optional<Watching> watching_;
+    Duration slowest_{};  ///< The longest that a reading has lately taken to come.
+    std::vector<Estimate> estimates_;
+    std::optional<Steady> steady_;
+    Succession succession_{around()};
 };
 
 }  // namespace punctual::control

@@ -5,10 +5,8 @@ namespace {
 
 // More commands than this without an outcome are not sent.
 constexpr std::size_t max_unsettled = 1024;
-// Waiting out the 2 s of an outage would spend a fast valve's whole budget. So a run of this many commands without a
-// receipt marks it, once the third is overdue: receipts are seldom that slow, and never three running.
-constexpr int outage_run = 8;
 constexpr int least_reserve = 6;
+// Receipts are seldom this slow, and never more than one bundle of them running.
 constexpr Duration slow_receipt = 500ms;
 // A receipt that has waited for the next ones, and then for company on its way, is seldom later than this.
 constexpr Duration bundled_receipt = longest_receipt_hold + 240ms;
@@ -18,12 +16,12 @@ constexpr Duration urgent_budget = bundled_receipt + 100ms;
 constexpr Duration doubtful_receipt = 700ms;
 // A valve that took a command this lately has not had the time to restart, rejoin and forget its serials' block.
 constexpr Duration valve_memory = 1300ms;
-// A checkpoint charges this many commands in flight. With more, it is written again at the next beat, or at once if
-// they pass what it leaves room for.
+// A checkpoint allows for this many commands in flight. With more, it is written again.
 constexpr int usually_in_flight = 2;
-constexpr int commands_before_saving = 2;
-// It also charges a fast valve for this time: a beat, and then two pulses that show that no gateway took the next.
-constexpr Duration unsaved_time = 350ms;
+// A gateway answers a beat within two beats. After this long without an answer, no checkpoint may be getting through.
+constexpr Duration cut_off_after = 3 * beat_period;
+// So a checkpoint also allows for the commands of that time, and for this many at least.
+constexpr int least_while_cut_off = 2;
 constexpr Duration rival_memory = 1s;
 // A primary that starts at about the same time as its standby goes first.
 constexpr Duration standby_courtesy = 2s;
@@ -50,10 +48,9 @@ void ValveFlow::send(CommandId id, const Payload& payload, Instant issued) {
     command.serial = charge_.use_serial();
     follow_pace(issued, 1);
     if (admission().admitted()) silence().add(issued, Fate::missing);
-    if (++unanswered_ == 1) first_unanswered_ = issued;
-    if (unanswered_ == 3) third_unanswered_ = issued;
+    reached_ = charge_.next_serial();
+    accounts_.age();
     Sent& sent = sent_.emplace_back(command);
-    if (at_risk() > usually_in_flight) save();
 
     const Instant expires = issued + spec().deadline - drift_over(spec().deadline);
     const auto route = review_route();
@@ -70,9 +67,8 @@ void ValveFlow::send(CommandId id, const Payload& payload, Instant issued) {
         end(sent, CommandOutcome::not_sent, "its deadline had passed");
     } else {
         // A valve on trial needs the service that it would get if admitted, or it could never prove itself under load.
-        const bool on_trial = alive() && route->path.verdict == Verdict::fits && budget_left() >= reserve(budget());
-        const bool served = admission().admitted() || on_trial;
-        const bool urgent = served && pace() * (budget_left() - 1) < urgent_budget;
+        const bool served = admission().admitted() || on_trial();
+        const bool urgent = served && pace().last() * (budget_left() - 1) < urgent_budget;
         around().gateways.send(route->gateway->link, wire::Command{spec().id,
                                                                    sent.serial,
                                                                    payload,
@@ -103,9 +99,6 @@ void ValveFlow::on_arrival(Address /*gateway*/, const Arrival& receipt) {
     if (receipt.serial < last_confirmed_) return;
     last_confirmed_ = receipt.serial;
     last_confirmed_issued_ = found->issued;
-    unanswered_ = static_cast<int>(sent_.end() - found) - 1;
-    if (unanswered_ >= 1) first_unanswered_ = found[1].issued;
-    if (unanswered_ >= 3) third_unanswered_ = found[3].issued;
 }
 
 void ValveFlow::on_proof(const Proof& proof) {
@@ -118,8 +111,30 @@ void ValveFlow::on_proof(const Proof& proof) {
 
 void ValveFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
     charge_.on_record(around().now, checkpoint.next_serial);
-    if (checkpoint.state.empty()) return;  // A gateway's own note of the serials in use.
-    if (!inherited_ || checkpoint.next_serial >= inherited_->next_serial) inherited_ = checkpoint;
+    // A gateway's own note of the serials in use has no state.
+    const std::optional<SavedBudget> saved = saved_in(checkpoint);
+    if (!saved || saved->own.writer == around().config.instance) return;
+    bool news = accounts_.merge(saved->own);
+    for (const Account& account : saved->others) {
+        if (account.writer != around().config.instance) news = accounts_.merge(account) || news;
+    }
+    // Gateways keep only the checkpoint of the controller in charge, so that one has to hold every account.
+    if (news && charge_.held()) save();
+    if (charge_.held() ||
+        checkpoint.next_serial < std::max(reached_, predecessor_ ? std::optional(predecessor_->first) : std::nullopt))
+        return;
+    predecessor_ = {checkpoint.next_serial, *saved};
+    const auto copy = std::ranges::find(saved->others, around().config.instance, &Account::writer);
+    on_own_account(copy != saved->others.end() ? *copy : Account{});
+}
+
+void ValveFlow::on_own_account(const Account& copy) {
+    if (copy.stamp == stamp()) {
+        const std::int64_t later = std::max<std::int64_t>(copy.later, aged_since_saving_);
+        window().add(later - std::exchange(aged_since_saving_, later), 0);
+    } else if (window().misses() > 0 || copy.if_cut_off > 0) {
+        save();
+    }
 }
 
 void ValveFlow::on_claim(const std::string& controller, const wire::Claim& claim) {
@@ -163,8 +178,6 @@ void ValveFlow::settle(Lookout& lookout) {
             count_missed({first.issued, 1, first.promised ? 1 : 0});
         }
     }
-    // An application that has stopped sending must not be left waiting for a receipt to clear the run.
-    if (sent_.empty() && !admission().admitted()) unanswered_ = 0;
     silence().account_until(around().now);
     review_charge(lookout);
     review_route();
@@ -176,8 +189,6 @@ void ValveFlow::on_admitted() {
         if (sent.issued < around().now - drift_over(0us) || std::exchange(sent.promised, true)) continue;
         silence().add(sent.issued, Fate::missing);
     }
-    // The others cost no budget, so they are no reason for a mark.
-    unanswered_ = std::min(unanswered_, at_risk());
 }
 
 void ValveFlow::review_charge(Lookout& lookout) {
@@ -190,11 +201,7 @@ void ValveFlow::review_charge(Lookout& lookout) {
             around().config.role == ControllerRole::primary || lookout.passed(around().started + standby_courtesy);
         if (insisting_ ? listening != never && lookout.passed(listening + shortest_listening)
                        : may && charge_.vacant(lookout, listening)) {
-            charge_.take();
-            insisting_ = false;
-            if (inherited_ && inherited_->next_serial > last_confirmed_) inherit(*inherited_);
-            inherited_.reset();
-            save();
+            take_charge();
         }
     }
     if (std::exchange(told_in_charge_, charge_.held()) != charge_.held()) {
@@ -202,11 +209,25 @@ void ValveFlow::review_charge(Lookout& lookout) {
     }
 }
 
-void ValveFlow::inherit(const wire::Checkpoint& checkpoint) {
-    const std::optional<SavedBudget> saved = saved_in(checkpoint);
-    if (!saved || saved->writer == around().config.instance) return;
-    age_misses(Charge::used_in_term(checkpoint.next_serial));
-    restore(*saved, checkpoint.next_serial, Since::unknown);
+void ValveFlow::take_charge() {
+    if (predecessor_) {
+        const auto& [serial, saved] = *predecessor_;
+        accounts_.age_by_writer(saved.own.writer, charge_.sent_since(serial));
+        window().add(charge_.sent_since(serial), 0);
+        const auto working = [&](const GatewayLink& link) { return link.working(around().now); };
+        if (std::ranges::count_if(around().gateways.all(), working) < around().roster.gateways()) {
+            const std::int64_t while_waiting = (longest_wait(spec()) + slow_receipt) / spec().min_period + 1;
+            const std::int64_t outage = std::min(MissTest(spec().q).misses_to_fail() + while_waiting,
+                                                 (notice + spec().deadline) / spec().min_period + 1);
+            accounts_.charge_at_least(saved.own.writer, static_cast<int>(std::min<std::int64_t>(outage, budget())));
+        }
+        inherit_ledger(saved);
+        predecessor_.reset();
+    }
+    charge_.take();
+    insisting_ = false;
+    reached_ = charge_.next_serial();
+    save();
 }
 
 std::optional<RoutesDown::Choice> ValveFlow::review_route() {
@@ -231,35 +252,66 @@ bool ValveFlow::follow_other(Lookout& lookout) {
     return true;
 }
 
-Cause ValveFlow::unseen_trouble(Lookout& lookout) {
-    if (unanswered_ >= outage_run && lookout.passed(third_unanswered_ + longest_wait(spec()) + slow_receipt))
-        return Cause::missing;
-    if (!admission().admitted()) {
-        // It would be marked for these.
-        if (unanswered_ >= budget_left()) return Cause::budget_spent;
-        // The oldest command without an outcome may be a miss that has yet to be counted.
-        const Duration patience = spec().deadline + std::max(spec().period, bundled_receipt);
-        const bool unsure = at_risk() > 0 || (!sent_.empty() && around().now > sent_.front().issued + patience);
-        return unsure ? Cause::on_trial : Cause::none;
+bool ValveFlow::may_overdraw(Lookout& lookout) const {
+    // There must be room for the next command, which is promised before it gets here. A trial asks the same of its own.
+    if (!admission().admitted()) return unanswered(budget_left()) != nullptr;
+    if (at_risk() >= budget_left()) return true;
+    // Nor may more be at risk than a successor would know of.
+    if (at_risk() < usually_in_flight + least_while_cut_off) return false;
+    Instant answered = long_ago;
+    for (const GatewayLink& link : around().gateways.all()) {
+        if (link.ready) answered = std::max(answered, link.clock.answered().value_or(long_ago));
     }
-    // No checkpoint can be saved, so a successor would not know of any more.
-    if (at_risk() >= usually_in_flight + commands_before_saving && around().gateways.doubt(around().now) != Cause::none)
-        return Cause::missing;
-    // There must be room for the next command, which is promised before it gets here.
-    return at_risk() >= budget_left() ? Cause::budget_spent : Cause::none;
+    return lookout.passed(answered + cut_off_after);
+}
+
+const ValveFlow::Sent* ValveFlow::unanswered(std::int64_t nth) const {
+    const auto first =
+        std::ranges::partition_point(sent_, [&](const Sent& sent) { return sent.serial <= last_confirmed_; });
+    return nth <= sent_.end() - first ? &first[nth - 1] : nullptr;
 }
 
 bool ValveFlow::overdue() const {
-    return unanswered_ >= 3 && around().now > third_unanswered_ + std::min(spec().deadline, slow_receipt) &&
-           around().now > first_unanswered_ + bundled_receipt;
+    const Sent* third = unanswered(3);
+    return third != nullptr && around().now > third->issued + std::min(spec().deadline, slow_receipt) &&
+           around().now > unanswered(1)->issued + bundled_receipt;
+}
+
+bool ValveFlow::presumed_lost(Lookout& lookout, std::int64_t messages) const {
+    // Those of the trial cost no budget, so they are no reason for a mark.
+    const auto first = std::ranges::partition_point(sent_, [&](const Sent& sent) {
+        return sent.serial <= last_confirmed_ || sent.issued < admission().admitted_from();
+    });
+    return messages <= sent_.end() - first &&
+           lookout.passed(first[messages - 1].issued + longest_wait(spec()) + slow_receipt);
+}
+
+std::int64_t ValveFlow::doubted(Lookout& lookout) const {
+    if (spec().deadline + receipt_wait <= notice) return 0;
+    return std::ranges::count_if(sent_, [&](const Sent& sent) {
+        return sent.promised && sent.outcome != CommandOutcome::confirmed && lookout.passed(sent.issued + notice);
+    });
+}
+
+bool ValveFlow::up_to_date() const {
+    // The oldest command without an outcome may be a miss that has yet to be counted.
+    const Duration patience = spec().deadline + std::max(spec().period, bundled_receipt);
+    return at_risk() == 0 && (sent_.empty() || around().now <= sent_.front().issued + patience);
 }
 
 int ValveFlow::reserve(int budget) const { return std::clamp(budget, 2, least_reserve); }
 
-int ValveFlow::unaccounted() const {
-    if (!admission().admitted()) return at_risk();
-    const auto unsaved = static_cast<int>(unsaved_time / declared_pace() + 1);
-    return std::max(at_risk(), usually_in_flight) + std::max(commands_before_saving, unsaved);
+Flow::Unsaved ValveFlow::unsaved() const {
+    if (!admission().admitted()) return {at_risk(), at_risk()};
+    const int in_flight = std::max(at_risk(), usually_in_flight);
+    const auto while_cut_off = static_cast<int>(cut_off_after / pace().declared() + 1);
+    return {in_flight + std::max(least_while_cut_off, while_cut_off), in_flight};
+}
+
+std::optional<Serial> ValveFlow::complete(SavedBudget& saving) {
+    saving.others = accounts_.all();
+    aged_since_saving_ = 0;
+    return reached_;
 }
 
 std::string_view ValveFlow::rival() const {

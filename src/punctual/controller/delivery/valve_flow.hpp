@@ -5,6 +5,7 @@
 #include "punctual/controller/delivery/charge.hpp"
 #include "punctual/controller/delivery/routes_down.hpp"
 #include "punctual/controller/flow.hpp"
+#include "punctual/controller/standby/accounts.hpp"
 
 namespace punctual::control {
 
@@ -23,8 +24,6 @@ public:
     void on_route(Address gateway, const wire::RouteDown& route) { routes_.on_route(around().now, gateway, route); }
     void on_claim(const std::string& controller, const wire::Claim& claim);
 
-    /// Whether more is at risk than a successor would charge, so that a checkpoint can't wait for the next beat.
-    [[nodiscard]] bool outran_checkpoint() const { return at_risk() > saved_unaccounted(); }
     /// Nothing unless this controller is in charge.
     [[nodiscard]] std::optional<wire::Claim> claim() const;
     [[nodiscard]] FlowStatus status() const override;
@@ -44,16 +43,24 @@ private:
     bool follow_other(Lookout& lookout) override;
     void on_admitted() override;
     Cause first_trouble() override { return charge_.held() ? Cause::none : Cause::other_controller; }
-    Cause unseen_trouble(Lookout& lookout) override;
-    [[nodiscard]] bool overdue() const override;
     [[nodiscard]] int at_risk() const override;
+    bool may_overdraw(Lookout& lookout) const override;
     [[nodiscard]] int reserve(int budget) const override;
-    [[nodiscard]] std::optional<Serial> checkpoint_serial() const override { return charge_.next_serial(); }
-    [[nodiscard]] int unaccounted() const override;
+    [[nodiscard]] bool overdue() const override;
+    bool presumed_lost(Lookout& lookout, std::int64_t messages) const override;
+    std::int64_t doubted(Lookout& lookout) const override;
+    [[nodiscard]] bool up_to_date() const override;
+    [[nodiscard]] int spent_by_others() const override { return accounts_.misses(around().stops); }
+    [[nodiscard]] Unsaved unsaved() const override;
+    std::optional<Serial> complete(SavedBudget& saving) override;
     [[nodiscard]] std::string_view rival() const override;
 
     void review_charge(Lookout& lookout);
-    void inherit(const wire::Checkpoint& checkpoint);
+    void take_charge();
+    /// Another controller has passed this one's own account on.
+    void on_own_account(const Account& copy);
+    /// The `nth` command since the last confirmed one, of those that are not yet counted. Null if there are fewer.
+    [[nodiscard]] const Sent* unanswered(std::int64_t nth) const;
     std::optional<RoutesDown::Choice> review_route();
     void end(Sent& command, CommandOutcome outcome, std::string_view why);
     void report(const Sent& command, CommandOutcome outcome, std::string_view why);
@@ -66,13 +73,13 @@ private:
     RoutesDown routes_;
     std::uint8_t hops_up_ = UINT8_MAX;  ///< That its receipts take.
     std::deque<Sent> sent_;             ///< From the oldest that has not ended, by serial.
-    /// The commands sent since the last confirmed one, and when the first and third of them were issued.
     Serial last_confirmed_ = 0;
     Instant last_confirmed_issued_ = long_ago;
-    int unanswered_ = 0;
-    Instant first_unanswered_;
-    Instant third_unanswered_;
-    std::optional<wire::Checkpoint> inherited_;
+    std::optional<Serial> reached_;  ///< This controller's next serial, when it was last in charge.
+    Accounts accounts_;
+    std::int64_t aged_since_saving_ = 0;  ///< By the commands of other controllers.
+    /// The checkpoint of the last other controller to have been in charge, until this one is.
+    std::optional<std::pair<Serial, SavedBudget>> predecessor_;
     std::string rival_name_;
     wire::Claim rival_claim_;
     Instant rival_heard_ = long_ago;

@@ -6,6 +6,7 @@ namespace punctual::control {
 
 void Roster::set_directory(const Directory& directory) {
     for (const DeviceEntry& device : directory.devices) entry(device.address).listed = device;
+    gateways_ = std::ranges::count(directory.devices, Role::gateway, &DeviceEntry::role);
 }
 
 std::string Roster::name(Address device) const {

@@ -19,6 +19,7 @@ public:
         if (number(device) < entries_.size()) __builtin_prefetch(&entries_[number(device)]);
     }
 
+    [[nodiscard]] std::ptrdiff_t gateways() const { return gateways_; }
     [[nodiscard]] std::string name(Address device) const;
     [[nodiscard]] std::uint32_t hardware(Address device) const;
     [[nodiscard]] std::optional<Address> via(Address device) const {
@@ -39,6 +40,7 @@ private:
     [[nodiscard]] const Entry* find(Address device) const;
 
     std::vector<Entry> entries_;  ///< By address.
+    std::ptrdiff_t gateways_ = 0;
 };
 
 }  // namespace punctual::control

@@ -24,6 +24,11 @@ void MissWindow::add(std::int64_t messages, std::int64_t misses) {
         positions_.erase(positions_.begin(), positions_.end() - window_messages);
 }
 
+void MissWindow::refund(std::int64_t position, std::int64_t misses) {
+    const auto there = std::ranges::equal_range(positions_, position);
+    positions_.erase(there.begin(), there.begin() + std::min<std::int64_t>(misses, std::ssize(there)));
+}
+
 std::vector<std::uint16_t> MissWindow::ages() const {
     std::vector<std::uint16_t> ages;
     ages.reserve(positions_.size());
@@ -37,7 +42,8 @@ void MissWindow::merge(const MissWindow& other) {
     if (more.size() < fewer.size()) more.swap(fewer);
     std::transform(fewer.rbegin(), fewer.rend(), more.rbegin(), more.rbegin(),
                    [](std::uint16_t a, std::uint16_t b) { return std::min(a, b); });
-    *this = MissWindow(more, 0);
+    positions_.clear();
+    for (const std::uint16_t age : more) positions_.push_back(position_ - age);
 }
 
 }  // namespace punctual::control

@@ -16,6 +16,10 @@ public:
     /// The misses count as the last of them, so none is forgotten too soon.
     void add(std::int64_t messages, std::int64_t misses);
     [[nodiscard]] int misses() const { return static_cast<int>(positions_.size()); }
+    /// Names the misses that were added last, for `refund`.
+    [[nodiscard]] std::int64_t position() const { return position_; }
+    /// This many of the misses that were added at `position` never happened.
+    void refund(std::int64_t position, std::int64_t misses);
 
     /// How many messages have followed each miss, oldest first.
     [[nodiscard]] std::vector<std::uint16_t> ages() const;

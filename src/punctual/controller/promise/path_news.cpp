@@ -8,10 +8,9 @@ constexpr Duration valve_grace = 1s;
 // A sensor has already waited for its verdict to last.
 constexpr Duration sensor_grace = 550ms;
 constexpr Duration verdict_life = 2500ms;
-// A message on time in spite of a forecast earns 1 - q, and the forecast is refuted at 1.
-constexpr double credit_per_miss = 0.4;
+// Messages under a forecast earn and cost as they do in the ledger. At 1 they have refuted it, and they keep enough
+// more to pay for one miss.
 constexpr double most_credit = 2;
-constexpr double bound_wavers = 1.25;
 
 }  // namespace
 
@@ -61,27 +60,17 @@ void PathNews::on_sign_of_life(Instant at) {
 }
 
 void PathNews::on_time(double q) {
-    if (!is_forecast(cause_) || !report_ || !report_->bound) return;
-    // Once the record counts, a bound that has leapt must not be covered by the first message that it lets through.
-    if (credit_ < 1) refuted_bound_ = std::max(credit_ > 0 ? refuted_bound_ : 0us, *report_->bound);
-    credit_ = std::min(credit_ + 1 - q, most_credit);
+    if (is_forecast(cause_)) credit_ = std::min(credit_ + 1 - q, most_credit);
 }
 
-void PathNews::missed(std::int64_t count) {
-    credit_ = std::max(0.0, credit_ - credit_per_miss * static_cast<double>(count));
-}
-
-bool PathNews::has_cried_wolf() const {
-    return credit_ >= 1 && report_ && report_->bound <= scaled(refuted_bound_, bound_wavers);
-}
+void PathNews::missed(std::int64_t count) { credit_ = std::max(0.0, credit_ - static_cast<double>(count)); }
 
 Cause PathNews::trouble(Lookout& lookout, Direction direction, bool admitted) const {
-    // These two mean that messages are being thrown away, so waiting would only spend the budget.
-    const bool patient = admitted && cause_ != Cause::none && cause_ != Cause::shed && cause_ != Cause::over_rate;
-    // A sensor keeps this verdict for a second at least, and no record of arrivals can refute it.
-    if (cause_ == Cause::weak_link && direction == Direction::up) return cause_;
+    // The other verdicts are measured, or mean that messages are being thrown away: waiting would only spend the
+    // budget.
+    const bool may_pass = admitted && (is_forecast(cause_) || cause_ == Cause::no_route);
     const Duration grace = direction == Direction::up ? sensor_grace : valve_grace;
-    return patient && !lookout.passed(unfit_since_ + grace) ? Cause::none : cause_;
+    return may_pass && !lookout.passed(unfit_since_ + grace) ? Cause::none : cause_;
 }
 
 }  // namespace punctual::control

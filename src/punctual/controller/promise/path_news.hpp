@@ -28,12 +28,11 @@ public:
     /// Keeps the score of forecasts against the flow's messages.
     void on_time(double q);
     void missed(std::int64_t count);
-    /// Whether forecasts about as gloomy as the present one have been proved wrong, in whatever spells they held.
-    [[nodiscard]] bool has_cried_wolf() const;
+    /// Whether 1 / (1 - q) messages have been on time in spite of forecasts, in whatever spells those held.
+    [[nodiscard]] bool refuted() const { return credit_ >= 1; }
 
     /// An admitted flow is given a moment for the verdict to change back, as it often does when a load begins.
     Cause trouble(Lookout& lookout, Direction direction, bool admitted) const;
-    [[nodiscard]] Instant unfit_since() const { return unfit_since_; }
     [[nodiscard]] bool shed() const { return cause_ == Cause::shed; }
     [[nodiscard]] const std::optional<PathReport>& report() const { return report_; }
 
@@ -44,7 +43,6 @@ private:
     Instant verdict_at_ = long_ago;
     Instant unfit_since_;
     double credit_ = 0;
-    Duration refuted_bound_{};  ///< The highest under which that was earned.
 };
 
 }  // namespace punctual::control

@@ -10,6 +10,8 @@ constexpr Duration shortest_slice = slice - drift_over(slice);
 constexpr Duration longest_slice = slice + drift_over(slice);
 // The promise allows 250 ms.
 constexpr Duration telling = 220ms;
+// So many messages, all lost within 2 s, leave no doubt to allow for.
+constexpr std::size_t total_loss = 5;
 // Two readings running that are a period apart, to within this, came at their flow's pace.
 constexpr Duration in_step = 30ms;
 
@@ -32,10 +34,13 @@ void SilenceWatch::confirm(Instant sent) {
 
 bool SilenceWatch::must_mark(Lookout& lookout, Duration deadline) {
     const Duration allowed = deadline + telling;
+    const Duration due = notice + deadline - drift_over(notice + deadline);
     for (std::size_t first = 0; first < messages_.size();) {
         std::optional<Instant> third;
         if (!messages_[first].on_time()) {
-            if (!lookout.passed(sent(first).earliest + 2s + allowed)) return false;
+            if (!lookout.passed(sent(first).earliest + due)) return false;
+            if (may_begin_total_loss(first)) return true;
+            if (!lookout.passed(sent(first).earliest + notice + allowed)) return false;
             third = last_bad_start(3, first, long_ago);
             if (third && lookout.passed(*third + allowed)) return true;
         }
@@ -46,7 +51,15 @@ bool SilenceWatch::must_mark(Lookout& lookout, Duration deadline) {
         }
     }
     // The first miss may be one that is not yet known.
-    return lookout.passed(accounted_until_ + 2s + allowed);
+    return lookout.passed(accounted_until_ + due);
+}
+
+bool SilenceWatch::may_begin_total_loss(std::size_t first) const {
+    std::size_t end = first;
+    while (end < messages_.size() && !messages_[end].on_time()) ++end;
+    const Instant over = sent(first).earliest + notice - drift_over(notice);
+    if (end < messages_.size()) return end - first >= total_loss && sent(end).latest > over;
+    return end - first >= total_loss || accounted_until_ < over;
 }
 
 Between SilenceWatch::sent(std::size_t index) const {

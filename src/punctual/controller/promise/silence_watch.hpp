@@ -21,7 +21,7 @@ struct Between {
 };
 
 /// Keeps the promise against silent misses: from a promised miss on, if half or more miss in each of three one-second
-/// slices, the flow is marked by D + 250 ms after the third begins.
+/// slices, the flow is marked by D + 250 ms after the third begins. If all miss for 2 s, it is marked D after that.
 ///
 /// Sending times are known only roughly, those of lost readings hardly at all, and the third slice is not over when the
 /// mark is due. So the flow is marked if the mark could be due in any history that fits the news, with every message
@@ -51,6 +51,7 @@ private:
         [[nodiscard]] bool on_time() const { return fate == Fate::on_time; }
     };
 
+    [[nodiscard]] bool may_begin_total_loss(std::size_t first) const;
     /// If this many slices running can be bad, from message `first` on, the earliest start of the last of them.
     [[nodiscard]] std::optional<Instant> last_bad_start(int slices, std::size_t first, Instant not_before) const;
     /// Past the last one that was added, the next may be sent at any time that is not accounted for.

@@ -16,8 +16,11 @@ inline constexpr Duration receipt_wait = 1s;
 /// How long a message is waited for. The mesh gives it 4 s at most, however long its deadline.
 inline Duration longest_wait(const FlowSpec& spec) { return std::min<Duration>(spec.deadline, 5s); }
 
-/// The most that the controller's clock can fall behind a true one over `span`, rounded up.
-constexpr Duration drift_over(Duration span) { return span / 5000 + 2us; }
+/// The worst clock that a plant may have. Allowing for it costs 2 ms of a lease, so no controller needs to be told.
+inline constexpr int worst_clock_ppm = 1000;
+
+/// The most that the controller's clock can differ from a true one over `span`, rounded up.
+constexpr Duration drift_over(Duration span) { return span / (1'000'000 / worst_clock_ppm - 1) + 2us; }
 
 /// Earlier than any clock's reading, and safe to add to.
 inline constexpr Instant long_ago{Duration::min() / 4};

@@ -1,0 +1,39 @@
+#include "punctual/controller/delivery/pace.hpp"
+
+#include <utility>
+
+#include "punctual/core/evidence.hpp"
+
+namespace punctual::control {
+namespace {
+
+// A pace counts once this many more messages have kept it than not.
+constexpr int pace_votes = 3;
+
+}  // namespace
+
+bool Pace::follow(Instant sent, std::int64_t messages) {
+    const Duration before = declared();
+    last_ = (sent - std::exchange(last_sent_, sent)) / messages;
+    const bool fast = last_ < spec_.period * 3 / 4;
+    const auto votes = static_cast<int>(std::min<std::int64_t>(messages, pace_votes));
+    hurry_ = std::clamp(hurry_ + (fast ? votes : -votes), 1 - pace_votes, pace_votes);
+    return declared() != before;
+}
+
+void Pace::told_of_gap(Instant at, Duration gap, Instant heard) {
+    // One telling may be lost.
+    const Instant until = at + 2 * std::max(gap, short_gap_repeat) + short_gap_repeat / 2;
+    const bool again = heard < told_.stands_until;
+    told_ = {again ? std::min(gap, told_.gap) : gap, std::max(until, told_.stands_until), again};
+}
+
+Duration Pace::fastest(Instant heard) const {
+    return heard < told_.stands_until ? std::clamp(told_.gap, 1us, spec_.min_period) : spec_.min_period;
+}
+
+Duration Pace::proven(Instant heard) const {
+    return may_burst(spec_) && !told_.again ? spec_.min_period : fastest(heard);
+}
+
+}  // namespace punctual::control

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "punctual/controller/promise/terms.hpp"
+
+namespace punctual::control {
+
+/// How often a flow is sending, as far as its messages show.
+class Pace {
+public:
+    explicit Pace(const FlowSpec& spec) : spec_(spec) {}
+
+    /// The last of this many further messages was sent at about `sent`. Returns true if `declared` has changed.
+    bool follow(Instant sent, std::int64_t messages);
+    /// Messages were only this far apart. The device was last heard at `heard`.
+    void told_of_gap(Instant at, Duration gap, Instant heard);
+
+    /// Its last pace, within what it has declared.
+    [[nodiscard]] Duration last() const { return std::clamp(last_, spec_.min_period, spec_.period); }
+    /// When the `nth` message from now on should be sent, at that pace.
+    [[nodiscard]] Instant expected(std::int64_t nth) const { return last_sent_ + nth * last(); }
+    /// `min_period` if it has been sending faster than its `period` lately, and otherwise that.
+    [[nodiscard]] Duration declared() const { return hurry_ > 0 ? spec_.min_period : spec_.period; }
+    /// The closest that its messages may follow each other: `min_period`, unless it is known to break that.
+    [[nodiscard]] Duration fastest(Instant heard) const;
+    /// The same for what is past. One short gap may be only an alarm's beginning or end, and says nothing of earlier
+    /// ones.
+    [[nodiscard]] Duration proven(Instant heard) const;
+
+private:
+    const FlowSpec& spec_;
+    int hurry_ = 0;
+    Instant last_sent_ = long_ago;
+    Duration last_ = Duration::max();
+    struct {
+        Duration gap{};
+        Instant stands_until = long_ago;  ///< By the time of the latest news.
+        bool again = false;
+    } told_;
+};
+
+}  // namespace punctual::control

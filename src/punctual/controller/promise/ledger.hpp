@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "punctual/controller/promise/terms.hpp"
+
+namespace punctual::control {
+
+/// Promised messages and their misses, leaving aside the misses that a mark followed within 2 s + D.
+struct Tally {
+    std::int64_t messages = 0;
+    std::int64_t misses = 0;
+};
+
+/// The account of all that a flow was promised. Each promised message earns 1 - q, and each miss among them costs 1.
+///
+/// Its *balance* leaves aside the misses that a mark followed, as `overpromised` does, and a flow is marked in time to
+/// keep that from going below zero. So every flow reaches q by itself, and so does any class that it is put in.
+/// Its *debt* leaves nothing aside. A mark that comes before the last is paid for is a relapse, and doubles the trial.
+class Ledger {
+public:
+    /// Starts again, for a new <D, q>.
+    void reset(double q);
+    /// Takes on what an earlier controller kept, where that says more.
+    void restore(Tally tally, double debt, Duration trial);
+
+    void on_time(Instant now);
+    /// This many promised messages missed, none of them sent before `sent`.
+    void missed(Instant sent, std::int64_t misses);
+    /// The same for misses that come to light after their mark.
+    void missed_before_mark(std::int64_t misses);
+    /// This many misses were charged on an estimate, and never happened.
+    void refund(std::int64_t misses);
+
+    /// When the miss was sent that took the balance below zero, if it is there now.
+    [[nodiscard]] std::optional<Instant> overdrawn_since() const { return overdrawn_since_; }
+    /// Whether the balance can pay for so many more misses.
+    [[nodiscard]] bool covers(std::int64_t misses) const;
+    /// Whether so many more would bring the flow near the limit that `overpromised` sets for it alone.
+    [[nodiscard]] bool beyond_chance(std::int64_t misses) const;
+
+    /// What a mark says of the flow's path.
+    enum class Mark : std::uint8_t { nothing, trouble, failed_test };
+    /// The mark leaves aside the misses sent since `aside_from`.
+    void marked(Instant now, Instant aside_from, Mark mark);
+    /// A trial failed after a calm of this long.
+    void trial_failed(Duration calm);
+    /// What the flow earned in its trial goes towards its debt.
+    void admitted(double earned);
+    /// The plant has changed, so earlier marks say little of the flow's path as it is now.
+    void pardon();
+
+    /// For how long the flow must keep to q before it is admitted.
+    [[nodiscard]] Duration trial() const { return trial_; }
+    /// Or what it must earn meanwhile, which lets a fast flow that is well above q go sooner.
+    [[nodiscard]] double stake() const { return std::max(debt_, least_stake); }
+    [[nodiscard]] Tally tally() const { return tally_; }
+    [[nodiscard]] double debt() const { return debt_; }
+    /// The last trial, if the next mark would be a relapse. Otherwise zero.
+    [[nodiscard]] Duration standing_trial() const { return on_probation_ ? trial_ : 0s; }
+
+private:
+    /// After a mark that is no relapse. With the time to find a new route, it fits the 2 s that a mark lasts.
+    static constexpr Duration short_trial = 1s;
+    /// Before the first admission, while routes settle, and after a failed test: a path that loses a quarter is often
+    /// clean for a second.
+    static constexpr Duration full_trial = 4s;
+    /// A path that loses a quarter earns this much at q = 0.95 once in 10^10 tries.
+    static constexpr double least_stake = 4;
+
+    struct Run {
+        Instant sent;
+        std::int64_t count = 0;
+    };
+
+    double allowed_ = 0;
+    Tally tally_;
+    std::vector<Run> recent_;  ///< The last misses since the last mark.
+    std::optional<Instant> overdrawn_since_;
+    double debt_ = 0;
+    Duration trial_ = full_trial;
+    bool on_probation_ = false;
+    Instant marked_at_ = long_ago;
+};
+
+}  // namespace punctual::control

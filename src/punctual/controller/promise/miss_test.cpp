@@ -1,0 +1,47 @@
+#include "punctual/controller/promise/miss_test.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace punctual::control {
+namespace {
+
+// The loss that the promises say must be found. A flow that allows nearly as much is tested against twice its odds.
+constexpr double worse_rate = 0.25;
+// One lost frame, or bundle of receipts, holds up to about this many messages. The rest of a run is a fade, which says
+// nothing of the path before or after it, and which the lease and the budget deal with.
+constexpr std::int64_t counted_of_run = 4;
+
+double threshold() { return std::log(MissTest::messages_per_false_alarm); }
+
+}  // namespace
+
+MissTest::MissTest(double q) {
+    const double allowed = 1 - q;
+    const double worse = std::max(worse_rate, 2 * allowed / (1 + allowed));
+    miss_weight_ = std::log(worse / allowed);
+    on_time_weight_ = std::log((1 - worse) / q);
+}
+
+void MissTest::on_time() {
+    run_ = 0;
+    score_ = std::max(0.0, score_ + on_time_weight_);
+}
+
+void MissTest::missed(std::int64_t misses) {
+    score_ += miss_weight_ * static_cast<double>(std::clamp<std::int64_t>(counted_of_run - run_, 0, misses));
+    run_ += misses;
+    failed_ = failed_ || score_ >= threshold();
+}
+
+void MissTest::restart() {
+    score_ = 0;
+    run_ = 0;
+    failed_ = false;
+}
+
+std::int64_t MissTest::misses_to_fail() const {
+    return failed_ ? 0 : static_cast<std::int64_t>(std::ceil((threshold() - score_) / miss_weight_));
+}
+
+}  // namespace punctual::control

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+
+namespace punctual::control {
+
+/// Tells that a path has got worse: Page's CUSUM test (Biometrika, 1954) of the miss rate 1 - q against a quarter.
+///
+/// If messages miss independently at 1 - q or less, it fails at most once in `messages_per_false_alarm` on average
+/// (Lorden, Annals of Mathematical Statistics, 1971).
+class MissTest {
+public:
+    static constexpr double messages_per_false_alarm = 2000;
+
+    MissTest() = default;
+    explicit MissTest(double q);
+
+    void on_time();
+    /// This many messages in a row missed.
+    void missed(std::int64_t misses);
+    void restart();
+
+    /// How many more misses, with none on time between, would fail it. None once it has failed.
+    [[nodiscard]] std::int64_t misses_to_fail() const;
+    [[nodiscard]] bool failed() const { return failed_; }
+    /// It holds more than one miss's worth: too little to fail on, unless something else agrees.
+    [[nodiscard]] bool suspect() const { return score_ > miss_weight_; }
+
+private:
+    double miss_weight_ = 1;
+    double on_time_weight_ = 0;
+    double score_ = 0;
+    std::int64_t run_ = 0;
+    bool failed_ = false;
+};
+
+}  // namespace punctual::control
