@@ -52,6 +52,10 @@ Downlinks::Route* Downlinks::edit(FlowId flow) {
 
 Downlinks::Route& Downlinks::add(FlowId flow) {
     if (Route* route = edit(flow)) return *route;
+    // Routes are most of a relay's memory, so their table must not double past its limit.
+    if (routes_.size() == routes_.capacity()) {
+        routes_.reserve(std::max(std::min(2 * routes_.size(), capacity_), routes_.size() + 1));
+    }
     return *routes_.insert(std::ranges::lower_bound(routes_, flow, {}, &Route::flow), {.flow = flow});
 }
 

@@ -1,0 +1,1 @@
+punctual_tests(memory punctual_sim)
