@@ -1,6 +1,6 @@
 # The first version
 
-Commit `e4936cc`, tagged `first-version`, is the first whole Punctual: the radio, the mesh with `mta` (its default) and
+Commit `e4936cc` is the first whole Punctual: the radio, the mesh with `mta` (its default) and
 `etx`, gateways, the controller, and both drivers. Later work is measured against it.
 
 Seed 1, `punctual sim PLANT SCENARIO --router ROUTER --record DIR`, judged by `audit.py`. The product's own report gave the

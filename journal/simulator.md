@@ -73,7 +73,7 @@ unrelated places. Running regions of the site in turn would restore locality, bu
 
 ## Against the first version
 
-Commit f78cb9d against the first version (tag `first-version`), three runs of each in turn, some side by side. Its default router was `mta`,
+Commit f78cb9d against the first version (e4936cc), three runs of each in turn, some side by side. Its default router was `mta`,
 which sends two to three times the frames. "Short" is the generated site's alarm from 12 s, in a run of 20 s.
 
 | run | routers | first version, CPU s | f78cb9d, CPU s | first version, MiB | f78cb9d, MiB |
