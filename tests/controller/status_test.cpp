@@ -177,6 +177,7 @@ TEST_F(Status, ASlowFlowIsMarkedOnAGloomyForecastAndReturnsOnceItsRecordRefutesI
     run_clean(100, 1s);
     const Instant worse = now;
     repeat(100, 1s, [&](int) {
+        prove(pressure, PathReport{.verdict = Verdict::busy_relay});
         const Serial serial = next_serial[pressure]++;
         tell(wire::Evidence{.arrivals = {{pressure, serial, payload_of(serial), now, 0us, false}}});
     });
@@ -304,7 +305,7 @@ TEST_F(Status, AFlowWhoseNewsIsTooSlowForItsBudgetFailsItsTrial) {
     EXPECT_THAT(strict.controller.status(pressure).reason, HasSubstr("too short to be sure of news"));
 }
 
-TEST_F(Status, EachRelapseDoublesTheTrialAndAPromiseThatPaysItsWayEndsThat) {
+TEST_F(Status, EachRelapseLengthensTheTrialAndAPromiseThatPaysItsWayEndsThat) {
     admit(seat, pressure);
     const auto seconds_out = [&] {
         repeat(3, 1s, [&](int) { sample(pressure, std::nullopt); });
@@ -313,7 +314,7 @@ TEST_F(Status, EachRelapseDoublesTheTrialAndAPromiseThatPaysItsWayEndsThat) {
         run_clean(1, 1s);
         return seconds;
     };
-    for (const int trial : {1, 8, 16, 32}) EXPECT_NEAR(seconds_out(), trial + 1, 1);
+    for (const int trial : {1, 8, 16, 48}) EXPECT_NEAR(seconds_out(), trial + 1, 1);
     run_clean(180, 1s);
     EXPECT_LE(seconds_out(), 3);
 }

@@ -50,6 +50,7 @@ Instant Controller::Logic::next_wakeup() const {
 
 void Controller::Logic::on_link_up(LinkId link, Address gateway) {
     around.gateways.add(around.now, link, gateway, {around.config.instance, around.config.name, around.observer()});
+    around.grants.on_link_up(around.gateways, link);
     // It may have come back without its disk.
     flows.save_all();
 }
@@ -177,6 +178,7 @@ void Controller::Logic::beat() {
     around.keeper = send_claims() || around.config.role == ControllerRole::primary;
     if (around.keeper) around.notes.take_over(around.time_of_day(around.now));
     send_checkpoints();
+    around.grants.flush(around.gateways);
     around.notes.flush(around.now, around.gateways);
 }
 

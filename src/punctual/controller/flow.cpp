@@ -22,6 +22,7 @@ Flow::Flow(Surroundings& around, const FlowSpec& spec) : around_(around) {
     forced_ = std::find(forced.begin(), forced.end(), spec.id) != forced.end();
     admission_.enter(around.now, FlowState::pending, Cause::none);
     adopt(spec);
+    grant_.flow = spec.id;
 }
 
 void Flow::open() {
@@ -97,6 +98,7 @@ Instant Flow::review() {
             save();
     }
     if (wanted_) change(FlowSpec(*wanted_));
+    review_grant();
     return lookout.next();
 }
 
@@ -165,16 +167,30 @@ Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
     if (trouble == Cause::none || (trouble == Cause::budget_spent && budget_left() < reserve(budget_))) {
         trial_.run(around_.now);
     } else {
-        trial_.interrupt(around_.now, ledger_);
+        trial_.clear();
     }
+    spare_ = is_spare(lookout, trouble);
     if (trouble != Cause::none) return trouble;
     if (!trial_.passed(lookout, ledger_)) return trial_.failing() ? Cause::missing : Cause::on_trial;
     // Misses are counted only when news comes, so a lull in them may just be a lull in news.
     return lease_.fresh(around_.now) && up_to_date() ? Cause::none : Cause::on_trial;
 }
 
-bool Flow::on_trial() const {
-    return open_ && !admission_.admitted() && trial_.running() && budget_left() >= reserve(budget_);
+bool Flow::on_trial() const { return open_ && !admission_.admitted() && trial_.running() && !spare_; }
+
+bool Flow::is_spare(Lookout& lookout, Cause trouble) const {
+    if (trouble == Cause::none) return trial_.resting(lookout);
+    // It may have been shed because it was spare, and nothing else is known of it meanwhile.
+    if (trouble == Cause::shed) return spare_;
+    // A flow that is out for a fault elsewhere is on trial the moment that the fault ends, so it keeps its air.
+    return is_forecast(trouble) || trouble == Cause::weak_link || trouble == Cause::over_rate ||
+           trouble == Cause::budget_spent;
+}
+
+void Flow::review_grant() {
+    spare_ = spare_ && open_ && !admission_.admitted();
+    const Grant grant{spec_.id, admission_.state(), spare_};
+    if (std::exchange(grant_, grant) != grant && !around_.observer()) around_.grants.set(grant);
 }
 
 void Flow::on_marked() {

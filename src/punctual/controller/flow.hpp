@@ -138,6 +138,9 @@ private:
     /// What keeps a flow that is not promised from being admitted, given its other trouble.
     Cause run_trial(Lookout& lookout, Cause trouble);
     void on_marked();
+    /// Whether a flow that is not promised, and has this trouble, should use only air that no other flow needs.
+    bool is_spare(Lookout& lookout, Cause trouble) const;
+    void review_grant();
 
     void adopt(const FlowSpec& spec);
     void add_to_window(std::int64_t messages, std::int64_t misses);
@@ -158,6 +161,8 @@ private:
     Pace pace_{spec_};
     SilenceWatch silence_;
     PathNews path_;
+    bool spare_ = false;
+    Grant grant_;
     bool to_be_saved_ = false;
     std::int64_t unsaved_misses_ = 0;
     Unsaved saved_;

@@ -8,6 +8,7 @@
 #include "punctual/controller/explain/gateway_watch.hpp"
 #include "punctual/controller/explain/roster.hpp"
 #include "punctual/controller/history/note_writer.hpp"
+#include "punctual/controller/promise/grant_writer.hpp"
 #include "punctual/controller/standby/stops.hpp"
 
 namespace punctual::control {
@@ -53,6 +54,7 @@ struct Surroundings {
     GatewayWatch gateway_states;
     Stops stops;
     NoteWriter notes;
+    GrantWriter grants;
     std::vector<Notice> notices;
     /// The flows whose checkpoints are out of date, once each, by direction.
     std::array<std::vector<FlowId>, 2> unsaved;

@@ -34,7 +34,12 @@ bool ReadingFlow::wanted(Instant sent_after) const {
 void ReadingFlow::on_arrival(Address gateway, const Arrival& arrival) {
     if (!wanted(arrival.sent_after)) return;
     heard(arrival.sent_after);
-    path().on_message(arrival.sent_after, arrival.fits);
+    // A reading also travels as spare if its grant says so, and word of an admission takes a while to reach the device.
+    if (arrival.fits || (admission().admitted() && arrival.sent_after > admission().admitted_from() + notice)) {
+        path().on_message(arrival.sent_after, arrival.fits);
+    } else {
+        path().on_sign_of_life(arrival.sent_after);
+    }
     slowest_ = std::max(scaled(slowest_, slowest_fades_by), around().now - arrival.sent_after);
     const std::optional<Address> last_gateway = std::exchange(gateway_, gateway);
     if (arrival.sent_after < not_before_) {

@@ -8,22 +8,37 @@ namespace {
 // Three marks within this time flood an operator, so the second is a relapse even if the first cost no miss.
 constexpr Duration chatter_span = 60s;
 constexpr Duration first_relapse_trial = 8s;
-// However bad its past, a path that has kept to q for this long is tried again.
+// Faults explain a few relapses, and a flow should be back within a minute of their end. So doubling stops here.
+constexpr Duration longest_doubled_trial = 32s;
+// But `relapsing` excuses only three marks, and two more outages would break it. A path may try as often as it likes,
+// so luck would pass any trial of a fixed length in the end. From then on, a record that chance does not explain
+// triples the trial.
+constexpr std::int64_t free_marks = 3;
+constexpr double damning_chance = 1e-4;
 constexpr Duration longest_trial = 3600s;
 // The promise is 1e-9.
 constexpr double least_chance = 2e-9;
 // More runs than this between two marks are not all within 2 s + D of the second, or the test would have failed.
 constexpr std::size_t max_recent_runs = 128;
 
-/// The binomial chance of exactly these misses, which is below the chance of these or more.
-double log_chance(Tally tally, double rate) {
+bool within(Tally tally, double rate) {
+    return static_cast<double>(tally.misses) <= rate * static_cast<double>(tally.messages);
+}
+
+/// Whether the misses are over `rate`, and the binomial chance of exactly so many is under `chance`. That of so many
+/// or more is higher, so this errs towards yes.
+bool rarer_than(double chance, Tally tally, double rate) {
+    if (within(tally, rate)) return false;
     const auto all = static_cast<double>(tally.messages);
     const auto misses = static_cast<double>(tally.misses);
     int sign = 0;
     const auto log_factorial = [&sign](double n) { return lgamma_r(n + 1, &sign); };
     return log_factorial(all) - log_factorial(misses) - log_factorial(all - misses) + misses * std::log(rate) +
-           (all - misses) * std::log1p(-rate);
+               (all - misses) * std::log1p(-rate) <
+           std::log(chance);
 }
+
+Tally plus_misses(Tally tally, std::int64_t misses) { return {tally.messages + misses, tally.misses + misses}; }
 
 }  // namespace
 
@@ -41,61 +56,60 @@ void Ledger::restore(Tally tally, double debt, Duration trial) {
     debt_ = std::max(debt_, debt);
     // The flow has been running, so its routes have settled, and a change of controller says nothing of its path.
     if (marked_at_ == long_ago) trial_ = std::clamp(trial, short_trial, longest_trial);
-    on_probation_ = on_probation_ || trial > 0s;
+    if (trial > 0s) marks_ = std::max<std::int64_t>(marks_, 1);
 }
 
 void Ledger::on_time(Instant now) {
     ++tally_.messages;
+    ++since_marked_.messages;
     if (overdrawn_since_ && covers(0)) overdrawn_since_.reset();
     debt_ = std::max(0.0, debt_ - allowed_);
-    if (debt_ == 0 && now >= marked_at_ + chatter_span) on_probation_ = false;
+    if (debt_ == 0 && now >= marked_at_ + chatter_span) marks_ = 0;
 }
 
 void Ledger::missed(Instant sent, std::int64_t misses) {
     missed_before_mark(misses);
-    tally_.messages += misses;
-    tally_.misses += misses;
+    tally_ = plus_misses(tally_, misses);
     if (recent_.size() == max_recent_runs) recent_.erase(recent_.begin());
     recent_.push_back({sent, misses});
     if (!overdrawn_since_ && !covers(0)) overdrawn_since_ = sent;
 }
 
-void Ledger::missed_before_mark(std::int64_t misses) { debt_ += (1 - allowed_) * static_cast<double>(misses); }
+void Ledger::missed_before_mark(std::int64_t misses) {
+    debt_ += (1 - allowed_) * static_cast<double>(misses);
+    since_marked_ = plus_misses(since_marked_, misses);
+}
 
 void Ledger::refund(std::int64_t misses) {
     debt_ = std::max(0.0, debt_ - (1 - allowed_) * static_cast<double>(misses));
+    since_marked_ = plus_misses(since_marked_, -std::min(misses, since_marked_.misses));
 }
 
-bool Ledger::covers(std::int64_t misses) const {
-    return static_cast<double>(tally_.misses + misses) <= allowed_ * static_cast<double>(tally_.messages + misses);
-}
+bool Ledger::covers(std::int64_t misses) const { return within(plus_misses(tally_, misses), allowed_); }
 
 bool Ledger::beyond_chance(std::int64_t misses) const {
-    return !covers(misses) &&
-           log_chance({tally_.messages + misses, tally_.misses + misses}, allowed_) < std::log(least_chance);
+    return rarer_than(least_chance, plus_misses(tally_, misses), allowed_);
 }
 
 void Ledger::marked(Instant now, Instant aside_from, Mark mark) {
     for (const Run& run : recent_) {
-        if (run.sent < aside_from) continue;
-        tally_.messages -= run.count;
-        tally_.misses -= run.count;
+        if (run.sent >= aside_from) tally_ = plus_misses(tally_, -run.count);
     }
     recent_.clear();
     overdrawn_since_.reset();
     if (mark == Mark::nothing) {
-        if (!on_probation_) trial_ = short_trial;
+        if (marks_ == 0) trial_ = short_trial;
         return;
     }
-    const Duration first = mark == Mark::failed_test ? full_trial : short_trial;
-    trial_ = on_probation_ ? std::clamp(2 * trial_, first_relapse_trial, longest_trial) : first;
-    on_probation_ = true;
+    if (++marks_ == 1) {
+        trial_ = mark == Mark::failed_test ? full_trial : short_trial;
+        since_marked_ = {};
+    } else if (marks_ > free_marks && rarer_than(damning_chance, since_marked_, allowed_)) {
+        trial_ = std::min(3 * trial_, longest_trial);
+    } else {
+        trial_ = std::clamp(2 * trial_, first_relapse_trial, longest_doubled_trial);
+    }
     marked_at_ = now;
-}
-
-// A path may try as often as it likes, so luck would pass any trial of a fixed length in the end.
-void Ledger::trial_failed(Duration calm) {
-    if (trial_ >= first_relapse_trial) trial_ = std::clamp(2 * std::min(calm, trial_), trial_, longest_trial);
 }
 
 void Ledger::admitted(double earned) {
@@ -106,7 +120,7 @@ void Ledger::admitted(double earned) {
 
 void Ledger::pardon() {
     trial_ = std::min(trial_, full_trial);
-    on_probation_ = false;
+    marks_ = 0;
 }
 
 }  // namespace punctual::control

@@ -18,7 +18,8 @@ struct Tally {
 ///
 /// Its *balance* leaves aside the misses that a mark followed, as `overpromised` does, and a flow is marked in time to
 /// keep that from going below zero. So every flow reaches q by itself, and so does any class that it is put in.
-/// Its *debt* leaves nothing aside. A mark that comes before the last is paid for is a relapse, and doubles the trial.
+/// Its *debt* leaves nothing aside. A mark that comes before the last is paid for is a relapse, and lengthens the
+/// trial.
 class Ledger {
 public:
     /// Starts again, for a new <D, q>.
@@ -45,8 +46,6 @@ public:
     enum class Mark : std::uint8_t { nothing, trouble, failed_test };
     /// The mark leaves aside the misses sent since `aside_from`.
     void marked(Instant now, Instant aside_from, Mark mark);
-    /// A trial failed after a calm of this long.
-    void trial_failed(Duration calm);
     /// What the flow earned in its trial goes towards its debt.
     void admitted(double earned);
     /// The plant has changed, so earlier marks say little of the flow's path as it is now.
@@ -59,7 +58,7 @@ public:
     [[nodiscard]] Tally tally() const { return tally_; }
     [[nodiscard]] double debt() const { return debt_; }
     /// The last trial, if the next mark would be a relapse. Otherwise zero.
-    [[nodiscard]] Duration standing_trial() const { return on_probation_ ? trial_ : 0s; }
+    [[nodiscard]] Duration standing_trial() const { return marks_ > 0 ? trial_ : 0s; }
 
 private:
     /// After a mark that is no relapse. With the time to find a new route, it fits the 2 s that a mark lasts.
@@ -81,7 +80,9 @@ private:
     std::optional<Instant> overdrawn_since_;
     double debt_ = 0;
     Duration trial_ = full_trial;
-    bool on_probation_ = false;
+    /// The marks since it was last clear of debt, and all that it was promised after the first of them.
+    std::int64_t marks_ = 0;
+    Tally since_marked_;
     Instant marked_at_ = long_ago;
 };
 

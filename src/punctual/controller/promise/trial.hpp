@@ -12,34 +12,39 @@ namespace punctual::control {
 class Trial {
 public:
     void clear() { *this = {}; }
-    void interrupt(Instant now, Ledger& ledger) {
-        if (since_) ledger.trial_failed(now - *since_);
-        clear();
+    void run(Instant now) {
+        if (!since_) since_ = served_from_ = now;
     }
-    void run(Instant now) { since_ = since_.value_or(now); }
 
     /// A calm that is long past must not pay for a path that is bad now, so it keeps no more than its stake.
     void on_time(double q, const Ledger& ledger) { earned_ = std::min(earned_ + 1 - q, ledger.stake()); }
     /// The last of them was `sent` then.
-    void missed(double q, Instant sent, std::int64_t misses, Ledger& ledger) {
+    void missed(double q, Instant sent, std::int64_t misses, const Ledger& ledger) {
         earned_ -= q * static_cast<double>(misses);
         if (earned_ >= 0) return;
         earned_ = 0;
         if (!since_ || sent <= *since_) return;
-        ledger.trial_failed(sent - *since_);
         since_ = failed_at_ = sent;
+        if (sent >= served_from_ + time_to_serve) served_from_ = sent + ledger.trial();
     }
 
     bool passed(Lookout& lookout, const Ledger& ledger) const {
         return since_ && (earned_ >= ledger.stake() || lookout.passed(*since_ + ledger.trial()));
     }
+    /// A trial is given air like a promise. One that fails all the same then goes on for its length in spare room, so
+    /// a hopeless flow takes ever less from the others, and one that only lacked room gets its turn.
+    bool resting(Lookout& lookout) const { return !lookout.passed(served_from_); }
     [[nodiscard]] double earned() const { return earned_; }
     [[nodiscard]] bool running() const { return since_.has_value(); }
     /// Whether it was misses that last made it start again.
     [[nodiscard]] bool failing() const { return since_ == failed_at_; }
 
 private:
+    /// For a grant to reach the device, and take effect.
+    static constexpr Duration time_to_serve = 1s;
+
     std::optional<Instant> since_;
+    Instant served_from_ = long_ago;
     Instant failed_at_ = long_ago;
     double earned_ = 0;
 };

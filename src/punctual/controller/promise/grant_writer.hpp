@@ -9,7 +9,8 @@ namespace punctual::control {
 /// Tells the gateways how each open flow stands, so that the air goes to those that are promised.
 class GrantWriter {
 public:
-    void on_status(const FlowStatus& status);
+    /// The grant has changed.
+    void set(const Grant& grant);
     /// A gateway keeps a controller's grants only for as long as its link.
     void on_link_up(GatewayLinks& gateways, LinkId link) const;
     /// Sends what has changed.
