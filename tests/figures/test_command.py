@@ -1,4 +1,4 @@
-"""tools/make_figures.py on a tiny site, in a checkout without the first version's tag."""
+"""tools/make_figures.py on a tiny site, in a checkout without the first version's commit."""
 import csv
 import json
 import os
@@ -21,8 +21,8 @@ class CommandTest(ProgramTest):
 
     def figures(self, *parts: str, program: str | Path = os.environ["PUNCTUAL"], status: int = 0) -> str:
         return self.call(sys.executable, SOURCE / "tools/make_figures.py", "--plant", self.plant, "--docs=docs",
-                         "--cache=cache", "--seeds=2", "--jobs=2", "--punctual", program, "--parts", *parts,
-                         status=status)
+                         "--cache=cache", "--seeds=2", "--jobs=2", "--settle=1",
+                         "--punctual", program, "--parts", *parts, status=status)
 
     def program(self, script: str) -> Path:
         file = self.scratch / "changed-program"
@@ -42,14 +42,35 @@ class CommandTest(ProgramTest):
         self.assertNotIn("1 of ", self.figures("stale"))
         self.assertEqual(self.page.read_text(), page)
 
-    def test_kept_figures_stand_in_for_the_tag(self) -> None:
+    def test_kept_figures_stand_in_for_the_first_version(self) -> None:
         scenario = self.plant / "scenarios/quiet.toml"
         summary = json.loads(self.punctual("sim", self.plant, scenario, "--json")) | {"promised_share": 0.123}
         KeptFigures(self.page.parent / "figures/first-version.json").keep(Job(FIRST_VERSION[0], self.plant, scenario),
                                                                           summary)
-        self.assertIn("There is no tag", self.figures("scenarios"))
+        self.assertIn("There is no commit e4936cc", self.figures("scenarios"))
         self.assertRegex(self.page.read_text(), r"promised share \| ≥ 0.98 .* \| 0.123 \|\n")
         self.assertRegex(self.page.read_text(), r"promised share \| ≥ 0.95 .* \| not run \|\n")
+
+    def test_the_headline_gives_each_sites_worst_layout_and_its_better_baseline(self) -> None:
+        (self.scratch / "summary.json").write_text(self.punctual("sim", self.plant, "--json"))
+        program = self.program(f"""case "$*" in
+            *skid-2*"router punctual"*radios=2*--settle=1*) share=0.2;;
+            *skid*"router punctual"*radios=2*--settle=1*) share=0.3;;
+            *skid*"router punctual"*radios=2*) share=0.1;;
+            *skid*"router etx"*radios=2*) share=0.6;;
+            *) share=0.5;;
+            esac
+            sed 's/"promised_share": [0-9.]*/"promised_share": '$share/ '{self.scratch}/summary.json'""")
+        self.page.parent.mkdir()
+        readme = self.page.with_name("README.md")
+        readme.write_text("Before.\n<!-- figures: sites -->\nOld.\n<!-- end: sites -->\nAfter.\n")
+        self.figures("stale", "--headline", "--kinds=skid", "--site-seeds", "1", "2", program=program)
+        self.assertRegex(readme.read_text(), r"(?s)^Before\.\n.* of layouts 1, 2 .*Measured at commit.*After\.\n")
+        self.assertRegex(readme.read_text(), r"\| skid \| 2 \| 0.200, \S+ \| 0.100, \S+ \| 0.600, \S+ \|")
+        self.assertRegex(readme.read_text(), r"\| skid \| 8 \| 0.500, ")
+        self.assertIn("| 1.00 times |", readme.read_text())
+        self.assertIn("| skid | 2 | punctual | settled | 0.200 (0.300) |", self.page.read_text())
+        self.assertNotIn("figures: stale", self.page.read_text())
 
     def test_a_broken_promise_is_listed(self) -> None:
         breach = '"broken": {"late": {"count": 7}}'

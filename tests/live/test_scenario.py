@@ -44,7 +44,8 @@ class Scenarios(LiveTest):
         self.assertEqual(list((self.scratch / "home/punctual").iterdir()), [])
 
     def test_settle_puts_the_scenario_off_in_every_process(self) -> None:
-        self.scenario.write_text('duration_s = 8\nevent = [{ type = "open", at_s = 1, flows = ["PT-3.PV", "PV-1.OUT"] }]\n')
+        self.scenario.write_text('duration_s = 8\n'
+                                 'event = [{ type = "open", at_s = 1, flows = ["PT-3.PV", "PV-1.OUT"] }]\n')
         ran = json.loads(self.finish(self.start("run", self.plant, self.scenario, "--settle=4", "--record", self.record,
                                                 "--json")))
         for flow in ("PT-3.PV", "PV-1.OUT"):

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from figures.jobs import TOOLS, Job, Summary, headline
 
-TAG = "first-version"
+COMMIT = "e4936cc"
 FORMAT = 1
 
 
@@ -31,17 +31,17 @@ class KeptFigures:
         lines = ",\n".join(f'"{key}": {json.dumps(run)}'
                            for key, run in sorted(self.runs.items(), key=lambda item: str(item[1]["run"])))
         self.file.parent.mkdir(parents=True, exist_ok=True)
-        self.file.write_text(f'{{"version": {FORMAT}, "tag": "{TAG}", "runs": {{\n{lines}\n}}}}\n')
+        self.file.write_text(f'{{"version": {FORMAT}, "commit": "{COMMIT}", "runs": {{\n{lines}\n}}}}\n')
 
 
 def build(program: Path, cores: int) -> bool:
-    """Leaves the tag's program at `program`. False if this checkout does not have the tag."""
+    """Leaves that commit's program at `program`. False if this checkout does not have the commit."""
     if program.exists():
         return True
-    source = subprocess.run(["git", "-C", TOOLS.parent, "archive", TAG], capture_output=True, check=False)
+    source = subprocess.run(["git", "-C", TOOLS.parent, "archive", COMMIT], capture_output=True, check=False)
     if source.returncode != 0:
         return False
-    print(f"Building the tag {TAG}.", flush=True)
+    print(f"Building the first version, {COMMIT}.", flush=True)
     with tempfile.TemporaryDirectory(dir=program.parent) as folder:
         subprocess.run(["tar", "-x"], input=source.stdout, cwd=folder, check=True)
         for step in (["-G", "Ninja", "-B", "build"], ["--build", "build", "-j", str(cores), "--target", "punctual"]):

@@ -46,7 +46,7 @@ class Lab:
         self.program_hash = digest.__wrapped__(copy)
         (cache / self.program_hash).mkdir(exist_ok=True)
         self.program = copy.replace(cache / self.program_hash / "punctual")
-        self.first_program = cache / first_version.TAG
+        self.first_program = cache / first_version.COMMIT
         self._lock = threading.Lock()
         self._children: set[int] = set()
         self._stopping = False
@@ -68,7 +68,7 @@ class Lab:
         waiting = [job for job in dict.fromkeys(jobs) if not self.find(job) and job not in self.failures]
         first = [job for job in waiting if job.contender.first_version]
         if first and not first_version.build(self.first_program, self.cores):
-            print(f"There is no tag {first_version.TAG}, so {len(first)} of its runs are left out.")
+            print(f"There is no commit {first_version.COMMIT}, so {len(first)} of its runs are left out.")
             waiting = [job for job in waiting if job not in first]
         began = time.monotonic()
         with ThreadPoolExecutor(self.cores) as pool:

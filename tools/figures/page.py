@@ -1,4 +1,4 @@
-"""Keeps each part's results in a JSON file, and writes them into the page between its markers."""
+"""Keeps each part's results in a JSON file, and writes them into the page and the README between their markers."""
 import json
 import re
 from dataclasses import asdict
@@ -11,8 +11,8 @@ FORMAT = 1
 
 
 class Page:
-    def __init__(self, docs: Path) -> None:
-        self.page, self.data = docs / "figures.md", docs / "figures" / "figures.json"
+    def __init__(self, docs: Path, readme: Path) -> None:
+        self.page, self.data, self.readme = docs / "figures.md", docs / "figures" / "figures.json", readme
         self.parts: dict[str, Summary] = {}
         if self.data.exists() and (kept := json.loads(self.data.read_text()))["version"] == FORMAT:
             self.parts = kept["parts"]
@@ -44,12 +44,24 @@ class Page:
         # A line for each run and each table, so that the history shows what moved.
         self.data.write_text(re.sub(r'("[^"]+, seed \d+\)[^"]*": |\{"title": )', r"\n\1", text) + "\n")
         counts, troubles = self.overview()
-        sections = {"overview": [counts], "broken": [troubles]}
-        sections |= {name: [Table(**table) for table in part["tables"]] for name, part in self.parts.items()}
-        page = self.page.read_text() if self.page.exists() else "# Figures\n"
-        for name, tables in sections.items():
-            begin, end = f"<!-- figures: {name} -->\n", f"<!-- end: {name} -->\n"
-            before, _, rest = page.partition(begin)
-            body = "\n".join(table.markdown(self.data.parent.name) for table in tables)
-            page = f"{before}{begin}{body}\n{end}{rest.partition(end)[2]}"
-        self.page.write_text(page)
+        plots = self.data.parent.name
+        fill(self.page, {"overview": counts.markdown(plots), "broken": troubles.markdown(plots)} | self.sections(False))
+        fill(self.readme, self.sections(True))
+
+    def sections(self, in_readme: bool) -> dict[str, str]:
+        sections = {}
+        for name, part in self.parts.items():
+            tables = (Table(**table) for table in part["tables"])
+            if texts := [table.markdown(self.data.parent.name) for table in tables if table.in_readme == in_readme]:
+                sections[name] = "\n".join([*texts, f"Measured at {part['measured_at']}.\n"])
+        return sections
+
+
+def fill(file: Path, sections: dict[str, str]) -> None:
+    """A section that has no markers yet goes at the end."""
+    text = file.read_text() if file.exists() else "# Figures\n"
+    for name, body in sections.items():
+        begin, end = f"<!-- figures: {name} -->\n", f"<!-- end: {name} -->\n"
+        before, _, rest = text.partition(begin)
+        text = f"{before}{begin}{body}\n{end}{rest.partition(end)[2]}"
+    file.write_text(text)

@@ -2,7 +2,7 @@
 import subprocess
 import sys
 import tomllib
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -10,9 +10,8 @@ from figures.jobs import PUNCTUAL, TOOLS, Contender, Job
 from figures.lab import Lab
 from figures.tables import Table
 from plantgen.files import Scenario, scenario_text
+from plantgen.kinds import KINDS
 
-# Nothing has been tuned on this layout. Choose a new seed if that ever changes.
-HELD_OUT_SEED = 2027
 # Parts read these scenarios' flows.csv.
 DETAILED = ("quiet", "alarm", "unit-alarm")
 
@@ -22,9 +21,21 @@ class Study:
     lab: Lab
     inputs: Path  # Made plants and scenarios go here.
     plots: Path
-    sites: list[Path]  # The main plant, and then any held-out one.
+    sites: list[Path]  # The main plant comes first.
     seeds: int = 5
     long_runs: bool = False
+    kinds: Sequence[str] = tuple(KINDS)
+    # Nothing has been tuned on these layouts. Choose new seeds if that ever changes.
+    site_seeds: Sequence[int] = (100, 101, 102)
+    settle_s: int = 240
+
+    def settled(self) -> tuple[str, ...]:
+        """The arguments of a run that has longer to settle than its scenario gives."""
+        return (f"--settle={self.settle_s}",) if self.settle_s else ()
+
+    def start(self) -> str:
+        """What to call such a run."""
+        return "settled" if self.settle_s else "cold"
 
     def make_plant(self, kind: str, name: str, *arguments: str | Path) -> Path:
         folder = self.inputs / name

@@ -17,6 +17,7 @@ class Table:
     header: list[str]
     rows: list[list[str]] = field(default_factory=list)
     plot: str = ""  # A file name in the plots' folder.
+    in_readme: bool = False  # It goes there in place of the page, and its title is a sentence.
 
     def add(self, *cells: object) -> None:
         """A row that ends early was not run."""
@@ -25,7 +26,7 @@ class Table:
     def markdown(self, plots: str) -> str:
         lines = "".join(f"| {' | '.join(row)} |\n" for row in [self.header, ["---"] * len(self.header), *self.rows])
         picture = f"\n![{self.title}]({plots}/{self.plot})\n" if self.plot else ""
-        return f"### {self.title}\n\n{lines}{picture}"
+        return f"{'' if self.in_readme else '### '}{self.title}\n\n{lines}{picture}"
 
 
 @dataclass(frozen=True)

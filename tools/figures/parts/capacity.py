@@ -13,7 +13,7 @@ CONTENDERS = ROUTERS + FIRST_VERSION
 RIVALS = {"the first version's default router": FIRST_VERSION[:1], "the first version's better router": FIRST_VERSION,
           "today's better baseline": [MTA, ETX]}
 SHARES_OF_SENSORS = (0, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.85, 1)
-FASTER_PERIODS_MS = (40, 33, 25)
+FASTER_PERIODS_MS, FASTEST_PERIODS_MS = (40, 33, 25), (20, 16, 12)
 ALARM_AT_S, ALARM_FOR_S = 60, 30
 TWICE, PLATEAU = Target(2), Target(0.9)
 
@@ -29,7 +29,17 @@ def load(study: Study, plant: Path, share: float, contenders: list[Contender]) -
                                until_s=ALARM_AT_S + ALARM_FOR_S, from_s=ALARM_AT_S, tail_s=3)
     file = study.make_scenario(plant, f"sweep-{len(flows)}", alarm)
     name = f"{len(flows)} at {flows[0].min_period_ms:g} ms" if flows else "0"
-    return {name: {contender: Job(contender, plant, file) for contender in contenders}}
+    # The first version has no such option.
+    return {name: {contender: Job(contender, plant, file, arguments=() if contender.first_version else study.settled())
+                   for contender in contenders}}
+
+
+def faster_loads(study: Study, plant: Path, periods_ms: tuple[int, ...], contenders: list[Contender]) -> Sweep:
+    sweep: Sweep = {}
+    for period_ms in periods_ms if contenders else ():
+        faster = study.make_plant("faster", f"{plant.name}-{period_ms}ms", f"--min-period-ms={period_ms}", plant)
+        sweep |= load(study, faster, 1, contenders)
+    return sweep
 
 
 def curve(study: Study, sweep: Sweep, contender: Contender) -> list[Run]:
@@ -51,8 +61,13 @@ def plateau(runs: list[Run]) -> float | None:
     return ratio(min(rates[rates.index(max(rates)):]), max(rates)) if rates and rates[-1] < max(rates) else None
 
 
+def is_short_of_twice_the_peak(runs: list[Run]) -> bool:
+    return bool(runs) and runs[-1].summary["offered_per_s"] < 2 * max(map(promised, runs))
+
+
 def peaks_table(study: Study, sweeps: dict[Path, Sweep]) -> Table:
-    table = Table("Capacity", ["plant", "figure", "target", str(PUNCTUAL), "verdict", *map(str, CONTENDERS[1:])],
+    table = Table(f"Capacity, one seed, {study.start()}",
+                  ["plant", "figure", "target", str(PUNCTUAL), "verdict", *map(str, CONTENDERS[1:])],
                   plot="capacity.png")
     for plant, sweep in sweeps.items():
         curves = {contender: curve(study, sweep, contender) for contender in CONTENDERS}
@@ -69,6 +84,20 @@ def peaks_table(study: Study, sweeps: dict[Path, Sweep]) -> Table:
         table.add("", "lowest point past the peak, over the peak", PLATEAU, shown(plateau(ours)),
                   PLATEAU.verdict(plateau(ours), ours),
                   *(shown(plateau(curves[other])) if curves[other] else NOT_RUN for other in CONTENDERS[1:]))
+    return table
+
+
+def brief_table(study: Study, plant: Path, sweep: Sweep) -> Table:
+    table = Table(f"Capacity: the most messages a second that {plant.name} gets promised and on time, as more sensors "
+                  f"burst. One seed, {study.start()}.",
+                  [*(f"`{router}`" for router in ROUTERS), "over the better baseline"],
+                  in_readme=True)
+    curves = [curve(study, sweep, router) for router in ROUTERS]
+    ours, *baselines = peaks = [peak(runs, router) for runs, router in zip(curves, ROUTERS)]
+    if all(curves):
+        table.add(*(f"{rate:,.0f}" for rate in peaks), f"{shown(ratio(ours, max(baselines)), '.2f')} times")
+    else:
+        table.add()
     return table
 
 
@@ -100,14 +129,14 @@ def capacity(study: Study) -> Steps:
     for plant, sweep in sweeps.items():
         for share in SHARES_OF_SENSORS:
             sweep |= load(study, plant, share, CONTENDERS)
+        sweep |= faster_loads(study, plant, FASTER_PERIODS_MS, ROUTERS)
     yield [job for sweep in sweeps.values() for jobs in sweep.values() for job in jobs.values()]
 
     for plant, sweep in sweeps.items():
-        rising = [router for router in CONTENDERS if (runs := curve(study, sweep, router)) and plateau(runs) is None]
-        for period_ms in FASTER_PERIODS_MS if rising else ():
-            faster = study.make_plant("faster", f"{plant.name}-{period_ms}ms", f"--min-period-ms={period_ms}", plant)
-            sweep |= load(study, faster, 1, rising)
+        going_on = [router for router in ROUTERS if is_short_of_twice_the_peak(curve(study, sweep, router))]
+        sweep |= faster_loads(study, plant, FASTEST_PERIODS_MS, going_on)
     yield [job for sweep in sweeps.values() for jobs in sweep.values() for job in jobs.values()]
 
     plot(study, sweeps)
-    return [peaks_table(study, sweeps), *(sweep_table(study, plant, sweep) for plant, sweep in sweeps.items())]
+    return [peaks_table(study, sweeps), *(sweep_table(study, plant, sweep) for plant, sweep in sweeps.items()),
+            brief_table(study, *next(iter(sweeps.items())))]
