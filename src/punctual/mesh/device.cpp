@@ -15,13 +15,14 @@ public:
     Logic(Instant now, const DeviceConfig& config, Radio& radio, BootCounter& boot_counter, DeviceListener& listener,
           DropSink& drops)
         : blocks_(boot_counter),
+          bursts_(now, boot_counter, blocks_),
           station_(
               now, config.station, Station::Role::device, config.keys, {&radio}, blocks_, drops,
               [this](Instant at, const Message& command) { valves_.at(command.flow).end->on_command(at, command); },
               [this](Instant at, const Grant& grant) { return take_grant(at, grant); }),
           key_(config.keys.device),
           random_(config.station.random_seed, number(broadcast)),
-          context_{station_.forwarder(), key_, blocks_, random_, drops, config.station.hardware.clock_ppm},
+          context_{station_.forwarder(), key_, blocks_, bursts_, random_, drops, config.station.hardware.clock_ppm},
           listener_(listener),
           clock_(config.clock),
           started_(now),
@@ -122,6 +123,7 @@ private:
     }
 
     Blocks blocks_;
+    BurstNote bursts_;
     Station station_;
     MessageKey key_;
     Random random_;

@@ -37,13 +37,16 @@ bool has_open_way(Instant now, const Ways& ways) {
     return std::ranges::any_of(ways, [&](const Way& way) { return !way.shunned && answers(now, way); });
 }
 
-Forwarder::Forwarder(const StationConfig& config, Topology& topology, Radios& radios, DropSink& drops, Deliver deliver)
+Forwarder::Forwarder(const StationConfig& config, Topology& topology, Radios& radios, HopWatch& watch, DropSink& drops,
+                     Deliver deliver)
     : topology_(topology),
       radios_(radios),
+      watch_(watch),
       drops_(drops),
       deliver_(std::move(deliver)),
       router_(make_router(config.router)),
-      queue_(config.hardware.queue_messages * (topology.is_root() ? root_scale : 1), drops),
+      queue_(config.hardware.queue_messages * (topology.is_root() ? root_scale : 1), drops,
+             [&watch](const Message& lost) { watch.on_loss(lost); }),
       seen_(seen_messages * (topology.is_root() ? root_scale : 1)) {}
 
 void Forwarder::submit(Instant now, const Message& message) {
@@ -65,7 +68,7 @@ void Forwarder::take_in(Instant now, const Reception& reception, const Packet& p
             drops_.on_drop(message.flow, DropReason::duplicate);
         } else if (message.goes_down() ? route != nullptr && route->own : topology_.is_root()) {
             if (message.goes_down()) router_->on_delivered(now, message);
-            deliver_(now, message);
+            deliver_(now, watch_.on_delivery(now, message));
         } else {
             // A returned command that finds no route here must go further up, and not back into its dead end.
             enqueue(now, message, packet.returned && route == nullptr ? broadcast : sender);
@@ -120,12 +123,15 @@ bool Forwarder::send(Instant now, const Advert& advert) {
             held_until_ = std::min(held_until_, rested);
             continue;
         }
-        const std::optional<std::uint8_t> radio = radios_.free_for(next.channel);
+        const bool only_way = way != nullptr && is_only_way(now, ways, next);
+        const Channel channel = radios_.channel_to(now, next, only_way);
+        const std::optional<std::uint8_t> radio = radios_.free_for(channel);
         if (!radio) continue;
         Packet packet{.advert = advert,
                       .returned = back != nullptr,
                       .short_counter = radios_.knows_counter(now, next),
                       .home = topology_.listening().front()};
+        packet.only_way = only_way;
         if (!up) {
             packet.expected_rank = way != nullptr
                                        ? way->advert.rank
@@ -133,7 +139,7 @@ bool Forwarder::send(Instant now, const Advert& advert) {
             topology_.downlinks().on_forwarded(item.message.flow, next.address);
         }
         pack(now, next, place, *radio, packet);
-        radios_.transmit(now, *radio, next.channel, &next, packet);
+        radios_.transmit(now, *radio, channel, &next, packet);
         return true;
     }
     return false;
@@ -146,10 +152,7 @@ void Forwarder::pack(Instant now, const Neighbour& to, std::size_t first, std::u
     for (Queued& item : queue_.items().subspan(first)) {
         if (item.radio != Queued::waiting || direction_of(item.message) != direction) continue;
         Message message = item.message;
-        // Its source can't see this node's links, and a slow flow's misses would take many seconds to show them.
-        if (item.from != broadcast && message.has_deadline() && direction == Direction::up &&
-            first_hop_.lets_down(now, message.expires - item.arrived, q_classes.at(message.q_class)))
-            message.kind = Kind::spare_reading;
+        watch_.stamp(now, message);
         const std::size_t size = encoded_bits(message, packet.messages.empty() ? nullptr : &packet.messages.back());
         if (size > room) continue;
         if (direction == Direction::down && !packet.messages.empty()) {
@@ -193,7 +196,6 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     if (!up && ended.load != Try::Load::commands) return;
     if (up && ended.went) router_->on_sent(now, ended.took);
     if (ended.to == nullptr) return queue_.finish(ended.radio, false);
-    if (up && ended.went) first_hop_.on_try(now, ended.arrived, ended.took_with_waits);
     if (!ended.arrived) {
         // No estimate of a stranger's link would notice that it is gone.
         for (const Queued& item : queue_.items()) {
@@ -201,7 +203,7 @@ void Forwarder::on_try(Instant now, const Try& ended) {
                 topology_.downlinks().shun(now, item.message.flow, ended.to->address);
         }
         const double blame = std::min(1.0, ended.to->link.signal_chance(now) / load_signal_chance);
-        router_->on_wasted(now, scaled(ended.took + ended.rest, blame));
+        if (!ended.on_second) router_->on_wasted(now, scaled(ended.took + ended.rest, blame));
         return queue_.finish(ended.radio, false);
     }
     const Rank rank = ended.advert.value_or(ended.to->advert).rank;
@@ -252,9 +254,6 @@ std::optional<PathReport> Forwarder::assess(Instant now, const FlowSpec& flow, s
     Outlook seen = outlook(now, flow.direction, ways);
     seen.offered = offered;
     PathReport report = router_->assess(seen, flow);
-    if (flow.direction == Direction::up && report.verdict == Verdict::fits && first_hop(flow).fails) {
-        report.verdict = Verdict::weak_link;
-    }
     report.hops = ways.front().advert.hops + 1;
     report.via = ways.front().next->address;
     return report;

@@ -2,8 +2,8 @@
 
 #include <functional>
 
+#include "punctual/mesh/evidence/hop_watch.hpp"
 #include "punctual/mesh/graph/topology.hpp"
-#include "punctual/mesh/link/first_hop.hpp"
 #include "punctual/mesh/link/radios.hpp"
 #include "punctual/mesh/routers/router.hpp"
 
@@ -19,7 +19,8 @@ public:
     /// Is given each message whose journey ends here.
     using Deliver = std::function<void(Instant now, const Message& message)>;
 
-    Forwarder(const StationConfig& config, Topology& topology, Radios& radios, DropSink& drops, Deliver deliver);
+    Forwarder(const StationConfig& config, Topology& topology, Radios& radios, HopWatch& watch, DropSink& drops,
+              Deliver deliver);
 
     /// A message that starts here.
     void submit(Instant now, const Message& message);
@@ -42,9 +43,6 @@ public:
     Advert summarise(Instant now, Direction direction, const Ways& ways);
     /// The router's view of a flow that starts here, or nothing if there is no way for it.
     std::optional<PathReport> assess(Instant now, const FlowSpec& flow, std::optional<Offered> offered = {});
-    [[nodiscard]] FirstHop::Prospect first_hop(const FlowSpec& flow) const {
-        return first_hop_.prospect(flow.deadline - wired_time, flow.q);
-    }
 
     [[gnu::always_inline]] void prefetch_tables() {
         __builtin_prefetch(router_.get());
@@ -62,12 +60,12 @@ private:
 
     Topology& topology_;
     Radios& radios_;
+    HopWatch& watch_;
     DropSink& drops_;
     Deliver deliver_;
     std::unique_ptr<Router> router_;
     Queue queue_;
     SeenMessages seen_;
-    FirstHop first_hop_;
     Instant rests_until_ = Instant::min();  ///< After a failure, nothing goes up before this.
     Instant held_until_ = never;
 };

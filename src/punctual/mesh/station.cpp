@@ -24,7 +24,8 @@ Station::Station(Instant now, const StationConfig& config, Role role, const Devi
       radios_(radios, config.hardware, keys.frame, guard_, random_),
       topology_(now, config, role == Role::root ? radios.size() : 0, random_,
                 [this](Instant at, const Ways& ways) { return forwarder_.summarise(at, Direction::down, ways); }),
-      forwarder_(config, topology_, radios_, drops, std::move(deliver)),
+      watch_(now, config.address),
+      forwarder_(config, topology_, radios_, watch_, drops, std::move(deliver)),
       grants_(role == Role::root ? root_flows : relay_flows, random_),
       take_grant_(std::move(take_grant)),
       acknowledgements_(now, role == Role::root),
@@ -48,7 +49,12 @@ void Station::on_frame(Instant now, const Reception& reception) {
         if (reception.frame.destination == broadcast || !packet.grants.empty()) return;
         // The radio has acknowledged it. Its sender may not know that this node has restarted.
         acknowledgements_.on_refused(now);
+        watch_.on_tag(now, false);
         return topology_.on_refused(now);
+    }
+    if (reception.frame.destination != broadcast) {
+        watch_.on_tag(now, true);
+        if (!topology_.is_root()) radios_.on_frame(now, reception, packet);
     }
     if (!packet.messages.empty()) acknowledgements_.on_frame();
     if (packet.messages.empty() && packet.grants.empty() && !packet.hello) acknowledgements_.on_probe(now);
@@ -66,6 +72,8 @@ void Station::on_transmit_done(Instant now, std::size_t radio, const TransmitRes
     const Try ended = radios_.on_done(now, radio, result, topology_.neighbours());
     if (ended.load == Try::Load::grants)
         return grants_.on_try(now, result.outcome == TransmitResult::Outcome::acknowledged);
+    // A probe asks far more often than any message would, and its failures would soon break a link that is only faded.
+    if (prober_.on_try(now, ended) && !ended.arrived) return;
     forwarder_.on_try(now, ended);
     topology_.on_try(now, ended);
 }
@@ -107,17 +115,19 @@ void Station::run(Instant now) {
         acknowledgements_.is_stale(now, forwarder_.queued())) {
         advertise(now, new_second);
     }
-    wakeup_ = std::min({next_second_, radios_.any_idle() ? forwarder_.held_until() : never,
-                        radios_.all_idle() ? std::min(chore_due(), next_survey_) : never});
+    wakeup_ = std::min({next_second_, radios_.tune(now), radios_.any_idle() ? forwarder_.held_until() : never,
+                        radios_.all_idle() ? std::min(chore_due(now), next_survey_) : never});
 }
 
-Instant Station::chore_due() const {
-    return std::max(std::min(topology_.chore_due(), grants_.due()), radios_.paused_until(Direction::up));
+Instant Station::chore_due(Instant now) const {
+    return std::max(std::min({topology_.chore_due(), grants_.due(), watch_.probe_due(now)}),
+                    radios_.paused_until(Direction::up));
 }
 
 bool Station::send_chore(Instant now) {
     // Which channel a chore needs is known only once it is taken, and two radios must not share one.
-    if (chore_due() > now || !radios_.all_idle()) return false;
+    if (chore_due(now) > now || !radios_.all_idle()) return false;
+    if (std::min(topology_.chore_due(), grants_.due()) > now) return prober_.send(now, acknowledgements_.advert());
     if (grants_.due() < topology_.chore_due()) {
         send_grants(now);
         return true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/mesh/admission/grant_carrier.hpp"
+#include "punctual/mesh/evidence/prober.hpp"
 #include "punctual/mesh/forwarder.hpp"
 #include "punctual/mesh/link/acknowledgements.hpp"
 #include "punctual/mesh/link/noise_floor.hpp"
@@ -43,7 +44,7 @@ public:
     }
 
 private:
-    [[nodiscard]] Instant chore_due() const;
+    [[nodiscard]] Instant chore_due(Instant now) const;
     bool send_chore(Instant now);
     void send_grants(Instant now);
     void advertise(Instant now, bool new_second);
@@ -52,6 +53,8 @@ private:
     FrameGuard guard_;
     Radios radios_;
     Topology topology_;
+    HopWatch watch_;
+    Prober prober_{watch_, topology_, radios_};
     Forwarder forwarder_;
     GrantCarrier grants_;
     TakeGrant take_grant_;

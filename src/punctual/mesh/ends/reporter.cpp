@@ -7,8 +7,6 @@ namespace {
 
 /// The lease is 2 s, and the rest of it is for the journey.
 constexpr Duration usual_silence = 1350ms;
-/// A path that gets worse shows only when it is used.
-constexpr Duration tight_silence = 400ms;
 /// The rest of the lease is for a fade of the only link.
 constexpr Duration shaky_silence = 300ms;
 constexpr Duration shortest_silence = 100ms;
@@ -18,8 +16,6 @@ constexpr Duration first_report_gap = 1s;
 constexpr Duration longest_report_gap = 30s;
 constexpr Duration shed_report_gap = 5s;
 constexpr Duration shortest_report_gap = 200ms;
-/// Each report is a few more tries to judge the links by, and a tight flow needs many.
-constexpr Duration tight_report_gap = 100ms;
 
 }  // namespace
 
@@ -43,14 +39,13 @@ void Reporter::on_proof_sent(Instant now) {
 void Reporter::change(const FlowSpec& flow) {
     flow_ = flow;
     longest_silence_ = usual_silence;
-    urgent_ = tight_ = false;
+    urgent_ = false;
     if (flow.direction == Direction::down) return;
     // The controller must charge silence at the flow's fastest rate, so one silence may use only part of its budget.
     const Duration budget = time_for(miss_budget(flow.q), flow, flow.min_period);
     // No promise can be had, and heartbeats would only take the air.
     if (budget <= std::min(shortest_silence, flow.period)) return;
-    tight_ = FirstHop::is_tight(flow.deadline - wired_time, flow.q);
-    longest_silence_ = std::clamp(budget / 3, shortest_silence, tight_ ? tight_silence : usual_silence);
+    longest_silence_ = std::clamp(budget / 3, shortest_silence, usual_silence);
     urgent_ = budget <= urgent_budget;
     // After one miss, the controller must know a second after each reading that no burst has begun, or mark the flow.
     const Duration slice = 1s + flow.deadline / 2;
@@ -61,10 +56,11 @@ void Reporter::change(const FlowSpec& flow) {
 void Reporter::hurry(Instant now) {
     routine_ = false;
     report_gap_ = first_report_gap;
-    report_at_ = std::min(report_at_, std::max(now, reported_at_ + (tight_ ? tight_report_gap : shortest_report_gap)));
+    report_at_ = std::min(report_at_, std::max(now, reported_at_ + shortest_report_gap));
 }
 
-void Reporter::send(Instant now, Serial next_serial, const std::optional<PathReport>& path) {
+void Reporter::send(Instant now, Serial next_serial, const std::optional<PathReport>& path,
+                    std::optional<Serial> steady_from) {
     on_proof_sent(now);
     if (!path) {
         routine_ = false;
@@ -75,7 +71,7 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     ProofBody body{.beat = ++beat_};
     const bool fits = path->verdict == Verdict::fits;
     if (now >= report_at_ || !fits) {
-        body.report = {.path = *path, .next_serial = next_serial};
+        body.report = {.path = *path, .next_serial = next_serial, .steady_from = steady_from};
         reported_at_ = now;
         routine_ = fits;
         report_at_ = now + (fits ? random_.between(report_gap_ * 3 / 4, report_gap_) : first_report_gap);

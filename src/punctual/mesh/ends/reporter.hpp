@@ -27,7 +27,8 @@ public:
     [[nodiscard]] bool wants_company(Instant now) const { return now >= report_at_; }
     [[nodiscard]] Instant due() const { return std::min(proved_at_ + silence_, routine_ ? never : report_at_); }
     /// Sends what is due. Without a path there is nobody to tell, and it is tried again shortly.
-    void send(Instant now, Serial next_serial, const std::optional<PathReport>& path);
+    void send(Instant now, Serial next_serial, const std::optional<PathReport>& path,
+              std::optional<Serial> steady_from = {});
     /// Call it just before a reading is submitted, so that the two share their frames. Times reach the controller too
     /// roughly to show that this reading came too soon, and its own may be the last that gets through.
     void tell_of_gap(Instant now, Serial serial, Duration gap);
@@ -49,7 +50,6 @@ private:
     Duration report_gap_;
     Instant gap_told_at_ = Instant::min();
     bool urgent_ = false;
-    bool tight_ = false;
     bool routine_ = false;
     bool shed_reported_ = false;
     std::uint8_t beat_ = 0;

@@ -12,10 +12,6 @@ constexpr int spared_messages = 16;
 constexpr double rate_tolerance = 1.1;
 constexpr Duration over_rate_memory = 2s;
 constexpr Duration assess_gap = 100ms;
-/// A bound that is over D for less than this is a passing queue, not a verdict.
-constexpr Duration time_to_give_up = 900ms;
-constexpr Duration tight_time_to_give_up = 400ms;
-constexpr Duration time_to_resume = 1s;
 /// After a start or a gap, gateways get this many readings to find the serial by before any is brief.
 constexpr int readings_before_brief = 16;
 /// The longest life of a brief reading, in the flow's shortest periods. No more can overtake it than a gateway expects.
@@ -32,8 +28,7 @@ Source::Source(Instant now, const FlowSpec& flow, Serial first_serial, const End
       next_serial_(first_serial),
       paid_until_(now),
       offered_at_(now - flow.period),
-      gap_(flow.period),
-      last_fitted_(now) {}
+      gap_(flow.period) {}
 
 void Source::change(Instant now, const FlowSpec& flow) {
     if (flow.min_period != flow_.min_period) paid_until_ = now;
@@ -48,43 +43,30 @@ std::optional<PathReport> Source::assess(Instant now) {
     assess_at_ = now + assess_gap;
     path_ = context_.forwarder.assess(now, flow_, Offered{std::max(gap_, now - offered_at_), grant_.spare});
     if (!path_) return path_;
-    const Verdict before = verdict_;
-    const FirstHop::Prospect hop = context_.forwarder.first_hop(flow_);
-    // A few lucky tries don't undo a verdict.
-    if (before != Verdict::fits && path_->verdict == Verdict::fits &&
-        (hop.lasting || (before == Verdict::weak_link && hop.doubtful)))
-        path_->verdict = Verdict::weak_link;
-    if (path_->verdict == Verdict::fits) {
-        if (!still_in_doubt(hop)) last_fitted_ = now;
-        if (now >= last_unfit_ + time_to_resume) verdict_ = Verdict::fits;
-    } else {
-        // A slow flow is assessed seldom, so one bad look counts only from when it was taken.
-        if (last_unfit_ < last_fitted_) last_fitted_ = now;
-        last_unfit_ = now;
-        const bool hasty =
-            path_->verdict == Verdict::weak_link && FirstHop::is_tight(flow_.deadline - wired_time, flow_.q);
-        const Duration patience = hasty ? tight_time_to_give_up : time_to_give_up;
-        if (now - last_fitted_ >= patience || path_->verdict == Verdict::shed) verdict_ = path_->verdict;
-    }
-    if (verdict_ != Verdict::fits && verdict_ != Verdict::over_rate) context_.forwarder.on_trouble();
+    const Verdict before = std::exchange(verdict_, forecast_.follow(now, path_->verdict));
+    if (verdict_ != Verdict::fits) context_.forwarder.on_trouble();
     if (now < over_rate_until_) verdict_ = Verdict::over_rate;
     path_->verdict = verdict_;
     if (verdict_ != before) reporter_.hurry(now);
     return path_;
 }
 
-bool Source::still_in_doubt(const FirstHop::Prospect& hop) const { return hop.doubtful && last_unfit_ >= last_fitted_; }
+void Source::report(Instant now, Serial next_serial, const std::optional<PathReport>& path) {
+    reporter_.send(now, next_serial, path, context_.bursts.to_tell(now));
+    if (path) context_.bursts.on_told(now);
+}
 
 void Source::send(Instant now, const Payload& payload) {
     const Serial serial = next_serial_++;
     gap_ = now - std::exchange(offered_at_, now);
     context_.blocks.enter(next_serial_ / serial_block);
+    context_.bursts.on_reading(now, flow_, serial, gap_);
     const bool over_rate = paid_until_ - now > burst_messages * flow_.min_period;
     if (over_rate && std::exchange(over_rate_until_, now + over_rate_memory) <= now) {
         // Each reading that is dropped before the controller knows is a promised miss.
         assess_at_ = now;
         reporter_.hurry(now);
-        reporter_.send(now, serial, assess(now));
+        report(now, serial, assess(now));
         spared_ = 0;
     }
     if (over_rate && spared_++ >= spared_messages) {
@@ -112,7 +94,7 @@ void Source::send(Instant now, const Payload& payload) {
     reading.brief = kind == Kind::reading && steady_readings_ == readings_before_brief &&
                     life <= brief_life_periods * flow_.min_period;
     context_.forwarder.submit(now, reading);
-    if (reporter_.wants_company(now)) reporter_.send(now, next_serial_, path_);
+    if (reporter_.wants_company(now)) report(now, next_serial_, path_);
 }
 
 void Source::on_grant(Instant now, const Grant& grant) {
@@ -123,12 +105,7 @@ void Source::on_grant(Instant now, const Grant& grant) {
 void Source::on_wakeup(Instant now) {
     if (now >= grant_expires_) on_grant(now, {flow_.id});
     if (std::exchange(told_state_, grant_.state) != grant_.state) listener_.on_state(now, flow_.id, grant_.state);
-    // A slow flow's own readings would take seconds to settle the matter. Each report is a few more tries.
-    if (verdict_ == Verdict::fits) {
-        const FirstHop::Prospect hop = context_.forwarder.first_hop(flow_);
-        if (hop.suspect || still_in_doubt(hop)) reporter_.hurry(now);
-    }
-    if (now >= reporter_.due()) reporter_.send(now, next_serial_, assess(now));
+    if (now >= reporter_.due()) report(now, next_serial_, assess(now));
 }
 
 }  // namespace punctual::mesh

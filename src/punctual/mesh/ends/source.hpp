@@ -2,6 +2,8 @@
 
 #include "punctual/mesh/device.hpp"
 #include "punctual/mesh/ends/reporter.hpp"
+#include "punctual/mesh/evidence/burst_note.hpp"
+#include "punctual/mesh/evidence/forecast.hpp"
 
 namespace punctual::mesh {
 
@@ -10,6 +12,7 @@ struct EndContext {
     Forwarder& forwarder;
     const MessageKey& key;
     Blocks& blocks;
+    BurstNote& bursts;
     Random& random;
     DropSink& drops;
     double clock_ppm = 0;
@@ -30,8 +33,7 @@ public:
 
 private:
     std::optional<PathReport> assess(Instant now);
-    /// A bad look has been followed by none that is plainly good.
-    [[nodiscard]] bool still_in_doubt(const FirstHop::Prospect& hop) const;
+    void report(Instant now, Serial next_serial, const std::optional<PathReport>& path);
 
     FlowSpec flow_;
     EndContext context_;
@@ -45,13 +47,12 @@ private:
     Instant over_rate_until_ = Instant::min();
     std::int64_t spared_ = 0;
     int steady_readings_ = 0;
+    Forecast forecast_;
     Verdict verdict_ = Verdict::fits;
     std::optional<PathReport> path_;
     Instant assess_at_ = Instant::min();
     Instant offered_at_;
     Duration gap_;  ///< Between the last two readings that were offered.
-    Instant last_fitted_;
-    Instant last_unfit_ = Instant::min();
 };
 
 }  // namespace punctual::mesh

@@ -174,6 +174,8 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
 void Topology::on_try(Instant now, const Try& ended) {
     if (ended.load == Try::Load::offers && ended.went) offers_.on_try(now, ended.arrived);
     if (ended.to == nullptr || ended.to->stranger) return;
+    // The neighbour may not have been listening there.
+    if (ended.on_second && !ended.arrived) return;
     if (!ended.went) return ended.to->link.on_channel_busy(now, ended.load == Try::Load::commands);
     ended.to->link.on_try_time(ended.took_with_waits);
     learn_from(now, *ended.to, ended.arrived, ended.advert, ended.rssi_dbm);

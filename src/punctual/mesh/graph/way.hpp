@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "punctual/mesh/link/neighbours.hpp"
 
 namespace punctual::mesh {
@@ -21,5 +23,14 @@ struct Way {
 
 /// In order of slow cost, detours last. Good until the neighbour table next changes.
 using Ways = Few<Way, 12>;
+
+/// Whether a fade of the link to `next` would leave none of these that is sound.
+inline bool is_only_way(Instant now, const Ways& ways, const Neighbour& next) {
+    constexpr double sound_chance = 0.8;
+    return std::ranges::none_of(ways, [&](const Way& way) {
+        const LinkEstimate& link = way.next->link;
+        return way.next != &next && link.margin_db() >= safe_margin_db && link.signal_chance(now) >= sound_chance;
+    });
+}
 
 }  // namespace punctual::mesh

@@ -6,6 +6,7 @@
 #include "punctual/mesh/frame/packet.hpp"
 #include "punctual/mesh/link/frame_guard.hpp"
 #include "punctual/mesh/link/link_estimate.hpp"
+#include "punctual/mesh/link/second_channel.hpp"
 
 namespace punctual::mesh {
 
@@ -19,6 +20,7 @@ struct Neighbour {
     Advert advert;     ///< Its way up.
     Instant heard_at;  ///< When `advert` was.
     LinkEstimate link;
+    SecondVoice voice;
     Lifetime lifetime;
     ChannelSet root_channels;
     /// Its last acknowledgement with a tag had a wrong one: it may have restarted, and be refusing our frames.

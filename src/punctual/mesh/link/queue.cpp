@@ -46,6 +46,7 @@ void Queue::give_up(std::size_t place, DropReason reason) {
     Queued item = items_[place];
     items_.erase(items_.begin() + static_cast<std::ptrdiff_t>(place));
     Message& message = item.message;
+    if (on_loss_ && item.tries > 0 && !message.is_spare()) on_loss_(message);
     if (message.has_deadline() && !message.goes_down()) ++late_readings_;
     if (message.kind != Kind::proof && message.kind != Kind::late_reading) drops_.on_drop(message.flow, reason);
     if (message.kind == Kind::vital_reading) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -23,7 +24,11 @@ struct Queued {
 /// The messages that a node holds, in the order in which they will go. Spare ones come after all others.
 class Queue {
 public:
-    Queue(std::size_t capacity, DropSink& drops) : capacity_(capacity), drops_(drops) {}
+    /// Is told of each message that is given up after tries that failed.
+    using OnLoss = std::function<void(const Message& message)>;
+
+    Queue(std::size_t capacity, DropSink& drops, OnLoss on_loss = {})
+        : capacity_(capacity), drops_(drops), on_loss_(std::move(on_loss)) {}
 
     /// When the queue is full, the waiting message that matters least is dropped, which may be this one.
     void push(Instant now, const Message& message, Instant turn, Address from);
@@ -46,6 +51,7 @@ private:
 
     std::size_t capacity_;
     DropSink& drops_;
+    OnLoss on_loss_;
     std::vector<Queued> items_;
     std::size_t late_readings_ = 0;
 };

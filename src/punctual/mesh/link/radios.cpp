@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "punctual/mesh/link/signal_margin.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -33,7 +35,12 @@ std::uint8_t message_bytes(const Packet& packet) {
 
 Radios::Radios(const std::vector<Radio*>& radios, const Hardware& hardware, const Key& frame_key, FrameGuard& guard,
                Random& random)
-    : guard_(guard), random_(random), backoffs_{Backoff(), Backoff(failed_commands_per_success)}, idle_(radios.size()) {
+    : guard_(guard),
+      random_(random),
+      backoffs_{Backoff(), Backoff(failed_commands_per_success)},
+      band_(hardware.channels),
+      sensitivity_dbm_(hardware.sensitivity_dbm),
+      idle_(radios.size()) {
     for (Radio* radio : radios) {
         radio->load_key(frame_key);
         transmitters_.push_back({.radio = radio, .contention = Contention(hardware)});
@@ -59,6 +66,11 @@ void Radios::transmit(Instant now, std::uint8_t radio, Channel channel, const Ne
     transmitter.load = load_of(packet);
     transmitter.to = to != nullptr ? to->address : broadcast;
     transmitter.channel = channel;
+    transmitter.home = to != nullptr ? to->channel : channel;
+    transmitter.only_way = packet.only_way;
+    transmitter.valve = transmitter.load == Try::Load::commands && !packet.returned
+                            ? std::optional(packet.messages.front().flow)
+                            : std::nullopt;
     transmitter.messages = packet.messages.size();
     transmitter.since = now;
     --idle_;
@@ -85,7 +97,9 @@ Try Radios::on_done(Instant now, std::size_t radio, const TransmitResult& result
     Try ended{.radio = static_cast<std::uint8_t>(radio), .load = transmitter.load};
     if (result.outcome == cancelled) return ended;
     transmitter.contention.on_outcome(result.outcome);
-    ended.to = neighbours.find(transmitter.to, transmitter.channel);
+    ended.to = neighbours.find(transmitter.to, transmitter.home);
+    ended.valve = transmitter.valve;
+    ended.on_second = transmitter.channel != transmitter.home;
     ended.went = result.outcome != channel_busy;
     ended.refused = ended.went && result.started_at - transmitter.since > longest_stamp;
     ended.took = std::min(now - transmitter.since, longest_try);
@@ -94,12 +108,18 @@ Try Radios::on_done(Instant now, std::size_t radio, const TransmitResult& result
     if (ended.to != nullptr && result.outcome == acknowledged) {
         if (!result.ack_body.empty()) {
             ended.advert = guard_.open_ack(now, ended.to->address, ended.to->lifetime, result.ack_body);
-            ended.to->doubted = !ended.advert;
+            ended.to->doubted = ended.ack_damaged = !ended.advert;
         }
         ended.arrived = !ended.to->doubted;
         // A node that has had to refuse a frame sends no bare acknowledgements, so it soon gets a whole counter.
         ended.to->taken = {transmitter.counter, ended.arrived && !ended.advert ? now : Instant::min()};
         ended.rssi_dbm = result.ack_rssi_dbm;
+        ended.at_risk = transmitter.only_way && is_faint(ended.rssi_dbm);
+    }
+    // A gateway has too many senders to leave its channel for one.
+    if (ended.to != nullptr && transmitter.only_way && ended.to->advert.rank != 0) {
+        ended.arrived ? ended.to->voice.on_success(now, ended.on_second, ended.at_risk)
+                      : ended.to->voice.on_failure(now, ended.on_second);
     }
     if (!ended.arrived && transmitter.to != broadcast && ended.load != Try::Load::commands) {
         ended.rest = transmitter.contention.rest(random_);
@@ -124,6 +144,23 @@ Duration Radios::back_off(Instant now, const Try& ended, std::size_t messages) {
     // A relay speaks for many, and its full frames are the best use of the air.
     return backoff.pause(now, commands ? command_pause_share : 1.0 / std::max(1.0, static_cast<double>(messages)),
                          random_);
+}
+
+bool Radios::is_faint(float rssi_dbm) const { return signal_margin_db(rssi_dbm, sensitivity_dbm_) < safe_margin_db; }
+
+void Radios::on_frame(Instant now, const Reception& reception, const Packet& packet) {
+    if (!packet.messages.empty()) ear_.on_messages(now, reception.frame.source, packet.expected_rank.has_value());
+    if (packet.only_way && (reception.channel != transmitters_.front().listens || is_faint(reception.rssi_dbm)))
+        ear_.on_need(now, reception.frame.source);
+}
+
+Instant Radios::tune(Instant now) {
+    const Transmitter& only = transmitters_.front();
+    if (only.listens && on_second_ != ear_.listens_on_second(now)) {
+        on_second_ = !on_second_;
+        only.radio->listen(on_second_ ? second_channel(band_, *only.listens) : *only.listens);
+    }
+    return ear_.next_change(now);
 }
 
 void Radios::make_way_for_command() {

@@ -15,6 +15,10 @@ struct Try {
     Neighbour* to = nullptr;  ///< None for a beacon, or if the table has lost it meanwhile.
     bool went = false;        ///< Whether the frame was on the air at all.
     bool arrived = false;
+    std::optional<FlowId> valve;  ///< The flow of its first command.
+    bool on_second = false;       ///< It was on the neighbour's second channel.
+    bool at_risk = false;         ///< It arrived by the only way there is, and with no safe margin.
+    bool ack_damaged = false;
     /// Its stamp overflowed, so the neighbour's host refuses what its radio acknowledged.
     bool refused = false;
     std::optional<Advert> advert;  ///< What the acknowledgement said, if it was not a bare one.
@@ -43,6 +47,10 @@ public:
         return guard_.follows_closely(now, neighbour.taken);
     }
 
+    /// The neighbour's own channel, or its second while that is the better.
+    [[nodiscard]] Channel channel_to(Instant now, const Neighbour& to, bool only_way) const {
+        return only_way && to.voice.uses_second(now) ? second_channel(band_, to.channel) : to.channel;
+    }
     /// To all on the channel, if there is no `to`.
     void transmit(Instant now, std::uint8_t radio, Channel channel, const Neighbour* to, Packet& packet);
     Try on_done(Instant now, std::size_t radio, const TransmitResult& result, Neighbours& neighbours);
@@ -51,6 +59,10 @@ public:
 
     /// Has the first radios listen on these channels, and answer with `ack`.
     void listen(const std::vector<Channel>& channels, const AckBody& ack);
+    /// For a device, which has received this authentic frame.
+    void on_frame(Instant now, const Reception& reception, const Packet& packet);
+    /// For a device. Turns to the channel that it should be listening on, and returns when that next changes.
+    Instant tune(Instant now);
     /// For a device. True if the noise is loud enough to matter.
     bool set_noise(double dbm) { return transmitters_.front().contention.set_noise(dbm); }
     void measure_energy(Channel channel) { transmitters_.front().radio->measure_energy(channel); }
@@ -66,18 +78,26 @@ private:
         Try::Load load = Try::Load::other;
         Address to = broadcast;
         Channel channel = 0;
+        Channel home = 0;  ///< The receiver's own channel.
+        bool only_way = false;
+        std::optional<FlowId> valve;
         std::size_t messages = 0;
         std::uint32_t counter = 0;
         Instant since;      ///< When the radio was given the frame.
         Duration waited{};  ///< Spent on busy channels since the last frame went on the air.
     };
 
+    [[nodiscard]] bool is_faint(float rssi_dbm) const;
     Duration back_off(Instant now, const Try& ended, std::size_t messages);
 
     FrameGuard& guard_;
     Random& random_;
     std::vector<Transmitter> transmitters_;
     std::array<Backoff, 2> backoffs_;  ///< By direction. Chores count as going up.
+    std::vector<Channel> band_;
+    double sensitivity_dbm_;
+    SecondEar ear_;
+    bool on_second_ = false;
     std::size_t idle_;
     std::size_t last_used_ = 0;
 };

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "punctual/controller/lookout.hpp"
+#include "punctual/core/ids.hpp"
+
+namespace punctual::control {
+
+/// A miss must be explained as chance. It was none if a hop on the flow's path warns at about that time, and nobody can
+/// say that it was until news has come that such a hop would have warned on.
+///
+/// Neither half would do alone: a flow that sends once a second takes half a minute to show a loss of a quarter, and a
+/// hop does not know what the flow can bear.
+class Warnings {
+public:
+    void on_warning(Instant now, Address node);
+    /// Messages have missed that were sent between these times.
+    void on_miss(Instant first_sent, Instant last_sent, bool promised);
+    /// The latest news of the flow was sent then.
+    void on_news(Instant sent);
+
+    /// Whether the flow misses at a bad hop. Any message since `unsettled_from` may have missed unseen. The marks that
+    /// have a deadline come `early` by this much.
+    bool at_bad_hop(Lookout& lookout, Instant unsettled_from, Duration early);
+    /// Whether a promised miss has had no explanation for as long as a mark may take.
+    bool unexplained(Lookout& lookout, Duration early) const;
+    /// The node whose hop is bad, for as long as `at_bad_hop`.
+    [[nodiscard]] std::optional<Address> culprit() const { return convicted_ ? std::optional(node_) : std::nullopt; }
+
+private:
+    Address node_{};
+    Instant warned_from_ = Instant::min();  ///< When this spell of warnings began.
+    Instant warned_at_ = Instant::min();
+    Instant missed_at_ = Instant::min();
+    Instant news_ = Instant::min();
+    std::deque<Instant> unexplained_;
+    bool convicted_ = false;
+};
+
+}  // namespace punctual::control
