@@ -84,6 +84,8 @@ class Mqtt(LiveTest):
         self.start_broker(f"allow_anonymous true\ncertfile {trusted}\nkeyfile {trusted.with_suffix('.key')}")
         refusal = self.punctual("mqtt", "--broker", self.port, "--ca-file", "stranger.pem", status=3)
         self.assertIn("the broker at", refusal)
+        refusal = self.punctual("mqtt", "--broker", f"localhost:{self.port}", "--ca-file", trusted, status=3)
+        self.assertIn("for another host", refusal)
         self.start("mqtt", "--broker", self.port, "--ca-file", trusted)
         eventually(lambda: self.messages("punctual/readings/PT-1.PV", "--cafile", str(trusted)))
 

@@ -12,8 +12,10 @@ ModbusBridge::ModbusBridge(net::Loop& loop, const client::Access& access, const 
     plant_.subscribe(*this);
     bank_.emplace(plant_, options);
     releases_.emplace(loop, 250ms, [this] { bank_->release_idle_valves(); });
+    // Each look wakes a thread, and only a write needs its time.
     server_.emplace(
-        endpoint, [this](ModbusRequest& request, const std::stop_token& stop) { return pass_to_loop(request, stop); });
+        endpoint, options.allow_writes ? 10ms : 100ms,
+        [this](ModbusRequest& request, const std::stop_token& stop) { return pass_to_loop(request, stop); });
 }
 
 void ModbusBridge::finish() {

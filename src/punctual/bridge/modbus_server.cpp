@@ -24,18 +24,18 @@ net::Descriptor listen_at(const net::Endpoint& endpoint) {
 
 }  // namespace
 
-ModbusServer::ModbusServer(const net::Endpoint& endpoint, AnswerRequest answer)
+ModbusServer::ModbusServer(const net::Endpoint& endpoint, Duration look_gap, AnswerRequest answer)
     : answer_(std::move(answer)),
       listener_(listen_at(endpoint)),
-      acceptor_([this](const std::stop_token& stop) { accept_clients(stop); }) {}
+      acceptor_([this, look_gap](const std::stop_token& stop) { accept_clients(look_gap, stop); }) {}
 
 ModbusServer::~ModbusServer() {
     acceptor_.request_stop();
     shutdown(listener_.number(), SHUT_RDWR);
 }
 
-void ModbusServer::accept_clients(const std::stop_token& stop) {
-    SocketWatch watch(listener_.number(), started_);
+void ModbusServer::accept_clients(Duration look_gap, const std::stop_token& stop) {
+    SocketWatch watch(listener_.number(), started_, look_gap);
     for (std::uint64_t connections = 0; watch.await() && !stop.stop_requested();) {
         net::Descriptor socket(accept4(listener_.number(), nullptr, nullptr, SOCK_CLOEXEC));
         sessions_.remove_if([](const ModbusSession& session) { return session.ended(); });
@@ -46,7 +46,7 @@ void ModbusServer::accept_clients(const std::stop_token& stop) {
         if (sessions_.size() == most_clients) {
             sessions_.erase(std::ranges::min_element(sessions_, {}, &ModbusSession::last_request));
         }
-        sessions_.emplace_back(std::move(socket), ++connections, watch.empty_at(), answer_);
+        sessions_.emplace_back(std::move(socket), ++connections, watch, answer_);
     }
 }
 

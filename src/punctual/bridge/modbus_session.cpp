@@ -66,11 +66,11 @@ int reply(modbus_t* context, const Adu& adu, int length, ModbusRequest& request)
 
 }  // namespace
 
-ModbusSession::ModbusSession(net::Descriptor socket, std::uint64_t number, net::MachineTime made_after,
+ModbusSession::ModbusSession(net::Descriptor socket, std::uint64_t number, const SocketWatch& listener,
                              const AnswerRequest& answer)
     : socket_(std::move(socket)),
       number_(number),
-      input_(socket_.number(), made_after),
+      input_(listener.of_connection(socket_.number())),
       answer_(answer),
       thread_([this](const std::stop_token& stop) { serve(stop); }) {}
 

@@ -25,8 +25,8 @@ using AnswerRequest = std::function<Refusal(ModbusRequest& request, const std::s
 /// One client's connection, served on a thread of its own until either side ends it.
 class ModbusSession {
 public:
-    /// `answer` must outlive this. The connection was not yet made at `made_after`.
-    ModbusSession(net::Descriptor socket, std::uint64_t number, net::MachineTime made_after,
+    /// `answer` must outlive this.
+    ModbusSession(net::Descriptor socket, std::uint64_t number, const SocketWatch& listener,
                   const AnswerRequest& answer);
     ~ModbusSession();
     ModbusSession(const ModbusSession&) = delete;

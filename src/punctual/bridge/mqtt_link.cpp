@@ -93,7 +93,10 @@ std::optional<std::string> MqttLink::connect_first(const net::Endpoint& broker) 
 /// What no further try will mend, if anything.
 std::string MqttLink::objection() const {
     if (const long error = certificate_error_; error != X509_V_OK) {
-        return fmt::format("its certificate is refused: {}", X509_verify_cert_error_string(error));
+        // libmosquitto checks the name itself, and sets no code for it.
+        return fmt::format("its certificate is refused: {}", error == X509_V_ERR_UNSPECIFIED
+                                                                 ? "it is for another host"
+                                                                 : X509_verify_cert_error_string(error));
     }
     const int answer = answer_;
     const bool may_pass = answer == MQTT_RC_SERVER_UNAVAILABLE || answer == MQTT_RC_SERVER_BUSY;

@@ -29,7 +29,7 @@ std::optional<net::MachineTime> stamp_in(const msghdr& message) {
 
 bool SocketWatch::await(net::MachineTime limit) {
     pollfd waiting{.fd = socket_, .events = POLLIN};
-    for (Duration wait = 0ms; empty_at_ < limit; wait = look_gap) {
+    for (Duration wait = 0ms; empty_at_ < limit; wait = look_gap_) {
         const net::MachineTime before = net::machine_now();
         const int ready = poll(&waiting, 1, static_cast<int>(wait / 1ms));
         if (ready > 0) return true;
@@ -63,7 +63,7 @@ Reception TimedInput::reception() const {
     // The stamp is the time of day, which may have been stepped, and it says nothing of a first half that came alone.
     // So it counts only as far as the socket was being watched.
     const net::MachineTime earliest = unread_.empty() && stamp_is_last_bytes_
-                                          ? std::min(filled_by_, request_after_ + 2 * SocketWatch::look_gap)
+                                          ? std::min(filled_by_, request_after_ + 2 * watch_.look_gap())
                                           : request_after_;
     return {host::machine_clock().at(earliest), host::machine_clock().at(filled_by_)};
 }

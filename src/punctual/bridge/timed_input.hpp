@@ -11,19 +11,23 @@ namespace punctual::bridge {
 /// Waits for a socket, and looks often enough to know a time before which nothing of what it then holds had come.
 class SocketWatch {
 public:
-    static constexpr Duration look_gap = 10ms;
+    /// Nothing had come to `socket` before `empty_at`.
+    SocketWatch(int socket, net::MachineTime empty_at, Duration look_gap)
+        : socket_(socket), empty_at_(empty_at), look_gap_(look_gap) {}
 
-    SocketWatch(int socket, net::MachineTime empty_at) : socket_(socket), empty_at_(empty_at) {}
-
+    /// For a connection that this listener has just accepted.
+    [[nodiscard]] SocketWatch of_connection(int socket) const { return {socket, empty_at_, look_gap_}; }
     /// False if there is nothing to read or accept by then.
     bool await(net::MachineTime limit = net::MachineTime::max());
     void was_empty_at(net::MachineTime time) { empty_at_ = time; }
     [[nodiscard]] net::MachineTime empty_at() const { return empty_at_; }
     [[nodiscard]] int socket() const { return socket_; }
+    [[nodiscard]] Duration look_gap() const { return look_gap_; }
 
 private:
     int socket_;
     net::MachineTime empty_at_;
+    Duration look_gap_;
 };
 
 /// Has the kernel stamp what the listener's connections receive, even before they are accepted.
@@ -34,8 +38,7 @@ void stamp_arrivals(int listener);
 /// The kernel's stamp alone is not enough. Segments that wait unread are merged, and get the stamp of the newest.
 class TimedInput {
 public:
-    /// Nothing was received on `socket` before `empty_at`.
-    TimedInput(int socket, net::MachineTime empty_at) : watch_(socket, empty_at) {}
+    explicit TimedInput(const SocketWatch& watch) : watch_(watch) {}
 
     /// Waits for the first byte of a request. This and `take` return false if the connection is of no more use.
     bool begin_request();

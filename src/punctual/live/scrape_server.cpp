@@ -61,7 +61,7 @@ private:
             open_.front().lock()->socket.close(ignored);
             open_.pop_front();
         }
-        const auto exchange = std::make_shared<Exchange>(std::move(socket));
+        const auto exchange = std::make_shared<Exchange>(Exchange{std::move(socket)});
         open_.push_back(exchange);
         http::async_read(exchange->socket, exchange->buffer, exchange->request,
                          [this, exchange](Error error, std::size_t /*bytes*/) {
