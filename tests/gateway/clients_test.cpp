@@ -77,6 +77,76 @@ TEST(Rights, NoClientCanWriteAReadingIntoTheHistory) {
     EXPECT_TRUE(cluster.history(0).rows.empty());
 }
 
+TEST(Revocations, SpreadAlsoToAGatewayThatWasOffAndAreNeverForgotten) {
+    Cluster cluster(3);
+    cluster.power_off(2);
+    cluster.act(0, [](WiredSide& side, Instant now) { side.revoke(now, {"Controller"}); });
+    cluster.run_for(1s);
+    // Gateway 1 has it only from its disk, and gateway 2 only from gateway 1.
+    cluster.power_off(0);
+    restart(cluster, 1);
+    cluster.start(2);
+    cluster.run_for(150ms);
+    EXPECT_THAT(cluster.pulses[2].trouble, HasSubstr("revoked"));
+    cluster.run_for(2s);
+    for (const std::size_t gateway : {1, 2}) {
+        cluster.send(gateway, wire::Command{valve, 1, {1, 2, 3, 4, 5}, cluster[gateway].now() + 60ms});
+        cluster.hear(gateway);
+        cluster.run_for(10ms);
+        EXPECT_TRUE(cluster[gateway].commands.empty());
+        EXPECT_EQ(cluster[gateway].counters().clients, 0);
+    }
+    EXPECT_TRUE(cluster.handovers.empty());
+}
+
+TEST(Revocations, AGatewayFromABackupObeysNobodyUntilAPeerHasSpoken) {
+    Cluster cluster(3);
+    const DiskImage backup = cluster[0].disk;
+    cluster.act(1, [](WiredSide& side, Instant now) { side.revoke(now, {"controller"}); });
+    cluster.run_for(1s);
+    cluster.power_off(0);
+    cluster[0].disk = backup;
+    cluster.partition({0, cluster.client()});
+    cluster.start(0);
+    for (Serial serial = 0; serial < 40; ++serial) {
+        if (serial == 20) cluster.partition({});
+        cluster.send(0, command(cluster, serial, 60ms));
+        cluster.run_for(100ms);
+    }
+    EXPECT_TRUE(cluster[0].commands.empty());
+}
+
+TEST(Places, ReadersAndCommandersHaveTheirOwnAndAStoppedClientGivesWay) {
+    Cluster cluster(3);
+    std::uint32_t last = 1000;
+    const auto connect = [&](bool observer, bool says_hello = true) {
+        const LinkId link{++last};
+        cluster.act(0, [&](WiredSide& side, Instant now) {
+            side.on_link_up(now, link, {std::nullopt, "operator", true, true});
+            Buffer bytes;
+            const wire::Hello hello{last, "operator", observer};
+            if (says_hello) side.on_link_message(now, link, encode_message<wire::ToGateway>(bytes, hello));
+        });
+        return link;
+    };
+    const auto is_obeyed = [&](LinkId link) {
+        cluster.act(0, [&](WiredSide& side, Instant now) {
+            Buffer bytes;
+            side.on_link_message(now, link, encode_message<wire::ToGateway>(bytes, command(cluster, 1, 60ms)));
+        });
+        return !std::exchange(cluster[0].commands, {}).empty();
+    };
+    for (int count = 0; count < 64; ++count) connect(true);
+    EXPECT_FALSE(is_obeyed(connect(true)));
+    EXPECT_TRUE(is_obeyed(connect(false)));
+    connect(true, false);
+    cluster.run_for(6s);
+    EXPECT_EQ(cluster[0].counters().clients, 64 + 2);
+    EXPECT_TRUE(is_obeyed(connect(true)));
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster[0].counters().clients, 64 + 2);
+}
+
 TEST(Evidence, AProofGoesOutByItself) {
     Cluster cluster(3);
     const Instant alive_at = cluster.now();

@@ -4,6 +4,7 @@
 
 #include "punctual/client/device_setup.hpp"
 #include "punctual/host/boot_counter_file.hpp"
+#include "punctual/live/revoked_list.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace punctual::live {
@@ -87,7 +88,38 @@ TEST_F(Provisioning, NeverReusesAClientsName) {
     revoke_client(state, "historian");
     fs::remove_all(state.clients() / "historian");
     EXPECT_THROW(add_client(state, "historian", net::Rights::reader), BadInput);
-    EXPECT_TRUE(revoked_clients(state.gateways() / "GW-2").contains("historian"));
+    EXPECT_TRUE(read_revoked(state.gateway("GW-2") / revoked_file).contains("historian"));
+}
+
+TEST_F(Provisioning, ReadsRevokedNamesHoweverTheyWereSaved) {
+    using namespace std::string_literals;
+    const Path file = state.root / revoked_file;
+    for (const std::string& text :
+         {"ann\r\nbob\r\n"s, "ann\rbob"s,
+          "\xef\xbb\xbf"
+          "ann\nbob"s,
+          " Ann \n\n\tBOB\t\n"s, "\"ann\";\n\"bob\";\n"s, "ann, bob"s, "# gone\nann # left in May\nbob"s,
+          "\xff\xfe"
+          "a\0n\0n\0\r\0\n\0b\0o\0b\0"s,
+          "\xfe\xff\0a\0n\0n\0\n\0b\0o\0b"s}) {
+        net::write_private_file(file, text);
+        EXPECT_THAT(read_revoked(file), testing::IsSupersetOf({"ann", "bob"})) << text;
+        add_revoked(file, {"a,b #1"});
+        EXPECT_THAT(read_revoked(file), testing::IsSupersetOf({"ann", "bob", "a,b #1"})) << text;
+        EXPECT_FALSE(read_revoked(file).contains("a")) << text;
+    }
+    net::write_private_file(file, "PK\3\4\0\0"s);
+    EXPECT_THAT([&] { read_revoked(file); }, ThrowsMessage<BadInput>(HasSubstr("save it as UTF-8")));
+}
+
+TEST_F(Provisioning, KeepsTheNamesThatOnlyAGatewaysListHas) {
+    const Path file = state.gateway("GW-2") / revoked_file;
+    net::write_private_file(file, "ann");
+    add_client(state, "bob", net::Rights::reader);
+    EXPECT_THROW(add_client(state, "Bob", net::Rights::reader), BadInput);
+    revoke_client(state, "bob");
+    again();
+    EXPECT_THAT(read_revoked(file), testing::ElementsAre("ann", "bob"));
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ class Service(LiveTest):
         self.assertIn("may not command", self.punctual("send", *access, "PV-1.OUT", "1", status=2))
         self.punctual("credential", "historian", "--revoke")
         eventually(lambda: not self.readings(*access))
-        self.assertIn("no gateway answers", self.punctual("watch", "--for", "1", *access, status=3))
+        self.assertIn("has been revoked", self.punctual("watch", "--for", "1", *access, status=3))
         eventually(self.readings)
 
     def test_a_state_folder_never_costs_the_user_a_file(self) -> None:

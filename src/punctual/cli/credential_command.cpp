@@ -3,6 +3,7 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/live/provision.hpp"
+#include "punctual/live/revoked_list.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -22,8 +23,11 @@ public:
         const live::StateFolder state = plant_.state();
         if (revoke_) {
             live::revoke_client(state, words.front());
-            fmt::print("Revoked. Copy {} into the folder of each gateway that runs on another machine.\n",
-                       (state.root / live::revoked_file).string());
+            fmt::print(
+                "Revoked. If no gateway runs from this state folder, copy {} into one gateway's folder. It tells the "
+                "others.\n",
+                (state.root / live::revoked_file).string());
+            keep_copy(state);
         } else {
             const auto rights = command_ ? net::Rights::commander : net::Rights::reader;
             fmt::print("{}\n", live::add_client(state, words.front(), rights).string());
@@ -32,6 +36,17 @@ public:
     }
 
 private:
+    static void keep_copy(const live::StateFolder& state) {
+        const auto copy = live::revoked_copy(state);
+        if (!copy) return;
+        try {
+            net::make_private_folder(copy->parent_path());
+            live::add_revoked(*copy, live::revoked_clients(state));
+        } catch (const std::system_error& error) {
+            fmt::print(stderr, "No copy is kept outside the state folder, so back that up again: {}\n", error.what());
+        }
+    }
+
     LivePlantOptions plant_;
     bool command_ = false;
     bool revoke_ = false;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "punctual/client/refusal_watch.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/ignored_drops.hpp"
 #include "punctual/host/link_wire.hpp"
@@ -41,10 +42,11 @@ struct ControllerClient::Parts {
           wire(waker),
           controller(options.clock->now(), config_for(access, options), options.directory, wire,
                      host::or_ignored(options.drops)),
+          refusals(controller),
           time_of_day(loop, 1s, [this] {
               waker.enter([this](Instant now) { controller.set_time_of_day(now, net::utc_now()); });
           }) {
-        wire.serve(controller);
+        wire.serve(refusals);
         for (const auto& [name, endpoint] : access.addresses.gateways) wire.dial(gateway_connector(loop, access, name));
         waker.settle();
     }
@@ -61,6 +63,7 @@ struct ControllerClient::Parts {
     host::Waker waker;
     host::LinkWire wire;
     Controller controller;
+    RefusalWatch refusals;
     net::Ticker time_of_day;
 };
 
@@ -72,15 +75,17 @@ ControllerClient::~ControllerClient() = default;
 void ControllerClient::connect(Duration patience) {
     net::Loop& loop = parts_->waker.loop();
     if (!loop.run_until([this] { return directory().version > 0; }, patience)) {
-        throw std::runtime_error(fmt::format(
-            "no gateway answers: the plant is not running or out of reach, or this credential is revoked\n  {}",
-            fmt::join(parts_->wire.failures(), "\n  ")));
+        if (!refusal().empty()) throw std::runtime_error("the gateways turn this client away: " + refusal());
+        throw std::runtime_error(fmt::format("no gateway answers: the plant is not running or out of reach\n  {}",
+                                             fmt::join(parts_->wire.failures(), "\n  ")));
     }
     // History is whole only with the other gateways too. A controller has valves to see to, and does not wait.
     if (parts_->observer) loop.run_until([this] { return !parts_->wire.dialling(); }, wait_for_others);
 }
 
 bool ControllerClient::unreachable() const { return parts_->wire.all_dials_failed(); }
+
+std::string ControllerClient::refusal() const { return parts_->refusals.refusal(now()); }
 
 void ControllerClient::finish(Duration patience) {
     parts_->waker.loop().run_until([this] { return parts_->controller.history_kept(); }, patience);

@@ -8,6 +8,7 @@ namespace {
 
 // Leaves room for a batch in a repair page.
 constexpr std::size_t max_notes_bytes = std::size_t{4} << 20;
+constexpr const char* revoked_text = "this client's credential has been revoked";
 
 bool is_allowed(const Peer& peer, const wire::ToGateway& message) {
     return std::visit(
@@ -26,34 +27,46 @@ bool is_allowed(const Peer& peer, const wire::ToGateway& message) {
         message);
 }
 
+bool changes_the_plant(const wire::ToGateway& message) {
+    return std::holds_alternative<wire::Command>(message) || std::holds_alternative<wire::Notes>(message) ||
+           std::holds_alternative<wire::DirectoryUpdate>(message);
+}
+
 }  // namespace
 
+void WiredSide::Parts::revoke(Instant now, const std::vector<std::string>& names) {
+    if (!revocations.add(names)) return;
+    ring.send_to_all(wire::Revoked{revocations.all()});
+    clients.turn_away_if(
+        now, [this](const Peer& peer) { return revocations.has(peer.name); }, revoked_text);
+}
+
 void WiredSide::Parts::on_client_link(Instant now, LinkId link, const Peer& peer) {
-    Clients::Client* client = clients.add(now, link, peer, config.clock_ppm);
-    if (client == nullptr) {
-        ++counters.denied_requests;
-        return ports.wire.close(link);
-    }
-    client->history = std::make_shared<HistorySearch>(log, standing, [this, link](const wire::HistoryReply& reply) {
+    Clients::Client& client = clients.add(now, link, peer, config.clock_ppm);
+    client.history = std::make_shared<HistorySearch>(log, standing, [this, link](const wire::HistoryReply& reply) {
         ++counters.history_pages;
         to_clients.send(link, reply);
     });
-    send_pulse(now, *client, why_not_ready(now, log, ring));
+    if (revocations.has(peer.name)) Clients::turn_away(now, client, revoked_text);
+    send_pulse(now, client, obstacle(now));
 }
 
 bool WiredSide::Parts::on_client_message(Instant now, Clients::Client& client, const wire::ToGateway& message) {
+    // This disk and its folder may be from a backup. It is on the air only after a peer has named the revoked clients.
+    if (!client.refusal.empty() || (!boots.on_air() && changes_the_plant(message))) return false;
     if (!is_allowed(client.peer, message)) {
         if (std::holds_alternative<wire::Hello>(message)) {
-            client.refusal = client.peer.may_read ? "this client's certificate has no right to command"
-                                                  : "this client's certificate has no right to read";
+            Clients::turn_away(now, client,
+                               client.peer.may_read ? "this client's certificate has no right to command"
+                                                    : "this client's certificate has no right to read");
         }
         return false;
     }
     client.heard_at = now;
     std::visit(Overloaded{
-                   [&](const wire::Hello& hello) { on_hello(client, hello); },
+                   [&](const wire::Hello& hello) { on_hello(now, client, hello); },
                    [&](const ClockBeat& beat) {
-                       if (client.clock.on_beat(now, beat)) send_pulse(now, client, why_not_ready(now, log, ring));
+                       if (client.clock.on_beat(now, beat)) send_pulse(now, client, obstacle(now));
                    },
                    [&](const wire::Command& command) { on_command(now, command); },
                    [&](const wire::Grants& news) { grants.take(client.link, news.grants); },
@@ -81,8 +94,8 @@ bool WiredSide::Parts::on_client_message(Instant now, Clients::Client& client, c
     return true;
 }
 
-void WiredSide::Parts::on_hello(Clients::Client& client, const wire::Hello& hello) {
-    client.hello = hello;
+void WiredSide::Parts::on_hello(Instant now, Clients::Client& client, const wire::Hello& hello) {
+    if (!clients.place(now, client, hello)) return;
     to_clients.send(client.link, wire::DirectoryUpdate{directory.saved()});
     for (auto& list : checkpoints.all()) to_clients.send(client.link, wire::Checkpoints{std::move(list)});
     // A valve that was never admitted has no checkpoint, yet refuses any serial below those that it has had.

@@ -1,5 +1,7 @@
 #include "punctual/gateway/clients.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace punctual {
@@ -9,13 +11,61 @@ constexpr Duration longest_hold = 5ms;
 constexpr std::size_t most_held = 1024;
 constexpr Duration redial_time = 500ms;
 constexpr std::size_t most_missed = 1024;
+constexpr Duration hello_time = 5s;
+// Long enough for a pulse to tell it why.
+constexpr Duration parting_time = 2 * beat_period;
+constexpr Duration stopped_after = 2s;
 
 }  // namespace
 
-Clients::Client* Clients::add(Instant now, LinkId link, const Peer& peer, double clock_ppm) {
-    if (clients_.size() == max_clients) return nullptr;
-    return &clients_.emplace_back(Client{
-        .link = link, .peer = peer, .clock = PeerClock(clock_ppm), .heard_at = now, .behind = now < expected_until_});
+Clients::Client& Clients::add(Instant now, LinkId link, const Peer& peer, double clock_ppm) {
+    return clients_.emplace_back(Client{.link = link,
+                                        .peer = peer,
+                                        .clock = PeerClock(clock_ppm),
+                                        .heard_at = now,
+                                        .close_at = now + hello_time,
+                                        .behind = now < expected_until_});
+}
+
+bool Clients::place(Instant now, Client& client, const wire::Hello& hello) {
+    std::size_t taken = 0;
+    Client* quietest = nullptr;
+    for (Client& other : clients_) {
+        if (&other == &client || !other.hello || other.hello->observer != hello.observer) continue;
+        ++taken;
+        if (quietest == nullptr || other.heard_at < quietest->heard_at) quietest = &other;
+    }
+    if (taken >= places) {
+        Client& loser = now - quietest->heard_at > stopped_after ? *quietest : client;
+        turn_away(now, loser,
+                  fmt::format("it has {} clients that {} already", places, hello.observer ? "only read" : "command"));
+        if (&loser == &client) return false;
+    }
+    client.hello = hello;
+    client.close_at = never;
+    return true;
+}
+
+void Clients::turn_away(Instant now, Client& client, std::string why) {
+    client.refusal = std::move(why);
+    client.hello.reset();
+    client.history.reset();
+    client.close_at = std::min(client.close_at, now + parting_time);
+}
+
+void Clients::turn_away_if(Instant now, const std::function<bool(const Peer&)>& unwanted, const std::string& why) {
+    for (Client& client : clients_) {
+        if (unwanted(client.peer)) turn_away(now, client, why);
+    }
+}
+
+std::vector<LinkId> Clients::take_expired(Instant now) {
+    std::vector<LinkId> links;
+    for (const Client& client : clients_) {
+        if (now >= client.close_at) links.push_back(client.link);
+    }
+    for (const LinkId link : links) remove(link);
+    return links;
 }
 
 void Clients::remove(LinkId link) {

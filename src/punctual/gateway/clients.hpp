@@ -12,16 +12,18 @@ namespace punctual {
 /// The controllers and observers on a gateway's links, and the evidence on its way to them.
 class Clients {
 public:
-    static constexpr std::size_t max_clients = 64;
+    /// For those that only read, and as many again for those that command.
+    static constexpr std::size_t places = 64;
 
     struct Client {
         LinkId link{};
         Peer peer;
         PeerClock clock;
-        std::optional<wire::Hello> hello;
+        std::optional<wire::Hello> hello;  ///< While it has a place.
         std::shared_ptr<HistorySearch> history;
         Instant heard_at;
-        std::string refusal;  ///< Why its hello was turned down.
+        Instant close_at;     ///< Never, while it has a place.
+        std::string refusal;  ///< Why it is turned away.
         bool behind = false;  ///< It has yet to get what came while its link was down.
 
         /// A client that has stopped is sent nothing but pulses: all else would be stale when it went on.
@@ -32,8 +34,15 @@ public:
 
     Clients(Outlet<wire::ToController>& outlet, DropSink& drops) : outlet_(outlet), drops_(drops) {}
 
-    /// Null if there is no room.
-    Client* add(Instant now, LinkId link, const Peer& peer, double clock_ppm);
+    /// It has a few seconds to ask for a place.
+    Client& add(Instant now, LinkId link, const Peer& peer, double clock_ppm);
+    /// Gives it a place of its kind, if need be that of a client that has stopped. Otherwise turns it away.
+    bool place(Instant now, Client& client, const wire::Hello& hello);
+    /// It gets nothing more but pulses that say why, and its link is closed in a moment.
+    static void turn_away(Instant now, Client& client, std::string why);
+    void turn_away_if(Instant now, const std::function<bool(const Peer&)>& unwanted, const std::string& why);
+    /// Removes those whose time is up, and gives their links.
+    std::vector<LinkId> take_expired(Instant now);
     void remove(LinkId link);
     [[nodiscard]] Client* find(LinkId link);
     [[nodiscard]] const std::vector<Client>& all() const { return clients_; }

@@ -44,6 +44,9 @@ public:
     void on_wakeup(Instant now) override;
     [[nodiscard]] Instant next_wakeup() const override;
 
+    /// Turns the clients of these names away for good, here and at every other gateway.
+    void revoke(Instant now, const std::vector<std::string>& names);
+
     // A planned stop takes these steps in order. It may be killed between any two, which is then an ordinary crash.
 
     /// Stores nothing more, and serves on with its peers' disks.

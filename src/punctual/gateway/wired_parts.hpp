@@ -9,6 +9,7 @@
 #include "punctual/gateway/grant_book.hpp"
 #include "punctual/gateway/repair.hpp"
 #include "punctual/gateway/replicator.hpp"
+#include "punctual/gateway/revocations.hpp"
 #include "punctual/gateway/scrubber.hpp"
 #include "punctual/gateway/serving.hpp"
 #include "punctual/gateway/wired_side.hpp"
@@ -39,10 +40,12 @@ struct WiredSide::Parts {
     /// Returns false if the message makes no sense.
     bool on_peer_message(Instant now, LinkId link, Address peer, wire::ToPeer& message);
 
+    /// Turns these clients away from now on, and tells the peers.
+    void revoke(Instant now, const std::vector<std::string>& names);
     void on_client_link(Instant now, LinkId link, const Peer& peer);
     /// Returns false if the client has no right to ask this.
     bool on_client_message(Instant now, Clients::Client& client, const wire::ToGateway& message);
-    void on_hello(Clients::Client& client, const wire::Hello& hello);
+    void on_hello(Instant now, Clients::Client& client, const wire::Hello& hello);
     void on_command(Instant now, const wire::Command& command);
     void send_pulse(Instant now, const Clients::Client& client, const std::string& not_ready);
 
@@ -55,6 +58,7 @@ struct WiredSide::Parts {
     BatchLog log;
     Scrubber scrubber;
     DirectoryKeeper directory;
+    Revocations revocations;
     FlowNotes serial_blocks;
     FlowNotes checkpoints;
     Ring ring;

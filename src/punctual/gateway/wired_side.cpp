@@ -20,6 +20,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       log(ports.store, config.retention, counters, notes_at_start, std::bind_front(&Parts::on_synced, this)),
       scrubber(log, counters),
       directory(std::move(config.directory), notes_at_start, log),
+      revocations(notes_at_start, log),
       serial_blocks("serials/", notes_at_start, log),
       checkpoints("checkpoints/", notes_at_start, log),
       ring(config.address, to_peers),
@@ -65,9 +66,11 @@ void WiredSide::Parts::tick(Instant now) {
     checkpoints.save_some();
     if (now >= share_at) share_blocks(now);
 
+    for (const LinkId link : clients.take_expired(now)) ports.wire.close(link);
     const std::string not_ready = obstacle(now);
     for (const Clients::Client& client : clients.all()) {
         send_pulse(now, client, not_ready);
+        if (!client.history) continue;
         for (const auto& request : client.history->requests())
             to_clients.send(client.link, wire::StillSearching{request.request});
     }
@@ -117,6 +120,8 @@ void WiredSide::Parts::adopt(Instant now, const Directory& newer) {
     for (const auto& [link, peer] : peer_links) ring.on_link_up(now, link, peer);
     ports.mesh.set_directory(newer);
     ring.send_to_all(directory.stamp());
+    // A gateway that was not listed until now has been ignored, and may have ignored this one.
+    ring.send_to_all(wire::Revoked{revocations.all()});
 }
 
 void WiredSide::Parts::confirm_directory() {
@@ -198,6 +203,11 @@ void WiredSide::on_written(Instant now, const std::optional<std::string>& error)
 
 void WiredSide::on_read(Instant now, const std::vector<StoreEntry>& entries) {
     parts_->log.on_read(now, entries);
+    parts_->advance(now);
+}
+
+void WiredSide::revoke(Instant now, const std::vector<std::string>& names) {
+    parts_->revoke(now, names);
     parts_->advance(now);
 }
 

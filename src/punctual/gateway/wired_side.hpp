@@ -53,6 +53,9 @@ public:
     void on_written(Instant now, const std::optional<std::string>& error) override;
     void on_read(Instant now, const std::vector<StoreEntry>& entries) override;
 
+    /// Turns the clients of these names away for good, here and at every other gateway.
+    void revoke(Instant now, const std::vector<std::string>& names);
+
     /// Stops storing. A start that finds the boot counter at `boot_count` need not doubt the disk.
     void close_disk(Instant now, std::uint64_t boot_count);
     [[nodiscard]] bool disk_closed() const;

@@ -11,6 +11,8 @@ static_assert(net::max_message_bytes == max_wire_message_bytes && net::max_backl
 
 /// More links than this are refused: 250 gateways, and clients.
 constexpr std::size_t max_links = 768;
+/// The rest are kept for clients that may command.
+constexpr std::size_t max_links_for_readers = 512;
 
 Peer peer_of(const net::Identity& identity) {
     const bool commands = identity.rights == net::Rights::commander;
@@ -48,7 +50,8 @@ LinkWire::~LinkWire() = default;
 
 void LinkWire::accept(std::unique_ptr<net::Link> link) {
     const Peer peer = peer_of(link->peer().value());
-    if (!peer.gateway && (!peer.may_read || connections_.size() >= max_links)) return;
+    const std::size_t most = peer.may_command ? max_links : max_links_for_readers;
+    if (!peer.gateway && (!peer.may_read || connections_.size() >= most)) return;
     const LinkId id{last_id_ + 1};
     net::Link& kept = *(accepted_[id] = std::move(link));
     kept.start({[this, id](ByteView message) { on_message(id, message); },
@@ -132,12 +135,6 @@ void LinkWire::close(LinkId id) {
     if (found == connections_.end()) return;
     found->second->doomed = true;
     closer_.set_after(0us);
-}
-
-void LinkWire::expel(const std::function<bool(const Peer&)>& unwanted) {
-    for (const auto& [id, connection] : connections_) {
-        if (unwanted(connection->peer)) close(id);
-    }
 }
 
 void LinkWire::close_doomed() {

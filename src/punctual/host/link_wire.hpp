@@ -24,8 +24,6 @@ public:
     /// Plays a partition: all that passes to or from these peers, their coming and going too, waits until a later
     /// call no longer names them.
     void hold(std::function<bool(const Peer&)> cut_off);
-    /// Closes the links of these peers.
-    void expel(const std::function<bool(const Peer&)>& unwanted);
     /// Why each dialled link that is down is so.
     [[nodiscard]] std::vector<std::string> failures() const;
     [[nodiscard]] bool all_dials_failed() const;

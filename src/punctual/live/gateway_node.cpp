@@ -5,8 +5,9 @@
 #include <algorithm>
 
 #include "punctual/host/entropy.hpp"
-#include "punctual/live/provision.hpp"
+#include "punctual/live/revoked_list.hpp"
 #include "punctual/net/tls.hpp"
+#include "punctual/plant/plant.hpp"
 
 namespace punctual::live {
 namespace {
@@ -29,7 +30,6 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
       credential_(access.credential),
       endpoint_(settings.listen.value_or(access.addresses.gateways.at(name_))),
       supervisor_(supervisor),
-      revoked_(revoked_clients(folder_)),
       boot_counter_(host::boot_counter_path(folder_, setup.gateway.address)),
       waker_(loop, clock,
              {[this] { return gateway_.next_wakeup(); }, [this](Instant now) { gateway_.on_wakeup(now); }}),
@@ -64,6 +64,7 @@ Gateway::Resumption GatewayNode::begin() {
     const net::ReservedFile place(folder_ / place_file);
     place.clear();
     place.reserve(place_bytes);
+    read_revocations();
     listener_ = net::listen_tls(waker_.loop(), credential_, endpoint_,
                                 [this](std::unique_ptr<net::Link> link) { admit(std::move(link)); });
     waker_.settle();
@@ -111,16 +112,26 @@ void GatewayNode::count(Tally& tally) {
     tally.acknowledged = gateway_.counters().acknowledged - figures_.counters.acknowledged;
     tally.host_delays = tally.gateway_delays = radios_.take_delays();
     report_disk();
+    read_revocations();
     figures_.counters = gateway_.counters();
+    if (figures_.counters.trouble.empty()) figures_.counters.trouble = list_trouble_;
     figures_.has_radios = radios_.trouble().empty();
     figures_.host_delay_p99 = tally.host_delays.quantile(0.99);
     if (metrics_) metrics_->publish(figures_);
 
     const std::string trouble = figures_.has_radios ? figures_.counters.trouble : radios_.trouble();
     if (trouble != std::exchange(trouble_, trouble)) say(trouble.empty() ? "all is well again" : trouble);
+}
 
-    revoked_ = revoked_clients(folder_);
-    wire_.expel([this](const Peer& peer) { return !peer.gateway && revoked_.contains(peer.name); });
+void GatewayNode::read_revocations() {
+    try {
+        const std::set<std::string> names = read_revoked(folder_ / revoked_file);
+        waker_.enter([&](Instant now) { gateway_.revoke(now, {names.begin(), names.end()}); });
+        list_trouble_.clear();
+    } catch (const BadInput& error) {
+        list_trouble_ =
+            fmt::format("it turns away only the clients that it knew of, or that its peers name: {}", error.what());
+    }
 }
 
 void GatewayNode::report_disk() {
@@ -150,10 +161,9 @@ void GatewayNode::admit(std::unique_ptr<net::Link> link) {
     const auto is_peer = [&](const DeviceEntry& node) {
         return node.role == Role::gateway && node.address == peer.address;
     };
-    const bool welcome = peer.rights == net::Rights::gateway
-                             ? std::ranges::any_of(gateway_.directory().devices, is_peer)
-                             : !revoked_.contains(peer.name);
-    if (welcome) wire_.accept(std::move(link));
+    if (peer.rights != net::Rights::gateway || std::ranges::any_of(gateway_.directory().devices, is_peer)) {
+        wire_.accept(std::move(link));
+    }
 }
 
 void GatewayNode::say(const std::string& text) { supervisor_.tell(Notice{fmt::format("{}: {}", name_, text)}); }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "punctual/client/access.hpp"
 #include "punctual/gateway/gateway.hpp"
 #include "punctual/host/boot_counter_file.hpp"
@@ -42,6 +40,7 @@ private:
     [[nodiscard]] UtcTime utc(Instant now) const override;
     void on_drop(FlowId flow, DropReason reason) override;
     void post(SqliteStore::Answer answer);
+    void read_revocations();
     void report_disk();
     void admit(std::unique_ptr<net::Link> link);
 
@@ -50,7 +49,7 @@ private:
     net::Credential credential_;
     net::Endpoint endpoint_;
     SupervisorLink& supervisor_;
-    std::set<std::string> revoked_;
+    std::string list_trouble_;  ///< Why its list of revoked clients can't be read.
     Duration clock_step_{};
     GatewayFigures figures_;
     std::string trouble_;

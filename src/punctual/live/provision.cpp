@@ -2,13 +2,15 @@
 
 #include <fmt/format.h>
 
-#include <sstream>
+#include <set>
 
 #include "punctual/client/device_setup.hpp"
+#include "punctual/gateway/revocations.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/gateway_setup.hpp"
+#include "punctual/live/revoked_list.hpp"
 #include "punctual/live/sites.hpp"
 #include "punctual/plant/mistakes.hpp"
 #include "punctual/plant/numbering.hpp"
@@ -96,11 +98,14 @@ void write_devices(const StateFolder& state, const Plant& plant, const std::stri
 }
 
 void write_revoked(const StateFolder& state, const std::set<std::string>& names) {
-    std::string text;
-    for (const std::string& name : names) text += name + '\n';
-    net::write_private_file(state.root / revoked_file, text);
+    if (names.empty()) return;
+    add_revoked(state.root / revoked_file, names);
     for (const Path& gateway : fs::directory_iterator(state.gateways())) {
-        net::write_private_file(gateway / revoked_file, text);
+        try {
+            add_revoked(gateway / revoked_file, names);
+        } catch (const BadInput&) {
+            continue;  // That gateway says what is wrong with its list, and learns the names from the others.
+        }
     }
 }
 
@@ -135,7 +140,7 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
                                  router,  plant.directory};
         net::write_private_file(folder_of(state, gateway) / gateway_setup_file, host::setup_text(setup));
     }
-    if (const auto revoked = revoked_clients(state.root); !revoked.empty()) write_revoked(state, revoked);
+    write_revoked(state, revoked_clients(state));
     write_access(state, state.client(operator_client), {std::string(operator_client), net::Rights::commander});
     for (const Path& client : fs::directory_iterator(state.clients())) {
         refresh(client / client::addresses_file, to_toml(addresses));
@@ -152,11 +157,13 @@ Path add_client(const StateFolder& state, const std::string& name, net::Rights r
     place.check_file_name("client", name);
     mistakes.throw_if_any();
     Path folder = state.client(name);
-    if (revoked_clients(state.root).contains(name)) {
+    if (revoked_clients(state).contains(revoked_name(name))) {
         throw BadInput(fmt::format("client {} was revoked, and its name stays so: choose another", shown(name)));
     }
-    if (fs::exists(folder))
-        throw BadInput(fmt::format("client {} exists already, in {}", shown(name), folder.string()));
+    for (const Path& other : fs::directory_iterator(state.clients())) {
+        if (revoked_name(other.filename()) != revoked_name(name)) continue;
+        throw BadInput(fmt::format("client {} exists already, in {}", shown(name), other.string()));
+    }
     write_access(state, folder, {name, rights});
     return folder;
 }
@@ -166,17 +173,9 @@ void revoke_client(const StateFolder& state, const std::string& name) {
     if (Path(name).filename() != name || !fs::exists(state.client(name) / client::credential_file)) {
         throw BadInput(fmt::format("{} has no client {}", state.clients().string(), shown(name)));
     }
-    auto names = revoked_clients(state.root);
-    names.insert(name);
+    auto names = revoked_clients(state);
+    names.insert(revoked_name(name));
     write_revoked(state, names);
-}
-
-std::set<std::string> revoked_clients(const Path& folder) {
-    std::set<std::string> names;
-    if (!fs::exists(folder / revoked_file)) return names;
-    std::istringstream lines(net::read_file(folder / revoked_file));
-    for (std::string name; std::getline(lines, name);) names.insert(name);
-    return names;
 }
 
 }  // namespace punctual::live

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "punctual/client/access.hpp"
 #include "punctual/live/state_folder.hpp"
 #include "punctual/plant/plant.hpp"
@@ -18,8 +16,5 @@ Path add_client(const StateFolder& state, const std::string& name, net::Rights r
 
 /// Puts the client on every gateway's list of those to turn away. Throws BadInput if there is no such client.
 void revoke_client(const StateFolder& state, const std::string& name);
-
-/// The names in the `revoked_file` of a state's or gateway's folder.
-std::set<std::string> revoked_clients(const Path& folder);
 
 }  // namespace punctual::live

@@ -19,12 +19,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view lock_file = "running.lock";
 constexpr std::string_view temporary_mark = ".run-";
 
-Path state_home() {
-    // NOLINTBEGIN(concurrency-mt-unsafe): nothing here changes the environment.
-    if (const char* home = std::getenv("XDG_STATE_HOME"); home != nullptr && *home == '/')
-        return Path(home) / "punctual";
-    if (const char* home = std::getenv("HOME"); home != nullptr) return Path(home) / ".local/state/punctual";
-    // NOLINTEND(concurrency-mt-unsafe)
+Path required_state_home() {
+    if (const auto home = state_home()) return *home;
     throw BadInput("neither HOME nor XDG_STATE_HOME is set: name a folder with --state");
 }
 
@@ -38,7 +34,7 @@ std::optional<bool> is_running(const Path& folder) {
 
 std::vector<Path> state_folders() {
     std::error_code none_yet;
-    return {fs::directory_iterator(state_home(), none_yet), {}};
+    return {fs::directory_iterator(required_state_home(), none_yet), {}};
 }
 
 /// A run replaces and removes what is in these, so they must be of its own making.
@@ -62,11 +58,20 @@ bool is_abandoned(const Path& folder) {
 
 }  // namespace
 
+std::optional<Path> state_home() {
+    // NOLINTBEGIN(concurrency-mt-unsafe): nothing here changes the environment.
+    if (const char* home = std::getenv("XDG_STATE_HOME"); home != nullptr && *home == '/')
+        return Path(home) / "punctual";
+    if (const char* home = std::getenv("HOME"); home != nullptr) return Path(home) / ".local/state/punctual";
+    // NOLINTEND(concurrency-mt-unsafe)
+    return std::nullopt;
+}
+
 StateFolder usual_state_folder(const Path& plant_folder) {
     std::error_code error;
     const Path plant = fs::canonical(plant_folder, error);
     if (error) throw BadInput(fmt::format("{}: {}", plant_folder.string(), error.message()));
-    return {state_home() / fmt::format("{}-{:08x}", plant.filename().string(), mix(0, plant.native()) >> 32)};
+    return {required_state_home() / fmt::format("{}-{:08x}", plant.filename().string(), mix(0, plant.native()) >> 32)};
 }
 
 StateFolder find_state_folder(const std::optional<Path>& plant_folder) {

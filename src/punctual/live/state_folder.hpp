@@ -45,6 +45,9 @@ inline constexpr std::string_view gateway_setup_file = "gateway.setup";
 inline constexpr std::string_view disk_folder = "disk";
 inline constexpr std::string_view revoked_file = "revoked.txt";
 
+/// $XDG_STATE_HOME/punctual, or its default. Nothing for a user without a home.
+std::optional<Path> state_home();
+
 /// Where a plant's state is kept unless the user names a place: under $XDG_STATE_HOME/punctual.
 StateFolder usual_state_folder(const Path& plant_folder);
 

@@ -111,8 +111,14 @@ struct BootCounts {
     static auto fields(auto& self) { return std::tie(self.counts); }
 };
 
+/// Every client that the sender knows to be revoked. It opens each link, and is sent again when it has grown.
+struct Revoked {
+    std::vector<std::string> names;
+    static auto fields(auto& self) { return std::tie(self.names); }
+};
+
 using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
-                            BootCounts>;
+                            BootCounts, Revoked>;
 
 }  // namespace punctual::wire
 

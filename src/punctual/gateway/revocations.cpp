@@ -1,0 +1,30 @@
+#include "punctual/gateway/revocations.hpp"
+
+#include <boost/algorithm/string.hpp>
+
+namespace punctual {
+namespace {
+
+constexpr const char* revoked_note = "revoked";
+
+}  // namespace
+
+std::string revoked_name(const std::string& name) {
+    return boost::to_lower_copy(boost::trim_copy(name, std::locale::classic()), std::locale::classic());
+}
+
+Revocations::Revocations(const Notes& notes, BatchLog& log) : log_(log) {
+    if (const auto kept = find_note<std::vector<std::string>>(notes, revoked_note)) {
+        names_.insert(kept->begin(), kept->end());
+    }
+}
+
+bool Revocations::add(const std::vector<std::string>& names) {
+    const std::size_t known = names_.size();
+    for (const std::string& name : names) names_.insert(revoked_name(name));
+    if (names_.size() == known) return false;
+    log_.set_note(revoked_note, to_note(all()));
+    return true;
+}
+
+}  // namespace punctual

@@ -1,0 +1,104 @@
+#include "punctual/live/revoked_list.hpp"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <boost/algorithm/string.hpp>
+#include <boost/locale/encoding_utf.hpp>
+
+#include "punctual/air/mixing.hpp"
+#include "punctual/gateway/revocations.hpp"
+#include "punctual/plant/csv_rows.hpp"
+#include "punctual/plant/mistakes.hpp"
+#include "punctual/plant/plant.hpp"
+
+namespace punctual::live {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uintmax_t most_bytes = 1 << 20;
+
+/// Windows PowerShell writes UTF-16, and so does Notepad's "Unicode".
+std::string as_utf8(std::string text) {
+    const bool low_first = text.starts_with("\xff\xfe");
+    if (low_first || text.starts_with("\xfe\xff")) {
+        std::u16string units;
+        for (std::size_t at = 0; at + 1 < text.size(); at += 2) {
+            const auto byte = [&](std::size_t place) { return static_cast<unsigned char>(text[at + place]); };
+            units.push_back(static_cast<char16_t>(low_first ? byte(1) << 8 | byte(0) : byte(0) << 8 | byte(1)));
+        }
+        text = boost::locale::conv::utf_to_utf<char>(units);
+    }
+    drop_byte_order_mark(text);
+    return text;
+}
+
+std::string text_of(const Path& file) {
+    std::string text;
+    try {
+        if (!exists(symlink_status(file))) return {};
+        if (file_size(file) > most_bytes) throw BadInput(fmt::format("{} is larger than 1 MiB", file.string()));
+        text = as_utf8(net::read_file(file));
+    } catch (const std::system_error& error) {
+        throw BadInput(fmt::format("{} cannot be read: {}", file.string(), error.code().message()));
+    }
+    if (text.find('\0') != std::string::npos || boost::locale::conv::utf_to_utf<char>(text) != text) {
+        throw BadInput(fmt::format("{} is not all UTF-8 text: save it as UTF-8", file.string()));
+    }
+    return text;
+}
+
+/// A name may itself hold a comma, a quote or a #, so each line counts whole as well as in its parts.
+std::set<std::string> names_in(const std::string& text) {
+    std::set<std::string> names;
+    std::vector<std::string> lines;
+    for (std::string& line : boost::split(lines, text, boost::is_any_of("\r\n"))) {
+        names.insert(revoked_name(line));
+        for (const char separator : {',', ';', '\t'}) {
+            split_csv(line.substr(0, line.starts_with('"') ? std::string::npos : line.find('#')), separator,
+                      [&](CsvRow&& row) {
+                          for (const std::string& cell : row.cells) names.insert(revoked_name(cell));
+                          return true;
+                      });
+        }
+    }
+    std::erase_if(names, [](const std::string& name) { return name.empty() || name.size() > limits::name_bytes; });
+    return names;
+}
+
+}  // namespace
+
+std::set<std::string> read_revoked(const Path& file) { return names_in(text_of(file)); }
+
+void add_revoked(const Path& file, const std::set<std::string>& names) {
+    const std::string before = text_of(file);
+    const std::set<std::string> listed = names_in(before);
+    std::string lines;
+    for (const std::string& name : names) {
+        if (listed.contains(name)) continue;
+        const bool plain = name.find_first_of(",;#\"") == std::string::npos;
+        lines += (plain ? name : '"' + boost::replace_all_copy(name, "\"", "\"\"") + '"') + '\n';
+    }
+    if (lines.empty()) return;
+    net::write_private_file(file, before + (before.empty() || before.ends_with('\n') ? "" : "\n") + lines);
+    // It holds no secret, and a copy that root makes must be one that the gateway's user can read.
+    permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
+}
+
+std::set<std::string> revoked_clients(const StateFolder& state) {
+    std::set<std::string> names = read_revoked(state.root / revoked_file);
+    if (const auto copy = revoked_copy(state); copy && access(copy->parent_path().c_str(), X_OK) == 0) {
+        names.merge(read_revoked(*copy));
+    }
+    return names;
+}
+
+std::optional<Path> revoked_copy(const StateFolder& state) {
+    const std::optional<Path> home = state_home();
+    if (!home) return std::nullopt;
+    // The authority stays the same for as long as the credentials are good, wherever the folder is.
+    return *home / "revoked" / fmt::format("{:016x}.txt", mix(0, net::read_file(state.authority())));
+}
+
+}  // namespace punctual::live
