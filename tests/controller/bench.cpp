@@ -111,13 +111,15 @@ void Bench::repeat(int count, Duration period, const std::function<void(int)>& a
 }
 
 void Bench::tell(const wire::ToController& message) {
-    const auto first =
-        std::find_if(gateways.begin(), gateways.end(), [](const FakeGateway& each) { return each.running; });
-    if (first == gateways.end()) return;
-    for (Seat& seat : seats_) post(seat, static_cast<LinkId>(first - gateways.begin()), message);
+    for (Seat& seat : seats_) {
+        std::uint16_t first = 0;
+        while (first < gateway_count && (!gateways[first].running || seat.deaf_to.contains(LinkId{first}))) ++first;
+        if (first < gateway_count) post(seat, LinkId{first}, message);
+    }
 }
 
 void Bench::post(Seat& to, LinkId link, const wire::ToController& message) {
+    if (to.deaf_to.contains(link)) return;
     encode_message<wire::ToController>(to.inbox_.emplace_back(link, Buffer{}).second, message);
 }
 
@@ -166,7 +168,7 @@ void Bench::admit(Seat& seat, FlowId flow) {
 
 void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) {
     FakeGateway& gateway = gateways[number(link)];
-    if (!gateway.running) return;
+    if (!gateway.running || from.unheard_by.contains(link)) return;
     const auto pass_on = [&](const wire::ToController& relayed) {
         for (Seat& seat : seats_) {
             if (&seat != &from && passes_claims) post(seat, link, relayed);
@@ -202,7 +204,7 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
 void Bench::on_command(FakeGateway& gateway, const wire::Command& command) {
     gateway.commands.push_back(command);
     const std::optional<Duration> delay = receipt_delay();
-    if (!valve_alive || !delay || command.serial < next_serial[valve]) return;
+    if (!valve_alive || gateway.loses_commands || !delay || command.serial < next_serial[valve]) return;
     next_serial[valve] = command.serial + 1;
     after(*delay, [this, receipt = Arrival{valve, command.serial, command.payload, now + command_delay,
                                            receipt_uncertainty}] { tell(wire::Evidence{.arrivals = {receipt}}); });

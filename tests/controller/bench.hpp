@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "punctual/controller/controller.hpp"
@@ -40,7 +41,9 @@ public:
     [[nodiscard]] std::vector<Serial> serials() const;
 
     Controller controller;
-    bool running = true;  ///< What is sent to a paused controller waits for it.
+    bool running = true;          ///< What is sent to a paused controller waits for it.
+    std::set<LinkId> unheard_by;  ///< These gateways get nothing from it.
+    std::set<LinkId> deaf_to;
     std::vector<Reading> readings;
     std::vector<FlowStatus> statuses;
     std::vector<CommandResult> results;
@@ -57,6 +60,7 @@ private:
 struct FakeGateway {
     bool running = true;
     bool ready = true;
+    bool loses_commands = false;
     std::optional<Duration> route_cost;
     std::optional<Duration> route_bound;
     std::vector<wire::Command> commands;
@@ -74,7 +78,7 @@ public:
     void after(Duration delay, std::function<void()> action) { agenda_.emplace(now + delay, std::move(action)); }
     /// Runs for `count` periods, with the action at the start of each.
     void repeat(int count, Duration period, const std::function<void(int)>& action);
-    /// From the first running gateway to every controller.
+    /// To every controller, from the first running gateway that it hears.
     void tell(const wire::ToController& message);
 
     /// The sensor offers its next reading. With no delay it is lost; past its deadline it comes as a proof.

@@ -14,8 +14,8 @@ void GatewayLinks::add(Instant now, LinkId link, Address gateway, const wire::He
     std::erase_if(links_, [&](const GatewayLink& old) { return old.gateway == gateway; });
     const auto place =
         std::find_if(links_.begin(), links_.end(), [&](const GatewayLink& other) { return other.gateway > gateway; });
-    const auto added =
-        links_.insert(place, GatewayLink{.link = link, .gateway = gateway, .clock = PeerClock(), .pulse_at = now});
+    const auto added = links_.insert(
+        place, GatewayLink{.link = link, .gateway = gateway, .clock = PeerClock(worst_clock_ppm), .pulse_at = now});
     send(link, hello);
     send(link, added->clock.beat(now));
 }

@@ -38,6 +38,10 @@ bool SilenceWatch::must_mark(Lookout& lookout, Duration deadline) {
     for (std::size_t first = 0; first < messages_.size();) {
         std::optional<Instant> third;
         if (!messages_[first].on_time()) {
+            // A loss that is plain already need not wait for the messages that are still on their way.
+            const std::size_t end = end_of_run(first);
+            const bool plain = end == messages_.size() && end - first >= total_loss;
+            if (plain && lookout.passed(sent(first).earliest + notice - telling)) return true;
             if (!lookout.passed(sent(first).earliest + due)) return false;
             if (may_begin_total_loss(first)) return true;
             if (!lookout.passed(sent(first).earliest + notice + allowed)) return false;
@@ -54,9 +58,13 @@ bool SilenceWatch::must_mark(Lookout& lookout, Duration deadline) {
     return lookout.passed(accounted_until_ + due);
 }
 
+std::size_t SilenceWatch::end_of_run(std::size_t first) const {
+    while (first < messages_.size() && !messages_[first].on_time()) ++first;
+    return first;
+}
+
 bool SilenceWatch::may_begin_total_loss(std::size_t first) const {
-    std::size_t end = first;
-    while (end < messages_.size() && !messages_[end].on_time()) ++end;
+    const std::size_t end = end_of_run(first);
     const Instant over = sent(first).earliest + notice - drift_over(notice);
     if (end < messages_.size()) return end - first >= total_loss && sent(end).latest > over;
     return end - first >= total_loss || accounted_until_ < over;

@@ -51,6 +51,8 @@ private:
         [[nodiscard]] bool on_time() const { return fate == Fate::on_time; }
     };
 
+    /// The next message that was on time, from `first` on.
+    [[nodiscard]] std::size_t end_of_run(std::size_t first) const;
     [[nodiscard]] bool may_begin_total_loss(std::size_t first) const;
     /// If this many slices running can be bad, from message `first` on, the earliest start of the last of them.
     [[nodiscard]] std::optional<Instant> last_bad_start(int slices, std::size_t first, Instant not_before) const;

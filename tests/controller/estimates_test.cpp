@@ -1,0 +1,222 @@
+#include <gmock/gmock.h>
+
+#include "controller/bench.hpp"
+
+// Misses that a controller can't see for itself: none may go uncounted, and no estimate may outlast the truth.
+namespace punctual::controller_test {
+namespace {
+
+bool promised_at(const Seat& seat, FlowId flow, Instant sent) {
+    bool admitted = false;
+    for (const FlowStatus& status : seat.statuses) {
+        if (status.flow == flow && status.since <= sent) admitted = status.state == FlowState::admitted;
+    }
+    return admitted;
+}
+
+int budget_left(const Seat& seat, FlowId flow) { return seat.controller.status(flow).budget_left; }
+
+struct SensorEstimates : testing::Test, Bench {
+    Seat& seat = add({pressure});
+
+    void SetUp() override { admit(seat, pressure); }
+    void run_clean(int count, Duration period) {
+        repeat(count, period, [&](int) { sample(pressure); });
+    }
+    void restart_sensor() {
+        run_for(3s);
+        next_serial[pressure] += serial_block - next_serial[pressure] % serial_block;
+    }
+    void tell_steady_from(Serial serial) {
+        tell(wire::Evidence{
+            .proofs = {
+                {.flow = pressure, .next_serial = next_serial[pressure], .sent_after = now, .steady_from = serial}}});
+    }
+};
+
+TEST_F(SensorEstimates, ReadingsThatAreLostWhileHardwareIsReplacedAreCounted) {
+    std::vector<Instant> lost;
+    for (int replacement = 0; replacement < 7; ++replacement) {
+        run_clean(170, 50ms);
+        ++directory.version;
+        ++directory.devices[number(pressure_device)].hardware;
+        tell(wire::DirectoryUpdate{directory});
+        next_serial[pressure] = 0;
+        repeat(30, 50ms, [&](int) {
+            lost.push_back(now);
+            sample(pressure, std::nullopt);
+        });
+    }
+    run_clean(100, 50ms);
+    const auto missed = std::ranges::count_if(lost, [&](Instant sent) { return promised_at(seat, pressure, sent); });
+    EXPECT_LE(budget_left(seat, pressure), 100 - missed);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
+TEST_F(SensorEstimates, ARestartIsChargedAtTheFastestRateUntilTheDeviceSaysThatItWasNotBursting) {
+    restart_sensor();
+    run_clean(2, 1s);
+    EXPECT_LE(budget_left(seat, pressure), 62);
+    tell_steady_from(0);
+    run_clean(1, 1s);
+    EXPECT_THAT(budget_left(seat, pressure), testing::AllOf(testing::Ge(96), testing::Le(98)));
+}
+
+TEST_F(SensorEstimates, TheDevicesWordCountsThoughItComesBeforeTheGapIsSettled) {
+    restart_sensor();
+    tell_steady_from(0);
+    run_clean(3, 1s);
+    EXPECT_GE(budget_left(seat, pressure), 96);
+}
+
+TEST_F(SensorEstimates, ABurstThatEndedUnheardStaysCharged) {
+    repeat(30, 50ms, [&](int) { sample(pressure, std::nullopt); });
+    const Serial calm_again = next_serial[pressure];
+    restart_sensor();
+    tell_steady_from(calm_again);
+    run_clean(3, 1s);
+    EXPECT_LE(budget_left(seat, pressure), 70);
+}
+
+TEST_F(SensorEstimates, TheWordOfOneLifeDoesNotCoverTheEndOfThatLife) {
+    restart_sensor();
+    tell_steady_from(0);
+    run_clean(5, 1s);
+    repeat(30, 50ms, [&](int) { sample(pressure, std::nullopt); });
+    restart_sensor();
+    run_clean(3, 1s);
+    EXPECT_LE(budget_left(seat, pressure), 70);
+}
+
+TEST_F(SensorEstimates, AFrozenControllersPromiseEndsWithItsLease) {
+    run_clean(100, 50ms);
+    seat.running = false;
+    const Instant frozen = now;
+    run_clean(80, 50ms);
+    seat.running = true;
+    run_clean(60, 50ms);
+    ASSERT_EQ(seat.marks(pressure).size(), 1);
+    EXPECT_LE(seat.marks(pressure)[0].since, frozen + 2s);
+    EXPECT_NEAR(budget_left(seat, pressure), 60, 2);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
+TEST_F(SensorEstimates, ReadingsThatAllComeJustTooLateMarkTheFlowWithinTwoSeconds) {
+    directory.flows[0].spec.period = 250ms;
+    Seat& other = add({pressure});
+    run_clean(400, 250ms);
+    const Instant slow = now;
+    repeat(12, 250ms, [&](int) {
+        after(150ms, [this, serial = next_serial[pressure]++, sent = now] { arrive(pressure, serial, sent); });
+    });
+    ASSERT_FALSE(other.marks(pressure).empty());
+    EXPECT_LE(other.marks(pressure)[0].since, slow + 2s);
+}
+
+TEST_F(SensorEstimates, AReadingWaitsBehindAGapForASecondUnlessReadingsHaveBeenSlower) {
+    directory.flows[0].spec.deadline = 5s;
+    Seat& patient = add({pressure});
+    const auto longest_wait = [&](std::optional<Duration> odd_one) {
+        patient.readings.clear();
+        repeat(100, 50ms, [&](int i) { sample(pressure, i == 10 ? odd_one : std::optional(10ms)); });
+        Duration longest{};
+        for (const Reading& reading : patient.readings)
+            longest = std::max(longest, reading.handed_over - reading.sent_after);
+        return longest;
+    };
+    EXPECT_LE(longest_wait(std::nullopt), 1s);
+    EXPECT_LE(longest_wait(4s), 1s);
+    longest_wait(2s);
+    EXPECT_EQ(patient.readings.size(), 100);
+}
+
+// As the last release wrote it: controller 7 had misses 5, 9 and 300 messages ago, and up to 4 more unsaved, and had
+// promised 200 messages of which 3 missed.
+const std::vector<std::uint8_t> format_3{3, 7, 3, 0xac, 0x02, 9, 5, 4, 0, 0xc8, 0x01, 3};
+
+TEST(OldCheckpoints, OfFormat3StillOpen) {
+    Bench bench;
+    bench.checkpoints[pressure] = {pressure, 500, format_3};
+    bench.checkpoints[valve] = {valve, Serial{1} << 44, format_3};
+    const Seat& seat = bench.add({pressure, valve});
+    bench.run_for(2s);
+    EXPECT_EQ(budget_left(seat, pressure), 100 - 7);
+    EXPECT_EQ(budget_left(seat, valve), 20 - 7);
+}
+
+struct ValveEstimates : testing::Test, Bench {
+    Seat& first = add({valve}, {.name = "A"});
+    Seat& second = add({valve}, {.name = "B", .role = ControllerRole::standby});
+
+    void SetUp() override { both_command(1200); }
+    void both_command(int count) {
+        repeat(count, 100ms, [&](int) {
+            for (Seat* seat : {&first, &second}) {
+                if (seat->running && seat->controller.status(valve).in_charge) command(*seat);
+            }
+        });
+    }
+    Seat& in_charge() { return first.controller.status(valve).in_charge ? first : second; }
+    [[nodiscard]] int promised_misses() const {
+        int misses = 0;
+        for (const Seat* seat : {&first, &second}) {
+            for (const CommandResult& result : seat->results)
+                misses += result.outcome != CommandOutcome::confirmed && promised_at(*seat, valve, result.issued);
+        }
+        return misses;
+    }
+    void heal() {
+        for (Seat* seat : {&first, &second}) seat->unheard_by = seat->deaf_to = {};
+        gateways[0].loses_commands = false;
+        both_command(50);
+    }
+};
+
+TEST_F(ValveEstimates, ASplitIsChargedForAWholeOutageUntilHealingTellsTheTruth) {
+    first.unheard_by = first.deaf_to = {LinkId{1}, LinkId{2}};
+    second.unheard_by = second.deaf_to = {LinkId{0}};
+    gateways[0].loses_commands = true;
+    valve_alive = false;
+    both_command(30);
+    valve_alive = true;
+    both_command(30);
+    ASSERT_TRUE(second.controller.status(valve).in_charge);
+    ASSERT_GE(promised_misses(), 7);
+    EXPECT_LE(budget_left(second, valve), 20 - promised_misses());
+    heal();
+    EXPECT_NEAR(budget_left(in_charge(), valve), 20 - promised_misses(), 1);
+    EXPECT_LE(budget_left(in_charge(), valve), 20 - promised_misses());
+}
+
+TEST_F(ValveEstimates, AControllerThatHearsButIsNotHeardRisksNoMoreThanItsSuccessorCharges) {
+    first.unheard_by = {LinkId{0}, LinkId{1}, LinkId{2}};
+    both_command(60);
+    ASSERT_TRUE(second.controller.status(valve).in_charge);
+    EXPECT_LE(budget_left(second, valve), 20 - promised_misses());
+    heal();
+    // A command whose own sending causes the mark was promised, though the record has both at one instant.
+    EXPECT_EQ(budget_left(second, valve), 20 - promised_misses() - 1);
+}
+
+TEST_F(ValveEstimates, TakeoversFromAControllerThatRunsCostOnlyWhatMissed) {
+    for (Seat* next : {&second, &first, &second, &first, &second}) {
+        next->controller.take_over(valve);
+        both_command(50);
+        EXPECT_EQ(next->state(valve), FlowState::admitted);
+        EXPECT_EQ(budget_left(*next, valve), 20 - promised_misses());
+    }
+}
+
+TEST_F(ValveEstimates, APausedControllerSettlesItsAccountWhenItWakes) {
+    for (Seat* paused : {&first, &second, &first, &second}) {
+        paused->running = false;
+        both_command(40);
+        paused->running = true;
+        both_command(40);
+    }
+    EXPECT_EQ(in_charge().state(valve), FlowState::admitted);
+    EXPECT_EQ(budget_left(in_charge(), valve), 20 - promised_misses());
+}
+
+}  // namespace
+}  // namespace punctual::controller_test
