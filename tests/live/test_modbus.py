@@ -207,6 +207,17 @@ class Modbus(LiveTest):
         self.finish(server, interrupt=True)
         self.assertEqual(set(self.commands()), {42.1})
 
+    def test_a_revoked_server_says_so(self) -> None:
+        self.start("run", self.plant)
+        eventually(self.readings)
+        access = self.punctual("credential", "north").strip()
+        command = [os.environ["PUNCTUAL"], "modbus", "--listen", str(self.free_port()), "--access", access]
+        log = self.scratch / "log"
+        self.addCleanup(self.enterContext(subprocess.Popen(command, stderr=self.enterContext(log.open("w")))).kill)
+        eventually(lambda: "serving" in log.read_text())
+        self.punctual("credential", "north", "--revoke")
+        eventually(lambda: "revoked" in log.read_text(), 20)
+
     def test_mistaken_requests_and_forgotten_connections_cost_a_working_client_nothing(self) -> None:
         self.start("run", self.plant)
         server = self.serve()

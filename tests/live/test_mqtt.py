@@ -133,6 +133,19 @@ class Mqtt(LiveTest):
         # The next message after the stall takes a probe along, so it may go a period later, and then 300 ms more.
         self.assertEqual([time_ms for time_ms in old if stopped_ms + 500 < time_ms < resumed_ms - 500], [])
 
+    def test_a_revoked_bridge_goes_offline_and_says_why(self) -> None:
+        self.start_broker()
+        self.start("mqtt", "--broker", self.port, "--access", self.punctual("credential", "north").strip())
+        eventually(lambda: self.states().get("PT-1.PV") == "admitted")
+        self.punctual("credential", "north", "--revoke")
+        eventually(lambda: self.messages("punctual/bridge") == {"punctual/bridge": {"online": False}}, 20)
+        time.sleep(2)
+        for _ in range(3):
+            self.assertEqual(self.messages("punctual/bridge"), {"punctual/bridge": {"online": False}})
+            status = self.messages("punctual/status/PT-1.PV")["punctual/status/PT-1.PV"]
+            self.assertNotEqual(status["state"], "admitted")
+            self.assertIn("revoked", status["reason"])
+
     def test_a_frozen_broker_does_not_keep_it_from_stopping(self) -> None:
         broker = self.start_broker()
         bridge = self.start("mqtt", "--broker", self.port)

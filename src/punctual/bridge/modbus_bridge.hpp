@@ -14,7 +14,7 @@ public:
     /// For a planned exit.
     void finish();
 
-    [[nodiscard]] const Directory& directory() const { return plant_.directory(); }
+    [[nodiscard]] const client::ControllerClient& plant() const { return plant_; }
 
 private:
     Refusal pass_to_loop(ModbusRequest& request, const std::stop_token& stop);

@@ -27,8 +27,13 @@ MqttMessage bridge_message(const std::string& prefix, bool online) {
 
 }  // namespace
 
-MqttPublisher::MqttPublisher(ControlPort& port, std::string prefix, Publish publish, TimeOfDay time_of_day)
-    : port_(port), prefix_(std::move(prefix)), publish_(std::move(publish)), time_of_day_(std::move(time_of_day)) {
+MqttPublisher::MqttPublisher(ControlPort& port, std::string prefix, Publish publish, TimeOfDay time_of_day,
+                             TurnedAway turned_away)
+    : port_(port),
+      prefix_(std::move(prefix)),
+      publish_(std::move(publish)),
+      time_of_day_(std::move(time_of_day)),
+      turned_away_(std::move(turned_away)) {
     port.subscribe(*this);
     MqttPublisher::on_directory(port.directory());
 }
@@ -78,15 +83,18 @@ void MqttPublisher::on_status(const FlowStatus& status) {
 void MqttPublisher::publish_status(const FlowStatus& status, bool is_change) {
     const Tag* tag = find(status.flow);
     if (tag == nullptr) return;
-    const Json json{{"flow", tag->name},       {"state", name(status.state)},
-                    {"reason", status.reason}, {"deadline_ms", to_ms(status.deadline)},
-                    {"q", status.q},           {"valid_until_ms", unix_ms(time_of_day_() + status_life)}};
+    // The controller knows only that it hears no gateway, and would send an engineer to look at them.
+    const std::string refusal = turned_away_();
+    const std::string reason = refusal.empty() ? status.reason : "the gateways turn this bridge away: " + refusal;
+    const Json json{{"flow", tag->name}, {"state", name(status.state)},
+                    {"reason", reason},  {"deadline_ms", to_ms(status.deadline)},
+                    {"q", status.q},     {"valid_until_ms", unix_ms(time_of_day_() + status_life)}};
     publish_({prefix_ + "/status/" + tag->level, text_of(json), true, status_life, is_change});
 }
 
 void MqttPublisher::renew() {
     if (turn_ == 0) {
-        MqttMessage online = bridge_message(prefix_, true);
+        MqttMessage online = bridge_message(prefix_, turned_away_().empty());
         // The broker itself may die, and come back with what it had retained.
         online.life = status_life;
         publish_(online);

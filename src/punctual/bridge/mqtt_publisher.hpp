@@ -19,9 +19,12 @@ public:
 
     using Publish = std::function<void(const MqttMessage&)>;
     using TimeOfDay = std::function<UtcTime()>;
+    /// Why the gateways turn the bridge away. Empty unless they do.
+    using TurnedAway = std::function<std::string()>;
 
     /// Opens every flow on `port`, now and as they are added. The port must stop before this does.
-    MqttPublisher(ControlPort& port, std::string prefix, Publish publish, TimeOfDay time_of_day);
+    MqttPublisher(ControlPort& port, std::string prefix, Publish publish, TimeOfDay time_of_day,
+                  TurnedAway turned_away);
 
     void renew();
     /// Ends every lease, for a planned exit.
@@ -48,6 +51,7 @@ private:
     std::string prefix_;
     Publish publish_;
     TimeOfDay time_of_day_;
+    TurnedAway turned_away_;
     std::vector<Tag> tags_;  ///< By flow number.
     std::size_t turn_ = 0;
 };

@@ -3,6 +3,7 @@
 #include "punctual/bridge/modbus_bridge.hpp"
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
+#include "punctual/cli/refusal_news.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::cli {
@@ -34,8 +35,9 @@ public:
         }
         if (options_.allow_writes) require_command_right(access);
         bridge::ModbusBridge server(loop, access, endpoint, options_);
+        const RefusalNews refusals(loop, server.plant());
         loop.stop_on_signals();
-        fmt::print(stderr, "serving {} flows on {}, {}; Ctrl-C stops\n", server.directory().flows.size(),
+        fmt::print(stderr, "serving {} flows on {}, {}; Ctrl-C stops\n", server.plant().directory().flows.size(),
                    to_string(endpoint), options_.allow_writes ? "with writes to valves" : "read-only");
         loop.run();
         server.finish();

@@ -6,6 +6,7 @@
 #include "punctual/bridge/mqtt_topics.hpp"
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
+#include "punctual/cli/refusal_news.hpp"
 #include "punctual/client/controller_client.hpp"
 
 namespace punctual::cli {
@@ -37,7 +38,9 @@ public:
         client::ControllerClient plant(loop, access, {.role = ControllerRole::observer});
         plant.connect();
         bridge::MqttPublisher publisher(
-            plant, prefix_, [&](const bridge::MqttMessage& message) { link.publish(message); }, net::utc_now);
+            plant, prefix_, [&](const bridge::MqttMessage& message) { link.publish(message); }, net::utc_now,
+            [&] { return plant.refusal(); });
+        const RefusalNews refusals(loop, plant);
         const net::Ticker renewals(loop, bridge::MqttPublisher::renewal_gap,
                                    [&] { plant.at_once([&](Instant /*now*/) { publisher.renew(); }); });
         const net::Ticker news(loop, 1s, [&] { tell_of_losses(link); });
