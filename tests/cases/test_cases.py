@@ -1,5 +1,6 @@
 """Small plants that each once broke a promise, or lost one needlessly. Every run must keep every promise."""
 import json
+import shutil
 from pathlib import Path
 from typing import Any
 
@@ -25,6 +26,20 @@ class Cases(ProgramTest):
                     self.assertGreaterEqual(report["by_priority"]["0"], valves)
                 if median_under_ms:
                     self.assertLess(report["delay_ms"]["p50"], median_under_ms)
+
+    def test_a_class_keeps_q_when_an_outage_meets_an_alarm(self) -> None:
+        self.expect("class-excused")
+
+    def test_a_long_deadline_neither_hides_misses_nor_holds_readings_back(self) -> None:
+        self.expect("long-deadline-tail", median_under_ms=1000)
+
+    def test_a_mark_lasts_2_s_on_any_clock(self) -> None:
+        for ppm in (0, 100, 250, 500, 1000):
+            with self.subTest(clock_ppm=ppm):
+                plant = Path(shutil.copytree(CASES / "clock-ppm-flicker", self.scratch / str(ppm)))
+                settings = plant / "plant.toml"
+                settings.write_text(settings.read_text().replace("clock_ppm = 250", f"clock_ppm = {ppm}"))
+                self.expect(plant)
 
     def test_a_trace_that_reports_each_link_from_one_end(self) -> None:
         self.expect("one-way-trace", share=0.99)
