@@ -69,6 +69,14 @@ TEST_F(SensorEstimates, TheDevicesWordCountsThoughItComesBeforeTheGapIsSettled) 
     EXPECT_GE(budget_left(seat, pressure), 96);
 }
 
+TEST_F(SensorEstimates, ARestartLongAfterAMarkCostsNothing) {
+    repeat(20, 1s, [&](int) { prove(pressure, PathReport{.verdict = Verdict::over_rate}); });
+    restart_sensor();
+    tell_steady_from(0);
+    run_clean(3, 1s);
+    EXPECT_EQ(budget_left(seat, pressure), 100);
+}
+
 TEST_F(SensorEstimates, ABurstThatEndedUnheardStaysCharged) {
     repeat(30, 50ms, [&](int) { sample(pressure, std::nullopt); });
     const Serial calm_again = next_serial[pressure];

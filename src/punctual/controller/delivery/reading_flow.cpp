@@ -258,7 +258,7 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     const Instant until = std::min(witness.latest, admission().admitted_until());
     Estimate charge{*next_, serial, until - from,
                     until < from ? 0 : std::min(at_most, most_lost(from, until, closest))};
-    if (restarted) charge.charged = most_lost_in(charge);
+    if (restarted && charge.charged > 0) charge.charged = most_lost_in(charge);
     const std::int64_t promised = charge.charged;
 
     const auto estimate = [&](std::int64_t nth) {
