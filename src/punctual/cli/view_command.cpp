@@ -32,7 +32,7 @@ public:
         if (record_) return serve(loop, *page::saved_source(plant, *record_));
 
         live_.choose_plant(folder_);
-        client::ControllerClient observer(loop, live_.access(), {.role = ControllerRole::observer});
+        client::ControllerClient observer(loop, live_.access(), {.role = ControllerRole::observer, .mirror = true});
         observer.connect();
         page::LiveSource live(plant, observer, net::utc_now());
         const net::Ticker paths(loop, 1s, [&] { live.note_paths(); });

@@ -24,7 +24,7 @@ protected:
         const bool commands = role != ControllerRole::observer;
         if (commands) require_command_right(access);
         net::Loop loop;
-        client::ControllerClient plant(loop, access, {.role = role});
+        client::ControllerClient plant(loop, access, {.role = role, .mirror = true});
         plant.connect();
         EventPrinter printer(plant, {print_readings, json_});
         live::StandIn valves(loop, [&](FlowId flow, const Payload& payload) {

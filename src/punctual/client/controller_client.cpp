@@ -29,6 +29,7 @@ ControllerConfig config_for(const Access& access, const ControllerOptions& optio
             .instance = host::random_value<std::uint64_t>(),
             .time_of_day = net::utc_now(),
             .lateness = scheduling_delay,
+            .mirror = options.mirror,
             .clock = options.clock->fresh()};
 }
 

@@ -15,6 +15,7 @@ struct ControllerOptions {
     Directory directory{.version = 0};
     const host::HostClock* clock = &host::machine_clock();
     DropSink* drops = nullptr;
+    bool mirror = false;  ///< As in `ControllerConfig`.
 };
 
 /// A controller of a live plant. It keeps a link to every gateway, and works while `loop` runs.

@@ -51,7 +51,7 @@ Instant Controller::now() const { return logic_->around.now; }
 
 const Directory& Controller::directory() const { return logic_->directory; }
 
-FlowStatus Controller::status(FlowId flow) const { return logic_->flow(flow).status(); }
+FlowStatus Controller::status(FlowId flow) const { return logic_->status(flow); }
 
 std::vector<GatewayStatus> Controller::gateways() const { return logic_->around.gateway_states.all(); }
 

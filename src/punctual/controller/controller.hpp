@@ -24,6 +24,9 @@ struct ControllerConfig {
     UtcTime time_of_day;         ///< At the instant that the controller is made.
     /// How late the driver may be with a wake-up. Marks are made, and waiting readings handed over, this much early.
     Duration lateness = 1ms;
+    /// An observer shows each flow's status as the controller that writes the history states it, while one is heard.
+    /// Otherwise it judges sensors for itself, which is what an application that uses their readings needs.
+    bool mirror = false;
     /// For measuring needless refusals only: these flows are admitted where others would be refused, and never marked.
     std::vector<FlowId> forced;
     FreshClock clock;

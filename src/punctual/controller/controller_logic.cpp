@@ -32,6 +32,7 @@ Controller::Logic::Logic(Instant now, const ControllerConfig& config, const Dire
       next_beat_(now + beat_period) {
     flows.set_directory(directory);
     around.gateway_states.set_directory(now, directory);
+    if (config.mirror && around.observer()) mirror_.emplace(now);
 }
 
 void Controller::Logic::advance(Instant now) {
@@ -74,12 +75,14 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
     flows.prefetch(evidence.arrivals);
     for (const Arrival& arrival : evidence.arrivals) {
         if (control::Flow* found = flows.find(arrival.flow)) {
+            around.outages.came_by(around.now, found->spec().device, from.gateway);
             found->on_arrival(from.gateway, arrival);
             flows.review(*found);
         }
     }
     for (const Proof& proof : evidence.proofs) {
         if (control::Flow* found = flows.find(proof.flow)) {
+            around.outages.came_by(around.now, found->spec().device, from.gateway);
             found->on_proof(proof);
             flows.review(*found);
         }
@@ -98,6 +101,19 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Claims& claims
         if (control::ValveFlow* found = flows.find_valve(claim.flow)) {
             found->on_claim(claims.controller, claim);
             flows.review(*found);
+        }
+    }
+}
+
+void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Statuses& statuses) {
+    if (!mirror_) return;
+    mirror_->heard(around.now, statuses.keeper);
+    for (const wire::StatedStatus& stated : statuses.flows) {
+        const control::Flow* found = flows.find(stated.flow);
+        if (found != nullptr && found->is_open() && mirror_->take(around.now, statuses.keeper, stated)) {
+            around.notices.emplace_back(found->status());
+            // The next row may be this flow's too.
+            tell();
         }
     }
 }
@@ -160,10 +176,7 @@ void Controller::Logic::review_gateways() {
 void Controller::Logic::beat() {
     next_beat_ = around.now + beat_period;
     around.gateways.beat(around.now);
-    for (GatewayStatus& change : around.gateway_states.beat(around.now, around.gateways)) {
-        around.note(control::history_row(change, around.time_of_day(change.since)));
-        around.notices.emplace_back(std::move(change));
-    }
+    watch_gateways();
     review_gateways();
     const auto answering = std::ranges::count_if(around.gateways.all(),
                                                  [&](const GatewayLink& link) { return link.answering(around.now); });
@@ -174,12 +187,36 @@ void Controller::Logic::beat() {
     }
     history.poll(around.now);
     if (proposed_) around.gateways.send(around.gateways.choose(around.now, 1), *proposed_);
+    if (mirror_ && mirror_->lapse(around.now)) {
+        for (const FlowEntry& each : directory.flows) around.notices.emplace_back(status(each.spec.id));
+    }
     if (around.observer()) return;
     around.keeper = send_claims() || around.config.role == ControllerRole::primary;
     if (around.keeper) around.notes.take_over(around.time_of_day(around.now));
     send_checkpoints();
     around.grants.flush(around.gateways);
+    send_statuses();
     around.notes.flush(around.now, around.gateways);
+}
+
+void Controller::Logic::watch_gateways() {
+    for (GatewayStatus& change : around.gateway_states.beat(around.now, around.gateways)) {
+        around.note(control::history_row(change, around.time_of_day(change.since)));
+        around.notices.emplace_back(std::move(change));
+    }
+    around.outages.beat(around.now, around.gateway_states);
+    if (around.now < next_culprit_review_) return;
+    next_culprit_review_ = around.now + 1s;
+    flows.review_culprits();
+}
+
+void Controller::Logic::send_statuses() {
+    const wire::Statuses statuses{around.config.instance, around.feed.take(around.keeper)};
+    if (!statuses.flows.empty()) around.gateways.send(around.gateways.choose(around.now, 2), statuses);
+}
+
+FlowStatus Controller::Logic::status(FlowId id) const {
+    return mirror_ ? mirror_->shown(flow(id).status()) : flow(id).status();
 }
 
 bool Controller::Logic::send_claims() {
@@ -240,6 +277,9 @@ void Controller::Logic::tell() {
         being_told_.clear();
         being_told_.swap(around.notices);
         for (control::Notice& notice : being_told_) {
+            if (auto* changed = std::get_if<FlowStatus>(&notice);
+                changed != nullptr && mirror_ && !mirror_->tells(*changed))
+                continue;
             // NOLINTNEXTLINE(modernize-loop-convert): a listener may subscribe another.
             for (std::size_t i = 0; i < listeners.size(); ++i) {
                 if (!tell(*listeners[i], notice)) break;

@@ -21,6 +21,8 @@ public:
     /// Throws for a flow that is not listed.
     [[nodiscard]] control::Flow& flow(FlowId id) const;
     [[nodiscard]] control::ValveFlow& valve(FlowId id) const;
+    /// As the application sees it.
+    [[nodiscard]] FlowStatus status(FlowId id) const;
     void propose(Directory wanted);
     void send_checkpoints();
 
@@ -35,6 +37,7 @@ private:
     void handle(control::GatewayLink& from, const wire::Pulse& pulse);
     void handle(control::GatewayLink& from, const wire::Evidence& evidence);
     void handle(control::GatewayLink& from, const wire::Claims& claims);
+    void handle(control::GatewayLink& from, const wire::Statuses& statuses);
     void handle(control::GatewayLink& from, const wire::Checkpoints& checkpoints);
     void handle(control::GatewayLink& from, const wire::NotesKept& kept);
     void handle(control::GatewayLink& from, const wire::HistoryReply& reply);
@@ -43,6 +46,8 @@ private:
 
     void review_gateways();
     void beat();
+    void watch_gateways();
+    void send_statuses();
     /// Returns whether there were any.
     bool send_claims();
     /// Returns false, having called nobody, for a reading that has expired.
@@ -50,6 +55,8 @@ private:
     void withhold(const control::DueReading& due);
 
     Instant next_beat_;
+    Instant next_culprit_review_ = control::long_ago;
+    std::optional<control::Mirror> mirror_;
     std::ptrdiff_t answering_ = 0;  ///< Gateways, at the last beat.
     Instant next_gateway_review_ = never;
     std::optional<wire::DirectoryUpdate> proposed_;

@@ -31,7 +31,10 @@ void Flow::open() {
     lease_.forget();
     trial_.clear();
     admission_.open(std::max(around_.started + decision_after_start, around_.now + decision_after_opening));
-    if (admission_.state() != FlowState::closed) return;
+    if (admission_.state() != FlowState::closed) {
+        if (!around_.observer()) around_.feed.add(status(), last_note_);
+        return;
+    }
     admission_.enter(around_.now, FlowState::pending, Cause::none);
     announce();
 }
@@ -228,6 +231,7 @@ void Flow::count_on_time(Instant sent, Duration delay) {
 
 void Flow::count_missed(const MissRun& run) {
     const std::int64_t promised = run.promised_at_most;
+    last_miss_ = around_.now;
     path_.missed(run.at_least);
     add_to_window(run.at_least, promised);
     if (!admission_.admitted()) trial_.missed(spec_.q, std::min(around_.now, run.last_sent), run.at_least, ledger_);
@@ -276,11 +280,28 @@ FlowStatus Flow::status() const {
     }
     // A router's moments leave out the time for which readings are held back, which is most of their delay.
     if (spec_.direction == Direction::up) status.chebyshev_bound = delays_.chebyshev_bound(spec_.deadline, spec_.q);
-    explain(status, spec_, around_, rival());
+    explain(status, spec_, around_, rival(), culprit_);
     return status;
 }
 
+std::optional<Culprit> Flow::find_culprit() const {
+    return control::find_culprit({admission_.cause(), admission_.admitted_until(), lease_.heard(), last_miss_}, spec_,
+                                 around_, culprit_);
+}
+
+void Flow::review_culprit() {
+    // A flow whose trial is going well has nothing wrong with it now, and keeps the reason that it was marked for.
+    if (admission_.cause() == Cause::none || (on_trial() && !trial_.failing())) return;
+    if (const std::optional<Culprit> found = find_culprit(); found == culprit_) {
+        culprit_ = found;
+    } else if (around_.now >= admission_.since() + shortest_mark) {
+        admission_.enter(around_.now, admission_.state(), admission_.cause());
+        announce();
+    }
+}
+
 void Flow::announce() {
+    culprit_ = find_culprit();
     FlowStatus now = status();
     save();
     // That a valve is another controller's is no event in its history.
@@ -296,12 +317,9 @@ void Flow::announce() {
                              .at = at,
                              .code = number(now.state),
                              .text = now.reason};
-        if (around_.keeper) {
-            around_.notes.add(std::move(row));
-        } else {
-            around_.notes.set_aside(std::move(row));
-        }
+        around_.note(std::move(row));
     }
+    if (!around_.observer()) around_.feed.add(now, last_note_);
     around_.notices.emplace_back(std::move(now));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/controller/delivery/pace.hpp"
+#include "punctual/controller/explain/culprit.hpp"
 #include "punctual/controller/explain/delay_estimate.hpp"
 #include "punctual/controller/promise/admission.hpp"
 #include "punctual/controller/promise/lease.hpp"
@@ -43,6 +44,8 @@ public:
     virtual void on_replaced() { lease_.forget(); }
     /// Call it after every event. It acts on all that is due, and returns when to call it again.
     Instant review();
+    /// Call it now and then. A mark is stated again if what lies behind it has changed.
+    void review_culprit();
 
     [[nodiscard]] virtual FlowStatus status() const;
     [[nodiscard]] const FlowSpec& spec() const { return spec_; }
@@ -141,6 +144,7 @@ private:
     /// Whether a flow that is not promised, and has this trouble, should use only air that no other flow needs.
     bool is_spare(Lookout& lookout, Cause trouble) const;
     void review_grant();
+    [[nodiscard]] std::optional<Culprit> find_culprit() const;
 
     void adopt(const FlowSpec& spec);
     void add_to_window(std::int64_t messages, std::int64_t misses);
@@ -171,6 +175,8 @@ private:
     std::string change_waiting_;
     std::string change_refused_;
     Serial last_note_ = 0;
+    Instant last_miss_ = long_ago;
+    std::optional<Culprit> culprit_;  ///< As it was announced.
     DelayEstimate delays_;
 };
 

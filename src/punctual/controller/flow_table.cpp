@@ -98,6 +98,12 @@ void FlowTable::review_all() {
     }
 }
 
+void FlowTable::review_culprits() {
+    for (const Slot& slot : slots_) {
+        if (slot.listed) slot.flow->review_culprit();
+    }
+}
+
 void FlowTable::save_all() {
     for (Slot& slot : slots_) {
         if (slot.flow) slot.flow->save();

@@ -26,6 +26,7 @@ public:
     void review(Flow& flow);
     void review_due();
     void review_all();
+    void review_culprits();
     void save_all();
     void pardon_all();
     std::optional<wire::Checkpoint> take_checkpoint(FlowId flow) {

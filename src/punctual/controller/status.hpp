@@ -27,6 +27,8 @@ enum class Cause : std::uint8_t {
     budget_spent,      ///< Its window has too few misses left for another outage.
     other_controller,  ///< Another controller is in charge of the valve, or none is.
     on_trial,          ///< Nothing is wrong now, but it has not yet been so for long enough.
+    gateway_lost,      ///< One of the causes above, brought about by a gateway's going out of service.
+    slow_disk,         ///< Likewise, by the time that its messages wait for the gateways' disks.
     count
 };
 

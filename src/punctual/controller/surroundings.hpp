@@ -5,7 +5,8 @@
 #include <vector>
 
 #include "punctual/controller/controller.hpp"
-#include "punctual/controller/explain/gateway_watch.hpp"
+#include "punctual/controller/explain/mirror.hpp"
+#include "punctual/controller/explain/outages.hpp"
 #include "punctual/controller/explain/roster.hpp"
 #include "punctual/controller/history/note_writer.hpp"
 #include "punctual/controller/promise/grant_writer.hpp"
@@ -52,6 +53,8 @@ struct Surroundings {
     } other;
     Roster roster;
     GatewayWatch gateway_states;
+    Outages outages;
+    StatusFeed feed;
     Stops stops;
     NoteWriter notes;
     GrantWriter grants;

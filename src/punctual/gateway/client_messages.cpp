@@ -71,6 +71,7 @@ bool WiredSide::Parts::on_client_message(Instant now, Clients::Client& client, c
                    [&](const wire::Command& command) { on_command(now, command); },
                    [&](const wire::Grants& news) { grants.take(client.link, news.grants); },
                    [&](const wire::Claims& claims) { clients.pass_on(now, claims, client.link); },
+                   [&](const wire::Statuses& statuses) { clients.show(now, statuses); },
                    [&](const wire::Checkpoints& news) {
                        for (const wire::Checkpoint& checkpoint : news.checkpoints) {
                            if (directory.find(checkpoint.flow) != nullptr) checkpoints.keep(checkpoint);
@@ -126,7 +127,7 @@ void WiredSide::Parts::on_command(Instant now, const wire::Command& command) {
 
 void WiredSide::Parts::send_pulse(Instant now, const Clients::Client& client, const std::string& not_ready) {
     const std::string& trouble = client.refusal.empty() ? not_ready : client.refusal;
-    const wire::DiskReport disk{log.sync_time(now), log.error().value_or("")};
+    const wire::DiskReport disk{log.sync_time(now), log.error().value_or(""), replicator.mean_wait()};
     to_clients.send(client.link, wire::Pulse{client.clock.beat(now), trouble.empty(), trouble, disk});
 }
 

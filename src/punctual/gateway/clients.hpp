@@ -67,6 +67,13 @@ public:
         }
     }
 
+    /// To every observer that listens.
+    void show(Instant now, const wire::Statuses& statuses) {
+        for (const Client& client : clients_) {
+            if (client.listens(now) && client.hello->observer) outlet_.send(client.link, statuses);
+        }
+    }
+
     [[nodiscard]] Instant next_wakeup() const { return deliver_at_; }
 
 private:

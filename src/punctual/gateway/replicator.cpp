@@ -122,6 +122,7 @@ void Replicator::on_synced(Instant now, const BatchId& batch, Address disk) {
     }
     if (flight.first_disk == disk) return;
     flight.ended = true;
+    mean_wait_ += (now - flight.sealed_at - mean_wait_) / 8;
     counters_.acknowledged += flight.arrivals.size();
     on_safe_(now, flight.arrivals, flight.writer);
     retire_ended();

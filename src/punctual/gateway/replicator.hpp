@@ -32,6 +32,8 @@ public:
 
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return std::min(seal_at_, review_at_); }
+    /// Until the second disk has synced, over the last few batches.
+    [[nodiscard]] Duration mean_wait() const { return mean_wait_; }
     [[nodiscard]] bool idle() const { return gathered_.empty() && flights_.empty(); }
 
 private:
@@ -77,6 +79,7 @@ private:
     std::vector<Flight> spare_;  ///< For their buffers.
     Instant review_at_ = never;
     Duration usual_wait_{};
+    Duration mean_wait_{};
 };
 
 }  // namespace punctual

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <span>
 
 #include "punctual/page/routes.hpp"
 
@@ -75,25 +76,33 @@ void join_lone_alarms(std::vector<Mark>& marks) {
     }
 }
 
-/// Takes the marks that it accounts for. That no gateway has a second disk is an alarm of its own.
+/// A gateway that still works is also blamed for crowding, which is not its disk's doing. That no gateway has a second
+/// disk is an alarm of its own.
+bool accounts_for(const Spell& spell, const Mark& mark) {
+    const auto& [cause, blame] = mark.key;
+    if (blame != spell.gateway || cause == "no_replica") return false;
+    return spell.state != name(GatewayState::slow_disk) || cause == "slow_disk";
+}
+
+/// Takes the marks that they account for.
 std::vector<Alarm> gateway_alarms(const Board& board, Board::Step step, std::vector<Mark>& marks) {
     std::vector<Alarm> alarms;
     for (const auto& [gateway, spells] : board.spells()) {
         const Spell* spell = board.spell(gateway, step);
         if (spell == nullptr || !spell->at_fault()) continue;
-        Alarm alarm{.cause = "gateway_" + spell->state,
+        Alarm alarm{.cause = "state_" + spell->state,
                     .blame = gateway,
                     .reason = spell->reason,
                     .since = spell->from,
                     .spell = spell};
-        const auto own = std::ranges::stable_partition(
-            marks, [&](const Mark& mark) { return mark.key.second != alarm.blame || mark.key.first == "no_replica"; });
-        for (const Mark& mark : own) {
+        const auto own = std::stable_partition(marks.begin(), marks.end(),
+                                               [&](const Mark& mark) { return !accounts_for(*spell, mark); });
+        for (const Mark& mark : std::span(own, marks.end())) {
             const std::uint8_t priority = board.directory().flows[mark.flow].spec.priority;
             alarm.priority = alarm.flows.empty() ? priority : std::min(alarm.priority, priority);
             alarm.flows.push_back(mark.flow);
         }
-        marks.erase(own.begin(), own.end());
+        marks.erase(own, marks.end());
         alarms.push_back(std::move(alarm));
     }
     return alarms;

@@ -31,12 +31,16 @@ std::string planning_reason(const Plant& plant, const Scenario& scenario, const 
 
     if (mark.cause == "no_gateway") return "the scenario leaves the controller no gateway: add one that it spares";
     if (mark.cause == "no_replica") return "fewer than two gateways can store a reading together: add a gateway";
+    if (mark.cause == "slow_disk") return "the scenario's slow disks take too much of its deadline: raise that";
     const bool unheard = mark.cause == "never_heard" || mark.cause == "device_silent" || mark.cause == "no_route";
-    if (!unheard && mark.cause != "gateway_lost") return mark.reason;
+    // Whatever its cause, a mark blames a gateway that the scenario stops only if its outage is behind the mark.
+    const bool outage = mark.cause == "gateway_lost" || (blamed.role == Role::gateway && stopped(suspect));
+    if (!unheard && !outage) return mark.reason;
     if (stopped(flow.device)) return fmt::format("the scenario stops {}", device);
     if (blamed.role == Role::gateway) {
-        return fmt::format("the scenario takes {} away, and {} has no other way in time: add a gateway near {}",
-                           blamed.name, device, blamed.name);
+        return fmt::format(
+            "the scenario takes {} away, and the others can't carry this flow in time: add a gateway near {}",
+            blamed.name, blamed.name);
     }
     if (stopped(suspect)) {
         return fmt::format("the scenario stops {}, and {} has no other way in time: add a repeater near {}",

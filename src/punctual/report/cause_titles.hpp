@@ -6,7 +6,7 @@
 
 namespace punctual::report {
 
-/// A heading for people, for a cause as status.csv names it, or for "gateway_" and a gateway's state.
+/// A heading for people, for a cause as status.csv names it, or for "state_" and a gateway's state.
 /// One that is not listed is its own heading.
 inline std::string_view cause_title(std::string_view cause) {
     using Entry = std::pair<std::string_view, std::string_view>;
@@ -27,10 +27,11 @@ inline std::string_view cause_title(std::string_view cause) {
         Entry{"on_trial", "on trial"},
         Entry{"no_controller", "no controller in charge"},
         Entry{"slow_disk", "slow disks"},
-        Entry{"gateway_lost", "gateway lost"},
-        Entry{"gateway_not_ready", "gateway not ready"},
-        Entry{"gateway_disk_failed", "disk failed"},
-        Entry{"gateway_slow_disk", "slow disk"},
+        Entry{"gateway_lost", "a gateway's outage"},
+        Entry{"state_lost", "gateway lost"},
+        Entry{"state_not_ready", "gateway not ready"},
+        Entry{"state_disk_failed", "disk failed"},
+        Entry{"state_slow_disk", "slow disk"},
     };
     const auto* found = std::ranges::find(titles, cause, &Entry::first);
     return found == titles.end() ? cause : found->second;

@@ -26,7 +26,8 @@ struct Hello {
 struct DiskReport {
     Duration sync{};    ///< What a sync has lately taken.
     std::string error;  ///< Why the last write failed, if it did.
-    static auto fields(auto& self) { return std::tie(self.sync, self.error); }
+    Duration wait{};    ///< What its readings have lately taken to get onto two disks, its own or others'.
+    static auto fields(auto& self) { return std::tie(self.sync, self.error, self.wait); }
 };
 
 /// A gateway's clock beat. A controller's is a plain ClockBeat.
@@ -91,6 +92,26 @@ struct Claims {
     std::vector<Claim> claims;
     std::uint64_t instance = 0;  ///< As in its `Hello`.
     static auto fields(auto& self) { return std::tie(self.controller, self.claims, self.instance); }
+};
+
+/// A flow's state as its keeper last announced it.
+struct StatedStatus {
+    FlowId flow{};
+    Serial serial = 0;  ///< Grows with each change.
+    std::uint8_t state = 0;
+    std::uint8_t cause = 0;
+    std::optional<Address> blame;
+    std::string reason;
+    static auto fields(auto& self) {
+        return std::tie(self.flow, self.serial, self.state, self.cause, self.blame, self.reason);
+    }
+};
+
+/// From a controller that writes the history, ten times a second. A gateway passes it to its observers.
+struct Statuses {
+    std::uint64_t keeper = 0;  ///< As in its `Hello`.
+    std::vector<StatedStatus> flows;
+    static auto fields(auto& self) { return std::tie(self.keeper, self.flows); }
 };
 
 /// A flow's miss budget, for whoever is in charge of it next.
@@ -183,10 +204,10 @@ struct DirectoryUpdate {
     static auto fields(auto& self) { return std::tie(self.directory); }
 };
 
-using ToGateway =
-    std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate, Grants>;
-using ToController =
-    std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate, StillSearching>;
+using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,
+                               Grants, Statuses>;
+using ToController = std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate,
+                                  StillSearching, Statuses>;
 
 }  // namespace punctual::wire
 

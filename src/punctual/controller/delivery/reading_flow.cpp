@@ -1,7 +1,5 @@
 #include "punctual/controller/delivery/reading_flow.hpp"
 
-#include "punctual/controller/explain/reasons.hpp"
-
 namespace punctual::control {
 namespace {
 
@@ -146,12 +144,6 @@ std::int64_t ReadingFlow::most_lost_in(const Estimate& estimate) const {
     // Each life's first reading may come at once, and the serials of the last life say how many it had.
     const auto besides = static_cast<std::int64_t>(life - estimate.from / serial_block + estimate.until % serial_block);
     return std::min(estimate.charged, estimate.promised_for / scaled(spec().period, untold_gap) + besides);
-}
-
-FlowStatus ReadingFlow::status() const {
-    FlowStatus status = Flow::status();
-    if (status.cause == Cause::missing && gateway_ && is_lost(*gateway_)) blame_gateway(status, *gateway_, around());
-    return status;
 }
 
 void ReadingFlow::settle(Lookout& lookout) {

@@ -16,7 +16,6 @@ public:
     void on_replaced() override;
     /// It expired on its way to a listener.
     void on_withheld(const DueReading& due);
-    [[nodiscard]] FlowStatus status() const override;
 
 private:
     struct Waiting {

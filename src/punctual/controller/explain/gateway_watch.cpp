@@ -14,9 +14,6 @@ std::string_view name(GatewayState state) {
 namespace control {
 namespace {
 
-// A sound disk takes 1 or 2 ms. A reading waits for up to two syncs, so from here on a deadline of 60 ms feels it.
-constexpr Duration slow_sync = 10ms;
-
 bool offers_disk(Instant now, const GatewayLink* link) {
     return link != nullptr && link->prompt(now) && link->disk.error.empty();
 }
@@ -98,6 +95,15 @@ std::vector<Address> GatewayWatch::without_disk(Instant now, const GatewayLinks&
     std::vector<Address> found;
     for (const Watched& each : watched_) {
         if (!offers_disk(now, links.find(each.status.gateway))) found.push_back(each.status.gateway);
+    }
+    return found;
+}
+
+std::vector<Address> GatewayWatch::out_of_service() const {
+    std::vector<Address> found;
+    for (const Watched& each : watched_) {
+        const bool out = each.seen == GatewayState::lost || each.seen == GatewayState::not_ready;
+        if (out && each.status.state != GatewayState::unknown) found.push_back(each.status.gateway);
     }
     return found;
 }

@@ -8,6 +8,9 @@
 
 namespace punctual::control {
 
+/// A sound disk takes 1 or 2 ms. A reading waits for up to two syncs, so from here on a deadline of 60 ms feels it.
+inline constexpr Duration slow_sync = 10ms;
+
 /// Gives each listed gateway a state, from what its link shows.
 ///
 /// A new state has to be seen at several beats running. Beats are counted, and time is not, so a controller that was
@@ -23,6 +26,8 @@ public:
     /// Those that don't answer just now or whose disks have failed, whether or not that has lasted long enough to
     /// count.
     [[nodiscard]] std::vector<Address> without_disk(Instant now, const GatewayLinks& links) const;
+    /// Those that were lost or not ready at the last beat, likewise, but for one that has had no time to start.
+    [[nodiscard]] std::vector<Address> out_of_service() const;
 
 private:
     struct Watched {

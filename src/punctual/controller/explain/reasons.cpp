@@ -26,12 +26,18 @@ std::optional<Address> to_blame(const FlowStatus& status, const FlowSpec& spec, 
     }
 }
 
+std::string path_of(const FlowStatus& status, const FlowSpec& spec, const Surroundings& around) {
+    if (!status.via) return "its path";
+    // A command's first hop is at the gateway's end, so on a direct link it is the valve itself.
+    if (status.via == spec.device) return "its direct link from a gateway";
+    const std::string via = around.roster.name(*status.via);
+    return status.hops == 1 ? "its direct link to " + via : fmt::format("its {}-hop path through {}", status.hops, via);
+}
+
 std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroundings& around, std::string_view rival) {
     const std::string device = around.roster.name(spec.device);
     const std::string blamed = around.roster.name(status.blame.value_or(spec.device));
-    const std::string path =
-        status.via ? fmt::format("its {}-hop path through {}", status.hops, around.roster.name(*status.via))
-                   : "its path";
+    const std::string path = path_of(status, spec, around);
     const double deadline_ms = to_ms(spec.deadline);
     switch (status.cause) {
         case Cause::no_gateway:
@@ -101,18 +107,74 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
     }
 }
 
-}  // namespace
-
-void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& around, std::string_view rival) {
-    if (status.cause == Cause::none) return;
-    status.blame = to_blame(status, spec, around);
-    status.reason = reason(status, spec, around, rival);
+/// What became of a flow when its gateway, or one near it, went out of service.
+std::string aftermath(Cause symptom, const FlowSpec& spec, const Surroundings& around) {
+    const std::string device = around.roster.name(spec.device);
+    const double deadline_ms = to_ms(spec.deadline);
+    switch (symptom) {
+        case Cause::device_silent:
+            return fmt::format("{} has not been heard through another", device);
+        case Cause::no_route:
+            return fmt::format("no other has a way down to {}", device);
+        case Cause::weak_link:
+            return fmt::format("the links that are left to {} lose too many frames", device);
+        case Cause::path_too_slow:
+            return fmt::format("the path that is left is too slow for {:g} ms", deadline_ms);
+        case Cause::busy_relay:
+            return fmt::format("the path that is left is too busy for {:g} ms", deadline_ms);
+        case Cause::shed:
+            return "this flow gave way to higher priorities in the room that is left";
+        case Cause::budget_spent:
+            return "this flow has too few allowed misses left for that";
+        default:
+            return fmt::format("too many of this flow's messages missed {:g} ms", deadline_ms);
+    }
 }
 
-void blame_gateway(FlowStatus& status, Address gateway, const Surroundings& around) {
-    status.blame = gateway;
-    status.reason = fmt::format("its readings are missing, and came by {0}, which does not answer: check {0}",
-                                around.roster.name(gateway));
+std::string reason(const Culprit& culprit, Cause symptom, const FlowSpec& spec, const Surroundings& around) {
+    const std::string gateway = around.roster.name(culprit.gateway);
+    const std::string fault =
+        (culprit.cause == Cause::slow_disk ? "the slow disk of " : "an outage of gateway ") + gateway;
+    if (symptom == Cause::on_trial)
+        return fmt::format("it was marked for {}, and is admitted once its messages prove to be on time again", fault);
+    if (culprit.over && symptom == Cause::budget_spent)
+        return fault + " cost it too many of its allowed misses: it returns as they age";
+    if (culprit.over && symptom == Cause::missing)
+        return fault + " cost it too many misses: that is over, and it returns once enough messages are on time";
+    if (culprit.cause == Cause::slow_disk) {
+        return fmt::format(
+            "its messages wait too long for slow disks, that of {} among them, to keep {:g} ms: take other work off "
+            "the disks, or fit faster ones",
+            gateway, to_ms(spec.deadline));
+    }
+    return fmt::format(
+        "gateway {} went out of service, and {}: {}", gateway, aftermath(symptom, spec, around),
+        culprit.over ? "the gateway is back, so give the mesh a few seconds" : fmt::format("bring {} back", gateway));
+}
+
+/// Nothing shows that a lost gateway is behind this mark, but an engineer should hear of it before moving repeaters.
+std::string lost_gateway_note(Cause cause, const Surroundings& around) {
+    if (!is_of_the_path(cause) && cause != Cause::never_heard && cause != Cause::device_silent) return {};
+    for (const auto& [gateway, outage] : around.outages.latest()) {
+        if (outage.until == never)
+            return fmt::format("; gateway {} is out of service too", around.roster.name(gateway));
+    }
+    return {};
+}
+
+}  // namespace
+
+void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& around, std::string_view rival,
+             const std::optional<Culprit>& culprit) {
+    if (status.cause == Cause::none) return;
+    if (culprit) {
+        status.blame = culprit->gateway;
+        status.reason = reason(*culprit, status.cause, spec, around);
+        if (culprit->is_cause) status.cause = culprit->cause;
+    } else {
+        status.blame = to_blame(status, spec, around);
+        status.reason = reason(status, spec, around, rival) + lost_gateway_note(status.cause, around);
+    }
 }
 
 }  // namespace punctual::control

@@ -1,16 +1,12 @@
 #pragma once
 
-#include <string>
-#include <string_view>
-
-#include "punctual/controller/status.hpp"
-#include "punctual/controller/surroundings.hpp"
+#include "punctual/controller/explain/culprit.hpp"
 
 namespace punctual::control {
 
-/// Fills in a marked flow's reason and the device to blame. `rival` is the controller in charge, if that is known.
-void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& around, std::string_view rival);
-/// The same for a flow that misses while the gateway that it last came by does not answer.
-void blame_gateway(FlowStatus& status, Address gateway, const Surroundings& around);
+/// Fills in the device to blame and the reason, from the status's cause and path. A culprit may change the cause.
+/// `rival` names the controller that has the valve, if one does.
+void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& around, std::string_view rival,
+             const std::optional<Culprit>& culprit);
 
 }  // namespace punctual::control

@@ -73,7 +73,7 @@ export function showAlarms(plant, moment, chosen, onFilter) {
       () => onFilter({ key, label, flows: members }),
       [
         element("b", label),
-        element("b", flows.length ? counted(flows.length, "flow") : "no flow is marked"),
+        element("b", flows.length ? counted(flows.length, "flow") : ""),
         element("span", sample + alarm.reason),
         element("span", facts.filter(Boolean).join(" · "), "note"),
       ],
