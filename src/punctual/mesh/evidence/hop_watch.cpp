@@ -11,8 +11,8 @@ constexpr double barely_arrived_odds = 0.2;
 /// Rivals explain failures, and a crowd is not a link's fault.
 constexpr double channel_busy_odds = -0.2;
 /// A bad receiver damages a quarter of its frames, and a harmless one a fiftieth.
-constexpr double damaged_odds = 2.5;
-constexpr double intact_odds = -0.2;
+constexpr double damaged_odds = 1.7;
+constexpr double intact_odds = -0.11;
 
 /// In a crowd, probes would make the trouble that they look for, and there are tries enough without them.
 constexpr double most_busy_share = 0.1;
