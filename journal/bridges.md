@@ -29,7 +29,8 @@ whatever order their threads woke: of eight written 2 ms apart, the newest went 
   stamp, so a write with a poll behind it looks as young as the poll. The stamp is also the time of day, which may be stepped.
 - **When the socket was last seen empty** is always safe, but takes up to 10 ms of every deadline, and can't order two clients.
 - **Both** (kept): the stamp for a request with nothing behind it on a socket that was being watched, and else the last look.
-  Each connection's thread wakes 100 times a second for it, if writes are allowed.
+  Each connection's thread wakes 100 times a second for it, if writes are allowed. Reading 25,800 flows on one pinned core of a busy machine
+  took 38 and 41 ms, against 31 and 37 ms at 904b622. Unpinned, both varied from run to run by a factor of four.
 
 Ignoring clients that have hung up was rejected: a script may well close its half straight after writing. A limit of 200 ms on the wait
 covers those that gave up, whatever D is.
