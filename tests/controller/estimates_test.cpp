@@ -196,6 +196,20 @@ TEST_F(ValveEstimates, ASplitIsChargedForAWholeOutageUntilHealingTellsTheTruth) 
     EXPECT_LE(budget_left(in_charge(), valve), 20 - promised_misses());
 }
 
+TEST_F(ValveEstimates, AControllerThatIsCutOffDuringATrialIsChargedForWhatItMayThenPromise) {
+    valve_alive = false;
+    both_command(15);
+    valve_alive = true;
+    both_command(10);
+    ASSERT_EQ(first.state(valve), FlowState::degraded);
+    const int before = budget_left(first, valve);
+    first.unheard_by = first.deaf_to = {LinkId{1}, LinkId{2}};
+    second.unheard_by = second.deaf_to = {LinkId{0}};
+    both_command(40);
+    ASSERT_TRUE(second.controller.status(valve).in_charge);
+    EXPECT_LE(budget_left(second, valve), before - 9);
+}
+
 TEST_F(ValveEstimates, AControllerThatHearsButIsNotHeardRisksNoMoreThanItsSuccessorCharges) {
     first.unheard_by = {LinkId{0}, LinkId{1}, LinkId{2}};
     both_command(60);

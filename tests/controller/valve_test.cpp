@@ -101,6 +101,19 @@ TEST_F(Valve, AnOutageLeavesBudgetForAnother) {
     EXPECT_EQ(primary.state(valve), FlowState::admitted);
 }
 
+TEST_F(Valve, OneWithALongDeadlineReturnsWithoutWaitingItOutForTheCommandsThatWereLost) {
+    directory.flows[number(valve)].spec.deadline = 60s;
+    primary.running = false;
+    Seat& patient = add({valve});
+    admit(patient, valve);
+    repeat(60, 250ms, [&](int i) {
+        valve_alive = i >= 12;
+        command(patient);
+    });
+    EXPECT_EQ(patient.marks(valve).size(), 1);
+    EXPECT_EQ(patient.state(valve), FlowState::admitted);
+}
+
 TEST_F(Valve, SlowReceiptsForCommandsOfTheTrialDoNotMarkItAgain) {
     valve_alive = false;
     while (primary.state(valve) == FlowState::admitted) run_for(10ms);

@@ -94,12 +94,10 @@ Instant Flow::review() {
     settle(lookout);
     if (open_ && !follow_other(lookout)) judge(lookout);
     // A successor must answer for the promises that are open, and for no others.
-    if (saved_.if_cut_off > 0) {
-        const Unsaved open = unsaved();
-        if (std::min(open.if_cut_off, budget_) != saved_.if_cut_off ||
-            std::min(open.if_stopped, budget_) > saved_.if_stopped)
-            save();
-    }
+    const Unsaved open = unsaved();
+    if (std::min(open.if_cut_off, budget_) != saved_.if_cut_off ||
+        std::min(open.if_stopped, budget_) > saved_.if_stopped)
+        save();
     if (wanted_) change(FlowSpec(*wanted_));
     review_grant();
     return lookout.next();
@@ -324,7 +322,7 @@ void Flow::announce() {
 }
 
 void Flow::save() {
-    const bool has_record = admission_.has_promised() || spent_by_others() > 0;
+    const bool has_record = admission_.has_promised() || spec_.direction == Direction::down;
     if (around_.observer() || !has_record || std::exchange(to_be_saved_, true)) return;
     around_.unsaved.at(number(spec_.direction)).push_back(spec_.id);
 }

@@ -170,7 +170,7 @@ void ValveFlow::settle(Lookout& lookout) {
         Sent& first = sent_.front();
         if (!first.outcome) {
             if (!lookout.passed(receipt_due(first))) break;
-            end(first, CommandOutcome::unknown, "no receipt came within D + 1 s");
+            end(first, CommandOutcome::unknown, "no receipt came in time");
         }
         if (first.outcome == CommandOutcome::confirmed) {
             count_on_time(first.issued, first.delay);
@@ -302,10 +302,12 @@ bool ValveFlow::up_to_date() const {
 int ValveFlow::reserve(int budget) const { return std::clamp(budget, 2, least_reserve); }
 
 Flow::Unsaved ValveFlow::unsaved() const {
-    if (!admission().admitted()) return {at_risk(), at_risk()};
+    // A controller that is cut off may yet admit the valve, with the gateways on its own side.
+    const bool may_promise = admission().admitted() || (charge_.held() && budget_left() >= reserve(budget()));
+    if (!may_promise) return {at_risk(), at_risk()};
     const int in_flight = std::max(at_risk(), usually_in_flight);
     const auto while_cut_off = static_cast<int>(cut_off_after / pace().declared() + 1);
-    return {in_flight + std::max(least_while_cut_off, while_cut_off), in_flight};
+    return {in_flight + std::max(least_while_cut_off, while_cut_off), admission().admitted() ? in_flight : at_risk()};
 }
 
 std::optional<Serial> ValveFlow::complete(SavedBudget& saving) {
@@ -337,7 +339,7 @@ void ValveFlow::report(const Sent& command, CommandOutcome outcome, std::string_
 }
 
 Instant ValveFlow::receipt_due(const Sent& command) const {
-    const Duration wait = spec().deadline + receipt_wait;
+    const Duration wait = longest_wait(spec()) + receipt_wait;
     return command.issued + wait - drift_over(wait);
 }
 
