@@ -2,6 +2,7 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
+#include "punctual/cli/refusal_news.hpp"
 #include "punctual/client/controller_client.hpp"
 #include "punctual/page/live_source.hpp"
 #include "punctual/page/saved_source.hpp"
@@ -36,6 +37,7 @@ public:
         observer.connect();
         page::LiveSource live(plant, observer, net::utc_now());
         const net::Ticker paths(loop, 1s, [&] { live.note_paths(); });
+        const RefusalNews refusals(loop, observer);
         return serve(loop, live.source());
     }
 

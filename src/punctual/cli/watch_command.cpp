@@ -3,6 +3,7 @@
 #include "punctual/cli/event_printer.hpp"
 #include "punctual/cli/flow_choice.hpp"
 #include "punctual/cli/live_options.hpp"
+#include "punctual/cli/refusal_news.hpp"
 #include "punctual/client/controller_client.hpp"
 #include "punctual/live/stand_in.hpp"
 #include "punctual/plant/plant.hpp"
@@ -44,6 +45,7 @@ protected:
         open_flows_();
         net::Timer end(loop, [&] { loop.stop(); });
         if (seconds_) end.set_after(from_seconds(*seconds_));
+        const RefusalNews refusals(loop, plant);
         loop.stop_on_signals();
         loop.run();
         plant.finish();

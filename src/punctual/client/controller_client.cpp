@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "punctual/client/refusal_watch.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/ignored_drops.hpp"
 #include "punctual/host/link_wire.hpp"
@@ -43,11 +42,10 @@ struct ControllerClient::Parts {
           wire(waker),
           controller(options.clock->now(), config_for(access, options), options.directory, wire,
                      host::or_ignored(options.drops)),
-          refusals(controller),
           time_of_day(loop, 1s, [this] {
               waker.enter([this](Instant now) { controller.set_time_of_day(now, net::utc_now()); });
           }) {
-        wire.serve(refusals);
+        wire.serve(controller);
         for (const auto& [name, endpoint] : access.addresses.gateways) wire.dial(gateway_connector(loop, access, name));
         waker.settle();
     }
@@ -64,7 +62,6 @@ struct ControllerClient::Parts {
     host::Waker waker;
     host::LinkWire wire;
     Controller controller;
-    RefusalWatch refusals;
     net::Ticker time_of_day;
 };
 
@@ -86,7 +83,7 @@ void ControllerClient::connect(Duration patience) {
 
 bool ControllerClient::unreachable() const { return parts_->wire.all_dials_failed(); }
 
-std::string ControllerClient::refusal() const { return parts_->refusals.refusal(now()); }
+std::string ControllerClient::refusal() const { return parts_->controller.refusal(); }
 
 void ControllerClient::finish(Duration patience) {
     parts_->waker.loop().run_until([this] { return parts_->controller.history_kept(); }, patience);

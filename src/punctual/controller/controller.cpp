@@ -28,7 +28,7 @@ void Controller::on_link_message(Instant now, LinkId link, ByteView message) {
 }
 
 void Controller::on_link_down(Instant now, LinkId link) {
-    logic_->around.gateways.remove(link);
+    logic_->around.gateways.on_link_down(now, link);
     on_wakeup(now);
 }
 
@@ -44,6 +44,8 @@ void Controller::set_time_of_day(Instant now, UtcTime time_of_day) {
 }
 
 std::string Controller::obstacle(const FlowSpec& wanted) const { return logic_->flow(wanted.id).obstacle(wanted); }
+
+std::string Controller::refusal() const { return logic_->around.refusal(); }
 
 bool Controller::history_kept() const { return logic_->around.notes.idle(); }
 

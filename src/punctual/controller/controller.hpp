@@ -53,6 +53,8 @@ public:
     void set_time_of_day(Instant now, UtcTime time_of_day);
     /// Whether the gateways have confirmed all history written so far. Wait for it before a planned exit.
     [[nodiscard]] bool history_kept() const;
+    /// Why the gateways turn this controller away. Empty while any serves it, and if none has done so lately.
+    [[nodiscard]] std::string refusal() const;
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
 

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration ready_lease = 1250ms;
 // A beat and its answer may each wait a period. Shorter than a standby waits, so deafness never starts a takeover.
 constexpr Duration listening_gap = 450ms;
+// A client that is turned away dials again several times a second.
+constexpr Duration refusal_life = 2s;
 
 }  // namespace
 
@@ -22,6 +24,27 @@ void GatewayLinks::add(Instant now, LinkId link, Address gateway, const wire::He
 
 void GatewayLinks::remove(LinkId link) {
     std::erase_if(links_, [&](const GatewayLink& old) { return old.link == link; });
+}
+
+void GatewayLinks::on_link_down(Instant now, LinkId link) {
+    if (const GatewayLink* gone = find(link); gone != nullptr && !gone->gave_checkpoints && !gone->trouble.empty())
+        refusals_[gone->gateway] = {gone->trouble, now};
+    remove(link);
+}
+
+std::string GatewayLinks::refusal(Instant now, Address gateway) const {
+    const GatewayLink* link = find(gateway);
+    const auto found = refusals_.find(gateway);
+    if (found == refusals_.end() || (link != nullptr && link->gave_checkpoints)) return {};
+    return now < found->second.second + refusal_life ? found->second.first : "";
+}
+
+std::optional<Address> GatewayLinks::refuser(Instant now) const {
+    if (std::ranges::any_of(links_, &GatewayLink::gave_checkpoints)) return {};
+    for (const auto& [gateway, last] : refusals_) {
+        if (!refusal(now, gateway).empty()) return gateway;
+    }
+    return {};
 }
 
 void GatewayLinks::close(LinkId link) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -37,7 +38,7 @@ public:
 
     /// Replaces any other link to the same gateway.
     void add(Instant now, LinkId link, Address gateway, const wire::Hello& hello);
-    void remove(LinkId link);
+    void on_link_down(Instant now, LinkId link);
     void close(LinkId link);
     void on_pulse(Instant now, GatewayLink& from, const wire::Pulse& pulse);
     void beat(Instant now);
@@ -52,6 +53,11 @@ public:
     Cause trouble(Lookout& lookout) const;
     /// The same, before it has lasted long enough to count.
     [[nodiscard]] Cause doubt(Instant now) const;
+    /// Why this gateway has lately turned the controller away, if it has. It sends only pulses, which say why, and then
+    /// closes the link.
+    [[nodiscard]] std::string refusal(Instant now, Address gateway) const;
+    /// A gateway that has, while none serves the controller.
+    [[nodiscard]] std::optional<Address> refuser(Instant now) const;
     /// What a gateway that is not ready says about it.
     [[nodiscard]] const GatewayLink* troubled(Instant now) const;
     /// Whether a gateway has stopped working within the time that its devices take to move.
@@ -72,10 +78,12 @@ public:
     }
 
 private:
+    void remove(LinkId link);
     [[nodiscard]] Cause which_trouble(Instant now) const;
 
     Wire& wire_;
-    std::vector<GatewayLink> links_;  ///< One a gateway, by address.
+    std::vector<GatewayLink> links_;                               ///< One a gateway, by address.
+    std::map<Address, std::pair<std::string, Instant>> refusals_;  ///< Why, and when.
     Buffer buffer_;
     std::size_t turn_ = 0;
     std::ptrdiff_t working_ = 0;

@@ -64,6 +64,11 @@ struct Surroundings {
 
     /// Only the keeper writes to the history, but this controller may be about to become it.
     void note(wire::HistoryRow row) { keeper ? notes.add(std::move(row)) : notes.set_aside(std::move(row)); }
+    /// Why the gateways turn this controller away, if they do.
+    [[nodiscard]] std::string refusal() const {
+        const std::optional<Address> gateway = gateways.refuser(now);
+        return gateway ? roster.name(*gateway) + " says that " + gateways.refusal(now, *gateway) : "";
+    }
     [[nodiscard]] bool observer() const { return config.role == ControllerRole::observer; }
     [[nodiscard]] UtcTime time_of_day(Instant at) const { return UtcTime{at.time_since_epoch() + day_offset}; }
 };

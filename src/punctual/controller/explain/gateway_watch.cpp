@@ -72,13 +72,15 @@ std::vector<GatewayStatus> GatewayWatch::beat(Instant now, const GatewayLinks& l
     for (Watched& each : watched_) {
         GatewayStatus& status = each.status;
         const GatewayLink* link = links.find(status.gateway);
-        const GatewayState seen = state_of(now, link, disks);
-        if (seen != GatewayState::lost) status.sync = link->disk.sync;
+        const std::string refusal = links.refusal(now, status.gateway);
+        const GatewayState seen = refusal.empty() ? state_of(now, link, disks) : GatewayState::not_ready;
+        if (link != nullptr) status.sync = link->disk.sync;
         if (std::exchange(each.seen, seen) != seen) each.beats = 0;
         if (seen == status.state || ++each.beats < beats_to_believe(status.state, seen)) continue;
         status.state = seen;
         status.since = now;
-        status.reason = reason_for(seen, each.name, link);
+        status.reason =
+            refusal.empty() ? reason_for(seen, each.name, link) : fmt::format("{} answers, but {}", each.name, refusal);
         changes.push_back(status);
     }
     return changes;
