@@ -99,6 +99,16 @@ TEST(SilenceWatch, TwoSecondsOfTotalLossMarkAFlowHoweverWellItThenDoes) {
     EXPECT_TRUE(watch.must_mark(lookout, 100ms));
 }
 
+TEST(SilenceWatch, AMissJustBeforeATotalLossDoesNotPutOffItsMark) {
+    SilenceWatch watch;
+    watch.add(Instant{0ms}, Fate::missing);
+    watch.add(Instant{50ms}, Fate::on_time);
+    for (Duration sent = 100ms; sent <= 2100ms; sent += 50ms) watch.add(Instant{sent}, Fate::missing);
+    watch.account_until(Instant{2100ms});
+    Lookout lookout(Instant{2130ms});
+    EXPECT_TRUE(watch.must_mark(lookout, 30ms));
+}
+
 TEST(SilenceWatch, AFastFlowBearsALossThatCannotReachASecondSlice) {
     const auto marked_after = [](int lost) {
         News news(bursting);

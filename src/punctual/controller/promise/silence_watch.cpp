@@ -36,7 +36,7 @@ bool SilenceWatch::must_mark(Lookout& lookout, Duration deadline) {
     const Duration allowed = deadline + telling;
     const Duration due = notice + deadline - drift_over(notice + deadline);
     for (std::size_t first = 0; first < messages_.size();) {
-        std::optional<Instant> third;
+        bool cleared = true;
         if (!messages_[first].on_time()) {
             // A loss that is plain already need not wait for the messages that are still on their way.
             const std::size_t end = end_of_run(first);
@@ -44,11 +44,15 @@ bool SilenceWatch::must_mark(Lookout& lookout, Duration deadline) {
             if (plain && lookout.passed(sent(first).earliest + notice - telling)) return true;
             if (!lookout.passed(sent(first).earliest + due)) return false;
             if (may_begin_total_loss(first)) return true;
-            if (!lookout.passed(sent(first).earliest + notice + allowed)) return false;
-            third = last_bad_start(3, first, long_ago);
-            if (third && lookout.passed(*third + allowed)) return true;
+            // Until this one's slices are due, a total loss that began after it may be.
+            cleared = false;
+            if (lookout.passed(sent(first).earliest + notice + allowed)) {
+                const std::optional<Instant> third = last_bad_start(3, first, long_ago);
+                if (third && lookout.passed(*third + allowed)) return true;
+                cleared = !third;
+            }
         }
-        if (!third && first == 0) {
+        if (cleared && first == 0) {
             messages_.pop_front();
         } else {
             ++first;
