@@ -27,6 +27,12 @@ class Cases(ProgramTest):
                 if median_under_ms:
                     self.assertLess(report["delay_ms"]["p50"], median_under_ms)
 
+    def test_a_path_that_never_meets_q_is_not_readmitted_for_ever(self) -> None:
+        self.expect("bad-path-readmitted")
+
+    def test_flows_return_when_a_late_gateway_gives_them_a_path(self) -> None:
+        self.expect("late-gateway", share=0.995)
+
     def test_a_class_keeps_q_when_an_outage_meets_an_alarm(self) -> None:
         self.expect("class-excused")
 
@@ -40,6 +46,9 @@ class Cases(ProgramTest):
                 settings = plant / "plant.toml"
                 settings.write_text(settings.read_text().replace("clock_ppm = 250", f"clock_ppm = {ppm}"))
                 self.expect(plant)
+
+    def test_short_power_dips_cost_no_more_than_they_lost(self) -> None:
+        self.expect("two-power-dips", share=0.99)
 
     def test_a_trace_that_reports_each_link_from_one_end(self) -> None:
         self.expect("one-way-trace", share=0.99)
