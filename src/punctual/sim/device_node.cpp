@@ -9,7 +9,7 @@ DeviceNode::DeviceNode(World& world, std::size_t index) : Station(world, index) 
 
 void DeviceNode::start() {
     program_ = world().options.device_program(now(), world().setting(clock()), entry().address);
-    const DeviceConfig config{next_config(), derive_keys(world().plant_key, entry().address, hardware_)};
+    const DeviceConfig config{next_config(), derive_keys(world().plant_key, entry().address, entry().hardware)};
     device_.emplace(now(), config, *start_radios().front(), boot_counter(), *program_, world().drops);
 }
 

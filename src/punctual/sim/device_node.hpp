@@ -13,8 +13,6 @@ public:
 
     /// Only while it has started. Change it only inside `call`.
     [[nodiscard]] Device& device() { return device_.value(); }
-    /// Gives it the key of this `DeviceEntry::hardware`, from its next start on. It keeps its flash.
-    void set_hardware(std::uint32_t hardware) { hardware_ = hardware; }
     void prefetch(Reach reach) {
         if (device_) device_->prefetch(reach);
         __builtin_prefetch(program_.get());
@@ -27,7 +25,6 @@ private:
     void wake(Instant now) override;
     [[nodiscard]] Instant next_wakeup() const override;
 
-    std::uint32_t hardware_ = entry().hardware;
     std::unique_ptr<DeviceProgram> program_;
     std::optional<Device> device_;
 };

@@ -155,6 +155,10 @@ Report Simulation::finish() {
 
 void Simulation::at(TrueTime time, std::function<void()> action) { parts_->agenda.at(time, std::move(action)); }
 
+void Simulation::provision(const Directory& directory) {
+    parts_->world.directory = std::make_shared<const Directory>(directory);
+}
+
 ControllerNode& Simulation::add_controller(ControllerConfig config, MakeControlProgram make_program) {
     ControllerNode& node = *parts_->controllers.emplace_back(
         std::make_unique<ControllerNode>(parts_->world, std::move(config), std::move(make_program)));

@@ -38,6 +38,8 @@ public:
 
     /// The action may do anything but move time.
     void at(TrueTime time, std::function<void()> action);
+    /// Writes a changed list into the folders that devices and gateways start from. It keeps every device in its place.
+    void provision(const Directory& directory);
     /// Starts at once. Its name must be new.
     ControllerNode& add_controller(ControllerConfig config, MakeControlProgram make_program = idle_controller);
 

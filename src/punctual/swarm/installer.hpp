@@ -13,10 +13,11 @@ public:
           client_(simulation.add_controller({.name = "installer", .role = ControllerRole::standby})),
           wanted_(simulation.plant().directory) {}
 
-    /// The new transmitter takes the old one's place at the device's next start.
+    /// The new transmitter takes the old one's place at the device's next start, and keeps its flash.
     void replace(std::size_t device) {
-        simulation_.device(device).set_hardware(++wanted_.devices.at(device).hardware);
+        ++wanted_.devices.at(device).hardware;
         ++wanted_.version;
+        simulation_.provision(wanted_);
         client_.act([this](ControlPort& port) { port.propose(wanted_); });
     }
 

@@ -41,7 +41,8 @@ void RecoveryChecker::check() {
     std::ranges::stable_sort(flows, {}, [](const FlowEntry& flow) { return flow.spec.priority; });
     for (const FlowEntry& flow : flows) {
         const std::string cause = states_.cause(flow.spec.id, due);
-        if (cause == name(Cause::no_gateway) || cause == name(Cause::no_replica))
+        const bool blames_gateways = cause == name(Cause::no_gateway) || cause == name(Cause::no_replica);
+        if (blames_gateways && !is_closed(flow.spec))
             failures_.add("stale_cause",
                           fmt::format("{} blames gateways that work, {}: {}", flow.name, at_time(due), cause));
         // A heavy flow that does fit is its equal.
@@ -61,6 +62,10 @@ void RecoveryChecker::check() {
                                                         at_time(due), states_.cause(id, due)));
         }
     }
+}
+
+bool RecoveryChecker::is_closed(const FlowSpec& flow) const {
+    return !events_of(trial_.plant.directory, trial_.scenario, number(flow.id)).opens.empty();
 }
 
 bool RecoveryChecker::carries_nothing_any_more(FlowId flow) const {
@@ -85,14 +90,14 @@ bool RecoveryChecker::stays_marked_with_budget_left(const FlowSpec& flow) const 
         const bool is_return = back.from > faults_.until && back.from <= due;
         if (is_return && outruns_what_is_left(trial_, flow, ledger_, states_, back.until)) return false;
     }
-    const bool closed = !events_of(trial_.plant.directory, trial_.scenario, number(flow.id)).opens.empty();
     const std::string cause = states_.cause(flow.id, due);
     const bool the_standbys = cause == name(Cause::other_controller)
                                   ? trial_.standby
                                   : cause == name(Cause::budget_spent) && may_inherit_from_standby(flow);
     const auto has_budget = [&](TrueTime at) { return has_budget_left(trial_, flow, ledger_, states_, at); };
-    return !closed && !the_standbys && !states_.admitted_for(flow.id, watched, {faults_.until, due + watched}) &&
-           has_budget(due - longest_trial) && has_budget(due);
+    return !is_closed(flow) && !the_standbys &&
+           !states_.admitted_for(flow.id, watched, {faults_.until, due + watched}) && has_budget(due - longest_trial) &&
+           has_budget(due);
 }
 
 /// The record has only the primary's marks, and so lacks the misses that it takes over from a standby.

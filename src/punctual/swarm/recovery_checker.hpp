@@ -22,6 +22,8 @@ public:
 private:
     using Test = std::function<bool(const CalmRun&)>;
 
+    /// Whether it is open only for a while, or only from some time on.
+    [[nodiscard]] bool is_closed(const FlowSpec& flow) const;
     [[nodiscard]] bool carries_nothing_any_more(FlowId flow) const;
     [[nodiscard]] bool stays_marked_with_budget_left(const FlowSpec& flow) const;
     [[nodiscard]] bool may_inherit_from_standby(const FlowSpec& flow) const;
