@@ -1,5 +1,7 @@
 # When to mark a flow, and when to readmit it
 
+These are the rules of 0.1.0. [status-core.md](status-core.md) replaced those on misses, classes and readmission.
+
 The promises fix the latest moment for a mark. Everything earlier is a choice between safety and promised share. Runs
 are `punctual sim` with seed 1 unless a table says otherwise; the radio is simulated. The mesh changed between sections,
 so the figures compare rules with each other and are not the product's. "Site N" is `tools/make_plant.py site --seed N`.

@@ -1,0 +1,75 @@
+# A lease and three rules
+
+[status-rules.md](status-rules.md) tells how admission and marking grew to ten rules for `missing`. This is why they were replaced, and by what.
+Runs are `punctual sim`, the radio is simulated, and the mesh changed while this was measured, so each table compares only its own rows.
+
+## What was wrong
+
+- A mark left its misses aside and every trial was short, so a path with 84% on time was admitted 148 times in two hours.
+- The controller kept its own classes of flows, to share out what they may miss. It could not know the audit's, since an alarm may split a class and then be lost whole.
+  That broke `overpromised` on 12 seeds of 20.
+- A takeover, a restart or a pause was charged at its worst for 2,000 messages, and a split was charged too little. Nothing was ever settled.
+- Nobody could say from the docs when a flow is admitted.
+
+## No classes
+
+If each flow pays for its own misses, every class does, however it is cut. The old journal had priced that at 23 valves marked against 15, and so I expected to need a shared pool.
+It was never built. The ledger's mark waits for the 2 s in which it still leaves the miss aside, and a fast flow pays for most misses meanwhile. The first build of the core, against the released program:
+
+| mean of 1 to 4 seeds | share before | after | flows that chatter before | after |
+|---|---|---|---|---|
+| Marrowind `alarm`, with 40 loops in every run | 0.9936 | 0.9934 | 5 | 5.5 |
+| `marrowind-1000` `crash-in-alarm` | 0.988 | 0.988 | 3 | 4.5 |
+| `marrowind-1000` `faults` | 0.938 | 0.936 | 14 | 31 |
+| pilot `crash-in-alarm` | 0.958 | 0.984 | 1 | 0 |
+| pilot `faults` | 0.883 | 0.885 | 11 | 18 |
+| pilot `herd` | 0.747 | 0.724 | 3 | 7.5 |
+| `yard` 2 `alarm` | 0.841 | 0.859 | 57 | 55 |
+
+The price is that a valve is marked for one miss among its first 100 commands, and that more flows chatter under faults: the second trial is 8 s where it was 10 to 30 s.
+
+## The test's threshold
+
+The story in which a relay loses 30% of what it acknowledges, over 100 seeds, against Marrowind's `alarm`, over two. The old rules found 64 in time.
+
+| threshold | misses of a run that count | found within 2 s | share | loops |
+|---|---|---|---|---|
+| ln 100,000 | 3 | 26 | 0.9934 | 40, 40 |
+| ln 100,000 | 6 | 51 | | |
+| ln 100,000, testing from a fifth of 1 - q | 3 | 74 | | |
+| ln 10,000 | 3 | 37 | 0.9942 | 39, 39 |
+| ln 2,000 | 3 | 52 | 0.9951 | 39, 40 |
+| ln 2,000 (kept) | 4 | 60 | | |
+| ln 400 | 3 | 69 | 0.9938 | 36, 37 |
+
+I had guessed that a lower threshold would cost share. It costs loops first: at ln 400 two misses mark a valve. Testing from a lower rate finds more, but then a flow that just keeps its promise has no
+stated rate of false alarms. Counting six of a run marks a fade of a quarter of a second.
+
+## How long a trial
+
+Two demands pull against each other. `relapsing` breaks at about the fifth mark of a path that fails in bursts. The swarm wants a flow back within a minute of the last fault.
+
+| rule | result |
+|---|---|
+| double at each relapse, without limit | `late-gateway` passed its first 6 seeds. With the next row's change, one broke |
+| halve it if the debt has not grown since the last mark | `relapsing` on 1 seed of 6. An outage's misses come to light after its mark, so the debt seemed not to have grown |
+| double, and make it twice the longest calm that then failed (in "Decide status by a lease, a budget, one test and a ledger") | `relapsing` on 1 seed of 20, and 4 swarm seeds of 150 not back in time. In one, a flow that had missed nothing sat out a minute for lost heartbeats |
+| double up to 32 s; from the fourth mark, triple if chance does not explain the record (kept) | no `relapsing` on 40 seeds. 4 swarm seeds of 200 not back in time, of which one was another fault |
+
+The halving was a wrong turn. It was meant to cure a test in which only 18% of a late sender's readings were promised. The cause was elsewhere: readings were given up as if the one before had been
+sent a whole `min_period` earlier, so the flow really missed 5 to 15%. Waiting by the gap that the device reports took that to 63%. The old rules had passed that test by readmitting a path that never met q.
+
+A hard guarantee is out of reach: it would hold a flow out for ever after its fourth outage, since the controller can't tell a repaired path from a lucky one.
+
+## A valve's budget between controllers
+
+One list of misses can't be merged after a split: taking the worse loses misses, and adding counts some twice. So each controller owns an account, with a number that rises at each save, and passes the
+others' on. Any two that meet then agree.
+
+An estimate is settled only by someone who knows. I first meant to ask the valve what it was handed, but the commands that matter are those that reached nobody, and only their sender knows of them.
+A controller that was killed never says, and looks like one that is cut off. The gateways can tell those apart, since only the first one's links close while it is still talking.
+
+## A frozen controller
+
+It was charged for every reading that it slept through: 80 of 100 after 4 s, and then out for 100 s. But `admitted` is a lease. Its mark is now dated to the lease's end, and only if it was frozen for over 2 s, so that
+a host that is merely late can't hide that.
