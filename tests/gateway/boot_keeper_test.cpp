@@ -93,5 +93,22 @@ TEST(BootCounts, TwoReplacedAtOnceLearnFromTheThird) {
     for (const std::size_t gateway : {0, 1}) EXPECT_GT(cluster[gateway].epoch, 500);
 }
 
+TEST(BootCounts, AnyGatewayNamesADeviceThatHasGoneBackButNotForAReportThatWasOvertaken) {
+    Cluster cluster(3);
+    const auto told = [&](std::size_t gateway, BootReport boot, Duration age = {}) {
+        cluster.act(gateway, [&](WiredSide& side, Instant now) {
+            side.on_proof(now, {.flow = sensor, .sent_after = now - age, .boot = boot});
+        });
+        cluster.run_for(300ms);
+        return cluster.proofs.back().boot;
+    };
+    EXPECT_FALSE(told(0, {8, 1}).value().safe_count);
+    EXPECT_FALSE(told(0, {9, 2}).value().safe_count);
+    EXPECT_FALSE(told(1, {8, 1}, 1s));
+    restart(cluster, 2);
+    EXPECT_FALSE(told(2, {9, 2}).value().safe_count);
+    EXPECT_GT(told(2, {9, 3}).value().safe_count, 9);
+}
+
 }  // namespace
 }  // namespace punctual::testing

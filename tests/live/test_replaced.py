@@ -1,10 +1,13 @@
 """Machines that start again from a provisioned folder or a backup, while the rest of the plant runs."""
 import http.client
+import json
 import re
 import shutil
 import subprocess
+import threading
 import time
 from pathlib import Path
+from typing import Any
 
 from live_plant import GATEWAYS, LiveTest, eventually
 
@@ -60,6 +63,21 @@ class Replaced(LiveTest):
         shutil.copytree(source, self.folder)
         self.gateway = self.start_gateway()
 
+    def await_each(self, controller: subprocess.Popen[str], key: str, value: str) -> dict[str, dict[str, Any]]:
+        """Reads on until the status of each of the four flows has that text under the key."""
+        assert controller.stdout
+        limit = threading.Timer(60, controller.kill)
+        limit.start()
+        self.addCleanup(limit.cancel)
+        latest: dict[str, dict[str, Any]] = {}
+        for event in map(json.loads, controller.stdout):
+            if event["event"] == "status":
+                latest[event["flow"]] = event
+            if sum(value in status.get(key, "") for status in latest.values()) == 4:
+                limit.cancel()
+                return latest
+        self.fail(latest)
+
     def test_a_gateway_carries_its_cell_again_from_a_new_folder_and_from_a_backup(self) -> None:
         self.start("devices", self.state / "devices")
         eventually(self.heard)
@@ -76,6 +94,26 @@ class Replaced(LiveTest):
             eventually(self.heard, patience_s=30)
             print(f"{source}: heard again after {time.monotonic() - began:.1f} s")
             self.assertGreater(self.boot_count(), used)
+
+    def test_a_device_that_has_lost_its_counter_is_named_with_what_to_do(self) -> None:
+        devices = self.start("devices", self.state / "devices")
+        controller = self.start("controller", "--json", *self.access)
+        self.await_each(controller, "state", "admitted")
+        self.finish(devices, interrupt=True)
+        for counter in (self.state / "devices").glob("*.boot"):
+            counter.unlink()
+        devices = self.start("devices", self.state / "devices")
+        marks = self.await_each(controller, "reason", "boot counter has gone back")
+        self.assertIn("PT-1's", marks["PT-1.PV"]["reason"])
+
+        self.finish(devices, interrupt=True)
+        for mark in marks.values():
+            [(name, count)] = re.findall(r"set the count in (\S+) to (\d+)", mark["reason"])
+            counter = self.state / "devices" / name
+            counter.write_text(re.sub(r"\d{10}", count, counter.read_text()))
+        self.start("devices", self.state / "devices")
+        self.await_each(controller, "state", "admitted")
+        self.assertTrue(self.heard())
 
     def test_a_gateway_that_reaches_no_peer_is_in_trouble_until_it_does(self) -> None:
         eventually(lambda: self.gauge("serving"))

@@ -150,9 +150,11 @@ TEST(Messages, QIsRoundedUpToAClass) {
 
 TEST(Proofs, AReportComesBackWithBoundsNoSmaller) {
     const PathReport sent{.verdict = Verdict::shed, .bound = 33'333us, .hops = 7, .via = Address{513}};
-    const ProofBody got = decode_proof(encode(ProofBody{9, ProofBody::Report{sent, Serial{1} << 63, 5}})).value();
+    const ProofBody got =
+        decode_proof(encode(ProofBody{9, ProofBody::Report{sent, Serial{1} << 63, 5, {300, 7}}})).value();
     EXPECT_EQ(got.beat, 9);
-    const auto& [path, next_serial, steady_from] = got.report.value();
+    const auto& [path, next_serial, steady_from, boot] = got.report.value();
+    EXPECT_EQ(std::tie(boot.count, boot.life), std::tuple(300, 7));
     EXPECT_EQ(steady_from, 5);
     EXPECT_EQ(next_serial, Serial{1} << 63);
     EXPECT_EQ(std::tie(path.verdict, path.hops, path.via), std::tie(sent.verdict, sent.hops, sent.via));
@@ -165,7 +167,7 @@ TEST(Proofs, OfAnyOtherLengthOrWithAnUnknownVerdictAreRefused) {
     Payload report = encode(ProofBody{.report = ProofBody::Report{}});
     for (std::size_t size = 0; size <= max_payload_bytes; ++size) {
         EXPECT_EQ(decode_proof(Payload(size)).has_value(),
-                  size == 1 || size == 2 || size == report.size() || size == report.size() + 8)
+                  size == 1 || size == 2 || size == report.size() || size == report.size() + 1)
             << size;
     }
     report[1] = 0xff;

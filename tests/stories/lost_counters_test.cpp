@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include <set>
 
 #include "stories/story.hpp"
@@ -47,6 +49,36 @@ TEST_F(LostCounters, ThePlantWorksAgainWhenEveryGatewayHasLostItsOwn) {
     run_until(145s);
     for (const FlowId flow : flows) EXPECT_GE(arrived(flow, 90s, 140s), 0.99);
 }
+
+class ReplacedDevice : public LostCounters, public testing::WithParamInterface<std::uint64_t> {};
+
+TEST_P(ReplacedDevice, IsNamedWithACountThatMendsIt) {
+    two_gateways();
+    const std::vector<FlowId> flows{flow(1, 0, reading), flow(0, 1, command)};
+    const FlowId bystander = flow(-1, 0, reading);
+    const DeviceIndexes devices{device_of(flows[0]), device_of(flows[1])};
+    happens(90s, 1s, event::PowerOff{devices});
+    lose_counters(devices, GetParam());
+    run_until(89s);
+    std::vector<std::uint64_t> counts;
+    for (const FlowId flow : flows) {
+        const FlowStatus marked = status(flow);
+        ASSERT_EQ(marked.cause, Cause::boot_counter);
+        EXPECT_EQ(marked.blame, static_cast<Address>(device_of(flow)));
+        EXPECT_THAT(marked.reason, testing::HasSubstr(std::to_string(device_of(flow)) + ".boot to "));
+        counts.push_back(std::stoull(marked.reason.substr(marked.reason.find(".boot to ") + 9)));
+    }
+    run_until(90500ms);
+    for (const std::size_t i : {0, 1}) run().simulation().station(devices[i]).boot_counter().write(counts[i]);
+    run_until(145s);
+    for (const FlowId flow : flows) {
+        EXPECT_GE(arrived(flow, 100s, 140s), 0.99);
+        EXPECT_TRUE(held(flow, 140s, 144s));
+    }
+    EXPECT_TRUE(held(bystander, 15s, 144s));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithACountOf, ReplacedDevice, testing::Values(0, 2));
 
 TEST_F(LostCounters, ARepeaterIsUsedAgain) {
     two_gateways();

@@ -83,6 +83,7 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
     for (const Proof& proof : evidence.proofs) {
         if (control::Flow* found = flows.find(proof.flow)) {
             around.outages.came_by(around.now, found->spec().device, from.gateway);
+            if (proof.boot) around.roster.set_safe_boot_count(found->spec().device, proof.boot->safe_count);
             found->on_proof(proof);
             flows.review(*found);
         }

@@ -138,6 +138,7 @@ Cause Flow::find_trouble(Lookout& lookout) {
 
 Cause Flow::own_trouble(Lookout& lookout) {
     if (const Cause first = first_trouble(); first != Cause::none) return first;
+    if (around_.roster.safe_boot_count(spec_.device)) return Cause::boot_counter;
     if (!lease_.ever_heard()) return Cause::never_heard;
     if (lookout.passed(lease_.end() - around_.config.lateness))
         return path_.shed() && !lookout.passed(lease_.heard() + shed_silence) ? Cause::shed : Cause::device_silent;

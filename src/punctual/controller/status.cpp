@@ -13,7 +13,7 @@ std::string_view name(Cause cause) {
     constexpr std::array names{"none",         "no_gateway",    "no_replica",   "never_heard",      "device_silent",
                                "no_route",     "path_too_slow", "weak_link",    "busy_relay",       "shed",
                                "over_rate",    "missing",       "budget_spent", "other_controller", "on_trial",
-                               "gateway_lost", "slow_disk"};
+                               "gateway_lost", "slow_disk",     "boot_counter"};
     static_assert(names.size() == number(Cause::count));
     return names.at(number(cause));
 }

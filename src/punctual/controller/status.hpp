@@ -29,6 +29,7 @@ enum class Cause : std::uint8_t {
     on_trial,          ///< Nothing is wrong now, but it has not yet been so for long enough.
     gateway_lost,      ///< One of the causes above, brought about by a gateway's going out of service.
     slow_disk,         ///< Likewise, by the time that its messages wait for the gateways' disks.
+    boot_counter,      ///< The device's boot counter has gone back.
     count
 };
 

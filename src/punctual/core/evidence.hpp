@@ -52,6 +52,14 @@ inline constexpr double untold_gap = 15.0 / 16;
 /// It does so at least this often, while such readings come.
 inline constexpr Duration short_gap_repeat = 250ms;
 
+/// How far a device's boot counter has come, as its reports say.
+struct BootReport {
+    std::uint64_t count = 0;
+    std::uint16_t life = 0;  ///< Random, for each start.
+    /// A gateway adds this if an earlier life had come as far: the counter has gone back, and should be set to this.
+    std::optional<std::uint64_t> safe_count;
+};
+
 /// Proof that a flow's device was alive, with no reading to hand over: a heartbeat, a report or a late reading.
 /// A device sends a proof or a message on each open flow at least every 1.4 s, and at once when its verdict changes.
 struct Proof {
@@ -71,6 +79,7 @@ struct Proof {
     /// A warning: this node, on the flow's path, has found its own hop bad. It says nothing of what the flow can bear,
     /// but a miss near that time was no chance. It comes with the flow's messages for as long as the hop is bad.
     std::optional<Address> weak_hop;
+    std::optional<BootReport> boot;  ///< With every report.
 };
 
 /// A hop that loses a message, and has not proved itself good since, warns within this time.

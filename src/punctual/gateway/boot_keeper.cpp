@@ -1,6 +1,7 @@
 #include "punctual/gateway/boot_keeper.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace punctual {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration patience = 1s;
 BootKeeper::BootKeeper(Instant now, const GatewayConfig& config, const Notes& notes, BatchLog& log, Ring& ring,
                        MeshSide& mesh)
     : ledger_(now, notes, log), ring_(ring), mesh_(mesh), own_{config.address, mesh.boot_count(), config.life} {
-    own_.count = ledger_.safe_count(own_, now).value_or(own_.count);
+    own_.count = ledger_.safe_count(own_).value_or(own_.count);
     ledger_.keep(now, own_);
 }
 
@@ -38,9 +39,19 @@ void BootKeeper::on_counts(Instant now, Address peer, const wire::BootCounts& ne
     if (!on_air_ && witnesses_.size() >= ring_.others().size()) go_on_air(now);
 }
 
+std::optional<BootReport> BootKeeper::on_report(Instant now, Address device, BootReport report, Instant sent_after) {
+    const wire::BootCount boot{device, report.count, report.life};
+    if (!in_range(boot)) return std::nullopt;
+    if (ledger_.keep(now, boot)) unshared_.counts.push_back(boot);
+    report.safe_count = ledger_.safe_count(boot);
+    // An earlier life's last report may be overtaken by the next life's first.
+    return report.safe_count && sent_after < ledger_.known_at(device) ? std::nullopt : std::optional(report);
+}
+
 void BootKeeper::tick(Instant now) {
     if (!on_air_ && now >= patient_until_) go_on_air(now);
     claim(now, mesh_.boot_count());
+    if (!unshared_.counts.empty()) ring_.send_to_all(std::exchange(unshared_, {}));
     ledger_.save_some();
 }
 

@@ -12,12 +12,15 @@ namespace punctual {
 ///
 /// No start can tell by itself that its folder is an old one. So each claims its count, and a peer answers with its
 /// record: this claim, or that of another life which had come as far. The gateway then claims a higher count.
+/// A device can't be told, so one whose count has gone back is only named.
 class BootKeeper {
 public:
     BootKeeper(Instant now, const GatewayConfig& config, const Notes& notes, BatchLog& log, Ring& ring, MeshSide& mesh);
 
     void on_link_up(Address peer);
     void on_counts(Instant now, Address peer, const wire::BootCounts& news);
+    /// Records a device's count, or finds that it has gone back. Nothing for a report too old to tell.
+    std::optional<BootReport> on_report(Instant now, Address device, BootReport report, Instant sent_after);
     void tick(Instant now);
     /// The last start, which was on the air, has only just stopped and left this very count.
     void resume(Instant now) { go_on_air(now); }
@@ -33,6 +36,7 @@ private:
     Ring& ring_;
     MeshSide& mesh_;
     wire::BootCount own_;  ///< With the count that this life begins at, which is its epoch.
+    wire::BootCounts unshared_;
     std::set<Address> witnesses_;
     Instant patient_until_ = never;
     bool on_air_ = false;

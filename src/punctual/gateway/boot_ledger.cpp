@@ -34,12 +34,10 @@ std::optional<wire::BootCount> BootLedger::find(Address node) const {
     return record != records_.end() ? std::optional(record->second.boot) : std::nullopt;
 }
 
-std::optional<std::uint64_t> BootLedger::safe_count(const wire::BootCount& claim, Instant made) const {
-    const auto record = records_.find(claim.node);
-    if (record == records_.end()) return std::nullopt;
-    const auto& [boot, known_at] = record->second;
-    const bool went_back = boot.life != claim.life && claim.count <= boot.count && made >= known_at;
-    return went_back ? std::optional(boot.count + margin) : std::nullopt;
+std::optional<std::uint64_t> BootLedger::safe_count(const wire::BootCount& claim) const {
+    const std::optional<wire::BootCount> record = find(claim.node);
+    const bool went_back = record && record->life != claim.life && claim.count <= record->count;
+    return went_back ? std::optional(record->count + margin) : std::nullopt;
 }
 
 wire::BootCounts BootLedger::all() const {

@@ -9,6 +9,9 @@
 
 namespace punctual {
 
+/// A serial has room for no more blocks than this.
+inline bool in_range(const wire::BootCount& boot) { return boot.count < ~Serial{0} / serial_block; }
+
 /// The highest boot count that each node of the plant is known to have reached, and in which life. It shows when a
 /// node's counter has gone back: another life of it then has a count that is no higher.
 class BootLedger {
@@ -21,8 +24,10 @@ public:
     /// Only a higher count replaces a record. Returns whether this one did.
     bool keep(Instant now, const wire::BootCount& news);
     [[nodiscard]] std::optional<wire::BootCount> find(Address node) const;
-    /// The count that a node must go on from, if another life had reached `claim`'s by the time it was `made`.
-    [[nodiscard]] std::optional<std::uint64_t> safe_count(const wire::BootCount& claim, Instant made) const;
+    /// The count that a node must go on from, if another life had reached `claim`'s.
+    [[nodiscard]] std::optional<std::uint64_t> safe_count(const wire::BootCount& claim) const;
+    /// Since when this gateway has had the record, which must exist.
+    [[nodiscard]] Instant known_at(Address node) const { return records_.at(node).known_at; }
     [[nodiscard]] wire::BootCounts all() const;
 
     /// Writes one note, so that no sync gets much longer.

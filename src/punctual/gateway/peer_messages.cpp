@@ -6,18 +6,12 @@
 namespace punctual {
 namespace {
 
-/// A serial has room for no more blocks.
-constexpr std::uint64_t most_boots = ~Serial{0} / serial_block;
-
 bool makes_sense(const wire::ToPeer& message, Address sender) {
     return std::visit(Overloaded{
                           [&](const wire::Batch& batch) { return batch.id.stream.origin == sender; },
                           [](const wire::Offer& offer) { return offer.batches.well_formed(); },
                           [](const wire::Want& want) { return want.batches.well_formed(); },
-                          [](const wire::BootCounts& news) {
-                              return std::ranges::all_of(news.counts,
-                                                         [](const auto& boot) { return boot.count < most_boots; });
-                          },
+                          [](const wire::BootCounts& news) { return std::ranges::all_of(news.counts, in_range); },
                           [](const auto& /*other*/) { return true; },
                       },
                       message);

@@ -151,7 +151,13 @@ void WiredSide::on_arrival(Instant now, const Arrival& arrival) {
     parts_->replicator.add(now, arrival, arrival.sent_after + life);
 }
 
-void WiredSide::on_proof(Instant now, const Proof& proof) { parts_->clients.add(now, proof); }
+void WiredSide::on_proof(Instant now, const Proof& proof) {
+    Proof checked = proof;
+    const FlowSpec* flow = parts_->directory.find(proof.flow);
+    if (proof.boot && flow != nullptr)
+        checked.boot = parts_->boots.on_report(now, flow->device, *proof.boot, proof.sent_after);
+    parts_->clients.add(now, checked);
+}
 
 void WiredSide::on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) {
     parts_->clients.add(now, wire::RouteDown{flow, path, cost});

@@ -14,7 +14,7 @@ class Device::Logic {
 public:
     Logic(Instant now, const DeviceConfig& config, Radio& radio, BootCounter& boot_counter, DeviceListener& listener,
           DropSink& drops)
-        : blocks_(boot_counter),
+        : blocks_(boot_counter, static_cast<std::uint16_t>(config.station.random_seed)),
           bursts_(now, boot_counter, blocks_),
           station_(
               now, config.station, Station::Role::device, config.keys, {&radio}, blocks_, drops,

@@ -25,6 +25,7 @@ inline std::string_view cause_title(std::string_view cause) {
         Entry{"budget_spent", "miss budget too low"},
         Entry{"other_controller", "not this controller's valve"},
         Entry{"on_trial", "on trial"},
+        Entry{"boot_counter", "boot counter gone back"},
         Entry{"no_controller", "no controller in charge"},
         Entry{"slow_disk", "slow disks"},
         Entry{"gateway_lost", "a gateway's outage"},

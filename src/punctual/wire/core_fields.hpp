@@ -95,10 +95,15 @@ struct Fields<PathReport> {
 };
 
 template <>
+struct Fields<BootReport> {
+    static auto of(auto& self) { return std::tie(self.count, self.life, self.safe_count); }
+};
+
+template <>
 struct Fields<Proof> {
     static auto of(auto& self) {
-        auto& [flow, next_serial, sent_after, path, short_gap, steady_from, weak_hop] = self;
-        return std::tie(flow, next_serial, sent_after, path, short_gap, steady_from, weak_hop);
+        auto& [flow, next_serial, sent_after, path, short_gap, steady_from, weak_hop, boot] = self;
+        return std::tie(flow, next_serial, sent_after, path, short_gap, steady_from, weak_hop, boot);
     }
 };
 

@@ -99,6 +99,13 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
                 return fmt::format(
                     "no controller that is heard here is in charge of {}: start one, or wait for a takeover", device);
             return fmt::format("controller {} is in charge of {}: stop it, or take the valve over", rival, device);
+        case Cause::boot_counter: {
+            const std::optional<std::uint64_t> safe = around.roster.safe_boot_count(spec.device);
+            const std::string past = device + "'s boot counter has gone back, as on new hardware or from a backup";
+            if (!safe) return past + ": it is admitted again once that is mended";
+            return fmt::format("{}: stop it, set the count in {}.boot to {:010}, and start it", past,
+                               number(spec.device), *safe);
+        }
         case Cause::on_trial:
             return fmt::format("{} is heard, and is admitted once a few seconds of its messages prove to be on time",
                                device);

@@ -15,6 +15,9 @@ public:
     void set_directory(const Directory& directory);
     void heard(Address device, Instant at) { entry(device).heard = std::max(entry(device).heard, at); }
     void set_via(Address device, Address via) { entry(device).via = via; }
+    void set_safe_boot_count(Address device, std::optional<std::uint64_t> count) {
+        entry(device).safe_boot_count = count;
+    }
     [[gnu::always_inline]] void prefetch(Address device) const {
         if (number(device) < entries_.size()) __builtin_prefetch(&entries_[number(device)]);
     }
@@ -26,6 +29,11 @@ public:
         const Entry* found = find(device);
         return found != nullptr ? found->via : std::nullopt;
     }
+    /// What to set the device's boot counter to, if its last report showed that to have gone back.
+    [[nodiscard]] std::optional<std::uint64_t> safe_boot_count(Address device) const {
+        const Entry* found = find(device);
+        return found != nullptr ? found->safe_boot_count : std::nullopt;
+    }
     /// The last silent device or gateway on the way up from a silent device.
     [[nodiscard]] Address first_silent(Instant now, Address device, const GatewayLinks& gateways) const;
 
@@ -33,6 +41,7 @@ private:
     struct Entry {
         Instant heard = long_ago;
         std::optional<Address> via;
+        std::optional<std::uint64_t> safe_boot_count;
         DeviceEntry listed;
     };
 

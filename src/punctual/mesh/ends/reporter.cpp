@@ -19,9 +19,11 @@ constexpr Duration shortest_report_gap = 200ms;
 
 }  // namespace
 
-Reporter::Reporter(Instant now, const FlowSpec& flow, Forwarder& forwarder, const MessageKey& key, Random& random)
+Reporter::Reporter(Instant now, const FlowSpec& flow, Forwarder& forwarder, const MessageKey& key, const Blocks& blocks,
+                   Random& random)
     : forwarder_(forwarder),
       key_(key),
+      blocks_(blocks),
       random_(random),
       proved_at_(now),
       reported_at_(now - shortest_report_gap),
@@ -71,7 +73,7 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     ProofBody body{.beat = ++beat_};
     const bool fits = path->verdict == Verdict::fits;
     if (now >= report_at_ || !fits) {
-        body.report = {.path = *path, .next_serial = next_serial, .steady_from = steady_from};
+        body.report = {.path = *path, .next_serial = next_serial, .steady_from = steady_from, .boot = blocks_.report()};
         reported_at_ = now;
         routine_ = fits;
         report_at_ = now + (fits ? random_.between(report_gap_ * 3 / 4, report_gap_) : first_report_gap);

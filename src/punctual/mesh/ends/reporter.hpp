@@ -10,7 +10,8 @@ namespace punctual::mesh {
 /// on its path.
 class Reporter {
 public:
-    Reporter(Instant now, const FlowSpec& flow, Forwarder& forwarder, const MessageKey& key, Random& random);
+    Reporter(Instant now, const FlowSpec& flow, Forwarder& forwarder, const MessageKey& key, const Blocks& blocks,
+             Random& random);
 
     void change(const FlowSpec& flow);
     /// Whether a reading, `gap` after the last, should serve as a proof of life. A slow flow's heartbeats are timed
@@ -41,6 +42,7 @@ private:
     FlowSpec flow_;
     Forwarder& forwarder_;
     const MessageKey& key_;
+    const Blocks& blocks_;
     Random& random_;
     Duration longest_silence_{};
     Duration silence_{};  ///< The most after the last proof.

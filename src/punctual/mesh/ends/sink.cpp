@@ -92,6 +92,7 @@ bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, con
     proof.weak_hop = message.weak_hop;
     if (body->report) {
         proof.path = body->report->path;
+        proof.boot = body->report->boot;
         proof.steady_from = body->report->steady_from;
     }
     listener_.on_proof(now, proof);

@@ -24,7 +24,7 @@ Source::Source(Instant now, const FlowSpec& flow, Serial first_serial, const End
     : flow_(flow),
       context_(context),
       listener_(listener),
-      reporter_(now, flow, context.forwarder, context.key, context.random),
+      reporter_(now, flow, context.forwarder, context.key, context.blocks, context.random),
       next_serial_(first_serial),
       paid_until_(now),
       offered_at_(now - flow.period),

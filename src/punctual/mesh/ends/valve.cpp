@@ -21,7 +21,7 @@ Valve::Valve(Instant now, const FlowSpec& flow, Instant device_started, const En
       context_(context),
       listener_(listener),
       clock_(clock),
-      reporter_(now, flow, context.forwarder, context.key, context.random) {
+      reporter_(now, flow, context.forwarder, context.key, context.blocks, context.random) {
     arm_watchdog(now);
 }
 

@@ -1,5 +1,9 @@
 #include "punctual/mesh/frame/proof_body.hpp"
 
+#include <algorithm>
+#include <bit>
+
+#include "punctual/mesh/frame/bits.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
 
 namespace punctual::mesh {
@@ -13,6 +17,17 @@ std::optional<Duration> take_bound(ByteReader& reader) {
     return code == 0 ? std::nullopt : std::optional(ByteTime::decode(code));
 }
 
+/// A byte of width, and then only the bytes that are needed.
+void put_count(Payload& payload, std::uint64_t count) {
+    const std::size_t width = bytes_for(std::bit_width(count));
+    put_uint(payload, width, 1);
+    put_uint(payload, count, width);
+}
+
+std::uint64_t take_count(ByteReader& reader) {
+    return reader.take_uint(std::min<std::size_t>(reader.take_uint(1), sizeof(std::uint64_t)));
+}
+
 }  // namespace
 
 Payload encode(const ProofBody& proof) {
@@ -22,8 +37,10 @@ Payload encode(const ProofBody& proof) {
         payload.insert(payload.end(),
                        {number(path.verdict), path.hops, bound_byte(path.bound), bound_byte(path.chebyshev_bound)});
         put_uint(payload, number(path.via), 2);
-        put_uint(payload, proof.report->next_serial, 8);
-        if (proof.report->steady_from) put_uint(payload, *proof.report->steady_from, 8);
+        put_count(payload, proof.report->next_serial);
+        put_count(payload, proof.report->boot.count);
+        put_uint(payload, proof.report->boot.life, 2);
+        if (proof.report->steady_from) put_count(payload, *proof.report->steady_from);
     } else if (proof.short_gap) {
         put_uint(payload, ByteTime::floor(*proof.short_gap), 1);
     }
@@ -42,8 +59,9 @@ std::optional<ProofBody> decode_proof(const Payload& payload) {
         path.bound = take_bound(reader);
         path.chebyshev_bound = take_bound(reader);
         path.via = static_cast<Address>(reader.take_uint(2));
-        proof.report->next_serial = reader.take_uint(8);
-        if (reader.left() > 0) proof.report->steady_from = reader.take_uint(8);
+        proof.report->next_serial = take_count(reader);
+        proof.report->boot = {.count = take_count(reader), .life = static_cast<std::uint16_t>(reader.take_uint(2))};
+        if (reader.left() > 0) proof.report->steady_from = take_count(reader);
         if (path.verdict > Verdict::over_rate) return std::nullopt;
     }
     return reader.ok() && reader.left() == 0 ? std::optional(proof) : std::nullopt;

@@ -12,6 +12,7 @@ struct ProofBody {
         PathReport path;
         Serial next_serial = 0;  ///< Whole, for a gateway that does not know the flow's block.
         std::optional<Serial> steady_from;
+        BootReport boot;
     };
     std::uint8_t beat = 0;  ///< Keeps two heartbeats of an idle flow from looking like copies.
     std::optional<Report> report;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "punctual/core/evidence.hpp"
 #include "punctual/mesh/station_config.hpp"
 
 namespace punctual::mesh {
@@ -11,10 +12,14 @@ namespace punctual::mesh {
 /// highest block that any has entered, and a start begins above it.
 class Blocks {
 public:
-    explicit Blocks(BootCounter& flash) : flash_(flash), highest_(flash.read()) { enter(highest_ + 1); }
+    /// `life` is random, and tells this start from another that had the same block because the flash has gone back.
+    explicit Blocks(BootCounter& flash, std::uint16_t life = 0) : flash_(flash), life_(life), highest_(flash.read()) {
+        enter(highest_ + 1);
+    }
 
     [[nodiscard]] std::uint64_t first() const { return first_; }
     [[nodiscard]] std::uint64_t highest() const { return highest_; }
+    [[nodiscard]] BootReport report() const { return {highest_, life_}; }
 
     /// Acts as a new start, at `block` or above. For a node that has learnt that its flash has gone back.
     void begin_again(std::uint64_t block) {
@@ -31,6 +36,7 @@ public:
 
 private:
     BootCounter& flash_;
+    std::uint16_t life_;
     std::uint64_t highest_;
     std::uint64_t first_ = highest_ + 1;
 };
