@@ -37,7 +37,9 @@ Promised share over 40 s from the scenario's 60, on seeds 1 and 2, just before a
 | `yard` 2 `alarm` | 0.897, 0.868 | 0.987, 0.932 |
 | `rack` 1 `alarm` | 0.997, 0.997 | 0.997, 0.996 |
 
-We expected a small loss, and the crowded sites gained. We did not trace why. Interference makes links there look a little
+Near its peak Marrowind loses a little, on seed 1: 19,230 promised messages/s became 18,867 with 925 sensors in alarm, and 20,655 became 20,573 with all.
+
+We expected such a loss everywhere, and the crowded sites gained. We did not trace why. Interference makes links there look a little
 stronger, which may offset estimates that were too gloomy. The uncorrected RSSI was not measured.
 
 ## Memory
