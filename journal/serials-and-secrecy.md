@@ -32,6 +32,8 @@ by about 0.03.
 | each gateway by itself ("Encipher each payload with its serial, in air version 4") | 0.9938 | 0.944 | 0.920, 19,992 | 0.755, 0.788, 0.737 | 300 to 1,100 |
 | gateways share every 32nd serial (kept) | 0.9945 | 0.946 | 0.917, 19,932 | 0.762, 0.759, 0.741 | 0, and 94 in the crash |
 
+Over seeds 1 to 6, `works` 1 gave 0.781 with version 3 and 0.767 with the design that is kept, each good to about 0.01.
+
 Ten more bits cost 5% of the peak. Sharing can't be told from its absence in the share, but the readings that it saves come in runs of up to 13 on one
 flow, which is what marks a flow. It takes one entry on the wire for each 32 readings, to every gateway.
 
