@@ -36,6 +36,7 @@ public:
         [[nodiscard]] std::uint64_t boot_count() const override { return boots; }
         void go_on_air(Instant /*now*/, std::uint64_t first_count) override { epoch = boots = first_count; }
         void set_serving(Instant /*now*/, bool value) override { serving = value; }
+        void set_wired_time(const std::optional<WiredTime>& time) override { wired_time = time; }
         void set_grant(const Grant& grant) override { grants[grant.flow] = grant; }
         void learn_serial(FlowId flow, Serial serial) override { learnt[flow] = serial; }
         void send_command(Instant /*now*/, FlowId flow, Serial serial, const Payload& /*payload*/, Instant /*expires*/,
@@ -73,6 +74,7 @@ public:
         std::uint64_t boots = 0;
         std::optional<std::uint64_t> epoch;  ///< None while it is off the air.
         bool serving = false;
+        std::optional<WiredTime> wired_time;
         std::map<FlowId, Serial> learnt;
         std::map<FlowId, Grant> grants;
         std::vector<Serial> commands;

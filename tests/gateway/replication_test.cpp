@@ -154,5 +154,20 @@ TEST(Replication, ReadingsShareBatchesUnderLoad) {
     EXPECT_LT(cluster.longest_delay(), 5ms);
 }
 
+TEST(Replication, TheMeshIsToldWhatTheDisksTake) {
+    Cluster cluster(3);
+    cluster[0].sync_time = 25ms;
+    cluster.run_with_readings(2s, 3ms);
+    EXPECT_LT(cluster[0].wired_time.value().mean, 5ms);
+    cluster[1].sync_time = 25ms;
+    cluster.run_with_readings(2s, 3ms);
+    const WiredTime slow = cluster[0].wired_time.value();
+    EXPECT_GT(slow.mean, 25ms);
+    EXPECT_LT(slow.mean, 50ms);
+    EXPECT_GT(slow.mean + 4 * slow.deviation, cluster.longest_delay());
+    cluster.run_for(6s);
+    EXPECT_FALSE(cluster[0].wired_time);
+}
+
 }  // namespace
 }  // namespace punctual::testing

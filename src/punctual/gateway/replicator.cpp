@@ -1,6 +1,7 @@
 #include "punctual/gateway/replicator.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace punctual {
 namespace {
@@ -14,6 +15,7 @@ constexpr Duration least_patience = 8ms;
 constexpr Duration most_patience = 100ms;
 // No receipt counts after D + 1 s, and a flow with a longer deadline is marked by then.
 constexpr Duration flight_life = 3s;
+constexpr Duration measure_life = 5s;
 constexpr std::size_t max_flights = 8192;
 constexpr std::size_t max_spares = 64;
 
@@ -122,7 +124,10 @@ void Replicator::on_synced(Instant now, const BatchId& batch, Address disk) {
     }
     if (flight.first_disk == disk) return;
     flight.ended = true;
-    mean_wait_ += (now - flight.sealed_at - mean_wait_) / 8;
+    const Duration surprise = now - flight.sealed_at - mean_wait_;
+    mean_wait_ += surprise / 8;
+    wait_variance_ms2_ += (to_ms(surprise) * to_ms(surprise) - wait_variance_ms2_) / 32;
+    measured_until_ = now + measure_life;
     counters_.acknowledged += flight.arrivals.size();
     on_safe_(now, flight.arrivals, flight.writer);
     retire_ended();
@@ -160,6 +165,11 @@ void Replicator::retire_ended() {
         flights_.pop_front();
         ++first_number_;
     }
+}
+
+std::optional<WiredTime> Replicator::wired_time(Instant now) const {
+    if (now > measured_until_) return std::nullopt;
+    return WiredTime{mean_wait_ + config_.linger / 2, from_ms(std::sqrt(wait_variance_ms2_))};
 }
 
 Duration Replicator::patience() const { return std::clamp(4 * usual_wait_, least_patience, most_patience); }

@@ -8,6 +8,7 @@
 #include "punctual/gateway/batch_log.hpp"
 #include "punctual/gateway/plant_clock.hpp"
 #include "punctual/gateway/ring.hpp"
+#include "punctual/mesh/root.hpp"
 
 namespace punctual {
 
@@ -34,6 +35,8 @@ public:
     [[nodiscard]] Instant next_wakeup() const { return std::min(seal_at_, review_at_); }
     /// Until the second disk has synced, over the last few batches.
     [[nodiscard]] Duration mean_wait() const { return mean_wait_; }
+    /// The same with the wait for a batch. Nothing after a lull, so that devices that have left come back to try.
+    [[nodiscard]] std::optional<WiredTime> wired_time(Instant now) const;
     [[nodiscard]] bool idle() const { return gathered_.empty() && flights_.empty(); }
 
 private:
@@ -80,6 +83,8 @@ private:
     Instant review_at_ = never;
     Duration usual_wait_{};
     Duration mean_wait_{};
+    double wait_variance_ms2_ = 0;
+    Instant measured_until_ = Instant::min();
 };
 
 }  // namespace punctual

@@ -76,6 +76,7 @@ void WiredSide::Parts::tick(Instant now) {
     }
     const bool serve = serving.update(now, not_ready.empty(), has_controller(now), ring);
     if (std::exchange(counters.serving, serve) != serve) ports.mesh.set_serving(now, serve);
+    ports.mesh.set_wired_time(replicator.wired_time(now));
     report(now, not_ready);
 }
 

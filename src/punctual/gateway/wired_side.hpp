@@ -20,6 +20,7 @@ public:
     virtual void go_on_air(Instant now, std::uint64_t first_count) = 0;
     virtual void set_serving(Instant now, bool serving) = 0;
     virtual void set_grant(const Grant& grant) = 0;
+    virtual void set_wired_time(const std::optional<WiredTime>& time) = 0;
     virtual void learn_serial(FlowId flow, Serial serial) = 0;
     virtual void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
                               Handling handling) = 0;

@@ -31,6 +31,12 @@ public:
     virtual void on_serial_news(FlowId flow, Serial serial) = 0;
 };
 
+/// What a reading takes from when a gateway hears it until it is on two disks, and so leaves for the controller.
+struct WiredTime {
+    Duration mean{};
+    Duration deviation{};
+};
+
 struct RootConfig {
     StationConfig station;
     Key plant_key{};
@@ -54,6 +60,8 @@ public:
     void set_serving(Instant now, bool serving);
     /// It stands until the next. A sensor is told when it is next heard.
     void set_grant(const Grant& grant);
+    /// Nothing while the gateway has no recent measure of it.
+    void set_wired_time(const std::optional<WiredTime>& time) { wired_time_ = time; }
     void learn_serial(FlowId flow, Serial serial);
     /// The valve hands it over only before `expires`, and only if it has seen no higher serial.
     void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
@@ -74,6 +82,7 @@ public:
 private:
     class Logic;
     std::unique_ptr<Logic> logic_;
+    std::optional<WiredTime> wired_time_;
 };
 
 }  // namespace punctual
