@@ -9,12 +9,12 @@ Two zeroed pages in the middle of a store stopped it for good. The trim shared t
 | Copy what is readable into a new file | no | The disk is away for as long as 16 GiB take to copy, and needs twice the room. Like gateways reach their damage at the same time, which would leave no two disks |
 | Set the store aside at any damage | no | Two pages cost all the history of that disk, and two such disks may cost rows for good |
 | Give the trim a savepoint | no | SQLite refuses further writes in a transaction that has met damage |
-| **Write again without the trim and the index. Set the store aside only if that fails too** | yes | The rows around the damage stay in the file, and `VACUUM INTO` fails on it |
+| **Write again without the index, then without the trim. Set the store aside only if that fails too** | yes | The rows around the damage stay in the file, and `VACUUM INTO` fails on it |
 
 Damage that only retention finds is of no use to repair, since the rows are then due to go. So a pass in the background reads everything. The reader steps over bad pages by
 doubling and halving, and two zeroed pages cost at most 6 batches of a few kB each, not the rest of their segment.
 
-Three things turned up on the way. What was found damaged was forgotten at a restart, so the warning went before the rows were back. A copy that a gateway held as a
+Four things turned up on the way. Leaving out the index and the trim together let one bad page of the index stop every trim. What was found damaged was forgotten at a restart, so the warning went before the rows were back. A copy that a gateway held as a
 stand-in was never offered to it again, so it now asks. And a read by flow could not notice entries that were simply absent, as in a replaced store.
 
 ## A full disk

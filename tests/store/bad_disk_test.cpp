@@ -100,6 +100,23 @@ TEST_F(BadDisk, AStoreThatCanTakeNoEntryIsReplacedAndItsNotesAreKept) {
     EXPECT_EQ(readable().size(), 19);
 }
 
+/// The parameter names the table or index whose first page is zeroed.
+class ZeroedRoot : public BadDisk, public ::testing::WithParamInterface<std::string> {};
+INSTANTIATE_TEST_SUITE_P(BadDisk, ZeroedRoot,
+                         ::testing::Values("entries", "notes", "sqlite_autoindex_notes_1", "flow_index"));
+
+TEST_P(ZeroedRoot, StopsNeitherAListingNorTheNextStart) {
+    ASSERT_EQ(RunningLog(folder, 0).add(100), 100);
+    zero_pages(query(("SELECT rootpage FROM sqlite_schema WHERE name = '" + GetParam() + "'").c_str()), 1);
+    EXPECT_TRUE(stored_flow_names(folder).empty());
+    EXPECT_EQ(readable().size(), GetParam() == "entries" ? 0 : 100);
+    RunningLog running(folder, 100, {.bytes = mib});
+    running.add(20);
+    EXPECT_EQ(running.add(200), 200);
+    running.scrub();
+    EXPECT_LT(fs::file_size(file), 4 * mib);
+}
+
 /// The disk is 24 MiB of memory, which only this process sees.
 class FullDisk : public BadDisk {
 protected:

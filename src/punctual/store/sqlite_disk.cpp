@@ -86,7 +86,7 @@ struct Failure {
 }  // namespace
 
 struct DiskWriter::Connection {
-    enum class Chores : bool { left_undone, done };
+    enum class Chores : std::uint8_t { none, trim, trim_and_index };
 
     explicit Connection(const fs::path& folder) : database(open_for_writing(folder)), room(database, file_in(folder)) {
         sql::Statement(database, "SELECT name, bytes FROM notes").for_each([&](const sql::Statement& row) {
@@ -101,10 +101,10 @@ struct DiskWriter::Connection {
         const LogPosition new_end = end + (write.entry.empty() ? 0 : 1);
         try {
             begin.run();
-            if (chores == Chores::done && write.trim_from < write.trim_to && new_end > 0) {
+            if (chores != Chores::none && write.trim_from < write.trim_to && new_end > 0) {
                 // The last entry stays, since it is what tells the next start where the log ends.
                 trim.run(write.trim_from, std::min(write.trim_to, new_end - 1));
-                index.trim(write.trim_from, std::min(write.trim_to, new_end));
+                if (chores == Chores::trim_and_index) index.trim(write.trim_from, std::min(write.trim_to, new_end));
             }
             if (!write.entry.empty()) append.run(end, view(write.entry));
             for (const auto& [name, bytes] : write.notes) {
@@ -114,7 +114,7 @@ struct DiskWriter::Connection {
                     put_note.run(name, view(bytes));
                 }
             }
-            if (chores == Chores::done) index.write_some();
+            if (chores == Chores::trim_and_index) index.write_some();
             room.secure();
             commit.run();
         } catch (const std::runtime_error& error) {
@@ -168,12 +168,17 @@ StoreContents DiskWriter::contents() { return {connection_->end, connection_->no
 
 std::optional<std::string> DiskWriter::write(const StoreWrite& write) {
     if (spoilt_) return "its store is damaged, and has yet to be replaced";
-    std::optional<Failure> failure = connection_->attempt(write, Connection::Chores::done);
-    if (!failure) return std::nullopt;
-    // The write-ahead log may have had no room to grow.
-    connection_->database.checkpoint();
+    using Chores = Connection::Chores;
+    std::optional<Failure> failure = connection_->attempt(write, Chores::trim_and_index);
+    if (failure && !failure->damage) {
+        // The write-ahead log may have had no room to grow.
+        connection_->database.checkpoint();
+        failure = connection_->attempt(write, Chores::trim_and_index);
+    }
     // Rows among damaged pages can't be deleted. They are no longer listed, so they only take up their room.
-    failure = connection_->attempt(write, failure->damage ? Connection::Chores::left_undone : Connection::Chores::done);
+    for (const Chores fewer : {Chores::trim, Chores::none}) {
+        if (failure && failure->damage) failure = connection_->attempt(write, fewer);
+    }
     if (!failure) return std::nullopt;
     if (failure->damage) spoilt_ = StoreContents{connection_->end, std::move(connection_->notes)};
     return failure->text;
@@ -191,7 +196,8 @@ void DiskWriter::replace() {
     Buffer mark = blank_record();
     seal_record(mark);
     fresh->end = std::max<LogPosition>(kept.end, 1) - 1;
-    const auto failure = fresh->attempt({kept.end > 0 ? mark : Buffer{}, kept.notes}, Connection::Chores::done);
+    const auto failure =
+        fresh->attempt({kept.end > 0 ? mark : Buffer{}, kept.notes}, Connection::Chores::trim_and_index);
     if (failure) throw std::runtime_error(failure->text);
     connection_ = std::move(fresh);
     spoilt_.reset();
@@ -289,9 +295,12 @@ bool DiskReader::for_each_entry(const std::function<void(ByteView)>& visit) {
 
 std::optional<Buffer> DiskReader::note(const std::string& name) {
     std::optional<Buffer> found;
-    sql::Statement(connection_->database, "SELECT bytes FROM notes WHERE name = ?")
-        .for_each([&](const sql::Statement& row) { found.emplace(row.bytes_at(0).begin(), row.bytes_at(0).end()); },
-                  name);
+    const auto take = [&](const sql::Statement& row) { found.emplace(row.bytes_at(0).begin(), row.bytes_at(0).end()); };
+    try {
+        sql::Statement(connection_->database, "SELECT bytes FROM notes WHERE name = ?").for_each(take, name);
+    } catch (const sql::Error& error) {
+        if (!error.is_damage()) throw;
+    }
     return found;
 }
 

@@ -54,6 +54,7 @@ public:
     std::vector<StoreEntry> read(const StoreRead& read);
     /// False if it had to leave out something that can't be read.
     bool for_each_entry(const std::function<void(ByteView)>& visit);
+    /// Nothing if it is absent or among damaged pages.
     std::optional<std::vector<std::uint8_t>> note(const std::string& name);
     /// Makes a store in the folder `to`, in place of any that is there, as this one is at one instant.
     void copy_to(const std::filesystem::path& to);
