@@ -52,6 +52,14 @@ TEST(BootCounterFile, KeepsItsNoteUntilItIsErasedOrTheMachineRestarts) {
     EXPECT_EQ(BootCounterFile(path).read_note(), 0);
 }
 
+TEST(BootCounterFile, KeepsAFenceForEachValve) {
+    const ScratchFolder scratch;
+    const auto path = scratch.path() / "1.boot";
+    BootCounterFile(path).write_fence(FlowId{3}, Serial{1} << 60);
+    EXPECT_EQ(BootCounterFile(path).read_fence(FlowId{3}), Serial{1} << 60);
+    EXPECT_EQ(BootCounterFile(path).read_fence(FlowId{4}), 0);
+}
+
 TEST(BootCounterFile, RefusesToGuessAtADamagedValue) {
     const ScratchFolder scratch;
     net::write_private_file(scratch.path() / "1.boot", "punctual boot counter 1: 00000");

@@ -45,7 +45,13 @@ struct Flash final : BootCounter {
         note = written;
         ++writes;
     }
+    [[nodiscard]] Serial read_fence(FlowId flow) const override { return fences.contains(flow) ? fences.at(flow) : 0; }
+    void write_fence(FlowId flow, Serial serial) override {
+        ++writes;
+        fences[flow] = serial;
+    }
 
+    std::map<FlowId, Serial> fences;
     std::uint64_t value = 0;
     std::uint64_t note = 0;
     int writes = 0;

@@ -90,6 +90,24 @@ TEST_F(Commands, ThatAreAlteredExpiredOrFencedAreRefusedWithoutAReceipt) {
     EXPECT_TRUE(std::ranges::all_of(gateway.arrivals, [&](const Arrival& a) { return a.serial == successor; }));
 }
 
+TEST_F(Commands, OfAFencedControllerAreRefusedAfterARestartToo) {
+    join();
+    const Serial successor = 5 * serial_block;
+    relay(issued(100));
+    relay(issued(successor));
+    const int writes = device_flash.writes;
+    relay(issued(successor + 1));
+    EXPECT_EQ(device_flash.writes, writes);
+    restart_device();
+    run_for(5s);
+    relay(issued(101));
+    relay(issued(successor + 2));
+    run_for(1s);
+    EXPECT_THAT(commands,
+                ElementsAre(numbered(100), numbered(successor), numbered(successor + 1), numbered(successor + 2)));
+    EXPECT_EQ(drops.count(DropReason::fenced), 1);
+}
+
 TEST_F(Commands, AreNotHandedOverAgainAfterARestart) {
     join();
     const Message message = issued(100);

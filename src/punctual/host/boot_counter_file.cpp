@@ -15,6 +15,10 @@ std::string line_for(std::uint64_t value) { return fmt::format("{}{:010}\n", hea
 
 std::filesystem::path note_path(std::filesystem::path counter) { return counter.replace_extension(".note"); }
 
+std::filesystem::path fence_path(std::filesystem::path counter, FlowId flow) {
+    return counter.replace_extension(fmt::format(".{}.fence", number(flow)));
+}
+
 /// A line that differs for each start of each machine.
 std::string machine_start() { return net::read_file("/proc/sys/kernel/random/boot_id"); }
 
@@ -56,6 +60,23 @@ void BootCounterFile::write_note(std::uint64_t value) {
     std::filesystem::remove(note_path(path_));
     if (value != 0)
         net::write_private_file(note_path(path_), fmt::format("{} {}", value, machine_start()), net::Sync::no);
+}
+
+Serial BootCounterFile::read_fence(FlowId flow) const {
+    if (!std::filesystem::exists(fence_path(path_, flow))) return 0;
+    const std::string text = net::read_file(fence_path(path_, flow));
+    Serial serial = 0;
+    std::from_chars(text.data(), text.data() + text.size(), serial);
+    return serial;
+}
+
+void BootCounterFile::write_fence(FlowId flow, Serial serial) {
+    try {
+        net::write_private_file(fence_path(path_, flow), fmt::format("{}\n", serial), net::Sync::no);
+    } catch (const std::system_error& error) {
+        // A full disk must not stop the valve, whose fence holds for as long as it runs.
+        fmt::print(stderr, "a restart would lose this valve's fence: {}\n", error.what());
+    }
 }
 
 void BootCounterFile::let_go() {

@@ -24,6 +24,9 @@ public:
     /// counts only until the machine itself restarts.
     [[nodiscard]] std::uint64_t read_note() const override;
     void write_note(std::uint64_t value) override;
+    /// Each fence is in a file beside it too. A sync would hold up a new controller's commands, so there is none.
+    [[nodiscard]] Serial read_fence(FlowId flow) const override;
+    void write_fence(FlowId flow, Serial serial) override;
     /// Takes one more value, and leaves the file to the next start. Writing any higher value then throws.
     void let_go();
 

@@ -22,6 +22,13 @@ public:
     [[nodiscard]] virtual std::uint64_t read_note() const { return 0; }
     /// Called at a start, and otherwise less than once a minute on average. A reading waits for it.
     virtual void write_note(std::uint64_t /*value*/) {}
+
+    /// Eight more for each valve, which hold the serial that it has reached. Without them, a valve that restarts obeys
+    /// a controller that it had fenced, until it hears the later one. Give the last value written, an earlier one, or
+    /// 0.
+    [[nodiscard]] virtual Serial read_fence(FlowId /*flow*/) const { return 0; }
+    /// Called at each takeover, and once in 16,000 commands, after the command has been handed over.
+    virtual void write_fence(FlowId /*flow*/, Serial /*serial*/) {}
 };
 
 /// What devices and gateways alike need in order to take part in the mesh.

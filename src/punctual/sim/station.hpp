@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -15,10 +16,15 @@ public:
     void write(std::uint64_t value) override { value_ = value; }
     [[nodiscard]] std::uint64_t read_note() const override { return note_; }
     void write_note(std::uint64_t value) override { note_ = value; }
+    [[nodiscard]] Serial read_fence(FlowId flow) const override {
+        return fences_.contains(flow) ? fences_.at(flow) : 0;
+    }
+    void write_fence(FlowId flow, Serial serial) override { fences_[flow] = serial; }
 
 private:
     std::uint64_t value_ = 0;
     std::uint64_t note_ = 0;
+    std::map<FlowId, Serial> fences_;
 };
 
 /// A process with radios: a device or a gateway.

@@ -11,6 +11,7 @@ namespace punctual::mesh {
 struct EndContext {
     Forwarder& forwarder;
     const MessageKey& key;
+    BootCounter& flash;
     Blocks& blocks;
     BurstNote& bursts;
     Random& random;

@@ -21,7 +21,8 @@ Valve::Valve(Instant now, const FlowSpec& flow, Instant device_started, const En
       context_(context),
       listener_(listener),
       clock_(clock),
-      reporter_(now, flow, context.forwarder, context.key, context.blocks, context.random) {
+      reporter_(now, flow, context.forwarder, context.key, context.blocks, context.random),
+      next_serial_(context.flash.read_fence(flow.id)) {
     arm_watchdog(now);
 }
 
@@ -77,11 +78,13 @@ void Valve::hand_over(Instant now, const Message& command) {
         return;
     }
     if (command.serial > next_serial_ && next_serial_ > 0) context_.forwarder.on_trouble();
+    const bool new_block = next_serial_ == 0 || command.serial / serial_block != (next_serial_ - 1) / serial_block;
     next_serial_ = command.serial + 1;
     arm_watchdog(now);
     listener_.on_command(now, flow_.id, command.payload);
     give_receipt(now, command);
     if (command.whole_serial) repeat_receipts(now);
+    if (new_block) context_.flash.write_fence(flow_.id, next_serial_);
 }
 
 /// In a crowded mesh a receipt waits for the next, if that should come soon. Three together take half the air.

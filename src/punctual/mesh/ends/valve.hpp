@@ -9,7 +9,7 @@ namespace punctual::mesh {
 
 /// Where one flow's commands leave the mesh, and their last guard. It hands over a command only if its tag is right,
 /// its deadline has not passed, and its serial is above every earlier one. That also fences an old controller, because
-/// a new one takes over by jumping to higher serials.
+/// a new one takes over by jumping to higher serials. The flash keeps the fence through a restart.
 class Valve {
 public:
     Valve(Instant now, const FlowSpec& flow, Instant device_started, const EndContext& context,
@@ -41,7 +41,7 @@ private:
     const FreshClock& clock_;
     Reporter reporter_;
     KeyDoubt doubt_;
-    Serial next_serial_ = 0;
+    Serial next_serial_;
     std::vector<Message> waiting_;         ///< In order of serial.
     Receipts receipts_;                    ///< Those that wait for the next.
     std::vector<Receipts> sent_receipts_;  ///< The last few, unless they have been repeated.
