@@ -25,8 +25,8 @@ void MissWindow::add(std::int64_t messages, std::int64_t misses) {
 }
 
 void MissWindow::refund(std::int64_t position, std::int64_t misses) {
-    const auto there = std::ranges::equal_range(positions_, position);
-    positions_.erase(there.begin(), there.begin() + std::min<std::int64_t>(misses, std::ssize(there)));
+    const auto [first, end] = std::equal_range(positions_.begin(), positions_.end(), position);
+    positions_.erase(first, first + std::min<std::int64_t>(misses, end - first));
 }
 
 std::vector<std::uint16_t> MissWindow::ages() const {
