@@ -147,6 +147,30 @@ TEST(Places, ReadersAndCommandersHaveTheirOwnAndAStoppedClientGivesWay) {
     EXPECT_EQ(cluster[0].counters().clients, 64 + 2);
 }
 
+TEST(Stops, AreToldOnlyOfAControllerThatWasTalkingToTheEndAndHasNotComeBack) {
+    Cluster cluster(3);
+    const auto connect = [&](LinkId link, std::uint64_t instance) {
+        cluster.act(0, [&](WiredSide& side, Instant now) {
+            side.on_link_up(now, link, {std::nullopt, "operator", true, true});
+            Buffer bytes;
+            side.on_link_message(now, link, encode_message<wire::ToGateway>(bytes, wire::Hello{instance, "operator"}));
+        });
+    };
+    const auto close_after = [&](LinkId link, Duration silence) {
+        cluster.run_for(silence);
+        cluster.act(0, [&](WiredSide& side, Instant now) { side.on_link_down(now, link); });
+        cluster.run_for(200ms);
+    };
+    connect(LinkId{1001}, 71);
+    close_after(LinkId{1001}, 100ms);
+    connect(LinkId{1002}, 72);
+    close_after(LinkId{1002}, 400ms);
+    EXPECT_EQ(cluster.pulses[0].stopped, std::vector<std::uint64_t>{71});
+    connect(LinkId{1003}, 71);
+    close_after(LinkId{1003}, 2s);
+    EXPECT_TRUE(cluster.pulses[0].stopped.empty());
+}
+
 TEST(Evidence, AProofGoesOutByItself) {
     Cluster cluster(3);
     const Instant alive_at = cluster.now();

@@ -79,6 +79,14 @@ TEST_F(Controllers, AStandbyThatStandsInDoesNotRefillThePrimarysBudget) {
     end();
 }
 
+TEST_F(Controllers, ThreeThatAreKilledInAnAlarmLeaveTheirFlowsPromised) {
+    const FlowId strict = flow(0, 1, {.direction = Direction::down, .period = 100ms, .deadline = 100ms, .q = 0.99});
+    for (const Duration at : {30s, 40s, 50s}) trial.mishaps.push_back({Mishap::Kind::controller_off, at, 1s});
+    begin(83s);
+    end();
+    for (const FlowId flow : {sensor, strict}) EXPECT_TRUE(held(flow, 56s, 80s));
+}
+
 /// Notes when a device's watchdog fires.
 class Watched final : public sim::DeviceProgram {
 public:

@@ -68,6 +68,7 @@ void Controller::Logic::on_message(LinkId link, ByteView bytes) {
 
 void Controller::Logic::handle(GatewayLink& from, const wire::Pulse& pulse) {
     around.gateways.on_pulse(around.now, from, pulse);
+    if (around.stops.on_word(from.gateway, pulse.stopped)) flows.review_all();
     review_gateways();
 }
 

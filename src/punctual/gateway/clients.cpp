@@ -10,6 +10,9 @@ namespace {
 constexpr Duration longest_hold = 5ms;
 constexpr std::size_t most_held = 1024;
 constexpr Duration redial_time = 500ms;
+// A controller beats ten times a second. After a longer silence, it may have been cut off before it stopped.
+constexpr Duration still_talking = 250ms;
+constexpr std::size_t most_stopped = 8;
 constexpr std::size_t most_missed = 1024;
 constexpr Duration hello_time = 5s;
 // Long enough for a pulse to tell it why.
@@ -64,12 +67,25 @@ std::vector<LinkId> Clients::take_expired(Instant now) {
     for (const Client& client : clients_) {
         if (now >= client.close_at) links.push_back(client.link);
     }
-    for (const LinkId link : links) remove(link);
+    for (const LinkId link : links) remove(now, link);
     return links;
 }
 
-void Clients::remove(LinkId link) {
+void Clients::remove(Instant now, LinkId link) {
+    if (const Client* gone = find(link); gone != nullptr && gone->hello && !gone->hello->observer) {
+        std::erase(stopped_, gone->hello->controller);
+        if (now - gone->heard_at <= still_talking) stopped_.push_back(gone->hello->controller);
+        if (stopped_.size() > most_stopped) stopped_.erase(stopped_.begin());
+    }
     std::erase_if(clients_, [&](const Client& client) { return client.link == link; });
+}
+
+std::vector<std::uint64_t> Clients::stopped() const {
+    std::vector<std::uint64_t> stopped = stopped_;
+    for (const Client& client : clients_) {
+        if (client.hello) std::erase(stopped, client.hello->controller);
+    }
+    return stopped;
 }
 
 Clients::Client* Clients::find(LinkId link) {

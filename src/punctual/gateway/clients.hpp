@@ -43,11 +43,14 @@ public:
     void turn_away_if(Instant now, const std::function<bool(const Peer&)>& unwanted, const std::string& why);
     /// Removes those whose time is up, and gives their links.
     std::vector<LinkId> take_expired(Instant now);
-    void remove(LinkId link);
+    void remove(Instant now, LinkId link);
     [[nodiscard]] Client* find(LinkId link);
     [[nodiscard]] const std::vector<Client>& all() const { return clients_; }
     /// Whether one that is not a mere observer has been heard since `since`.
     [[nodiscard]] bool has_controller(Instant since) const;
+
+    /// The last few controllers whose links closed while they were still talking, and that have not come back.
+    [[nodiscard]] std::vector<std::uint64_t> stopped() const;
 
     /// For a moment, keeps what it delivers for clients that have yet to dial again.
     void expect_back(Instant now);
@@ -83,6 +86,7 @@ private:
     Outlet<wire::ToController>& outlet_;
     DropSink& drops_;
     std::vector<Client> clients_;
+    std::vector<std::uint64_t> stopped_;
     wire::Evidence held_;
     wire::Evidence converted_;
     std::vector<wire::Evidence> missed_;

@@ -197,7 +197,7 @@ void WiredSide::on_link_message(Instant now, LinkId link, ByteView message) {
 void WiredSide::on_link_down(Instant now, LinkId link) {
     parts_->peer_links.erase(link);
     parts_->ring.on_link_down(now, link);
-    parts_->clients.remove(link);
+    parts_->clients.remove(now, link);
     parts_->grants.on_link_down(link);
     parts_->advance(now);
 }

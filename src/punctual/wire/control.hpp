@@ -37,7 +37,9 @@ struct Pulse {
     bool ready = false;
     std::string trouble;  ///< Why it is not ready.
     DiskReport disk;
-    static auto fields(auto& self) { return std::tie(self.beat, self.ready, self.trouble, self.disk); }
+    /// The last few controllers whose links closed while they were still talking, by the number in their `Hello`.
+    std::vector<std::uint64_t> stopped;
+    static auto fields(auto& self) { return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped); }
 };
 
 struct RouteDown {
