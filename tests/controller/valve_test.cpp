@@ -114,6 +114,14 @@ TEST_F(Valve, OneWithALongDeadlineReturnsWithoutWaitingItOutForTheCommandsThatWe
     EXPECT_EQ(patient.state(valve), FlowState::admitted);
 }
 
+TEST_F(Valve, TheFewCommandsThatAFailoverCostsDoNotMarkIt) {
+    repeat(500, 250ms, [&](int i) {
+        valve_alive = i < 400 || i >= 403;
+        command(primary);
+    });
+    EXPECT_TRUE(primary.marks(valve).empty());
+}
+
 TEST_F(Valve, SlowReceiptsForCommandsOfTheTrialDoNotMarkItAgain) {
     valve_alive = false;
     while (primary.state(valve) == FlowState::admitted) run_for(10ms);

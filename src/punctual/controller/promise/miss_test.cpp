@@ -8,9 +8,6 @@ namespace {
 
 // The loss that the promises say must be found. A flow that allows nearly as much is tested against twice its odds.
 constexpr double worse_rate = 0.25;
-// One lost frame, or bundle of receipts, holds up to about this many messages. The rest of a run is a fade, which says
-// nothing of the path before or after it, and which the lease and the budget deal with.
-constexpr std::int64_t counted_of_run = 4;
 
 double threshold() { return std::log(MissTest::messages_per_false_alarm); }
 
@@ -21,6 +18,7 @@ MissTest::MissTest(double q) {
     const double worse = std::max(worse_rate, 2 * allowed / (1 + allowed));
     miss_weight_ = std::log(worse / allowed);
     on_time_weight_ = std::log((1 - worse) / q);
+    counted_of_run_ = std::max<std::int64_t>(1, misses_to_fail() - 1);
 }
 
 void MissTest::on_time() {
@@ -29,7 +27,7 @@ void MissTest::on_time() {
 }
 
 void MissTest::missed(std::int64_t misses) {
-    score_ += miss_weight_ * static_cast<double>(std::clamp<std::int64_t>(counted_of_run - run_, 0, misses));
+    score_ += miss_weight_ * static_cast<double>(std::clamp<std::int64_t>(counted_of_run_ - run_, 0, misses));
     run_ += misses;
     failed_ = failed_ || score_ >= threshold();
 }

@@ -29,6 +29,9 @@ public:
 private:
     double miss_weight_ = 1;
     double on_time_weight_ = 0;
+    /// One run never fails it. That is a fade or a failover, which says nothing of the path before or after it, and
+    /// which the lease and the budget deal with.
+    std::int64_t counted_of_run_ = 1;
     double score_ = 0;
     std::int64_t run_ = 0;
     bool failed_ = false;
