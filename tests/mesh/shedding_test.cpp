@@ -1,11 +1,11 @@
-#include "punctual/mesh/routers/punctual/shedding.hpp"
+#include "punctual/mesh/admission/shedding.hpp"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
 #include "mesh/fakes.hpp"
-#include "punctual/mesh/routers/punctual/home.hpp"
+#include "punctual/mesh/admission/home.hpp"
 
 namespace punctual::mesh {
 namespace {

@@ -1,4 +1,4 @@
-#include "punctual/mesh/routers/punctual/strain.hpp"
+#include "punctual/mesh/admission/strain.hpp"
 
 #include <gtest/gtest.h>
 

@@ -165,8 +165,8 @@ void Device::send(Instant now, FlowId flow, const Payload& payload) {
     logic_->run(now);
 }
 
-void Device::on_frame(Instant now, std::size_t /*radio*/, const Reception& reception) {
-    logic_->station().on_frame(now, reception);
+void Device::on_frame(Instant now, std::size_t radio, const Reception& reception) {
+    logic_->station().on_frame(now, radio, reception);
     logic_->run(now);
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "punctual/mesh/knob.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -17,6 +19,8 @@ constexpr int dead_end_failures = 8;
 constexpr Duration acknowledging_time = 736us;
 /// A neighbour that has sent within this time is alive, so failed tries show only that it is busy.
 constexpr Duration busy_memory = 100ms;
+/// With the seal and a whole counter.
+constexpr std::size_t header_bits = 96;
 constexpr int most_tries_to_stranger = 3 * dead_end_failures;
 
 Direction direction_of(const Message& message) { return message.goes_down() ? Direction::down : Direction::up; }
@@ -89,6 +93,7 @@ bool Forwarder::is_copy(Instant now, const Message& message, Address sender, con
 void Forwarder::enqueue(Instant now, const Message& message, Address from) {
     queue_.push(now, message, router_->turn(now, message), from);
     router_->on_arrival(now, message, from == broadcast);
+    if (backbone_ != nullptr) message.goes_down() ? backbone_->on_command(now) : backbone_->on_message(now, message);
     if (message.goes_down() && !topology_.is_root()) radios_.make_way_for_command();
 }
 
@@ -100,7 +105,7 @@ bool Forwarder::send(Instant now, const Advert& advert) {
         const Direction direction = direction_of(item.message);
         const bool up = direction == Direction::up;
         if (item.radio != Queued::waiting || (up && (topology_.rank() == no_rank || holds_readings))) continue;
-        const Ways ways = ways_for(now, direction, item.message.flow, item.from);
+        Ways ways = ways_for(now, direction, item.message.flow, item.from);
         if (up) {
             const Instant rested = std::max(rests_until_, radios_.paused_until(direction));
             const Instant release = rested > now ? rested : router_->hold_until(outlook(now, direction, ways));
@@ -108,6 +113,13 @@ bool Forwarder::send(Instant now, const Advert& advert) {
                 held_until_ = std::min(held_until_, release);
                 holds_readings = true;
                 continue;
+            }
+            released_at_ = std::min(released_at_, now);
+        }
+        const std::size_t least_bytes = bytes_for(header_bits + (up ? std::max(encoded_bits(item.message), std::min<std::size_t>(bits_going_up(), KNOB(LEASTB, 230))) : encoded_bits(item.message)));
+        if (radios_.calendar().clock().name() != 0) {
+            for (Way& way : ways) {
+                if (const auto chance = radios_.chance_for(now, way.next->channel, way.next, least_bytes, !up)) way.wait = chance->opening.at - now;
             }
         }
         Neighbour* back = up ? nullptr : way_back(now, item, ways);
@@ -125,8 +137,13 @@ bool Forwarder::send(Instant now, const Advert& advert) {
         }
         const bool only_way = way != nullptr && is_only_way(now, ways, next);
         const Channel channel = radios_.channel_to(now, next, only_way);
-        const std::optional<std::uint8_t> radio = radios_.free_for(channel);
-        if (!radio) continue;
+        const std::optional<Radios::Chance> chance = radios_.chance_for(now, channel, &next, least_bytes, !up);
+        if (!chance) continue;
+        if (chance->opening.at > now) {
+            held_until_ = std::min(held_until_, chance->opening.at);
+            holds_readings |= up;
+            continue;
+        }
         Packet packet{.advert = advert,
                       .returned = back != nullptr,
                       .short_counter = radios_.knows_counter(now, next),
@@ -138,17 +155,47 @@ bool Forwarder::send(Instant now, const Advert& advert) {
                                        : why_returned(now, ways_for(now, direction, item.message.flow, next.address));
             topology_.downlinks().on_forwarded(item.message.flow, next.address);
         }
-        pack(now, next, place, *radio, packet);
-        radios_.transmit(now, *radio, channel, &next, packet);
+        if (up && backbone_ != nullptr) backbone_->fill(now, next, false, false, packet);
+        const std::size_t first_bytes = bytes_for(encoded_bits(packet) + encoded_bits(item.message) + 17);
+        pack(now, next, place, chance->radio, std::max(chance->opening.body_bytes, first_bytes), packet);
+        radios_.transmit(now, chance->radio, channel, &next, packet);
         return true;
     }
     return false;
 }
 
+bool Forwarder::has_readings() {
+    return std::ranges::any_of(queue_.items(), [](const Queued& item) { return !item.message.goes_down(); });
+}
+
+std::size_t Forwarder::bits_going_up() {
+    std::size_t bits = 0;
+    for (const Queued& item : queue_.items()) bits += item.message.goes_down() ? 0 : encoded_bits(item.message, &item.message);
+    return bits;
+}
+
+void Forwarder::depart(Instant now, const Advert& advert, const Backbone::Departure& departure) {
+    const Duration least = from_ms(KNOB(HOPELESS, 0.501) * delay_of(*departure.to).mean + 2);
+    for (std::size_t place = 0; place < queue_.size();) {
+        const Message& message = queue_.items()[place].message;
+        const bool hopeless = !message.goes_down() && (message.has_deadline() || message.is_spare()) && message.expires - now < least;
+        hopeless ? queue_.give_up(place, DropReason::no_bound_fits) : void(++place);
+    }
+    Packet packet{.advert = advert, .short_counter = radios_.knows_counter(now, *departure.to), .home = topology_.listening().front()};
+    backbone_->fill(now, *departure.to, true, bits_going_up() + header_bits > byte_bits * departure.body_bytes, packet);
+    if (!KNOB(NOBOUND, 0)) {
+        const Moments beyond = backbone_->place(now).beyond;
+        queue_.put_last([&](const Message& message) { return message.has_deadline() && !message.goes_down() && to_ms(message.expires - now) < KNOB(FITM, 0.874) * beyond.mean + 3; });
+    }
+    const auto first = std::ranges::find_if(queue_.items(), [](const Queued& item) { return !item.message.goes_down(); });
+    if (first != queue_.items().end()) pack(now, *departure.to, first - queue_.items().begin(), 0, departure.body_bytes, packet);
+    radios_.transmit(now, 0, departure.appointed.channel, departure.to, packet, departure.appointed);
+}
+
 /// Packs the message at `first`, and as many after it as fit and can go the same way.
-void Forwarder::pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, Packet& packet) {
+void Forwarder::pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, std::size_t body_bytes, Packet& packet) {
     const Direction direction = direction_of(queue_.items()[first].message);
-    std::size_t room = max_body_bits - encoded_bits(packet);
+    std::size_t room = std::max(std::min(byte_bits * body_bytes, max_body_bits), encoded_bits(packet)) - encoded_bits(packet);
     for (Queued& item : queue_.items().subspan(first)) {
         if (item.radio != Queued::waiting || direction_of(item.message) != direction) continue;
         Message message = item.message;
@@ -194,6 +241,7 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     const bool up = ended.load == Try::Load::readings;
     if (ended.rest > 0us) rests_until_ = now + ended.rest;
     if (!up && ended.load != Try::Load::commands) return;
+    if (up && ended.went && !ended.appointed && radios_.calendar().page(0).sends != 0) spilt_until_ = std::max(spilt_until_, now) + from_ms(KNOB(SPGAP, 100.0));
     if (up && ended.went) router_->on_sent(now, ended.took);
     if (ended.to == nullptr) return queue_.finish(ended.radio, false);
     if (!ended.arrived) {
@@ -203,8 +251,15 @@ void Forwarder::on_try(Instant now, const Try& ended) {
                 topology_.downlinks().shun(now, item.message.flow, ended.to->address);
         }
         const double blame = std::min(1.0, ended.to->link.signal_chance(now) / load_signal_chance);
-        if (!ended.on_second) router_->on_wasted(now, scaled(ended.took + ended.rest, blame));
+        if (!ended.on_second && !ended.appointed) router_->on_wasted(now, scaled(ended.took + ended.rest, blame));
         return queue_.finish(ended.radio, false);
+    }
+    if (up && backbone_ != nullptr) {
+        const bool appointed = radios_.calendar().page(0).sends != 0;
+        for (const Queued& item : queue_.items()) {
+            if (item.radio == ended.radio && (item.message.has_deadline() || !appointed)) backbone_->on_hop(now - (appointed ? std::min(radios_.calendar().departure_after(item.arrived + 400us), now - ended.took) : std::max(item.arrived, std::min(released_at_, now - ended.took))));
+        }
+        released_at_ = never;
     }
     const Rank rank = ended.advert.value_or(ended.to->advert).rank;
     if (up && rank >= topology_.rank()) {
@@ -215,13 +270,20 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     }
     // A neighbour without a route has the messages all the same, but may hold them until they expire.
     const bool stranded = up && ended.advert && rank == no_rank;
-    const std::size_t before = queue_.size();
     queue_.finish(ended.radio, !stranded && !ended.refused);
-    if (up && queue_.size() < before) router_->on_forwarded(before - queue_.size());
 }
 
 Ways Forwarder::ways_for(Instant now, Direction direction, FlowId flow, Address avoid) {
-    if (direction == Direction::up) return topology_.rank() == no_rank ? Ways() : topology_.uplinks().ways();
+    if (direction == Direction::up) {
+        if (topology_.rank() == no_rank) return {};
+        Ways ways = topology_.uplinks().ways();
+        if (Neighbour* parent = backbone_ != nullptr ? backbone_->parent() : nullptr) {
+            const auto listed = std::ranges::find(ways, parent, &Way::next);
+            if (listed != ways.end() || ways.size() == ways.capacity()) ways.erase(std::min(listed, ways.end() - 1));
+            ways.insert(ways.begin(), {.next = parent, .advert = parent->advert});
+        }
+        return ways;
+    }
     const Downlinks::Route* route = topology_.downlinks().find(flow);
     return route == nullptr ? Ways() : topology_.downlinks().ways(now, *route, avoid);
 }
@@ -231,7 +293,9 @@ Outlook Forwarder::outlook(Instant now, Direction direction, const Ways& ways) {
             .direction = direction,
             .ways = {ways.data(), ways.size()},
             .queue = queue_.items(),
-            .is_valve = topology_.downlinks().has_own()};
+            .is_valve = topology_.downlinks().has_own(),
+ .place = backbone_ != nullptr ? backbone_->place(now) : BackbonePlace(),
+ .may_spill_at = spilt_until_ - from_ms(KNOB(SPGAP, 100.0) * KNOB(SPBURST, 3))};
 }
 
 const Way* Forwarder::choose(Instant now, const Queued& item, const Ways& ways) {
@@ -240,7 +304,9 @@ const Way* Forwarder::choose(Instant now, const Queued& item, const Ways& ways) 
 
 Advert Forwarder::summarise(Instant now, Direction direction, const Ways& ways) {
     if (ways.empty()) return {};
-    router_->on_late(queue_.take_late_readings());
+    const std::size_t late = queue_.take_late_readings();
+    if (backbone_) backbone_->lates += late;  // DBG
+    router_->on_late(late);
     Outlook seen = outlook(now, direction, ways);
     seen.gateway_died = !topology_.uplinks().news().gone(now).empty();
     return {.rank = static_cast<Rank>(std::min(std::round(rank_through(ways.front())), no_rank - 1.0)),
@@ -254,6 +320,8 @@ std::optional<PathReport> Forwarder::assess(Instant now, const FlowSpec& flow, s
     Outlook seen = outlook(now, flow.direction, ways);
     seen.offered = offered;
     PathReport report = router_->assess(seen, flow);
+    if (backbone_ != nullptr && flow.direction == Direction::up)
+        backbone_->on_own_flow(now, flow, report.verdict == Verdict::shed ? std::nullopt : std::optional(offered ? offered->pace : flow.period));
     report.hops = ways.front().advert.hops + 1;
     report.via = ways.front().next->address;
     return report;

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "punctual/mesh/backbone/backbone.hpp"
 #include "punctual/mesh/evidence/hop_watch.hpp"
 #include "punctual/mesh/graph/topology.hpp"
 #include "punctual/mesh/link/radios.hpp"
@@ -22,6 +23,12 @@ public:
     Forwarder(const StationConfig& config, Topology& topology, Radios& radios, HopWatch& watch, DropSink& drops,
               Deliver deliver);
 
+    [[nodiscard]] bool plans() const { return router_->plans(); }
+    void use(Backbone& backbone) { backbone_ = &backbone; }
+    /// Sends what fits in an appointment, if only an empty frame.
+    void depart(Instant now, const Advert& advert, const Backbone::Departure& departure);
+    [[nodiscard]] bool has_readings();
+
     /// A message that starts here.
     void submit(Instant now, const Message& message);
     void take_in(Instant now, const Reception& reception, const Packet& packet);
@@ -39,6 +46,7 @@ public:
     /// One of this node's own flows is failing.
     void on_trouble() { topology_.on_trouble(); }
     [[nodiscard]] bool is_crowded() const { return router_->is_crowded(); }
+    Ways ways_up(Instant now) { return ways_for(now, Direction::up, {}); }
     /// What to tell others of these ways.
     Advert summarise(Instant now, Direction direction, const Ways& ways);
     /// The router's view of a flow that starts here, or nothing if there is no way for it.
@@ -56,7 +64,8 @@ private:
     Outlook outlook(Instant now, Direction direction, const Ways& ways);
     const Way* choose(Instant now, const Queued& item, const Ways& ways);
     Neighbour* way_back(Instant now, const Queued& item, const Ways& ways);
-    void pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, Packet& packet);
+    void pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, std::size_t body_bytes, Packet& packet);
+    [[nodiscard]] std::size_t bits_going_up();
 
     Topology& topology_;
     Radios& radios_;
@@ -64,6 +73,9 @@ private:
     DropSink& drops_;
     Deliver deliver_;
     std::unique_ptr<Router> router_;
+    Backbone* backbone_ = nullptr;
+    Instant released_at_ = never;  ///< Since when the readings have been trying to go by contention.
+    Instant spilt_until_ = Instant::min() + 1h;
     Queue queue_;
     SeenMessages seen_;
     Instant rests_until_ = Instant::min();  ///< After a failure, nothing goes up before this.

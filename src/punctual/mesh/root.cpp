@@ -6,7 +6,7 @@
 #include "punctual/mesh/ends/sink.hpp"
 #include "punctual/mesh/place.hpp"
 #include "punctual/mesh/station.hpp"
-
+#include "punctual/mesh/knob.hpp"
 namespace punctual {
 
 using namespace mesh;
@@ -59,7 +59,7 @@ public:
         // The clocks that count its life down may all run slow.
         const Duration life = scaled(std::min(expires - now, longest_life), 1 - 2e-6 * clock_ppm_);
         Message command =
-            make_message(grants_.grant(id).spare && !handling.promised ? Kind::spare_command : Kind::command,
+            make_message(!KNOB(RAW, 0) && grants_.grant(id).spare && !handling.promised ? Kind::spare_command : Kind::command,
                          flow->spec, serial, payload, now + life, flow->key);
         command.whole_serial = handling.in_doubt;
         // A flow on trial gets air, but after the promised ones of its priority.
@@ -84,6 +84,7 @@ private:
         sink_.on_message(now, message);
         const Sink::Flow* flow = sink_.find(message.flow);
         if (flow == nullptr || flow->spec.direction != Direction::up) return;
+        if (KNOB(RAW, 0)) return;  // DBG
         if (const auto grant = grants_.on_message(now, message, sink_.latest_serials()[number(message.flow)]))
             station_.grants().carry(now, *grant);
     }
@@ -137,6 +138,10 @@ void Root::go_on_air(Instant now, std::uint64_t first_count) { logic_->go_on_air
 
 void Root::set_grant(const Grant& grant) { logic_->grants().set(grant); }
 
+void Root::set_wired_time(const std::optional<WiredTime>& time) {
+    if (time) logic_->station().set_wired_time({to_ms(time->mean) + 0.3, to_ms(time->deviation) * to_ms(time->deviation)});
+}
+
 void Root::set_serving(Instant now, bool serving) {
     logic_->station().topology().set_serving(now, serving);
     logic_->station().run(now);
@@ -173,8 +178,8 @@ void Root::send_command(Instant now, FlowId flow, Serial serial, const Payload& 
     logic_->station().run(now);
 }
 
-void Root::on_frame(Instant now, std::size_t /*radio*/, const Reception& reception) {
-    logic_->station().on_frame(now, reception);
+void Root::on_frame(Instant now, std::size_t radio, const Reception& reception) {
+    logic_->station().on_frame(now, radio, reception);
     logic_->run(now);
 }
 

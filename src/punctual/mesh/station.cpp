@@ -11,6 +11,7 @@ constexpr Duration noise_gap = 400ms;
 /// How many flows' ways back a node remembers.
 constexpr std::size_t relay_flows = 512;
 constexpr std::size_t root_flows = 16384;
+constexpr std::size_t usual_chore_bytes = 28;
 /// Grants that have waited this long for a gap between messages go before them.
 constexpr Duration grant_patience = 100ms;
 
@@ -31,14 +32,16 @@ Station::Station(Instant now, const StationConfig& config, Role role, const Devi
       acknowledgements_(now, role == Role::root),
       next_second_(now),
       next_survey_(topology_.to_survey() ? now : never),
-      wakeup_(now) {}
+      wakeup_(now) {
+    if (forwarder_.plans()) forwarder_.use(backbone_.emplace(now, config, topology_, radios_, guard_, random_));
+}
 
 void Station::set_on_air(Instant now, bool on_air) {
     on_air_ = on_air;
     wakeup_ = on_air ? now : never;
 }
 
-void Station::on_frame(Instant now, const Reception& reception) {
+void Station::on_frame(Instant now, std::size_t radio, const Reception& reception) {
     if (!on_air_) return;
     Packet packet;
     const std::optional<FrameGuard::Opened> opened = guard_.open(now, reception, packet, [this](Address sender) {
@@ -57,8 +60,9 @@ void Station::on_frame(Instant now, const Reception& reception) {
         if (!topology_.is_root()) radios_.on_frame(now, reception, packet);
     }
     if (!packet.messages.empty()) acknowledgements_.on_frame();
-    if (packet.messages.empty() && packet.grants.empty() && !packet.hello) acknowledgements_.on_probe(now);
+    if (packet.messages.empty() && packet.grants.empty() && !packet.hello && !packet.upkeep) acknowledgements_.on_probe(now);
     topology_.on_packet(now, reception, packet, *opened);
+    if (backbone_) backbone_->on_frame(now, radio, reception, packet);
     for (const Grant& grant : packet.grants) {
         if (take_grant_ && !take_grant_(now, grant)) grants_.carry(now, grant);
     }
@@ -70,6 +74,7 @@ void Station::on_frame(Instant now, const Reception& reception) {
 
 void Station::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
     const Try ended = radios_.on_done(now, radio, result, topology_.neighbours());
+    if (backbone_) backbone_->on_try(now, ended);
     if (ended.load == Try::Load::grants)
         return grants_.on_try(now, result.outcome == TransmitResult::Outcome::acknowledged);
     // A probe asks far more often than any message would, and its failures would soon break a link that is only faded.
@@ -91,7 +96,8 @@ void Station::on_energy(Instant now, Channel channel, float dbm) {
 
 void Station::run(Instant now) {
     if (!on_air_) return;
-    if (now >= next_survey_ && radios_.all_idle()) {
+    if (backbone_ && now >= wakeup_) backbone_->on_lateness(now - wakeup_);
+    if (now >= next_survey_ && radios_.all_idle() && chore_opening(now) <= now) {
         next_survey_ = never;
         measuring_ = true;
         radios_.measure_energy(topology_.to_survey() ? *topology_.to_survey() : topology_.any_channel());
@@ -106,8 +112,10 @@ void Station::run(Instant now) {
         next_second_ = guard_.lifetime().began + (guard_.lifetime().seconds(now) + 1) * 1s;
     }
     if (new_second || radios_.any_idle()) forwarder_.expire(now);
+    if (backbone_) keep_appointment(now);
     for (bool sent = true; sent && radios_.any_idle();) {
-        const bool chore_first = topology_.chore_is_urgent(now) || grants_.due() <= now - grant_patience;
+        const bool chore_first = topology_.chore_is_urgent(now) || grants_.due() <= now - grant_patience ||
+ (backbone_ && backbone_->errand_due() <= now && forwarder_.queued() > 2);
         sent = (chore_first && send_chore(now)) || forwarder_.send(now, acknowledgements_.advert()) ||
                (!chore_first && send_chore(now));
     }
@@ -116,17 +124,39 @@ void Station::run(Instant now) {
         advertise(now, new_second);
     }
     wakeup_ = std::min({next_second_, radios_.tune(now), radios_.any_idle() ? forwarder_.held_until() : never,
-                        radios_.all_idle() ? std::min(chore_due(now), next_survey_) : never});
+                        radios_.all_idle() ? std::max(std::min(chore_due(now), next_survey_), chore_opening(now)) : never,
+ backbone_ ? backbone_->give_orders(now, forwarder_.has_readings()) : never});
+}
+
+void Station::keep_appointment(Instant now) {
+    backbone_->plan(now);
+    const std::optional<Backbone::Departure> departure = backbone_->take_departure(now, forwarder_.has_readings());
+    if (!departure) return;
+    radios_.all_idle() ? forwarder_.depart(now, acknowledgements_.advert(), *departure) : radios_.call_back();
+}
+
+bool Station::send_errand(Instant now) {
+    Packet packet{.advert = acknowledgements_.advert(), .home = topology_.listening().front()};
+    const Neighbour* to = backbone_->take_errand(now, packet);
+    if (to != nullptr) radios_.transmit(now, 0, to->channel, to, packet);
+    return to != nullptr;
+}
+
+Instant Station::chore_opening(Instant now) const {
+    if (std::min(chore_due(now), next_survey_) > now) return now;
+    const auto chance = radios_.chance_for(now, 0, nullptr, usual_chore_bytes);
+    return chance ? chance->opening.at : now;
 }
 
 Instant Station::chore_due(Instant now) const {
-    return std::max(std::min({topology_.chore_due(), grants_.due(), watch_.probe_due(now)}),
+    return std::max(std::min({topology_.chore_due(), grants_.due(), watch_.probe_due(now), backbone_ ? backbone_->errand_due() : never}),
                     radios_.paused_until(Direction::up));
 }
 
 bool Station::send_chore(Instant now) {
     // Which channel a chore needs is known only once it is taken, and two radios must not share one.
-    if (chore_due(now) > now || !radios_.all_idle()) return false;
+    if (chore_due(now) > now || !radios_.all_idle() || chore_opening(now) > now) return false;
+    if (backbone_ && backbone_->errand_due() <= now && !topology_.chore_is_urgent(now)) return send_errand(now);
     if (std::min(topology_.chore_due(), grants_.due()) > now) return prober_.send(now, acknowledgements_.advert());
     if (grants_.due() < topology_.chore_due()) {
         send_grants(now);
@@ -138,7 +168,7 @@ bool Station::send_chore(Instant now) {
     if (!chore) return false;
     packet.advert = acknowledgements_.advert();
     packet.has_advert = packet.hello.has_value();
-    radios_.transmit(now, radios_.free_for(chore->channel).value(), chore->channel, chore->to, packet);
+    radios_.transmit(now, radios_.chance_for(now, chore->channel, nullptr, usual_chore_bytes).value().radio, chore->channel, chore->to, packet);
     return true;
 }
 
@@ -146,19 +176,22 @@ void Station::send_grants(Instant now) {
     Packet packet{.advert = acknowledgements_.advert()};
     const GrantCarrier::Child child = grants_.fill(packet);
     const Neighbour to{.address = child.address, .channel = child.channel, .lifetime = guard_.lifetime()};
-    radios_.transmit(now, radios_.free_for(to.channel).value(), to.channel, &to, packet);
+    radios_.transmit(now, radios_.chance_for(now, to.channel, nullptr, usual_chore_bytes).value().radio, to.channel, &to, packet);
 }
 
 void Station::advertise(Instant now, bool new_second) {
     Advert advert{.rank = topology_.rank()};
     if (advert.rank != no_rank && !topology_.is_root()) {
-        advert = forwarder_.summarise(now, Direction::up, topology_.uplinks().ways());
+        advert = forwarder_.summarise(now, Direction::up, forwarder_.ways_up(now));
         advert.rank = topology_.rank();
     }
+    if (backbone_ && topology_.is_root()) advert.state[0] = MeanCode::encode(backbone_->place(now).delay.mean);
     advert.pulse = topology_.pulse(now, guard_.lifetime());
-    if (acknowledgements_.update(now, advert, forwarder_.queued(), random_) || new_second) {
-        radios_.listen(topology_.listening(), acknowledgements_.bare() ? AckBody() : guard_.make_ack(now, advert));
-    }
+    const bool changed = acknowledgements_.update(now, advert, forwarder_.queued(), random_) || new_second;
+    if (backbone_) backbone_->set_advert(advert, acknowledgements_.bare(), acknowledgements_.urgent(now), acknowledgements_.with_pulse());
+    for (std::size_t radio = 0; changed && !backbone_ && radio < topology_.listening().size(); ++radio)
+        radios_.load_ack(radio, acknowledgements_.bare() ? AckBody() : guard_.make_ack(now, {advert}));
+    if (changed) radios_.listen(topology_.listening());
 }
 
 }  // namespace punctual::mesh

@@ -23,11 +23,15 @@ public:
             const std::vector<Radio*>& radios, Blocks& blocks, DropSink& drops, Forwarder::Deliver deliver,
             TakeGrant take_grant = {});
 
-    void on_frame(Instant now, const Reception& reception);
+    void on_frame(Instant now, std::size_t radio, const Reception& reception);
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result);
     void on_energy(Instant now, Channel channel, float dbm);
     /// While it is off the air, it starts nothing and takes no frame. It begins on it.
     void set_on_air(Instant now, bool on_air);
+    /// At a gateway, from hearing a reading until the controller has it.
+    void set_wired_time(Moments time) {
+        if (backbone_) backbone_->set_wired_time(time);
+    }
     /// Starts whatever is due.
     void run(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return wakeup_; }
@@ -45,7 +49,11 @@ public:
 
 private:
     [[nodiscard]] Instant chore_due(Instant now) const;
+    /// When a chore that is due could begin without crossing an appointment.
+    [[nodiscard]] Instant chore_opening(Instant now) const;
     bool send_chore(Instant now);
+    void keep_appointment(Instant now);
+    bool send_errand(Instant now);
     void send_grants(Instant now);
     void advertise(Instant now, bool new_second);
 
@@ -56,6 +64,7 @@ private:
     HopWatch watch_;
     Prober prober_{watch_, topology_, radios_};
     Forwarder forwarder_;
+    std::optional<Backbone> backbone_;
     GrantCarrier grants_;
     TakeGrant take_grant_;
     Acknowledgements acknowledgements_;

@@ -6,15 +6,9 @@ namespace punctual::mesh {
 namespace {
 
 constexpr Duration rate_memory = 500ms;
-/// The time that a message keeps for the rest of its way: enough for about 99 in 100.
-constexpr double need_per_mean = 1.8;
-constexpr double need_per_root = 4.3;
-/// If a slow path stopped the holding, frames would multiply and slow it further. So no hop counts for more than this.
-constexpr double most_hop_ms = 6.8;
 /// A flow with a higher q keeps more, and so does one that is among the last to give way.
 constexpr double high_priority_need = 1.5;
 constexpr std::array<double, q_classes.size()> need_by_q{1, 1, 1.5, 2};
-constexpr double need_ms = 3.5;
 /// Where air is plentiful, time is worth more than a full frame.
 constexpr double roomy_need = 1.5;
 /// Air is dearest near the gateway, and traffic thickest, so most slack is spent there.
@@ -55,11 +49,9 @@ void Holding::on_arrival(Instant now, const Message& message, bool own) {
     }
 }
 
-Instant Holding::release(const Outlook& outlook, double mean_ms, bool crowded) const {
+Instant Holding::release(const Outlook& outlook, Duration need, bool crowded) const {
     const Instant now = outlook.now;
-    mean_ms = std::min(mean_ms, most_hop_ms * (outlook.ways.front().advert.hops + 1));
-    const Duration need =
-        from_ms((need_per_mean * mean_ms + need_per_root * std::sqrt(mean_ms) + need_ms) * (crowded ? 1 : roomy_need));
+    need = scaled(need, crowded ? 1 : roomy_need);
     const double share = std::min(1.0, slack_share / std::pow(outlook.ways.front().advert.hops + 1, slack_share_power));
     Instant for_others = never;
     Instant for_own = never;

@@ -13,8 +13,8 @@ public:
 
     /// A message has been queued: this node's own, or one to relay.
     void on_arrival(Instant now, const Message& message, bool own);
-    /// `mean_ms` is that of the path from here.
-    [[nodiscard]] Instant release(const Outlook& outlook, double mean_ms, bool crowded) const;
+    /// A usual message must keep `need` for the rest of its way.
+    [[nodiscard]] Instant release(const Outlook& outlook, Duration need, bool crowded) const;
 
 private:
     FadingRate relayed_frames_;

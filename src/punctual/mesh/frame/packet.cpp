@@ -15,7 +15,6 @@ constexpr std::size_t serial_bits = std::countr_zero(serial_block);
 constexpr std::size_t brief_serial_bits = std::countr_zero(serial_page);
 constexpr std::size_t serial_block_bits = 64 - serial_bits;
 constexpr std::size_t low_flow_bits = 12;
-constexpr std::size_t channel_bits = 4;
 constexpr std::size_t time_left_bits = 10;
 
 /// Five bytes of payload, and no flag.
@@ -207,6 +206,8 @@ void put_packet(auto& out, const Packet& packet, Instant base) {
     out.put_flag(packet.only_way);
     out.put_flag(!packet.grants.empty());
     if (!packet.hello) out.put(packet.home - first_channel, channel_bits);
+    out.put_flag(packet.upkeep.has_value());
+    if (packet.upkeep) put_upkeep(out, *packet.upkeep);
     if (packet.has_advert) put_path(out, packet.advert);
     if (packet.hello) put_hello(out, *packet.hello, packet.advert.pulse);
     if (!packet.offers.empty()) put_offers(out, packet);
@@ -261,6 +262,8 @@ bool decode(const Frame& frame, Instant base, Packet& packet) {
     packet.only_way = in.take_flag();
     const bool has_grants = in.take_flag();
     packet.home = first_channel + in.take<Channel>(has_hello ? 0 : channel_bits);
+    packet.upkeep.reset();
+    if (in.take_flag() && !(packet.upkeep = take_upkeep(in))) return false;
     if (packet.has_advert) take_path(in, packet.advert);
     packet.hello.reset();
     if (has_hello) packet.hello = take_hello(in, packet.advert.pulse);

@@ -7,6 +7,7 @@
 #include "punctual/core/grant.hpp"
 #include "punctual/mesh/frame/bits.hpp"
 #include "punctual/mesh/frame/message.hpp"
+#include "punctual/mesh/frame/upkeep.hpp"
 #include "punctual/radio/seal.hpp"
 
 // What a frame's body holds. docs/formats-radio.md has the layout.
@@ -45,11 +46,6 @@ struct Advert {
 };
 inline constexpr std::size_t hops_bits = 6;
 inline constexpr std::uint8_t max_hops = (1 << hops_bits) - 1;
-
-inline constexpr Channel first_channel = 11;
-inline constexpr std::size_t channel_count = 16;
-/// Bit 0 is `first_channel`.
-using ChannelSet = std::bitset<channel_count>;
 
 /// All that it takes to send to a node.
 struct Hello {
@@ -102,6 +98,7 @@ struct Packet {
     std::optional<Rank> expected_rank;
     /// Where the sender listens. With a hello, that says it instead.
     Channel home = first_channel;
+    std::optional<Upkeep> upkeep;
     std::optional<Hello> hello;
     Few<RouteOffer, most_offers> offers;  ///< Without a hello, these only correct earlier ones.
     Few<Address, most_peers> peers;       ///< Others who get the same offers.

@@ -1,7 +1,7 @@
 #include "punctual/mesh/graph/channel_choice.hpp"
 
 #include <algorithm>
-
+#include "punctual/mesh/knob.hpp"
 namespace punctual::mesh {
 namespace {
 
@@ -29,6 +29,7 @@ ChannelSet to_set(const std::vector<Channel>& channels) {
 std::vector<Channel> spread_channels(const std::vector<Channel>& channels, std::size_t radios, Address gateway) {
     std::vector<Channel> sorted = channels;
     std::ranges::sort(sorted);
+    if (sorted.size() > 8) std::erase_if(sorted, [](Channel c) { return (int)KNOB(SPLIT, 21845) >> (c - 11) & 1; });
     std::vector<Channel> chosen(std::min(radios, sorted.size()));
     const std::size_t stride = sorted.size() / chosen.size();
     const std::size_t shift = stride >= least_stride_to_shift ? number(gateway) % stride : 0;
@@ -55,6 +56,7 @@ Channel ChannelChoice::choose(std::span<const Neighbour> neighbours, const Neigh
     for (std::size_t bit = 0; bit < channel_count; ++bit) {
         crowd[bit] = busy_weight * found_busy_[bit] / survey_rounds +
                      random_.uniform() * (disliked_ == 0 ? 1 : second_choice_spread);
+        if (KNOB(SPLIT, 21845) > 0 && channels_.size() > 8 && ((int)KNOB(SPLIT, 21845) >> bit & 1)) crowd[bit] += 1000;
         if (first_channel + bit == disliked_) crowd[bit] += disliked_weight;
         if (parent != nullptr && parent->advert.hops < hops_near_root && parent->root_channels[bit]) {
             crowd[bit] += root_channel_weight;

@@ -1,7 +1,7 @@
 #include "punctual/mesh/graph/topology.hpp"
 
 #include "punctual/mesh/link/signal_margin.hpp"
-
+#include "punctual/mesh/knob.hpp"
 namespace punctual::mesh {
 namespace {
 
@@ -44,7 +44,7 @@ Topology::Topology(Instant now, const StationConfig& config, std::size_t root_ra
       probes_(now, neighbours_, uplinks_, random),
       choice_(config.hardware, random),
       listening_(is_root_ ? spread_channels(config.hardware.channels,
-                                            root_radios - (root_radios >= radios_to_spare_one ? 1 : 0), config.address)
+                                            std::min<std::size_t>(KNOB(LISTEN, 7), root_radios - (root_radios >= radios_to_spare_one ? 1 : 0)), config.address)
                           : std::vector{choice_.choose({}, nullptr)}),
       attached_at_(now),
       unrest_(now) {
@@ -175,17 +175,19 @@ void Topology::on_try(Instant now, const Try& ended) {
     if (ended.load == Try::Load::offers && ended.went) offers_.on_try(now, ended.arrived);
     if (ended.to == nullptr || ended.to->stranger) return;
     // The neighbour may not have been listening there.
-    if (ended.on_second && !ended.arrived) return;
+    if ((ended.on_second || ended.appointed) && !ended.arrived) return;
     if (!ended.went) return ended.to->link.on_channel_busy(now, ended.load == Try::Load::commands);
-    ended.to->link.on_try_time(ended.took_with_waits);
-    learn_from(now, *ended.to, ended.arrived, ended.advert, ended.rssi_dbm);
+    if (!ended.appointed) ended.to->link.on_try_time(ended.took_with_waits);
+    learn_from(now, *ended.to, ended);
 }
 
-void Topology::learn_from(Instant now, Neighbour& neighbour, bool acknowledged, const std::optional<Advert>& advert,
-                          float rssi_dbm) {
+void Topology::learn_from(Instant now, Neighbour& neighbour, const Try& ended) {
+    const bool acknowledged = ended.arrived;
+    const std::optional<Advert>& advert = ended.advert;
     LinkEstimate& link = neighbour.link;
     const bool was_broken = link.broken();
-    acknowledged ? link.on_success(now, signal_margin_db(rssi_dbm, sensitivity_dbm_)) : link.on_failure(now);
+    // An appointment is on another channel than the one that the estimate is of.
+    if (!ended.appointed) acknowledged ? link.on_success(now, ended.margin_db) : link.on_failure(now);
 
     if (advert) {
         if (advert->rank == neighbour.advert.rank && advert->pulse.gateway == neighbour.advert.pulse.gateway &&

@@ -53,6 +53,7 @@ public:
 
     /// One channel for each radio that listens.
     [[nodiscard]] const std::vector<Channel>& listening() const { return listening_; }
+    [[nodiscard]] Address address() const { return self_; }
     [[nodiscard]] bool is_root() const { return is_root_; }
     /// The rank that others are told: none until the node is ready to relay.
     [[nodiscard]] Rank rank() const { return announced_ ? (is_root_ ? 0 : uplinks_.rank()) : no_rank; }
@@ -64,8 +65,7 @@ public:
 
 private:
     void on_advert(Instant now, Address sender, const Advert& advert, bool whole);
-    void learn_from(Instant now, Neighbour& neighbour, bool acknowledged, const std::optional<Advert>& advert,
-                    float rssi_dbm);
+    void learn_from(Instant now, Neighbour& neighbour, const Try& ended);
     void refresh(Instant now);
     void on_solicit(Instant now, Address sender, const Packet& packet, double margin_db);
     void deny_death(Instant now, const Hello& hello);

@@ -17,6 +17,8 @@ constexpr double bare_share = 0.75;
 constexpr double root_bare_share = 0.95;
 /// After a change of rank, every acknowledgement tells it.
 constexpr Duration news_time = 300ms;
+constexpr Duration refusal_time = 100ms;
+constexpr double pulse_share = 0.25;
 constexpr Duration probe_time = 15ms;
 /// Time for every child to send, and so to learn from a tag that this is another life.
 constexpr Duration restart_time = 3s;
@@ -26,7 +28,10 @@ constexpr Duration restart_time = 3s;
 Acknowledgements::Acknowledgements(Instant now, bool is_root)
     : is_root_(is_root), updated_at_(now), news_until_(now + restart_time) {}
 
-void Acknowledgements::on_refused(Instant now) { news_until_ = std::max(news_until_, now + restart_time); }
+void Acknowledgements::on_refused(Instant now) {
+    news_until_ = std::max(news_until_, now + restart_time);
+    refused_until_ = now + refusal_time;
+}
 
 void Acknowledgements::on_probe(Instant now) { news_until_ = std::max(news_until_, now + probe_time); }
 
@@ -43,6 +48,7 @@ bool Acknowledgements::update(Instant now, const Advert& advert, std::size_t que
     const bool bare = now > news_until_ && advert.rank != no_rank && frames_per_s_ > busy_frames_per_s &&
                       random.chance(is_root_ ? root_bare_share : bare_share);
     const bool changed = bare != bare_ || (!bare && advert != advert_);
+    with_pulse_ = advert.rank == no_rank || random.chance(now < news_until_ ? 2 * pulse_share : pulse_share);
     bare_ = bare;
     advert_ = advert;
     return changed;

@@ -22,6 +22,10 @@ public:
     bool update(Instant now, const Advert& advert, std::size_t queued, Random& random);
 
     [[nodiscard]] const Advert& advert() const { return advert_; }
+    /// Whether those in appointments must have state too, although it takes their time.
+    [[nodiscard]] bool urgent(Instant now) const { return now < refused_until_ || advert_.rank == no_rank; }
+    /// Whether they should have the gateway's pulse, and not the backbone's prospect.
+    [[nodiscard]] bool with_pulse() const { return with_pulse_; }
     [[nodiscard]] bool bare() const { return bare_; }
 
 private:
@@ -33,6 +37,8 @@ private:
     std::size_t queue_steps_ = 0;
     Instant updated_at_;
     Instant news_until_;
+    Instant refused_until_ = Instant::min();
+    bool with_pulse_ = true;
 };
 
 }  // namespace punctual::mesh

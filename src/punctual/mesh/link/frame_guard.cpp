@@ -24,7 +24,6 @@ constexpr std::size_t most_recent_senders = 4096;
 constexpr std::uint32_t most_frames_unseen = 127;
 constexpr Duration longest_unseen = replay_window / 2;
 
-constexpr std::size_t ack_state_bytes = 6 + gateway_name_bytes;
 constexpr std::size_t ack_tag_bytes = 3;
 constexpr Tag ack_tag_mask = (Tag{1} << (8 * ack_tag_bytes)) - 1;
 
@@ -131,39 +130,30 @@ bool FrameGuard::is_new(Instant now, Address sender, std::uint32_t counter) {
 }
 
 Tag FrameGuard::ack_tag(Address sender, std::uint32_t epoch, std::int64_t second, ByteView state) const {
-    Bytes<ack_state_bytes + 9> covered(state.begin(), state.end());
+    Bytes<max_ack_body_bytes + 9> covered(state.begin(), state.end());
     put_uint(covered, number(sender), 2);
     put_uint(covered, epoch, 3);
     put_uint(covered, static_cast<std::uint64_t>(second), 4);
     return ack_key_.tag(view(covered)) & ack_tag_mask;
 }
 
-AckBody FrameGuard::make_ack(Instant now, const Advert& advert) const {
+AckBody FrameGuard::make_ack(Instant now, const Ack& ack) const {
     const std::int64_t second = lifetime_.seconds(now);
-    AckBody body{advert.rank, static_cast<std::uint8_t>(advert.hops << 2 | (second & 3))};
-    body.insert(body.end(), advert.state.begin(), advert.state.end());
-    body.push_back(advert.pulse.tick);
-    put_uint(body, advert.pulse.gateway, gateway_name_bytes);
+    AckBody body = encode(ack, second);
     put_uint(body, ack_tag(self_, lifetime_.epoch, second, view(body)), ack_tag_bytes);
     return body;
 }
 
-std::optional<Advert> FrameGuard::open_ack(Instant now, Address sender, const Lifetime& lifetime,
-                                           const AckBody& body) const {
-    if (body.size() != ack_state_bytes + ack_tag_bytes) return std::nullopt;
-    const std::int64_t expected = lifetime.seconds(now);
-    const std::int64_t second = nearest(expected, body[1] & 3, 2);
+std::optional<Ack> FrameGuard::open_ack(Instant now, Address sender, const Lifetime& lifetime, const AckBody& body) const {
+    if (body.size() < ack_tag_bytes) return std::nullopt;
     ByteReader reader(view(body));
-    const ByteView state = reader.take(ack_state_bytes);
-    if (second < expected - 1 || reader.take_uint(ack_tag_bytes) != ack_tag(sender, lifetime.epoch, second, state)) {
-        return std::nullopt;
-    }
-    return Advert{
-        .rank = body[0],
-        .hops = static_cast<std::uint8_t>(body[1] >> 2),
-        .state = {body[2], body[3], body[4]},
-        .pulse = {static_cast<GatewayName>(ByteReader(state.last(gateway_name_bytes)).take_uint(gateway_name_bytes)),
-                  body[5]}};
+    const ByteView state = reader.take(body.size() - ack_tag_bytes);
+    std::int64_t second = 0;
+    const std::optional<Ack> ack = decode_ack(state, second);
+    const std::int64_t expected = lifetime.seconds(now);
+    second = nearest(expected, second, 2);
+    const bool good = second >= expected - 1 && reader.take_uint(ack_tag_bytes) == ack_tag(sender, lifetime.epoch, second, state);
+    return good ? ack : std::nullopt;
 }
 
 }  // namespace punctual::mesh

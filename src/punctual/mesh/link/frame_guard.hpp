@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "punctual/core/prefetch.hpp"
-#include "punctual/mesh/frame/packet.hpp"
+#include "punctual/mesh/frame/ack.hpp"
 #include "punctual/mesh/link/blocks.hpp"
 
 namespace punctual::mesh {
@@ -71,9 +71,9 @@ public:
                                const std::function<const Lifetime*(Address)>& life_of = {});
 
     /// Good for the present second of uptime and the next.
-    [[nodiscard]] AckBody make_ack(Instant now, const Advert& advert) const;
+    [[nodiscard]] AckBody make_ack(Instant now, const Ack& ack) const;
     /// Nothing if the acknowledgement is damaged or forged, or if its sender is frozen or has restarted.
-    [[nodiscard]] std::optional<Advert> open_ack(Instant now, Address sender, const Lifetime& lifetime,
+    [[nodiscard]] std::optional<Ack> open_ack(Instant now, Address sender, const Lifetime& lifetime,
                                                  const AckBody& body) const;
 
 private:

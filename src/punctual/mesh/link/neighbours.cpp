@@ -25,7 +25,7 @@ double rank_through(const Neighbour& neighbour) {
 /// Lower is worth more. `best` is the least rank through any neighbour.
 double dispensability(Instant now, const Neighbour& neighbour, double best) {
     const double detour = rank_through(neighbour) - best;
-    if (detour <= 0 && best < no_rank) return -3.0 * rank_per_hop;
+    if ((detour <= 0 && best < no_rank) || neighbour.parent_until > now) return -3.0 * rank_per_hop;
     if (neighbour.way_down_until > now && !neighbour.link.broken()) {
         if (neighbour.need == Need::best_way_down) return -2.0 * rank_per_hop;
         return std::min<double>(detour, neighbour.need == Need::second_way_down ? 0 : rank_per_hop);

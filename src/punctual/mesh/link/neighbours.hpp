@@ -21,6 +21,11 @@ struct Neighbour {
     Instant heard_at;  ///< When `advert` was.
     LinkEstimate link;
     SecondVoice voice;
+    Prospect prospect{.utilisation = 0.2F};
+    Instant prospected_at = Instant::min();
+    Instant parent_until = Instant::min();  ///< It is this node's parent in the backbone.
+    Instant blamed_at;
+    float blame = 0;  ///< What it has lately cost as a parent, on top of its price.
     Lifetime lifetime;
     ChannelSet root_channels;
     /// Its last acknowledgement with a tag had a wrong one: it may have restarted, and be refusing our frames.

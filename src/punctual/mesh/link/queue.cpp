@@ -52,7 +52,7 @@ void Queue::give_up(std::size_t place, DropReason reason) {
     if (message.kind == Kind::vital_reading) {
         message.kind = Kind::late_reading;
         message.expires += late_life;
-        item.turn += late_life / 4;
+        item.turn = std::min(item.turn, message.expires - late_life) + late_life / 4;
         insert(item);
     }
 }

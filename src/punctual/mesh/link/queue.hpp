@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <span>
 #include <utility>
@@ -36,6 +37,13 @@ public:
     void expire(Instant now);
     /// Drops the waiting message at this place, or lets it go on as a late reading.
     void give_up(std::size_t place, DropReason reason);
+    /// Moves these behind all others that are not spare.
+    void put_last(std::predicate<Message> auto unfit) {
+        const auto end = std::ranges::find_if(items_, [](const Queued& item) { return item.message.is_spare(); });
+        if (std::none_of(items_.begin(), end, [&](const Queued& item) { return unfit(item.message); })) return;
+        const auto first = std::stable_partition(items_.begin(), end, [&](const Queued& item) { return !unfit(item.message); });
+        for (Queued& item : std::span(first, end)) item.turn = never - late_life;
+    }
     /// Ends a radio's try. Its messages leave if they were acknowledged, and wait again if not.
     void finish(std::uint8_t radio, bool acknowledged);
 

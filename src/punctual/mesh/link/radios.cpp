@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "punctual/mesh/knob.hpp"
 #include "punctual/mesh/link/signal_margin.hpp"
 
 namespace punctual::mesh {
@@ -31,6 +32,15 @@ std::uint8_t message_bytes(const Packet& packet) {
     return static_cast<std::uint8_t>(bits / byte_bits);
 }
 
+void take(Instant now, const Ack& ack, Try& ended) {
+    ended.advert = ack.advert;
+    ended.answer = ack.answer;
+    if (ack.answer || ack.prospect) ended.advert->pulse = {ended.to->advert.pulse.gateway};
+    if (!ack.prospect) return;
+    ended.to->prospect = *ack.prospect;
+    ended.to->prospected_at = now;
+}
+
 }  // namespace
 
 Radios::Radios(const std::vector<Radio*>& radios, const Hardware& hardware, const Key& frame_key, FrameGuard& guard,
@@ -40,6 +50,7 @@ Radios::Radios(const std::vector<Radio*>& radios, const Hardware& hardware, cons
       backoffs_{Backoff(), Backoff(failed_commands_per_success)},
       band_(hardware.channels),
       sensitivity_dbm_(hardware.sensitivity_dbm),
+      calendar_(hardware, radios.size()),
       idle_(radios.size()) {
     for (Radio* radio : radios) {
         radio->load_key(frame_key);
@@ -60,7 +71,21 @@ std::optional<std::uint8_t> Radios::free_for(Channel channel) const {
     return chosen;
 }
 
-void Radios::transmit(Instant now, std::uint8_t radio, Channel channel, const Neighbour* to, Packet& packet) {
+std::optional<Radios::Chance> Radios::chance_for(Instant now, Channel channel, const Neighbour* to, std::size_t body_bytes, bool hurried) const {
+    const std::optional<std::uint8_t> usual = free_for(channel);
+    if (!usual) return std::nullopt;
+    Chance best{*usual, calendar_.opening(now, *usual, to, body_bytes)};
+    for (std::size_t radio = 0; radio < transmitters_.size() && best.opening.at > now; ++radio) {
+        if (radio == *usual || transmitters_[radio].busy || transmitters_[*usual].listens == channel) continue;
+        const Calendar::Opening opening = calendar_.opening(now, radio, to, body_bytes);
+        if (opening.at < best.opening.at) best = {static_cast<std::uint8_t>(radio), opening};
+    }
+    if (best.opening.at > now) best.opening.at += scaled(std::min(best.opening.spare, from_ms(hurried ? 0.2 : KNOB(JIT, 4.08))), jitter_);
+    return best;
+}
+
+void Radios::transmit(Instant now, std::uint8_t radio, Channel channel, const Neighbour* to, Packet& packet,
+ const std::optional<Appointed>& appointed) {
     Transmitter& transmitter = transmitters_[radio];
     transmitter.busy = true;
     transmitter.load = load_of(packet);
@@ -83,9 +108,28 @@ void Radios::transmit(Instant now, std::uint8_t radio, Channel channel, const Ne
         .power_dbm = saves_power ? contention.power_dbm(now, to->link) : contention.full_power_dbm(),
         .wants_ack = to != nullptr,
         .csma = contention.csma(transmitter.load == Try::Load::commands)};
+    transmitter.appointed = appointed.has_value();
+    transmitter.bounded = false;
+    if (appointed) {
+        transmission.csma.reset();
+        transmission.at = appointed->at;
+        transmission.power_dbm = contention.full_power_dbm() - static_cast<float>(std::max(0.0, appointed->margin_db - KNOB(AMARGIN, 18.0)));
+    } else if (calendar_.clock().name() != 0) {
+        Calendar::Opening opening = calendar_.opening(now, radio, to, bytes_for(encoded_bits(packet)));
+        // The radio takes one frame at a time, so this one must not wait across an appointment.
+        if (opening.at > now && calendar_.departure_after(now) < opening.at) opening.at = now;
+        if (opening.at > now + longest_stamp / 2) opening.at = now;
+        if (opening.bounded) transmission.csma->min_exponent = transmission.csma->backoffs = 0;
+        if (opening.at > now) transmitter.since = *(transmission.at = opening.at + scaled(std::min<Duration>(opening.spare, 4ms), jitter_));
+        transmitter.bounded = opening.bounded;
+        jitter_ = random_.uniform();
+    }
+    transmission.dbg = appointed ? packet.messages.empty() : !to ? 10 : transmitter.load == Try::Load::commands ? (packet.advert.rank == 0 ? 13 : 4) : !packet.messages.empty() ? 2 + (calendar_.page(0).sends != 0) : packet.upkeep ? 5 + (packet.upkeep->ask == Upkeep::Ask::prospect) : !packet.offers.empty() ? 7 : !packet.grants.empty() ? 9 : 8;  // DBG
+    transmitter.built_at = now;
     transmission.message_bytes = message_bytes(packet);
     guard_.seal(now, packet, to != nullptr ? &to->lifetime : nullptr, transmission);
     transmitter.counter = packet.counter;
+    transmitter.ticket = ticket_of(transmission.frame.source, transmission.frame.sequence);
     transmitter.radio->transmit(transmission);
 }
 
@@ -95,27 +139,33 @@ Try Radios::on_done(Instant now, std::size_t radio, const TransmitResult& result
     transmitter.busy = false;
     ++idle_;
     Try ended{.radio = static_cast<std::uint8_t>(radio), .load = transmitter.load};
-    if (result.outcome == cancelled) return ended;
-    transmitter.contention.on_outcome(result.outcome);
+    ended.appointed = transmitter.appointed;
+    ended.too_late = result.outcome == too_late;
+    if (result.outcome == cancelled || ended.too_late) return ended;
+    if (!ended.appointed) transmitter.contention.on_outcome(result.outcome);
+    ended.ticket = transmitter.ticket;
+    ended.started_at = result.started_at;
     ended.to = neighbours.find(transmitter.to, transmitter.home);
     ended.valve = transmitter.valve;
-    ended.on_second = transmitter.channel != transmitter.home;
+    ended.on_second = !ended.appointed && transmitter.channel != transmitter.home;
     ended.went = result.outcome != channel_busy;
-    ended.refused = ended.went && result.started_at - transmitter.since > longest_stamp;
+    ended.refused = ended.went && result.started_at - transmitter.built_at > longest_stamp;
     ended.took = std::min(now - transmitter.since, longest_try);
     ended.took_with_waits = std::min(transmitter.waited + ended.took, longest_try);
     transmitter.waited = ended.went ? Duration{} : ended.took_with_waits;
     if (ended.to != nullptr && result.outcome == acknowledged) {
         if (!result.ack_body.empty()) {
-            ended.advert = guard_.open_ack(now, ended.to->address, ended.to->lifetime, result.ack_body);
+            if (const auto ack = guard_.open_ack(now, ended.to->address, ended.to->lifetime, result.ack_body)) take(now, *ack, ended);
             ended.to->doubted = ended.ack_damaged = !ended.advert;
         }
         ended.arrived = !ended.to->doubted;
         // A node that has had to refuse a frame sends no bare acknowledgements, so it soon gets a whole counter.
         ended.to->taken = {transmitter.counter, ended.arrived && !ended.advert ? now : Instant::min()};
         ended.rssi_dbm = result.ack_rssi_dbm;
+        ended.margin_db = signal_margin_db(ended.rssi_dbm, sensitivity_dbm_);
         ended.at_risk = transmitter.only_way && is_faint(ended.rssi_dbm);
     }
+    if (ended.appointed) return ended;
     // A gateway has too many senders to leave its channel for one.
     if (ended.to != nullptr && transmitter.only_way && ended.to->advert.rank != 0) {
         ended.arrived ? ended.to->voice.on_success(now, ended.on_second, ended.at_risk)
@@ -149,6 +199,9 @@ Duration Radios::back_off(Instant now, const Try& ended, std::size_t messages) {
 bool Radios::is_faint(float rssi_dbm) const { return signal_margin_db(rssi_dbm, sensitivity_dbm_) < safe_margin_db; }
 
 void Radios::on_frame(Instant now, const Reception& reception, const Packet& packet) {
+    // A frame that waited for this one to end may no longer fit its opening.
+    if (transmitters_.front().bounded) call_back();
+    if (calendar_.busy(0) != 0) return;
     if (!packet.messages.empty()) ear_.on_messages(now, reception.frame.source, packet.expected_rank.has_value());
     if (packet.only_way && (reception.channel != transmitters_.front().listens || is_faint(reception.rssi_dbm)))
         ear_.on_need(now, reception.frame.source);
@@ -165,13 +218,21 @@ Instant Radios::tune(Instant now) {
 
 void Radios::make_way_for_command() {
     const Transmitter& only = transmitters_.front();
-    if (only.busy && only.load != Try::Load::commands) only.radio->cancel();
+    if (only.load != Try::Load::commands) call_back();
 }
 
-void Radios::listen(const std::vector<Channel>& channels, const AckBody& ack) {
+void Radios::call_back() {
+    const Transmitter& only = transmitters_.front();
+    if (only.busy && !only.appointed) only.radio->cancel();
+}
+
+void Radios::load_ack(std::size_t radio, const AckBody& ack) {
+    transmitters_[radio].radio->load_ack(ack, transmitters_[radio].contention.full_power_dbm());
+}
+
+void Radios::listen(const std::vector<Channel>& channels) {
     for (std::size_t i = 0; i < channels.size(); ++i) {
         Transmitter& transmitter = transmitters_[i];
-        transmitter.radio->load_ack(ack, transmitter.contention.full_power_dbm());
         if (std::exchange(transmitter.listens, channels[i]) != channels[i]) transmitter.radio->listen(channels[i]);
     }
 }

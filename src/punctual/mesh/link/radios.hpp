@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/mesh/access/calendar.hpp"
 #include "punctual/mesh/link/backoff.hpp"
 #include "punctual/mesh/link/contention.hpp"
 #include "punctual/mesh/link/neighbours.hpp"
@@ -22,6 +23,12 @@ struct Try {
     /// Its stamp overflowed, so the neighbour's host refuses what its radio acknowledged.
     bool refused = false;
     std::optional<Advert> advert;  ///< What the acknowledgement said, if it was not a bare one.
+    std::optional<Answer> answer;
+    bool appointed = false;
+    bool too_late = false;  ///< The radio had its order too late for the appointment.
+    std::uint16_t ticket = 0;
+    Instant started_at;
+    double margin_db = 0;  ///< Of the acknowledgement.
     float rssi_dbm = 0;
     Duration took{};
     Duration took_with_waits{};  ///< Counting the busy channels met since the last frame went.
@@ -31,6 +38,18 @@ struct Try {
 /// A node's radios: one for a device, several for a gateway. Each has one sealed frame under way at most.
 class Radios {
 public:
+    /// A frame's appointment.
+    struct Appointed {
+        Instant at;
+        Channel channel = 0;
+        double margin_db = 0;  ///< What the link is expected to have there.
+    };
+    /// When, and with which radio, a frame could contend.
+    struct Chance {
+        std::uint8_t radio = 0;
+        Calendar::Opening opening;
+    };
+
     Radios(const std::vector<Radio*>& radios, const Hardware& hardware, const Key& frame_key, FrameGuard& guard,
            Random& random);
 
@@ -42,6 +61,8 @@ public:
     }
     /// The radio to send with on this channel, unless all are busy or one is using it already.
     [[nodiscard]] std::optional<std::uint8_t> free_for(Channel channel) const;
+    /// The earliest for a frame of this size. `hurried` is for commands, which go at the very start of an opening.
+    [[nodiscard]] std::optional<Chance> chance_for(Instant now, Channel channel, const Neighbour* to, std::size_t body_bytes, bool hurried = false) const;
     /// Whether the next frame to this neighbour may have a short counter.
     [[nodiscard]] bool knows_counter(Instant now, const Neighbour& neighbour) const {
         return guard_.follows_closely(now, neighbour.taken);
@@ -52,13 +73,21 @@ public:
         return only_way && to.voice.uses_second(now) ? second_channel(band_, to.channel) : to.channel;
     }
     /// To all on the channel, if there is no `to`.
-    void transmit(Instant now, std::uint8_t radio, Channel channel, const Neighbour* to, Packet& packet);
+    void transmit(Instant now, std::uint8_t radio, Channel channel, const Neighbour* to, Packet& packet,
+ const std::optional<Appointed>& appointed = {});
     Try on_done(Instant now, std::size_t radio, const TransmitResult& result, Neighbours& neighbours);
     /// Calls back a device's frame if it is not on the air yet, unless it has commands.
     void make_way_for_command();
 
-    /// Has the first radios listen on these channels, and answer with `ack`.
-    void listen(const std::vector<Channel>& channels, const AckBody& ack);
+    /// Calls back a device's frame if it is not on the air yet, unless it has an appointment.
+    void call_back();
+
+    /// Has the first radios listen on these channels.
+    void listen(const std::vector<Channel>& channels);
+    void load_ack(std::size_t radio, const AckBody& ack);
+    [[nodiscard]] std::size_t count() const { return transmitters_.size(); }
+    Calendar& calendar() { return calendar_; }
+    Radio& radio(std::size_t index) { return *transmitters_[index].radio; }
     /// For a device, which has received this authentic frame.
     void on_frame(Instant now, const Reception& reception, const Packet& packet);
     /// For a device. Turns to the channel that it should be listening on, and returns when that next changes.
@@ -80,9 +109,13 @@ private:
         Channel channel = 0;
         Channel home = 0;  ///< The receiver's own channel.
         bool only_way = false;
+        bool appointed = false;
+        bool bounded = false;
         std::optional<FlowId> valve;
         std::size_t messages = 0;
         std::uint32_t counter = 0;
+        std::uint16_t ticket = 0;
+        Instant built_at;
         Instant since;      ///< When the radio was given the frame.
         Duration waited{};  ///< Spent on busy channels since the last frame went on the air.
     };
@@ -97,6 +130,8 @@ private:
     std::vector<Channel> band_;
     double sensitivity_dbm_;
     SecondEar ear_;
+    Calendar calendar_;
+    double jitter_ = 0;  ///< How far into an opening the next frame goes. Others may wait for the same one.
     bool on_second_ = false;
     std::size_t idle_;
     std::size_t last_used_ = 0;

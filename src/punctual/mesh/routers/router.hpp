@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "punctual/core/evidence.hpp"
+#include "punctual/mesh/backbone/place.hpp"
 #include "punctual/mesh/graph/way.hpp"
 #include "punctual/mesh/link/queue.hpp"
 
@@ -27,6 +28,8 @@ struct Outlook {
     std::span<const Queued> queue;
     bool gateway_died = false;  ///< There is recent news of it. Only `summarise` is told.
     bool is_valve = false;
+    BackbonePlace place;
+    Instant may_spill_at = Instant::min();
     std::optional<Offered> offered;  ///< When a flow of readings is assessed.
 };
 
@@ -36,12 +39,12 @@ class Router {
 public:
     virtual ~Router() = default;
 
+    /// Whether its nodes build a backbone.
+    [[nodiscard]] virtual bool plans() const { return false; }
     /// The place in the queue of a message that has just arrived: earlier goes first.
     [[nodiscard]] virtual Instant turn(Instant now, const Message& message) const = 0;
     /// A message has been queued: this node's own, or one to relay.
     virtual void on_arrival(Instant /*now*/, const Message& /*message*/, bool /*own*/) {}
-    /// A frame of this many messages has gone up.
-    virtual void on_forwarded(std::size_t /*messages*/) {}
     /// So many readings have run out of time here.
     virtual void on_late(std::size_t /*readings*/) {}
     /// A try has failed or found the channel busy, and took this long.

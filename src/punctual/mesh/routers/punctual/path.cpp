@@ -7,13 +7,8 @@
 namespace punctual::mesh {
 namespace {
 
-constexpr double tries_unit = 0.125;
-constexpr double waste_unit = 0.02;
-
-/// The air time of a frame without its messages (acknowledgement included), and of a usual message.
-constexpr double frame_ms = 3.2;
-constexpr double message_ms = 0.48;
-constexpr double full_frame = 7;
+/// The air time of a command's frame and its acknowledgement.
+constexpr double frame_ms = 3.68;
 /// A usual try under load, and the quickest.
 constexpr double usual_try_ms = 4;
 constexpr double quickest_try_ms = 2.8;
@@ -21,25 +16,14 @@ constexpr double try_variance = 0.5;
 constexpr double usual_payload_bytes = 5;
 constexpr double byte_ms = 0.032;
 
-/// How far the saving from a shared frame is believed. Above 1, a longer path could look cheaper than its own tail.
-constexpr double sharing_belief = 0.97;
-/// Estimates of `chance` are noisy, and taking them at face value scatters traffic over too many relays.
-constexpr double chance_belief = 0.6;
-/// Commands share no frames, so scattering them costs less.
-constexpr double down_chance_belief = 0.7;
-// The fast terms are stale by the time they are used. These slow ones keep a message from wandering after them.
-constexpr double rank_ms_per_hop = 0.8;
-constexpr double down_detour_ms = 6;
-constexpr double detour_ms = 10;
+/// Estimates of `chance` are noisy, and taking them at face value scatters commands over too many relays.
+constexpr double chance_belief = 0.7;
+constexpr double detour_ms = 6;
 /// A weak link loses most collisions, and its sender hears few of its rivals.
 constexpr double weak_link_ms = 1;
 constexpr double strong_margin_db = 15;
-constexpr double waste_ms = 6;
 
-/// Seven bits for the number, and the lowest for the flag.
-std::uint8_t with_flag(double units, bool flag) {
-    return static_cast<std::uint8_t>(static_cast<int>(std::clamp(units + 0.5, 0.0, 127.0)) << 1 | (flag ? 1 : 0));
-}
+double mean_beyond(const Way& way) { return to_ms(ByteTime::decode(way.advert.state[0])) + (way.sideways ? 1.3 * usual_try_ms : 0); }
 
 /// The standard normal quantile, to within 0.003 for q >= 0.5 (Abramowitz and Stegun, 26.2.22).
 double normal_quantile(double q) {
@@ -49,46 +33,16 @@ double normal_quantile(double q) {
 
 }  // namespace
 
-RouterState encode(const Path& path) {
-    return {to_byte_time(from_ms(path.mean_ms)), with_flag(path.extra_tries / tries_unit, path.alarm),
-            with_flag(path.waste / waste_unit, path.overloaded)};
+RouterState encode(double mean_ms) { return {to_byte_time(from_ms(mean_ms))}; }
+
+double mean_through(const Way& way, double chance) { return mean_beyond(way) + way.next->link.try_ms() / chance; }
+
+double cost_beyond(const Way& way) {
+    return (way.detour ? detour_ms : 0) + weak_link_ms * std::max(0.0, 1 - way.next->link.margin_db() / strong_margin_db) +
+           mean_beyond(way) / usual_try_ms * frame_ms;
 }
 
-Path path_beyond(const Way& way) {
-    const RouterState& state = way.advert.state;
-    return {.mean_ms = to_ms(ByteTime::decode(state[0])) + (way.sideways ? 1.3 * usual_try_ms : 0),
-            .extra_tries = (state[1] >> 1) * tries_unit,
-            .waste = (state[2] >> 1) * waste_unit,
-            .overloaded = (state[2] & 1) != 0,
-            .alarm = (state[1] & 1) != 0};
-}
-
-Path path_through(const Way& way, double chance, double sharing) {
-    Path path = path_beyond(way);
-    path.mean_ms += way.next->link.try_ms() / chance;
-    path.extra_tries = (path.extra_tries + 1 / chance) / sharing;
-    return path;
-}
-
-double cost_beyond(const Way& way, Direction direction, double messages) {
-    const Path path = path_beyond(way);
-    const double tries = path.mean_ms / usual_try_ms;
-    double frames = tries;
-    double cost = (way.detour ? (direction == Direction::up ? detour_ms : down_detour_ms) : 0) +
-                  weak_link_ms * std::max(0.0, 1 - way.next->link.margin_db() / strong_margin_db);
-    if (direction == Direction::up) {
-        // A full frame can share nothing.
-        frames -= sharing_belief * (tries - path.extra_tries) * (full_frame - std::min(messages, full_frame)) /
-                  (full_frame - 1);
-        cost += rank_ms_per_hop * way.advert.rank / rank_per_hop + waste_ms * path.waste;
-    }
-    return cost + frames * frame_ms + tries * std::min(messages, full_frame) * message_ms;
-}
-
-double cost_of_hop(double chance, Direction direction, double messages) {
-    const double tries = 1 + (1 / chance - 1) * (direction == Direction::up ? chance_belief : down_chance_belief);
-    return tries * (frame_ms + std::min(messages, full_frame) * message_ms);
-}
+double cost_of_hop(double chance) { return (1 + (1 / chance - 1) * chance_belief) * frame_ms; }
 
 Delay delay_through(const Way& way, double chance, std::size_t payload_bytes) {
     // Time that a long frame explains is not put down to failed tries, which would give it a long tail.
@@ -96,7 +50,7 @@ Delay delay_through(const Way& way, double chance, std::size_t payload_bytes) {
     const LinkEstimate& link = way.next->link;
     const Moments first = until_success({std::max(own_try_ms, link.try_ms()), link.try_variance()}, chance);
     const int more_hops = way.advert.hops;
-    const double hop_ms = std::max(path_beyond(way).mean_ms / std::max(more_hops, 1), own_try_ms);
+    const double hop_ms = std::max(mean_beyond(way) / std::max(more_hops, 1), own_try_ms);
     return {.moments = first + more_hops * until_success({own_try_ms, try_variance}, own_try_ms / hop_ms),
             .least_ms = (1 + more_hops) * own_try_ms};
 }

@@ -5,30 +5,15 @@
 
 namespace punctual::mesh {
 
-/// What the default router tells of a path.
-struct Path {
-    /// The mean time to its end for a message that nobody holds back.
-    double mean_ms = 0;
-    /// The tries that one more small frame causes along it. A busy relay has a frame going anyway, so this is low
-    /// through relays that are already in use, which draws traffic together into full frames.
-    double extra_tries = 0;
-    /// The shares of their time that its nodes lose to failed tries and busy channels, added up.
-    double waste = 0;
-    bool overloaded = false;  ///< One of its nodes has seen it plainly overloaded, and it is still busy.
-    bool alarm = false;       ///< One of its nodes has a flow that is faster than its usual period.
-};
+/// A way down is told by its mean time to the valve.
+RouterState encode(double mean_ms);
+/// That from here, if tries to `way`'s neighbour succeed with `chance`.
+double mean_through(const Way& way, double chance);
 
-RouterState encode(const Path& path);
-/// The path from `way`'s neighbour on.
-Path path_beyond(const Way& way);
-/// The path from here, if tries to `way`'s neighbour succeed with `chance`, and one more frame in causes
-/// 1 / `sharing` of a frame out.
-Path path_through(const Way& way, double chance, double sharing);
-
-/// The air time, in milliseconds, that a frame of this many messages costs after it has reached `way`'s neighbour.
-double cost_beyond(const Way& way, Direction direction, double messages);
+/// What a command costs, in milliseconds, after it has reached `way`'s neighbour.
+double cost_beyond(const Way& way);
 /// The same for getting it there.
-double cost_of_hop(double chance, Direction direction, double messages);
+double cost_of_hop(double chance);
 
 struct Delay {
     Moments moments;

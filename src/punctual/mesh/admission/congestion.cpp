@@ -1,8 +1,8 @@
-#include "punctual/mesh/routers/punctual/congestion.hpp"
+#include "punctual/mesh/admission/congestion.hpp"
 
 #include <utility>
 
-#include "punctual/mesh/routers/punctual/average.hpp"
+#include "punctual/mesh/admission/average.hpp"
 
 namespace punctual::mesh {
 namespace {

@@ -1,4 +1,4 @@
-#include "punctual/mesh/routers/punctual/shedding.hpp"
+#include "punctual/mesh/admission/shedding.hpp"
 
 #include <algorithm>
 #include <cmath>

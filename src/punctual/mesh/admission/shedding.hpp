@@ -3,7 +3,7 @@
 #include <boost/container/flat_map.hpp>
 
 #include "punctual/core/flow.hpp"
-#include "punctual/mesh/routers/punctual/congestion.hpp"
+#include "punctual/mesh/admission/congestion.hpp"
 
 namespace punctual::mesh {
 

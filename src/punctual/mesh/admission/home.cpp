@@ -1,9 +1,9 @@
-#include "punctual/mesh/routers/punctual/home.hpp"
+#include "punctual/mesh/admission/home.hpp"
 
 #include <cmath>
 #include <utility>
 
-#include "punctual/mesh/routers/punctual/average.hpp"
+#include "punctual/mesh/admission/average.hpp"
 
 namespace punctual::mesh {
 namespace {

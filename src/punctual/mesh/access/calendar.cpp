@@ -1,0 +1,64 @@
+#include "punctual/mesh/access/calendar.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// Turning to the receiver's channel, assessing it, and turning to send.
+constexpr int approach_ticks = 1;
+/// A sender waits this long for an acknowledgement to begin, and few are longer.
+constexpr std::size_t ack_allowance_bytes = 22;
+
+}  // namespace
+
+Ticks Calendar::used_by_others(std::size_t radio, Channel channel, std::optional<bool> odd) const {
+    Ticks used = 0;
+    for (std::size_t other = 0; other < pages_.size(); ++other) {
+        if (other == radio) continue;
+        if (odd != true) used |= pages_[other].on_channel[0].at(channel - first_channel);
+        if (odd != false) used |= pages_[other].on_channel[1].at(channel - first_channel);
+    }
+    return used;
+}
+
+Instant Calendar::departure_after(Instant at) const {
+    const Ticks sends = pages_.front().sends;
+    if (sends == 0) return never;
+    const auto position = static_cast<std::int64_t>(clock_.position(at)) + 1;
+    return clock_.instant(static_cast<double>(position + distance_to(sends & ~std::rotl(sends, 1), static_cast<int>(position % ticks_per_cycle))));
+}
+
+Calendar::Opening Calendar::opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes) const {
+    Ticks own = busy(radio) | (to != nullptr ? used_by_others(radio, to->channel) : 0);
+    const bool knows = to != nullptr && to->prospect.cycle == clock_.name() && now < clock_.stale_at() + 10s;
+    // The receiver need not be free while the sender approaches.
+    const Ticks theirs = knows ? to->prospect.busy & std::rotr(to->prospect.busy, approach_ticks) : 0;
+    if ((own | theirs) == 0) return {now};
+
+    const double position = clock_.position(now);
+    const int tick = static_cast<int>(static_cast<std::int64_t>(position) % ticks_per_cycle);
+    const double into_tick = position - std::floor(position);
+    if (now < pages_[radio].done_until) {
+        const auto left = static_cast<std::uint8_t>(std::lround(clock_.position(pages_[radio].done_until) - std::floor(position)));
+        own &= ~ticks_of({static_cast<std::uint8_t>(tick), left});
+    }
+    const int need = approach_ticks + ticks_for(body_bytes, ack_allowance_bytes);
+    Ticks taken = own | theirs;
+    if (starts_of_runs(~taken, need) == 0) taken = own;
+    // With no room at all, the frame costs an appointment.
+    if (taken == 0 || starts_of_runs(~taken, need) == 0) return {.at = now, .bounded = true};
+
+    int wait = 0;
+    double room = distance_to(taken, tick) - into_tick;
+    // A wake-up that was asked for the start of a run may come a little after it.
+    if (room + 0.25 < need) {
+        wait = 1 + distance_to(starts_of_runs(~taken, need), tick + 1);
+        room = distance_to(taken, tick + wait);
+    }
+    const int ticks = std::max(need, static_cast<int>(room));
+    return {.at = wait == 0 ? now : clock_.instant(std::floor(position) + wait) + 1us,
+            .body_bytes = body_bytes_in(ticks - approach_ticks, ack_allowance_bytes),
+            .bounded = true,
+            .spare = scaled(clock_.tick(), std::max(0.0, room - need))};
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "punctual/mesh/access/cycle_clock.hpp"
+#include "punctual/mesh/link/neighbours.hpp"
+
+namespace punctual::mesh {
+
+/// When a node's radios are spoken for, and so when it may contend. A node with no appointments, whose neighbours have
+/// none, always may.
+class Calendar {
+public:
+    /// A time at which both ends are free.
+    struct Opening {
+        Instant at;
+        std::size_t body_bytes = max_body_bytes;  ///< The longest frame body that fits from then on.
+        bool bounded = false;                     ///< An appointment may end it, so there is no time to back off in.
+        Duration spare{};                         ///< By how much later the frame that was asked about could begin.
+    };
+
+    /// One radio's part.
+    struct Page {
+        Ticks sends = 0;
+        Ticks receives = 0;
+        /// When it receives on each, in even and in odd cycles.
+        std::array<std::array<Ticks, channel_count>, 2> on_channel{};
+        Instant done_until = Instant::min();            ///< The appointment that lasts until then is over early.
+    };
+
+    Calendar(const Hardware& hardware, std::size_t radios) : clock_(hardware), pages_(radios) {}
+
+    CycleClock& clock() { return clock_; }
+    [[nodiscard]] const CycleClock& clock() const { return clock_; }
+    Page& page(std::size_t radio) { return pages_[radio]; }
+    [[nodiscard]] Ticks busy(std::size_t radio) const { return pages_[radio].sends | pages_[radio].receives; }
+    /// When a gateway's other radios receive on this channel.
+    [[nodiscard]] Ticks used_by_others(std::size_t radio, Channel channel, std::optional<bool> odd = {}) const;
+
+    /// When a message that came then could first leave by appointment, or `never`.
+    [[nodiscard]] Instant departure_after(Instant at) const;
+
+    /// The first from `now` on for a frame of this size. If the two have none in common, it is the sender's own.
+    [[nodiscard]] Opening opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes) const;
+
+private:
+    CycleClock clock_;
+    std::vector<Page> pages_;
+};
+
+}  // namespace punctual::mesh

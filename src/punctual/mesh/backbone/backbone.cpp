@@ -1,0 +1,335 @@
+#include "punctual/mesh/backbone/backbone.hpp"
+
+#include <cstdio>
+
+#include "punctual/mesh/backbone/costs.hpp"
+#include "punctual/mesh/knob.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+constexpr std::size_t device_children = 64;
+constexpr std::size_t gateway_children = 512;
+/// Each gateway radio keeps these ticks for commands and for newcomers, which leaves room for five full frames.
+constexpr std::uint8_t gateway_gap = 14;
+/// The share of all headroom that the backbone is sized for, if the gateway could take it.
+constexpr double planned_alarm = 0.4;
+constexpr double most_planned_fill = 0.85;
+constexpr Duration plan_gap = 100ms;
+constexpr Duration longest_leaving = 500ms;
+constexpr double scarce_utilisation = 0.8;
+constexpr double hop_gain = 0.04;
+/// The radio's turn, and the time that an order takes to reach it.
+constexpr double lead_ticks = 0.8;
+constexpr double most_lateness_us = 3000;
+
+}  // namespace
+
+Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology, Radios& radios, FrameGuard& guard, Random& random)
+    : topology_(topology),
+      radios_(radios),
+      calendar_(radios.calendar()),
+      guard_(guard),
+      random_(random),
+      band_(to_set(config.hardware.channels)),
+      demands_(calendar_.clock().cycle(), topology.is_root() ? gateway_children : device_children),
+      choice_(now, topology, demands_, random),
+      loaded_(topology.listening().size()),
+      utilisations_(loaded_.size()),
+      reserve_(KNOB(P0, 0.434)),
+      bits_(400ms),
+      commands_(3s),
+      hop_{topology.is_root() ? 3.5 : 4, topology.is_root() ? 1.0 : 4},
+      plan_at_(now),
+      planned_at_(now) {
+    const std::size_t count = loaded_.size();
+    for (std::size_t radio = 0; radio < count; ++radio) {
+        const Stretch gap{static_cast<std::uint8_t>(radio * ticks_per_cycle / count), static_cast<std::uint8_t>(!topology.is_root() ? 0 : radios.count() > count ? KNOB(GAP2, 12) : KNOB(GAP, gateway_gap))};
+        children_.emplace_back(calendar_, radio, ticks_of(gap), random);
+    }
+}
+
+Duration Backbone::lead() const { return scaled(calendar_.clock().tick(), lead_ticks) + Duration(std::lround(lateness_us_)); }
+
+/// Follows the 95th percentile.
+void Backbone::on_lateness(Duration lateness) {
+    lateness_us_ = std::clamp(lateness_us_ + (static_cast<double>(lateness.count()) > lateness_us_ ? 38 : -2), 0.0, most_lateness_us);
+}
+
+void Backbone::on_frame(Instant now, std::size_t radio, const Reception& reception, const Packet& packet) {
+    if (radio >= children_.size() || reception.frame.destination == broadcast) return;
+    const Upkeep upkeep = packet.upkeep.value_or(Upkeep{});
+    children_[radio].on_frame(now, reception, upkeep, lead());
+    if (upkeep.demand) demands_.on_child(now, reception.frame.source, radio, *upkeep.demand);
+}
+
+void Backbone::on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace) { demands_.on_own_flow(now, flow, pace); }
+
+void Backbone::on_message(Instant now, const Message& message) {
+    const std::size_t bits = encoded_bits(message, &message) + 3;
+    if (!message.is_spare()) bits_.add(now, static_cast<double>(bits));
+    if (!message.has_deadline() || (bits < largest_bits_ && now < largest_until_)) return;
+    largest_bits_ = bits;
+    largest_until_ = now + 2s;
+}
+
+void Backbone::on_hop(Duration time) {
+    const double error = to_ms(std::min(time, 3 * calendar_.clock().cycle())) - hop_.mean;
+    hop_ = {hop_.mean + hop_gain * error, hop_.variance + hop_gain * (error * error - hop_.variance)};
+}
+
+void Backbone::on_try(Instant now, const Try& ended) {
+    if (ended.too_late) on_lateness(Duration::max());
+    if (std::exchange(on_errand_, false) && (ended.arrived || (ended.went && --errands_.front().tries == 0))) errands_.erase(errands_.begin());
+    ParentLink* link = std::exchange(under_way_, nullptr);
+    if (link == nullptr) return;
+    const bool had_appointments = !link->appointments().empty();
+    if (!link->on_try(now, ended)) {
+        leaving_.reset();
+        if (link_) link_->appointments().clear();
+        children_.front().bookings().evict(now, ~Ticks{0});
+    }
+    if (ended.to != nullptr && link == &*link_) {
+        const bool lost = had_appointments && !ended.arrived && link->appointments().empty();
+        if (link->is_dead(now)) {
+            ParentChoice::blame(now, *ended.to, KNOB(BDEAD, 30));
+            choice_.hurry(now);
+        }
+        if (lost || ended.answer || !ended.arrived) plan_at_ = now;
+    }
+    write_sends(now);
+}
+
+void Backbone::write_sends(Instant now) {
+    const Ticks sends = (link_ ? link_->appointments().ticks() : 0) | (leaving_ ? leaving_->appointments().ticks() : 0);
+    if (std::exchange(calendar_.page(0).sends, sends) != sends) children_.front().bookings().evict(now, sends);
+}
+
+double Backbone::utilisation(Instant now, std::size_t radio) const {
+    const Bookings& bookings = children_[radio].bookings();
+    double ticks = std::popcount(calendar_.page(radio).receives);
+    for (const Demands::Child& child : demands_.children()) {
+        if (child.radio != radio || bookings.has(child.address)) continue;
+        ticks += child.demand.planned < least_appointed_load() ? ticks_contended(child.demand.planned) : ticks_taken(child.demand.planned);
+    }
+    if (topology_.is_root()) return KNOB(ROOTU, 0.848) * ticks / (ticks_per_cycle - std::popcount(bookings.reserved()));
+    const double commands = 1000 * commands_.at(now);
+    return ticks / ticks_per_cycle + (topology_.downlinks().has_own() ? KNOB(VTOLL, 0.443) : 0) + std::min(KNOB(CMAX, 0.5), commands > 0.5 ? KNOB(CBASE, 0.19) + KNOB(CTOLL, 0.0104) * commands : 0);
+}
+
+void Backbone::plan(Instant now) {
+    if (now < plan_at_ && now < choice_.due()) return;
+    plan_at_ = now + plan_gap;
+    demands_.tidy(now);
+    const ChannelSet listening = to_set(topology_.listening());
+    for (std::size_t radio = 0; radio < children_.size(); ++radio) {
+        const Channel home = topology_.listening()[radio];
+        children_[radio].bookings().set_channels(home, (~band_ | listening).reset(home - first_channel));
+        children_[radio].bookings().evict(now);
+        utilisations_[radio] = static_cast<float>(utilisation(now, radio));
+    }
+    topology_.is_root() ? plan_gateway(now) : plan_device(now);
+    if (KNOB(DUMP, 0) > 0 && now >= dump_at_) {
+        dump_at_ = now + from_seconds(KNOB(DUMP, 0));
+        const Neighbour* p = parent();
+        const Demand d = demands_.total(reserve_);
+        if (dumps_++ > 0)
+            fprintf(stderr, "BB %d %d par %d ch %d hops %d plan %.2f meas %.2f cap %.2f tx %d rx %d U %.2f price %.1f res %.2f hop %.1f mean %.1f sd %.1f fail %.3f ref %d kids %zu margin %.1f cyc %d moves %d valve %d cmds %.1f wait %.1f blame %.1f n %zu late %d\n", dumps_ - 1, self_, p ? number(p->address) : -1, p ? p->channel : 0, advert_.hops, d.planned,
+                    bits_.at(now) * 32.768 / reading_bits, link_ ? link_->appointments().capacity_bits() / reading_bits : 0, std::popcount(calendar_.page(0).sends), std::popcount(calendar_.page(0).receives), utilisations_[0], prices_.light, reserve_, hop_.mean, place(now).delay.mean, std::sqrt(place(now).delay.variance),
+                    link_ ? link_->appointments().failure_rate() : 0, link_ ? link_->refusals() : 0, demands_.children().size(), p ? p->link.margin_db() : 0, calendar_.clock().name(), std::exchange(moves_, 0), topology_.downlinks().has_own(), 1000 * commands_.at(now), link_ && !link_->appointments().empty() ? link_->appointments().wait() : 0, p ? p->blame / (1 + to_seconds(now - p->blamed_at) / 20) : 0, link_ ? link_->appointments().size() : 0, std::exchange(lates, 0));
+    }
+    planned_at_ = now;
+}
+
+/// Sets the reserve, so that the cell plans for one alarm, and for no more than the radios can take.
+void Backbone::plan_gateway(Instant now) {
+    choice_.rest();
+    const Lifetime& life = guard_.lifetime();
+    calendar_.clock().lead(life.began, static_cast<CycleName>(1 + (number(topology_.address()) * 29U + life.epoch * 97U) % 255));
+    const Demand all = demands_.total(0);
+    if (all.headroom == 0) return;
+    const double seconds = to_seconds(now - planned_at_);
+    const double present = std::max(0.0, all.planned - reserve_ * all.headroom);
+    const double potential = present + all.headroom;
+    calm_headroom_share_ = std::max(all.headroom / potential, calm_headroom_share_ * (1 - seconds / 300));
+    const double calm_headroom = calm_headroom_share_ * potential;
+    const double alarm_to_come = KNOB(P0, 0.434) * calm_headroom - (calm_headroom - all.headroom);
+    const double capacity = static_cast<double>(children_.size() * Appointments::bits_in(longest_appointment)) / reading_bits *
+                            (ticks_per_cycle - std::popcount(children_.front().bookings().reserved())) / longest_appointment;
+    const double wanted = std::min(alarm_to_come, KNOB(FILL, most_planned_fill) * capacity - present) / all.headroom;
+    reserve_ += std::min(1.0, seconds / KNOB(RTAU, 2)) * (std::clamp(wanted, KNOB(PMIN, 0.048), KNOB(P0, 0.434)) - reserve_);
+}
+
+void Backbone::plan_device(Instant now) {
+    Neighbour* parent = this->parent();
+    if (topology_.rank() == no_rank && (parent == nullptr || !choice_.is_sound(*parent))) {
+        choice_.rest();
+        return move_to(now, nullptr);
+    }
+    if (parent != nullptr && !choice_.is_sound(*parent)) parent = nullptr;
+    if (parent != nullptr && parent->prospect.cycle != 0) reserve_ = parent->prospect.reserve;
+    const Demand demand = demands_.total(reserve_);
+    const double measured = bits_.at(now) * to_ms(calendar_.clock().cycle()) / reading_bits;
+    const auto asked = [&] {
+        const int held = link_ ? std::popcount(link_->appointments().ticks()) : 0;
+        const double unbooked = demand.planned < least_appointed_load() ? ticks_contended(demand.planned) : ticks_taken(demand.planned);
+        return ParentChoice::Case{parent, demand.planned, utilisations_.front(), held > 0 ? held : unbooked,
+                                  !children_.front().bookings().empty(), calendar_.clock().name()};
+    };
+    if (parent == nullptr || now >= choice_.due()) {
+        const ParentChoice::Verdict verdict = choice_.review(now, asked());
+        if (verdict.ask != nullptr && errands_.empty()) errands_.push_back({verdict.ask->address, verdict.ask->channel, {.ask = Upkeep::Ask::prospect}, 1});
+        if (verdict.move_to != nullptr || parent == nullptr) move_to(now, parent = verdict.move_to);
+    }
+    if (parent == nullptr) return;
+    parent->parent_until = now + 3s;
+    Appointments& appointments = link_->appointments();
+    if (link_->refusals() >= (appointments.empty() ? 2 : 4)) ParentChoice::blame(now, *parent, appointments.empty() ? KNOB(BREF, 7.98) : KNOB(BSHORT, 3.17));
+    ParentChoice::blame(now, *parent, KNOB(BFAIL, 18.2) * std::max(0.0, appointments.failure_rate() - 0.03));
+    prices_ = choice_.price(now, asked());
+
+    const double load = std::max<double>(demand.planned, measured - KNOB(MSD, 0.365) * std::sqrt(measured));
+    const bool appointed = load >= least_appointed_load() * (appointments.empty() ? 1 : KNOB(KEEP, 0.599));
+    const bool scarce = parent->prospect.utilisation >= KNOB(SCARCE, 0.666);
+    link_->plan(now, demand, appointed ? std::max(bits_to_book(load, scarce), largest_bits_ + 30) : 0, scarce, !children_.front().bookings().empty());
+    if (leaving_ && (now >= leave_at_ || !appointments.empty() || !appointed)) leaving_->leave();
+    if (leaving_ && leaving_->appointments().empty() && under_way_ != &*leaving_) leaving_.reset();
+}
+
+void Backbone::move_to(Instant now, Neighbour* parent) {
+    if (!link_ && parent == nullptr) return;
+    ++moves_;
+    under_way_ = nullptr;
+    leaving_.reset();
+    const Neighbour* old = this->parent();
+    if (old != nullptr && choice_.is_sound(*old) && !link_->appointments().empty()) {
+        leaving_.emplace(*link_);
+        leaving_->stop_asking();
+        leave_at_ = now + longest_leaving;
+    } else if (old != nullptr && errands_.size() < errands_.capacity()) {
+        errands_.push_back({old->address, old->channel, {.demand = Demand{}}, 4});
+    }
+    link_.reset();
+    if (parent != nullptr) link_.emplace(now, *parent, band_, calendar_, random_);
+    write_sends(now);
+}
+
+Backbone::Next Backbone::next_turn(Instant now, bool has_messages) {
+    Next first;
+    if (calendar_.page(0).sends == 0) return first;
+    const auto position = static_cast<std::int64_t>(std::ceil(calendar_.clock().position(now) + 0.4));
+    for (std::optional<ParentLink>* link : {&link_, &leaving_}) {
+        if (!*link) continue;
+        const auto turn = (*link)->appointments().next(position, !has_messages && !(*link)->has_errand_for_appointment(now));
+        if (turn && (first.link == nullptr || turn->position < first.turn.position)) first = {&**link, *turn};
+    }
+    return first;
+}
+
+std::optional<Backbone::Departure> Backbone::take_departure(Instant now, bool has_messages) {
+    departing_ = next_turn(now, has_messages);
+    if (departing_.link == nullptr) return std::nullopt;
+    const Instant at = calendar_.clock().instant(static_cast<double>(departing_.turn.position));
+    if (now < at - lead()) return std::nullopt;
+    Neighbour* to = departing_.link->find(topology_.neighbours());
+    if (to == nullptr) {
+        departing_.link->appointments().clear();
+        write_sends(now);
+        return std::nullopt;
+    }
+    const Channel channel = departing_.turn.channel;
+    return Departure{to, {at, channel, departing_.link->appointments().margin_db(now, channel)}, departing_.turn.body_bytes};
+}
+
+void Backbone::fill(Instant now, const Neighbour& to, bool appointed, bool backlog, Packet& packet) {
+    under_way_ = appointed ? departing_.link : link_ && link_->is(to) ? &*link_ : nullptr;
+    if (under_way_ == nullptr) return;
+    const Upkeep upkeep = under_way_->fill(now, appointed ? std::optional(departing_.turn) : std::nullopt, backlog);
+    if (upkeep != Upkeep{}) packet.upkeep = upkeep;
+}
+
+Instant Backbone::errand_due() const { return !errands_.empty() ? Instant::min() : link_ ? link_->errand_due() : never; }
+
+Neighbour* Backbone::take_errand(Instant now, Packet& packet) {
+    if (!errands_.empty()) {
+        packet.upkeep = errands_.front().upkeep;
+        Neighbour* to = topology_.neighbours().find(errands_.front().to, errands_.front().channel);
+        on_errand_ = to != nullptr;
+        if (!on_errand_) errands_.erase(errands_.begin());
+        return to;
+    }
+    Neighbour* to = parent();
+    if (to == nullptr) {
+        move_to(now, nullptr);
+        return nullptr;
+    }
+    fill(now, *to, false, false, packet);
+    if (!packet.upkeep) packet.upkeep.emplace();
+    return to;
+}
+
+BackbonePlace Backbone::place(Instant now) {
+    BackbonePlace place{.parent = parent(), .price = prices_.light, .busy = std::popcount(calendar_.busy(0)) / double{ticks_per_cycle}, .cycle = calendar_.clock().cycle(), .delay = hop_};
+    if (place.parent == nullptr) return place;
+    const Appointments& held = link_->appointments();
+    place.wait = wait_for_departure(held.size(), place.cycle);
+    place.beyond = delay_of(*place.parent) + (held.empty() ? wait_for_departure(place.parent->prospect.departures, place.cycle)
+                                                           : Moments{held.wait() * to_ms(calendar_.clock().tick()), 0});
+    place.delay = hop_ + place.beyond;
+    if (const Next next = next_turn(now, true); next.link != nullptr) {
+        place.departure = calendar_.clock().instant(static_cast<double>(next.turn.position));
+        const Appointments& appointments = next.link->appointments();
+        place.capacity_bits = std::max(appointments.capacity_bits(), link_->appointments().capacity_bits());
+        place.largest_bits = appointments.largest_bits();
+        place.failing = appointments.failures() >= KNOB(FAILING, 3);
+    }
+    return place;
+}
+
+void Backbone::set_advert(const Advert& advert, bool bare, bool urgent, bool with_pulse) {
+    advert_ = advert;
+    bare_ = bare;
+    urgent_ = urgent;
+    with_pulse_ = with_pulse;
+    ++advert_number_;
+}
+
+Instant Backbone::load_ack(Instant now, std::size_t radio) {
+    using enum ChildLinks::Wanted::Form;
+    const ChildLinks::Wanted wanted = children_[radio].wanted(now, lead());
+    auto form = wanted.form;
+    if (form == any && !with_pulse_) form = prospect;
+    if (wanted.form == any && bare_) form = bare;
+    if (form == bare && urgent_) form = any;
+    const Loaded loaded{form, form == answer ? wanted.answer.ticket : std::uint16_t{}, form == bare ? 0 : advert_number_};
+    if (std::exchange(loaded_[radio], loaded) == loaded) return wanted.until;
+    Ack ack{advert_};
+    if (form == answer) ack.answer = wanted.answer;
+    if (form == prospect) {
+        const double own = std::popcount(calendar_.page(radio).sends);
+        ack.prospect = {.cycle = calendar_.clock().name(),
+                        .busy = calendar_.busy(radio),
+                        .heavy_price = static_cast<float>(prices_.heavy),
+                        .utilisation = utilisations_[radio] + static_cast<float>((own > 0 || topology_.is_root() ? own : ticks_taken(demands_.total(reserve_).planned)) / ticks_per_cycle),
+                        .reserve = static_cast<float>(reserve_),
+                        .deviation_ms = static_cast<float>(std::sqrt(place(now).delay.variance)),
+ .departures = static_cast<std::uint8_t>(std::min<std::size_t>(link_ ? link_->appointments().size() : 0, 3))};
+    }
+    radios_.load_ack(radio, form == bare ? AckBody() : guard_.make_ack(now, ack));
+    return wanted.until;
+}
+
+Instant Backbone::give_orders(Instant now, bool has_messages) {
+    Instant wakeup = choice_.due();
+    for (std::size_t radio = 0; radio < children_.size(); ++radio) {
+        wakeup = std::min({wakeup, load_ack(now, radio), children_[radio].bookings().order_windows(now, lead(), radios_.radio(radio))});
+    }
+    if (const Next next = next_turn(now, has_messages); next.link != nullptr) {
+        const Instant due = calendar_.clock().instant(static_cast<double>(next.turn.position)) - lead();
+        // If that has passed, the radio is busy, and its answer is the next event.
+        if (due > now) wakeup = std::min(wakeup, due);
+    }
+    return wakeup;
+}
+
+}  // namespace punctual::mesh

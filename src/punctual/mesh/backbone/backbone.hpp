@@ -1,0 +1,126 @@
+#pragma once
+
+#include "punctual/mesh/backbone/child_links.hpp"
+#include "punctual/mesh/backbone/parent_choice.hpp"
+#include "punctual/mesh/backbone/parent_link.hpp"
+#include "punctual/mesh/backbone/place.hpp"
+#include "punctual/mesh/forward/fading_rate.hpp"
+
+namespace punctual::mesh {
+
+/// A node's part in the backbone: a tree that is balanced by prices, with an appointment on each loaded link.
+/// All of it is soft state. Whatever is missing or fails, messages contend as they would without it.
+class Backbone {
+public:
+    /// An appointment that the node is about to keep.
+    struct Departure {
+        Neighbour* to = nullptr;
+        Radios::Appointed appointed;
+        std::size_t body_bytes = 0;
+    };
+
+    Backbone(Instant now, const StationConfig& config, Topology& topology, Radios& radios, FrameGuard& guard, Random& random);
+
+    void on_frame(Instant now, std::size_t radio, const Reception& reception, const Packet& packet);
+    void on_try(Instant now, const Try& ended);
+    void on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace);
+    /// A message that goes up has been queued here.
+    void on_message(Instant now, const Message& message);
+    void on_command(Instant now) { commands_.add(now, 1); }
+    /// A message has taken this long to reach the next node.
+    void on_hop(Duration time);
+    void set_wired_time(Moments time) { hop_ = time; }
+    /// The host was woken this late.
+    void on_lateness(Duration lateness);
+
+    /// Reviews the parent and the appointments if that is due.
+    void plan(Instant now);
+    /// The departure whose frame must be ordered now, if there is one.
+    std::optional<Departure> take_departure(Instant now, bool has_messages);
+    /// Adds the upkeep to a frame that goes up, if it is for the parent. Call it before packing.
+    void fill(Instant now, const Neighbour& to, bool appointed, bool backlog, Packet& packet);
+    [[nodiscard]] Instant errand_due() const;
+    /// Whom `packet` is for, if it still has an errand.
+    Neighbour* take_errand(Instant now, Packet& packet);
+    /// What acknowledgements say when no child has asked for anything. With `urgent`, all of them say it.
+    void set_advert(const Advert& advert, bool bare, bool urgent, bool with_pulse);
+    /// Gives the radios their windows and acknowledgements. Returns when the node must run again.
+    Instant give_orders(Instant now, bool has_messages);
+
+    [[nodiscard]] BackbonePlace place(Instant now);
+    Neighbour* parent() { return link_ ? link_->find(topology_.neighbours()) : nullptr; }
+
+private:
+    /// What a radio's acknowledgement holds.
+    struct Loaded {
+        ChildLinks::Wanted::Form form = ChildLinks::Wanted::Form::any;
+        std::uint16_t ticket = 0;
+        std::uint32_t advert = 0;
+
+        bool operator==(const Loaded&) const = default;
+    };
+    struct Next {
+        ParentLink* link = nullptr;
+        Appointments::Turn turn;
+    };
+
+    void plan_gateway(Instant now);
+    void plan_device(Instant now);
+    void move_to(Instant now, Neighbour* parent);
+    void write_sends(Instant now);
+    [[nodiscard]] Next next_turn(Instant now, bool has_messages);
+    [[nodiscard]] double utilisation(Instant now, std::size_t radio) const;
+    [[nodiscard]] Duration lead() const;
+    Instant load_ack(Instant now, std::size_t radio);
+
+    Topology& topology_;
+    Radios& radios_;
+    Calendar& calendar_;
+    FrameGuard& guard_;
+    Random& random_;
+    ChannelSet band_;
+    Demands demands_;
+    ParentChoice choice_;
+    std::vector<ChildLinks> children_;  ///< For each radio that listens.
+    std::vector<Loaded> loaded_;
+    std::vector<float> utilisations_;
+    std::optional<ParentLink> link_;
+    std::optional<ParentLink> leaving_;  ///< The last parent, until the new one has given an appointment.
+    Instant leave_at_ = never;
+    ParentLink* under_way_ = nullptr;
+    Next departing_;
+    /// A frame to a neighbour that is not the parent.
+    struct Errand {
+        Address to{};
+        Channel channel = 0;
+        Upkeep upkeep;
+        int tries = 0;
+    };
+    Few<Errand, 2> errands_;
+    bool on_errand_ = false;
+
+    ParentChoice::Prices prices_;
+    double reserve_;
+    double calm_headroom_share_ = 0;
+    FadingRate bits_;
+    FadingRate commands_;
+    std::size_t largest_bits_ = 0;
+    Instant largest_until_ = Instant::min();
+    Moments hop_;
+    double lateness_us_ = 0;
+    Instant plan_at_;
+    Instant planned_at_;
+
+    Instant dump_at_ = Instant::min();
+    int dumps_ = 0, moves_ = 0, self_ = number(topology_.address());
+public:
+    int lates = 0;  // DBG
+private:
+    Advert advert_;
+    std::uint32_t advert_number_ = 1;
+    bool bare_ = false;
+    bool urgent_ = false;
+    bool with_pulse_ = true;
+};
+
+}  // namespace punctual::mesh

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "punctual/mesh/link/neighbours.hpp"
+
+// What a link costs the mesh, in ticks a cycle. Loads are in usual readings a cycle. Each node takes the parent through
+// which its load adds least to the sum of these, so every move lowers that sum, and the tree settles.
+namespace punctual::mesh {
+
+/// A usual reading with its share of a frame's forms.
+inline constexpr double reading_bits = 104;
+
+/// From this load on, a link is worth an appointment.
+double least_appointed_load();
+/// The bits of appointment that a load needs. Where the parent's time is `scarce`, its peaks get less room.
+std::size_t bits_to_book(double load, bool scarce);
+/// What a link takes from each of its ends.
+double ticks_taken(double load);
+/// What contending senders take from their receiver.
+double ticks_contended(double load);
+
+/// Both utilisations are without this link.
+double link_cost(const Neighbour& parent, double load, double own_utilisation, double parents_utilisation);
+
+}  // namespace punctual::mesh

@@ -1,0 +1,53 @@
+#include "punctual/mesh/backbone/demands.hpp"
+
+#include "punctual/mesh/backbone/costs.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+constexpr Duration memory = 4s;
+/// A slower flow sends heartbeats.
+constexpr Duration slowest_pace = 1350ms;
+constexpr double header_bits = 64;
+
+}  // namespace
+
+void Demands::on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace) {
+    auto own = std::ranges::find(own_, flow.id, &Own::flow);
+    if (own == own_.end()) own = own_.insert(own, {flow.id});
+    const double size = (header_bits + byte_bits * flow.payload_bytes) / reading_bits;
+    const auto load = [&](Duration gap) { return static_cast<float>(size * to_ms(cycle_) / to_ms(std::clamp(gap, flow.min_period, std::max(flow.min_period, slowest_pace)))); };
+    *own = {flow.id, load(pace.value_or(slowest_pace)), load(pace ? flow.min_period : slowest_pace), now};
+}
+
+void Demands::on_child(Instant now, Address child, std::size_t radio, Demand demand) {
+    auto known = std::ranges::find(children_, child, &Child::address);
+    if (known == children_.end()) {
+        if (children_.size() == most_children_) return;
+        known = children_.emplace(known);
+    }
+    *known = {child, static_cast<std::uint8_t>(radio), demand, now};
+    if (demand.planned == 0) children_.erase(known);
+}
+
+void Demands::tidy(Instant now) {
+    std::erase_if(own_, [&](const Own& own) { return now - own.seen_at > 2 * memory; });
+    std::erase_if(children_, [&](const Child& child) { return now - child.told_at > memory; });
+}
+
+Demand Demands::total(double reserve) const {
+    Demand total;
+    for (const Own& own : own_) {
+        total.headroom += own.most - own.present;
+        total.planned += own.present + static_cast<float>(reserve) * (own.most - own.present);
+    }
+    for (const Child& child : children_) {
+        total.planned += child.demand.planned;
+        total.headroom += child.demand.headroom;
+    }
+    return total;
+}
+
+bool Demands::is_child(Address address) const { return std::ranges::count(children_, address, &Child::address) > 0; }
+
+}  // namespace punctual::mesh

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <vector>
+
+#include "punctual/core/flow.hpp"
+#include "punctual/mesh/frame/upkeep.hpp"
+
+namespace punctual::mesh {
+
+/// The load that a node must plan for: that of its own flows, and what its children have told it.
+class Demands {
+public:
+    struct Child {
+        Address address{};
+        std::uint8_t radio = 0;
+        Demand demand;
+        Instant told_at;
+    };
+
+    /// Past `most_children`, further ones count only once their messages come.
+    Demands(Duration cycle, std::size_t most_children) : cycle_(cycle), most_children_(most_children) {}
+
+    /// One of this device's flows is being sent at this pace, or with none, is not.
+    void on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace);
+    void on_child(Instant now, Address child, std::size_t radio, Demand demand);
+    /// Forgets the flows and children that have not been heard of lately.
+    void tidy(Instant now);
+
+    /// With this share of its own flows' headroom planned for.
+    [[nodiscard]] Demand total(double reserve) const;
+    [[nodiscard]] const std::vector<Child>& children() const { return children_; }
+    [[nodiscard]] bool is_child(Address address) const;
+
+private:
+    struct Own {
+        FlowId flow{};
+        float present = 0;
+        float most = 0;
+        Instant seen_at;
+    };
+
+    Duration cycle_;
+    std::size_t most_children_;
+    std::vector<Own> own_;
+    std::vector<Child> children_;
+};
+
+}  // namespace punctual::mesh

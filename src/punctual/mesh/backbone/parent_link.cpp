@@ -1,0 +1,167 @@
+#include "punctual/mesh/backbone/parent_link.hpp"
+
+#include "punctual/mesh/knob.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// A demand rides on a frame this often, and gets one of its own before the parent would forget it.
+constexpr Duration telling_gap = 600ms;
+constexpr Duration longest_telling_gap = 3s;
+constexpr Duration shortest_telling_gap = 200ms;
+/// A demand, or a change in it, that is not worth a frame of its own.
+constexpr float slight_load = 0.15F;
+constexpr float slight_share = 0.2F;
+/// Children take their time from this node, so it must not jump.
+constexpr Duration relays_time_gap = 1s;
+constexpr int most_follow_ups = 2;
+constexpr Duration answer_wait = 120ms;
+constexpr Duration longest_refusal_gap = 4s;
+constexpr Duration first_move_gap = 500ms;
+constexpr Duration longest_move_gap = 16s;
+/// Room that is not needed is kept this long, unless the parent is short of it.
+
+}  // namespace
+
+ParentLink::ParentLink(Instant now, const Neighbour& parent, ChannelSet band, Calendar& calendar, Random& random)
+    : address_(parent.address),
+      channel_(parent.channel),
+      calendar_(calendar),
+      random_(random),
+      appointments_(parent, band, random),
+      tell_at_(now),
+      may_ask_at_(now),
+      may_move_at_(now),
+      move_gap_(first_move_gap) {
+    synchronised_ = parent.prospect.cycle == calendar.clock().name() && calendar.clock().name() != 0;
+}
+
+void ParentLink::plan(Instant now, Demand demand, std::size_t bits, bool scarce, bool has_children) {
+    demand_ = demand;
+    has_children_ = has_children;
+    const bool changed = std::abs(demand.planned - told_.planned) > std::max(slight_load, slight_share * told_.planned);
+    tell_at_ = changed ? std::max(now, told_at_ + shortest_telling_gap)
+               : demand.planned > slight_load ? told_at_ + longest_telling_gap
+                                              : never;
+    const std::size_t kept = scarce ? bits : bits + bits / 5;
+    ample_since_ = appointments_.capacity_bits() > kept ? std::min(ample_since_, now) : never;
+    if (ample_since_ <= now - from_seconds(scarce ? KNOB(SAMPLE, 0.5) : KNOB(AMPLE, 5.86))) appointments_.trim(kept);
+    if (bits <= appointments_.capacity_bits()) refusals_ = 0;
+
+    wish_.reset();
+    if (!synchronised_ || now < may_ask_at_) return;
+    wish_ = appointments_.wish(now, bits, refusals_ % 2 == 1);
+    if (!wish_ && now >= may_move_at_) wish_ = appointments_.wish_to_move(now);
+}
+
+void ParentLink::stop_asking() {
+    demand_ = {};
+    wish_.reset();
+    tell_at_ = Instant::min();
+}
+
+void ParentLink::leave() {
+    appointments_.trim(0);
+}
+
+bool ParentLink::is_dead(Instant now) const { return failures_ >= KNOB(FAILS, 8) && now - failing_since_ > from_ms(KNOB(DEADMS, 351.0)); }
+
+Instant ParentLink::time_due() const {
+    const CycleClock& clock = calendar_.clock();
+    if (!synchronised_) return may_ask_at_;
+    return std::max(may_ask_at_, has_children_ ? clock.set_at() + relays_time_gap : clock.stale_at());
+}
+
+Instant ParentLink::errand_due() const {
+    if (!appointments_.empty()) return never;
+    return std::max(rests_until_, follow_ups_ > 0 || wish_ ? Instant::min() : std::min(tell_at_, time_due()));
+}
+
+bool ParentLink::has_errand_for_appointment(Instant now) const { return wish_ || now >= tell_at_; }
+
+Upkeep ParentLink::fill(Instant now, const std::optional<Appointments::Turn>& turn, bool backlog) {
+    turn_ = turn;
+    sent_ = {};
+    if (now >= tell_at_ || told_at_ <= now - telling_gap || demand_.planned == 0) sent_.demand = demand_;
+    if (turn || (appointments_.empty() && follow_ups_ == 0)) {
+        sent_.request = wish_;
+        if (wish_) {
+            const Calendar::Page& page = calendar_.page(0);
+            // The radio must rest between two frames of its own.
+            const Ticks sends = page.sends | std::rotl(page.sends, 1) | std::rotr(page.sends, 1);
+            // If nothing else will do, its own children must move.
+            const bool insists = refusals_ >= (appointments_.empty() ? 1 : 2);
+            const Ticks own = wish_->replaces ? ticks_of({*wish_->replaces, longest_appointment + 1}) & ~page.sends : 0;
+            sent_.request->free = (~sends | own) & ~(insists ? 0 : page.receives);
+        }
+        // Asking a little early lets a reading carry the question.
+        if (wish_ || (!turn && now + 1s >= time_due() && now >= may_ask_at_)) sent_.ask = Upkeep::Ask::answer;
+    }
+    if (turn) appointments_.fill(now, *turn, backlog, sent_);
+    return sent_;
+}
+
+bool ParentLink::on_try(Instant now, const Try& ended) {
+    if (!ended.went) return true;
+    if (failures_ == 0) failing_since_ = now;
+    failures_ = ended.arrived ? 0 : failures_ + 1;
+    if (turn_) {
+        appointments_.on_try(now, *turn_, sent_, ended.arrived ? std::optional(ended.margin_db) : std::nullopt);
+    } else if (!ended.arrived) {
+        rests_until_ = now + random_.between(0ms, std::min(failures_ * failures_, 400) * 3ms);
+    } else if (follow_ups_ > 0) {
+        --follow_ups_;
+    }
+    if (!ended.arrived) return true;
+    if (sent_.demand) {
+        told_ = *sent_.demand;
+        told_at_ = now;
+        tell_at_ = never;
+    }
+    const bool same_cycle = !ended.answer || on_answer(now, *ended.answer);
+    if (sent_.ask == Upkeep::Ask::answer) {
+        *std::ranges::min_element(asked_, {}, &Asked::at) = {ended.ticket, ended.started_at, sent_.request};
+        if (!turn_) follow_ups_ = most_follow_ups;
+        if (!turn_ || sent_.request) {
+            wish_.reset();
+            may_ask_at_ = now + random_.between(answer_wait, 2 * answer_wait);
+        }
+    }
+    return same_cycle;
+}
+
+bool ParentLink::on_answer(Instant now, const Answer& answer) {
+    const auto asked = std::ranges::find_if(asked_, [&](const Asked& some) { return some.ticket == answer.ticket && some.at > now - 1s; });
+    if (asked == asked_.end()) return true;
+    const Asked question = std::exchange(*asked, {});
+    follow_ups_ = 0;
+    if (answer.cycle == 0) {
+        may_ask_at_ = now + random_.between(2 * answer_wait, 6 * answer_wait);
+        return true;
+    }
+    CycleClock& clock = calendar_.clock();
+    const bool same_cycle = clock.follow(question.at, answer.cycle, answer.phase);
+    if (!std::exchange(synchronised_, true) || question.request) may_ask_at_ = now;
+    if (!same_cycle) return false;
+    const std::size_t before = appointments_.capacity_bits();
+    appointments_.on_answer(now, answer, question.request, static_cast<std::int64_t>(clock.position(now)));
+    if (!question.request) return true;
+    const bool moved = answer.appointment.length > 0 && answer.appointment.start != question.request->replaces;
+    if (appointments_.capacity_bits() > before) {
+        refusals_ = 0;
+    } else if (question.request->replaces && answer.appointment.length >= question.request->length) {
+        move_gap_ = moved ? first_move_gap : std::min(2 * move_gap_, longest_move_gap);
+        may_move_at_ = now + random_.between(move_gap_, 2 * move_gap_);
+    } else {
+        put_off_requests(now);
+    }
+    return true;
+}
+
+/// Each kind of request is tried once before the pauses begin.
+void ParentLink::put_off_requests(Instant now) {
+    if (++refusals_ < (appointments_.empty() ? 2 : 4)) return;
+    may_ask_at_ = now + scaled(std::min(refusals_ * answer_wait * 2, longest_refusal_gap), 0.5 + random_.uniform());
+}
+
+}  // namespace punctual::mesh

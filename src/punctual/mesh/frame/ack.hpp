@@ -1,0 +1,21 @@
+#pragma once
+
+#include "punctual/mesh/frame/packet.hpp"
+
+namespace punctual::mesh {
+
+/// What an acknowledgement with state says. It has room for one of the advert's pulse, a prospect and an answer.
+struct Ack {
+    Advert advert;
+    std::optional<Prospect> prospect;
+    std::optional<Answer> answer;
+
+    bool operator==(const Ack&) const = default;
+};
+
+/// Without its tag. Of `second`, the sender's uptime, only the low two bits go.
+AckBody encode(const Ack& ack, std::int64_t second);
+/// Nothing if the body is malformed.
+std::optional<Ack> decode_ack(ByteView body, std::int64_t& second);
+
+}  // namespace punctual::mesh

@@ -1,0 +1,94 @@
+#include "punctual/mesh/routers/punctual/upward.hpp"
+
+#include "punctual/mesh/backbone/parent_choice.hpp"
+#include "punctual/mesh/knob.hpp"
+#include "punctual/mesh/routers/punctual/path.hpp"
+
+namespace punctual::mesh::upward {
+namespace {
+
+/// A frame, from its order to its acknowledgement.
+constexpr double try_ms = 3;
+constexpr double hopeless_share = 0.5;
+constexpr double queue_ms_per_message = 0.8;
+/// The share of a path's mean delay that no luck saves.
+constexpr double least_share = 0.4;
+
+Duration bound(Moments delay, double q) { return gamma_bound({delay, least_share * delay.mean}, q); }
+
+double q_of(const Message& message) { return q_classes.at(message.q_class); }
+
+Moments delay_by(const Outlook& outlook, const Way& way) {
+    const Instant now = outlook.now;
+    const Moments first = until_success({try_ms + to_ms(way.wait) / 2, 1}, std::max(way.next->link.chance(now), 0.02));
+    return Moments{first.mean + to_ms(way.wait) / 2, first.variance} + wait_for_departure(way.next->prospect.departures, outlook.place.cycle) + delay_of(*way.next);
+}
+
+}  // namespace
+
+bool should_spill(const Outlook& outlook) {
+    const BackbonePlace& place = outlook.place;
+    if (place.failing) return true;
+    if (outlook.now < outlook.may_spill_at) return false;
+        const Duration wait = place.departure - outlook.now;
+    const bool worth_trying = wait > from_ms(KNOB(SPILLW, 15.4));
+    std::size_t bits = 0;
+    for (const Queued& item : outlook.queue) {
+        const Message& message = item.message;
+        if (message.goes_down() || message.is_spare()) continue;
+        const std::size_t size = encoded_bits(message, &message);
+        bits += size;
+        if (size + 20 > place.largest_bits) return true;
+        if (!message.has_deadline() || !worth_trying || KNOB(NOBOUND, 0)) continue;
+        const Duration left = message.expires - outlook.now;
+        const Duration after_waiting = left - wait - from_ms(try_ms);
+        if (after_waiting < from_ms(place.beyond.mean + 4 * std::sqrt(place.beyond.variance)) &&
+            after_waiting < bound(place.beyond, KNOB(SPILLQ, 0.846)) && to_ms(left) > KNOB(SPILLM, 0.8) * place.beyond.mean + try_ms)
+            return true;
+    }
+    return worth_trying && static_cast<double>(bits) > KNOB(SPILLB, 1.45) * static_cast<double>(place.capacity_bits);
+}
+
+Duration time_needed(const Outlook& outlook) { return bound(outlook.place.delay, KNOB(HOLDQ, 0.995)) + from_ms(KNOB(HOLDM, 15.4)); }
+
+const Way* choose(const Outlook& outlook, const Queued& item) {
+    const Message& message = item.message;
+    const double left_ms = to_ms(message.expires - outlook.now);
+    const bool timed = message.has_deadline() || message.is_spare();
+    const Way* best = nullptr;
+    double least = std::numeric_limits<double>::max();
+    bool hopeful = false;
+    for (const Way& way : outlook.ways) {
+        const Neighbour& next = *way.next;
+        hopeful |= !timed || left_ms > (message.is_spare() ? 1 : hopeless_share) * delay_of(next).mean + 2;
+        const double price = price_of(way.advert);
+        const bool is_parent = &next == outlook.place.parent;
+        const double busy = next.prospect.utilisation * next.prospect.utilisation;
+        double cost = KNOB(WPRICE, 0.804) * price + KNOB(WP, 6.64) / std::max(next.link.chance(outlook.now), 0.02) + KNOB(WW, 0.269) * to_ms(way.wait) +
+                      KNOB(WBUSY, 10.1) * busy * busy + (is_parent ? 0 : KNOB(PRIM, 5.61)) +
+                      (!is_parent && (way.detour || price >= outlook.place.price) ? KNOB(ODD, 8.1) : 0) + (next.address == item.from ? 20 : 0);
+        if (cost >= least) continue;
+        if (timed && !KNOB(NOBOUND, 0)) {
+            const double late_ms = to_ms(bound(delay_by(outlook, way), q_of(message))) - left_ms;
+            if (late_ms > 0) cost += KNOB(UNFIT, 9.59) + KNOB(WLATE, 0.5) * late_ms;
+        }
+        if (cost < least) std::tie(best, least) = std::pair(&way, cost);
+    }
+    return hopeful ? best : nullptr;
+}
+
+RouterState summarise(const Outlook& outlook) {
+    const BackbonePlace& place = outlook.place;
+    const std::size_t backlog = outlook.queue.size() - std::min(outlook.queue.size(), most_messages);
+    const bool placed = place.parent != nullptr;
+    const double mean = placed ? place.delay.mean : delay_by(outlook, outlook.ways.front()).mean;
+    return {MeanCode::encode(mean + queue_ms_per_message * static_cast<double>(backlog)),
+            PriceCode::encode(placed ? place.price : price_of(outlook.ways.front().advert) + 12)};
+}
+
+PathReport forecast(const Outlook& outlook, const FlowSpec& flow) {
+    const Moments delay = outlook.place.parent != nullptr ? outlook.place.wait + outlook.place.delay : delay_by(outlook, outlook.ways.front());
+    return {.bound = bound(delay, flow.q), .chebyshev_bound = chebyshev_bound(delay, flow.q)};
+}
+
+}  // namespace punctual::mesh::upward

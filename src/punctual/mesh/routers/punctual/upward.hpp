@@ -1,0 +1,18 @@
+#pragma once
+
+#include "punctual/mesh/routers/router.hpp"
+
+// How the default router sends readings, receipts and proofs. One bound on the delay from each neighbour to the
+// controller decides where a message may go, how long it may wait, and whether a flow fits.
+namespace punctual::mesh::upward {
+
+/// For a node with appointments: whether its messages should contend now, and not wait for the next.
+bool should_spill(const Outlook& outlook);
+/// What a message needs from when this node lets it go.
+Duration time_needed(const Outlook& outlook);
+/// The cheapest way whose bound fits, or else the likeliest. None if the message has no chance.
+const Way* choose(const Outlook& outlook, const Queued& item);
+RouterState summarise(const Outlook& outlook);
+PathReport forecast(const Outlook& outlook, const FlowSpec& flow);
+
+}  // namespace punctual::mesh::upward
