@@ -1,5 +1,6 @@
 #include "punctual/mesh/access/appointments.hpp"
 
+#include <cstdio>  // DBG
 #include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
@@ -18,7 +19,7 @@ constexpr double retune_gain_db = 2;
 constexpr double failure_gain = 0.02;
 
 int length_for(std::size_t bits) {
-    return std::clamp(ticks_for(bytes_for(bits + overhead_bits), bare_ack_bytes), (int)KNOB(MINLEN, 7), longest_appointment);
+    return std::clamp(ticks_for(bytes_for(bits + overhead_bits), bare_ack_bytes), (int)KNOB(MINLEN, 8), longest_appointment);
 }
 
 ChannelSet crowded_channels(const Neighbour& parent) {
@@ -32,11 +33,15 @@ std::size_t Appointments::bits_in(int length) {
     return std::max(byte_bits * body_bytes_in(length, bare_ack_bytes), overhead_bits) - overhead_bits;
 }
 
-Appointments::Appointments(const Neighbour& parent, ChannelSet band, Random& random)
+Appointments::Appointments(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Random& random)
     : home_(parent.channel),
       band_(band),
-      record_((parent.link.margin_db() + parent.inward_margin_db) / 2, crowded_channels(parent), random) {
-    record_.on_success(parent.link.tried_at(), home_, parent.link.margin_db());
+      record_(band_margin_db_of(parent), crowded_channels(parent), random) {
+    // These two have been measured over many fades.
+    for (const Duration ago : {20s, 10s}) {
+        record_.on_success(now - ago, home_, parent.link.margin_db());
+        if (parent.advert.rank > 0) record_.on_success(now - ago, home, parent.inward_margin_db);
+    }
 }
 
 Appointments::Held* Appointments::find(std::uint8_t start) {
@@ -63,9 +68,9 @@ void Appointments::fill(Instant /*now*/, const Turn& turn, bool backlog, Upkeep&
     held.last = turn.position;
     upkeep.retune = held.retune;
     if (held.wanted_length < held.stretch.length) upkeep.length = held.wanted_length;
-    const int gap = backlog ? KNOB(BGAP, 13.2) : KNOB(SGAP, 5.0);
+    const int gap = backlog ? KNOB(BGAP, 15.7) : KNOB(SGAP, 7.69);
     if (upkeep.ask == Upkeep::Ask::nothing && turn.position - held.told >= gap * ticks_per_cycle) {
-        const bool wants_time = turn.position - held.answered >= (is_odd_cycle(turn.position) != held.answered_odd ? 1 : 2) * KNOB(AGAP, 8.0) * ticks_per_cycle;
+        const bool wants_time = turn.position - held.answered >= (is_odd_cycle(turn.position) != held.answered_odd ? 1 : 2) * KNOB(AGAP, 8.47) * ticks_per_cycle;
         upkeep.ask = wants_time ? Upkeep::Ask::answer : Upkeep::Ask::prospect;
     }
     if (upkeep.ask != Upkeep::Ask::nothing) held.told = turn.position;
@@ -74,6 +79,7 @@ void Appointments::fill(Instant /*now*/, const Turn& turn, bool backlog, Upkeep&
 void Appointments::on_try(Instant now, const Turn& turn, const Upkeep& sent, std::optional<double> margin_db) {
     Held* held = find(turn.start);
     if (held == nullptr) return;
+    if (KNOB(TRACE, 0) && failure_rate_ > 0.25) fprintf(stderr, "TR %p %ld s%d odd %d ch %d %s %.0f retune %d>%d worth %.1f taken %04lx\n", (void*)this, turn.position / 64 % 10000, turn.start, is_odd_cycle(turn.position), turn.channel, margin_db ? "ok  " : "FAIL", margin_db.value_or(0), sent.retune ? sent.retune->odd : -1, sent.retune ? sent.retune->channel : 0, record_.worth(now, turn.channel), held->taken[is_odd_cycle(turn.position)].to_ulong());  // DBG
     failure_rate_ += failure_gain * ((margin_db ? 0 : 1) - failure_rate_);
     const bool asked = sent.ask != Upkeep::Ask::nothing;
     held->long_ack = asked || (held->long_ack && !margin_db);
@@ -89,7 +95,7 @@ void Appointments::on_try(Instant now, const Turn& turn, const Upkeep& sent, std
         ++held->failures;
         if (held->retune && held->retune->odd == is_odd_cycle(turn.position)) held->retuned_last = !held->retuned_last;
     }
-    if (held->stretch.length == 0 || held->failures >= (held->wanted_length == 0 ? 1 : KNOB(GIVEUP, 11))) {
+    if (held->stretch.length == 0 || held->failures >= (held->wanted_length == 0 ? 1 : KNOB(GIVEUP, 12))) {
         held_.erase(held_.begin() + (held - held_.data()));
         return;
     }
@@ -99,15 +105,22 @@ void Appointments::on_try(Instant now, const Turn& turn, const Upkeep& sent, std
 }
 
 void Appointments::plan_retune(Instant now, Held& held) {
-    const std::array worths{record_.worth(now, held.channels[0]), record_.worth(now, held.channels[1])};
-    const bool odd = worths[1] < worths[0];
-    const bool alike = held.channels[0] == held.channels[1];
-    const double worst = worths.at(odd ? 1 : 0) - (alike ? KNOB(ALIKE, 3.1) : 0);
-    if (worst > KNOB(CONTENT, 6.25)) return;
-    ChannelSet allowed = band_ & ~held.taken.at(odd ? 1 : 0);
-    for (const Channel channel : held.channels) allowed.reset(channel - first_channel);
-    const std::optional<Channel> best = record_.best(now, allowed);
-    if (best && record_.worth(now, *best) > worst + KNOB(RGAIN, 2.72)) held.retune = {odd, *best};
+    // Two channels are safer than one, since one that fails leaves a way to say so.
+    const double alike_db = KNOB(ALIKE, 2);
+    double gain = KNOB(RGAIN, 2.31);
+    for (const std::size_t odd : {0, 1}) {
+        const Channel own = held.channels.at(odd);
+        const Channel other = held.channels.at(1 - odd);
+        const double present = record_.worth(now, own) - (own == other ? alike_db : 0);
+        if (present > KNOB(CONTENT, 6)) continue;
+        const ChannelSet allowed = band_ & ~held.taken.at(odd);
+        const auto consider = [&](Channel channel, double worth) {
+            if (worth - present > gain) std::tie(held.retune, gain) = std::pair(Retune{odd == 1, channel}, worth - present);
+        };
+        if (const auto best = record_.best(now, ChannelSet(allowed).reset(own - first_channel).reset(other - first_channel)))
+            consider(*best, record_.worth(now, *best));
+        if (allowed[other - first_channel]) consider(other, record_.worth(now, other) - alike_db);
+    }
 }
 
 void Appointments::on_answer(Instant /*now*/, const Answer& answer, const std::optional<Request>& request, std::int64_t position) {
@@ -148,7 +161,7 @@ std::optional<Request> Appointments::wish(Instant now, std::size_t bits, bool wh
 }
 
 std::optional<Request> Appointments::wish_to_move(Instant now) const {
-    const auto held = std::ranges::find_if(held_, [](const Held& some) { return some.wait >= KNOB(LONGWAIT, 16.0) && some.wanted_length > 0; });
+    const auto held = std::ranges::find_if(held_, [](const Held& some) { return some.wait >= KNOB(LONGWAIT, 15.2) && some.wanted_length > 0; });
     if (held == held_.end()) return std::nullopt;
     return Request{.length = held->stretch.length, .channel = record_.best(now, band_).value_or(home_), .replaces = held->stretch.start};
 }

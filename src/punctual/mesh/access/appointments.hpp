@@ -18,7 +18,8 @@ public:
         std::size_t body_bytes = 0;
     };
 
-    Appointments(const Neighbour& parent, ChannelSet band, Random& random);
+    /// `home` is this node's own channel.
+    Appointments(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Random& random);
 
     /// The first from this position on. With `only_owed`, of those that must be kept even with no message to send.
     [[nodiscard]] std::optional<Turn> next(std::int64_t position, bool only_owed = false) const;
@@ -48,6 +49,7 @@ public:
     [[nodiscard]] int failures() const;
     /// The share of tries that fail.
     [[nodiscard]] double failure_rate() const { return failure_rate_; }
+    [[nodiscard]] double band_margin_db() const { return record_.mean_db(); }
     [[nodiscard]] double margin_db(Instant now, Channel channel) const { return record_.margin_db(now, channel); }
 
     /// The bits of messages that an appointment of this length holds.

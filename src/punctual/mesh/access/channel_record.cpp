@@ -8,13 +8,14 @@ namespace punctual::mesh {
 namespace {
 
 constexpr Duration fading_time = 2s;
-/// A fade from here to the sensitivity takes many cycles.
-constexpr double plenty_db = 10;
-/// The link's mean counts as this many fades' worth of a channel's own samples.
-constexpr float first_weight = 0.7F;
+/// Multipath and fading are each taken to spread by this much. So one sample is half the channel's own doing.
+constexpr double spread_db = 3;
 constexpr float longest_memory = 12;
-constexpr double failure_db = 2.5;
-constexpr float crowded_db = 3;
+/// What the first guess at the link's mean counts for, in channels.
+constexpr double guess_weight = 0.7;
+/// Under this margin a frame is lost, and this often one is lost for another reason on a channel that is new.
+constexpr double needed_db = 1;
+constexpr double rival_chance = 0.15;
 
 double kept_after(Duration elapsed, Duration memory) {
     const double x = static_cast<double>(elapsed.count()) / static_cast<double>(memory.count());
@@ -23,43 +24,72 @@ double kept_after(Duration elapsed, Duration memory) {
 
 }  // namespace
 
-ChannelRecord::ChannelRecord(double margin_db, ChannelSet crowded, Random& random) {
+double band_margin_db_of(const Neighbour& neighbour) {
+    if (neighbour.band_margin_db) return *neighbour.band_margin_db;
+    // A neighbour is known because it was heard, so its two samples flatter it, and the higher one most.
+    const auto [low, high] = std::minmax<double>({neighbour.link.margin_db(), neighbour.inward_margin_db});
+    return low + KNOB(BLEND, 0.35) * (high - low) - KNOB(FLATTER, 1.5);
+}
+
+ChannelRecord::ChannelRecord(double margin_db, ChannelSet crowded, Random& random)
+    : guess_db_(static_cast<float>(margin_db)), mean_db_(guess_db_) {
     for (std::size_t bit = 0; bit < channel_count; ++bit) {
         // The random part keeps neighbouring links from all trying the same channel first.
-        entries_.at(bit) = {.mean_db = static_cast<float>(margin_db),
-                            .last_db = static_cast<float>(margin_db),
-                            .weight = first_weight,
-                            .handicap_db = (crowded[bit] ? (float)KNOB(CROWD, 4.21) : 0) + static_cast<float>(random.uniform())};
+        entries_.at(bit).handicap_db = static_cast<float>((crowded[bit] ? KNOB(CROWD, 2.73) : 0) + KNOB(RANDDB, 1) * random.uniform());
     }
+}
+
+void ChannelRecord::add(Instant now, Entry& entry, double margin_db, double belief) {
+    const double expected = forecast(now, entry).margin_db;
+    // Samples within one fade say the same thing, so they share a sample's weight.
+    const auto weight = static_cast<float>(belief * (entry.weight == 0 ? 1 : 1 - kept_after(now - entry.heard_at, fading_time)));
+    entry.last_db = static_cast<float>(expected + belief * (margin_db - expected));
+    entry.heard_at = now;
+    entry.weight = std::min(entry.weight + weight, longest_memory);
+    if (weight == 0) return;
+    entry.mean_db += (static_cast<float>(margin_db) - entry.mean_db) * weight / entry.weight;
+    double sum = guess_weight * guess_db_;
+    double weights = guess_weight;
+    for (const Entry& each : entries_) {
+        sum += each.own_share() * each.mean_db;
+        weights += each.own_share();
+    }
+    mean_db_ = static_cast<float>(sum / weights);
 }
 
 void ChannelRecord::on_success(Instant now, Channel channel, double margin_db) {
     Entry& entry = entries_.at(channel - first_channel);
-    const auto weight = static_cast<float>(1 - kept_after(now - entry.heard_at, fading_time));
-    entry.weight = std::min(entry.weight + weight, longest_memory);
-    entry.last_db = static_cast<float>(margin_db);
-    entry.mean_db += (entry.last_db - entry.mean_db) * weight / entry.weight;
-    entry.heard_at = now;
-    entry.failures *= KNOB(FORGIVE, 0.884);
+    add(now, entry, margin_db, 1);
+    entry.failures *= KNOB(FORGIVE, 0.869);
 }
 
 void ChannelRecord::on_failure(Instant now, Channel channel) {
     Entry& entry = entries_.at(channel - first_channel);
-    // With no recent word of it, the channel is likelier to be weak than to have a rival.
-    if (now - entry.heard_at > fading_time / 2) on_success(now, channel, std::min(entry.mean_db - 3.0, 0.0));
-    entry.failures = static_cast<float>(entry.failures * kept_after(now - entry.failed_at, from_seconds(KNOB(FMEM, 9.39))) + 1);
+    const Forecast expected = forecast(now, entry);
+    const double weak = 1 / (1 + std::exp(1.7 * (expected.margin_db - needed_db) / expected.deviation_db));
+    const double belief = weak / (weak + (1 - weak) * rival_chance);
+    if (belief > 0.05) add(now, entry, std::min(expected.margin_db, needed_db) - 0.7 * expected.deviation_db, belief);
+    entry.failures = static_cast<float>(failures(now, entry) + 1 - KNOB(WEAKF, 0.5) * belief);
     entry.failed_at = now;
 }
 
-double ChannelRecord::margin_db(Instant now, Channel channel) const {
-    const Entry& entry = entries_.at(channel - first_channel);
-    return entry.mean_db + (entry.last_db - entry.mean_db) * kept_after(now - entry.heard_at, fading_time);
+double ChannelRecord::failures(Instant now, const Entry& entry) {
+    return entry.failures == 0 ? 0 : entry.failures * kept_after(now - entry.failed_at, from_seconds(KNOB(FMEM, 9.39)));
 }
+
+ChannelRecord::Forecast ChannelRecord::forecast(Instant now, const Entry& entry) const {
+    const double kept = entry.weight == 0 ? 0 : kept_after(now - entry.heard_at, fading_time);
+    const double usual = usual_db(entry);
+    return {usual + kept * (entry.last_db - usual), spread_db * std::sqrt(0.1 + (1 - kept * kept) * (2 - entry.own_share()))};
+}
+
+double ChannelRecord::margin_db(Instant now, Channel channel) const { return forecast(now, entries_.at(channel - first_channel)).margin_db; }
 
 double ChannelRecord::worth(Instant now, Channel channel) const {
     const Entry& entry = entries_.at(channel - first_channel);
-    return std::min(margin_db(now, channel), KNOB(PLENTY, 11.2)) - entry.handicap_db -
-           KNOB(FAILDB, 1.47) * entry.failures * kept_after(now - entry.failed_at, from_seconds(KNOB(FMEM, 9.39)));
+    const Forecast expected = forecast(now, entry);
+    return std::min(expected.margin_db - KNOB(CAUTION, 0.4) * expected.deviation_db, KNOB(PLENTY, 11)) - entry.handicap_db -
+           KNOB(FAILDB, 1.83) * failures(now, entry);
 }
 
 std::optional<Channel> ChannelRecord::best(Instant now, ChannelSet allowed) const {

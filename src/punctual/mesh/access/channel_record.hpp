@@ -1,9 +1,12 @@
 #pragma once
 
 #include "punctual/core/random.hpp"
-#include "punctual/mesh/frame/upkeep.hpp"
+#include "punctual/mesh/link/neighbours.hpp"
 
 namespace punctual::mesh {
+
+/// The mean margin of the link to a neighbour over all channels, as far as it is known.
+double band_margin_db_of(const Neighbour& neighbour);
 
 /// How one link has done on each channel. Multipath and fading differ between channels by about 4 dB, so the best two of
 /// sixteen are about 6 dB over the link's mean, and a hidden rival spoils one channel only.
@@ -21,6 +24,8 @@ public:
     [[nodiscard]] std::optional<Channel> best(Instant now, ChannelSet allowed) const;
     /// What to count on, in dB over the sensitivity.
     [[nodiscard]] double margin_db(Instant now, Channel channel) const;
+    /// The link's mean over the band.
+    [[nodiscard]] double mean_db() const { return mean_db_; }
 
 private:
     struct Entry {
@@ -31,8 +36,23 @@ private:
         float weight = 0;
         float failures = 0;
         float handicap_db = 0;
+
+        /// How far its own samples count, against the link's mean.
+        [[nodiscard]] double own_share() const { return weight / (weight + 1); }
+    };
+    struct Forecast {
+        double margin_db;
+        double deviation_db;
     };
 
+    /// `belief` is the chance that the sample is true.
+    void add(Instant now, Entry& entry, double margin_db, double belief);
+    [[nodiscard]] Forecast forecast(Instant now, const Entry& entry) const;
+    [[nodiscard]] double usual_db(const Entry& entry) const { return mean_db_ + entry.own_share() * (entry.mean_db - mean_db_); }
+    static double failures(Instant now, const Entry& entry);
+
+    float guess_db_;
+    float mean_db_;
     std::array<Entry, channel_count> entries_;
 };
 

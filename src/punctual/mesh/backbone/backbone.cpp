@@ -36,7 +36,7 @@ Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology,
       choice_(now, topology, demands_, random),
       loaded_(topology.listening().size()),
       utilisations_(loaded_.size()),
-      reserve_(KNOB(P0, 0.434)),
+      reserve_(KNOB(P0, 0.45)),
       bits_(400ms),
       commands_(3s),
       hop_{topology.is_root() ? 3.5 : 4, topology.is_root() ? 1.0 : 4},
@@ -44,7 +44,7 @@ Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology,
       planned_at_(now) {
     const std::size_t count = loaded_.size();
     for (std::size_t radio = 0; radio < count; ++radio) {
-        const Stretch gap{static_cast<std::uint8_t>(radio * ticks_per_cycle / count), static_cast<std::uint8_t>(!topology.is_root() ? 0 : radios.count() > count ? KNOB(GAP2, 12) : KNOB(GAP, gateway_gap))};
+        const Stretch gap{static_cast<std::uint8_t>(radio * ticks_per_cycle / count), static_cast<std::uint8_t>(!topology.is_root() ? 0 : radios.count() > count ? KNOB(GAP2, 11) : KNOB(GAP, gateway_gap))};
         children_.emplace_back(calendar_, radio, ticks_of(gap), random);
     }
 }
@@ -112,9 +112,9 @@ double Backbone::utilisation(Instant now, std::size_t radio) const {
         if (child.radio != radio || bookings.has(child.address)) continue;
         ticks += child.demand.planned < least_appointed_load() ? ticks_contended(child.demand.planned) : ticks_taken(child.demand.planned);
     }
-    if (topology_.is_root()) return KNOB(ROOTU, 0.848) * ticks / (ticks_per_cycle - std::popcount(bookings.reserved()));
+    if (topology_.is_root()) return KNOB(ROOTU, 0.856) * ticks / (ticks_per_cycle - std::popcount(bookings.reserved()));
     const double commands = 1000 * commands_.at(now);
-    return ticks / ticks_per_cycle + (topology_.downlinks().has_own() ? KNOB(VTOLL, 0.443) : 0) + std::min(KNOB(CMAX, 0.5), commands > 0.5 ? KNOB(CBASE, 0.19) + KNOB(CTOLL, 0.0104) * commands : 0);
+    return ticks / ticks_per_cycle + (topology_.downlinks().has_own() ? KNOB(VTOLL, 0.436) : 0) + std::min(KNOB(CMAX, 0.5), commands > 0.5 ? KNOB(CBASE, 0.19) + KNOB(CTOLL, 0.012) * commands : 0);
 }
 
 void Backbone::plan(Instant now) {
@@ -136,7 +136,7 @@ void Backbone::plan(Instant now) {
         if (dumps_++ > 0)
             fprintf(stderr, "BB %d %d par %d ch %d hops %d plan %.2f meas %.2f cap %.2f tx %d rx %d U %.2f price %.1f res %.2f hop %.1f mean %.1f sd %.1f fail %.3f ref %d kids %zu margin %.1f cyc %d moves %d valve %d cmds %.1f wait %.1f blame %.1f n %zu late %d\n", dumps_ - 1, self_, p ? number(p->address) : -1, p ? p->channel : 0, advert_.hops, d.planned,
                     bits_.at(now) * 32.768 / reading_bits, link_ ? link_->appointments().capacity_bits() / reading_bits : 0, std::popcount(calendar_.page(0).sends), std::popcount(calendar_.page(0).receives), utilisations_[0], prices_.light, reserve_, hop_.mean, place(now).delay.mean, std::sqrt(place(now).delay.variance),
-                    link_ ? link_->appointments().failure_rate() : 0, link_ ? link_->refusals() : 0, demands_.children().size(), p ? p->link.margin_db() : 0, calendar_.clock().name(), std::exchange(moves_, 0), topology_.downlinks().has_own(), 1000 * commands_.at(now), link_ && !link_->appointments().empty() ? link_->appointments().wait() : 0, p ? p->blame / (1 + to_seconds(now - p->blamed_at) / 20) : 0, link_ ? link_->appointments().size() : 0, std::exchange(lates, 0));
+                    link_ ? link_->appointments().failure_rate() : 0, link_ ? link_->refusals() : 0, demands_.children().size(), p ? band_margin_db_of(*p) : 0, calendar_.clock().name(), std::exchange(moves_, 0), topology_.downlinks().has_own(), 1000 * commands_.at(now), link_ && !link_->appointments().empty() ? link_->appointments().wait() : 0, p ? p->blame / (1 + to_seconds(now - p->blamed_at) / 20) : 0, link_ ? link_->appointments().size() : 0, std::exchange(lates, 0));
     }
     planned_at_ = now;
 }
@@ -153,11 +153,11 @@ void Backbone::plan_gateway(Instant now) {
     const double potential = present + all.headroom;
     calm_headroom_share_ = std::max(all.headroom / potential, calm_headroom_share_ * (1 - seconds / 300));
     const double calm_headroom = calm_headroom_share_ * potential;
-    const double alarm_to_come = KNOB(P0, 0.434) * calm_headroom - (calm_headroom - all.headroom);
+    const double alarm_to_come = KNOB(P0, 0.45) * calm_headroom - (calm_headroom - all.headroom);
     const double capacity = static_cast<double>(children_.size() * Appointments::bits_in(longest_appointment)) / reading_bits *
                             (ticks_per_cycle - std::popcount(children_.front().bookings().reserved())) / longest_appointment;
     const double wanted = std::min(alarm_to_come, KNOB(FILL, most_planned_fill) * capacity - present) / all.headroom;
-    reserve_ += std::min(1.0, seconds / KNOB(RTAU, 2)) * (std::clamp(wanted, KNOB(PMIN, 0.048), KNOB(P0, 0.434)) - reserve_);
+    reserve_ += std::min(1.0, seconds / KNOB(RTAU, 2)) * (std::clamp(wanted, KNOB(PMIN, 0.0557), KNOB(P0, 0.45)) - reserve_);
 }
 
 void Backbone::plan_device(Instant now) {
@@ -184,13 +184,14 @@ void Backbone::plan_device(Instant now) {
     if (parent == nullptr) return;
     parent->parent_until = now + 3s;
     Appointments& appointments = link_->appointments();
-    if (link_->refusals() >= (appointments.empty() ? 2 : 4)) ParentChoice::blame(now, *parent, appointments.empty() ? KNOB(BREF, 7.98) : KNOB(BSHORT, 3.17));
-    ParentChoice::blame(now, *parent, KNOB(BFAIL, 18.2) * std::max(0.0, appointments.failure_rate() - 0.03));
+    if (!appointments.empty()) parent->band_margin_db = static_cast<float>(appointments.band_margin_db());
+    if (link_->refusals() >= (appointments.empty() ? 2 : 4)) ParentChoice::blame(now, *parent, appointments.empty() ? KNOB(BREF, 9.11) : KNOB(BSHORT, 3.19));
+    ParentChoice::blame(now, *parent, KNOB(BFAIL, 15.7) * std::max(0.0, appointments.failure_rate() - 0.03));
     prices_ = choice_.price(now, asked());
 
-    const double load = std::max<double>(demand.planned, measured - KNOB(MSD, 0.365) * std::sqrt(measured));
-    const bool appointed = load >= least_appointed_load() * (appointments.empty() ? 1 : KNOB(KEEP, 0.599));
-    const bool scarce = parent->prospect.utilisation >= KNOB(SCARCE, 0.666);
+    const double load = std::max<double>(demand.planned, measured - KNOB(MSD, 0.367) * std::sqrt(measured));
+    const bool appointed = load >= least_appointed_load() * (appointments.empty() ? 1 : KNOB(KEEP, 0.614));
+    const bool scarce = parent->prospect.utilisation >= KNOB(SCARCE, 0.668);
     link_->plan(now, demand, appointed ? std::max(bits_to_book(load, scarce), largest_bits_ + 30) : 0, scarce, !children_.front().bookings().empty());
     if (leaving_ && (now >= leave_at_ || !appointments.empty() || !appointed)) leaving_->leave();
     if (leaving_ && leaving_->appointments().empty() && under_way_ != &*leaving_) leaving_.reset();
@@ -210,7 +211,7 @@ void Backbone::move_to(Instant now, Neighbour* parent) {
         errands_.push_back({old->address, old->channel, {.demand = Demand{}}, 4});
     }
     link_.reset();
-    if (parent != nullptr) link_.emplace(now, *parent, band_, calendar_, random_);
+    if (parent != nullptr) link_.emplace(now, *parent, topology_.listening().front(), band_, calendar_, random_);
     write_sends(now);
 }
 
@@ -281,7 +282,7 @@ BackbonePlace Backbone::place(Instant now) {
         const Appointments& appointments = next.link->appointments();
         place.capacity_bits = std::max(appointments.capacity_bits(), link_->appointments().capacity_bits());
         place.largest_bits = appointments.largest_bits();
-        place.failing = appointments.failures() >= KNOB(FAILING, 3);
+        place.failing = appointments.failures() >= KNOB(FAILING, 2);
     }
     return place;
 }

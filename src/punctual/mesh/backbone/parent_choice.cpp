@@ -56,9 +56,9 @@ ParentChoice::Prices ParentChoice::price(Instant now, const Case& asked) {
     const double heavy = parent.prospected_at == Instant::min() ? light : parent.prospect.heavy_price;
     const Prices prices{light + added(light_load), heavy + added(heavy_load)};
 
-    const double risen = lowest_price_ * (1 + KNOB(RISE, 0.0685) * to_seconds(now - std::exchange(priced_at_, now)));
+    const double risen = lowest_price_ * (1 + KNOB(RISE, 0.071) * to_seconds(now - std::exchange(priced_at_, now)));
     lowest_price_ = lowest_price_ == 0 ? prices.light : std::min(prices.light, risen);
-    if (prices.light > KNOB(UPSET, 1.62) * reviewed_price_ && gap_ > shortest_gap) {
+    if (prices.light > KNOB(UPSET, 1.54) * reviewed_price_ && gap_ > shortest_gap) {
         gap_ = shortest_gap;
         hurry(now + random_.between(0ms, gap_));
     }
@@ -72,10 +72,10 @@ double ParentChoice::cost_through(Instant now, const Neighbour& neighbour, const
     const double load = std::max(asked.load, 0.02);
     double price = price_of(neighbour.advert);
     if (!present) {
-        const double weight = std::min(1.0, load / KNOB(HEAVYAT, 1.42));
+        const double weight = std::min(1.0, load / KNOB(HEAVYAT, 1.4));
         if (known) price += weight * (neighbour.prospect.heavy_price - price);
         const double age = known ? to_ms(now - neighbour.prospected_at) : 1e9;
-        price *= 1 - KNOB(HOPE, 0.1) * age / (age + to_ms(hope_time));
+        price *= 1 - KNOB(HOPE, 0.0973) * age / (age + to_ms(hope_time));
         // Its children would all have to book again.
         if (asked.has_bookings && known && neighbour.prospect.cycle != asked.cycle) price += KNOB(CROSS, 17.5);
     }
@@ -92,14 +92,14 @@ ParentChoice::Verdict ParentChoice::review(Instant now, const Case& asked) {
     }
     if (asked.parent != nullptr && now > born_ + from_seconds(KNOB(FREEZE, 1e6)) && blame_of(now, *asked.parent) < 20) rival = nullptr;  // DBG
     const bool gains = rival != nullptr && (asked.parent == nullptr ||
-                        least * KNOB(HYST, 1.26) + KNOB(HYSTA, 2.99) + KNOB(MOVE, 0.371) / std::max(asked.load, 0.02) < cost_through(now, *asked.parent, asked));
+                        least * KNOB(HYST, 1.24) + KNOB(HYSTA, 3.35) + KNOB(MOVE, 0.341) / std::max(asked.load, 0.02) < cost_through(now, *asked.parent, asked));
     const bool fresh = gains && (rival->prospected_at > now - fresh_time || asked.parent == nullptr);
     if (gains && !fresh && questions_ < most_questions) {
         ++questions_;
         due_ = now + random_.between(question_gap, 2 * question_gap);
         return {.ask = rival};
     }
-    if (gains && !fresh) blame(now, *rival, KNOB(MUTE, 4.92));
+    if (gains && !fresh) blame(now, *rival, KNOB(MUTE, 5.91));
     questions_ = 0;
     gap_ = fresh || asked.parent == nullptr ? shortest_gap : std::min(scaled(gap_, KNOB(GROW, 1.41)), longest_gap);
     due_ = now + random_.between(gap_ / 2, gap_ * 3 / 2);

@@ -23,12 +23,12 @@ constexpr Duration longest_move_gap = 16s;
 
 }  // namespace
 
-ParentLink::ParentLink(Instant now, const Neighbour& parent, ChannelSet band, Calendar& calendar, Random& random)
+ParentLink::ParentLink(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Calendar& calendar, Random& random)
     : address_(parent.address),
       channel_(parent.channel),
       calendar_(calendar),
       random_(random),
-      appointments_(parent, band, random),
+      appointments_(now, parent, home, band, random),
       tell_at_(now),
       may_ask_at_(now),
       may_move_at_(now),
@@ -45,7 +45,7 @@ void ParentLink::plan(Instant now, Demand demand, std::size_t bits, bool scarce,
                                               : never;
     const std::size_t kept = scarce ? bits : bits + bits / 5;
     ample_since_ = appointments_.capacity_bits() > kept ? std::min(ample_since_, now) : never;
-    if (ample_since_ <= now - from_seconds(scarce ? KNOB(SAMPLE, 0.5) : KNOB(AMPLE, 5.86))) appointments_.trim(kept);
+    if (ample_since_ <= now - from_seconds(scarce ? KNOB(SAMPLE, 0.5) : KNOB(AMPLE, 5.99))) appointments_.trim(kept);
     if (bits <= appointments_.capacity_bits()) refusals_ = 0;
 
     wish_.reset();
@@ -64,7 +64,7 @@ void ParentLink::leave() {
     appointments_.trim(0);
 }
 
-bool ParentLink::is_dead(Instant now) const { return failures_ >= KNOB(FAILS, 8) && now - failing_since_ > from_ms(KNOB(DEADMS, 351.0)); }
+bool ParentLink::is_dead(Instant now) const { return failures_ >= KNOB(FAILS, 8) && now - failing_since_ > from_ms(KNOB(DEADMS, 340.0)); }
 
 Instant ParentLink::time_due() const {
     const CycleClock& clock = calendar_.clock();

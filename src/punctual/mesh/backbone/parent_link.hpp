@@ -11,7 +11,7 @@ namespace punctual::mesh {
 /// exchange, and repeats what gets no answer. So either end may forget everything at any time.
 class ParentLink {
 public:
-    ParentLink(Instant now, const Neighbour& parent, ChannelSet band, Calendar& calendar, Random& random);
+    ParentLink(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Calendar& calendar, Random& random);
 
     [[nodiscard]] bool is(const Neighbour& neighbour) const { return neighbour.address == address_ && neighbour.channel == channel_; }
     [[nodiscard]] Neighbour* find(Neighbours& neighbours) const { return neighbours.find(address_, channel_); }

@@ -80,7 +80,7 @@ std::optional<Radios::Chance> Radios::chance_for(Instant now, Channel channel, c
         const Calendar::Opening opening = calendar_.opening(now, radio, to, body_bytes);
         if (opening.at < best.opening.at) best = {static_cast<std::uint8_t>(radio), opening};
     }
-    if (best.opening.at > now) best.opening.at += scaled(std::min(best.opening.spare, from_ms(hurried ? 0.2 : KNOB(JIT, 4.08))), jitter_);
+    if (best.opening.at > now) best.opening.at += scaled(std::min(best.opening.spare, from_ms(hurried ? 0.2 : KNOB(JIT, 3.21))), jitter_);
     return best;
 }
 
@@ -113,7 +113,7 @@ void Radios::transmit(Instant now, std::uint8_t radio, Channel channel, const Ne
     if (appointed) {
         transmission.csma.reset();
         transmission.at = appointed->at;
-        transmission.power_dbm = contention.full_power_dbm() - static_cast<float>(std::max(0.0, appointed->margin_db - KNOB(AMARGIN, 18.0)));
+        transmission.power_dbm = contention.full_power_dbm() - static_cast<float>(std::max(0.0, appointed->margin_db - KNOB(AMARGIN, 13.8)));
     } else if (calendar_.clock().name() != 0) {
         Calendar::Opening opening = calendar_.opening(now, radio, to, bytes_for(encoded_bits(packet)));
         // The radio takes one frame at a time, so this one must not wait across an appointment.
