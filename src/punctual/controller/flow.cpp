@@ -182,8 +182,10 @@ bool Flow::on_trial() const { return open_ && !admission_.admitted() && trial_.r
 
 bool Flow::is_spare(Lookout& lookout, Cause trouble) const {
     if (trouble == Cause::none) return trial_.resting(lookout);
-    // It may have been shed because it was spare, and nothing else is known of it meanwhile.
-    if (trouble == Cause::shed) return spare_;
+    // A shed valve's commands are held back by being spare. A sensor may have been shed because it was spare, and must
+    // get its turn when its rest is over.
+    if (trouble == Cause::shed)
+        return spec_.direction == Direction::down || (spare_ && (trial_.resting(lookout) || budget_left() < reserve(budget_)));
     // A flow that is out for a fault elsewhere is on trial the moment that the fault ends, so it keeps its air.
     return is_forecast(trouble) || trouble == Cause::weak_link || trouble == Cause::over_rate ||
            trouble == Cause::budget_spent;

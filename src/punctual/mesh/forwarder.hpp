@@ -49,6 +49,11 @@ public:
     Ways ways_up(Instant now) { return ways_for(now, Direction::up, {}); }
     /// What to tell others of these ways.
     Advert summarise(Instant now, Direction direction, const Ways& ways);
+    /// What a gateway tells others.
+    RouterState summarise_end(Instant now) {
+        router_->on_late(queue_.take_late_readings());
+        return router_->summarise_end(now);
+    }
     /// The router's view of a flow that starts here, or nothing if there is no way for it.
     std::optional<PathReport> assess(Instant now, const FlowSpec& flow, std::optional<Offered> offered = {});
 

@@ -185,7 +185,8 @@ void Station::advertise(Instant now, bool new_second) {
         advert = forwarder_.summarise(now, Direction::up, forwarder_.ways_up(now));
         advert.rank = topology_.rank();
     }
-    if (backbone_ && topology_.is_root()) advert.state[0] = MeanCode::encode(backbone_->place(now).delay.mean);
+    if (topology_.is_root()) advert.state = forwarder_.summarise_end(now);
+    if (backbone_ && topology_.is_root()) advert.state[0] |= MeanCode::encode(backbone_->place(now).delay.mean);
     advert.pulse = topology_.pulse(now, guard_.lifetime());
     const bool changed = acknowledgements_.update(now, advert, forwarder_.queued(), random_) || new_second;
     if (backbone_) backbone_->set_advert(advert, acknowledgements_.bare(), acknowledgements_.urgent(now), acknowledgements_.with_pulse());

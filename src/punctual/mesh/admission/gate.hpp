@@ -1,42 +1,45 @@
 #pragma once
 
-#include "punctual/mesh/admission/home.hpp"
+#include "punctual/mesh/admission/level.hpp"
 #include "punctual/mesh/admission/listening_reserve.hpp"
 #include "punctual/mesh/admission/shedding.hpp"
-#include "punctual/mesh/admission/strain.hpp"
 #include "punctual/mesh/routers/router.hpp"
 
 namespace punctual::mesh {
 
-/// Decides which of a node's own flows may have the air, from how its path copes, and tells its children the same.
+/// Decides which of the flows that start at a node may have the air. A path's level is the highest of its nodes', and
+/// each node tells its children that of its own.
 class Gate {
 public:
     void on_message(Instant now, const Message& message);
-    void on_late(std::size_t readings) { strain_.on_late(readings); }
+    void on_late(std::size_t messages) { late_ += messages; }
     void on_wasted(Instant now, Duration time) { wasted_ms_.add(now, to_ms(time)); }
     ListeningReserve& reserve() { return reserve_; }
 
-    /// Takes in the state of the path, and adds its own word to the node's.
-    void advertise(const Outlook& outlook, RouterState& state);
-    bool is_shed(Instant now, const FlowSpec& flow, Offered offered, Duration bound);
+    /// Takes in the parent's word, of which a gateway has none, and adds the path's to `state`.
+    void advertise(Instant now, const Neighbour* parent, RouterState& state);
+    bool is_shed(Instant now, const FlowSpec& flow, Offered offered);
 
-    /// Whether there is air for spare messages.
-    [[nodiscard]] bool has_room() const { return congestion_.has_room(); }
+    /// Whether some flows of this priority, or of a higher one, are shed on the path.
+    [[nodiscard]] bool sheds(std::uint8_t priority) const;
+    /// Whether this node itself has room for a spare message of the flow.
+    [[nodiscard]] bool has_room(FlowId flow) const;
     /// Whether air matters more than time.
-    [[nodiscard]] bool is_crowded() const;
-    [[nodiscard]] bool in_alarm(Instant now) const { return congestion_.in_alarm(now); }
+    [[nodiscard]] bool is_crowded() const { return crowded_; }
     /// Whether other traffic is what makes the path slow.
-    [[nodiscard]] bool is_busy() const;
+    [[nodiscard]] bool is_busy() const { return path_level() > 0; }
 
 private:
-    Home home_;
-    Congestion congestion_;
+    [[nodiscard]] double path_level() const { return std::max(level_.value(), ahead_); }
+
+    Level level_;
     Shedding shedding_;
-    Strain strain_;
     ListeningReserve reserve_;
-    FadingRate wasted_ms_{250ms};
-    double usual_waste_ = 0;  ///< Over seconds.
-    Instant own_alarm_until_ = Instant::min();
+    double ahead_ = 0;
+    std::size_t late_ = 0;
+    FadingRate wasted_ms_{1s};
+    Instant alarm_until_ = Instant::min();
+    bool crowded_ = false;
 };
 
 }  // namespace punctual::mesh

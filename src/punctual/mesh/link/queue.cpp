@@ -27,6 +27,7 @@ void Queue::push(Instant now, const Message& message, Instant turn, Address from
         const bool ordinary = held.kind == Kind::reading;
         return std::tuple(item.radio == Queued::waiting, held.is_spare(), ordinary, held.priority, item.turn);
     });
+    if (least->message.has_deadline()) ++late_readings_;
     drops_.on_drop(least->message.flow, DropReason::queue_full);
     items_.erase(least);
 }
@@ -47,7 +48,7 @@ void Queue::give_up(std::size_t place, DropReason reason) {
     items_.erase(items_.begin() + static_cast<std::ptrdiff_t>(place));
     Message& message = item.message;
     if (on_loss_ && item.tries > 0 && !message.is_spare()) on_loss_(message);
-    if (message.has_deadline() && !message.goes_down()) ++late_readings_;
+    if (message.has_deadline()) ++late_readings_;
     if (message.kind != Kind::proof && message.kind != Kind::late_reading) drops_.on_drop(message.flow, reason);
     if (message.kind == Kind::vital_reading) {
         message.kind = Kind::late_reading;

@@ -47,7 +47,7 @@ public:
     /// Ends a radio's try. Its messages leave if they were acknowledged, and wait again if not.
     void finish(std::uint8_t radio, bool acknowledged);
 
-    /// How many promised readings it has given up since the last call.
+    /// How many promised messages it has given up since the last call.
     std::size_t take_late_readings() { return std::exchange(late_readings_, 0); }
 
     [[nodiscard]] bool holds(const Message& message) const;

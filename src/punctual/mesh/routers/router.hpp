@@ -45,8 +45,8 @@ public:
     [[nodiscard]] virtual Instant turn(Instant now, const Message& message) const = 0;
     /// A message has been queued: this node's own, or one to relay.
     virtual void on_arrival(Instant /*now*/, const Message& /*message*/, bool /*own*/) {}
-    /// So many readings have run out of time here.
-    virtual void on_late(std::size_t /*readings*/) {}
+    /// So many promised messages have run out of time here.
+    virtual void on_late(std::size_t /*messages*/) {}
     /// A try has failed or found the channel busy, and took this long.
     virtual void on_wasted(Instant /*now*/, Duration /*time*/) {}
     /// A frame of messages that go up has taken this long to receive, or to try.
@@ -60,8 +60,10 @@ public:
     virtual Instant hold_until(const Outlook& outlook) { return outlook.now; }
     /// Where the next try of `item` goes. Nothing gives the message up.
     virtual const Way* choose(const Outlook& outlook, const Queued& item) = 0;
-    /// What this node tells others of its path. The end of a path says all zeros.
+    /// What this node tells others of its path.
     virtual RouterState summarise(const Outlook& outlook) = 0;
+    /// The same for a gateway, where the way up ends.
+    virtual RouterState summarise_end(Instant /*now*/) { return {}; }
     /// Whether a flow that starts here can be carried. The link layer fills in `hops` and `via`.
     virtual PathReport assess(const Outlook& outlook, const FlowSpec& flow) = 0;
 };

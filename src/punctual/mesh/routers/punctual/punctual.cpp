@@ -23,9 +23,10 @@ public:
     [[nodiscard]] bool plans() const override { return true; }
 
     [[nodiscard]] Instant turn(Instant now, const Message& message) const override {
-        // Readings of low priority give way at their sources. Nothing sheds commands, so they give way in the queue.
+        // Where a priority is being shed, what is left of it goes after those that are not.
+        const Duration wait = message.is_reading() && gate_.sheds(message.priority) ? from_ms(KNOB(BEHIND, 50)) : 0ms;
         const int head_starts = message.goes_down() ? 1 + lowest_priority - message.priority : 0;
-        return std::min(message.expires, now + longest_turn) - head_starts * command_head_start;
+        return std::min(message.expires, now + longest_turn) + wait - head_starts * command_head_start;
     }
 
     void on_arrival(Instant now, const Message& message, bool own) override {
@@ -43,27 +44,37 @@ public:
         const Instant paused = gate_.reserve().paused_until(outlook.now, outlook.queue);
         if (outlook.place.departure != never) return upward::should_spill(outlook) ? paused : never;
         if (paused > outlook.now) return paused;
-        return holding_.release(outlook, upward::time_needed(outlook), is_crowded() || gate_.in_alarm(outlook.now));
+        return holding_.release(outlook, upward::time_needed(outlook), is_crowded());
     }
 
     const Way* choose(const Outlook& outlook, const Queued& item) override {
-        if (item.message.is_spare() && !gate_.has_room()) return nullptr;
+        if (item.message.is_spare() && !gate_.has_room(item.message.flow)) return nullptr;
         return outlook.direction == Direction::up ? upward::choose(outlook, item) : downward::choose(outlook, item, is_crowded());
     }
 
     RouterState summarise(const Outlook& outlook) override {
         if (outlook.direction == Direction::down) return downward::summarise(outlook);
         RouterState state = upward::summarise(outlook);
-        gate_.advertise(outlook, state);
+        gate_.advertise(outlook.now, outlook.ways.front().next, state);
+        return state;
+    }
+
+    RouterState summarise_end(Instant now) override {
+        RouterState state{};
+        gate_.advertise(now, nullptr, state);
         return state;
     }
 
     PathReport assess(const Outlook& outlook, const FlowSpec& flow) override {
         PathReport report = outlook.direction == Direction::up ? upward::forecast(outlook, flow) : downward::forecast(outlook, flow);
         if (KNOB(RAW, 0)) return report;  // DBG
-        if (outlook.offered && gate_.is_shed(outlook.now, flow, *outlook.offered, *report.bound)) {
+        Offered offered = outlook.offered.value_or(Offered{flow.period});
+        const bool speaks_for_itself = outlook.offered && !offered.spare && offered.pace <= from_ms(KNOB(TELL, 300));
+        const bool too_slow = !speaks_for_itself && report.bound > scaled(flow.deadline, KNOB(LEN, leniency));
+        offered.spare |= too_slow && outlook.offered && KNOB(SLOWSP, 0);
+        if (gate_.is_shed(outlook.now, flow, offered)) {
             report.verdict = Verdict::shed;
-        } else if (report.bound > scaled(flow.deadline, leniency)) {
+        } else if (too_slow) {
             const bool weak = std::ranges::all_of(outlook.ways, [](const Way& way) { return way.next->link.outage() > 0.1; });
             report.verdict = weak ? Verdict::weak_link : gate_.is_busy() ? Verdict::busy_relay : Verdict::path_too_slow;
         }

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "punctual/mesh/forward/fading_rate.hpp"
+
+namespace punctual::mesh {
+
+/// A node's own limit: the standing under which flows must stop, so that it can keep its promises to the rest.
+/// It rises while too many promised messages run out of time here, and falls ever faster while few do.
+class Level {
+public:
+    /// A promised message has been queued here.
+    void on_message(Instant now) { messages_.add(now, 1); }
+    /// So many have run out of time.
+    void on_late(Instant now, double messages) { late_.add(now, messages); }
+
+    /// Moves the level on to `now`. `ahead` is that of the path beyond, and `other_strain` counts as a share of late messages.
+    void follow(Instant now, double ahead, double other_strain);
+    [[nodiscard]] double value() const { return value_; }
+
+private:
+    FadingRate messages_{250ms};
+    FadingRate late_{250ms};
+    double value_ = 0;
+    double calm_s_ = 0;  ///< Since it last rose.
+    Instant followed_at_;
+};
+
+}  // namespace punctual::mesh

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numbers>
+
+#include "punctual/core/flow.hpp"
+#include "punctual/mesh/frame/message.hpp"
+
+// One scale for flows and nodes. Each flow has a standing on it, each node a level, and a flow may have the air while it
+// stands above the level of its path.
+namespace punctual::mesh {
+
+struct Band {
+    double from = 0;
+    double to = 0;
+
+    [[nodiscard]] constexpr double at(double lot) const { return from + lot * (to - from); }
+};
+
+/// A level moves at one pace, so a band is as wide as its usual share of an alarm's load. The first few levels shed nothing.
+inline constexpr Band spare_band{4, 28};
+inline constexpr std::array<Band, lowest_priority + 1> priority_bands{{{192, 255}, {152, 192}, {56, 152}, {32, 56}}};
+/// Some flows stand above any level.
+inline constexpr double highest_level = 252;
+
+inline Band band_of(std::uint8_t priority) { return priority_bands.at(std::min(priority, lowest_priority)); }
+
+/// Between 0 and 1, and the same for all flows of a loop. Multiples of the golden ratio spread any run of numbers evenly.
+inline double lot_of(const FlowSpec& flow) {
+    return std::fmod((flow.loop != 0 ? flow.loop : number(flow.id)) * std::numbers::phi, 1.0);
+}
+
+inline double standing_of(const FlowSpec& flow, bool spare) {
+    return (spare ? spare_band : band_of(flow.priority)).at(lot_of(flow));
+}
+
+}  // namespace punctual::mesh
