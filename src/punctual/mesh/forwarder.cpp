@@ -175,7 +175,7 @@ std::size_t Forwarder::bits_going_up() {
 }
 
 void Forwarder::depart(Instant now, const Advert& advert, const Backbone::Departure& departure) {
-    const Duration least = from_ms(KNOB(HOPELESS, 0.5) * delay_of(*departure.to).mean + 2);
+    const Duration least = from_ms(KNOB(HOPELESS, 0.504) * delay_of(*departure.to).mean + 2);
     for (std::size_t place = 0; place < queue_.size();) {
         const Message& message = queue_.items()[place].message;
         const bool hopeless = !message.goes_down() && (message.has_deadline() || message.is_spare()) && message.expires - now < least;
@@ -185,7 +185,7 @@ void Forwarder::depart(Instant now, const Advert& advert, const Backbone::Depart
     backbone_->fill(now, *departure.to, true, bits_going_up() + header_bits > byte_bits * departure.body_bytes, packet);
     if (!KNOB(NOBOUND, 0)) {
         const Moments beyond = backbone_->place(now).beyond;
-        queue_.put_last([&](const Message& message) { return message.has_deadline() && !message.goes_down() && to_ms(message.expires - now) < KNOB(FITM, 0.89) * beyond.mean + 3; });
+        queue_.put_last([&](const Message& message) { return message.has_deadline() && !message.goes_down() && to_ms(message.expires - now) < KNOB(FITM, 0.892) * beyond.mean + 3; });
     }
     const auto first = std::ranges::find_if(queue_.items(), [](const Queued& item) { return !item.message.goes_down(); });
     if (first != queue_.items().end()) pack(now, *departure.to, first - queue_.items().begin(), 0, departure.body_bytes, packet);
@@ -241,7 +241,7 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     const bool up = ended.load == Try::Load::readings;
     if (ended.rest > 0us) rests_until_ = now + ended.rest;
     if (!up && ended.load != Try::Load::commands) return;
-    if (up && ended.went && !ended.appointed && radios_.calendar().page(0).sends != 0) spilt_until_ = std::max(spilt_until_, now) + from_ms(KNOB(SPGAP, 94.5));
+    if (up && ended.went && !ended.appointed && radios_.calendar().page(0).sends != 0) spilt_until_ = std::max(spilt_until_, now) + from_ms(KNOB(SPGAP, 76.7));
     if (up && ended.went) router_->on_sent(now, ended.took);
     if (ended.to == nullptr) return queue_.finish(ended.radio, false);
     if (!ended.arrived) {
@@ -295,7 +295,7 @@ Outlook Forwarder::outlook(Instant now, Direction direction, const Ways& ways) {
             .queue = queue_.items(),
             .is_valve = topology_.downlinks().has_own(),
  .place = backbone_ != nullptr ? backbone_->place(now) : BackbonePlace(),
- .may_spill_at = spilt_until_ - from_ms(KNOB(SPGAP, 94.5) * KNOB(SPBURST, 3))};
+ .may_spill_at = spilt_until_ - from_ms(KNOB(SPGAP, 76.7) * KNOB(SPBURST, 3))};
 }
 
 const Way* Forwarder::choose(Instant now, const Queued& item, const Ways& ways) {

@@ -19,7 +19,7 @@ constexpr double retune_gain_db = 2;
 constexpr double failure_gain = 0.02;
 
 int length_for(std::size_t bits) {
-    return std::clamp(ticks_for(bytes_for(bits + overhead_bits), bare_ack_bytes), (int)KNOB(MINLEN, 8), longest_appointment);
+    return std::clamp(ticks_for(bytes_for(bits + overhead_bits), bare_ack_bytes), (int)KNOB(MINLEN, 9), longest_appointment);
 }
 
 ChannelSet crowded_channels(const Neighbour& parent) {
@@ -68,9 +68,9 @@ void Appointments::fill(Instant /*now*/, const Turn& turn, bool backlog, Upkeep&
     held.last = turn.position;
     upkeep.retune = held.retune;
     if (held.wanted_length < held.stretch.length) upkeep.length = held.wanted_length;
-    const int gap = backlog ? KNOB(BGAP, 15.7) : KNOB(SGAP, 7.69);
+    const int gap = backlog ? KNOB(BGAP, 18.6) : KNOB(SGAP, 7.86);
     if (upkeep.ask == Upkeep::Ask::nothing && turn.position - held.told >= gap * ticks_per_cycle) {
-        const bool wants_time = turn.position - held.answered >= (is_odd_cycle(turn.position) != held.answered_odd ? 1 : 2) * KNOB(AGAP, 8.47) * ticks_per_cycle;
+        const bool wants_time = turn.position - held.answered >= (is_odd_cycle(turn.position) != held.answered_odd ? 1 : 2) * KNOB(AGAP, 10.5) * ticks_per_cycle;
         upkeep.ask = wants_time ? Upkeep::Ask::answer : Upkeep::Ask::prospect;
     }
     if (upkeep.ask != Upkeep::Ask::nothing) held.told = turn.position;
@@ -106,13 +106,13 @@ void Appointments::on_try(Instant now, const Turn& turn, const Upkeep& sent, std
 
 void Appointments::plan_retune(Instant now, Held& held) {
     // Two channels are safer than one, since one that fails leaves a way to say so.
-    const double alike_db = KNOB(ALIKE, 2);
-    double gain = KNOB(RGAIN, 2.31);
+    const double alike_db = KNOB(ALIKE, 3.05);
+    double gain = KNOB(RGAIN, 2.81);
     for (const std::size_t odd : {0, 1}) {
         const Channel own = held.channels.at(odd);
         const Channel other = held.channels.at(1 - odd);
         const double present = record_.worth(now, own) - (own == other ? alike_db : 0);
-        if (present > KNOB(CONTENT, 6)) continue;
+        if (present > KNOB(CONTENT, 5.94)) continue;
         const ChannelSet allowed = band_ & ~held.taken.at(odd);
         const auto consider = [&](Channel channel, double worth) {
             if (worth - present > gain) std::tie(held.retune, gain) = std::pair(Retune{odd == 1, channel}, worth - present);
@@ -161,7 +161,7 @@ std::optional<Request> Appointments::wish(Instant now, std::size_t bits, bool wh
 }
 
 std::optional<Request> Appointments::wish_to_move(Instant now) const {
-    const auto held = std::ranges::find_if(held_, [](const Held& some) { return some.wait >= KNOB(LONGWAIT, 15.2) && some.wanted_length > 0; });
+    const auto held = std::ranges::find_if(held_, [](const Held& some) { return some.wait >= KNOB(LONGWAIT, 17.8) && some.wanted_length > 0; });
     if (held == held_.end()) return std::nullopt;
     return Request{.length = held->stretch.length, .channel = record_.best(now, band_).value_or(home_), .replaces = held->stretch.start};
 }

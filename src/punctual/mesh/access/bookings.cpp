@@ -62,7 +62,7 @@ int Bookings::wait_after(Stretch stretch, int lead) const {
 }
 
 bool Bookings::leaves_room(Ticks wanted) const {
-    return reserved_ != 0 || starts_of_runs(~(calendar_.busy(radio_) | wanted), KNOB(FREERUN, 10)) != 0;
+    return reserved_ != 0 || starts_of_runs(~(calendar_.busy(radio_) | wanted), KNOB(FREERUN, 9)) != 0;
 }
 
 std::optional<Stretch> Bookings::place(Address child, Ticks free, int length, int lead) {

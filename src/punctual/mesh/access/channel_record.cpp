@@ -28,14 +28,14 @@ double band_margin_db_of(const Neighbour& neighbour) {
     if (neighbour.band_margin_db) return *neighbour.band_margin_db;
     // A neighbour is known because it was heard, so its two samples flatter it, and the higher one most.
     const auto [low, high] = std::minmax<double>({neighbour.link.margin_db(), neighbour.inward_margin_db});
-    return low + KNOB(BLEND, 0.35) * (high - low) - KNOB(FLATTER, 1.5);
+    return low + KNOB(BLEND, 0.309) * (high - low) - KNOB(FLATTER, 1.42);
 }
 
 ChannelRecord::ChannelRecord(double margin_db, ChannelSet crowded, Random& random)
     : guess_db_(static_cast<float>(margin_db)), mean_db_(guess_db_) {
     for (std::size_t bit = 0; bit < channel_count; ++bit) {
         // The random part keeps neighbouring links from all trying the same channel first.
-        entries_.at(bit).handicap_db = static_cast<float>((crowded[bit] ? KNOB(CROWD, 2.73) : 0) + KNOB(RANDDB, 1) * random.uniform());
+        entries_.at(bit).handicap_db = static_cast<float>((crowded[bit] ? KNOB(CROWD, 2.06) : 0) + KNOB(RANDDB, 1.01) * random.uniform());
     }
 }
 
@@ -60,7 +60,7 @@ void ChannelRecord::add(Instant now, Entry& entry, double margin_db, double beli
 void ChannelRecord::on_success(Instant now, Channel channel, double margin_db) {
     Entry& entry = entries_.at(channel - first_channel);
     add(now, entry, margin_db, 1);
-    entry.failures *= KNOB(FORGIVE, 0.869);
+    entry.failures *= KNOB(FORGIVE, 0.866);
 }
 
 void ChannelRecord::on_failure(Instant now, Channel channel) {
@@ -69,12 +69,12 @@ void ChannelRecord::on_failure(Instant now, Channel channel) {
     const double weak = 1 / (1 + std::exp(1.7 * (expected.margin_db - needed_db) / expected.deviation_db));
     const double belief = weak / (weak + (1 - weak) * rival_chance);
     if (belief > 0.05) add(now, entry, std::min(expected.margin_db, needed_db) - 0.7 * expected.deviation_db, belief);
-    entry.failures = static_cast<float>(failures(now, entry) + 1 - KNOB(WEAKF, 0.5) * belief);
+    entry.failures = static_cast<float>(failures(now, entry) + 1 - KNOB(WEAKF, 0.344) * belief);
     entry.failed_at = now;
 }
 
 double ChannelRecord::failures(Instant now, const Entry& entry) {
-    return entry.failures == 0 ? 0 : entry.failures * kept_after(now - entry.failed_at, from_seconds(KNOB(FMEM, 9.39)));
+    return entry.failures == 0 ? 0 : entry.failures * kept_after(now - entry.failed_at, from_seconds(KNOB(FMEM, 8.83)));
 }
 
 ChannelRecord::Forecast ChannelRecord::forecast(Instant now, const Entry& entry) const {
@@ -88,8 +88,8 @@ double ChannelRecord::margin_db(Instant now, Channel channel) const { return for
 double ChannelRecord::worth(Instant now, Channel channel) const {
     const Entry& entry = entries_.at(channel - first_channel);
     const Forecast expected = forecast(now, entry);
-    return std::min(expected.margin_db - KNOB(CAUTION, 0.4) * expected.deviation_db, KNOB(PLENTY, 11)) - entry.handicap_db -
-           KNOB(FAILDB, 1.83) * failures(now, entry);
+    return std::min(expected.margin_db - KNOB(CAUTION, 0.365) * expected.deviation_db, KNOB(PLENTY, 9.91)) - entry.handicap_db -
+           KNOB(FAILDB, 1.2) * failures(now, entry);
 }
 
 std::optional<Channel> ChannelRecord::best(Instant now, ChannelSet allowed) const {

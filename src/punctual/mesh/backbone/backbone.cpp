@@ -44,7 +44,7 @@ Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology,
       planned_at_(now) {
     const std::size_t count = loaded_.size();
     for (std::size_t radio = 0; radio < count; ++radio) {
-        const Stretch gap{static_cast<std::uint8_t>(radio * ticks_per_cycle / count), static_cast<std::uint8_t>(!topology.is_root() ? 0 : radios.count() > count ? KNOB(GAP2, 11) : KNOB(GAP, gateway_gap))};
+        const Stretch gap{static_cast<std::uint8_t>(radio * ticks_per_cycle / count), static_cast<std::uint8_t>(!topology.is_root() ? 0 : radios.count() > count ? KNOB(GAP2, 12) : KNOB(GAP, gateway_gap))};
         children_.emplace_back(calendar_, radio, ticks_of(gap), random);
     }
 }
@@ -112,9 +112,9 @@ double Backbone::utilisation(Instant now, std::size_t radio) const {
         if (child.radio != radio || bookings.has(child.address)) continue;
         ticks += child.demand.planned < least_appointed_load() ? ticks_contended(child.demand.planned) : ticks_taken(child.demand.planned);
     }
-    if (topology_.is_root()) return KNOB(ROOTU, 0.856) * ticks / (ticks_per_cycle - std::popcount(bookings.reserved()));
+    if (topology_.is_root()) return KNOB(ROOTU, 0.822) * ticks / (ticks_per_cycle - std::popcount(bookings.reserved()));
     const double commands = 1000 * commands_.at(now);
-    return ticks / ticks_per_cycle + (topology_.downlinks().has_own() ? KNOB(VTOLL, 0.436) : 0) + std::min(KNOB(CMAX, 0.5), commands > 0.5 ? KNOB(CBASE, 0.19) + KNOB(CTOLL, 0.012) * commands : 0);
+    return ticks / ticks_per_cycle + (topology_.downlinks().has_own() ? KNOB(VTOLL, 0.479) : 0) + std::min(KNOB(CMAX, 0.5), commands > 0.5 ? KNOB(CBASE, 0.207) + KNOB(CTOLL, 0.0121) * commands : 0);
 }
 
 void Backbone::plan(Instant now) {
@@ -157,16 +157,17 @@ void Backbone::plan_gateway(Instant now) {
     const double capacity = static_cast<double>(children_.size() * Appointments::bits_in(longest_appointment)) / reading_bits *
                             (ticks_per_cycle - std::popcount(children_.front().bookings().reserved())) / longest_appointment;
     const double wanted = std::min(alarm_to_come, KNOB(FILL, most_planned_fill) * capacity - present) / all.headroom;
-    reserve_ += std::min(1.0, seconds / KNOB(RTAU, 2)) * (std::clamp(wanted, KNOB(PMIN, 0.0557), KNOB(P0, 0.45)) - reserve_);
+    reserve_ += std::min(1.0, seconds / KNOB(RTAU, 2)) * (std::clamp(wanted, KNOB(PMIN, 0.0505), KNOB(P0, 0.45)) - reserve_);
 }
 
 void Backbone::plan_device(Instant now) {
     Neighbour* parent = this->parent();
-    if (topology_.rank() == no_rank && (parent == nullptr || !choice_.is_sound(*parent))) {
+    const bool answers = parent != nullptr && !link_->is_dead(now) && !link_->appointments().empty();
+    if (parent != nullptr && !choice_.is_sound(*parent, answers)) std::exchange(parent, nullptr)->parent_until = Instant::min();
+    if (topology_.rank() == no_rank && parent == nullptr) {
         choice_.rest();
         return move_to(now, nullptr);
     }
-    if (parent != nullptr && !choice_.is_sound(*parent)) parent = nullptr;
     if (parent != nullptr && parent->prospect.cycle != 0) reserve_ = parent->prospect.reserve;
     const Demand demand = demands_.total(reserve_);
     const double measured = bits_.at(now) * to_ms(calendar_.clock().cycle()) / reading_bits;
@@ -182,16 +183,16 @@ void Backbone::plan_device(Instant now) {
         if (verdict.move_to != nullptr || parent == nullptr) move_to(now, parent = verdict.move_to);
     }
     if (parent == nullptr) return;
-    parent->parent_until = now + 3s;
+    parent->parent_until = link_->is_dead(now) ? Instant::min() : now + 3s;
     Appointments& appointments = link_->appointments();
     if (!appointments.empty()) parent->band_margin_db = static_cast<float>(appointments.band_margin_db());
-    if (link_->refusals() >= (appointments.empty() ? 2 : 4)) ParentChoice::blame(now, *parent, appointments.empty() ? KNOB(BREF, 9.11) : KNOB(BSHORT, 3.19));
-    ParentChoice::blame(now, *parent, KNOB(BFAIL, 15.7) * std::max(0.0, appointments.failure_rate() - 0.03));
+    if (link_->refusals() >= (appointments.empty() ? 2 : 4)) ParentChoice::blame(now, *parent, appointments.empty() ? KNOB(BREF, 9.34) : KNOB(BSHORT, 3.16));
+    ParentChoice::blame(now, *parent, KNOB(BFAIL, 13.3) * std::max(0.0, appointments.failure_rate() - 0.03));
     prices_ = choice_.price(now, asked());
 
-    const double load = std::max<double>(demand.planned, measured - KNOB(MSD, 0.367) * std::sqrt(measured));
-    const bool appointed = load >= least_appointed_load() * (appointments.empty() ? 1 : KNOB(KEEP, 0.614));
-    const bool scarce = parent->prospect.utilisation >= KNOB(SCARCE, 0.668);
+    const double load = std::max<double>(demand.planned, measured - KNOB(MSD, 0.456) * std::sqrt(measured));
+    const bool appointed = load >= least_appointed_load() * (appointments.empty() ? 1 : KNOB(KEEP, 0.669));
+    const bool scarce = parent->prospect.utilisation >= KNOB(SCARCE, 0.504);
     link_->plan(now, demand, appointed ? std::max(bits_to_book(load, scarce), largest_bits_ + 30) : 0, scarce, !children_.front().bookings().empty());
     if (leaving_ && (now >= leave_at_ || !appointments.empty() || !appointed)) leaving_->leave();
     if (leaving_ && leaving_->appointments().empty() && under_way_ != &*leaving_) leaving_.reset();
@@ -202,7 +203,8 @@ void Backbone::move_to(Instant now, Neighbour* parent) {
     ++moves_;
     under_way_ = nullptr;
     leaving_.reset();
-    const Neighbour* old = this->parent();
+    Neighbour* old = this->parent();
+    if (old != nullptr) old->parent_until = Instant::min();
     if (old != nullptr && choice_.is_sound(*old) && !link_->appointments().empty()) {
         leaving_.emplace(*link_);
         leaving_->stop_asking();

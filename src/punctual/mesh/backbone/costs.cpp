@@ -17,10 +17,10 @@ constexpr double contended_ticks = 4.5;
 /// Steep from 70% on, where a node has no room left for its leaves, its retries or a surprise.
 double strain(double utilisation) {
     // Past all of a node's time it rises evenly, so that prices stay comparable.
-    if (utilisation > 1) return strain(1) + KNOB(ALPHA, 1.13) * ticks_per_cycle * 8 * (utilisation - 1);
+    if (utilisation > 1) return strain(1) + KNOB(ALPHA, 1.19) * ticks_per_cycle * 8 * (utilisation - 1);
     const double square = utilisation * utilisation;
-    const double over = std::max(0.0, utilisation - KNOB(KNEE, 0.719));
-    return KNOB(ALPHA, 1.13) * ticks_per_cycle * (square * square + 6 * over * over);
+    const double over = std::max(0.0, utilisation - KNOB(KNEE, 0.726));
+    return KNOB(ALPHA, 1.19) * ticks_per_cycle * (square * square + 6 * over * over);
 }
 
 double added_strain(double utilisation, double ticks) {
@@ -29,10 +29,10 @@ double added_strain(double utilisation, double ticks) {
 
 }  // namespace
 
-double least_appointed_load() { return KNOB(THETA, 0.906); }
+double least_appointed_load() { return KNOB(THETA, 1.13); }
 
 std::size_t bits_to_book(double load, bool scarce) {
-    return static_cast<std::size_t>(reading_bits * (KNOB(OVER, 1.04) * load + (scarce ? KNOB(KSDS, 0.407) : KNOB(KSD, 0.835)) * std::sqrt(load)));
+    return static_cast<std::size_t>(reading_bits * (KNOB(OVER, 1.04) * load + (scarce ? KNOB(KSDS, 0.465) : KNOB(KSD, 0.62)) * std::sqrt(load)));
 }
 
 double ticks_taken(double load) {
@@ -41,7 +41,7 @@ double ticks_taken(double load) {
     return std::max(1.0, bits / appointment_bits) * appointment_ticks + std::max(bits, 250.0) * ticks_per_bit;
 }
 
-double ticks_contended(double load) { return KNOB(CONT, 1.44) * contended_ticks * load; }
+double ticks_contended(double load) { return KNOB(CONT, 1.92) * contended_ticks * load; }
 
 double link_cost(const Neighbour& parent, double load, double own_utilisation, double parents_utilisation) {
     const LinkEstimate& link = parent.link;
@@ -49,9 +49,9 @@ double link_cost(const Neighbour& parent, double load, double own_utilisation, d
     const bool appointed = load >= least_appointed_load();
     const double receiving = appointed ? sending : ticks_contended(load);
     // An appointment has its pick of channels.
-    const double outage = appointed ? outage_of(band_margin_db_of(parent) + KNOB(PICK, 2.2), link.samples()) : link.outage();
+    const double outage = appointed ? outage_of(band_margin_db_of(parent) + KNOB(PICK, 3.0), link.samples()) : link.outage();
     return receiving + added_strain(parents_utilisation, receiving) + added_strain(own_utilisation, sending) +
-           load * (KNOB(HOP, 8.28) + (appointed ? KNOB(WFS, 89.4) : KNOB(WFC, 55.3)) * outage);
+           load * (KNOB(HOP, 11.2) + (appointed ? KNOB(WFS, 77.0) : KNOB(WFC, 58.8)) * outage);
 }
 
 }  // namespace punctual::mesh

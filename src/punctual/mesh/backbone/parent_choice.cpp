@@ -36,8 +36,10 @@ void ParentChoice::blame(Instant now, Neighbour& neighbour, double ticks) {
     neighbour.blamed_at = now;
 }
 
-bool ParentChoice::is_sound(const Neighbour& neighbour) const {
-    return topology_.uplinks().is_usable(neighbour) && neighbour.advert.hops < most_hops && !demands_.is_child(neighbour.address);
+bool ParentChoice::is_sound(const Neighbour& neighbour, bool answers) const {
+    const Uplinks& uplinks = topology_.uplinks();
+    const bool leads_up = neighbour.advert.rank != no_rank && !uplinks.is_gone(neighbour.advert.pulse.gateway);
+    return (uplinks.is_usable(neighbour) || (answers && leads_up)) && neighbour.advert.hops < most_hops && !demands_.is_child(neighbour.address);
 }
 
 bool ParentChoice::is_feasible(const Neighbour& neighbour, const Case& asked) {
@@ -56,9 +58,9 @@ ParentChoice::Prices ParentChoice::price(Instant now, const Case& asked) {
     const double heavy = parent.prospected_at == Instant::min() ? light : parent.prospect.heavy_price;
     const Prices prices{light + added(light_load), heavy + added(heavy_load)};
 
-    const double risen = lowest_price_ * (1 + KNOB(RISE, 0.071) * to_seconds(now - std::exchange(priced_at_, now)));
+    const double risen = lowest_price_ * (1 + KNOB(RISE, 0.0556) * to_seconds(now - std::exchange(priced_at_, now)));
     lowest_price_ = lowest_price_ == 0 ? prices.light : std::min(prices.light, risen);
-    if (prices.light > KNOB(UPSET, 1.54) * reviewed_price_ && gap_ > shortest_gap) {
+    if (prices.light > KNOB(UPSET, 1.6) * reviewed_price_ && gap_ > shortest_gap) {
         gap_ = shortest_gap;
         hurry(now + random_.between(0ms, gap_));
     }
@@ -72,12 +74,12 @@ double ParentChoice::cost_through(Instant now, const Neighbour& neighbour, const
     const double load = std::max(asked.load, 0.02);
     double price = price_of(neighbour.advert);
     if (!present) {
-        const double weight = std::min(1.0, load / KNOB(HEAVYAT, 1.4));
+        const double weight = std::min(1.0, load / KNOB(HEAVYAT, 1.23));
         if (known) price += weight * (neighbour.prospect.heavy_price - price);
         const double age = known ? to_ms(now - neighbour.prospected_at) : 1e9;
         price *= 1 - KNOB(HOPE, 0.0973) * age / (age + to_ms(hope_time));
         // Its children would all have to book again.
-        if (asked.has_bookings && known && neighbour.prospect.cycle != asked.cycle) price += KNOB(CROSS, 17.5);
+        if (asked.has_bookings && known && neighbour.prospect.cycle != asked.cycle) price += KNOB(CROSS, 16.8);
     }
     const double utilisation = utilisation_without(neighbour, present ? asked.ticks : 0);
     return price + link_cost(neighbour, load, asked.utilisation, utilisation) / load + blame_of(now, neighbour);
@@ -92,14 +94,14 @@ ParentChoice::Verdict ParentChoice::review(Instant now, const Case& asked) {
     }
     if (asked.parent != nullptr && now > born_ + from_seconds(KNOB(FREEZE, 1e6)) && blame_of(now, *asked.parent) < 20) rival = nullptr;  // DBG
     const bool gains = rival != nullptr && (asked.parent == nullptr ||
-                        least * KNOB(HYST, 1.24) + KNOB(HYSTA, 3.35) + KNOB(MOVE, 0.341) / std::max(asked.load, 0.02) < cost_through(now, *asked.parent, asked));
+                        least * KNOB(HYST, 1.25) + KNOB(HYSTA, 3.72) + KNOB(MOVE, 0.397) / std::max(asked.load, 0.02) < cost_through(now, *asked.parent, asked));
     const bool fresh = gains && (rival->prospected_at > now - fresh_time || asked.parent == nullptr);
     if (gains && !fresh && questions_ < most_questions) {
         ++questions_;
         due_ = now + random_.between(question_gap, 2 * question_gap);
         return {.ask = rival};
     }
-    if (gains && !fresh) blame(now, *rival, KNOB(MUTE, 5.91));
+    if (gains && !fresh) blame(now, *rival, KNOB(MUTE, 5.23));
     questions_ = 0;
     gap_ = fresh || asked.parent == nullptr ? shortest_gap : std::min(scaled(gap_, KNOB(GROW, 1.41)), longest_gap);
     due_ = now + random_.between(gap_ / 2, gap_ * 3 / 2);

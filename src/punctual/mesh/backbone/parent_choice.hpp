@@ -38,8 +38,8 @@ public:
     /// Until `review` is next called.
     void rest() { due_ = never; }
     void hurry(Instant now) { due_ = std::min(due_, now); }
-    /// Whether it can be a parent at all.
-    [[nodiscard]] bool is_sound(const Neighbour& neighbour) const;
+    /// Whether it can be a parent at all. One that `answers` in appointments need not be reached by contention.
+    [[nodiscard]] bool is_sound(const Neighbour& neighbour, bool answers = false) const;
     /// Makes a neighbour dearer for a while, by this many ticks a reading.
     static void blame(Instant now, Neighbour& neighbour, double ticks);
 

@@ -64,7 +64,7 @@ void ParentLink::leave() {
     appointments_.trim(0);
 }
 
-bool ParentLink::is_dead(Instant now) const { return failures_ >= KNOB(FAILS, 8) && now - failing_since_ > from_ms(KNOB(DEADMS, 340.0)); }
+bool ParentLink::is_dead(Instant now) const { return failures_ >= KNOB(FAILS, 8) && now - failing_since_ > from_ms(KNOB(DEADMS, 339.0)); }
 
 Instant ParentLink::time_due() const {
     const CycleClock& clock = calendar_.clock();

@@ -4,7 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <utility>
-
+#include "punctual/mesh/knob.hpp"
 namespace punctual::mesh {
 namespace {
 
@@ -13,6 +13,8 @@ constexpr Duration hold_down = 300ms;
 /// How fast the lowest recent rank follows a rising one. Descendants hear of the rise on their next acknowledgement.
 constexpr double ranks_forgotten_per_s = 2;
 constexpr double rank_hysteresis = 1.2;
+/// A loop in the backbone counts up to this, and is then left to the graph's own rules.
+constexpr Rank highest_anchor_rank = 24 * rank_per_hop;
 constexpr double most_parents = 9;
 /// When a parent's rank rises by this much, the ranks last heard from others may be out of date too.
 constexpr double bad_news_ranks = 3;
@@ -192,6 +194,12 @@ void Uplinks::take_rank(Instant now) {
             best = &neighbour;
         }
     }
+    // A parent in the backbone answers all the time, so the rank rests on it whatever tries by contention have shown.
+    const auto anchor = std::ranges::find_if(neighbours_.all(), [&](const Neighbour& neighbour) {
+        return KNOB(ANCHOR, 1) && neighbour.parent_until > now && neighbour.advert.rank < highest_anchor_rank && !leads_nowhere(neighbour);
+    });
+    const bool anchored = anchor != neighbours_.all().end();
+    if (anchored) best = &*anchor;
     if (best == nullptr) {
         if (attached()) lost_at_ = now;
         if (attached() && !uprooted) believes_from_ = now + hold_down;
@@ -203,7 +211,7 @@ void Uplinks::take_rank(Instant now) {
         attached_at_ = now;
         gateway_doubted_from_ = never;
     }
-    const double rank = rank_through(*best);
+    const double rank = anchored ? best->advert.rank + rank_per_hop : rank_through(*best);
     if (rank >= rank_ + bad_news_ranks) hear_bad_news(now, now - 20ms);
     if (rank >= rank_ + setback_ranks) lost_at_ = now;
     if (std::abs(rank - rank_) >= rank_hysteresis) rank_ = static_cast<Rank>(std::lround(rank));

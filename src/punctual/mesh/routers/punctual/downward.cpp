@@ -26,7 +26,7 @@ Choice cheapest(const Outlook& outlook, Chance chance_of) {
     double least = std::numeric_limits<double>::max();
     for (const Way& way : outlook.ways) {
         const double chance = chance_of(way.next->link);
-        const double cost = cost_beyond(way) + cost_of_hop(chance) + KNOB(DWAIT, 1.04) * to_ms(way.wait);
+        const double cost = cost_beyond(way) + cost_of_hop(chance) + KNOB(DWAIT, 1.0) * to_ms(way.wait);
         if (cost < least) std::tie(best, least) = std::pair(Choice{&way, std::max(chance, least_chance)}, cost);
     }
     return best;
@@ -50,7 +50,7 @@ const Way* choose(const Outlook& outlook, const Queued& item, bool crowded) {
 
 RouterState summarise(const Outlook& outlook) {
     const Choice usual = usual_choice(outlook);
-    return encode(mean_through(*usual.way, usual.chance) + KNOB(DBUSY, 19.9) * outlook.place.busy * (outlook.place.busy + 0.3));
+    return encode(mean_through(*usual.way, usual.chance) + KNOB(DBUSY, 20.4) * outlook.place.busy * (outlook.place.busy + 0.3));
 }
 
 PathReport forecast(const Outlook& outlook, const FlowSpec& flow) {

@@ -31,7 +31,7 @@ bool should_spill(const Outlook& outlook) {
     if (place.failing) return true;
     if (outlook.now < outlook.may_spill_at) return false;
         const Duration wait = place.departure - outlook.now;
-    const bool worth_trying = wait > from_ms(KNOB(SPILLW, 11.8));
+    const bool worth_trying = wait > from_ms(KNOB(SPILLW, 14.6));
     std::size_t bits = 0;
     for (const Queued& item : outlook.queue) {
         const Message& message = item.message;
@@ -43,13 +43,13 @@ bool should_spill(const Outlook& outlook) {
         const Duration left = message.expires - outlook.now;
         const Duration after_waiting = left - wait - from_ms(try_ms);
         if (after_waiting < from_ms(place.beyond.mean + 4 * std::sqrt(place.beyond.variance)) &&
-            after_waiting < bound(place.beyond, KNOB(SPILLQ, 0.837)) && to_ms(left) > KNOB(SPILLM, 0.8) * place.beyond.mean + try_ms)
+            after_waiting < bound(place.beyond, KNOB(SPILLQ, 0.835)) && to_ms(left) > KNOB(SPILLM, 0.8) * place.beyond.mean + try_ms)
             return true;
     }
-    return worth_trying && static_cast<double>(bits) > KNOB(SPILLB, 1.47) * static_cast<double>(place.capacity_bits);
+    return worth_trying && static_cast<double>(bits) > KNOB(SPILLB, 1.42) * static_cast<double>(place.capacity_bits);
 }
 
-Duration time_needed(const Outlook& outlook) { return bound(outlook.place.delay, KNOB(HOLDQ, 0.995)) + from_ms(KNOB(HOLDM, 17.2)); }
+Duration time_needed(const Outlook& outlook) { return bound(outlook.place.delay, KNOB(HOLDQ, 0.995)) + from_ms(KNOB(HOLDM, 19.9)); }
 
 const Way* choose(const Outlook& outlook, const Queued& item) {
     const Message& message = item.message;
@@ -64,13 +64,13 @@ const Way* choose(const Outlook& outlook, const Queued& item) {
         const double price = price_of(way.advert);
         const bool is_parent = &next == outlook.place.parent;
         const double busy = next.prospect.utilisation * next.prospect.utilisation;
-        double cost = KNOB(WPRICE, 0.742) * price + KNOB(WP, 6.89) / std::max(next.link.chance(outlook.now), 0.02) + KNOB(WW, 0.268) * to_ms(way.wait) +
-                      KNOB(WBUSY, 8.97) * busy * busy + (is_parent ? 0 : KNOB(PRIM, 5.62)) +
-                      (!is_parent && (way.detour || price >= outlook.place.price) ? KNOB(ODD, 8.04) : 0) + (next.address == item.from ? 20 : 0);
+        double cost = KNOB(WPRICE, 0.742) * price + KNOB(WP, 7.66) / std::max(next.link.chance(outlook.now), 0.02) + KNOB(WW, 0.229) * to_ms(way.wait) +
+                      KNOB(WBUSY, 9.18) * busy * busy + (is_parent ? 0 : KNOB(PRIM, 5.7)) +
+                      (!is_parent && (way.detour || price >= outlook.place.price) ? KNOB(ODD, 8.1) : 0) + (next.address == item.from ? 20 : 0);
         if (cost >= least) continue;
         if (timed && !KNOB(NOBOUND, 0)) {
             const double late_ms = to_ms(bound(delay_by(outlook, way), q_of(message))) - left_ms;
-            if (late_ms > 0) cost += KNOB(UNFIT, 9.59) + KNOB(WLATE, 0.5) * late_ms;
+            if (late_ms > 0) cost += KNOB(UNFIT, 9.85) + KNOB(WLATE, 0.5) * late_ms;
         }
         if (cost < least) std::tie(best, least) = std::pair(&way, cost);
     }
