@@ -69,7 +69,7 @@ struct Proof {
     Serial next_serial = 0;
     /// The device was alive at or after this instant.
     Instant sent_after;
-    /// The way up from the device. Absent on a late reading, and on a plain heartbeat, which means `fits`.
+    /// The way up from the device. Only a report has it.
     std::optional<PathReport> path;
     /// The reading `next_serial` followed the one before it by no less than this, but by less than `min_period`.
     std::optional<Duration> short_gap;
@@ -80,6 +80,7 @@ struct Proof {
     /// but a miss near that time was no chance. It comes with the flow's messages for as long as the hop is bad.
     std::optional<Address> weak_hop;
     std::optional<BootReport> boot;  ///< With every report.
+    std::optional<Verdict> verdict;  ///< A heartbeat has this much of `path`.
 };
 
 /// A hop that loses a message, and has not proved itself good since, warns within this time.

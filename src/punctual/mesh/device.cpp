@@ -67,6 +67,7 @@ public:
         BOOST_SCOPE_EXIT_ALL(this) { running_ = false; };
         wake(valves_, now);
         wake(sources_, now);
+        call_roll(now);
         station_.run(now);
         wakeup_ = std::min({station_.next_wakeup(), first_wakeup(valves_), first_wakeup(sources_)});
     }
@@ -94,6 +95,20 @@ private:
         if (source == sources_.end()) return false;
         source->second.end->on_grant(now, grant);
         return true;
+    }
+
+    void call_roll(Instant now) {
+        const auto wanted = [&](bool company) {
+            return std::ranges::any_of(sources_, [&](const auto& entry) {
+                return entry.second.open && entry.second.end->wants_roll(now, company);
+            });
+        };
+        if (!wanted(true) || !(wanted(false) || station_.forwarder().has_readings())) return;
+        RollCall roll;
+        for (auto& [flow, slot] : sources_) {
+            if (slot.open) slot.end->answer(now, roll);
+        }
+        roll.send(now);
     }
 
     void close_source(FlowId flow) {

@@ -102,8 +102,8 @@ struct Fields<BootReport> {
 template <>
 struct Fields<Proof> {
     static auto of(auto& self) {
-        auto& [flow, next_serial, sent_after, path, short_gap, steady_from, weak_hop, boot] = self;
-        return std::tie(flow, next_serial, sent_after, path, short_gap, steady_from, weak_hop, boot);
+        auto& [flow, next_serial, sent_after, path, short_gap, steady_from, weak_hop, boot, verdict] = self;
+        return std::tie(flow, next_serial, sent_after, path, short_gap, steady_from, weak_hop, boot, verdict);
     }
 };
 

@@ -92,6 +92,7 @@ void ReadingFlow::on_proof(const Proof& proof) {
     if (proof.short_gap) told_of_gap(proof.sent_after, *proof.short_gap);
     if (proof.steady_from) on_steady({*proof.steady_from, proof.next_serial});
     path().on_sign_of_life(proof.sent_after);
+    if (proof.verdict) path().on_verdict(proof.sent_after, cause_of(*proof.verdict));
     if (proof.path) {
         path().on_report(proof.sent_after, *proof.path);
         around().roster.set_via(spec().device, proof.path->via);

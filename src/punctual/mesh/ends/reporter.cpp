@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "punctual/mesh/knob.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -13,8 +15,8 @@ constexpr Duration shortest_silence = 100ms;
 /// A budget that lasts no longer than this leaves no time to wait for company at every hop.
 constexpr Duration urgent_budget = 600ms;
 constexpr Duration first_report_gap = 1s;
-constexpr Duration longest_report_gap = 30s;
-constexpr Duration shed_report_gap = 5s;
+constexpr Duration verdict_report_gap = 10s;
+constexpr Duration shed_silence = 5s;
 constexpr Duration shortest_report_gap = 200ms;
 
 }  // namespace
@@ -26,6 +28,7 @@ Reporter::Reporter(Instant now, const FlowSpec& flow, Forwarder& forwarder, cons
       blocks_(blocks),
       random_(random),
       proved_at_(now),
+      sent_at_(now),
       reported_at_(now - shortest_report_gap),
       report_at_(now),
       report_gap_(first_report_gap) {
@@ -33,9 +36,21 @@ Reporter::Reporter(Instant now, const FlowSpec& flow, Forwarder& forwarder, cons
     silence_ = longest_silence_;
 }
 
-void Reporter::on_proof_sent(Instant now) {
+void Reporter::on_reading_sent(Instant now) {
+    on_proof_sent(now);
+    // After one miss, the controller must know a second after each reading that no burst has begun, or mark the flow.
+    const Duration slice = 1s + flow_.deadline / 2;
+    const bool owed = KNOB(FOLLOW, 1) && flow_.period > slice && slice < usual_silence;
+    follow_up_ = owed ? Window{now + 1s, now + slice} : Window{};
+}
+
+void Reporter::on_proof_sent(Instant now, Verdict verdict) {
     proved_at_ = now;
+    if (now >= follow_up_.earliest) follow_up_ = {};
     silence_ = forwarder_.is_shaky(now) ? std::min(longest_silence_, shaky_silence) : longest_silence_;
+    // The air is short, and there is no lease to keep. It is said twice first.
+    if (verdict == Verdict::shed && told_verdict_ == verdict) silence_ = shed_silence;
+    told_verdict_ = verdict;
 }
 
 void Reporter::change(const FlowSpec& flow) {
@@ -49,40 +64,54 @@ void Reporter::change(const FlowSpec& flow) {
     if (budget <= std::min(shortest_silence, flow.period)) return;
     longest_silence_ = std::clamp(budget / 3, shortest_silence, usual_silence);
     urgent_ = budget <= urgent_budget;
-    // After one miss, the controller must know a second after each reading that no burst has begun, or mark the flow.
-    const Duration slice = 1s + flow.deadline / 2;
-    if (flow.period > slice && slice < usual_silence)
-        longest_silence_ = slice / ((slice + longest_silence_ - 1us) / longest_silence_);
+}
+
+void Reporter::on_verdict(Instant now, Verdict verdict) {
+    // Only a report has the bound that explains a mark, and over_rate can't wait.
+    if (verdict == Verdict::over_rate || (verdict != Verdict::fits && verdict != Verdict::shed && now >= reported_at_ + verdict_report_gap))
+        return hurry(now);
+    // That it fits again can wait for its next message, unless that is far off.
+    silence_ = std::min(silence_, verdict == Verdict::fits ? longest_silence_ : std::max(now - proved_at_, shortest_report_gap));
 }
 
 void Reporter::hurry(Instant now) {
     routine_ = false;
-    report_gap_ = first_report_gap;
     report_at_ = std::min(report_at_, std::max(now, reported_at_ + shortest_report_gap));
+}
+
+bool Reporter::wants_roll(Instant now, bool company) const {
+    if (!company) return now >= heartbeat_due();
+    return now >= heartbeat_due() || now >= follow_up_.earliest ||
+           (now >= proved_at_ + scaled(silence_, KNOB(RIPE, 0.75)) && follow_up_.latest > proved_at_ + silence_);
+}
+
+bool Reporter::joins_roll(Instant now, Instant expected) const {
+    if (now >= heartbeat_due()) return true;
+    const bool proves_itself = expected >= now && expected < heartbeat_due();
+    const bool too_early = now < follow_up_.earliest && follow_up_.latest <= proved_at_ + silence_;
+    return wants_roll(now, true) || (!proves_itself && !too_early && now > proved_at_ && heartbeat_due() < now + usual_silence);
+}
+
+void Reporter::send_heartbeat(Instant now, Serial next_serial, ProofBody body, bool urgent) {
+    on_proof_sent(now, body.verdict);
+    urgent |= urgent_ && body.verdict == Verdict::fits;
+    submit(now, next_serial, std::move(body), urgent);
 }
 
 void Reporter::send(Instant now, Serial next_serial, const std::optional<PathReport>& path,
                     std::optional<Serial> steady_from) {
-    on_proof_sent(now);
+    on_proof_sent(now, path ? path->verdict : Verdict::fits);
     if (!path) {
         routine_ = false;
-        report_gap_ = first_report_gap;
         report_at_ = now + shortest_report_gap;
         return;
     }
-    ProofBody body{.beat = ++beat_};
-    const bool fits = path->verdict == Verdict::fits;
-    if (now >= report_at_ || !fits) {
-        body.report = {.path = *path, .next_serial = next_serial, .steady_from = steady_from, .boot = blocks_.report()};
-        reported_at_ = now;
-        routine_ = fits;
-        report_at_ = now + (fits ? random_.between(report_gap_ * 3 / 4, report_gap_) : first_report_gap);
-        report_gap_ = fits ? std::min(2 * report_gap_, longest_report_gap) : first_report_gap;
-        // The air is short, and there is no lease to keep.
-        if (path->verdict == Verdict::shed && shed_reported_) proved_at_ = report_at_ = now + shed_report_gap;
-        shed_reported_ = path->verdict == Verdict::shed;
-    }
-    submit(now, next_serial, body, urgent_ && fits);
+    reported_at_ = now;
+    routine_ = path->verdict != Verdict::over_rate;
+    report_at_ = now + (routine_ ? random_.between(report_gap_ * 3 / 4, report_gap_) : first_report_gap);
+    report_gap_ = std::min(2 * report_gap_, from_seconds(KNOB(RGAP, 60)));
+    const ProofBody::Report report{*path, next_serial, steady_from, blocks_.report()};
+    submit(now, next_serial, {.report = report}, urgent_ && path->verdict == Verdict::fits);
 }
 
 void Reporter::tell_of_gap(Instant now, Serial serial, Duration gap) {
@@ -90,12 +119,14 @@ void Reporter::tell_of_gap(Instant now, Serial serial, Duration gap) {
     // A busy host may make every other gap a little short.
     if (gap >= flow_.min_period * 3 / 4 && now < gap_told_at_ + short_gap_repeat) return;
     gap_told_at_ = now;
-    submit(now, serial, {.beat = ++beat_, .short_gap = gap},
+    submit(now, serial, {.short_gap = gap},
            time_for(miss_budget(flow_.q), flow_, gap) <= urgent_budget);
 }
 
-void Reporter::submit(Instant now, Serial next_serial, const ProofBody& body, bool urgent) {
-    Message proof = make_message(Kind::proof, flow_, next_serial, encode(body), now + notice_life, key_);
+void Reporter::submit(Instant now, Serial next_serial, ProofBody body, bool urgent) {
+    sent_at_ = now;
+    body.beat = ++beat_;
+    Message proof = make_message(Kind::proof, flow_, next_serial, encode(body, next_serial), now + notice_life, key_);
     proof.urgent = urgent;
     forwarder_.submit(now, proof);
 }

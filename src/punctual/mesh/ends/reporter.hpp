@@ -6,8 +6,8 @@
 
 namespace punctual::mesh {
 
-/// Keeps the controller's lease on one flow alive: heartbeats when the flow's own messages are too few, and reports
-/// on its path.
+/// Keeps the controller's lease on one flow alive: it says when a heartbeat must speak for the flow because its own
+/// messages are too few, and sends reports on its path.
 class Reporter {
 public:
     Reporter(Instant now, const FlowSpec& flow, Forwarder& forwarder, const MessageKey& key, const Blocks& blocks,
@@ -19,25 +19,46 @@ public:
     [[nodiscard]] bool wants_proof(Instant now, Duration gap) const {
         return (gap > 1s && flow_.period > 1s) || now - proved_at_ >= silence_ / 2;
     }
-    /// Such a message has been sent.
-    void on_proof_sent(Instant now);
+    /// Such a reading has been sent.
+    void on_reading_sent(Instant now);
+    /// Any other message that proves the flow's life has been sent.
+    void on_proof_sent(Instant now, Verdict verdict = Verdict::fits);
+    /// The router's verdict has changed.
+    void on_verdict(Instant now, Verdict verdict);
     /// Reports as soon as it may.
     void hurry(Instant now);
 
-    /// A routine report waits for a message of the flow, or a heartbeat, to share a frame with.
+    /// A routine report waits for a message of the flow, or takes the place of a heartbeat.
     [[nodiscard]] bool wants_company(Instant now) const { return now >= report_at_; }
-    [[nodiscard]] Instant due() const { return std::min(proved_at_ + silence_, routine_ ? never : report_at_); }
-    /// Sends what is due. Without a path there is nobody to tell, and it is tried again shortly.
+    [[nodiscard]] Instant report_due() const { return routine_ ? never : report_at_; }
+    [[nodiscard]] Instant due() const { return std::min(heartbeat_due(), report_due()); }
+    /// Whether a heartbeat is due. With `company`, one that would soon be is worth sending.
+    [[nodiscard]] bool wants_roll(Instant now, bool company) const;
+    /// Whether a heartbeat that goes now should speak for this flow, whose next proof by a reading is `expected` then.
+    [[nodiscard]] bool joins_roll(Instant now, Instant expected) const;
+
+    void send_heartbeat(Instant now, Serial next_serial, ProofBody body, bool urgent = false);
+    /// Sends a report. Without a path there is nobody to tell, and it is tried again shortly.
     void send(Instant now, Serial next_serial, const std::optional<PathReport>& path,
               std::optional<Serial> steady_from = {});
     /// Call it just before a reading is submitted, so that the two share their frames. Times reach the controller too
     /// roughly to show that this reading came too soon, and its own may be the last that gets through.
     void tell_of_gap(Instant now, Serial serial, Duration gap);
+
     /// Whether the flow's budget is too small for its news to be held on the way.
     [[nodiscard]] bool urgent() const { return urgent_; }
+    [[nodiscard]] FlowId flow() const { return flow_.id; }
+    /// When a proof last went under this flow's own number.
+    [[nodiscard]] Instant sent_at() const { return sent_at_; }
 
 private:
-    void submit(Instant now, Serial next_serial, const ProofBody& body, bool urgent);
+    [[nodiscard]] Instant heartbeat_due() const { return std::min(proved_at_ + silence_, follow_up_.latest); }
+    void submit(Instant now, Serial next_serial, ProofBody body, bool urgent);
+
+    struct Window {
+        Instant earliest = never;
+        Instant latest = never;
+    };
 
     FlowSpec flow_;
     Forwarder& forwarder_;
@@ -47,13 +68,15 @@ private:
     Duration longest_silence_{};
     Duration silence_{};  ///< The most after the last proof.
     Instant proved_at_;
+    Window follow_up_;  ///< For the news that a slow flow owes after each reading.
+    Instant sent_at_;
     Instant reported_at_;
     Instant report_at_;
     Duration report_gap_;
     Instant gap_told_at_ = Instant::min();
     bool urgent_ = false;
     bool routine_ = false;
-    bool shed_reported_ = false;
+    Verdict told_verdict_ = Verdict::fits;
     std::uint8_t beat_ = 0;
 };
 

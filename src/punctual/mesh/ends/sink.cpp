@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "punctual/mesh/frame/proof_body.hpp"
 #include "punctual/mesh/frame/receipts.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
 #include "punctual/radio/seal.hpp"
@@ -30,8 +29,9 @@ Instant sent_after(Instant now, const FlowSpec& flow, const Message& message) {
 void Sink::set_directory(const Directory& directory) {
     std::map<Address, std::uint32_t> hardware;
     for (const DeviceEntry& device : directory.devices) hardware[device.address] = device.hardware;
-    flows_.clear();
-    flows_.reserve(directory.flows.size());
+    for (std::optional<Listing>& listing : flows_) {
+        if (listing) listing->retired = true;
+    }
     for (const FlowEntry& entry : directory.flows) {
         const FlowSpec& spec = entry.spec;
         if (number(spec.id) >= flows_.size()) flows_.resize(number(spec.id) + 1);
@@ -41,8 +41,16 @@ void Sink::set_directory(const Directory& directory) {
 }
 
 const Sink::Flow* Sink::find(FlowId flow) {
+    return is_listed(flow) ? find_known(flow) : nullptr;
+}
+
+bool Sink::is_listed(FlowId flow) const {
+    return number(flow) < flows_.size() && flows_[number(flow)] && !flows_[number(flow)]->retired;
+}
+
+const Sink::Flow* Sink::find_known(FlowId flow) {
     if (number(flow) >= flows_.size() || !flows_[number(flow)]) return nullptr;
-    auto& [spec, hardware, keyed, proofs, payloads] = *flows_[number(flow)];
+    auto& [spec, hardware, keyed, proofs, payloads, retired] = *flows_[number(flow)];
     if (!keyed)
         keyed = std::make_unique<Flow>(Flow{spec, MessageKey(derive_keys(plant_key_, spec.device, hardware).device)});
     return keyed.get();
@@ -75,7 +83,7 @@ bool Sink::believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::
 }
 
 void Sink::on_message(Instant now, const Message& message) {
-    const Flow* flow = find(message.flow);
+    const Flow* flow = message.kind == Kind::proof ? find_known(message.flow) : find(message.flow);
     const auto take = message.kind == Kind::proof ? &Sink::take_proof : &Sink::take_payload;
     if (flow == nullptr || !(this->*take)(now, *flow, message, flow->key.open(message, flow->spec)))
         drops_.on_drop(message.flow, DropReason::bad_tag);
@@ -95,8 +103,28 @@ bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, con
         proof.boot = body->report->boot;
         proof.steady_from = body->report->steady_from;
     }
-    listener_.on_proof(now, proof);
+    if (body->is_heartbeat()) proof.verdict = body->verdict;
+    if (is_listed(message.flow)) listener_.on_proof(now, proof);
+    if (body->siblings.empty()) return true;
+    // Their serials are known only now.
+    for (const ProofBody::Sibling& sibling : decode_proof(contents.payload, *serial).value_or(ProofBody{}).siblings)
+        take_sibling(now, sibling, *flows_[number(message.flow)], proof);
     return true;
+}
+
+void Sink::take_sibling(Instant now, const ProofBody::Sibling& sibling, const Listing& signer, Proof proof) {
+    if (!is_listed(sibling.flow)) return;
+    const Listing& listing = *flows_[number(sibling.flow)];
+    // A device speaks for its own flows alone.
+    if (listing.spec.device != signer.spec.device || listing.hardware != signer.hardware ||
+        listing.spec.direction != Direction::up)
+        return drops_.on_drop(sibling.flow, DropReason::bad_tag);
+    note_serial(sibling.flow, sibling.next_serial);
+    windows_[number(sibling.flow)].on_heard(sibling.next_serial, proof.sent_after);
+    proof.flow = sibling.flow;
+    proof.next_serial = sibling.next_serial;
+    proof.verdict = sibling.verdict;
+    listener_.on_proof(now, proof);
 }
 
 bool Sink::take_payload(Instant now, const Flow& flow, const Message& message, const Contents& contents) {

@@ -6,6 +6,7 @@
 
 #include "punctual/mesh/ends/key_doubt.hpp"
 #include "punctual/mesh/ends/serial_window.hpp"
+#include "punctual/mesh/frame/proof_body.hpp"
 #include "punctual/mesh/root.hpp"
 
 namespace punctual::mesh {
@@ -41,8 +42,14 @@ private:
         /// Apart, since a device with an outdated deadline still sends good proofs.
         KeyDoubt proofs;
         KeyDoubt payloads;
+        /// No longer in the directory. Until its device knows that, its heartbeats may speak for the device's others.
+        bool retired = false;
     };
 
+    [[nodiscard]] bool is_listed(FlowId flow) const;
+    /// Finds a retired flow too.
+    const Flow* find_known(FlowId flow);
+    void take_sibling(Instant now, const ProofBody::Sibling& sibling, const Listing& signer, Proof proof);
     bool take_proof(Instant now, const Flow& flow, const Message& message, const Contents& contents);
     bool take_payload(Instant now, const Flow& flow, const Message& message, const Contents& contents);
     /// Whether to take a message, given the `serial` that it fits, if any. If so, that is noted.

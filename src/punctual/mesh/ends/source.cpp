@@ -47,7 +47,7 @@ std::optional<PathReport> Source::assess(Instant now) {
     if (verdict_ != Verdict::fits) context_.forwarder.on_trouble();
     if (now < over_rate_until_) verdict_ = Verdict::over_rate;
     path_->verdict = verdict_;
-    if (verdict_ != before) reporter_.hurry(now);
+    if (verdict_ != before) reporter_.on_verdict(now, verdict_);
     return path_;
 }
 
@@ -85,7 +85,7 @@ void Source::send(Instant now, const Payload& payload) {
     Kind kind = verdict_ == Verdict::fits && !grant_.spare ? Kind::reading : Kind::spare_reading;
     if (kind == Kind::reading && reporter_.wants_proof(now, gap_)) {
         kind = Kind::vital_reading;
-        reporter_.on_proof_sent(now);
+        reporter_.on_reading_sent(now);
     }
     // The clocks that count its life down may all run slow.
     const Duration life = scaled(life_of(kind, flow_), 1 - 2e-6 * context_.clock_ppm);
@@ -106,7 +106,15 @@ void Source::on_grant(Instant now, const Grant& grant) {
 void Source::on_wakeup(Instant now) {
     if (now >= grant_expires_) on_grant(now, {flow_.id});
     if (std::exchange(told_state_, grant_.state) != grant_.state) listener_.on_state(now, flow_.id, grant_.state);
-    if (now >= reporter_.due()) report(now, next_serial_, assess(now));
+    if (now >= reporter_.report_due()) report(now, next_serial_, assess(now));
+}
+
+void Source::answer(Instant now, RollCall& roll) {
+    const bool reading_may_prove = verdict_ == Verdict::fits && !grant_.spare;
+    if (!reporter_.joins_roll(now, reading_may_prove ? offered_at_ + gap_ : never)) return;
+    const std::optional<PathReport> path = assess(now);
+    if (!path || reporter_.wants_company(now)) return report(now, next_serial_, path);
+    roll.add({&reporter_, next_serial_, verdict_, grant_});
 }
 
 }  // namespace punctual::mesh

@@ -2,6 +2,7 @@
 
 #include "punctual/mesh/device.hpp"
 #include "punctual/mesh/ends/reporter.hpp"
+#include "punctual/mesh/ends/roll_call.hpp"
 #include "punctual/mesh/evidence/burst_note.hpp"
 #include "punctual/mesh/evidence/forecast.hpp"
 
@@ -30,6 +31,9 @@ public:
     void on_grant(Instant now, const Grant& grant);
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return reporter_.due(); }
+    /// Whether the device should call the roll for this flow's sake. With `company`, a frame is leaving anyway.
+    [[nodiscard]] bool wants_roll(Instant now, bool company) const { return reporter_.wants_roll(now, company); }
+    void answer(Instant now, RollCall& roll);
     [[nodiscard]] Serial next_serial() const { return next_serial_; }
 
 private:

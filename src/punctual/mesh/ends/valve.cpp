@@ -147,7 +147,7 @@ void Valve::report(Instant now) {
     // Whether commands fit is for the gateway to say: they take another path.
     if (path) path->verdict = Verdict::fits;
     if (watchdog_at_ == never) context_.forwarder.on_trouble();
-    reporter_.send(now, next_serial_, path);
+    path && !reporter_.wants_company(now) ? reporter_.send_heartbeat(now, next_serial_, {}) : reporter_.send(now, next_serial_, path);
 }
 
 Instant Valve::next_wakeup() const {

@@ -9,6 +9,15 @@
 namespace punctual::mesh {
 namespace {
 
+// The first byte has a heartbeat's verdict, or else one of these.
+constexpr std::uint8_t gap_code = 6;
+constexpr std::uint8_t report_code = 7;
+static_assert(number(Verdict::over_rate) < gap_code);
+
+// Above the low bits of a sibling's serial.
+constexpr std::uint64_t has_verdict = serial_block;
+constexpr std::uint64_t has_block = 2 * serial_block;
+
 // A bound is above zero, so zero can stand for none.
 std::uint8_t bound_byte(const std::optional<Duration>& bound) { return bound ? to_byte_time(*bound) : 0; }
 
@@ -28,43 +37,78 @@ std::uint64_t take_count(ByteReader& reader) {
     return reader.take_uint(std::min<std::size_t>(reader.take_uint(1), sizeof(std::uint64_t)));
 }
 
+void put_report(Payload& payload, const ProofBody::Report& report) {
+    const PathReport& path = report.path;
+    payload.insert(payload.end(),
+                   {number(path.verdict), path.hops, bound_byte(path.bound), bound_byte(path.chebyshev_bound)});
+    put_uint(payload, number(path.via), 2);
+    put_count(payload, report.next_serial);
+    put_count(payload, report.boot.count);
+    put_uint(payload, report.boot.life, 2);
+    if (report.steady_from) put_count(payload, *report.steady_from);
+}
+
+bool take_report(ByteReader& reader, ProofBody::Report& report) {
+    PathReport& path = report.path;
+    path.verdict = static_cast<Verdict>(reader.take_uint(1));
+    path.hops = static_cast<std::uint8_t>(reader.take_uint(1));
+    path.bound = take_bound(reader);
+    path.chebyshev_bound = take_bound(reader);
+    path.via = static_cast<Address>(reader.take_uint(2));
+    report.next_serial = take_count(reader);
+    report.boot = {.count = take_count(reader), .life = static_cast<std::uint16_t>(reader.take_uint(2))};
+    if (reader.left() > 0) report.steady_from = take_count(reader);
+    return path.verdict <= Verdict::over_rate;
+}
+
+void put_sibling(Payload& payload, const ProofBody::Sibling& sibling, Serial block) {
+    const bool unfit = sibling.verdict != Verdict::fits;
+    const bool apart = sibling.next_serial / serial_block != block;
+    put_uint(payload, number(sibling.flow), 2);
+    put_uint(payload, sibling.next_serial % serial_block | (unfit ? has_verdict : 0) | (apart ? has_block : 0), 2);
+    if (unfit) payload.push_back(number(sibling.verdict));
+    if (apart) put_count(payload, sibling.next_serial / serial_block);
+}
+
+bool take_sibling(ByteReader& reader, ProofBody::Sibling& sibling, Serial block) {
+    sibling.flow = static_cast<FlowId>(reader.take_uint(2));
+    const std::uint64_t word = reader.take_uint(2);
+    if ((word & has_verdict) != 0) sibling.verdict = static_cast<Verdict>(reader.take_uint(1));
+    sibling.next_serial = ((word & has_block) != 0 ? take_count(reader) : block) * serial_block + word % serial_block;
+    return sibling.verdict <= Verdict::over_rate;
+}
+
 }  // namespace
 
-Payload encode(const ProofBody& proof) {
-    Payload payload{proof.beat};
+Payload encode(const ProofBody& proof, Serial serial) {
+    const std::uint8_t code = proof.report ? report_code : proof.short_gap ? gap_code : number(proof.verdict);
+    Payload payload{static_cast<std::uint8_t>(code * ProofBody::beats + proof.beat % ProofBody::beats)};
     if (proof.report) {
-        const PathReport& path = proof.report->path;
-        payload.insert(payload.end(),
-                       {number(path.verdict), path.hops, bound_byte(path.bound), bound_byte(path.chebyshev_bound)});
-        put_uint(payload, number(path.via), 2);
-        put_count(payload, proof.report->next_serial);
-        put_count(payload, proof.report->boot.count);
-        put_uint(payload, proof.report->boot.life, 2);
-        if (proof.report->steady_from) put_count(payload, *proof.report->steady_from);
+        put_report(payload, *proof.report);
     } else if (proof.short_gap) {
         put_uint(payload, ByteTime::floor(*proof.short_gap), 1);
+    } else {
+        for (const ProofBody::Sibling& sibling : proof.siblings) put_sibling(payload, sibling, serial / serial_block);
     }
     return payload;
 }
 
-std::optional<ProofBody> decode_proof(const Payload& payload) {
+std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial) {
     ByteReader reader(view(payload));
-    ProofBody proof{.beat = static_cast<std::uint8_t>(reader.take_uint(1))};
-    if (reader.left() == 1) {
+    const std::uint64_t first = reader.take_uint(1);
+    const std::uint64_t code = first / ProofBody::beats;
+    ProofBody proof{.beat = static_cast<std::uint8_t>(first % ProofBody::beats)};
+    bool sound = true;
+    if (code == report_code) {
+        sound = take_report(reader, proof.report.emplace(ProofBody::Report{}));
+    } else if (code == gap_code) {
         proof.short_gap = ByteTime::decode(static_cast<std::uint32_t>(reader.take_uint(1)));
-    } else if (reader.left() > 0) {
-        proof.report = ProofBody::Report{.path = {.verdict = static_cast<Verdict>(reader.take_uint(1))}};
-        PathReport& path = proof.report->path;
-        path.hops = static_cast<std::uint8_t>(reader.take_uint(1));
-        path.bound = take_bound(reader);
-        path.chebyshev_bound = take_bound(reader);
-        path.via = static_cast<Address>(reader.take_uint(2));
-        proof.report->next_serial = take_count(reader);
-        proof.report->boot = {.count = take_count(reader), .life = static_cast<std::uint16_t>(reader.take_uint(2))};
-        if (reader.left() > 0) proof.report->steady_from = take_count(reader);
-        if (path.verdict > Verdict::over_rate) return std::nullopt;
+    } else {
+        proof.verdict = static_cast<Verdict>(code);
+        while (sound && reader.left() > 0 && proof.siblings.size() < ProofBody::most_siblings)
+            sound = take_sibling(reader, proof.siblings.emplace_back(), serial / serial_block);
     }
-    return reader.ok() && reader.left() == 0 ? std::optional(proof) : std::nullopt;
+    return sound && reader.ok() && reader.left() == 0 ? std::optional(proof) : std::nullopt;
 }
 
 }  // namespace punctual::mesh

@@ -6,7 +6,7 @@
 
 namespace punctual::mesh {
 
-/// The payload of a `Kind::proof` message: a plain heartbeat, a report, or word of a short gap.
+/// The payload of a `Kind::proof` message: a heartbeat, a report, or word of a short gap.
 struct ProofBody {
     struct Report {
         PathReport path;
@@ -14,12 +14,30 @@ struct ProofBody {
         std::optional<Serial> steady_from;
         BootReport boot;
     };
-    std::uint8_t beat = 0;  ///< Keeps two heartbeats of an idle flow from looking like copies.
+    /// Another flow of readings from the same device, for which a heartbeat speaks too.
+    struct Sibling {
+        FlowId flow{};
+        Serial next_serial = 0;
+        Verdict verdict = Verdict::fits;
+
+        bool operator==(const Sibling&) const = default;
+    };
+    static constexpr std::uint8_t beats = 32;
+    /// So many fit a payload, whatever their serials.
+    static constexpr std::size_t most_siblings = 4;
+
+    std::uint8_t beat = 0;  ///< Modulo `beats`. It keeps two heartbeats of an idle flow from looking like copies.
     std::optional<Report> report;
     std::optional<Duration> short_gap;  ///< Never with a report.
+    /// These two are only a heartbeat's.
+    Verdict verdict = Verdict::fits;
+    boost::container::static_vector<Sibling, most_siblings> siblings;
+
+    [[nodiscard]] bool is_heartbeat() const { return !report && !short_gap; }
 };
 
-Payload encode(const ProofBody& proof);
-std::optional<ProofBody> decode_proof(const Payload& payload);
+/// Siblings are shorter in the block of the message's own `serial`.
+Payload encode(const ProofBody& proof, Serial serial = 0);
+std::optional<ProofBody> decode_proof(const Payload& payload, Serial serial = 0);
 
 }  // namespace punctual::mesh

@@ -1,0 +1,35 @@
+#include "punctual/mesh/ends/roll_call.hpp"
+
+#include <algorithm>
+#include <span>
+#include <tuple>
+
+namespace punctual::mesh {
+namespace {
+
+/// A gateway finds the key by the flow that signs, so one that a controller has spoken of goes first. Grants come back
+/// only in answer to a flow's own messages, so the rest is by need of one, and then by turns.
+auto place_in_line(const RollCall::Answer& answer) {
+    const bool vouched_for = answer.grant.state != FlowState::pending && answer.grant.state != FlowState::closed;
+    return std::tuple(!vouched_for, !answer.grant.spare, answer.reporter->sent_at());
+}
+
+}  // namespace
+
+void RollCall::send(Instant now) {
+    std::ranges::stable_sort(answers_, {}, place_in_line);
+    const std::size_t heartbeats = (answers_.size() + ProofBody::most_siblings) / (ProofBody::most_siblings + 1);
+    for (std::size_t first = 0; first < heartbeats; ++first) {
+        ProofBody body{.verdict = answers_[first].verdict};
+        bool urgent = false;
+        for (std::size_t place = first + heartbeats; place < answers_.size(); place += heartbeats) {
+            const auto& [reporter, next_serial, verdict, grant] = answers_[place];
+            body.siblings.push_back({reporter->flow(), next_serial, verdict});
+            reporter->on_proof_sent(now, verdict);
+            urgent |= reporter->urgent() && verdict == Verdict::fits;
+        }
+        answers_[first].reporter->send_heartbeat(now, answers_[first].next_serial, body, urgent);
+    }
+}
+
+}  // namespace punctual::mesh
