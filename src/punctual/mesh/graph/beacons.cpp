@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "punctual/mesh/knob.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -79,7 +81,7 @@ Channel Beacons::take(Instant now) {
         swept_at_ = now;
         cursor_ = random_.below(channel_count);
         next_sweep_ = now + random_.between(gap_ * 2 / 3, gap_ * 4 / 3);
-        gap_ = std::min(scaled(gap_, gap_growth), searching_ ? longest_search_gap : longest_gap);
+        gap_ = std::min(scaled(gap_, KNOB(BGROW, 4.5)), searching_ ? longest_search_gap : longest_gap);
     }
     while (!pending_[cursor_]) cursor_ = (cursor_ + 1) % channel_count;
     pending_.reset(cursor_);

@@ -18,6 +18,9 @@ constexpr double hops_near_root = 2;
 /// With more radios, two gateways on different channels would leave none for the devices between them.
 constexpr std::size_t least_stride_to_shift = 3;
 
+/// Each half of a band this narrow would be too few channels to choose from.
+constexpr std::size_t widest_shared_band = 11;
+
 }  // namespace
 
 ChannelSet to_set(const std::vector<Channel>& channels) {
@@ -26,10 +29,14 @@ ChannelSet to_set(const std::vector<Channel>& channels) {
     return set;
 }
 
+std::vector<Channel> home_channels(std::vector<Channel> band, bool backbone) {
+    if (backbone && band.size() > widest_shared_band) std::erase_if(band, [](Channel some) { return some % 2 == 1; });
+    return band;
+}
+
 std::vector<Channel> spread_channels(const std::vector<Channel>& channels, std::size_t radios, Address gateway) {
     std::vector<Channel> sorted = channels;
     std::ranges::sort(sorted);
-    if (sorted.size() > 8) std::erase_if(sorted, [](Channel c) { return (int)KNOB(SPLIT, 21845) >> (c - 11) & 1; });
     std::vector<Channel> chosen(std::min(radios, sorted.size()));
     const std::size_t stride = sorted.size() / chosen.size();
     const std::size_t shift = stride >= least_stride_to_shift ? number(gateway) % stride : 0;
@@ -38,8 +45,8 @@ std::vector<Channel> spread_channels(const std::vector<Channel>& channels, std::
     return chosen;
 }
 
-ChannelChoice::ChannelChoice(const Hardware& hardware, Random& random)
-    : channels_(hardware.channels), busy_dbm_(hardware.sensitivity_dbm + 4), random_(random) {}
+ChannelChoice::ChannelChoice(const Hardware& hardware, bool backbone, Random& random)
+    : channels_(home_channels(hardware.channels, backbone)), root_weight_(backbone ? KNOB(ROOTW, 0) : root_channel_weight), busy_dbm_(hardware.sensitivity_dbm + 4), random_(random) {}
 
 std::optional<Channel> ChannelChoice::to_survey() const {
     if (channels_.size() == 1 || measured_ >= survey_rounds * channels_.size()) return std::nullopt;
@@ -56,10 +63,9 @@ Channel ChannelChoice::choose(std::span<const Neighbour> neighbours, const Neigh
     for (std::size_t bit = 0; bit < channel_count; ++bit) {
         crowd[bit] = busy_weight * found_busy_[bit] / survey_rounds +
                      random_.uniform() * (disliked_ == 0 ? 1 : second_choice_spread);
-        if (KNOB(SPLIT, 21845) > 0 && channels_.size() > 8 && ((int)KNOB(SPLIT, 21845) >> bit & 1)) crowd[bit] += 1000;
         if (first_channel + bit == disliked_) crowd[bit] += disliked_weight;
         if (parent != nullptr && parent->advert.hops < hops_near_root && parent->root_channels[bit]) {
-            crowd[bit] += root_channel_weight;
+            crowd[bit] += root_weight_;
         }
     }
     for (const Neighbour& neighbour : neighbours) crowd[neighbour.channel - first_channel] += 1;

@@ -10,15 +10,20 @@ namespace punctual::mesh {
 
 ChannelSet to_set(const std::vector<Channel>& channels);
 
+/// Those that nodes listen on between appointments. With a `backbone`, a wide band leaves every other one to it.
+std::vector<Channel> home_channels(std::vector<Channel> band, bool backbone);
+
 /// The channels for a gateway's radios to listen on, as far apart as they can be: they leak into each other.
 /// Gateways with few radios differ by their addresses, since they may be within earshot of each other.
 std::vector<Channel> spread_channels(const std::vector<Channel>& channels, std::size_t radios, Address gateway);
 
 /// Chooses the channel that a device listens on: one that was quiet when it started, that few neighbours use, and,
-/// near a gateway, none of the gateway's.
+/// near a gateway that takes its readings by contention, none of the gateway's.
 class ChannelChoice {
 public:
-    ChannelChoice(const Hardware& hardware, Random& random);
+    ChannelChoice(const Hardware& hardware, bool backbone, Random& random);
+
+    [[nodiscard]] const std::vector<Channel>& homes() const { return channels_; }
 
     /// The channel to measure next, until the survey is over.
     [[nodiscard]] std::optional<Channel> to_survey() const;
@@ -32,6 +37,7 @@ public:
 
 private:
     std::vector<Channel> channels_;
+    double root_weight_;
     double busy_dbm_;
     Random& random_;
     Channel disliked_ = 0;

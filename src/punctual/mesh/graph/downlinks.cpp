@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "punctual/mesh/knob.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -144,7 +146,7 @@ Downlinks::News Downlinks::mark_changes(Instant now) {
     News news = News::none;
     for (Route& route : routes_) {
         const Rank rank = rank_to_offer(now, route);
-        if (route.own || (rank <= route.told + tolerated_rise && rank >= route.told - tolerated_fall)) continue;
+        if (route.own || (rank <= route.told + KNOB(TRISE, 3) && rank >= route.told - KNOB(TFALL, 4))) continue;
         route.changed = true;
         news = std::max(news, rank > route.told || route.told == no_rank ? News::urgent : News::cheaper);
     }

@@ -1,9 +1,12 @@
 #include "punctual/mesh/graph/offers.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <utility>
+
+#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -52,7 +55,7 @@ void Offers::hurry(Instant now) {
 
 void Offers::repeat(Instant now) {
     repeats_ = true;
-    due_ = std::min(due_, std::max(now, began_ + shortest_gap) + random_.between(20ms, 150ms));
+    due_ = std::min(due_, std::max(now, began_ + shortest_gap + weariness()) + random_.between(20ms, 150ms));
 }
 
 void Offers::on_restart(Instant now, Address neighbour) {
@@ -61,15 +64,23 @@ void Offers::on_restart(Instant now, Address neighbour) {
 
 void Offers::check_parent(Instant now) {
     if (targets_.empty() || due_ == never) return;
-    const auto is_parent = [&](const Way& way) { return !way.detour && way.next->address == targets_[0].address; };
-    if (gap_ > 2 * shortest_gap && std::ranges::none_of(uplinks_.ways(), is_parent)) repeat(now);
+    double best = no_rank;
+    double best_told = 2 * no_rank;
+    for (const Neighbour& neighbour : neighbours_.all()) {
+        const std::optional<double> cost = cost_of_target(now, neighbour);
+        if (!cost) continue;
+        best = std::min(best, *cost);
+        const auto target = std::ranges::find(targets_, neighbour.address, &Target::address);
+        if (target != targets_.end() && !target->former) best_told = std::min(best_told, *cost);
+    }
+    if (gap_ > 2 * shortest_gap && best_told > best + KNOB(RETARGET, 6)) repeat(now);
 }
 
 void Offers::check_changes(Instant now) {
     const Downlinks::News news = uplinks_.attached() ? downlinks_.mark_changes(now) : Downlinks::News::none;
     if (news == Downlinks::News::none) return;
     const Duration wait = news == Downlinks::News::urgent ? urgent_news_wait : good_news_wait;
-    news_due_ = std::min(news_due_, std::max(now + random_.between(wait / 3, wait), ended_ + shortest_news_gap));
+    news_due_ = std::min(news_due_, std::max(now + random_.between(wait / 3, wait), ended_ + shortest_news_gap + weariness()));
 }
 
 void Offers::check_expectation(Instant now, Address sender, FlowId flow, Rank expected) {
@@ -92,25 +103,35 @@ Neighbour* Offers::fill_correction(Instant now, Packet& packet) {
     return to;
 }
 
+Duration Offers::weariness() const {
+    const double frames = ended_ == Instant::min() ? 0 : 30000 * frames_.at(ended_);
+    return from_ms(std::min(KNOB(WEARY, 300) * std::max(0.0, frames - KNOB(WFREE, 15)), 30000.0));
+}
+
+std::optional<double> Offers::cost_of_target(Instant now, const Neighbour& neighbour) const {
+    const bool is_valve = downlinks_.has_own();
+    // A valve's own offer can't come back to it, so it may go to any neighbour.
+    const int highest = uplinks_.rank() + (is_valve ? rank_per_hop / 2 : 0);
+    if (neighbour.advert.rank > highest || !uplinks_.is_usable(neighbour) || (!is_valve && neighbour.child_until > now))
+        return std::nullopt;
+    const double busy = neighbour.advert.rank == 0 ? 0 : std::popcount(neighbour.prospect.busy) / double{ticks_per_cycle};
+    return neighbour.advert.rank + rank_cost(outage_towards_here(neighbour) * KNOB(TOUT, 1)) + KNOB(TBUSY, 10) * busy;
+}
+
 void Offers::choose_targets(Instant now) {
     const bool is_valve = downlinks_.has_own();
     boost::container::small_vector<std::pair<double, Address>, 32> candidates;
     for (const Neighbour& neighbour : neighbours_.all()) {
-        // A valve's own offer can't come back to it, so it may go to any neighbour.
-        const int highest = uplinks_.rank() + (is_valve ? rank_per_hop / 2 : 0);
-        if (neighbour.advert.rank > highest || !uplinks_.is_usable(neighbour) ||
-            (!is_valve && neighbour.child_until > now)) {
-            continue;
-        }
-        const double outage = outage_towards_here(neighbour);
+        const std::optional<double> cost = cost_of_target(now, neighbour);
+        if (!cost) continue;
         const auto last = std::ranges::find(targets_, neighbour.address, &Target::address);
         const bool had_last = last != targets_.end() && !last->former;
-        candidates.emplace_back(neighbour.advert.rank + rank_cost(outage) - (had_last ? loyalty_ranks : 0),
+        candidates.emplace_back(*cost - (had_last ? loyalty_ranks : 0),
                                 neighbour.address);
     }
     std::ranges::sort(candidates);
     targets_.clear();
-    const double most_targets = uplinks_.hops() > farthest_corridor_hops ? 1 : is_valve ? valve_targets : relay_targets;
+    const double most_targets = uplinks_.hops() > farthest_corridor_hops ? 1 : is_valve ? KNOB(VT, 4) : KNOB(RT, 3);
     for (const auto& [rank, address] : candidates) {
         if (static_cast<double>(targets_.size()) >= most_targets) break;
         if (std::ranges::find(targets_, address, &Target::address) != targets_.end()) continue;
@@ -137,11 +158,11 @@ std::optional<RouteOffer> Offers::make_offer(Instant now, const Downlinks::Route
                                              const Neighbour& parent) const {
     const Target& target = targets_[target_];
     const Ways ways = downlinks_.ways_to_offer(now, route, target.address);
-    const Downlinks::Hop own{.slack = corridor_slack};
+    const Downlinks::Hop own{.slack = static_cast<Rank>(KNOB(SLACK, 12))};
     const Downlinks::Hop& hop = ways.empty() ? own : Downlinks::hop_of(route, ways.front());
     // Without a limit, nodes of one rank would keep a dead route alive by offering it round a circle.
     const int level_steps = !route.own && parent.advert.rank >= uplinks_.rank() ? hop.level_steps + 1 : 0;
-    if (!route.own && (ways.empty() || level_steps > most_level_steps)) {
+    if (!route.own && (ways.empty() || level_steps > KNOB(LEVEL, 1))) {
         if (std::ranges::find(route.holders, target.address) == route.holders.end()) return std::nullopt;
         const Ways left = downlinks_.ways(now, route, target.address);
         return RouteOffer{.flow = route.flow, .advert = summarise_(now, left), .last = true};
@@ -173,9 +194,9 @@ void Offers::next_target(Instant now) {
     if (++target_ < targets_.size()) return;
     ended_ = now;
     const bool more_news = std::ranges::any_of(downlinks_.routes(), &Downlinks::Route::changed);
-    news_due_ = more_news ? now + shortest_news_gap : never;
+    news_due_ = more_news ? now + shortest_news_gap + weariness() : never;
     if (only_news_) return;
-    const Duration gap = repeats_ ? shortest_gap : gap_;
+    const Duration gap = std::max(repeats_ ? shortest_gap : gap_, weariness());
     due_ = now + random_.between(gap * 3 / 4, gap);
     gap_ = std::clamp(3 * gap_, shortest_gap, longest_gap);
 }
@@ -220,6 +241,7 @@ Neighbour* Offers::fill(Instant now, Packet& packet) {
 }
 
 void Offers::on_try(Instant now, bool acknowledged) {
+    frames_.add(now, 1);
     rests_until_ = now + random_.between(frame_spacing / 2, frame_spacing);
     if (!acknowledged && ++failures_ < most_tries) return;
     for (const FlowId flow : std::exchange(ending_, {})) downlinks_.set_holder(flow, targets_[target_].address, false);

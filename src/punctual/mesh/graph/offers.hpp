@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "punctual/core/random.hpp"
+#include "punctual/mesh/forward/fading_rate.hpp"
 #include "punctual/mesh/graph/downlinks.hpp"
 #include "punctual/mesh/graph/uplinks.hpp"
 
@@ -54,6 +55,10 @@ private:
         Instant due = never;
     };
 
+    /// The slow cost of a way down through this neighbour, in ranks, if it may have offers.
+    [[nodiscard]] std::optional<double> cost_of_target(Instant now, const Neighbour& neighbour) const;
+    /// How much longer than usual the next round waits, after the frames that have gone lately.
+    [[nodiscard]] Duration weariness() const;
     void choose_targets(Instant now);
     void add_former_targets();
     /// What the present target should hear of this route, if anything.
@@ -72,6 +77,7 @@ private:
     Instant news_due_ = never;        ///< The next of only those that have changed.
     Instant ended_ = Instant::min();  ///< The last of either kind.
     Instant rests_until_ = Instant::min();
+    FadingRate frames_{30s};
     bool only_news_ = false;
     Duration gap_{};
     Instant began_ = Instant::min();

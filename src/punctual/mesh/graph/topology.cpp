@@ -2,6 +2,8 @@
 
 #include "punctual/mesh/link/signal_margin.hpp"
 #include "punctual/mesh/knob.hpp"
+#include "punctual/mesh/routers/router.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -40,10 +42,10 @@ Topology::Topology(Instant now, const StationConfig& config, std::size_t root_ra
       uplinks_(config.address, neighbours_, random),
       downlinks_(neighbours_, is_root_ ? root_routes : device_routes),
       offers_(neighbours_, uplinks_, downlinks_, random, std::move(summarise_down)),
-      beacons_(to_set(config.hardware.channels), random),
+      choice_(config.hardware, make_router(config.router)->plans(), random),
+      beacons_(to_set(choice_.homes()), random),
       probes_(now, neighbours_, uplinks_, random),
-      choice_(config.hardware, random),
-      listening_(is_root_ ? spread_channels(config.hardware.channels,
+      listening_(is_root_ ? spread_channels(choice_.homes(),
                                             std::min<std::size_t>(KNOB(LISTEN, 7), root_radios - (root_radios >= radios_to_spare_one ? 1 : 0)), config.address)
                           : std::vector{choice_.choose({}, nullptr)}),
       attached_at_(now),

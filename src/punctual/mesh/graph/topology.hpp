@@ -82,9 +82,9 @@ private:
     Uplinks uplinks_;
     Downlinks downlinks_;
     Offers offers_;
+    ChannelChoice choice_;
     Beacons beacons_;
     Probes probes_;
-    ChannelChoice choice_;
     std::vector<Channel> listening_;
     std::optional<Channel> home_;  ///< Where an orphan listened before it began to try other channels.
     bool settled_ = false;         ///< The channel is final.

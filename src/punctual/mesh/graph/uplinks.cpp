@@ -4,7 +4,9 @@
 #include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <utility>
+
 #include "punctual/mesh/knob.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -66,6 +68,12 @@ int tries_to_suspect(const LinkEstimate& gateway) {
     return std::max(fewest_tries_to_suspect, static_cast<int>(std::log(chance_of_bad_luck) / std::log(failing)));
 }
 
+/// Questions that may go unanswered before a parent counts as lost. A busy one misses many.
+int tries_to_verify(const LinkEstimate& parent) {
+    const double failing = std::clamp(1 - parent.free_chance(), 0.01, 0.99);
+    return std::clamp(static_cast<int>(std::log(KNOB(VLUCK, 0.001)) / std::log(failing)), most_tries_to_verify, 12);
+}
+
 }  // namespace
 
 bool Uplinks::is_usable(const Neighbour& neighbour) const {
@@ -80,8 +88,7 @@ bool Uplinks::on_pulse(Instant now, const Advert& advert) {
         news_.on_answer(now, advert.pulse, is_own && advert.rank < rank_ && attached());
     }
     if (gateway_doubted_from_ != never && news_.answered_after(now, first_unanswered_)) {
-        gateway_doubted_from_ = never;
-        unanswered_ = 0;
+        end_doubt();
         return true;
     }
     return news_.gone(now) != gone_;
@@ -126,6 +133,7 @@ void Uplinks::on_try(Instant now, Neighbour& neighbour, bool acknowledged) {
     }
     const bool to_best = attached() && neighbour.address == best()->address;
     const bool asked = question_.urgent && now >= question_.due;
+    if (asked && gateway_doubted_from_ != never) may_doubt_at_ = now + random_.between(0ms, from_ms(KNOB(FAGAP, 20) * false_alarms_));
     if (asked && !to_best) next_opinion_after_ = unanswered_ + 1;
     const bool to_gateway = neighbour.advert.rank == 0;
     if (leads_nowhere(neighbour)) may_ask_gone_at_ = now + random_.between(0ms, gone_question_gap);
@@ -134,27 +142,35 @@ void Uplinks::on_try(Instant now, Neighbour& neighbour, bool acknowledged) {
         if (on_pulse(now, {.rank = 0, .pulse = pulse})) return refresh(now);
     }
     if (to_best && acknowledged) {
-        unanswered_ = 0;
-        gateway_doubted_from_ = never;
+        end_doubt();
     } else if (to_best && to_gateway) {
         on_gateway_failure(now, neighbour, asked);
-    } else if (to_best && asked && ++unanswered_ % most_tries_to_verify == 0) {
+    } else if (to_best && asked && ++unanswered_ % tries_to_verify(neighbour.link) == 0) {
         neighbour.heard_at = Instant::min();
         return refresh(now);
     }
     if (to_best || &neighbour == question_.neighbour) find_question(now);
 }
 
+void Uplinks::end_doubt() {
+    if (gateway_doubted_from_ != never) false_alarms_ = std::min(false_alarms_ + unanswered_, KNOB(FAMAX, 30));
+    unanswered_ = 0;
+    gateway_doubted_from_ = never;
+}
+
 void Uplinks::on_gateway_failure(Instant now, Neighbour& gateway, bool asked) {
     if (gateway_doubted_from_ == never) {
         gateway_doubted_from_ = now + gateway_patience;
+        may_doubt_at_ = gateway_doubted_from_ + from_ms(KNOB(FAGAP, 20) * false_alarms_);
         first_unanswered_ = pulse_of(gateway.address, gateway.lifetime, now + clock_doubt);
         unanswered_ = next_opinion_after_ = 0;
         tries_to_suspect_ = tries_to_suspect(gateway.link);
         is_witness_ = gateway.link.outage() < witness_outage && gateway.link.samples() >= witness_samples;
     }
     // Another has waited already.
-    if (news_.others_suspicion(now).gateway == gateway_) gateway_doubted_from_ = std::min(gateway_doubted_from_, now);
+    if (news_.others_suspicion(now).gateway == gateway_) {
+        gateway_doubted_from_ = may_doubt_at_ = std::min(gateway_doubted_from_, now);
+    }
     if (!asked || now < gateway_doubted_from_ || ++unanswered_ < tries_to_suspect_) return;
     if (is_witness_) news_.on_suspicion(now, first_unanswered_, true);
     neighbours_.for_each(gateway.address, [](Neighbour& radio) { radio.heard_at = Instant::min(); });
@@ -170,7 +186,8 @@ void Uplinks::take_rank(Instant now) {
     if (attached() && now >= strict_until_) {
         lowest_rank_ = std::min<double>(rank_, lowest_rank_ + ranks_forgotten_per_s * to_seconds(now - refreshed_at_));
     }
-    questions_ = std::max(0.0, questions_ - questions_forgotten_per_s * to_seconds(now - refreshed_at_));
+    questions_ = std::max(0.0, questions_ - KNOB(QFORGET, 1) * to_seconds(now - refreshed_at_));
+    false_alarms_ = std::max(0.0, false_alarms_ - KNOB(FAFORGET, 0.3) * to_seconds(now - refreshed_at_));
     refreshed_at_ = now;
     ways_.clear();
     gone_ = news_.gone(now);
@@ -258,7 +275,7 @@ void Uplinks::find_question(Instant now) {
     if (parent != nullptr && parent->heard_at < bad_news_at_ && now < bad_news_at_ + bad_news_memory) {
         question_ = {.neighbour = parent, .due = may_ask_at_, .urgent = true};
     } else if (parent != nullptr && parent->advert.rank == 0 && gateway_doubted_from_ != never) {
-        question_ = {.neighbour = whom_to_ask_about(*parent), .due = gateway_doubted_from_, .urgent = true};
+        question_ = {.neighbour = whom_to_ask_about(*parent), .due = may_doubt_at_, .urgent = true};
     } else {
         find_lost_neighbour(now);
     }

@@ -59,6 +59,7 @@ private:
         return is_gone(neighbour.advert.pulse.gateway);
     }
     void on_gateway_failure(Instant now, Neighbour& gateway, bool asked);
+    void end_doubt();
     void hear_bad_news(Instant now, Instant since);
     void pause_questions(Instant now);
     void take_rank(Instant now);
@@ -89,6 +90,8 @@ private:
     Pulse first_unanswered_;                ///< When that doubt began.
     bool is_witness_ = false;               ///< The link was solid until then.
     double questions_ = 0;                  ///< Asked lately.
+    double false_alarms_ = 0;               ///< Questions that the gateway has lately missed, although it was alive.
+    Instant may_doubt_at_ = Instant::min();
     Instant may_ask_at_ = Instant::min();
     Instant may_ask_gone_at_ = Instant::min();
     GatewayNews news_;

@@ -76,7 +76,7 @@ std::optional<Radios::Chance> Radios::chance_for(Instant now, Channel channel, c
     if (!usual) return std::nullopt;
     Chance best{*usual, calendar_.opening(now, *usual, to, body_bytes)};
     for (std::size_t radio = 0; radio < transmitters_.size() && best.opening.at > now; ++radio) {
-        if (radio == *usual || transmitters_[radio].busy || transmitters_[*usual].listens == channel) continue;
+        if (radio == *usual || transmitters_[radio].busy) continue;
         const Calendar::Opening opening = calendar_.opening(now, radio, to, body_bytes);
         if (opening.at < best.opening.at) best = {static_cast<std::uint8_t>(radio), opening};
     }
