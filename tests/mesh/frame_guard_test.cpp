@@ -174,12 +174,12 @@ TEST_F(Guard, NoncesDoNotRepeatAcrossRestartsEvenIfTimeStandsStill) {
 
 TEST_F(Guard, AnAcknowledgementsStateCountsOnlyWhileItIsFreshAndWhole) {
     const Advert advert{.rank = 17, .hops = max_hops, .state = {1, 2, 3}};
-    const AckBody ack = receiver->guard.make_ack(now, advert);
+    const AckBody ack = receiver->guard.make_ack(now, {advert});
     const auto open = [&](Duration later, const AckBody& body, Address from = gateway_address) {
         return sender->guard.open_ack(now + later, from, known, body);
     };
-    EXPECT_EQ(open(0s, ack), advert);
-    EXPECT_EQ(open(1s, ack), advert);
+    EXPECT_EQ(open(0s, ack), Ack{advert});
+    EXPECT_EQ(open(1s, ack), Ack{advert});
     for (Duration later = 2s; later < 20s; later += 1s) EXPECT_FALSE(open(later, ack));
     for (std::size_t bit = 0; bit < 8 * ack.size(); ++bit) {
         AckBody bad = ack;

@@ -35,7 +35,7 @@ struct Stranger {
     Blocks blocks{flash};
     FrameGuard guard;
     TransmitResult::Outcome outcome = TransmitResult::Outcome::acknowledged;
-    std::optional<Advert> advert;
+    std::optional<Ack> ack;
 };
 
 class Fuzzer {
@@ -44,9 +44,12 @@ public:
         : rig_(settings), channels_((1U << settings.hardware.channels.size()) - 1) {
         for (std::uint16_t i = 0; i < stranger_count; ++i) strangers_.emplace_back(Address(first_stranger + i));
         rig_.answer_for_others = [this](const Transmission& job, TransmitResult& result) {
-            const Stranger& stranger = strangers_[number(job.frame.destination) % stranger_count];
+            Stranger& stranger = strangers_[number(job.frame.destination) % stranger_count];
             result.outcome = stranger.outcome;
-            if (stranger.advert) result.ack_body = stranger.guard.make_ack(rig_.now, *stranger.advert);
+            if (stranger.ack) result.ack_body = stranger.guard.make_ack(rig_.now, *stranger.ack);
+            // An answer counts only if it names a frame that asked for it.
+            if (stranger.ack && stranger.ack->answer)
+                stranger.ack->answer->ticket = ticket_of(job.frame.source, job.frame.sequence);
         };
         for (std::uint16_t id = 0; id < flow_count; ++id) {
             flows_[id] = id % 2 == 0 ? sensor_flow : valve_flow;
@@ -138,7 +141,9 @@ private:
         stranger.outcome = pick(bits >> 4, {acknowledged, no_ack, channel_busy, cancelled});
         const auto byte = [&] { return static_cast<std::uint8_t>(piece.take_uint(1)); };
         const Advert advert{byte(), static_cast<std::uint8_t>(byte() & max_hops), {byte(), byte(), byte()}};
-        stranger.advert = piece.ok() ? std::optional(advert) : std::nullopt;
+        stranger.ack = piece.ok() ? std::optional(Ack{advert}) : std::nullopt;
+        std::int64_t second = 0;
+        if (const auto whole = decode_ack(piece.take(piece.left()), second)) stranger.ack = whole;
     }
 
     Rig rig_;

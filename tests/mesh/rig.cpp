@@ -8,6 +8,7 @@ namespace punctual::mesh {
 namespace {
 
 constexpr Duration frame_time = 2ms;
+constexpr Duration turn_time = 192us;
 constexpr std::uint64_t random_seed = 1;
 constexpr float strong_dbm = -70;
 constexpr int most_steps_at_once = 100;
@@ -20,7 +21,33 @@ void Rig::ToyRadio::transmit(const Transmission& transmission) {
     check(std::ranges::count(rig.settings_.hardware.channels, transmission.channel) == 1, "the channel is allowed");
     check(rig.nonces_.insert(transmission.seal->nonce).second, "a nonce is used once");
     job = transmission;
-    done_at = rig.now + frame_time + (transmission.message_bytes > 0 ? std::exchange(rig.next_stall, {}) : 0us);
+    const Instant begins = transmission.at.value_or(rig.now);
+    check(begins <= rig.now + furthest_order, "a frame is not ordered too far ahead");
+    const bool stalls = transmission.csma && transmission.message_bytes > 0;
+    done_at = std::max(begins, rig.now) + frame_time + (stalls ? std::exchange(rig.next_stall, {}) : 0us);
+    cut_short.reset();
+    if (transmission.at && !transmission.csma && begins < rig.now + turn_time)
+        std::tie(cut_short, done_at) = std::pair(TransmitResult::Outcome::too_late, rig.now);
+}
+
+void Rig::ToyRadio::cancel() {
+    if (job && !cut_short && rig.now < done_at - frame_time)
+        std::tie(cut_short, done_at) = std::pair(TransmitResult::Outcome::cancelled, rig.now);
+}
+
+void Rig::ToyRadio::open_window(const ReceiveWindow& window) {
+    std::erase_if(windows, [&](const ReceiveWindow& old) { return old.from + old.length + frame_time < rig.now; });
+    const auto is_pending = [&](const ReceiveWindow& other) { return other.from - turn_time > rig.now; };
+    check(std::cmp_less(std::ranges::count_if(windows, is_pending), most_pending_windows), "a window has room");
+    check(window.from >= rig.now, "a window is ordered before it opens");
+    check(std::ranges::count(rig.settings_.hardware.channels, window.channel) == 1, "the channel is allowed");
+    windows.push_back(window);
+}
+
+Channel Rig::ToyRadio::tuned_at(Instant at) const {
+    const auto open = std::ranges::find_if(
+        windows, [&](const ReceiveWindow& window) { return at >= window.from && at < window.from + window.length; });
+    return open != windows.end() ? open->channel : listens;
 }
 
 void Rig::ToyRadio::measure_energy(Channel channel) {
@@ -41,6 +68,7 @@ void Rig::restart_gateway() {
     std::vector<Radio*> radios(settings_.gateway_radios);
     for (std::size_t i = 0; i < radios.size(); ++i) {
         radios_[i].job.reset();
+        radios_[i].windows.clear();
         radios_[i].done_at = never;
         radios[i] = &radios_[i];
     }
@@ -107,6 +135,7 @@ void Rig::finish(ToyRadio& radio) {
     radio.done_at = never;
     if (!radio.job) return host(radio.address).on_energy(now, radio.index, radio.measures, -98);
     const Transmission job = *std::exchange(radio.job, std::nullopt);
+    if (radio.cut_short) return host(radio.address).on_transmit_done(now, radio.index, {.outcome = *radio.cut_short});
     const Address to = job.frame.destination;
     TransmitResult result{.outcome = job.wants_ack ? no_ack : sent,
                           .transmissions = 1,
@@ -116,7 +145,7 @@ void Rig::finish(ToyRadio& radio) {
         answer_for_others(job, result);
     }
     for (const ToyRadio& other : radios_) {
-        if (other.address == radio.address || other.listens != job.channel) continue;
+        if (other.address == radio.address || other.tuned_at(result.started_at) != job.channel) continue;
         if (to == other.address) {
             result.outcome = acknowledged;
             result.ack_body = other.ack;

@@ -50,7 +50,7 @@ public:
     std::function<void()> after_command;
     bool swallows = false;          ///< The gateway's radios acknowledge frames that its host never gets.
     std::size_t message_bytes = 0;  ///< Of all readings and commands sent.
-    /// How long the next frame of messages waits before it goes on the air.
+    /// How long the next frame of messages that contends waits before it goes on the air.
     Duration next_stall{};
     /// Decides what comes of a frame for any other address.
     std::function<void(const Transmission&, TransmitResult&)> answer_for_others;
@@ -59,14 +59,15 @@ private:
     struct ToyRadio final : Radio {
         ToyRadio(Rig& owner, Address node, std::size_t place) : rig(owner), address(node), index(place) {}
         void listen(Channel channel) override { listens = channel; }
-        void open_window(const ReceiveWindow& /*window*/) override {}
+        void open_window(const ReceiveWindow& window) override;
         void set_overhearing(bool /*all_frames*/) override {}
         void join_group(std::optional<Address> /*group*/) override {}
         void load_ack(const AckBody& body, float /*power_dbm*/) override { ack = body; }
         void load_key(const Key& /*key*/) override {}
         void transmit(const Transmission& transmission) override;
-        void cancel() override {}
+        void cancel() override;
         void measure_energy(Channel channel) override;
+        [[nodiscard]] Channel tuned_at(Instant at) const;
 
         Rig& rig;
         Address address;
@@ -74,7 +75,9 @@ private:
         Channel listens = 0;
         Channel measures = 0;
         AckBody ack;
+        std::vector<ReceiveWindow> windows;
         std::optional<Transmission> job;
+        std::optional<TransmitResult::Outcome> cut_short;  ///< The job ends so, without going on the air.
         Instant done_at = never;
     };
 
