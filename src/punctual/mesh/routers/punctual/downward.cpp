@@ -1,5 +1,7 @@
 #include "punctual/mesh/routers/punctual/downward.hpp"
 
+#include <bit>
+
 #include "punctual/mesh/knob.hpp"
 #include "punctual/mesh/routers/punctual/path.hpp"
 
@@ -20,13 +22,21 @@ struct Choice {
     double chance = 1;
 };
 
-template <class Chance>
-Choice cheapest(const Outlook& outlook, Chance chance_of) {
+/// What a relay's appointments cost a command that comes to it, and again when it leaves.
+double toll_ms(const Way& way) {
+    const double busy = std::popcount(way.next->prospect.busy) / double{ticks_per_cycle};
+    return KNOB(DBUSY, 15) * busy * (busy + 0.3);
+}
+
+double leaving_ms(const Way& way) { return way.advert.rank == 0 ? 0 : toll_ms(way); }
+
+template <class Chance, class Wait>
+Choice cheapest(const Outlook& outlook, Chance chance_of, Wait wait_ms) {
     Choice best;
     double least = std::numeric_limits<double>::max();
     for (const Way& way : outlook.ways) {
         const double chance = chance_of(way.next->link);
-        const double cost = cost_beyond(way) + cost_of_hop(chance) + KNOB(DWAIT, 1.0) * to_ms(way.wait);
+        const double cost = cost_beyond(way) + cost_of_hop(chance) + wait_ms(way) + leaving_ms(way);
         if (cost < least) std::tie(best, least) = std::pair(Choice{&way, std::max(chance, least_chance)}, cost);
     }
     return best;
@@ -34,7 +44,7 @@ Choice cheapest(const Outlook& outlook, Chance chance_of) {
 
 /// The best way in the long run, whatever fades there are now.
 Choice usual_choice(const Outlook& outlook) {
-    return cheapest(outlook, [](const LinkEstimate& link) { return link.hoped_free_chance() / (1 + outage_weight * link.outage()); });
+    return cheapest(outlook, [](const LinkEstimate& link) { return link.hoped_free_chance() / (1 + outage_weight * link.outage()); }, toll_ms);
 }
 
 }  // namespace
@@ -45,12 +55,12 @@ const Way* choose(const Outlook& outlook, const Queued& item, bool crowded) {
     const int hops = std::ranges::min(outlook.ways, {}, [](const Way& way) { return way.advert.hops; }).advert.hops;
     const double least_ms = hops * (!spare ? hopeless_share * hop_ms : crowded ? crowded_hop_ms : hop_ms) + last_hop_ms;
     if (item.message.expires - outlook.now < from_ms(least_ms)) return nullptr;
-    return cheapest(outlook, [&](const LinkEstimate& link) { return link.chance(outlook.now); }).way;
+    return cheapest(outlook, [&](const LinkEstimate& link) { return link.chance(outlook.now); }, [](const Way& way) { return to_ms(way.wait); }).way;
 }
 
 RouterState summarise(const Outlook& outlook) {
     const Choice usual = usual_choice(outlook);
-    return encode(mean_through(*usual.way, usual.chance) + KNOB(DBUSY, 20.4) * outlook.place.busy * (outlook.place.busy + 0.3));
+    return encode(mean_through(*usual.way, usual.chance) + toll_ms(*usual.way) + leaving_ms(*usual.way));
 }
 
 PathReport forecast(const Outlook& outlook, const FlowSpec& flow) {
