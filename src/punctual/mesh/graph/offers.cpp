@@ -73,7 +73,7 @@ void Offers::check_parent(Instant now) {
         const auto target = std::ranges::find(targets_, neighbour.address, &Target::address);
         if (target != targets_.end() && !target->former) best_told = std::min(best_told, *cost);
     }
-    if (gap_ > 2 * shortest_gap && best_told > best + KNOB(RETARGET, 6)) repeat(now);
+    if (gap_ > 2 * shortest_gap && best_told > best + KNOB(RETARGET, 10)) repeat(now);
 }
 
 void Offers::check_changes(Instant now) {
@@ -105,7 +105,7 @@ Neighbour* Offers::fill_correction(Instant now, Packet& packet) {
 
 Duration Offers::weariness() const {
     const double frames = ended_ == Instant::min() ? 0 : 30000 * frames_.at(ended_);
-    return from_ms(std::min(KNOB(WEARY, 300) * std::max(0.0, frames - KNOB(WFREE, 15)), 30000.0));
+    return from_ms(std::min(KNOB(WEARY, 600) * std::max(0.0, frames - KNOB(WFREE, 10)), 30000.0));
 }
 
 std::optional<double> Offers::cost_of_target(Instant now, const Neighbour& neighbour) const {

@@ -111,6 +111,8 @@ bool Uplinks::is_feasible(Instant now, const Neighbour& neighbour) const {
 
 void Uplinks::on_rank(Instant now, const Neighbour& neighbour, Rank rank) {
     if (rank == no_rank && &neighbour == best()) strict_until_ = now + bad_news_memory;
+    // Ranks rise and fall as the backbone shifts, and its own frames tell of that soon enough.
+    if (anchored_ && rank != no_rank) return;
     const double rise = &neighbour == best() ? bad_news_ranks : others_bad_news_ranks;
     if (neighbour.advert.rank <= rank_ && rank >= neighbour.advert.rank + rise) hear_bad_news(now, now);
 }
@@ -215,8 +217,8 @@ void Uplinks::take_rank(Instant now) {
     const auto anchor = std::ranges::find_if(neighbours_.all(), [&](const Neighbour& neighbour) {
         return KNOB(ANCHOR, 1) && neighbour.parent_until > now && neighbour.advert.rank < highest_anchor_rank && !leads_nowhere(neighbour);
     });
-    const bool anchored = anchor != neighbours_.all().end();
-    if (anchored) best = &*anchor;
+    anchored_ = anchor != neighbours_.all().end();
+    if (anchored_) best = &*anchor;
     if (best == nullptr) {
         if (attached()) lost_at_ = now;
         if (attached() && !uprooted) believes_from_ = now + hold_down;
@@ -228,9 +230,9 @@ void Uplinks::take_rank(Instant now) {
         attached_at_ = now;
         gateway_doubted_from_ = never;
     }
-    const double rank = anchored ? best->advert.rank + rank_per_hop : rank_through(*best);
-    if (rank >= rank_ + bad_news_ranks) hear_bad_news(now, now - 20ms);
-    if (rank >= rank_ + setback_ranks) lost_at_ = now;
+    const double rank = anchored_ ? best->advert.rank + rank_per_hop : rank_through(*best);
+    if (!anchored_ && rank >= rank_ + bad_news_ranks) hear_bad_news(now, now - 20ms);
+    if (!anchored_ && rank >= rank_ + setback_ranks) lost_at_ = now;
     if (std::abs(rank - rank_) >= rank_hysteresis) rank_ = static_cast<Rank>(std::lround(rank));
     lowest_rank_ = std::min<double>(lowest_rank_, rank_);
     gateway_ = best->advert.pulse.gateway;
@@ -297,6 +299,7 @@ bool Uplinks::is_shaky(Instant now) const {
 }
 
 bool Uplinks::is_needy(Instant now) const {
+    if (anchored_ && best()->link.failures() < failures_of_a_fade && KNOB(NEEDY, 1)) return is_shaky(now);
     return !attached() || best()->link.outage() > weak_outage || is_shaky(now);
 }
 
@@ -304,6 +307,7 @@ Duration Uplinks::retry_gap(Instant now, const Neighbour& neighbour) const {
     const LinkEstimate& link = neighbour.link;
     // Its announcement may have come during a fade.
     if (neighbour.advert.rank == no_rank) return std::max(2 * first_retry_gap, (now - lost_at_) / 4);
+    if (anchored_ && !is_needy(now)) return std::clamp(2 * link.failing_for(), from_seconds(KNOB(ARETRY, 8)), longest_retry_gap);
     if (link.failures() < most_tries_to_verify) return attached() ? first_retry_gap : 0ms;
     if (!is_needy(now)) return std::clamp(link.failing_for() / 2, first_retry_gap, longest_retry_gap);
     // Links that were given up long ago may be all that a node has, just after it has lost its route.

@@ -76,6 +76,7 @@ private:
     Random& random_;
     Rank rank_ = no_rank;
     std::uint8_t hops_ = 0;
+    bool anchored_ = false;  ///< The rank rests on a parent in the backbone.
     double lowest_rank_ = no_rank;
     Instant refreshed_at_;
     Instant believes_from_ = Instant::min();
