@@ -11,7 +11,7 @@ public:
     static constexpr std::size_t least_text_bytes = 3;
     static constexpr std::size_t most_text_bytes = 96;
     using Text = Bytes<most_text_bytes>;
-    using Tweak = Bytes<16>;
+    using Tweak = Bytes<80>;
 
     explicit WideCipher(const Key& key);
     void encipher(const Tweak& tweak, Text& text) const { run(tweak, text, true); }

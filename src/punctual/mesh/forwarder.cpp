@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "punctual/mesh/frame/packing.hpp"
 #include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
@@ -93,7 +94,11 @@ bool Forwarder::is_copy(Instant now, const Message& message, Address sender, con
 void Forwarder::enqueue(Instant now, const Message& message, Address from) {
     queue_.push(now, message, router_->turn(now, message), from);
     router_->on_arrival(now, message, from == broadcast);
-    if (backbone_ != nullptr) message.goes_down() ? backbone_->on_command(now) : backbone_->on_message(now, message);
+    if (backbone_ != nullptr) {
+        const Neighbour* parent = backbone_->parent();
+        const bool mergeable = parent != nullptr && merging_.allows(now, parent->address, message);
+        message.goes_down() ? backbone_->on_command(now) : backbone_->on_message(now, message, mergeable);
+    }
     if (message.goes_down() && !topology_.is_root()) radios_.make_way_for_command();
 }
 
@@ -156,7 +161,7 @@ bool Forwarder::send(Instant now, const Advert& advert) {
             topology_.downlinks().on_forwarded(item.message.flow, next.address);
         }
         if (up && backbone_ != nullptr) backbone_->fill(now, next, false, false, packet);
-        const std::size_t first_bytes = bytes_for(encoded_bits(packet) + encoded_bits(item.message) + 17);
+        const std::size_t first_bytes = bytes_for(encoded_bits(packet) + encoded_bits(item.message) + 28);
         pack(now, next, place, chance->radio, std::max(chance->opening.body_bytes, first_bytes), packet);
         radios_.transmit(now, chance->radio, channel, &next, packet);
         return true;
@@ -195,27 +200,27 @@ void Forwarder::depart(Instant now, const Advert& advert, const Backbone::Depart
 /// Packs the message at `first`, and as many after it as fit and can go the same way.
 void Forwarder::pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, std::size_t body_bytes, Packet& packet) {
     const Direction direction = direction_of(queue_.items()[first].message);
-    std::size_t room = std::max(std::min(byte_bits * body_bytes, max_body_bits), encoded_bits(packet)) - encoded_bits(packet);
+    const std::size_t body_bits = std::min(byte_bits * body_bytes, max_body_bits);
+    packet.last_hop = direction == Direction::up && to.advert.rank == 0;
     for (Queued& item : queue_.items().subspan(first)) {
         if (item.radio != Queued::waiting || direction_of(item.message) != direction) continue;
         Message message = item.message;
         watch_.stamp(now, message);
-        const std::size_t size = encoded_bits(message, packet.messages.empty() ? nullptr : &packet.messages.back());
-        if (size > room) continue;
+        message.merged = packet.last_hop && merging_.allows(now, to.address, message);
         if (direction == Direction::down && !packet.messages.empty()) {
             const Ways ways = ways_for(now, direction, item.message.flow, item.from);
             const Way* way = choose(now, item, ways);
             if (way == nullptr || way->next != &to) continue;
         }
-        room -= size;
+        if (!add_message(packet, message, body_bits)) continue;
         item.radio = radio;
         ++item.tries;
-        packet.messages.push_back(message);
         if (packet.messages.size() == most_messages || packet.returned) break;
     }
+    part_tags_if_room(packet, body_bits);
     // The way up rides on every frame that has room for it, if its receiver could use it.
-    packet.has_advert =
-        direction == Direction::up && room >= advert_bits && to.advert.rank + rank_per_hop / 2 > packet.advert.rank;
+    packet.has_advert = direction == Direction::up && to.advert.rank + rank_per_hop / 2 > packet.advert.rank &&
+                        encoded_bits(packet) + advert_bits <= body_bits;
 }
 
 /// Where a command goes back to, if this node is a dead end for it.
@@ -261,6 +266,10 @@ void Forwarder::on_try(Instant now, const Try& ended) {
         }
         released_at_ = never;
     }
+    for (const Queued& item : queue_.items()) {
+        if (item.radio == ended.radio && ended.to->advert.rank == 0) merging_.on_taken(now, ended.to->address, item.message);
+    }
+    if (ended.objection) merging_.on_objection(now, *ended.objection);
     const Rank rank = ended.advert.value_or(ended.to->advert).rank;
     if (up && rank >= topology_.rank()) {
         // Messages that have gone no nearer may come this way again, and must not be taken for copies.
@@ -270,7 +279,9 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     }
     // A neighbour without a route has the messages all the same, but may hold them until they expire.
     const bool stranded = up && ended.advert && rank == no_rank;
-    queue_.finish(ended.radio, !stranded && !ended.refused);
+    // A gateway that asks for single tags may have had to drop this frame too.
+    const bool spoilt = ended.objection && !ended.objection->flow;
+    queue_.finish(ended.radio, !stranded && !ended.refused && !spoilt);
 }
 
 Ways Forwarder::ways_for(Instant now, Direction direction, FlowId flow, Address avoid) {

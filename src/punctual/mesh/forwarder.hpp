@@ -4,6 +4,7 @@
 
 #include "punctual/mesh/backbone/backbone.hpp"
 #include "punctual/mesh/evidence/hop_watch.hpp"
+#include "punctual/mesh/forward/merging.hpp"
 #include "punctual/mesh/graph/topology.hpp"
 #include "punctual/mesh/link/radios.hpp"
 #include "punctual/mesh/routers/router.hpp"
@@ -83,6 +84,7 @@ private:
     Instant spilt_until_ = Instant::min() + 1h;
     Queue queue_;
     SeenMessages seen_;
+    Merging merging_;
     Instant rests_until_ = Instant::min();  ///< After a failure, nothing goes up before this.
     Instant held_until_ = never;
 };

@@ -41,6 +41,11 @@ void Station::set_on_air(Instant now, bool on_air) {
     wakeup_ = on_air ? now : never;
 }
 
+void Station::use(Objections& objections) {
+    objections_ = &objections;
+    if (backbone_) backbone_->use(objections);
+}
+
 void Station::on_frame(Instant now, std::size_t radio, const Reception& reception) {
     if (!on_air_) return;
     Packet packet;
@@ -69,7 +74,13 @@ void Station::on_frame(Instant now, std::size_t radio, const Reception& receptio
     for (const Message& message : packet.messages) {
         if (!message.goes_down()) grants_.on_message(message.flow, {reception.frame.source, packet.home});
     }
+    // A relay can't carry a reading on without its tag.
+    if (objections_ == nullptr && std::ranges::any_of(packet.messages, &Message::merged)) return;
+    if (objections_ != nullptr) objections_->part_tags(now, radio, reception.frame.source, packet);
     forwarder_.take_in(now, reception, packet);
+    if (objections_ == nullptr) return;
+    objections_->look_for_blame(now, reception.frame.source, packet);
+    load_acks(now, false);
 }
 
 void Station::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
@@ -190,9 +201,21 @@ void Station::advertise(Instant now, bool new_second) {
     advert.pulse = topology_.pulse(now, guard_.lifetime());
     const bool changed = acknowledgements_.update(now, advert, forwarder_.queued(), random_) || new_second;
     if (backbone_) backbone_->set_advert(advert, acknowledgements_.bare(), acknowledgements_.urgent(now), acknowledgements_.with_pulse());
-    for (std::size_t radio = 0; changed && !backbone_ && radio < topology_.listening().size(); ++radio)
-        radios_.load_ack(radio, acknowledgements_.bare() ? AckBody() : guard_.make_ack(now, {advert}));
+    load_acks(now, changed);
     if (changed) radios_.listen(topology_.listening());
+}
+
+/// The backbone loads its own, for each appointment.
+void Station::load_acks(Instant now, bool changed) {
+    if (backbone_) return;
+    changed |= std::exchange(objecting_, false);
+    for (std::size_t radio = 0; radio < topology_.listening().size(); ++radio) {
+        const Ack ack{.advert = acknowledgements_.advert(),
+                      .objection = objections_ != nullptr ? objections_->load(now, radio, std::nullopt) : std::nullopt};
+        objecting_ |= ack.objection.has_value();
+        if (changed || ack.objection)
+            radios_.load_ack(radio, acknowledgements_.bare() && !ack.objection ? AckBody() : guard_.make_ack(now, ack));
+    }
 }
 
 }  // namespace punctual::mesh

@@ -5,6 +5,7 @@
 #include "punctual/mesh/forwarder.hpp"
 #include "punctual/mesh/link/acknowledgements.hpp"
 #include "punctual/mesh/link/noise_floor.hpp"
+#include "punctual/mesh/link/objections.hpp"
 
 namespace punctual::mesh {
 
@@ -32,6 +33,8 @@ public:
     void set_wired_time(Moments time) {
         if (backbone_) backbone_->set_wired_time(time);
     }
+    /// Lets a gateway take merged tags.
+    void use(Objections& objections);
     /// Starts whatever is due.
     void run(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return wakeup_; }
@@ -56,6 +59,7 @@ private:
     bool send_errand(Instant now);
     void send_grants(Instant now);
     void advertise(Instant now, bool new_second);
+    void load_acks(Instant now, bool changed);
 
     Random random_;
     FrameGuard guard_;
@@ -68,6 +72,8 @@ private:
     GrantCarrier grants_;
     TakeGrant take_grant_;
     Acknowledgements acknowledgements_;
+    Objections* objections_ = nullptr;
+    bool objecting_ = false;  ///< Without a backbone: some radio is loaded with an objection.
     Instant next_second_;
     Instant next_survey_;
     Instant wakeup_;

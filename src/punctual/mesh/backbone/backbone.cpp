@@ -18,6 +18,9 @@ constexpr double most_planned_fill = 0.85;
 constexpr Duration plan_gap = 100ms;
 constexpr Duration longest_leaving = 500ms;
 constexpr double scarce_utilisation = 0.8;
+/// A merged reading leaves out its tag, priority and q, and bears a share of the merged tag.
+#define merged_saving_bits KNOB(SAVING, 30)
+constexpr double hop_size_gain = 0.02;
 constexpr double hop_gain = 0.04;
 /// The radio's turn, and the time that an order takes to reach it.
 constexpr double lead_ticks = 0.8;
@@ -65,8 +68,10 @@ void Backbone::on_frame(Instant now, std::size_t radio, const Reception& recepti
 
 void Backbone::on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace) { demands_.on_own_flow(now, flow, pace); }
 
-void Backbone::on_message(Instant now, const Message& message) {
+void Backbone::on_message(Instant now, const Message& message, bool mergeable) {
     const std::size_t bits = encoded_bits(message, &message) + 3;
+    const double size = mergeable ? 1 - merged_saving_bits / static_cast<double>(bits) : 1;
+    if (!message.is_spare()) hop_size_ += hop_size_gain * (size - hop_size_);
     if (!message.is_spare()) bits_.add(now, static_cast<double>(bits));
     if (!message.has_deadline() || (bits < largest_bits_ && now < largest_until_)) return;
     largest_bits_ = bits;
@@ -110,7 +115,7 @@ double Backbone::utilisation(Instant now, std::size_t radio) const {
     double ticks = std::popcount(calendar_.page(radio).receives);
     for (const Demands::Child& child : demands_.children()) {
         if (child.radio != radio || bookings.has(child.address)) continue;
-        ticks += child.demand.planned < least_appointed_load() ? ticks_contended(child.demand.planned) : ticks_taken(child.demand.planned);
+        ticks += child.demand.planned < least_appointed_load() ? ticks_contended(child.demand.planned) : ticks_taken(child.demand.planned, topology_.is_root());
     }
     if (topology_.is_root()) return KNOB(ROOTU, 0.822) * ticks / (ticks_per_cycle - std::popcount(bookings.reserved()));
     const double commands = 1000 * commands_.at(now);
@@ -154,7 +159,7 @@ void Backbone::plan_gateway(Instant now) {
     calm_headroom_share_ = std::max(all.headroom / potential, calm_headroom_share_ * (1 - seconds / 300));
     const double calm_headroom = calm_headroom_share_ * potential;
     const double alarm_to_come = KNOB(P0, 0.45) * calm_headroom - (calm_headroom - all.headroom);
-    const double capacity = static_cast<double>(children_.size() * Appointments::bits_in(longest_appointment)) / reading_bits *
+    const double capacity = static_cast<double>(children_.size() * Appointments::bits_in(longest_appointment)) / (last_hop_size * reading_bits) *
                             (ticks_per_cycle - std::popcount(children_.front().bookings().reserved())) / longest_appointment;
     const double wanted = std::min(alarm_to_come, KNOB(FILL, most_planned_fill) * capacity - present) / all.headroom;
     reserve_ += std::min(1.0, seconds / KNOB(RTAU, 2)) * (std::clamp(wanted, KNOB(PMIN, 0.0505), KNOB(P0, 0.45)) - reserve_);
@@ -193,7 +198,7 @@ void Backbone::plan_device(Instant now) {
     const double load = std::max<double>(demand.planned, measured - KNOB(MSD, 0.456) * std::sqrt(measured));
     const bool appointed = load >= least_appointed_load() * (appointments.empty() ? 1 : KNOB(KEEP, 0.669));
     const bool scarce = parent->prospect.utilisation >= KNOB(SCARCE, 0.504);
-    link_->plan(now, demand, appointed ? std::max(bits_to_book(load, scarce), largest_bits_ + 30) : 0, scarce, !children_.front().bookings().empty());
+    link_->plan(now, demand, appointed ? std::max(static_cast<std::size_t>(hop_size_ * static_cast<double>(bits_to_book(load, scarce))), largest_bits_ + 30) : 0, scarce, !children_.front().bookings().empty());
     if (leaving_ && (now >= leave_at_ || !appointments.empty() || !appointed)) leaving_->leave();
     if (leaving_ && leaving_->appointments().empty() && under_way_ != &*leaving_) leaving_.reset();
 }
@@ -282,7 +287,7 @@ BackbonePlace Backbone::place(Instant now) {
     if (const Next next = next_turn(now, true); next.link != nullptr) {
         place.departure = calendar_.clock().instant(static_cast<double>(next.turn.position));
         const Appointments& appointments = next.link->appointments();
-        place.capacity_bits = std::max(appointments.capacity_bits(), link_->appointments().capacity_bits());
+        place.capacity_bits = static_cast<std::size_t>(static_cast<double>(std::max(appointments.capacity_bits(), link_->appointments().capacity_bits())) / hop_size_);
         place.largest_bits = appointments.largest_bits();
         place.failing = appointments.failures() >= KNOB(FAILING, 2);
     }
@@ -304,9 +309,11 @@ Instant Backbone::load_ack(Instant now, std::size_t radio) {
     if (form == any && !with_pulse_) form = prospect;
     if (wanted.form == any && bare_) form = bare;
     if (form == bare && urgent_) form = any;
-    const Loaded loaded{form, form == answer ? wanted.answer.ticket : std::uint16_t{}, form == bare ? 0 : advert_number_};
+    const std::optional<Objection> objection = objections_ != nullptr ? objections_->load(now, radio, wanted.child) : std::nullopt;
+    if (objection) form = any;
+    const Loaded loaded{form, form == answer ? wanted.answer.ticket : std::uint16_t{}, form == bare ? 0 : advert_number_, objection};
     if (std::exchange(loaded_[radio], loaded) == loaded) return wanted.until;
-    Ack ack{advert_};
+    Ack ack{.advert = advert_, .objection = objection};
     if (form == answer) ack.answer = wanted.answer;
     if (form == prospect) {
         const double own = std::popcount(calendar_.page(radio).sends);

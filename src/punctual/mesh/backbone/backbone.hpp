@@ -5,6 +5,7 @@
 #include "punctual/mesh/backbone/parent_link.hpp"
 #include "punctual/mesh/backbone/place.hpp"
 #include "punctual/mesh/forward/fading_rate.hpp"
+#include "punctual/mesh/link/objections.hpp"
 
 namespace punctual::mesh {
 
@@ -24,12 +25,14 @@ public:
     void on_frame(Instant now, std::size_t radio, const Reception& reception, const Packet& packet);
     void on_try(Instant now, const Try& ended);
     void on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace);
-    /// A message that goes up has been queued here.
-    void on_message(Instant now, const Message& message);
+    /// A message that goes up has been queued here. If it is `mergeable`, it needs no tag of its own.
+    void on_message(Instant now, const Message& message, bool mergeable);
     void on_command(Instant now) { commands_.add(now, 1); }
     /// A message has taken this long to reach the next node.
     void on_hop(Duration time);
     void set_wired_time(Moments time) { hop_ = time; }
+    /// At a gateway, these take the place of what acknowledgements would say.
+    void use(Objections& objections) { objections_ = &objections; }
     /// The host was woken this late.
     void on_lateness(Duration lateness);
 
@@ -56,6 +59,7 @@ private:
         ChildLinks::Wanted::Form form = ChildLinks::Wanted::Form::any;
         std::uint16_t ticket = 0;
         std::uint32_t advert = 0;
+        std::optional<Objection> objection;
 
         bool operator==(const Loaded&) const = default;
     };
@@ -83,6 +87,7 @@ private:
     ParentChoice choice_;
     std::vector<ChildLinks> children_;  ///< For each radio that listens.
     std::vector<Loaded> loaded_;
+    Objections* objections_ = nullptr;
     std::vector<float> utilisations_;
     std::optional<ParentLink> link_;
     std::optional<ParentLink> leaving_;  ///< The last parent, until the new one has given an appointment.
@@ -103,6 +108,7 @@ private:
     double reserve_;
     double calm_headroom_share_ = 0;
     FadingRate bits_;
+    double hop_size_ = 1;  ///< The share of those bits that go on the air.
     FadingRate commands_;
     std::size_t largest_bits_ = 0;
     Instant largest_until_ = Instant::min();

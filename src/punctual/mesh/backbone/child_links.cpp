@@ -43,7 +43,7 @@ ChildLinks::Wanted ChildLinks::wanted(Instant now, Duration lead) {
         until = clock.instant(static_cast<double>(position)) - std::min(lead, scaled(clock.tick(), least_gap_ticks));
         if (now >= until) {
             return {form_for(booking->ask), booking->answer,
-                    clock.instant(static_cast<double>(position + booking->stretch.length - 1)) + 2us};
+                    clock.instant(static_cast<double>(position + booking->stretch.length - 1)) + 2us, booking->child};
         }
     }
     if (now >= question_.until) return {.until = until};

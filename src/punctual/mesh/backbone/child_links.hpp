@@ -14,6 +14,7 @@ public:
         Form form = Form::any;
         Answer answer;
         Instant until = never;  ///< When that may change by itself.
+        std::optional<Address> child;  ///< Whose appointment it is for.
     };
 
     ChildLinks(Calendar& calendar, std::size_t radio, Ticks reserved, Random& random)

@@ -35,9 +35,9 @@ std::size_t bits_to_book(double load, bool scarce) {
     return static_cast<std::size_t>(reading_bits * (KNOB(OVER, 1.04) * load + (scarce ? KNOB(KSDS, 0.465) : KNOB(KSD, 0.62)) * std::sqrt(load)));
 }
 
-double ticks_taken(double load) {
+double ticks_taken(double load, bool last_hop) {
     if (load < least_appointed_load()) return contended_ticks * load;
-    const double bits = static_cast<double>(bits_to_book(load, false));
+    const double bits = (last_hop ? last_hop_size : 1) * static_cast<double>(bits_to_book(load, false));
     return std::max(1.0, bits / appointment_bits) * appointment_ticks + std::max(bits, 250.0) * ticks_per_bit;
 }
 
@@ -45,7 +45,7 @@ double ticks_contended(double load) { return KNOB(CONT, 1.92) * contended_ticks 
 
 double link_cost(const Neighbour& parent, double load, double own_utilisation, double parents_utilisation) {
     const LinkEstimate& link = parent.link;
-    const double sending = ticks_taken(load);
+    const double sending = ticks_taken(load, parent.advert.rank == 0);
     const bool appointed = load >= least_appointed_load();
     const double receiving = appointed ? sending : ticks_contended(load);
     // An appointment has its pick of channels.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/mesh/knob.hpp"
 #include "punctual/mesh/link/neighbours.hpp"
 
 // What a link costs the mesh, in ticks a cycle. Loads are in usual readings a cycle. Each node takes the parent through
@@ -7,14 +8,16 @@
 namespace punctual::mesh {
 
 /// A usual reading with its share of a frame's forms.
-inline constexpr double reading_bits = 104;
+inline constexpr double reading_bits = 97;
+/// What is left of that on the hop to a gateway, where most tags are merged.
+#define last_hop_size KNOB(LAST, 1)
 
 /// From this load on, a link is worth an appointment.
 double least_appointed_load();
 /// The bits of appointment that a load needs. Where the parent's time is `scarce`, its peaks get less room.
 std::size_t bits_to_book(double load, bool scarce);
 /// What a link takes from each of its ends.
-double ticks_taken(double load);
+double ticks_taken(double load, bool last_hop = false);
 /// What contending senders take from their receiver.
 double ticks_contended(double load);
 

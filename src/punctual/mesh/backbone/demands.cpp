@@ -8,7 +8,7 @@ namespace {
 constexpr Duration memory = 4s;
 /// A slower flow sends heartbeats.
 constexpr Duration slowest_pace = 1350ms;
-constexpr double header_bits = 64;
+constexpr double header_bits = 57;
 
 }  // namespace
 

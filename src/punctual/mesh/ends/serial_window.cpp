@@ -33,6 +33,12 @@ std::optional<Serial> SerialWindow::find(const Message& message, const Contents&
     return is_among(lowest, tries) ? serial : std::nullopt;
 }
 
+std::optional<Serial> SerialWindow::guess(const Message& reading) const {
+    if (astray_) return std::nullopt;
+    const Serial lowest = back_by(reading.brief ? most_overtakers : serial_block / 2);
+    return lowest + (reading.serial - lowest) % reading.serial_span();
+}
+
 bool SerialWindow::is_plausible(const Contents& contents) const {
     const std::optional<Serial> serial = contents.serial_from(back_by(serial_block));
     return serial && *serial < latest_ + tries_a_message * serial_block;

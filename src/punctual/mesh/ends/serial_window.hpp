@@ -21,10 +21,13 @@ public:
     void learn(Serial serial) { latest_ = std::max(latest_, serial); }
     /// This gateway has itself taken a message.
     void on_heard(Serial serial, Instant sent) { heard_ = {serial, sent}; }
+    void on_reading(bool taken) { astray_ = !taken; }
 
     /// The whole serial of a message that goes up, if it is acceptable.
     [[nodiscard]] std::optional<Serial> find(const Message& message, const Contents& contents, const FlowSpec& flow,
                                              Instant sent) const;
+    /// The one guess at the serial of a reading whose tag is merged. None while the flow's last one was refused.
+    [[nodiscard]] std::optional<Serial> guess(const Message& reading) const;
     /// Whether the contents look like those of a true message of the flow, even if it is too far ahead to be taken.
     [[nodiscard]] bool is_plausible(const Contents& contents) const;
 
@@ -38,6 +41,7 @@ private:
 
     Serial latest_ = 0;
     std::optional<Heard> heard_;
+    bool astray_ = false;
 };
 
 }  // namespace punctual::mesh

@@ -89,6 +89,13 @@ void Sink::on_message(Instant now, const Message& message) {
         drops_.on_drop(message.flow, DropReason::bad_tag);
 }
 
+std::optional<Tag> Sink::expected_tag(const Message& reading) {
+    const Flow* flow = find(reading.flow);
+    if (flow == nullptr || flow->spec.direction != Direction::up) return std::nullopt;
+    const std::optional<Serial> serial = windows_[number(reading.flow)].guess(reading);
+    return serial ? std::optional(flow->key.tag_for(reading, flow->spec, *serial)) : std::nullopt;
+}
+
 bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, const Contents& contents) {
     const std::optional<ProofBody> body = decode_proof(contents.payload);
     const Instant sent = sent_after(now, flow.spec, message);
@@ -131,7 +138,9 @@ bool Sink::take_payload(Instant now, const Flow& flow, const Message& message, c
     if (message.is_reading() != (flow.spec.direction == Direction::up)) return false;
     const Instant sent = sent_after(now, flow.spec, message);
     const std::optional<Serial> serial = windows_[number(message.flow)].find(message, contents, flow.spec, sent);
-    if (!believe(flows_[number(message.flow)]->payloads, message.flow, contents, serial, sent)) return false;
+    const bool believed = believe(flows_[number(message.flow)]->payloads, message.flow, contents, serial, sent);
+    windows_[number(message.flow)].on_reading(believed);
+    if (!believed) return false;
     Proof proof{.flow = message.flow, .next_serial = *serial, .sent_after = sent, .weak_hop = message.weak_hop};
     if (message.weak_hop || message.kind == Kind::late_reading) listener_.on_proof(now, proof);
     if (message.kind == Kind::late_reading) {
@@ -140,7 +149,8 @@ bool Sink::take_payload(Instant now, const Flow& flow, const Message& message, c
         listener_.on_proof(now, proof);
         return true;
     }
-    const Duration rounding = TimeLeft::step_at(life_of(message.kind, flow.spec)) + stamp_unit;
+    const Duration step = TimeLeft::step_at(life_of(message.kind, flow.spec));
+    const Duration rounding = (message.life == Life::any ? step : std::max(step, brief_time_unit)) + stamp_unit;
     const Duration uncertainty = most_rounded(now - sent, rounding);
     if (message.is_reading()) {
         listener_.on_arrival(now, {message.flow, *serial, contents.payload, sent, uncertainty, !message.is_spare()});

@@ -7,13 +7,14 @@
 #include "punctual/mesh/ends/key_doubt.hpp"
 #include "punctual/mesh/ends/serial_window.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
+#include "punctual/mesh/link/objections.hpp"
 #include "punctual/mesh/root.hpp"
 
 namespace punctual::mesh {
 
 /// Where readings, receipts and proofs leave the mesh, at a gateway. It deciphers each, checks that its serial is one
 /// that it expects, and works out when it was sent.
-class Sink {
+class Sink final : public TagJudge {
 public:
     struct Flow {
         FlowSpec spec;
@@ -28,6 +29,7 @@ public:
     /// Learns a serial of a listed flow, and tells the listener if other gateways need it.
     void note_serial(FlowId flow, Serial serial);
     void on_message(Instant now, const Message& message);
+    std::optional<Tag> expected_tag(const Message& reading) override;
 
     [[nodiscard]] const Flow* find(FlowId flow);
     /// By flow number.

@@ -4,6 +4,7 @@ namespace punctual::mesh {
 namespace {
 
 constexpr std::size_t pulse_form_bytes = 6 + gateway_name_bytes;
+constexpr std::size_t objection_form_bytes = 10;
 constexpr std::size_t backbone_form_bytes = 13;
 constexpr std::size_t wait_bits = 4;
 constexpr int wait_unit = 4;
@@ -77,7 +78,11 @@ AckBody encode(const Ack& ack, std::int64_t second) {
     out.put(static_cast<std::uint64_t>(second), 2);
     out.put(ack.advert.hops, hops_bits);
     out.put_bytes(ack.advert.state);
-    if (ack.answer || ack.prospect) {
+    if (ack.objection) {
+        out.put(number(ack.objection->relay), 16);
+        out.put_flag(ack.objection->flow.has_value());
+        out.put(number(ack.objection->flow.value_or(FlowId{})), 16);
+    } else if (ack.answer || ack.prospect) {
         out.put_flag(ack.answer.has_value());
         ack.answer ? put(out, *ack.answer) : put(out, *ack.prospect);
     } else {
@@ -89,7 +94,9 @@ AckBody encode(const Ack& ack, std::int64_t second) {
 }
 
 std::optional<Ack> decode_ack(ByteView body, std::int64_t& second) {
-    if (body.size() != pulse_form_bytes && body.size() != backbone_form_bytes) return std::nullopt;
+    if (body.size() != pulse_form_bytes && body.size() != objection_form_bytes &&
+        body.size() != backbone_form_bytes)
+        return std::nullopt;
     BitReader in(body);
     Ack ack{.advert = {.rank = in.take_byte()}};
     second = in.take<std::int64_t>(2);
@@ -98,6 +105,9 @@ std::optional<Ack> decode_ack(ByteView body, std::int64_t& second) {
     if (body.size() == pulse_form_bytes) {
         ack.advert.pulse.tick = in.take_byte();
         ack.advert.pulse.gateway = in.take<GatewayName>(byte_bits * gateway_name_bytes);
+    } else if (body.size() == objection_form_bytes) {
+        ack.objection = {in.take<Address>(16)};
+        if (in.take_flag()) ack.objection->flow = in.take<FlowId>(16);
     } else if (in.take_flag()) {
         ack.answer = take_answer(in);
     } else {

@@ -1,14 +1,17 @@
 #pragma once
 
+#include "punctual/mesh/frame/objection.hpp"
 #include "punctual/mesh/frame/packet.hpp"
 
 namespace punctual::mesh {
 
-/// What an acknowledgement with state says. It has room for one of the advert's pulse, a prospect and an answer.
+/// What an acknowledgement with state says. It has room for one of the advert's pulse, a prospect, an answer
+/// and an objection.
 struct Ack {
     Advert advert;
     std::optional<Prospect> prospect;
     std::optional<Answer> answer;
+    std::optional<Objection> objection;
 
     bool operator==(const Ack&) const = default;
 };

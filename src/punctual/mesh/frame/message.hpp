@@ -36,16 +36,24 @@ inline constexpr std::uint8_t lowest_priority = 3;
 inline constexpr Serial serial_page = 16;
 /// It looks no further back than this from the latest serial that it knows.
 inline constexpr Serial most_overtakers = 12;
+/// A merged tag leaves it one guess, and so only the rest of the page to look ahead.
+inline constexpr Serial most_merged_ahead = serial_page - most_overtakers - 1;
+
+/// Of a flow. Unless it is `any`, a brief reading's time left goes in 7 or 8 bits of `brief_time_unit`.
+enum class Life : std::uint8_t { any, to_128_ms, to_256_ms };
+inline constexpr Duration brief_time_unit = 1ms;
 
 /// A message as it travels from hop to hop.
 struct Message {
     Kind kind = Kind::reading;
     std::uint8_t priority = 0;
     std::uint8_t q_class = 0;
+    Life life = Life::any;
     bool whole_serial = false;  ///< A command whose valve may not know the serial's block.
     bool bundled = false;       ///< A receipt for several commands: see receipts.hpp.
     bool urgent = false;        ///< No hop waits for company for it, or for a command's receipt.
     bool brief = false;         ///< A reading with little of its serial.
+    bool merged = false;        ///< In this frame, its tag is only part of the frame's `merged_tag`.
     /// A node on its way has found its own hop bad. Any relay may say so, since no promise can be gained by it.
     std::optional<Address> weak_hop;
     FlowId flow{};
@@ -58,6 +66,7 @@ struct Message {
     [[nodiscard]] bool is_spare() const { return kind == Kind::spare_reading || kind == Kind::spare_command; }
     [[nodiscard]] bool is_reading() const { return kind <= Kind::late_reading; }
     [[nodiscard]] bool may_be_brief() const { return kind == Kind::reading || kind == Kind::spare_reading; }
+    [[nodiscard]] bool may_merge() const { return kind == Kind::reading || kind == Kind::vital_reading; }
     [[nodiscard]] Serial serial_span() const { return brief ? serial_page : serial_block; }
     /// A receipt or a plain heartbeat, which nobody needs for some hundreds of milliseconds.
     [[nodiscard]] bool is_patient() const {

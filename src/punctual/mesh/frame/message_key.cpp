@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "punctual/mesh/knob.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -18,6 +20,27 @@ WideCipher::Tweak tweak_of(const Message& message, const FlowSpec& flow) {
     return tweak;
 }
 
+// A reading takes two steps, which the byte after the common part of the tweak keeps apart.
+WideCipher::Tweak payload_tweak(const Message& reading, const FlowSpec& flow, std::uint32_t trace) {
+    WideCipher::Tweak tweak = tweak_of(reading, flow);
+    tweak.push_back(0);
+    put_uint(tweak, trace, tag_bytes);
+    return tweak;
+}
+
+WideCipher::Tweak tag_tweak(const Message& reading, const FlowSpec& flow) {
+    WideCipher::Tweak tweak = tweak_of(reading, flow);
+    tweak.push_back(1);
+    tweak.insert(tweak.end(), reading.payload.begin(), reading.payload.end());
+    return tweak;
+}
+
+/// A life of under 64 ms can't spare a whole millisecond at each hop.
+Life life_class(Duration life) {
+    if (!KNOB(COARSE, 1)) return Life::any;
+    return life <= 64ms || life > 256ms ? Life::any : life <= 128ms ? Life::to_128_ms : Life::to_256_ms;
+}
+
 WideCipher::Text joined(std::uint64_t head, const Payload& payload) {
     WideCipher::Text text;
     put_uint(text, head, tag_bytes);
@@ -25,8 +48,12 @@ WideCipher::Text joined(std::uint64_t head, const Payload& payload) {
     return text;
 }
 
+std::uint32_t head_of(const WideCipher::Text& text) {
+    return static_cast<std::uint32_t>(ByteReader(view(text)).take_uint(tag_bytes));
+}
+
 void split(const WideCipher::Text& text, std::uint32_t& head, Payload& payload) {
-    head = static_cast<std::uint32_t>(ByteReader(view(text)).take_uint(tag_bytes));
+    head = head_of(text);
     payload.assign(text.begin() + tag_bytes, text.end());
 }
 
@@ -36,16 +63,40 @@ void split(const WideCipher::Text& text, std::uint32_t& head, Payload& payload) 
 MessageKey::MessageKey(const Key& device_key) : cipher_(CmacKey(device_key).digest(std::array{std::uint8_t{'m'}})) {}
 
 void MessageKey::seal(Message& message, const FlowSpec& flow) const {
-    WideCipher::Text text = joined(message.serial % Contents::traces, message.payload);
+    const auto trace = static_cast<std::uint32_t>(message.serial % Contents::traces);
+    if (message.is_reading()) {
+        WideCipher::Text text(message.payload.begin(), message.payload.end());
+        cipher_.encipher(payload_tweak(message, flow, trace), text);
+        message.payload.assign(text.begin(), text.end());
+        message.tag = tag_for(message, flow, message.serial);
+        return;
+    }
+    WideCipher::Text text = joined(trace, message.payload);
     cipher_.encipher(tweak_of(message, flow), text);
     split(text, message.tag, message.payload);
 }
 
+Tag MessageKey::tag_for(const Message& reading, const FlowSpec& flow, Serial serial) const {
+    WideCipher::Text text = joined(serial % Contents::traces, {});
+    cipher_.encipher(tag_tweak(reading, flow), text);
+    return head_of(text);
+}
+
 Contents MessageKey::open(const Message& message, const FlowSpec& flow) const {
-    WideCipher::Text text = joined(message.tag, message.payload);
-    cipher_.decipher(tweak_of(message, flow), text);
     Contents contents;
-    split(text, contents.trace, contents.payload);
+    if (!message.is_reading()) {
+        WideCipher::Text text = joined(message.tag, message.payload);
+        cipher_.decipher(tweak_of(message, flow), text);
+        split(text, contents.trace, contents.payload);
+        return contents;
+    }
+    if (message.payload.size() < WideCipher::least_text_bytes) return {.trace = Contents::traces};
+    WideCipher::Text text = joined(message.tag, {});
+    cipher_.decipher(tag_tweak(message, flow), text);
+    contents.trace = head_of(text);
+    text.assign(message.payload.begin(), message.payload.end());
+    cipher_.decipher(payload_tweak(message, flow, contents.trace), text);
+    contents.payload.assign(text.begin(), text.end());
     return contents;
 }
 
@@ -55,6 +106,7 @@ Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Paylo
     Message message{.kind = kind,
                     .priority = std::min(flow.priority, lowest_priority),
                     .q_class = static_cast<std::uint8_t>(q_class - q_classes.begin()),
+                    .life = life_class(life_of(kind, flow)),
                     .bundled = bundled,
                     .flow = flow.id,
                     .serial = serial,

@@ -1,112 +1,14 @@
 #include "punctual/mesh/frame/packet.hpp"
 
-#include <utility>
+#include <bit>
 
 #include "punctual/core/check.hpp"
-#include "punctual/mesh/frame/short_time.hpp"
 
 namespace punctual::mesh {
 namespace {
 
 constexpr std::uint8_t version = 4 % 4;  // The field has its two low bits.
 constexpr Duration uptime_unit = 1ms;
-
-constexpr std::size_t serial_bits = std::countr_zero(serial_block);
-constexpr std::size_t brief_serial_bits = std::countr_zero(serial_page);
-constexpr std::size_t serial_block_bits = 64 - serial_bits;
-constexpr std::size_t low_flow_bits = 12;
-constexpr std::size_t time_left_bits = 10;
-
-/// Five bytes of payload, and no flag.
-constexpr std::uint8_t usual_length = 4;
-/// In the length byte: a command has its whole serial, or a receipt is a bundle.
-constexpr std::uint8_t long_form = 0x80;
-constexpr std::uint8_t urgent = 0x40;
-static_assert(max_payload_bytes == urgent, "the bits below the flags hold the length less one");
-
-/// What the messages of a frame mostly have in common, so that it goes on the air only when it changes.
-struct Form {
-    std::uint8_t priority = 0;
-    std::uint8_t q_class = 0;
-    std::uint8_t length = usual_length;
-    std::uint8_t high_flow = 0;
-    std::optional<Address> weak_hop;
-
-    bool operator==(const Form&) const = default;
-};
-
-Form form_of(const Message& message) {
-    return {.priority = message.priority,
-            .q_class = message.q_class,
-            .length = static_cast<std::uint8_t>((message.payload.size() - 1) |
-                                                (message.whole_serial || message.bundled ? long_form : 0) |
-                                                (message.urgent ? urgent : 0)),
-            .high_flow = static_cast<std::uint8_t>(number(message.flow) >> low_flow_bits),
-            .weak_hop = message.weak_hop};
-}
-
-void put_form(auto& out, Form form) {
-    out.put(form.priority, 2);
-    out.put(form.q_class, 2);
-    const bool unusual = form.length != usual_length || form.weak_hop;
-    out.put_flag(unusual);
-    if (unusual) {
-        out.put(form.length, byte_bits);
-        out.put_flag(form.weak_hop.has_value());
-        if (form.weak_hop) out.put(number(*form.weak_hop), 16);
-    }
-    out.put_flag(form.high_flow != 0);
-    if (form.high_flow != 0) out.put(form.high_flow, 16 - low_flow_bits);
-}
-
-Form take_form(BitReader& in) {
-    Form form{.priority = in.take<std::uint8_t>(2), .q_class = in.take<std::uint8_t>(2)};
-    if (in.take_flag()) {
-        form.length = in.take_byte();
-        if (in.take_flag()) form.weak_hop = in.take<Address>(16);
-    }
-    form.high_flow = in.take<std::uint8_t>(in.take_flag() ? 16 - low_flow_bits : 0);
-    return form;
-}
-
-void put_message(auto& out, const Message& message, const Message* previous, Instant base) {
-    const Form form = form_of(message);
-    const bool same_form = previous != nullptr && form == form_of(*previous);
-    if (previous != nullptr) out.put_flag(same_form);
-    if (!same_form) put_form(out, form);
-    const bool usual = message.brief && message.kind == Kind::reading;
-    out.put_flag(usual);
-    if (!usual) out.put(number(message.kind), 3);
-    if (message.kind == Kind::spare_reading) out.put_flag(message.brief);
-    out.put(number(message.flow), low_flow_bits);
-    out.put(message.serial, message.brief ? brief_serial_bits : serial_bits);
-    if (message.whole_serial) out.put(message.serial / serial_block, serial_block_bits);
-    out.put(TimeLeft::floor(message.expires - base), time_left_bits);
-    out.put_bytes(view(message.payload));
-    out.put(message.tag, byte_bits * tag_bytes);
-}
-
-bool take_message(BitReader& in, Form form, Instant base, Message& message) {
-    const bool usual = in.take_flag();
-    message.kind = usual ? Kind::reading : in.take<Kind>(3);
-    message.brief = usual || (message.kind == Kind::spare_reading && in.take_flag());
-    message.priority = form.priority;
-    message.q_class = form.q_class;
-    message.weak_hop = form.weak_hop;
-    const bool is_long = (form.length & long_form) != 0;
-    message.urgent = (form.length & urgent) != 0;
-    message.whole_serial = is_long && message.goes_down();
-    message.bundled = is_long && message.kind == Kind::receipt;
-    if (is_long && !message.whole_serial && !message.bundled) return false;
-    message.flow = static_cast<FlowId>(std::uint64_t{form.high_flow} << low_flow_bits | in.take(low_flow_bits));
-    message.serial = in.take(message.brief ? brief_serial_bits : serial_bits);
-    if (message.whole_serial) message.serial += in.take(serial_block_bits) * serial_block;
-    message.expires = base + TimeLeft::decode(in.take<std::uint32_t>(time_left_bits));
-    message.payload.resize(form.length % urgent + 1, boost::container::default_init);
-    for (std::uint8_t& byte : message.payload) byte = in.take_byte();
-    message.tag = in.take<Tag>(byte_bits * tag_bytes);
-    return in.ok();
-}
 
 void put_path(auto& out, const Advert& advert) {
     out.put(advert.hops, hops_bits);
@@ -206,23 +108,16 @@ void put_packet(auto& out, const Packet& packet, Instant base) {
     out.put_flag(packet.only_way);
     out.put_flag(!packet.grants.empty());
     if (!packet.hello) out.put(packet.home - first_channel, channel_bits);
-    out.put_flag(packet.upkeep.has_value());
-    if (packet.upkeep) put_upkeep(out, *packet.upkeep);
+    if (!packet.hello) out.put_flag(packet.upkeep.has_value());
+    if (!packet.hello && packet.upkeep) put_upkeep(out, *packet.upkeep);
     if (packet.has_advert) put_path(out, packet.advert);
     if (packet.hello) put_hello(out, *packet.hello, packet.advert.pulse);
     if (!packet.offers.empty()) put_offers(out, packet);
     if (!packet.grants.empty()) put_grants(out, packet);
-    const Message* previous = nullptr;
-    for (const Message& message : packet.messages) put_message(out, message, std::exchange(previous, &message), base);
+    put_messages(out, packet, base);
 }
 
 }  // namespace
-
-std::size_t encoded_bits(const Message& message, const Message* previous) {
-    BitCounter counter;
-    put_message(counter, message, previous, message.expires);
-    return counter.bits;
-}
 
 std::size_t encoded_bits(const Packet& packet) {
     BitCounter counter;
@@ -263,7 +158,7 @@ bool decode(const Frame& frame, Instant base, Packet& packet) {
     const bool has_grants = in.take_flag();
     packet.home = first_channel + in.take<Channel>(has_hello ? 0 : channel_bits);
     packet.upkeep.reset();
-    if (in.take_flag() && !(packet.upkeep = take_upkeep(in))) return false;
+    if (!has_hello && in.take_flag() && !(packet.upkeep = take_upkeep(in))) return false;
     if (packet.has_advert) take_path(in, packet.advert);
     packet.hello.reset();
     if (has_hello) packet.hello = take_hello(in, packet.advert.pulse);
@@ -272,12 +167,7 @@ bool decode(const Frame& frame, Instant base, Packet& packet) {
     if (has_offers && !take_offers(in, packet)) return false;
     packet.grants.clear();
     if (has_grants && !take_grants(in, packet)) return false;
-    packet.messages.clear();
-    for (Form form; !in.at_end();) {
-        if (packet.messages.size() == most_messages) return false;
-        if (packet.messages.empty() || !in.take_flag()) form = take_form(in);
-        if (!take_message(in, form, base, packet.messages.emplace_back())) return false;
-    }
+    if (!take_messages(in, base, packet)) return false;
     // Only frames that keep the graph up have a hello.
     if (packet.hello && (!packet.messages.empty() || packet.short_counter)) return false;
     packet.expected_rank.reset();

@@ -6,7 +6,7 @@
 
 #include "punctual/core/grant.hpp"
 #include "punctual/mesh/frame/bits.hpp"
-#include "punctual/mesh/frame/message.hpp"
+#include "punctual/mesh/frame/message_list.hpp"
 #include "punctual/mesh/frame/upkeep.hpp"
 #include "punctual/radio/seal.hpp"
 
@@ -74,7 +74,6 @@ using Few = boost::container::static_vector<Item, capacity>;
 inline constexpr std::size_t most_offers = 9;
 inline constexpr std::size_t most_peers = 3;
 inline constexpr std::size_t most_grants = 31;
-inline constexpr std::size_t most_messages = 9;
 
 inline constexpr int clock_bits = 10;
 
@@ -104,11 +103,13 @@ struct Packet {
     Few<Address, most_peers> peers;       ///< Others who get the same offers.
     /// These go alone, to a child whose life the sender may not know. So their frame is sealed for the sender's own.
     Few<Grant, most_grants> grants;
-    Few<Message, most_messages> messages;
+    /// Its messages go to a gateway, which has no need of their priority and q.
+    bool last_hop = false;
+    /// The XOR of the tags of its `merged` messages. Only `decode` sets it, and it leaves their own tags zero.
+    Tag merged_tag = 0;
+    Messages messages;
 };
 
-/// A message is shorter after one like it.
-std::size_t encoded_bits(const Message& message, const Message* previous = nullptr);
 /// The size of the body, seal included.
 std::size_t encoded_bits(const Packet& packet);
 inline constexpr std::size_t advert_bits = hops_bits + byte_bits * std::tuple_size_v<RouterState>;

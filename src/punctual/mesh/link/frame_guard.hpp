@@ -59,6 +59,7 @@ public:
         recent_senders_ = std::move(recent_senders);
     }
     [[nodiscard]] const std::vector<Sender>& recent_senders() const { return recent_senders_; }
+    [[nodiscard]] Address self() const { return self_; }
     [[nodiscard]] const Lifetime& lifetime() const { return lifetime_; }
     [[gnu::always_inline]] void prefetch_tables() const { prefetch_bytes(std::as_bytes(std::span(recent_senders_))); }
 

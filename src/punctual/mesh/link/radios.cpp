@@ -32,10 +32,11 @@ std::uint8_t message_bytes(const Packet& packet) {
     return static_cast<std::uint8_t>(bits / byte_bits);
 }
 
-void take(Instant now, const Ack& ack, Try& ended) {
+void take(Instant now, Address self, const Ack& ack, Try& ended) {
     ended.advert = ack.advert;
     ended.answer = ack.answer;
-    if (ack.answer || ack.prospect) ended.advert->pulse = {ended.to->advert.pulse.gateway};
+    if (ack.objection && ack.objection->relay == self) ended.objection = ack.objection;
+    if (ack.answer || ack.prospect || ack.objection) ended.advert->pulse = {ended.to->advert.pulse.gateway};
     if (!ack.prospect) return;
     ended.to->prospect = *ack.prospect;
     ended.to->prospected_at = now;
@@ -155,7 +156,7 @@ Try Radios::on_done(Instant now, std::size_t radio, const TransmitResult& result
     transmitter.waited = ended.went ? Duration{} : ended.took_with_waits;
     if (ended.to != nullptr && result.outcome == acknowledged) {
         if (!result.ack_body.empty()) {
-            if (const auto ack = guard_.open_ack(now, ended.to->address, ended.to->lifetime, result.ack_body)) take(now, *ack, ended);
+            if (const auto ack = guard_.open_ack(now, ended.to->address, ended.to->lifetime, result.ack_body)) take(now, guard_.self(), *ack, ended);
             ended.to->doubted = ended.ack_damaged = !ended.advert;
         }
         ended.arrived = !ended.to->doubted;

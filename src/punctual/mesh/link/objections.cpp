@@ -1,0 +1,77 @@
+#include "punctual/mesh/link/objections.hpp"
+
+#include <algorithm>
+#include <utility>
+#include <cstdio>  // DBG
+#include "punctual/mesh/knob.hpp"  // DBG
+
+namespace punctual::mesh {
+namespace {
+
+/// Long enough to see a single tag of the slowest flow that is merged.
+constexpr Duration suspicion_time = 10s;
+/// A relay that has been silent this long must not take up the acknowledgements of everyone else.
+constexpr Duration longest_silence = 200ms;
+constexpr std::size_t most_blamed = 64;
+
+}  // namespace
+
+std::optional<Objection> Objections::Suspect::next(Address relay) const {
+    if (!warned) return Objection{relay};
+    return named < blamed.size() ? std::optional(Objection{relay, blamed[named]}) : std::nullopt;
+}
+
+bool Objections::restore_tags(Packet& packet) {
+    Few<Tag, most_messages> tags;
+    Tag rest = packet.merged_tag;
+    for (Message& message : packet.messages) {
+        if (!message.merged) continue;
+        const std::optional<Tag> tag = judge_.expected_tag(message);
+        // Two copies of a forgery would cancel.
+        if (!tag || std::ranges::count(tags, *tag) > 0) return false;
+        rest ^= message.tag = tags.emplace_back(*tag);
+    }
+    return tags.empty() || rest == 0;
+}
+
+void Objections::part_tags(Instant now, std::size_t radio, Address relay, Packet& packet) {
+    std::erase_if(suspects_, [&](const auto& entry) { return now > entry.second.until; });
+    if (const auto found = suspects_.find(relay); found != suspects_.end()) {
+        Suspect& suspect = found->second;
+        suspect.heard_at = now;
+        const auto told = loaded_.find(radio);
+        if (told != loaded_.end() && told->second == suspect.next(relay) && std::exchange(suspect.warned, true))
+            ++suspect.named;
+    }
+    if (restore_tags(packet)) return;
+    if (KNOB(DUMP, 0) > 0) fprintf(stderr, "SPOILT %d %.3f\n", number(relay), to_seconds(now.time_since_epoch()));  // DBG
+    suspects_[relay] = {.until = now + suspicion_time, .heard_at = now};
+    for (const Message& message : packet.messages) {
+        if (message.merged) drops_.on_drop(message.flow, DropReason::bad_tag);
+    }
+    Messages& messages = packet.messages;
+    messages.erase(std::ranges::remove_if(messages, &Message::merged).begin(), messages.end());
+}
+
+void Objections::look_for_blame(Instant now, Address relay, const Packet& packet) {
+    const auto found = suspects_.find(relay);
+    if (found == suspects_.end() || now > found->second.until) return;
+    std::vector<FlowId>& blamed = found->second.blamed;
+    for (const Message& message : packet.messages) {
+        if (!message.may_merge() || blamed.size() == most_blamed) continue;
+        if (std::ranges::count(blamed, message.flow) == 0 && judge_.expected_tag(message) != message.tag)
+            blamed.push_back(message.flow);
+    }
+}
+
+std::optional<Objection> Objections::load(Instant now, std::size_t radio, std::optional<Address> relay) {
+    loaded_.erase(radio);
+    for (const auto& [address, suspect] : suspects_) {
+        const bool is_next = relay ? address == *relay : now - suspect.heard_at < longest_silence;
+        if (const std::optional<Objection> objection = suspect.next(address); objection && is_next)
+            return loaded_[radio] = *objection;
+    }
+    return std::nullopt;
+}
+
+}  // namespace punctual::mesh

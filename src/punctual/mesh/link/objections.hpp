@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "punctual/core/drops.hpp"
+#include "punctual/mesh/frame/objection.hpp"
+#include "punctual/mesh/frame/packet.hpp"
+
+namespace punctual::mesh {
+
+/// Knows the flows' keys and serials.
+class TagJudge {
+public:
+    virtual ~TagJudge() = default;
+    /// The tag that a reading would have with the serial that is likeliest. Nothing if there is no telling.
+    virtual std::optional<Tag> expected_tag(const Message& reading) = 0;
+};
+
+/// A gateway's side of merged tags. It parts them, and keeps what its acknowledgements must tell the relays whose
+/// tags did not fit: first to send single ones, and then which flows are to blame.
+class Objections {
+public:
+    Objections(TagJudge& judge, DropSink& drops) : judge_(judge), drops_(drops) {}
+
+    /// Gives the packet's merged readings their own tags, or drops them all.
+    void part_tags(Instant now, std::size_t radio, Address relay, Packet& packet);
+    /// Call it once the packet's messages have been taken in.
+    void look_for_blame(Instant now, Address relay, const Packet& packet);
+    /// What the radio must now be loaded with, for the relay that sends next, or with none, for whoever does.
+    std::optional<Objection> load(Instant now, std::size_t radio, std::optional<Address> relay);
+
+private:
+    struct Suspect {
+        Instant until;
+        Instant heard_at;
+        bool warned = false;
+        std::vector<FlowId> blamed;
+        std::size_t named = 0;  ///< Of those.
+
+        [[nodiscard]] std::optional<Objection> next(Address relay) const;
+    };
+
+    bool restore_tags(Packet& packet);
+
+    TagJudge& judge_;
+    DropSink& drops_;
+    std::map<Address, Suspect> suspects_;
+    std::map<std::size_t, Objection> loaded_;  ///< By radio.
+};
+
+}  // namespace punctual::mesh
