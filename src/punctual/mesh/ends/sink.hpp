@@ -21,8 +21,8 @@ public:
         MessageKey key;
     };
 
-    Sink(const Key& plant_key, RootListener& listener, DropSink& drops)
-        : plant_key_(plant_key), listener_(listener), drops_(drops) {}
+    Sink(const Key& key, RootListener& listener, DropSink& drops)
+        : plant_key_(key), listener_(listener), drops_(drops) {}
 
     void set_directory(const Directory& directory);
     void learn_serial(FlowId flow, Serial serial);
