@@ -3,6 +3,7 @@
 #include "mesh/fakes.hpp"
 #include "mesh/random_packet.hpp"
 #include "punctual/mesh/frame/message_key.hpp"
+#include "punctual/mesh/frame/packing.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
 
@@ -42,6 +43,20 @@ Frame frame_of(const Packet& packet) {
     return frame;
 }
 
+/// Each is a value and its width.
+using Fields = std::initializer_list<std::pair<std::uint64_t, std::size_t>>;
+
+FrameBody body_of(Fields header, Fields messages) {
+    FrameBody body;
+    BitWriter out(body);
+    for (const Fields fields : {header, messages}) {
+        for (const auto& [value, width] : fields) out.put(value, width);
+    }
+    out.finish();
+    body.resize(body.size() + seal_bytes);
+    return body;
+}
+
 TEST(Packets, AReadingHasTheDocumentedLayout) {
     const Packet packet{.counter = 0x04030201,
                         .clock = 0x2a5,
@@ -58,20 +73,36 @@ TEST(Packets, AReadingHasTheDocumentedLayout) {
                                       .payload = {1, 2, 3, 4, 5}}}};
     const Frame frame = frame_of(packet);
     EXPECT_EQ(frame.sequence, 1);
-    EXPECT_THAT(frame.body,
-                testing::ElementsAre(0x20, 0xa5, 0x04, 0x06, 0x08, 0x12, 0x1a, 0x33, 0x84, 0x46, 0x0e, 0x00, 0xa4, 0x02,
-                                     0x04, 0x06, 0x08, 0x0a, 0x54, 0x77, 0x99, 0xbb, 0x01, 0, 0, 0, 0, 0));
+    EXPECT_EQ(frame.body, body_of({{0, 5}, {1, 1}, {0, 2}, {0xa5, 9}, {0x040302, 24}, {9, 8}, {1, 1}, {0, 1}, {3, 4}, {0, 1}},
+                                  {{0, 1}, {2, 2}, {1, 2}, {0, 1}, {0, 1}, {0, 1}, {1, 3}, {1, 1}, {0x1234, 16}, {7, 14},
+                                   {TimeLeft::floor(100ms), 10}, {0x0504030201, 40}, {0xddccbbaa, 32}}));
 }
 
-void expect_same(const Message& got, const Message& sent) {
+TEST(Packets, MergedReadingsHaveTheDocumentedLayout) {
+    Packet packet{.counter = 1, .short_counter = true, .last_hop = true};
+    for (const int flow : {40, 45}) {
+        packet.messages.push_back({.priority = 2, .q_class = 1, .life = Life::to_128_ms, .brief = true, .merged = true,
+                                   .flow = static_cast<FlowId>(flow), .tag = static_cast<Tag>(flow), .serial = 23,
+                                   .expires = start + 99'900us, .payload = {1, 2, 3, 4, 5}});
+    }
+    EXPECT_EQ(frame_of(packet).body,
+              body_of({{16, 5}, {0, 12}, {no_rank, 8}, {0, 7}},
+                      {{1, 1}, {1, 1}, {40 ^ 45, 32}, {1, 2}, {0, 1}, {1, 1}, {1, 1}, {0, 1}, {40, 12}, {7, 4}, {99, 7},
+                       {0x0504030201, 40}, {2, 4}, {1, 1}, {5, 3}, {7, 4}, {99, 7}, {0x0504030201, 40}}));
+}
+
+void expect_same(const Message& got, Message sent, bool last_hop) {
+    if (last_hop) sent.priority = sent.q_class = 0;
+    if (sent.merged) sent.tag = 0;
     const auto fields = [](const Message& m) {
         return std::tie(m.kind, m.priority, m.q_class, m.whole_serial, m.bundled, m.urgent, m.brief, m.weak_hop, m.flow,
-                        m.tag, m.payload);
+                        m.tag, m.payload, m.life, m.merged);
     };
     EXPECT_EQ(fields(got), fields(sent));
     EXPECT_EQ(got.serial, sent.whole_serial ? sent.serial : sent.serial % sent.serial_span());
     EXPECT_LE(got.expires, sent.expires);
-    EXPECT_LE(sent.expires - got.expires, TimeLeft::step_at(sent.expires - start));
+    EXPECT_LE(sent.expires - got.expires,
+              sent.brief && sent.life != Life::any ? brief_time_unit : TimeLeft::step_at(sent.expires - start));
 }
 
 TEST(Packets, ComeBackAsTheyWentWithNoMoreTimeLeft) {
@@ -94,7 +125,12 @@ TEST(Packets, ComeBackAsTheyWentWithNoMoreTimeLeft) {
                    a.last == b.last;
         }));
         ASSERT_EQ(got.messages.size(), sent.messages.size());
-        for (std::size_t i = 0; i < sent.messages.size(); ++i) expect_same(got.messages[i], sent.messages[i]);
+        Tag merged_tag = 0;
+        for (std::size_t i = 0; i < sent.messages.size(); ++i) {
+            expect_same(got.messages[i], sent.messages[i], sent.last_hop);
+            merged_tag ^= sent.messages[i].merged ? sent.messages[i].tag : 0;
+        }
+        EXPECT_EQ(got.merged_tag, merged_tag);
     }
 }
 
@@ -107,6 +143,20 @@ TEST(Packets, EightUsualReadingsFitAFrameThoughTheirPrioritiesDiffer) {
                                    .payload = numbered(i)});
     }
     EXPECT_LE(encoded_bits(packet), max_body_bits);
+}
+
+TEST(Packets, NineReadingsOfAnAlarmFitAFrameInWhateverOrderTheyCome) {
+    Packet packet{.short_counter = true};
+    for (const int flow : {950, 3, 410, 222, 640, 800, 77, 3, 515}) {
+        EXPECT_TRUE(add_message(packet,
+                                {.life = Life::to_128_ms, .brief = true, .flow = static_cast<FlowId>(flow),
+                                 .serial = packet.messages.size(), .payload = numbered(1)},
+                                max_body_bits));
+    }
+    EXPECT_EQ(packet.messages[0].serial, 1);
+    EXPECT_EQ(packet.messages[1].serial, 7);
+    EXPECT_FALSE(add_message(packet, Message(packet.messages[0]), max_body_bits));
+    EXPECT_EQ(packet.messages.size(), 9);
 }
 
 TEST(Packets, TheLargestCommandAndTheFullestOfferFitAFrame) {
@@ -142,7 +192,7 @@ TEST(Messages, QIsRoundedUpToAClass) {
     FlowSpec flow = sensor_flow;
     for (const double q : {0.5, 0.9, 0.91, 0.95, 0.99, 0.999, 0.9999}) {
         flow.q = q;
-        const Message message = make_message(Kind::reading, flow, 1, {}, start, MessageKey(Key{}));
+        const Message message = make_message(Kind::reading, flow, 1, numbered(1), start, MessageKey(Key{}));
         EXPECT_GE(q_classes.at(message.q_class), std::min(q, q_classes.back()));
         EXPECT_TRUE(message.q_class == 0 || q_classes.at(message.q_class - 1) < q);
     }

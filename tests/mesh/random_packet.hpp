@@ -1,7 +1,7 @@
 #pragma once
 
 #include "punctual/core/random.hpp"
-#include "punctual/mesh/frame/packet.hpp"
+#include "punctual/mesh/frame/packing.hpp"
 
 namespace punctual::mesh {
 
@@ -28,6 +28,8 @@ inline Message random_message(Random& random, Instant now) {
                     .tag = static_cast<Tag>(random.bits()),
                     .serial = random.bits() >> random.below(64),
                     .expires = now + random.between(0s, random.chance(0.5) ? 300ms : longest_life)};
+    if (message.expires < now + 256ms && random.chance(0.7))
+        message.life = message.expires < now + 128ms ? Life::to_128_ms : Life::to_256_ms;
     message.whole_serial = message.goes_down() && random.chance(0.5);
     message.bundled = message.kind == Kind::receipt && random.chance(0.5);
     message.brief = message.may_be_brief() && random.chance(0.5);
@@ -71,15 +73,15 @@ inline Packet random_packet(Random& random, Instant now) {
         return packet;
     }
     packet.short_counter = !packet.hello && random.chance(0.3);
+    packet.last_hop = random.chance(0.3);
     while (!packet.hello && packet.messages.size() < most_messages && random.chance(0.85)) {
         Message message = random_message(random, now);
         if (!packet.messages.empty() && random.chance(0.5)) {
             message.priority = packet.messages.back().priority;
             message.q_class = packet.messages.back().q_class;
         }
-        const Message* previous = packet.messages.empty() ? nullptr : &packet.messages.back();
-        if (encoded_bits(packet) + encoded_bits(message, previous) > max_body_bits) break;
-        packet.messages.push_back(message);
+        message.merged = packet.last_hop && message.may_merge() && random.chance(0.5);
+        if (!add_message(packet, message, max_body_bits)) break;
         packet.returned = random.chance(0.2);
     }
     return packet;

@@ -20,7 +20,12 @@ WideCipher::Tweak tweak_of(const Message& message, const FlowSpec& flow) {
     return tweak;
 }
 
-// A reading takes two steps, which the byte after the common part of the tweak keeps apart.
+/// No flow's readings are too short for it.
+bool takes_two_steps(const Message& message) {
+    return message.is_reading() && message.payload.size() >= min_payload_bytes;
+}
+
+// The byte after the common part of the tweak keeps the two steps apart.
 WideCipher::Tweak payload_tweak(const Message& reading, const FlowSpec& flow, std::uint32_t trace) {
     WideCipher::Tweak tweak = tweak_of(reading, flow);
     tweak.push_back(0);
@@ -64,7 +69,7 @@ MessageKey::MessageKey(const Key& device_key) : cipher_(CmacKey(device_key).dige
 
 void MessageKey::seal(Message& message, const FlowSpec& flow) const {
     const auto trace = static_cast<std::uint32_t>(message.serial % Contents::traces);
-    if (message.is_reading()) {
+    if (takes_two_steps(message)) {
         WideCipher::Text text(message.payload.begin(), message.payload.end());
         cipher_.encipher(payload_tweak(message, flow, trace), text);
         message.payload.assign(text.begin(), text.end());
@@ -84,13 +89,12 @@ Tag MessageKey::tag_for(const Message& reading, const FlowSpec& flow, Serial ser
 
 Contents MessageKey::open(const Message& message, const FlowSpec& flow) const {
     Contents contents;
-    if (!message.is_reading()) {
+    if (!takes_two_steps(message)) {
         WideCipher::Text text = joined(message.tag, message.payload);
         cipher_.decipher(tweak_of(message, flow), text);
         split(text, contents.trace, contents.payload);
         return contents;
     }
-    if (message.payload.size() < WideCipher::least_text_bytes) return {.trace = Contents::traces};
     WideCipher::Text text = joined(message.tag, {});
     cipher_.decipher(tag_tweak(message, flow), text);
     contents.trace = head_of(text);
@@ -106,7 +110,7 @@ Message make_message(Kind kind, const FlowSpec& flow, Serial serial, const Paylo
     Message message{.kind = kind,
                     .priority = std::min(flow.priority, lowest_priority),
                     .q_class = static_cast<std::uint8_t>(q_class - q_classes.begin()),
-                    .life = life_class(life_of(kind, flow)),
+                    .life = flow.direction == Direction::up ? life_class(life_of(kind, flow)) : Life::any,
                     .bundled = bundled,
                     .flow = flow.id,
                     .serial = serial,

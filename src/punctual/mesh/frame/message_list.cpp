@@ -236,7 +236,8 @@ void put_messages(BitCounter& out, const Packet& packet, Instant base) { put_all
 bool take_messages(BitReader& in, Instant base, Packet& packet) {
     Messages& messages = packet.messages;
     messages.clear();
-    Layout layout{.last_hop = !in.at_end() && in.take_flag()};
+    const bool any = !in.at_end();
+    Layout layout{.last_hop = any && in.take_flag()};
     layout.merges = layout.last_hop && in.take_flag();
     packet.last_hop = layout.last_hop;
     packet.merged_tag = in.take<Tag>(layout.merges ? tag_bits : 0);
@@ -250,7 +251,7 @@ bool take_messages(BitReader& in, Instant base, Packet& packet) {
         take_body(in, base, message);
         message.tag = in.take<Tag>(message.merged ? 0 : tag_bits);
     }
-    return in.ok() && !(layout.last_hop && messages.empty());
+    return in.ok() && any != messages.empty();
 }
 
 }  // namespace punctual::mesh
