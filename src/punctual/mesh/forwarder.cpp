@@ -14,33 +14,10 @@ constexpr std::size_t root_scale = 16;
 constexpr std::size_t seen_messages = 256;
 /// Below this chance of a signal, a failed try counts less and less as a sign of load.
 constexpr double load_signal_chance = 0.33;
-/// When every way down has faded, or has failed this often, a command goes back up.
-constexpr int dead_end_failures = 8;
 /// Two turns and a bare acknowledgement.
 constexpr Duration acknowledging_time = 736us;
-/// A neighbour that has sent within this time is alive, so failed tries show only that it is busy.
-constexpr Duration busy_memory = 100ms;
-/// With the seal and a whole counter.
-constexpr std::size_t header_bits = 96;
-constexpr int most_tries_to_stranger = 3 * dead_end_failures;
-
-Direction direction_of(const Message& message) { return message.goes_down() ? Direction::down : Direction::up; }
-
-bool answers(Instant now, const Way& way) {
-    const bool only_busy = way.next->took_from_at > now - busy_memory;
-    return !way.is_faded(now) && (only_busy || way.next->link.failures() < dead_end_failures);
-}
-
-Rank why_returned(Instant now, const Ways& ways) {
-    if (ways.empty()) return no_way_left;
-    return has_open_way(now, ways) ? all_ways_visited : all_ways_failing;
-}
 
 }  // namespace
-
-bool has_open_way(Instant now, const Ways& ways) {
-    return std::ranges::any_of(ways, [&](const Way& way) { return !way.shunned && answers(now, way); });
-}
 
 Forwarder::Forwarder(const StationConfig& config, Topology& topology, Radios& radios, HopWatch& watch, DropSink& drops,
                      Deliver deliver)
@@ -52,7 +29,8 @@ Forwarder::Forwarder(const StationConfig& config, Topology& topology, Radios& ra
       router_(make_router(config.router)),
       queue_(config.hardware.queue_messages * (topology.is_root() ? root_scale : 1), drops,
              [&watch](const Message& lost) { watch.on_loss(lost); }),
-      seen_(seen_messages * (topology.is_root() ? root_scale : 1)) {}
+      seen_(seen_messages * (topology.is_root() ? root_scale : 1)),
+      descent_(topology, radios, watch, *router_, queue_) {}
 
 void Forwarder::submit(Instant now, const Message& message) {
     seen_.add(now, message);
@@ -104,69 +82,53 @@ void Forwarder::enqueue(Instant now, const Message& message, Address from) {
 
 bool Forwarder::send(Instant now, const Advert& advert) {
     held_until_ = never;
-    bool holds_readings = false;
+    bool holds_readings = topology_.rank() == no_rank;
     for (std::size_t place = 0; place < queue_.size(); ++place) {
         const Queued& item = queue_.items()[place];
-        const Direction direction = direction_of(item.message);
-        const bool up = direction == Direction::up;
-        if (item.radio != Queued::waiting || (up && (topology_.rank() == no_rank || holds_readings))) continue;
-        Ways ways = ways_for(now, direction, item.message.flow, item.from);
-        if (up) {
-            const Instant rested = std::max(rests_until_, radios_.paused_until(direction));
-            const Instant release = rested > now ? rested : router_->hold_until(outlook(now, direction, ways));
-            if (release > now) {
-                held_until_ = std::min(held_until_, release);
-                holds_readings = true;
-                continue;
-            }
-            released_at_ = std::min(released_at_, now);
-        }
-        const std::size_t least_bytes = bytes_for(header_bits + (up ? std::max(encoded_bits(item.message), std::min<std::size_t>(bits_going_up(), KNOB(LEASTB, 230))) : encoded_bits(item.message)));
-        if (radios_.calendar().clock().name() != 0) {
-            for (Way& way : ways) {
-                if (const auto chance = radios_.chance_for(now, way.next->channel, way.next, least_bytes, !up)) way.wait = chance->opening.at - now;
-            }
-        }
-        Neighbour* back = up ? nullptr : way_back(now, item, ways);
-        const Way* way = back == nullptr ? choose(now, item, ways) : nullptr;
-        if (way != nullptr && way->next->stranger && item.tries >= most_tries_to_stranger) way = nullptr;
-        if (back == nullptr && way == nullptr) {
-            queue_.give_up(place--, ways.empty() ? DropReason::no_route : DropReason::no_bound_fits);
-            continue;
-        }
-        const Neighbour& next = back != nullptr ? *back : *way->next;
-        if (const Instant rested = std::max(radios_.paused_until(direction), next.link.rests_until());
-            !up && rested > now) {
-            held_until_ = std::min(held_until_, rested);
-            continue;
-        }
-        const bool only_way = way != nullptr && is_only_way(now, ways, next);
-        const Channel channel = radios_.channel_to(now, next, only_way);
-        const std::optional<Radios::Chance> chance = radios_.chance_for(now, channel, &next, least_bytes, !up);
-        if (!chance) continue;
-        if (chance->opening.at > now) {
-            held_until_ = std::min(held_until_, chance->opening.at);
-            holds_readings |= up;
-            continue;
-        }
-        Packet packet{.advert = advert,
-                      .returned = back != nullptr,
-                      .short_counter = radios_.knows_counter(now, next),
-                      .home = topology_.listening().front()};
-        packet.only_way = only_way;
-        if (!up) {
-            packet.expected_rank = way != nullptr
-                                       ? way->advert.rank
-                                       : why_returned(now, ways_for(now, direction, item.message.flow, next.address));
-            topology_.downlinks().on_forwarded(item.message.flow, next.address);
-        }
-        if (up && backbone_ != nullptr) backbone_->fill(now, next, false, false, packet);
-        const std::size_t first_bytes = bytes_for(encoded_bits(packet) + encoded_bits(item.message) + 28);
-        pack(now, next, place, chance->radio, std::max(chance->opening.body_bytes, first_bytes), packet);
-        radios_.transmit(now, chance->radio, channel, &next, packet);
-        return true;
+        const bool down = item.message.goes_down();
+        if (item.radio != Queued::waiting || (!down && holds_readings)) continue;
+        const Step step = down ? descent_.send(now, place, advert) : send_up(now, place, advert);
+        if (step.kind == Step::Kind::sent) return true;
+        if (step.kind == Step::Kind::given_up) --place;
+        holds_readings |= !down && step.kind == Step::Kind::held;
+        held_until_ = std::min(held_until_, step.until);
     }
     return false;
+}
+
+Step Forwarder::send_up(Instant now, std::size_t place, const Advert& advert) {
+    const Queued& item = queue_.items()[place];
+    Ways ways = ways_up(now);
+    const Instant rested = std::max(rests_until_, radios_.paused_until(Direction::up));
+    const Instant release = rested > now ? rested : router_->hold_until(outlook(now, Direction::up, ways));
+    if (release > now) return {Step::Kind::held, release};
+    released_at_ = std::min(released_at_, now);
+    const std::size_t least_bytes = bytes_for(usual_header_bits + std::max(encoded_bits(item.message), std::min<std::size_t>(bits_going_up(), KNOB(LEASTB, 230))));
+    if (radios_.calendar().clock().name() != 0) {
+        for (Way& way : ways) {
+            if (const auto chance = radios_.chance_for(now, way.next->channel, way.next, least_bytes)) way.wait = chance->opening.at - now;
+        }
+    }
+    const Way* way = ways.empty() ? nullptr : router_->choose(outlook(now, Direction::up, ways), item);
+    if (way == nullptr) {
+        queue_.give_up(place, ways.empty() ? DropReason::no_route : DropReason::no_bound_fits);
+        return {Step::Kind::given_up};
+    }
+    const Neighbour& next = *way->next;
+    const bool only_way = is_only_way(now, ways, next);
+    const Channel channel = radios_.channel_to(now, next, only_way);
+    const std::optional<Radios::Chance> chance = radios_.chance_for(now, channel, &next, least_bytes);
+    if (!chance) return {Step::Kind::no_radio};
+    if (chance->opening.at > now) return {Step::Kind::held, chance->opening.at};
+    Packet packet{.advert = advert,
+                  .short_counter = radios_.knows_counter(now, next),
+                  .only_way = only_way,
+                  .home = topology_.listening().front()};
+    if (backbone_ != nullptr) backbone_->fill(now, next, false, false, packet);
+    const std::size_t first_bytes = bytes_for(encoded_bits(packet) + encoded_bits(item.message) + 28);
+    pack(now, next, place, chance->radio, std::max(chance->opening.body_bytes, first_bytes), packet);
+    radios_.transmit(now, chance->radio, channel, &next, packet);
+    return {Step::Kind::sent};
 }
 
 bool Forwarder::has_readings() {
@@ -187,7 +149,7 @@ void Forwarder::depart(Instant now, const Advert& advert, const Backbone::Depart
         hopeless ? queue_.give_up(place, DropReason::no_bound_fits) : void(++place);
     }
     Packet packet{.advert = advert, .short_counter = radios_.knows_counter(now, *departure.to), .home = topology_.listening().front()};
-    backbone_->fill(now, *departure.to, true, bits_going_up() + header_bits > byte_bits * departure.body_bytes, packet);
+    backbone_->fill(now, *departure.to, true, bits_going_up() + usual_header_bits > byte_bits * departure.body_bytes, packet);
     if (!KNOB(NOBOUND, 0)) {
         const Moments beyond = backbone_->place(now).beyond;
         queue_.put_last([&](const Message& message) { return message.has_deadline() && !message.goes_down() && to_ms(message.expires - now) < KNOB(FITM, 0.892) * beyond.mean + 3; });
@@ -197,49 +159,23 @@ void Forwarder::depart(Instant now, const Advert& advert, const Backbone::Depart
     radios_.transmit(now, 0, departure.appointed.channel, departure.to, packet, departure.appointed);
 }
 
-/// Packs the message at `first`, and as many after it as fit and can go the same way.
+/// Packs the message at `first`, and as many after it that go up as fit.
 void Forwarder::pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, std::size_t body_bytes, Packet& packet) {
-    const Direction direction = direction_of(queue_.items()[first].message);
     const std::size_t body_bits = std::min(byte_bits * body_bytes, max_body_bits);
-    packet.last_hop = direction == Direction::up && to.advert.rank == 0;
+    packet.last_hop = to.advert.rank == 0;
     for (Queued& item : queue_.items().subspan(first)) {
-        if (item.radio != Queued::waiting || direction_of(item.message) != direction) continue;
+        if (item.radio != Queued::waiting || item.message.goes_down()) continue;
         Message message = item.message;
         watch_.stamp(now, message);
         message.merged = packet.last_hop && merging_.allows(now, to.address, message);
-        if (direction == Direction::down && !packet.messages.empty()) {
-            const Ways ways = ways_for(now, direction, item.message.flow, item.from);
-            const Way* way = choose(now, item, ways);
-            if (way == nullptr || way->next != &to) continue;
-        }
         if (!add_message(packet, message, body_bits)) continue;
         item.radio = radio;
         ++item.tries;
-        if (packet.messages.size() == most_messages || packet.returned) break;
+        if (packet.messages.size() == most_messages) break;
     }
     part_tags_if_room(packet, body_bits);
     // The way up rides on every frame that has room for it, if its receiver could use it.
-    packet.has_advert = direction == Direction::up && to.advert.rank + rank_per_hop / 2 > packet.advert.rank &&
-                        encoded_bits(packet) + advert_bits <= body_bits;
-}
-
-/// Where a command goes back to, if this node is a dead end for it.
-Neighbour* Forwarder::way_back(Instant now, const Queued& item, const Ways& ways) {
-    // Try once first, or a fade that is over would never be noticed.
-    const bool goes_on = !ways.empty() && !ways.front().visited &&
-                         (item.tries == 0 || std::ranges::any_of(ways, [&](const Way& way) {
-                              return answers(now, way) || (!way.is_faded(now) && item.tries < dead_end_failures);
-                          }));
-    if (goes_on || topology_.is_root()) return nullptr;
-    const Downlinks::Route* route = topology_.downlinks().find(item.message.flow);
-    const std::optional<Address> above = route != nullptr ? route->came_from : item.from;
-    Neighbour* back = above ? topology_.neighbours().likeliest(now, *above) : nullptr;
-    if (back != nullptr && back->link.signal_chance(now) >= least_signal_chance) return back;
-    // The link that it came by may work one way only. Any parent is nearer to where there are other ways.
-    for (const Way& way : ways_for(now, Direction::up, item.message.flow)) {
-        if (back == nullptr || (!way.detour && way.next->link.chance(now) > back->link.chance(now))) back = way.next;
-    }
-    return back;
+    packet.has_advert = to.advert.rank + rank_per_hop / 2 > packet.advert.rank && encoded_bits(packet) + advert_bits <= body_bits;
 }
 
 void Forwarder::on_try(Instant now, const Try& ended) {
@@ -249,12 +185,8 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     if (up && ended.went && !ended.appointed && radios_.calendar().page(0).sends != 0) spilt_until_ = std::max(spilt_until_, now) + from_ms(KNOB(SPGAP, 76.7));
     if (up && ended.went) router_->on_sent(now, ended.took);
     if (ended.to == nullptr) return queue_.finish(ended.radio, false);
+    if (!up) descent_.on_try(now, ended);
     if (!ended.arrived) {
-        // No estimate of a stranger's link would notice that it is gone.
-        for (const Queued& item : queue_.items()) {
-            if (ended.to->stranger && item.radio == ended.radio && item.tries >= dead_end_failures)
-                topology_.downlinks().shun(now, item.message.flow, ended.to->address);
-        }
         const double blame = std::min(1.0, ended.to->link.signal_chance(now) / load_signal_chance);
         if (!ended.on_second && !ended.appointed) router_->on_wasted(now, scaled(ended.took + ended.rest, blame));
         return queue_.finish(ended.radio, false);
@@ -284,7 +216,7 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     queue_.finish(ended.radio, !stranded && !ended.refused && !spoilt);
 }
 
-Ways Forwarder::ways_for(Instant now, Direction direction, FlowId flow, Address avoid) {
+Ways Forwarder::ways_for(Instant now, Direction direction, FlowId flow) {
     if (direction == Direction::up) {
         if (topology_.rank() == no_rank) return {};
         Ways ways = topology_.uplinks().ways();
@@ -295,8 +227,7 @@ Ways Forwarder::ways_for(Instant now, Direction direction, FlowId flow, Address 
         }
         return ways;
     }
-    const Downlinks::Route* route = topology_.downlinks().find(flow);
-    return route == nullptr ? Ways() : topology_.downlinks().ways(now, *route, avoid);
+    return descent_.ways(now, flow);
 }
 
 Outlook Forwarder::outlook(Instant now, Direction direction, const Ways& ways) {
@@ -307,10 +238,6 @@ Outlook Forwarder::outlook(Instant now, Direction direction, const Ways& ways) {
             .is_valve = topology_.downlinks().has_own(),
  .place = backbone_ != nullptr ? backbone_->place(now) : BackbonePlace(),
  .may_spill_at = spilt_until_ - from_ms(KNOB(SPGAP, 76.7) * KNOB(SPBURST, 3))};
-}
-
-const Way* Forwarder::choose(Instant now, const Queued& item, const Ways& ways) {
-    return ways.empty() ? nullptr : router_->choose(outlook(now, direction_of(item.message), ways), item);
 }
 
 Advert Forwarder::summarise(Instant now, Direction direction, const Ways& ways) {

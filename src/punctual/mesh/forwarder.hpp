@@ -4,15 +4,13 @@
 
 #include "punctual/mesh/backbone/backbone.hpp"
 #include "punctual/mesh/evidence/hop_watch.hpp"
+#include "punctual/mesh/forward/descent.hpp"
 #include "punctual/mesh/forward/merging.hpp"
 #include "punctual/mesh/graph/topology.hpp"
 #include "punctual/mesh/link/radios.hpp"
 #include "punctual/mesh/routers/router.hpp"
 
 namespace punctual::mesh {
-
-/// Whether any of these ways down is not failing at the moment.
-bool has_open_way(Instant now, const Ways& ways);
 
 /// A message's stay at one node, the same under every router. Copies are removed, the rest are queued, and they leave
 /// packed into frames, each try going where the router says, until one is acknowledged or they expire.
@@ -66,10 +64,9 @@ public:
 private:
     bool is_copy(Instant now, const Message& message, Address sender, const Packet& packet);
     void enqueue(Instant now, const Message& message, Address from);
-    Ways ways_for(Instant now, Direction direction, FlowId flow, Address avoid = broadcast);
+    Ways ways_for(Instant now, Direction direction, FlowId flow);
     Outlook outlook(Instant now, Direction direction, const Ways& ways);
-    const Way* choose(Instant now, const Queued& item, const Ways& ways);
-    Neighbour* way_back(Instant now, const Queued& item, const Ways& ways);
+    Step send_up(Instant now, std::size_t place, const Advert& advert);
     void pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, std::size_t body_bytes, Packet& packet);
     [[nodiscard]] std::size_t bits_going_up();
 
@@ -84,6 +81,7 @@ private:
     Instant spilt_until_ = Instant::min() + 1h;
     Queue queue_;
     SeenMessages seen_;
+    Descent descent_;
     Merging merging_;
     Instant rests_until_ = Instant::min();  ///< After a failure, nothing goes up before this.
     Instant held_until_ = never;

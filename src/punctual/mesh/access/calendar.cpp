@@ -27,8 +27,8 @@ Instant Calendar::departure_after(Instant at) const {
     return clock_.instant(static_cast<double>(position + distance_to(sends & ~std::rotl(sends, 1), static_cast<int>(position % ticks_per_cycle))));
 }
 
-Calendar::Opening Calendar::opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes) const {
-    Ticks own = busy(radio) | (to != nullptr ? used_by_others(radio, to->channel) : 0);
+Calendar::Opening Calendar::opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes, Ticks waived) const {
+    Ticks own = (busy(radio) & ~waived) | (to != nullptr ? used_by_others(radio, to->channel) : 0);
     const bool knows = to != nullptr && to->prospect.cycle == clock_.name() && now < clock_.stale_at() + 10s;
     // The receiver need not be free while the sender approaches.
     const Ticks theirs = knows ? to->prospect.busy & std::rotr(to->prospect.busy, approach_ticks) : 0;

@@ -41,7 +41,8 @@ public:
     [[nodiscard]] Instant departure_after(Instant at) const;
 
     /// The first from `now` on for a frame of this size. If the two have none in common, it is the sender's own.
-    [[nodiscard]] Opening opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes) const;
+    /// The sender gives up its own appointments in `waived`.
+    [[nodiscard]] Opening opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes, Ticks waived = 0) const;
 
 private:
     CycleClock clock_;

@@ -72,13 +72,13 @@ std::optional<std::uint8_t> Radios::free_for(Channel channel) const {
     return chosen;
 }
 
-std::optional<Radios::Chance> Radios::chance_for(Instant now, Channel channel, const Neighbour* to, std::size_t body_bytes, bool hurried) const {
+std::optional<Radios::Chance> Radios::chance_for(Instant now, Channel channel, const Neighbour* to, std::size_t body_bytes, bool hurried, Ticks waived) const {
     const std::optional<std::uint8_t> usual = free_for(channel);
     if (!usual) return std::nullopt;
-    Chance best{*usual, calendar_.opening(now, *usual, to, body_bytes)};
+    Chance best{*usual, calendar_.opening(now, *usual, to, body_bytes, waived)};
     for (std::size_t radio = 0; radio < transmitters_.size() && best.opening.at > now; ++radio) {
         if (radio == *usual || transmitters_[radio].busy) continue;
-        const Calendar::Opening opening = calendar_.opening(now, radio, to, body_bytes);
+        const Calendar::Opening opening = calendar_.opening(now, radio, to, body_bytes, waived);
         if (opening.at < best.opening.at) best = {static_cast<std::uint8_t>(radio), opening};
     }
     if (best.opening.at > now) best.opening.at += scaled(std::min(best.opening.spare, from_ms(hurried ? 0.2 : KNOB(JIT, 3.21))), jitter_);
@@ -119,7 +119,7 @@ void Radios::transmit(Instant now, std::uint8_t radio, Channel channel, const Ne
         Calendar::Opening opening = calendar_.opening(now, radio, to, bytes_for(encoded_bits(packet)));
         // The radio takes one frame at a time, so this one must not wait across an appointment.
         if (opening.at > now && calendar_.departure_after(now) < opening.at) opening.at = now;
-        if (opening.at > now + longest_stamp / 2) opening.at = now;
+        if (opening.at > now + longest_stamp / 2 || transmitter.load == Try::Load::commands) opening.at = now;
         if (opening.bounded) transmission.csma->min_exponent = transmission.csma->backoffs = 0;
         if (opening.at > now) transmitter.since = *(transmission.at = opening.at + scaled(std::min<Duration>(opening.spare, 4ms), jitter_));
         transmitter.bounded = opening.bounded;

@@ -1,0 +1,166 @@
+#include "punctual/mesh/forward/descent.hpp"
+
+#include <algorithm>
+
+#include "punctual/mesh/frame/packing.hpp"
+#include "punctual/mesh/knob.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// When every way down has faded, or has failed this often, a command goes back up.
+constexpr int dead_end_failures = 8;
+constexpr int most_tries_to_stranger = 3 * dead_end_failures;
+/// A neighbour that has sent within this time is alive, so failed tries show only that it is busy.
+constexpr Duration busy_memory = 100ms;
+
+bool answers(Instant now, const Way& way) {
+    const bool only_busy = way.next->took_from_at > now - busy_memory;
+    return !way.is_faded(now) && (only_busy || way.next->link.failures() < dead_end_failures);
+}
+
+/// Whether the command would have too little time left after waiting for this way.
+bool is_pressed(Instant now, const Way& way, const Message& command) {
+    return !command.is_spare() && command.expires - now - way.wait < from_ms(KNOB(PRESS, 7) * (way.advert.hops + 1) + KNOB(PRESS0, 8));
+}
+
+Rank why_returned(Instant now, const Ways& ways) {
+    if (ways.empty()) return no_way_left;
+    return has_open_way(now, ways) ? all_ways_visited : all_ways_failing;
+}
+
+}  // namespace
+
+bool has_open_way(Instant now, const Ways& ways) {
+    return std::ranges::any_of(ways, [&](const Way& way) { return !way.shunned && answers(now, way); });
+}
+
+Ways Descent::ways(Instant now, FlowId flow, Address avoid) const {
+    const Downlinks::Route* route = topology_.downlinks().find(flow);
+    return route == nullptr ? Ways() : topology_.downlinks().ways(now, *route, avoid);
+}
+
+std::optional<Radios::Chance> Descent::chance_for(Instant now, Channel channel, const Neighbour& to, const Queued& item,
+                                                  Ticks waived) const {
+    const Instant from = router_.plans() ? std::max(now, to.relays_until) : now;
+    return radios_.chance_for(from, channel, &to, bytes_for(usual_header_bits + encoded_bits(item.message)), true, waived);
+}
+
+Ways Descent::timed_ways(Instant now, const Queued& item, Ticks waived) const {
+    Ways found = ways(now, item.message.flow, item.from);
+    for (Way& way : found) {
+        if (!router_.plans()) break;
+        const std::optional<Radios::Chance> chance = chance_for(now, way.next->channel, *way.next, item, waived);
+        way.wait = chance ? chance->opening.at - now : from_ms(KNOB(INUSE, 2));
+    }
+    return found;
+}
+
+Outlook Descent::outlook(Instant now, const Ways& ways) const {
+    return {.now = now, .direction = Direction::down, .ways = {ways.data(), ways.size()}, .queue = queue_.items()};
+}
+
+const Way* Descent::choose(Instant now, const Queued& item, const Ways& ways) {
+    return ways.empty() ? nullptr : router_.choose(outlook(now, ways), item);
+}
+
+Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
+    const Queued& item = queue_.items()[place];
+    const FlowId flow = item.message.flow;
+    const bool has_readings = std::ranges::any_of(queue_.items(), [](const Queued& some) { return !some.message.goes_down(); });
+    Ticks waived = has_readings || !KNOB(WSEND, 1) ? 0 : radios_.calendar().page(0).sends;
+    Ways found = timed_ways(now, item, waived);
+    Neighbour* back = way_back(now, item, found);
+    const Way* way = back == nullptr ? choose(now, item, found) : nullptr;
+    if (way != nullptr && way->wait > 0us && is_pressed(now, *way, item.message)) {
+        waived = ~Ticks{0};
+        found = timed_ways(now, item, waived);
+        way = choose(now, item, found);
+    }
+    if (way != nullptr && way->next->stranger && item.tries >= most_tries_to_stranger) way = nullptr;
+    if (back == nullptr && way == nullptr) {
+        queue_.give_up(place, found.empty() ? DropReason::no_route : DropReason::no_bound_fits);
+        return {Step::Kind::given_up};
+    }
+    const Neighbour& next = back != nullptr ? *back : *way->next;
+    if (const Instant rested = std::max(radios_.paused_until(Direction::down), next.link.rests_until()); rested > now)
+        return {Step::Kind::held, rested};
+    const bool only_way = way != nullptr && is_only_way(now, found, next);
+    const Channel channel = radios_.channel_to(now, next, only_way);
+    const std::optional<Radios::Chance> chance = chance_for(now, channel, next, item, waived);
+    if (!chance) return {Step::Kind::no_radio};
+    if (chance->opening.at > now) return {Step::Kind::held, chance->opening.at};
+
+    Packet packet{.advert = advert,
+                  .returned = back != nullptr,
+                  .short_counter = radios_.knows_counter(now, next),
+                  .only_way = only_way,
+                  .expected_rank = way != nullptr ? way->advert.rank : why_returned(now, ways(now, flow, next.address)),
+                  .home = topology_.listening().front()};
+    pack(now, place, next, *chance, waived, packet);
+    radios_.transmit(now, chance->radio, channel, &next, packet);
+    return {Step::Kind::sent};
+}
+
+/// A command that joins a frame goes at once and saves one, which is worth a dearer way.
+bool Descent::would_join(Instant now, const Queued& item, const Neighbour& to, Ticks waived) {
+    Ways found = timed_ways(now, item, waived);
+    for (Way& way : found) way.wait = way.next == &to ? 0us : way.wait + from_ms(KNOB(JOIN, 5));
+    const Way* way = choose(now, item, found);
+    return way != nullptr && way->next == &to;
+}
+
+void Descent::pack(Instant now, std::size_t first, const Neighbour& to, const Radios::Chance& chance, Ticks waived,
+                   Packet& packet) {
+    const std::size_t most_bits = std::min(byte_bits * chance.opening.body_bytes, max_body_bits);
+    const auto take = [&](Queued& item) {
+        Message command = item.message;
+        watch_.stamp(now, command);
+        if (!add_message(packet, command, packet.messages.empty() ? max_body_bits : most_bits)) return;
+        item.radio = chance.radio;
+        ++item.tries;
+        topology_.downlinks().on_forwarded(item.message.flow, to.address);
+    };
+    take(queue_.items()[first]);
+    for (Queued& item : queue_.items()) {
+        if (packet.returned || packet.messages.size() == most_messages) break;
+        if (item.radio == Queued::waiting && item.message.goes_down() && would_join(now, item, to, waived)) take(item);
+    }
+}
+
+/// Where a command goes back to, if this node is a dead end for it.
+Neighbour* Descent::way_back(Instant now, const Queued& item, const Ways& ways) {
+    // Try once first, or a fade that is over would never be noticed.
+    const bool goes_on = !ways.empty() && !ways.front().visited &&
+                         (item.tries == 0 || std::ranges::any_of(ways, [&](const Way& way) {
+                              return answers(now, way) || (!way.is_faded(now) && item.tries < dead_end_failures);
+                          }));
+    if (goes_on || topology_.is_root()) return nullptr;
+    const Downlinks::Route* route = topology_.downlinks().find(item.message.flow);
+    const std::optional<Address> above = route != nullptr ? route->came_from : item.from;
+    Neighbour* back = above ? topology_.neighbours().likeliest(now, *above) : nullptr;
+    if (back != nullptr && back->link.signal_chance(now) >= least_signal_chance) return back;
+    if (topology_.rank() == no_rank) return back;
+    // The link that it came by may work one way only. Any parent is nearer to where there are other ways.
+    for (const Way& way : topology_.uplinks().ways()) {
+        if (back == nullptr || (!way.detour && way.next->link.chance(now) > back->link.chance(now))) back = way.next;
+    }
+    return back;
+}
+
+void Descent::on_try(Instant now, const Try& ended) {
+    Downlinks& downlinks = topology_.downlinks();
+    for (const Queued& item : queue_.items()) {
+        if (item.radio != ended.radio) continue;
+        if (ended.arrived) {
+            const Downlinks::Route* route = downlinks.find(item.message.flow);
+            const auto is_valve = [&](const Downlinks::Hop& hop) { return hop.next == ended.to->address && hop.advert.rank == 0; };
+            if (route != nullptr && std::ranges::none_of(route->hops, is_valve)) ended.to->relays_until = now + from_ms(KNOB(RELAY, 2.5));
+        } else if (ended.to->stranger && item.tries >= dead_end_failures) {
+            // No estimate of a stranger's link would notice that it is gone.
+            downlinks.shun(now, item.message.flow, ended.to->address);
+        }
+    }
+}
+
+}  // namespace punctual::mesh

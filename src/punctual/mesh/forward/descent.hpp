@@ -1,0 +1,47 @@
+#pragma once
+
+#include "punctual/mesh/evidence/hop_watch.hpp"
+#include "punctual/mesh/forward/step.hpp"
+#include "punctual/mesh/graph/topology.hpp"
+#include "punctual/mesh/link/radios.hpp"
+#include "punctual/mesh/routers/router.hpp"
+
+namespace punctual::mesh {
+
+/// Whether any of these ways down is not failing at the moment.
+bool has_open_way(Instant now, const Ways& ways);
+
+/// Sends a node's commands on: each try goes where the router says, when both ends are free, with all others that can
+/// go the same way. From a dead end a command goes back up.
+class Descent {
+public:
+    Descent(Topology& topology, Radios& radios, HopWatch& watch, Router& router, Queue& queue)
+        : topology_(topology), radios_(radios), watch_(watch), router_(router), queue_(queue) {}
+
+    /// Tries to send the waiting command at this place in the queue. `advert` is this node's way up.
+    Step send(Instant now, std::size_t place, const Advert& advert);
+    /// Call this while the queue still has the try's commands.
+    void on_try(Instant now, const Try& ended);
+    /// But for the one through `avoid`.
+    [[nodiscard]] Ways ways(Instant now, FlowId flow, Address avoid = broadcast) const;
+
+private:
+    [[nodiscard]] std::optional<Radios::Chance> chance_for(Instant now, Channel channel, const Neighbour& to,
+                                                           const Queued& item, Ticks waived) const;
+    /// With the wait for each, if this node gives up its appointments in `waived`.
+    [[nodiscard]] Ways timed_ways(Instant now, const Queued& item, Ticks waived) const;
+    [[nodiscard]] Outlook outlook(Instant now, const Ways& ways) const;
+    const Way* choose(Instant now, const Queued& item, const Ways& ways);
+    Neighbour* way_back(Instant now, const Queued& item, const Ways& ways);
+    bool would_join(Instant now, const Queued& item, const Neighbour& to, Ticks waived);
+    void pack(Instant now, std::size_t first, const Neighbour& to, const Radios::Chance& chance, Ticks waived,
+              Packet& packet);
+
+    Topology& topology_;
+    Radios& radios_;
+    HopWatch& watch_;
+    Router& router_;
+    Queue& queue_;
+};
+
+}  // namespace punctual::mesh
