@@ -27,7 +27,8 @@ public:
     Logic(Instant now, const RootConfig& config, const std::vector<Radio*>& radios, BootCounter& boot_counter,
           RootListener& listener, DropSink& drops)
         : blocks_(boot_counter),
-          sink_(config.plant_key, listener, drops),
+          sink_(config.plant_key, listener, drops,
+                [this](Instant at, const Grant& held) { grants_.on_held(at, held); }),
           station_(now, config.station, Station::Role::root, derive_keys(config.plant_key, config.station.address, 0),
                    radios, blocks_, drops, [this](Instant at, const Message& message) { on_message(at, message); }),
           listener_(listener),
@@ -83,10 +84,10 @@ private:
     void on_message(Instant now, const Message& message) {
         sink_.on_message(now, message);
         const Sink::Flow* flow = sink_.find(message.flow);
-        if (flow == nullptr || flow->spec.direction != Direction::up) return;
+        if (flow != nullptr && flow->spec.direction != Direction::up) return;
         if (KNOB(RAW, 0)) return;  // DBG
-        if (const auto grant = grants_.on_message(now, message, sink_.latest_serials()[number(message.flow)]))
-            station_.grants().carry(now, *grant);
+        const auto grant = flow != nullptr ? grants_.on_message(now, message) : grants_.on_stray(now, message.flow);
+        if (grant) station_.grants().carry(now, *grant);
     }
 
     void check_routes(Instant now) {

@@ -1,6 +1,7 @@
 #include "punctual/mesh/admission/grant_carrier.hpp"
 
 #include <algorithm>
+#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -44,7 +45,7 @@ GrantCarrier::Child GrantCarrier::fill(Packet& packet) {
 
 void GrantCarrier::on_try(Instant now, bool arrived) {
     in_flight_ = false;
-    const bool over = arrived || ++tries_ == most_tries;
+    const bool over = arrived || ++tries_ == KNOB(GTRIES, 3);
     due_ = now + (over ? frame_gap : random_.between(retry_gap / 2, retry_gap));
     if (!over) return;
     tries_ = 0;

@@ -1,40 +1,75 @@
 #include "punctual/mesh/admission/grant_issuer.hpp"
 
+#include <algorithm>
 #include <utility>
+
+#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
 
-constexpr Duration renewal_period = 60s;
-constexpr Duration repeat_gap = 8s;
-/// Longer than a grant's way down and a reading's way up.
+/// Longer than a grant's way down and a reading's way up. It doubles with each repeat to a sensor that can't hear.
 constexpr Duration time_to_obey = 1500ms;
+constexpr std::uint8_t most_doublings = 4;
+/// States churn just when air is short, and only an application waits for them. So a gateway tells five a second, but
+/// for a burst.
+constexpr Duration state_cost = 200ms;
+constexpr int saved_states = 50;
+constexpr Duration stray_gap = 500ms;
 
 }  // namespace
 
+GrantIssuer::Entry& GrantIssuer::entry(FlowId flow) {
+    while (entries_.size() <= number(flow)) entries_.push_back({{static_cast<FlowId>(entries_.size())}});
+    return entries_[number(flow)];
+}
+
 void GrantIssuer::set(const Grant& grant) {
-    if (grant == this->grant(grant.flow)) return;
-    while (entries_.size() <= number(grant.flow)) entries_.push_back({{static_cast<FlowId>(entries_.size())}});
-    entries_[number(grant.flow)] = {.grant = grant, .due = Instant::min(), .repeat = true};
+    Entry& flow = entry(grant.flow);
+    if (std::exchange(flow.grant, grant).spare != grant.spare) flow.repeats = 0;
+    flow.may_be_spare |= grant.spare;
 }
 
 Grant GrantIssuer::grant(FlowId flow) const {
     return number(flow) < entries_.size() ? entries_[number(flow)].grant : Grant{flow};
 }
 
-std::optional<Grant> GrantIssuer::on_message(Instant now, const Message& message, Serial latest) {
+void GrantIssuer::on_held(Instant now, const Grant& held) {
+    Entry& flow = entry(held.flow);
+    // It may have crossed the last grant.
+    if (now < flow.sent_at + time_to_obey) return;
+    flow.held = held;
+    flow.may_be_spare = held.spare || flow.grant.spare;
+}
+
+std::optional<Grant> GrantIssuer::on_message(Instant now, const Message& message) {
     if (number(message.flow) >= entries_.size()) return std::nullopt;
-    Entry& entry = entries_[number(message.flow)];
-    // A sensor that has restarted has lost its grant.
-    if (std::exchange(entry.block, latest / serial_block) != entry.block && entry.due != never) entry.due = now;
-    const bool disobeys = message.is_spare() != entry.grant.spare && message.may_be_brief();
-    if (now < entry.due && !(disobeys && now >= entry.sent_at + time_to_obey)) return std::nullopt;
-    entry.sent_at = now;
-    // All renewals fall due together, so that they share frames.
-    const Instant renewal = Instant{} + (now.time_since_epoch() / renewal_period + 1) * renewal_period;
-    const bool lapses = entry.grant == Grant{message.flow};
-    entry.due = std::exchange(entry.repeat, false) ? now + repeat_gap : lapses ? never : renewal;
-    return entry.grant;
+    Entry& flow = entries_[number(message.flow)];
+    const bool in_earnest = message.has_deadline();
+    if (in_earnest && !flow.grant.spare) flow.may_be_spare = flow.held.spare = false;
+    // A reading is spare too if the sensor's own router has given it up, which no grant would change.
+    const bool disobeys = flow.grant.spare ? in_earnest : message.is_spare() && flow.may_be_spare;
+    if (flow.held.spare == flow.grant.spare) {
+        if (disobeys && now >= flow.sent_at + time_to_obey * (1 << flow.repeats)) {
+            flow.repeats = std::min<std::uint8_t>(flow.repeats + 1, most_doublings);
+        } else if (flow.held == flow.grant || !take_turn(now)) {
+            return std::nullopt;
+        }
+    }
+    flow.sent_at = now;
+    return flow.held = flow.grant;
+}
+
+std::optional<Grant> GrantIssuer::on_stray(Instant now, FlowId flow) {
+    if (now < stray_at_ + stray_gap) return std::nullopt;
+    stray_at_ = now;
+    return Grant{flow, grant(flow).state == FlowState::closed ? FlowState::closed : FlowState::pending};
+}
+
+bool GrantIssuer::take_turn(Instant now) {
+    if (paid_until_ > now + saved_states * state_cost) return false;
+    paid_until_ = std::max(paid_until_, now) + scaled(state_cost, KNOB(GCOST, 1));
+    return true;
 }
 
 }  // namespace punctual::mesh

@@ -8,28 +8,40 @@
 
 namespace punctual::mesh {
 
-/// A source that has not heard its grant for this long goes back to the default. Two renewals fit in it.
+/// A source that has had no way to a gateway for this long goes back to the default grant.
 inline constexpr Duration grant_life = 150s;
 
 /// Decides when a gateway sends a sensor its grant. That is always in answer to a message of the flow, which has just
-/// marked the way back. No answer confirms a grant, so a new one is sent twice.
+/// marked the way back. Nothing is repeated blindly: a reading's kind shows whether its sensor takes it for spare, and
+/// each report says which grant the sensor holds.
 class GrantIssuer {
 public:
     void set(const Grant& grant);
     [[nodiscard]] Grant grant(FlowId flow) const;
-    /// The grant to send, if one is due. `message` came from a sensor, whose serials have reached `latest`.
-    std::optional<Grant> on_message(Instant now, const Message& message, Serial latest);
+    /// A report says that its sensor holds this.
+    void on_held(Instant now, const Grant& held);
+    /// The grant to send, if one is due. `message` came from a sensor.
+    std::optional<Grant> on_message(Instant now, const Message& message);
+    /// Likewise for a flow that is not in the directory, which must not go on signing its device's heartbeats.
+    std::optional<Grant> on_stray(Instant now, FlowId flow);
 
 private:
     struct Entry {
         Grant grant;
+        Grant held = grant;  ///< As far as this gateway knows.
+        /// Any gateway may have told it so, and nothing has shown otherwise.
+        bool may_be_spare = false;
+        std::uint8_t repeats = 0;
         Instant sent_at = Instant::min();
-        Instant due = never;
-        Serial block = 0;
-        bool repeat = false;
     };
 
+    Entry& entry(FlowId flow);
+    /// Whether there is air for one more grant that changes nothing on the air. If so, that is taken.
+    bool take_turn(Instant now);
+
     std::vector<Entry> entries_;  ///< By flow number.
+    Instant paid_until_ = Instant::min();
+    Instant stray_at_ = Instant::min();
 };
 
 }  // namespace punctual::mesh

@@ -99,7 +99,7 @@ void Reporter::send_heartbeat(Instant now, Serial next_serial, ProofBody body, b
 }
 
 void Reporter::send(Instant now, Serial next_serial, const std::optional<PathReport>& path,
-                    std::optional<Serial> steady_from) {
+                    std::optional<Serial> steady_from, const Grant& held) {
     on_proof_sent(now, path ? path->verdict : Verdict::fits);
     if (!path) {
         routine_ = false;
@@ -110,7 +110,7 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     routine_ = path->verdict != Verdict::over_rate;
     report_at_ = now + (routine_ ? random_.between(report_gap_ * 3 / 4, report_gap_) : first_report_gap);
     report_gap_ = std::min(2 * report_gap_, from_seconds(KNOB(RGAP, 60)));
-    const ProofBody::Report report{*path, next_serial, steady_from, blocks_.report()};
+    const ProofBody::Report report{*path, next_serial, steady_from, blocks_.report(), held.state, held.spare};
     submit(now, next_serial, {.report = report}, urgent_ && path->verdict == Verdict::fits);
 }
 

@@ -40,7 +40,7 @@ public:
     void send_heartbeat(Instant now, Serial next_serial, ProofBody body, bool urgent = false);
     /// Sends a report. Without a path there is nobody to tell, and it is tried again shortly.
     void send(Instant now, Serial next_serial, const std::optional<PathReport>& path,
-              std::optional<Serial> steady_from = {});
+              std::optional<Serial> steady_from = {}, const Grant& held = {});
     /// Call it just before a reading is submitted, so that the two share their frames. Times reach the controller too
     /// roughly to show that this reading came too soon, and its own may be the last that gets through.
     void tell_of_gap(Instant now, Serial serial, Duration gap);

@@ -109,6 +109,7 @@ bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, con
         proof.path = body->report->path;
         proof.boot = body->report->boot;
         proof.steady_from = body->report->steady_from;
+        if (on_held_) on_held_(now, {message.flow, body->report->state, body->report->spare});
     }
     if (body->is_heartbeat()) proof.verdict = body->verdict;
     if (is_listed(message.flow)) listener_.on_proof(now, proof);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -21,8 +22,11 @@ public:
         MessageKey key;
     };
 
-    Sink(const Key& key, RootListener& listener, DropSink& drops)
-        : plant_key_(key), listener_(listener), drops_(drops) {}
+    /// Is told which grant a sensor holds, with each of its reports.
+    using OnHeld = std::function<void(Instant now, const Grant& held)>;
+
+    Sink(const Key& key, RootListener& listener, DropSink& drops, OnHeld on_held = {})
+        : plant_key_(key), listener_(listener), drops_(drops), on_held_(std::move(on_held)) {}
 
     void set_directory(const Directory& directory);
     void learn_serial(FlowId flow, Serial serial);
@@ -60,6 +64,7 @@ private:
     Key plant_key_;
     RootListener& listener_;
     DropSink& drops_;
+    OnHeld on_held_;
     std::vector<std::optional<Listing>> flows_;  ///< By flow number.
     std::vector<SerialWindow> windows_;          ///< Likewise.
 };

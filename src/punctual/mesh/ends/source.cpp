@@ -43,6 +43,7 @@ std::optional<PathReport> Source::assess(Instant now) {
     assess_at_ = now + assess_gap;
     path_ = context_.forwarder.assess(now, flow_, Offered{std::max(gap_, now - offered_at_), grant_.spare});
     if (!path_) return path_;
+    grant_expires_ = now + grant_life;
     const Verdict before = std::exchange(verdict_, forecast_.follow(now, path_->verdict));
     if (verdict_ != Verdict::fits) context_.forwarder.on_trouble();
     if (now < over_rate_until_) verdict_ = Verdict::over_rate;
@@ -52,7 +53,7 @@ std::optional<PathReport> Source::assess(Instant now) {
 }
 
 void Source::report(Instant now, Serial next_serial, const std::optional<PathReport>& path) {
-    reporter_.send(now, next_serial, path, context_.bursts.to_tell(now));
+    reporter_.send(now, next_serial, path, context_.bursts.to_tell(now), grant_);
     if (path) context_.bursts.on_told(now);
 }
 

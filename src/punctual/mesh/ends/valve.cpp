@@ -1,6 +1,7 @@
 #include "punctual/mesh/ends/valve.hpp"
 
 #include <algorithm>
+#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -93,15 +94,16 @@ void Valve::give_receipt(Instant now, const Message& command) {
     if (!can_join(receipts_, receipt)) send_receipts(now);
     receipts_.push_back(receipt);
     const Duration pace = command.expires - std::exchange(last_expiry_, command.expires);
-    const bool may_wait = !closed_ && !command.urgent && context_.forwarder.is_crowded();
+    const bool may_wait = !closed_ && !command.urgent && context_.forwarder.is_crowded() && KNOB(BUNDLE, 1);
     if (!may_wait || !can_join(receipts_, {command.serial + 1, command.payload, now + pace}))
         send_receipts(now, command.urgent);
 }
 
 void Valve::send_receipts(Instant now, bool urgent) {
     if (receipts_.empty()) return;
+    if (KNOB(BARE, 0)) for (Receipt& r : receipts_) r.payload.resize(1);
     Message message = to_message(receipts_, flow_, context_.key);
-    message.urgent = urgent;
+    message.urgent = urgent || KNOB(RURG, 0);
     context_.forwarder.submit(now, message);
     reporter_.on_proof_sent(receipts_.back().at);
     std::erase_if(sent_receipts_, [&](const Receipts& old) { return now - old.back().at >= oldest_to_repeat; });

@@ -14,6 +14,10 @@ constexpr std::uint8_t gap_code = 6;
 constexpr std::uint8_t report_code = 7;
 static_assert(number(Verdict::over_rate) < gap_code);
 
+// Above a report's verdict.
+constexpr std::size_t state_shift = 3;
+constexpr std::uint64_t is_spare = 0x80;
+
 // Above the low bits of a sibling's serial.
 constexpr std::uint64_t has_verdict = serial_block;
 constexpr std::uint64_t has_block = 2 * serial_block;
@@ -39,8 +43,8 @@ std::uint64_t take_count(ByteReader& reader) {
 
 void put_report(Payload& payload, const ProofBody::Report& report) {
     const PathReport& path = report.path;
-    payload.insert(payload.end(),
-                   {number(path.verdict), path.hops, bound_byte(path.bound), bound_byte(path.chebyshev_bound)});
+    put_uint(payload, number(path.verdict) | number(report.state) << state_shift | (report.spare ? is_spare : 0), 1);
+    payload.insert(payload.end(), {path.hops, bound_byte(path.bound), bound_byte(path.chebyshev_bound)});
     put_uint(payload, number(path.via), 2);
     put_count(payload, report.next_serial);
     put_count(payload, report.boot.count);
@@ -50,7 +54,10 @@ void put_report(Payload& payload, const ProofBody::Report& report) {
 
 bool take_report(ByteReader& reader, ProofBody::Report& report) {
     PathReport& path = report.path;
-    path.verdict = static_cast<Verdict>(reader.take_uint(1));
+    const std::uint64_t standing = reader.take_uint(1);
+    path.verdict = static_cast<Verdict>(low_bits(standing, state_shift));
+    report.state = static_cast<FlowState>((standing & ~is_spare) >> state_shift);
+    report.spare = (standing & is_spare) != 0;
     path.hops = static_cast<std::uint8_t>(reader.take_uint(1));
     path.bound = take_bound(reader);
     path.chebyshev_bound = take_bound(reader);
@@ -58,7 +65,7 @@ bool take_report(ByteReader& reader, ProofBody::Report& report) {
     report.next_serial = take_count(reader);
     report.boot = {.count = take_count(reader), .life = static_cast<std::uint16_t>(reader.take_uint(2))};
     if (reader.left() > 0) report.steady_from = take_count(reader);
-    return path.verdict <= Verdict::over_rate;
+    return path.verdict <= Verdict::over_rate && report.state <= FlowState::closed;
 }
 
 void put_sibling(Payload& payload, const ProofBody::Sibling& sibling, Serial block) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "punctual/core/evidence.hpp"
+#include "punctual/core/grant.hpp"
 
 namespace punctual::mesh {
 
@@ -13,6 +14,9 @@ struct ProofBody {
         Serial next_serial = 0;  ///< Whole, for a gateway that does not know the flow's block.
         std::optional<Serial> steady_from;
         BootReport boot;
+        /// The grant that a sensor holds.
+        FlowState state = FlowState::pending;
+        bool spare = false;
     };
     /// Another flow of readings from the same device, for which a heartbeat speaks too.
     struct Sibling {
