@@ -8,6 +8,7 @@
 // Every router: its name, and the function in its own file that makes it. The first is the default.
 #define PUNCTUAL_ROUTERS(ROUTER) \
     ROUTER(punctual)             \
+    ROUTER(contention)           \
     ROUTER(mta)                  \
     ROUTER(etx)
 

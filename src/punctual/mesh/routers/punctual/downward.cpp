@@ -65,7 +65,7 @@ RouterState summarise(const Outlook& outlook) {
 
 PathReport forecast(const Outlook& outlook, const FlowSpec& flow) {
     const Choice usual = usual_choice(outlook);
-    const Delay delay = delay_through(*usual.way, usual.chance, flow.payload_bytes);
+    const Delay delay = delay_through(*usual.way, usual.chance, mean_beyond(*usual.way), flow.payload_bytes);
     return {.bound = gamma_bound(delay, flow.q), .chebyshev_bound = chebyshev_bound(delay.moments, flow.q)};
 }
 

@@ -23,8 +23,6 @@ constexpr double detour_ms = 6;
 constexpr double weak_link_ms = 1;
 constexpr double strong_margin_db = 15;
 
-double mean_beyond(const Way& way) { return to_ms(ByteTime::decode(way.advert.state[0])) + (way.sideways ? 1.3 * usual_try_ms : 0); }
-
 /// The standard normal quantile, to within 0.003 for q >= 0.5 (Abramowitz and Stegun, 26.2.22).
 double normal_quantile(double q) {
     const double t = std::sqrt(-2 * std::log(1 - std::max(q, 0.5)));
@@ -35,6 +33,8 @@ double normal_quantile(double q) {
 
 RouterState encode(double mean_ms) { return {to_byte_time(from_ms(mean_ms))}; }
 
+double mean_beyond(const Way& way) { return to_ms(ByteTime::decode(way.advert.state[0])) + (way.sideways ? 1.3 * usual_try_ms : 0); }
+
 double mean_through(const Way& way, double chance) { return mean_beyond(way) + way.next->link.try_ms() / chance; }
 
 double cost_beyond(const Way& way) {
@@ -44,13 +44,13 @@ double cost_beyond(const Way& way) {
 
 double cost_of_hop(double chance) { return (1 + (1 / chance - 1) * chance_belief) * frame_ms; }
 
-Delay delay_through(const Way& way, double chance, std::size_t payload_bytes) {
+Delay delay_through(const Way& way, double chance, double beyond_ms, std::size_t payload_bytes) {
     // Time that a long frame explains is not put down to failed tries, which would give it a long tail.
     const double own_try_ms = quickest_try_ms + byte_ms * (static_cast<double>(payload_bytes) - usual_payload_bytes);
     const LinkEstimate& link = way.next->link;
     const Moments first = until_success({std::max(own_try_ms, link.try_ms()), link.try_variance()}, chance);
     const int more_hops = way.advert.hops;
-    const double hop_ms = std::max(mean_beyond(way) / std::max(more_hops, 1), own_try_ms);
+    const double hop_ms = std::max(beyond_ms / std::max(more_hops, 1), own_try_ms);
     return {.moments = first + more_hops * until_success({own_try_ms, try_variance}, own_try_ms / hop_ms),
             .least_ms = (1 + more_hops) * own_try_ms};
 }

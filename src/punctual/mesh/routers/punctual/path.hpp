@@ -7,6 +7,8 @@ namespace punctual::mesh {
 
 /// A way down is told by its mean time to the valve.
 RouterState encode(double mean_ms);
+/// That from `way`'s neighbour on.
+double mean_beyond(const Way& way);
 /// That from here, if tries to `way`'s neighbour succeed with `chance`.
 double mean_through(const Way& way, double chance);
 
@@ -22,7 +24,7 @@ struct Delay {
 
 /// Of one message, if each hop takes a geometric number of tries. The first hop is measured here, and the mean beyond
 /// it is spread over the others.
-Delay delay_through(const Way& way, double chance, std::size_t payload_bytes);
+Delay delay_through(const Way& way, double chance, double beyond_ms, std::size_t payload_bytes);
 /// The q-quantile of a path's delay: what it takes with no failed try, plus a gamma distribution with the remaining
 /// mean and the variance. A sum of geometric terms is close to that, and far from Chebyshev's worst case.
 Duration gamma_bound(const Delay& path, double q);

@@ -1,0 +1,72 @@
+#include "punctual/mesh/routers/gated.hpp"
+
+#include <algorithm>
+
+#include "punctual/mesh/knob.hpp"
+#include "punctual/mesh/routers/punctual/downward.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// No message's turn is further off than this, so that long deadlines are not starved.
+constexpr Duration longest_turn = 150ms;
+constexpr Duration command_head_start = 150ms;
+/// A forecast is too long by about this: a retry takes whichever way is best, and the way down is weighted against
+/// fades.
+constexpr double leniency = 1.3;
+
+}  // namespace
+
+Instant GatedRouter::turn(Instant now, const Message& message) const {
+    // Where a priority is being shed, what is left of it goes after those that are not.
+    const Duration wait = message.is_reading() && gate_.sheds(message.priority) ? from_ms(KNOB(BEHIND, 50)) : 0ms;
+    const int head_starts = message.goes_down() ? 1 + lowest_priority - message.priority : 0;
+    return std::min(message.expires, now + longest_turn) + wait - head_starts * command_head_start;
+}
+
+void GatedRouter::on_arrival(Instant now, const Message& message, bool own) {
+    gate_.on_message(now, message);
+    holding_.on_arrival(now, message, own);
+}
+
+Instant GatedRouter::hold_until(const Outlook& outlook) {
+    const Instant paused = gate_.reserve().paused_until(outlook.now, outlook.queue);
+    if (paused > outlook.now) return paused;
+    return holding_.release(outlook, time_needed(outlook), is_crowded());
+}
+
+const Way* GatedRouter::choose(const Outlook& outlook, const Queued& item) {
+    if (item.message.is_spare() && !gate_.has_room(item.message.flow)) return nullptr;
+    return outlook.direction == Direction::up ? choose_up(outlook, item) : downward::choose(outlook, item, is_crowded());
+}
+
+RouterState GatedRouter::summarise(const Outlook& outlook) {
+    if (outlook.direction == Direction::down) return downward::summarise(outlook);
+    RouterState state = summarise_up(outlook);
+    gate_.advertise(outlook.now, outlook.ways.front().next, state);
+    return state;
+}
+
+RouterState GatedRouter::summarise_end(Instant now) {
+    RouterState state{};
+    gate_.advertise(now, nullptr, state);
+    return state;
+}
+
+PathReport GatedRouter::assess(const Outlook& outlook, const FlowSpec& flow) {
+    PathReport report = outlook.direction == Direction::up ? forecast_up(outlook, flow) : downward::forecast(outlook, flow);
+    if (KNOB(RAW, 0)) return report;  // DBG
+    Offered offered = outlook.offered.value_or(Offered{flow.period});
+    const bool speaks_for_itself = outlook.offered && !offered.spare && offered.pace <= from_ms(KNOB(TELL, 300));
+    const bool too_slow = !speaks_for_itself && report.bound > scaled(flow.deadline, KNOB(LEN, leniency));
+    offered.spare |= too_slow && outlook.offered && KNOB(SLOWSP, 0);
+    if (gate_.is_shed(outlook.now, flow, offered)) {
+        report.verdict = Verdict::shed;
+    } else if (too_slow) {
+        const bool weak = std::ranges::all_of(outlook.ways, [](const Way& way) { return way.next->link.outage() > 0.1; });
+        report.verdict = weak ? Verdict::weak_link : gate_.is_busy() ? Verdict::busy_relay : Verdict::path_too_slow;
+    }
+    return report;
+}
+
+}  // namespace punctual::mesh

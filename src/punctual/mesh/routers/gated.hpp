@@ -1,0 +1,43 @@
+#pragma once
+
+#include "punctual/mesh/admission/gate.hpp"
+#include "punctual/mesh/forward/holding.hpp"
+
+namespace punctual::mesh {
+
+/// What `punctual` and `contention` have in common: the order of the queue, admission, holding and the way down.
+/// They differ in how readings go up.
+class GatedRouter : public Router {
+public:
+    [[nodiscard]] Instant turn(Instant now, const Message& message) const final;
+    void on_arrival(Instant now, const Message& message, bool own) override;
+    void on_late(std::size_t readings) final { gate_.on_late(readings); }
+    void on_received(Instant now, Duration time) final { gate_.reserve().on_received(now, time); }
+    void on_sent(Instant now, Duration time) override { gate_.reserve().on_sent(now, time); }
+    void on_delivered(Instant now, const Message& command) final { gate_.on_message(now, command); }
+    void on_wasted(Instant now, Duration time) override { gate_.on_wasted(now, time); }
+    [[nodiscard]] bool is_crowded() const final { return gate_.is_crowded(); }
+
+    Instant hold_until(const Outlook& outlook) override;
+    const Way* choose(const Outlook& outlook, const Queued& item) final;
+    RouterState summarise(const Outlook& outlook) final;
+    RouterState summarise_end(Instant now) final;
+    PathReport assess(const Outlook& outlook, const FlowSpec& flow) final;
+
+protected:
+    Gate& gate() { return gate_; }
+
+private:
+    /// What a message needs from when this node lets it go.
+    [[nodiscard]] virtual Duration time_needed(const Outlook& outlook) const = 0;
+    /// None if the message has no chance.
+    virtual const Way* choose_up(const Outlook& outlook, const Queued& item) = 0;
+    /// The gate adds the last byte, and the top bit of the first.
+    virtual RouterState summarise_up(const Outlook& outlook) = 0;
+    [[nodiscard]] virtual PathReport forecast_up(const Outlook& outlook, const FlowSpec& flow) const = 0;
+
+    Holding holding_;
+    Gate gate_;
+};
+
+}  // namespace punctual::mesh
