@@ -29,12 +29,14 @@ public:
         : blocks_(boot_counter),
           sink_(config.plant_key, listener, drops,
                 [this](Instant at, const Grant& held) { grants_.on_held(at, held); }),
+          objections_(sink_, drops),
           station_(now, config.station, Station::Role::root, derive_keys(config.plant_key, config.station.address, 0),
                    radios, blocks_, drops, [this](Instant at, const Message& message) { on_message(at, message); }),
           listener_(listener),
           drops_(drops),
           clock_ppm_(config.station.hardware.clock_ppm),
           check_routes_at_(now) {
+        station_.use(objections_);
         station_.set_on_air(now, false);
     }
 
@@ -113,6 +115,7 @@ private:
 
     Blocks blocks_;
     Sink sink_;
+    Objections objections_;
     GrantIssuer grants_;
     Station station_;
     RootListener& listener_;

@@ -10,7 +10,7 @@ namespace punctual::mesh {
 /// A usual reading with its share of a frame's forms.
 inline constexpr double reading_bits = 97;
 /// What is left of that on the hop to a gateway, where most tags are merged.
-#define last_hop_size KNOB(LAST, 1)
+#define last_hop_size KNOB(LAST, 0.72)
 
 /// From this load on, a link is worth an appointment.
 double least_appointed_load();
