@@ -23,11 +23,11 @@ Try::Load load_of(const Packet& packet) {
 }
 
 std::uint8_t message_bytes(const Packet& packet) {
-    std::size_t bits = 0;
-    const Message* previous = nullptr;
+    BitCounter all;
+    put_messages(all, packet, {});
+    std::size_t bits = all.bits;
     for (const Message& message : packet.messages) {
-        if (message.is_reading() || message.goes_down()) bits += encoded_bits(message, previous);
-        previous = &message;
+        if (!message.is_reading() && !message.goes_down()) bits -= std::min(bits, encoded_bits(message));
     }
     return static_cast<std::uint8_t>(bits / byte_bits);
 }
