@@ -30,9 +30,12 @@ void Gate::advertise(Instant now, const Neighbour* parent, RouterState& state) {
     state[2] = static_cast<std::uint8_t>(path_level());
 }
 
-bool Gate::is_shed(Instant now, const FlowSpec& flow, Offered offered) {
+bool Gate::is_shed(Instant now, const FlowSpec& flow, Offered offered, int hops, Duration bound) {
     if (offered.pace < flow.period * 3 / 4) alarm_until_ = now + alarm_memory;
-    return shedding_.is_shed(now, flow, offered.spare, path_level());
+    const double ease = KNOB(BYB, 0) ? std::clamp(1.4 - to_ms(bound) / to_ms(flow.deadline), 0.0, 1.0) : std::pow(0.5, (hops - 1) * KNOB(HOPMS, 40) / to_ms(flow.deadline));
+    const double w = flow.loop != 0 ? 0 : KNOB(EASE, 0);
+    const double standing = (offered.spare ? spare_band : band_of(flow.priority)).at((1 - w) * lot_of(flow) + w * ease);
+    return shedding_.is_shed(now, flow.id, standing, path_level());
 }
 
 bool Gate::sheds(std::uint8_t priority) const { return path_level() > band_of(priority).from; }

@@ -18,7 +18,7 @@ public:
 
     /// Takes in the parent's word, of which a gateway has none, and adds the path's to `state`.
     void advertise(Instant now, const Neighbour* parent, RouterState& state);
-    bool is_shed(Instant now, const FlowSpec& flow, Offered offered);
+    bool is_shed(Instant now, const FlowSpec& flow, Offered offered, int hops, Duration bound);
 
     /// Whether some flows of this priority, or of a higher one, are shed on the path.
     [[nodiscard]] bool sheds(std::uint8_t priority) const;

@@ -12,9 +12,8 @@ constexpr Duration penalty_memory = 60s;
 
 }  // namespace
 
-bool Shedding::is_shed(Instant now, const FlowSpec& flow, bool spare, double level) {
-    State& state = flows_[flow.id];
-    const double standing = standing_of(flow, spare);
+bool Shedding::is_shed(Instant now, FlowId flow, double standing, double level) {
+    State& state = flows_[flow];
     if (state.shed) {
         state.shed = now < state.out_until || level > std::max(0.0, standing - KNOB(HYST, 8));
     } else if (level > standing) {

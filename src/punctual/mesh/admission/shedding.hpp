@@ -10,8 +10,7 @@ namespace punctual::mesh {
 /// it is well below again. One that is shed again stays out for longer, so nothing chatters.
 class Shedding {
 public:
-    /// A `spare` flow stands lower than all others.
-    bool is_shed(Instant now, const FlowSpec& flow, bool spare, double level);
+    bool is_shed(Instant now, FlowId flow, double standing, double level);
 
 private:
     struct State {

@@ -72,7 +72,7 @@ public:
         const bool speaks_for_itself = outlook.offered && !offered.spare && offered.pace <= from_ms(KNOB(TELL, 300));
         const bool too_slow = !speaks_for_itself && report.bound > scaled(flow.deadline, KNOB(LEN, leniency));
         offered.spare |= too_slow && outlook.offered && KNOB(SLOWSP, 0);
-        if (gate_.is_shed(outlook.now, flow, offered)) {
+        if (gate_.is_shed(outlook.now, flow, offered, outlook.ways.front().advert.hops + 1, *report.bound)) {
             report.verdict = Verdict::shed;
         } else if (too_slow) {
             const bool weak = std::ranges::all_of(outlook.ways, [](const Way& way) { return way.next->link.outage() > 0.1; });
