@@ -38,7 +38,13 @@ bool Gate::is_shed(Instant now, const FlowSpec& flow, Offered offered, int hops,
     return shedding_.is_shed(now, flow.id, standing, path_level());
 }
 
-bool Gate::sheds(std::uint8_t priority) const { return path_level() > band_of(priority).from; }
+Duration Gate::handicap(const Message& message) const {
+    if (!message.has_deadline()) return 0ms;
+    const double standing = standing_of({.id = message.flow, .priority = message.priority}, false);
+    const double x = KNOB(X0, 100) + KNOB(X1, 100) * std::min(1.0, level_.value() / KNOB(XL, 8));
+    const double pivot = message.goes_down() ? 255 : KNOB(PIVOT, 150);
+    return from_ms(x * (pivot - standing) / 96);
+}
 
 bool Gate::has_room(FlowId flow) const { return level_.value() <= standing_of({.id = flow}, true); }
 

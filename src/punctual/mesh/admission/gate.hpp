@@ -21,7 +21,7 @@ public:
     bool is_shed(Instant now, const FlowSpec& flow, Offered offered, int hops, Duration bound);
 
     /// Whether some flows of this priority, or of a higher one, are shed on the path.
-    [[nodiscard]] bool sheds(std::uint8_t priority) const;
+    [[nodiscard]] Duration handicap(const Message& message) const;
     /// Whether this node itself has room for a spare message of the flow.
     [[nodiscard]] bool has_room(FlowId flow) const;
     /// Whether air matters more than time.

@@ -18,7 +18,7 @@ void Level::follow(Instant now, double ahead, double other_strain) {
     } else {
         calm_s_ += seconds;
         const double calm = calm_s_ / KNOB(CALM, 5);
-        value_ = std::max(0.0, value_ - seconds * KNOB(FALL, 2) * (1 + calm * calm));
+        value_ = std::max(0.0, value_ - seconds * KNOB(FALL, 6) * (1 + calm * calm));
     }
     if (KNOB(FIXED, -1) >= 0) value_ = now > Instant{} + 30s ? KNOB(FIXED, -1) : 0;  // DBG
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/mesh/forward/fading_rate.hpp"
+#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 
@@ -18,8 +19,8 @@ public:
     [[nodiscard]] double value() const { return value_; }
 
 private:
-    FadingRate messages_{250ms};
-    FadingRate late_{250ms};
+    FadingRate messages_{from_ms(KNOB(MEM, 250))};
+    FadingRate late_{from_ms(KNOB(MEM, 250))};
     double value_ = 0;
     double calm_s_ = 0;  ///< Since it last rose.
     Instant followed_at_;

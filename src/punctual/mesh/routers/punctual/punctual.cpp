@@ -24,7 +24,7 @@ public:
 
     [[nodiscard]] Instant turn(Instant now, const Message& message) const override {
         // Where a priority is being shed, what is left of it goes after those that are not.
-        const Duration wait = message.is_reading() && gate_.sheds(message.priority) ? from_ms(KNOB(BEHIND, 50)) : 0ms;
+        const Duration wait = gate_.handicap(message);
         const int head_starts = message.goes_down() ? 1 + lowest_priority - message.priority : 0;
         return std::min(message.expires, now + longest_turn) + wait - head_starts * command_head_start;
     }
