@@ -13,11 +13,12 @@ class Gate {
 public:
     void on_message(Instant now, const Message& message);
     void on_late(std::size_t messages) { late_ += messages; }
+    void excuse() { late_ = 0; }
     void on_wasted(Instant now, Duration time) { wasted_ms_.add(now, to_ms(time)); }
     ListeningReserve& reserve() { return reserve_; }
 
     /// Takes in the parent's word, of which a gateway has none, and adds the path's to `state`.
-    void advertise(Instant now, const Neighbour* parent, RouterState& state);
+    void advertise(Instant now, const Neighbour* parent, const BackbonePlace& place, RouterState& state);
     bool is_shed(Instant now, const FlowSpec& flow, Offered offered, int hops, Duration bound);
 
     /// Whether some flows of this priority, or of a higher one, are shed on the path.
@@ -39,6 +40,7 @@ private:
     std::size_t late_ = 0;
     FadingRate wasted_ms_{1s};
     Instant alarm_until_ = Instant::min();
+    Instant advertised_at_;
     bool crowded_ = false;
 };
 

@@ -7,10 +7,11 @@
 
 namespace punctual::mesh {
 
-void Level::follow(Instant now, double ahead, double other_strain) {
+void Level::follow(Instant now, double ahead, bool loaded, double other_strain) {
     const double seconds = to_seconds(now - std::exchange(followed_at_, now));
     const double late_share = late_.at(now) / std::max(messages_.at(now), KNOB(N0, 60) / 1000);
     const double excess = std::min(late_share + other_strain, KNOB(CAP, 0.5)) - KNOB(BEAR, 0.04);
+    boost_ = KNOB(P, 0) * std::max(0.0, excess);
     if (excess > 0) {
         const double step = std::min(seconds, 0.1) * KNOB(RISE, 200) * excess;
         value_ = std::min(value_ + step * (value_ < ahead ? KNOB(CATCH, 4) : 1), highest_level);
@@ -18,7 +19,7 @@ void Level::follow(Instant now, double ahead, double other_strain) {
     } else {
         calm_s_ += seconds;
         const double calm = calm_s_ / KNOB(CALM, 5);
-        value_ = std::max(0.0, value_ - seconds * KNOB(FALL, 6) * (1 + calm * calm));
+        value_ = std::max(0.0, value_ - seconds * (KNOB(FALL, 6) * (1 + calm * calm) + (loaded ? 0 : KNOB(IDLE, 0))));
     }
     if (KNOB(FIXED, -1) >= 0) value_ = now > Instant{} + 30s ? KNOB(FIXED, -1) : 0;  // DBG
 }

@@ -1,6 +1,7 @@
 #include "punctual/mesh/admission/listening_reserve.hpp"
 
 #include <algorithm>
+#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -17,7 +18,7 @@ constexpr int spare_pause = 8;
 }  // namespace
 
 void ListeningReserve::on_message(Instant now, const Message& message) {
-    if (message.kind == Kind::command && (now > commands_until_ || message.priority <= priority_)) {
+    if (message.goes_down() && (now > commands_until_ || message.priority <= priority_)) {
         commands_until_ = now + memory;
         priority_ = message.priority;
     } else if (message.is_reading() && (message.is_spare() || message.priority > priority_)) {
@@ -43,8 +44,8 @@ Instant ListeningReserve::paused_until(Instant now, std::span<const Queued> queu
     return occupied_ms_.at(now) > pause_from_occupied ? sent_at_ + pause * sent_for_ : now;
 }
 
-double ListeningReserve::excess(Instant now) const {
-    return now > std::min(commands_until_, lesser_until_) ? 0 : std::max(0.0, occupied_ms_.at(now) - most_occupied);
+double ListeningReserve::excess(Instant now, double booked) const {
+    return now > std::min(commands_until_, lesser_until_) ? 0 : std::max(0.0, std::max(occupied_ms_.at(now), KNOB(BOOK, 1) * booked) - KNOB(OCC, most_occupied));
 }
 
 }  // namespace punctual::mesh

@@ -22,7 +22,7 @@ public:
     /// No frame of these messages goes up before this.
     [[nodiscard]] Instant paused_until(Instant now, std::span<const Queued> queue) const;
     /// By what share of its time the node is over its limit.
-    [[nodiscard]] double excess(Instant now) const;
+    [[nodiscard]] double excess(Instant now, double booked = 0) const;
 
 private:
     FadingRate occupied_ms_{250ms};

@@ -18,7 +18,7 @@ bool Shedding::is_shed(Instant now, FlowId flow, double standing, double level) 
         state.shed = now < state.out_until || level > std::max(0.0, standing - KNOB(HYST, 8));
     } else if (level > standing) {
         const bool again = now < state.out_until + penalty_memory;
-        state.penalty = again ? std::min(4 * state.penalty, longest_penalty) : first_penalty;
+        state.penalty = again ? std::min(int(KNOB(PEN, 4)) * state.penalty, longest_penalty) : first_penalty;
         state.out_until = now + state.penalty;
         state.shed = true;
     }

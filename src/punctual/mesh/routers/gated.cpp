@@ -18,10 +18,8 @@ constexpr double leniency = 1.3;
 }  // namespace
 
 Instant GatedRouter::turn(Instant now, const Message& message) const {
-    // Where a priority is being shed, what is left of it goes after those that are not.
-    const Duration wait = message.is_reading() && gate_.sheds(message.priority) ? from_ms(KNOB(BEHIND, 50)) : 0ms;
     const int head_starts = message.goes_down() ? 1 + lowest_priority - message.priority : 0;
-    return std::min(message.expires, now + longest_turn) + wait - head_starts * command_head_start;
+    return std::min(message.expires, now + longest_turn) + gate_.handicap(message) - head_starts * command_head_start;
 }
 
 void GatedRouter::on_arrival(Instant now, const Message& message, bool own) {
@@ -43,13 +41,13 @@ const Way* GatedRouter::choose(const Outlook& outlook, const Queued& item) {
 RouterState GatedRouter::summarise(const Outlook& outlook) {
     if (outlook.direction == Direction::down) return downward::summarise(outlook);
     RouterState state = summarise_up(outlook);
-    gate_.advertise(outlook.now, outlook.ways.front().next, state);
+    gate_.advertise(outlook.now, outlook.ways.front().next, outlook.place, state);
     return state;
 }
 
 RouterState GatedRouter::summarise_end(Instant now) {
     RouterState state{};
-    gate_.advertise(now, nullptr, state);
+    gate_.advertise(now, nullptr, {}, state);
     return state;
 }
 
@@ -60,7 +58,7 @@ PathReport GatedRouter::assess(const Outlook& outlook, const FlowSpec& flow) {
     const bool speaks_for_itself = outlook.offered && !offered.spare && offered.pace <= from_ms(KNOB(TELL, 300));
     const bool too_slow = !speaks_for_itself && report.bound > scaled(flow.deadline, KNOB(LEN, leniency));
     offered.spare |= too_slow && outlook.offered && KNOB(SLOWSP, 0);
-    if (gate_.is_shed(outlook.now, flow, offered)) {
+    if (gate_.is_shed(outlook.now, flow, offered, outlook.ways.front().advert.hops + 1, *report.bound)) {
         report.verdict = Verdict::shed;
     } else if (too_slow) {
         const bool weak = std::ranges::all_of(outlook.ways, [](const Way& way) { return way.next->link.outage() > 0.1; });
