@@ -146,7 +146,7 @@ Downlinks::News Downlinks::mark_changes(Instant now) {
     News news = News::none;
     for (Route& route : routes_) {
         const Rank rank = rank_to_offer(now, route);
-        if (route.own || (rank <= route.told + KNOB(TRISE, 3) && rank >= route.told - KNOB(TFALL, 4))) continue;
+        if (route.own || (rank <= route.told + KNOB(TRISE, 8) && rank >= route.told - KNOB(TFALL, 8))) continue;
         route.changed = true;
         news = std::max(news, rank > route.told || route.told == no_rank ? News::urgent : News::cheaper);
     }
@@ -173,6 +173,7 @@ bool Downlinks::on_command(Instant now, FlowId flow, Address from, const Packet&
     if (!packet.returned && (!seen || (was_returned && from == route->came_from))) {
         for (Hop& hop : route->hops) hop.visited = false;
         route->came_from = from;
+        route->used_at = now;
         route->went_to = broadcast;
         return true;
     }

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "punctual/mesh/frame/short_time.hpp"
 #include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
@@ -64,6 +65,13 @@ void Offers::on_restart(Instant now, Address neighbour) {
 
 void Offers::check_parent(Instant now) {
     if (targets_.empty() || due_ == never) return;
+    for (const Downlinks::Route& route : downlinks_.routes()) {
+        if (route.used_at < now - 1s || KNOB(FRESH, 4) < 1) continue;
+        const std::uint8_t mean = summarise_(now, downlinks_.ways_to_offer(now, route, broadcast)).state[0];
+        if (std::abs(to_ms(ByteTime::decode(mean) - ByteTime::decode(route.told_mean))) < KNOB(FRESH, 4)) continue;
+        downlinks_.mark(route.flow, mean);
+        news_due_ = std::min(news_due_, std::max(now, ended_ + shortest_news_gap + weariness()));
+    }
     double best = no_rank;
     double best_told = 2 * no_rank;
     for (const Neighbour& neighbour : neighbours_.all()) {
@@ -105,7 +113,7 @@ Neighbour* Offers::fill_correction(Instant now, Packet& packet) {
 
 Duration Offers::weariness() const {
     const double frames = ended_ == Instant::min() ? 0 : 30000 * frames_.at(ended_);
-    return from_ms(std::min(KNOB(WEARY, 600) * std::max(0.0, frames - KNOB(WFREE, 10)), 30000.0));
+    return from_ms(std::min(KNOB(WEARY, 250) * std::max(0.0, frames - KNOB(WFREE, 10)), 30000.0));
 }
 
 std::optional<double> Offers::cost_of_target(Instant now, const Neighbour& neighbour) const {
@@ -115,7 +123,7 @@ std::optional<double> Offers::cost_of_target(Instant now, const Neighbour& neigh
     if (neighbour.advert.rank > highest || !uplinks_.is_usable(neighbour) || (!is_valve && neighbour.child_until > now))
         return std::nullopt;
     const double busy = neighbour.advert.rank == 0 ? 0 : std::popcount(neighbour.prospect.busy) / double{ticks_per_cycle};
-    return neighbour.advert.rank + rank_cost(outage_towards_here(neighbour) * KNOB(TOUT, 1)) + KNOB(TBUSY, 10) * busy;
+    return neighbour.advert.rank + rank_cost(outage_towards_here(neighbour) * KNOB(TOUT, 1)) + KNOB(TBUSY, 12) * busy;
 }
 
 void Offers::choose_targets(Instant now) {
@@ -131,7 +139,7 @@ void Offers::choose_targets(Instant now) {
     }
     std::ranges::sort(candidates);
     targets_.clear();
-    const double most_targets = uplinks_.hops() > farthest_corridor_hops ? 1 : is_valve ? KNOB(VT, 4) : KNOB(RT, 3);
+    const double most_targets = uplinks_.hops() > farthest_corridor_hops ? 1 : is_valve ? KNOB(VT, 4) : KNOB(RT, 4);
     for (const auto& [rank, address] : candidates) {
         if (static_cast<double>(targets_.size()) >= most_targets) break;
         if (std::ranges::find(targets_, address, &Target::address) != targets_.end()) continue;
@@ -158,11 +166,11 @@ std::optional<RouteOffer> Offers::make_offer(Instant now, const Downlinks::Route
                                              const Neighbour& parent) const {
     const Target& target = targets_[target_];
     const Ways ways = downlinks_.ways_to_offer(now, route, target.address);
-    const Downlinks::Hop own{.slack = static_cast<Rank>(KNOB(SLACK, 12))};
+    const Downlinks::Hop own{.slack = static_cast<Rank>(KNOB(SLACK, 24))};
     const Downlinks::Hop& hop = ways.empty() ? own : Downlinks::hop_of(route, ways.front());
     // Without a limit, nodes of one rank would keep a dead route alive by offering it round a circle.
     const int level_steps = !route.own && parent.advert.rank >= uplinks_.rank() ? hop.level_steps + 1 : 0;
-    if (!route.own && (ways.empty() || level_steps > KNOB(LEVEL, 1))) {
+    if (!route.own && (ways.empty() || level_steps > KNOB(LEVEL, 3))) {
         if (std::ranges::find(route.holders, target.address) == route.holders.end()) return std::nullopt;
         const Ways left = downlinks_.ways(now, route, target.address);
         return RouteOffer{.flow = route.flow, .advert = summarise_(now, left), .last = true};

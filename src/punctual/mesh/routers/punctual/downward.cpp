@@ -25,7 +25,7 @@ struct Choice {
 /// What a relay's appointments cost a command that comes to it, and again when it leaves.
 double toll_ms(const Way& way) {
     const double busy = std::popcount(way.next->prospect.busy) / double{ticks_per_cycle};
-    return KNOB(DBUSY, 15) * busy * (busy + 0.3);
+    return KNOB(DBUSY, 22) * busy * (busy + 0.3);
 }
 
 double leaving_ms(const Way& way) { return way.advert.rank == 0 ? 0 : toll_ms(way); }
@@ -44,7 +44,7 @@ Choice cheapest(const Outlook& outlook, Chance chance_of, Wait wait_ms) {
 
 /// The best way in the long run, whatever fades there are now.
 Choice usual_choice(const Outlook& outlook) {
-    return cheapest(outlook, [](const LinkEstimate& link) { return link.hoped_free_chance() / (1 + outage_weight * link.outage()); }, toll_ms);
+    return cheapest(outlook, [](const LinkEstimate& link) { return link.hoped_free_chance() / (1 + KNOB(OUTW, 15) * link.outage()); }, toll_ms);
 }
 
 }  // namespace

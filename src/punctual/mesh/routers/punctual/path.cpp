@@ -4,6 +4,8 @@
 
 #include "punctual/mesh/frame/short_time.hpp"
 
+#include "punctual/mesh/knob.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -38,11 +40,11 @@ double mean_beyond(const Way& way) { return to_ms(ByteTime::decode(way.advert.st
 double mean_through(const Way& way, double chance) { return mean_beyond(way) + way.next->link.try_ms() / chance; }
 
 double cost_beyond(const Way& way) {
-    return (way.detour ? detour_ms : 0) + weak_link_ms * std::max(0.0, 1 - way.next->link.margin_db() / strong_margin_db) +
+    return (way.detour ? KNOB(DETOUR, 8) : 0) + KNOB(WEAKMS, 1) * std::max(0.0, 1 - way.next->link.margin_db() / strong_margin_db) +
            mean_beyond(way) / usual_try_ms * frame_ms;
 }
 
-double cost_of_hop(double chance) { return (1 + (1 / chance - 1) * chance_belief) * frame_ms; }
+double cost_of_hop(double chance) { return (1 + (1 / chance - 1) * KNOB(BELIEF, 0.7)) * frame_ms; }
 
 Delay delay_through(const Way& way, double chance, double beyond_ms, std::size_t payload_bytes) {
     // Time that a long frame explains is not put down to failed tries, which would give it a long tail.
