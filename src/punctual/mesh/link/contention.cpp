@@ -17,7 +17,7 @@ constexpr double command_exponent = 0;
 /// The least that IEEE 802.15.4 allows for it.
 constexpr double most_exponent = 3;
 /// Few, so that the host soon gets to choose again.
-#define backoffs KNOB(L_BACK, 1)
+#define most_backoffs KNOB(L_BACK, 1)
 constexpr double lowest_busy_dbm = -95;
 constexpr double over_noise_db = 6;
 /// IEEE 802.15.4 allows a threshold of -75 dBm.
@@ -43,7 +43,7 @@ Csma Contention::csma(bool is_command) const {
         quiet_busy_dbm() + noise_allowance_db_ + impatience_db * std::max(0.0, found_busy_ - patience_in_tries);
     return {.min_exponent = static_cast<std::uint8_t>(exponent),
             .max_exponent = static_cast<std::uint8_t>(std::max(exponent, most_exponent)),
-            .backoffs = static_cast<std::uint8_t>(is_command ? 0 : backoffs),
+            .backoffs = static_cast<std::uint8_t>(is_command ? 0 : most_backoffs),
             .busy_dbm = static_cast<float>(busy_dbm),
             .listen_meanwhile = true};
 }
