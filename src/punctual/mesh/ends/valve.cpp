@@ -12,6 +12,7 @@ constexpr std::size_t most_waiting = 8;
 constexpr Duration youngest_to_repeat = 600ms;
 constexpr Duration oldest_to_repeat = 1200ms;
 constexpr std::size_t most_to_repeat = 12;
+constexpr double loss_gain = 0.02;
 
 }  // namespace
 
@@ -79,6 +80,8 @@ void Valve::hand_over(Instant now, const Message& command) {
         return;
     }
     if (command.serial > next_serial_ && next_serial_ > 0) context_.forwarder.on_trouble();
+    const Serial skipped = command.serial - next_serial_;
+    loss_ += loss_gain * ((skipped > 0 && skipped < most_waiting ? 1 : 0) - loss_);
     const bool new_block = next_serial_ == 0 || command.serial / serial_block != (next_serial_ - 1) / serial_block;
     next_serial_ = command.serial + 1;
     arm_watchdog(now);
@@ -94,16 +97,15 @@ void Valve::give_receipt(Instant now, const Message& command) {
     if (!can_join(receipts_, receipt)) send_receipts(now);
     receipts_.push_back(receipt);
     const Duration pace = command.expires - std::exchange(last_expiry_, command.expires);
-    const bool may_wait = !closed_ && !command.urgent && context_.forwarder.is_crowded() && KNOB(BUNDLE, 1);
+    const bool may_wait = !closed_ && !command.urgent && context_.forwarder.is_crowded() && loss_ > KNOB(BLOSS, 0.05);
     if (!may_wait || !can_join(receipts_, {command.serial + 1, command.payload, now + pace}))
         send_receipts(now, command.urgent);
 }
 
 void Valve::send_receipts(Instant now, bool urgent) {
     if (receipts_.empty()) return;
-    if (KNOB(BARE, 0)) for (Receipt& r : receipts_) r.payload.resize(1);
     Message message = to_message(receipts_, flow_, context_.key);
-    message.urgent = urgent || KNOB(RURG, 0);
+    message.urgent = urgent;
     context_.forwarder.submit(now, message);
     reporter_.on_proof_sent(receipts_.back().at);
     std::erase_if(sent_receipts_, [&](const Receipts& old) { return now - old.back().at >= oldest_to_repeat; });

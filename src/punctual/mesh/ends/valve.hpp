@@ -47,6 +47,7 @@ private:
     std::vector<Receipts> sent_receipts_;  ///< The last few, unless they have been repeated.
     Instant last_expiry_;                  ///< Of the last command.
     Instant watchdog_at_ = never;
+    double loss_ = 0;  ///< The share of recent commands that followed a gap.
     bool closed_ = false;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "punctual/mesh/frame/receipts.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -68,7 +70,7 @@ Instant Holding::release(const Outlook& outlook, Duration need, bool crowded) co
             for_own = std::min(for_own, until);
             continue;
         }
-        const Duration slack = item.message.expires - item.arrived - scaled(need, care_for(item.message));
+        const Duration slack = wanted_by(item.message) - item.arrived - scaled(need, care_for(item.message));
         for_others = std::min(for_others, item.arrived + std::min(longest_hold, scaled(slack, share)));
         for_own = std::min(for_own,
                            item.arrived + std::min(longest_own_hold, scaled(slack, std::max(share, own_slack_share))));

@@ -68,10 +68,8 @@ struct Message {
     [[nodiscard]] bool may_be_brief() const { return kind == Kind::reading || kind == Kind::spare_reading; }
     [[nodiscard]] bool may_merge() const { return kind == Kind::reading || kind == Kind::vital_reading; }
     [[nodiscard]] Serial serial_span() const { return brief ? serial_page : serial_block; }
-    /// A receipt or a plain heartbeat, which nobody needs for some hundreds of milliseconds.
-    [[nodiscard]] bool is_patient() const {
-        return kind == Kind::receipt || (kind == Kind::proof && payload.size() == 1);
-    }
+    /// A proof or a bundle of receipts, which nobody needs for some hundreds of milliseconds.
+    [[nodiscard]] bool is_patient() const { return kind == Kind::proof || bundled; }
     /// Whether a promise rests on its arriving within its flow's D.
     [[nodiscard]] bool has_deadline() const { return kind <= Kind::vital_reading || kind == Kind::command; }
 };

@@ -1,6 +1,11 @@
 #include "punctual/mesh/frame/receipts.hpp"
+#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
+
+Instant wanted_by(const Message& message) {
+    return message.kind == Kind::receipt && !message.bundled ? message.expires - notice_life + from_ms(KNOB(PROMPT, 90)) : message.expires;
+}
 
 bool can_join(const Receipts& receipts, const Receipt& next) {
     if (receipts.empty()) return true;

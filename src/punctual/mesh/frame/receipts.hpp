@@ -17,6 +17,9 @@ inline constexpr std::size_t most_bundled = 3;
 inline constexpr Duration bundle_age_unit = 2500us;
 static_assert(longest_receipt_hold <= 255 * bundle_age_unit);
 
+/// When a message should be at its journey's end. A receipt is of use long after that, but its controller is waiting.
+Instant wanted_by(const Message& message);
+
 /// Receipts that travel as one message, oldest first. Their serials are consecutive and their payloads of one size.
 using Receipts = Few<Receipt, most_bundled>;
 
