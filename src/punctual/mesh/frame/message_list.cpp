@@ -98,12 +98,19 @@ Form::Shape take_shape(BitReader& in) {
     return shape;
 }
 
+bool is_usual(const Message& message) { return message.brief && message.kind == Kind::reading; }
+
+/// The message whose form the next is coded against. One receipt among readings then changes the form once, not twice.
+const Message* model_after(const Message& message, const Message* model) {
+    return model != nullptr && is_usual(*model) && !is_usual(message) ? model : &message;
+}
+
 /// Its form and kind, and whether its tag is merged.
-void put_head(auto& out, const Message& message, const Message* previous, Layout layout) {
+void put_head(auto& out, const Message& message, const Message* model, Layout layout) {
     const Form form = form_of(message, layout);
-    const Form before = previous != nullptr ? form_of(*previous, layout) : form;
-    const bool usual = message.brief && message.kind == Kind::reading;
-    if (previous != nullptr) {
+    const Form before = model != nullptr ? form_of(*model, layout) : form;
+    const bool usual = is_usual(message);
+    if (model != nullptr) {
         const bool plain = usual && form == before && (message.merged || !layout.merges);
         out.put_flag(plain);
         if (plain) return;
@@ -111,22 +118,22 @@ void put_head(auto& out, const Message& message, const Message* previous, Layout
         out.put_flag(form.shape == before.shape);
     }
     if (!layout.last_hop) out.put(form.priority, 2);
-    if (previous == nullptr || form.terms != before.terms) put_terms(out, form.terms, layout);
-    if (previous == nullptr || form.shape != before.shape) put_shape(out, form.shape);
+    if (model == nullptr || form.terms != before.terms) put_terms(out, form.terms, layout);
+    if (model == nullptr || form.shape != before.shape) put_shape(out, form.shape);
     out.put_flag(usual);
     if (!usual) out.put(number(message.kind), kind_bits);
     if (message.kind == Kind::spare_reading) out.put_flag(message.brief);
     if (layout.merges && message.may_merge()) out.put_flag(message.merged);
 }
 
-bool take_head(BitReader& in, const Message* previous, Layout layout, Message& message) {
-    Form form = previous != nullptr ? form_of(*previous, layout) : Form{};
-    if (previous != nullptr && in.take_flag()) {
+bool take_head(BitReader& in, const Message* model, Layout layout, Message& message) {
+    Form form = model != nullptr ? form_of(*model, layout) : Form{};
+    if (model != nullptr && in.take_flag()) {
         message.brief = true;
         message.merged = layout.merges;
     } else {
-        const bool same_terms = previous != nullptr && in.take_flag();
-        const bool same_shape = previous != nullptr && in.take_flag();
+        const bool same_terms = model != nullptr && in.take_flag();
+        const bool same_shape = model != nullptr && in.take_flag();
         form.priority = in.take<std::uint8_t>(layout.last_hop ? 0 : 2);
         if (!same_terms) form.terms = take_terms(in, layout);
         if (!same_shape) form.shape = take_shape(in);
@@ -191,8 +198,9 @@ void take_body(BitReader& in, Instant base, Message& message) {
     for (std::uint8_t& byte : message.payload) byte = in.take_byte();
 }
 
-void put_message(auto& out, const Message& message, const Message* previous, Layout layout, Instant base) {
-    put_head(out, message, previous, layout);
+void put_message(auto& out, const Message& message, const Message* previous, const Message* model, Layout layout,
+                 Instant base) {
+    put_head(out, message, model, layout);
     put_flow(out, message, previous, layout);
     put_body(out, message, base);
     if (!layout.merges || !message.merged) out.put(message.tag, tag_bits);
@@ -215,9 +223,11 @@ void put_all(auto& out, const Packet& packet, Instant base) {
     if (layout.last_hop) out.put_flag(layout.merges);
     if (layout.merges) out.put(merged_tag, tag_bits);
     previous = nullptr;
+    const Message* model = nullptr;
     for (const Message& message : packet.messages) {
         if (previous == &packet.messages.front()) out.put(layout.step_bits - 1, step_width_bits);
-        put_message(out, message, std::exchange(previous, &message), layout, base);
+        put_message(out, message, std::exchange(previous, &message), model, layout, base);
+        model = model_after(message, model);
     }
 }
 
@@ -225,7 +235,7 @@ void put_all(auto& out, const Packet& packet, Instant base) {
 
 std::size_t encoded_bits(const Message& message, const Message* previous) {
     BitCounter counter;
-    put_message(counter, message, previous, {}, message.expires);
+    put_message(counter, message, previous, previous, {}, message.expires);
     return counter.bits;
 }
 
@@ -241,12 +251,12 @@ bool take_messages(BitReader& in, Instant base, Packet& packet) {
     layout.merges = layout.last_hop && in.take_flag();
     packet.last_hop = layout.last_hop;
     packet.merged_tag = in.take<Tag>(layout.merges ? tag_bits : 0);
-    while (!in.at_end()) {
+    for (const Message* model = nullptr; !in.at_end(); model = model_after(messages.back(), model)) {
         if (messages.size() == most_messages) return false;
         if (messages.size() == 1) layout.step_bits = 1 + in.take(step_width_bits);
         const Message* previous = messages.empty() ? nullptr : &messages.back();
         Message& message = messages.emplace_back();
-        if (!take_head(in, previous, layout, message)) return false;
+        if (!take_head(in, model, layout, message)) return false;
         message.flow = take_flow(in, message, previous, layout);
         take_body(in, base, message);
         message.tag = in.take<Tag>(message.merged ? 0 : tag_bits);
