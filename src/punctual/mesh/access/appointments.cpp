@@ -22,8 +22,8 @@ int length_for(std::size_t bits) {
     return std::clamp(ticks_for(bytes_for(bits + overhead_bits), bare_ack_bytes), (int)KNOB(MINLEN, 9), longest_appointment);
 }
 
-ChannelSet crowded_channels(const Neighbour& parent) {
-    if (KNOB(SPLIT, 21845) > 0) return ~ChannelSet((int)KNOB(SPLIT, 21845));
+ChannelSet crowded_channels(const Neighbour& parent, ChannelSet band) {
+    if (band.count() > KNOB(WIDE, 11)) return ~ChannelSet(21845);
     return ChannelSet().set(parent.channel - first_channel) | (parent.advert.hops < 2 ? parent.root_channels : ChannelSet());
 }
 
@@ -36,7 +36,8 @@ std::size_t Appointments::bits_in(int length) {
 Appointments::Appointments(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Random& random)
     : home_(parent.channel),
       band_(band),
-      record_(band_margin_db_of(parent), crowded_channels(parent), random) {
+      last_hop_(parent.advert.rank == 0),
+      record_(band_margin_db_of(parent), crowded_channels(parent, band), random) {
     // These two have been measured over many fades.
     for (const Duration ago : {20s, 10s}) {
         record_.on_success(now - ago, home_, parent.link.margin_db());
@@ -173,7 +174,7 @@ void Appointments::trim(std::size_t bits) {
         });
         const std::size_t others = capacity_bits() - bits_in(shortest.wanted_length);
         const auto length = static_cast<std::uint8_t>(others >= bits ? 0 : length_for(bits - others));
-        if (length >= shortest.wanted_length) return;
+        if (length >= shortest.wanted_length || (length > 0 && last_hop_)) return;
         shortest.wanted_length = length;
         shortest.owed = 0;
     }

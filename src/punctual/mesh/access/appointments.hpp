@@ -78,6 +78,7 @@ private:
 
     Channel home_;
     ChannelSet band_;
+    bool last_hop_;  ///< A gateway has no use for part of an appointment.
     ChannelRecord record_;
     Few<Held, most + 1> held_;
     double failure_rate_ = 0;

@@ -22,6 +22,12 @@ constexpr double spread_worth = 0.4;
 
 }  // namespace
 
+Bookings::Bookings(Calendar& calendar, std::size_t radio, Stretch gap, bool whole, Random& random)
+    : calendar_(calendar), radio_(radio), reserved_(ticks_of(gap)), random_(random) {
+    for (int tick = gap.length; whole && tick + longest_appointment <= ticks_per_cycle; tick += longest_appointment)
+        whole_starts_ |= Ticks{1} << wrapped(gap.start + tick);
+}
+
 bool Bookings::has(Address child) const { return std::ranges::count(bookings_, child, &Booking::child) > 0; }
 
 Bookings::Booking* Bookings::on_frame(Instant now, const Reception& reception, const Upkeep& upkeep) {
@@ -71,7 +77,8 @@ std::optional<Stretch> Bookings::place(Address child, Ticks free, int length, in
     for (const Booking& booking : bookings_) others |= booking.child == child ? ticks_of(booking.stretch) : 0;
     std::optional<Stretch> best;
     double least = 0;
-    for (Ticks starts = starts_of_runs(free & ~occupied, length); starts != 0; starts &= starts - 1) {
+    const Ticks allowed = whole_starts_ != 0 ? whole_starts_ : ~Ticks{0};
+    for (Ticks starts = starts_of_runs(free & ~occupied, length) & allowed; starts != 0; starts &= starts - 1) {
         const Stretch stretch{static_cast<std::uint8_t>(std::countr_zero(starts)), static_cast<std::uint8_t>(length)};
         const Ticks ticks = ticks_of(stretch);
         if (!leaves_room(ticks)) continue;
@@ -93,13 +100,14 @@ Stretch Bookings::book(Instant now, Address child, const Request& request, int l
     const auto unheard = std::ranges::find_if(bookings_, [&](const Booking& some) { return some.child == child && !some.kept; });
     if (unheard != bookings_.end()) bookings_.erase(unheard);
     write_page();
-    const int length = std::clamp<int>(request.length, shortest_appointment, longest_appointment);
+    const int shortest = whole_starts_ != 0 ? longest_appointment : shortest_appointment;
+    const int length = std::clamp<int>(request.length, shortest, longest_appointment);
     const auto old = std::ranges::find_if(bookings_, [&](const Booking& some) {
         return some.child == child && some.stretch.start == request.replaces;
     });
     std::optional<Stretch> placed;
     if (old == bookings_.end()) {
-        for (int ticks = length; !placed && ticks >= shortest_appointment; --ticks)
+        for (int ticks = length; !placed && ticks >= shortest; --ticks)
             placed = place(child, request.free, ticks, lead);
         if (!placed) return {};
     } else if (length > old->stretch.length) {

@@ -20,9 +20,8 @@ public:
         Answer answer;
     };
 
-    /// `reserved` stays free for contention.
-    Bookings(Calendar& calendar, std::size_t radio, Ticks reserved, Random& random)
-        : calendar_(calendar), radio_(radio), reserved_(reserved), random_(random) {}
+    /// `gap` stays free for contention. With `whole`, the rest is cut into the longest appointments, and none is lost.
+    Bookings(Calendar& calendar, std::size_t radio, Stretch gap, bool whole, Random& random);
 
     /// Its own channel, and those that it must keep off: the ones outside the band, and those of the other radios.
     void set_channels(Channel home, ChannelSet barred) {
@@ -60,6 +59,7 @@ private:
     Calendar& calendar_;
     std::size_t radio_;
     Ticks reserved_;
+    Ticks whole_starts_ = 0;
     Random& random_;
     Channel home_ = first_channel;
     ChannelSet barred_;

@@ -48,7 +48,7 @@ Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology,
     const std::size_t count = loaded_.size();
     for (std::size_t radio = 0; radio < count; ++radio) {
         const Stretch gap{static_cast<std::uint8_t>(radio * ticks_per_cycle / count), static_cast<std::uint8_t>(!topology.is_root() ? 0 : radios.count() > count ? KNOB(GAP2, 12) : KNOB(GAP, gateway_gap))};
-        children_.emplace_back(calendar_, radio, ticks_of(gap), random);
+        children_.emplace_back(calendar_, radio, gap, radios.count() == count && topology.is_root(), random);
     }
 }
 

@@ -17,8 +17,8 @@ public:
         std::optional<Address> child;  ///< Whose appointment it is for.
     };
 
-    ChildLinks(Calendar& calendar, std::size_t radio, Ticks reserved, Random& random)
-        : calendar_(calendar), bookings_(calendar, radio, reserved, random) {}
+    ChildLinks(Calendar& calendar, std::size_t radio, Stretch gap, bool whole, Random& random)
+        : calendar_(calendar), bookings_(calendar, radio, gap, whole, random) {}
 
     /// `lead` is how long before an event the node must have given its radio the order.
     void on_frame(Instant now, const Reception& reception, const Upkeep& upkeep, Duration lead);

@@ -72,7 +72,7 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     Ways found = timed_ways(now, item, waived);
     Neighbour* back = way_back(now, item, found);
     const Way* way = back == nullptr ? choose(now, item, found) : nullptr;
-    if (way != nullptr && way->wait > 0us && is_pressed(now, *way, item.message)) {
+    if (way != nullptr && way->wait > from_ms(topology_.is_root() ? KNOB(GWAIT, 8) : 0) && is_pressed(now, *way, item.message)) {
         waived = ~Ticks{0};
         found = timed_ways(now, item, waived);
         way = choose(now, item, found);
