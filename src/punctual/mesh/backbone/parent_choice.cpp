@@ -58,9 +58,9 @@ ParentChoice::Prices ParentChoice::price(Instant now, const Case& asked) {
     const double heavy = parent.prospected_at == Instant::min() ? light : parent.prospect.heavy_price;
     const Prices prices{light + added(light_load), heavy + added(heavy_load)};
 
-    const double risen = lowest_price_ * (1 + KNOB(RISE, 0.0556) * to_seconds(now - std::exchange(priced_at_, now)));
+    const double risen = lowest_price_ * (1 + KNOB(PRISE, 0.0556) * to_seconds(now - std::exchange(priced_at_, now)));
     lowest_price_ = lowest_price_ == 0 ? prices.light : std::min(prices.light, risen);
-    if (prices.light > KNOB(UPSET, 1.6) * reviewed_price_ && gap_ > shortest_gap) {
+    if (prices.light > KNOB(PUPSET, 1.6) * reviewed_price_ && gap_ > shortest_gap) {
         gap_ = shortest_gap;
         hurry(now + random_.between(0ms, gap_));
     }
@@ -94,7 +94,7 @@ ParentChoice::Verdict ParentChoice::review(Instant now, const Case& asked) {
     }
     if (asked.parent != nullptr && now > born_ + from_seconds(KNOB(FREEZE, 1e6)) && blame_of(now, *asked.parent) < 20) rival = nullptr;  // DBG
     const bool gains = rival != nullptr && (asked.parent == nullptr ||
-                        least * KNOB(HYST, 1.25) + KNOB(HYSTA, 3.72) + KNOB(MOVE, 0.397) / std::max(asked.load, 0.02) < cost_through(now, *asked.parent, asked));
+                        least * KNOB(PHYST, 1.25) + KNOB(HYSTA, 3.72) + KNOB(MOVE, 0.397) / std::max(asked.load, 0.02) < cost_through(now, *asked.parent, asked));
     const bool fresh = gains && (rival->prospected_at > now - fresh_time || asked.parent == nullptr);
     if (gains && !fresh && questions_ < most_questions) {
         ++questions_;
