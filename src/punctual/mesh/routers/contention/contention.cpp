@@ -69,8 +69,10 @@ struct Choice {
     double chance = 1;
 };
 
-template <class Chance>
-Choice cheapest(std::span<const Way> ways, double messages, Chance chance_of) {
+constexpr auto no_toll = [](const Way& /*way*/, double /*chance*/) { return 0.0; };
+
+template <class Chance, class Toll = decltype(no_toll)>
+Choice cheapest(std::span<const Way> ways, double messages, Chance chance_of, Toll toll_ms = no_toll) {
     const GatewayRadios radios(ways);
     Choice best;
     double least = std::numeric_limits<double>::max();
@@ -79,8 +81,10 @@ Choice cheapest(std::span<const Way> ways, double messages, Chance chance_of) {
         if (beyond + funnel::cost_of_hop(1, messages) >= least) continue;
         const double chance = chance_of(way.next->link);
         const double favour = is_gateway(way) ? radios.favour(way.next->link) : 1;
-        if (const double cost = beyond + funnel::cost_of_hop(chance * favour, messages); cost < least) {
-            least = cost;
+        const double cost = beyond + funnel::cost_of_hop(chance * favour, messages);
+        if (cost >= least) continue;
+        if (const double whole = cost + toll_ms(way, std::max(chance, least_chance)); whole < least) {
+            least = whole;
             best = {&way, std::max(chance, least_chance)};
         }
     }
@@ -105,6 +109,8 @@ public:
 
     void on_sent(Instant now, Duration time) override {
         GatedRouter::on_sent(now, time);
+        if (last_relays_) relaying_until_ = now + scaled(time, KNOB(C_RELAY, 0));
+        rest_ = scaled(time, KNOB(C_REST, 0));
         if (load_ == 0) return;
         fill_ += fill_gain * (static_cast<double>(std::exchange(load_, 0)) - fill_);
         merged_ += fill_gain * (std::max(1, std::exchange(arrivals_, 0)) - merged_);
@@ -113,6 +119,13 @@ public:
     void on_wasted(Instant now, Duration time) override {
         GatedRouter::on_wasted(now, time);
         wasted_ms_.add(now, to_ms(time));
+        relaying_until_ = now;
+        // The clock's low digits differ from node to node, which is all the randomness that this needs.
+        rests_until_ = now + scaled(std::exchange(rest_, {}), std::fmod(to_ms(now - Instant{}) * 37, 1.0));
+    }
+
+    Instant hold_until(const Outlook& outlook) override {
+        return std::max({GatedRouter::hold_until(outlook), KNOB(C_RELAYT, 0) > 0 ? outlook.now : relaying_until_, rests_until_});
     }
 
 private:
@@ -131,7 +144,19 @@ private:
         }
         if (item.tries == 0) load_ = std::min(outlook.queue.size(), most_messages);
         const double messages = load_to_price(outlook.queue.size(), message.expires - item.arrived);
-        return cheapest(outlook.ways, messages, [&](const LinkEstimate& link) { return link.chance(outlook.now); }).way;
+        const auto toll_ms = [&](const Way& way, double chance) {
+            double toll = way.next->address == item.from ? KNOB(C_BACK, 0) : 0;
+            if (way.next->address == last_) toll += outlook.now < relaying_until_ ? KNOB(C_RELAYT, 0) : -KNOB(C_STICK, 0);
+            if (message.has_deadline() && KNOB(C_LATE, 0) > 0) {
+                const Duration bound = gamma_bound(delay_through(way, chance, path_beyond(way).mean_ms, 5), q_classes.at(message.q_class));
+                toll += KNOB(C_LATE, 0) * std::max(0.0, to_ms(outlook.now + bound + wired_time - message.expires));
+            }
+            return toll;
+        };
+        const Way* way = cheapest(outlook.ways, messages, [&](const LinkEstimate& link) { return link.chance(outlook.now); }, toll_ms).way;
+        last_ = way->next->address;
+        last_relays_ = !is_gateway(*way);
+        return way;
     }
 
     RouterState summarise_up(const Outlook& outlook) override {
@@ -174,6 +199,11 @@ private:
     double merged_ = 1;     ///< Frames and own messages that go up in one frame.
     int arrivals_ = 0;      ///< Those since the last.
     Instant arrived_at_;
+    Address last_ = broadcast;
+    bool last_relays_ = false;
+    Instant relaying_until_ = Instant::min();
+    Instant rests_until_ = Instant::min();
+    Duration rest_{};
 };
 
 }  // namespace
