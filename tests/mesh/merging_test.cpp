@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "mesh/fakes.hpp"
+#include "mesh/rig.hpp"
 #include "punctual/mesh/ends/sink.hpp"
 #include "punctual/mesh/frame/ack.hpp"
 #include "punctual/mesh/frame/packing.hpp"
@@ -11,7 +11,6 @@ namespace punctual::mesh {
 namespace {
 
 constexpr Address relay{9};
-constexpr Address gateway_address{0};
 constexpr Duration period = 50ms;
 constexpr std::size_t flow_count = 13;
 
@@ -168,7 +167,7 @@ TEST_F(MergedTags, AreNotTriedForAFlowThatHasSkippedOrPausedOrGoesToAnotherGatew
     spoilt_in(1s);
     serials[0] += 1;
     EXPECT_TRUE(merging.allows(now, gateway_address, reading(0)));
-    EXPECT_FALSE(merging.allows(now, Address{1}, reading(0)));
+    EXPECT_FALSE(merging.allows(now, Address{77}, reading(0)));
     EXPECT_FALSE(merging.allows(now + serial_page * period, gateway_address, reading(0)));
     for (Serial skipped = 1; skipped < serial_page; ++skipped) {
         serials[0] += skipped;
@@ -203,6 +202,60 @@ TEST_F(MergedTags, SpoilLessAndLessIfARelayAltersAnyFlowNowAndThen) {
         spoilt += spoilt_in(1s - period);
     }
     EXPECT_LT(spoilt, 600 * 20 * flow_count / 200);
+}
+
+/// A device whose flows all send at once, and more than a frame holds.
+class FullFrames : public testing::TestWithParam<std::string_view> {
+protected:
+    FullFrames() {
+        for (std::uint16_t id = 0; id < 2 * flow_count; ++id) {
+            FlowSpec& flow = flows.emplace_back(sensor_flow);
+            flow.id = FlowId{id};
+            rig.open(flow);
+        }
+        rig.run_for(5s);
+        missing_in(40);
+    }
+
+    /// How many readings of all flows but the first fail to arrive.
+    std::size_t missing_in(std::size_t periods) {
+        rig.gateway.arrivals.clear();
+        rig.message_bytes = 0;
+        for (std::size_t i = 0; i < periods; ++i) {
+            for (const FlowSpec& flow : flows) rig.device->send(rig.now, flow.id, numbered(i));
+            rig.run_for(sensor_flow.period);
+        }
+        std::set<std::pair<FlowId, Serial>> arrived;
+        for (const Arrival& arrival : rig.gateway.arrivals) {
+            if (arrival.flow != flows.front().id) arrived.emplace(arrival.flow, arrival.serial);
+        }
+        return periods * (flows.size() - 1) - arrived.size();
+    }
+
+    /// A payload and a tag alone take 9.
+    [[nodiscard]] bool merged_in(std::size_t periods) const { return rig.message_bytes < 10 * periods * flows.size(); }
+
+    static Rig::Settings settings() {
+        Rig::Settings settings;
+        settings.router = GetParam();
+        return settings;
+    }
+
+    Rig rig{settings()};
+    std::vector<FlowSpec> flows;
+};
+INSTANTIATE_TEST_SUITE_P(Routers, FullFrames, testing::ValuesIn(router_names()));
+
+TEST_P(FullFrames, AreMergedAgainSoonAfterOneFlowGetsADeadlineThatTheGatewayDoesNotKnow) {
+    EXPECT_EQ(missing_in(40), 0);
+    EXPECT_TRUE(merged_in(40)) << rig.message_bytes;
+    FlowSpec outdated = flows.front();
+    outdated.deadline -= 10ms;
+    rig.device->open(rig.now, outdated);
+    EXPECT_LT(missing_in(8), most_messages);
+    EXPECT_EQ(missing_in(24), 0);
+    EXPECT_TRUE(merged_in(24)) << rig.message_bytes;
+    EXPECT_EQ(std::ranges::count(rig.gateway.arrivals, outdated.id, &Arrival::flow), 0);
 }
 
 TEST(Objections, ComeBackFromAnAcknowledgement) {
