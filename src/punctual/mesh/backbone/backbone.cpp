@@ -119,7 +119,7 @@ double Backbone::utilisation(Instant now, std::size_t radio) const {
     }
     if (topology_.is_root()) return KNOB(ROOTU, 0.822) * ticks / (ticks_per_cycle - std::popcount(bookings.reserved()));
     const double commands = 1000 * commands_.at(now);
-    return ticks / ticks_per_cycle + (topology_.downlinks().has_own() ? KNOB(VTOLL, 0.479) : 0) + std::min(KNOB(CMAX, 1), commands > 0.5 ? KNOB(CBASE, 0.3) + KNOB(CTOLL, 0.03) * commands : 0);
+    return ticks / ticks_per_cycle + (topology_.downlinks().has_own() ? KNOB(VTOLL, 0.479) : 0) + std::min(KNOB(CMAX, 1), commands > 0.5 ? KNOB(CBASE, 0.15) + KNOB(CTOLL, 0.04) * commands : 0);
 }
 
 void Backbone::plan(Instant now) {

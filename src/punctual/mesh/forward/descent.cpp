@@ -21,7 +21,7 @@ bool answers(Instant now, const Way& way) {
 
 /// Whether the command would have too little time left after waiting for this way.
 bool is_pressed(Instant now, const Way& way, const Message& command) {
-    return !command.is_spare() && command.expires - now - way.wait < from_ms(KNOB(PRESS, 9) * (way.advert.hops + 1) + KNOB(PRESS0, 8));
+    return !command.is_spare() && command.expires - now - way.wait < from_ms(KNOB(PRESS, 8) * (way.advert.hops + 1) + KNOB(PRESS0, 8));
 }
 
 Rank why_returned(Instant now, const Ways& ways) {
@@ -85,7 +85,7 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     const Neighbour& next = back != nullptr ? *back : *way->next;
     if (const Instant rested = std::max(radios_.paused_until(Direction::down), next.link.rests_until()); rested > now)
         return {Step::Kind::held, rested};
-    const bool only_way = way != nullptr && is_only_way(now, found, next) && (KNOB(ONLY, 1) > 0.5 || way->advert.rank == 0);
+    const bool only_way = way != nullptr && is_only_way(now, found, next) && (KNOB(ONLY, 0) > 0.5 || way->advert.rank == 0);
     const Channel channel = radios_.channel_to(now, next, only_way);
     const std::optional<Radios::Chance> chance = chance_for(now, channel, next, item, waived);
     if (!chance) return {Step::Kind::no_radio};
@@ -105,7 +105,7 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
 /// A command that joins a frame goes at once and saves one, which is worth a dearer way.
 bool Descent::would_join(Instant now, const Queued& item, const Neighbour& to, Ticks waived) {
     Ways found = timed_ways(now, item, waived);
-    for (Way& way : found) way.wait = way.next == &to ? 0us : way.wait + from_ms(KNOB(JOIN, 8));
+    for (Way& way : found) way.wait = way.next == &to ? 0us : way.wait + from_ms(KNOB(JOIN, 6));
     const Way* way = choose(now, item, found);
     return way != nullptr && way->next == &to;
 }
@@ -150,7 +150,7 @@ Neighbour* Descent::way_back(Instant now, const Queued& item, const Ways& ways) 
 
 void Descent::on_try(Instant now, const Try& ended) {
     Downlinks& downlinks = topology_.downlinks();
-    if (!ended.arrived) ended.to->relays_until = now + from_ms(ended.went ? KNOB(FAILW, 1.5) * (now.time_since_epoch().count() * 7919 % 1000) / 1000.0 : KNOB(CCAW, 0));
+    if (!ended.arrived) ended.to->relays_until = now + from_ms(ended.went ? KNOB(FAILW, 0) * (now.time_since_epoch().count() * 7919 % 1000) / 1000.0 : KNOB(CCAW, 0));
     for (const Queued& item : queue_.items()) {
         if (item.radio != ended.radio) continue;
         if (ended.arrived) {

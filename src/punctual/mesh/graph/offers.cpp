@@ -66,9 +66,9 @@ void Offers::on_restart(Instant now, Address neighbour) {
 void Offers::check_parent(Instant now) {
     if (targets_.empty() || due_ == never) return;
     for (const Downlinks::Route& route : downlinks_.routes()) {
-        if (route.used_at < now - 1s || KNOB(FRESH, 4) < 1) continue;
+        if (route.used_at < now - 1s || KNOB(FRESH, 0) < 1) continue;
         const std::uint8_t mean = summarise_(now, downlinks_.ways_to_offer(now, route, broadcast)).state[0];
-        if (std::abs(to_ms(ByteTime::decode(mean) - ByteTime::decode(route.told_mean))) < KNOB(FRESH, 4)) continue;
+        if (std::abs(to_ms(ByteTime::decode(mean) - ByteTime::decode(route.told_mean))) < KNOB(FRESH, 0)) continue;
         downlinks_.mark(route.flow, mean);
         news_due_ = std::min(news_due_, std::max(now, ended_ + shortest_news_gap + weariness()));
     }
@@ -81,7 +81,7 @@ void Offers::check_parent(Instant now) {
         const auto target = std::ranges::find(targets_, neighbour.address, &Target::address);
         if (target != targets_.end() && !target->former) best_told = std::min(best_told, *cost);
     }
-    if (gap_ > 2 * shortest_gap && best_told > best + KNOB(RETARGET, 10)) repeat(now);
+    if (gap_ > 2 * shortest_gap && best_told > best + KNOB(RETARGET, 14)) repeat(now);
 }
 
 void Offers::check_changes(Instant now) {
@@ -123,7 +123,7 @@ std::optional<double> Offers::cost_of_target(Instant now, const Neighbour& neigh
     if (neighbour.advert.rank > highest || !uplinks_.is_usable(neighbour) || (!is_valve && neighbour.child_until > now))
         return std::nullopt;
     const double busy = neighbour.advert.rank == 0 ? 0 : std::popcount(neighbour.prospect.busy) / double{ticks_per_cycle};
-    return neighbour.advert.rank + rank_cost(outage_towards_here(neighbour) * KNOB(TOUT, 1)) + KNOB(TBUSY, 12) * busy;
+    return neighbour.advert.rank + rank_cost(outage_towards_here(neighbour) * KNOB(TOUT, 0.7)) + KNOB(TBUSY, 12) * busy;
 }
 
 void Offers::choose_targets(Instant now) {
@@ -239,7 +239,7 @@ Neighbour* Offers::fill(Instant now, Packet& packet) {
         for (const Target& peer : targets_) {
             const Neighbour* other = neighbours_.find(peer.address);
             if (&peer != &target && !peer.former && !target.former && peer.stray <= slack && other != nullptr &&
-                other->advert.rank > 0)
+                other->advert.rank > 0 && packet.peers.size() < most_peers)
                 packet.peers.push_back(peer.address);
         }
         return parent;

@@ -218,7 +218,7 @@ void Uplinks::take_rank(Instant now) {
         return KNOB(ANCHOR, 1) && neighbour.parent_until > now && neighbour.advert.rank < highest_anchor_rank && !leads_nowhere(neighbour);
     });
     anchored_ = anchor != neighbours_.all().end();
-    const double graph_rank = best != nullptr && KNOB(MINRANK, 0) > 0.5 ? rank_through(*best) : no_rank;
+    const double graph_rank = best != nullptr && KNOB(MINRANK, 1) > 0.5 ? rank_through(*best) : no_rank;
     if (anchored_) best = &*anchor;
     if (best == nullptr) {
         if (attached()) lost_at_ = now;
@@ -231,7 +231,7 @@ void Uplinks::take_rank(Instant now) {
         attached_at_ = now;
         gateway_doubted_from_ = never;
     }
-    const double rank = anchored_ ? std::min(graph_rank, best->advert.rank + std::min(rank_cost(best->link), rank_per_hop + KNOB(ACOST, 4))) : rank_through(*best);
+    const double rank = anchored_ ? std::min(graph_rank, best->advert.rank + std::min(rank_cost(best->link), rank_per_hop + KNOB(ACOST, 3))) : rank_through(*best);
     if (!anchored_ && rank >= rank_ + bad_news_ranks) hear_bad_news(now, now - 20ms);
     if (!anchored_ && rank >= rank_ + setback_ranks) lost_at_ = now;
     if (std::abs(rank - rank_) >= rank_hysteresis) rank_ = static_cast<Rank>(std::lround(rank));

@@ -40,7 +40,7 @@ double mean_beyond(const Way& way) { return to_ms(ByteTime::decode(way.advert.st
 double mean_through(const Way& way, double chance) { return mean_beyond(way) + way.next->link.try_ms() / chance; }
 
 double cost_beyond(const Way& way) {
-    return (way.detour ? KNOB(DETOUR, 8) : 0) + KNOB(WEAKMS, 1) * std::max(0.0, 1 - way.next->link.margin_db() / strong_margin_db) +
+    return (way.detour ? KNOB(DETOUR, 8) : 0) + KNOB(WEAKMS, 3) * std::max(0.0, 1 - way.next->link.margin_db() / strong_margin_db) +
            mean_beyond(way) / usual_try_ms * frame_ms;
 }
 
