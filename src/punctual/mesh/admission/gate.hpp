@@ -13,16 +13,13 @@ class Gate {
 public:
     void on_message(Instant now, const Message& message);
     void on_late(std::size_t messages) { late_ += messages; }
-    void excuse() { late_ = 0; }
     void on_wasted(Instant now, Duration time) { wasted_ms_.add(now, to_ms(time)); }
     ListeningReserve& reserve() { return reserve_; }
 
     /// Takes in the parent's word, of which a gateway has none, and adds the path's to `state`.
     void advertise(Instant now, const Neighbour* parent, const BackbonePlace& place, RouterState& state);
-    bool is_shed(Instant now, const FlowSpec& flow, Offered offered, int hops, Duration bound);
+    bool is_shed(Instant now, const FlowSpec& flow, Offered offered);
 
-    /// Whether some flows of this priority, or of a higher one, are shed on the path.
-    [[nodiscard]] Duration handicap(const Message& message) const;
     /// Whether this node itself has room for a spare message of the flow.
     [[nodiscard]] bool has_room(FlowId flow) const;
     /// Whether air matters more than time.

@@ -10,10 +10,10 @@ namespace punctual::mesh {
 void Level::follow(Instant now, double ahead, bool loaded, double other_strain) {
     const double seconds = to_seconds(now - std::exchange(followed_at_, now));
     const double late_share = late_.at(now) / std::max(messages_.at(now), KNOB(N0, 60) / 1000);
-    const double excess = std::min(late_share + other_strain, KNOB(CAP, 0.5)) - KNOB(BEAR, 0.04);
-    boost_ = KNOB(P, 0) * std::max(0.0, excess);
+    const double excess = std::min(late_share + other_strain, KNOB(CAP, 0.5)) - KNOB(BEAR, 0.06);
+    boost_ = KNOB(P, 200) * std::max(0.0, excess);
     if (excess > 0) {
-        const double step = std::min(seconds, 0.1) * KNOB(RISE, 200) * excess;
+        const double step = std::min(seconds, 0.1) * KNOB(RISE, 80) * excess;
         value_ = std::min(value_ + step * (value_ < ahead ? KNOB(CATCH, 4) : 1), highest_level);
         calm_s_ = std::max(0.0, calm_s_ - step * KNOB(UPSET, 1));
     } else {

@@ -7,8 +7,6 @@ namespace punctual::mesh {
 namespace {
 
 constexpr Duration memory = 5s;
-/// Half of all tries then find the node listening, so ten in a row fail once in a thousand times.
-constexpr double most_occupied = 0.5;
 /// Pauses cost readings time, so they begin only near that limit.
 constexpr double pause_from_occupied = 0.3;
 /// In lengths of the last frame. The next relay both takes it in and sends it on, so a third here is two thirds there.
@@ -18,6 +16,7 @@ constexpr int spare_pause = 8;
 }  // namespace
 
 void ListeningReserve::on_message(Instant now, const Message& message) {
+    if (message.kind == Kind::command && limit_ < occupied(now) + KNOB(MARGIN, 0.3)) limit_ += KNOB(EARN, 0.004);
     if (message.goes_down() && (now > commands_until_ || message.priority <= priority_)) {
         commands_until_ = now + memory;
         priority_ = message.priority;
@@ -25,6 +24,16 @@ void ListeningReserve::on_message(Instant now, const Message& message) {
         lesser_until_ = now + memory;
     }
 }
+
+void ListeningReserve::on_command(Instant now, const Message& command, int hops_left) {
+    if (command.is_spare()) return;
+    if (command.expires - now < from_ms(KNOB(CH, 7)) * hops_left + from_ms(KNOB(C0, 15))) {
+        if (std::exchange(close_call_, command.tag) == command.tag) return;
+        limit_ = std::max(KNOB(LMIN, 0.25), std::min(limit_, occupied(now) + KNOB(CUTS, 0.1)) - KNOB(CUTS, 0.1) - 0.02);
+    }
+}
+
+double ListeningReserve::occupied(Instant now) const { return std::max(occupied_ms_.at(now), booked_); }
 
 void ListeningReserve::on_sent(Instant now, Duration time) {
     occupied_ms_.add(now, to_ms(time));
@@ -44,8 +53,8 @@ Instant ListeningReserve::paused_until(Instant now, std::span<const Queued> queu
     return occupied_ms_.at(now) > pause_from_occupied ? sent_at_ + pause * sent_for_ : now;
 }
 
-double ListeningReserve::excess(Instant now, double booked) const {
-    return now > std::min(commands_until_, lesser_until_) ? 0 : std::max(0.0, std::max(occupied_ms_.at(now), KNOB(BOOK, 1) * booked) - KNOB(OCC, most_occupied));
+double ListeningReserve::excess(Instant now) const {
+    return now > std::min(commands_until_, lesser_until_) ? 0 : std::max(0.0, occupied(now) - limit_);
 }
 
 }  // namespace punctual::mesh

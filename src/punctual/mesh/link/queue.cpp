@@ -10,6 +10,7 @@ namespace {
 
 /// Less than the shortest frame takes.
 constexpr Duration least_useful_time = 1500us;
+constexpr int most_tries_without_air = 2;
 
 }  // namespace
 
@@ -51,7 +52,9 @@ void Queue::give_up(std::size_t place, DropReason reason) {
     items_.erase(items_.begin() + static_cast<std::ptrdiff_t>(place));
     Message& message = item.message;
     if (on_loss_ && item.tries > 0 && !message.is_spare()) on_loss_(message);
-    if (message.has_deadline()) ++late_readings_;
+    // A command that was tried often says more of its way than of the load, which only its gateway can hold back.
+    const bool lacked_air = !message.goes_down() || (item.from == broadcast && item.tries <= most_tries_without_air);
+    if (message.has_deadline() && lacked_air && reason != DropReason::no_route) ++late_readings_;
     if (message.kind != Kind::proof && message.kind != Kind::late_reading) drops_.on_drop(message.flow, reason);
     if (message.kind == Kind::vital_reading) {
         message.kind = Kind::late_reading;

@@ -19,7 +19,7 @@ constexpr double leniency = 1.3;
 
 Instant GatedRouter::turn(Instant now, const Message& message) const {
     const int head_starts = message.goes_down() ? 1 + lowest_priority - message.priority : 0;
-    return std::min(message.expires, now + longest_turn) + gate_.handicap(message) - head_starts * command_head_start;
+    return std::min(message.expires, now + longest_turn) + (message.has_deadline() && !message.goes_down() ? (message.priority - 2) * from_ms(KNOB(X0, 60)) : 0ms) - head_starts * command_head_start;
 }
 
 void GatedRouter::on_arrival(Instant now, const Message& message, bool own) {
@@ -34,8 +34,17 @@ Instant GatedRouter::hold_until(const Outlook& outlook) {
 }
 
 const Way* GatedRouter::choose(const Outlook& outlook, const Queued& item) {
-    if (item.message.is_spare() && !gate_.has_room(item.message.flow)) return nullptr;
-    return outlook.direction == Direction::up ? choose_up(outlook, item) : downward::choose(outlook, item, is_crowded());
+    if (outlook.direction == Direction::up) return choose_up(outlook, item);
+    // Only a gateway holds commands back. Further on, a drop would waste the air that they have had.
+    if (item.message.is_spare() && item.from == broadcast && !gate_.has_room(item.message.flow)) return nullptr;
+    const Way* way = downward::choose(outlook, item, is_crowded());
+    if (way != nullptr) gate_.reserve().on_command(outlook.now, item.message, way->advert.hops + 1);
+    return way;
+}
+
+void GatedRouter::on_delivered(Instant now, const Message& command) {
+    gate_.on_message(now, command);
+    gate_.reserve().on_command(now, command, 0);
 }
 
 RouterState GatedRouter::summarise(const Outlook& outlook) {
@@ -58,7 +67,7 @@ PathReport GatedRouter::assess(const Outlook& outlook, const FlowSpec& flow) {
     const bool speaks_for_itself = outlook.offered && !offered.spare && offered.pace <= from_ms(KNOB(TELL, 300));
     const bool too_slow = !speaks_for_itself && report.bound > scaled(flow.deadline, KNOB(LEN, leniency));
     offered.spare |= too_slow && outlook.offered && KNOB(SLOWSP, 0);
-    if (gate_.is_shed(outlook.now, flow, offered, outlook.ways.front().advert.hops + 1, *report.bound)) {
+    if (gate_.is_shed(outlook.now, flow, offered)) {
         report.verdict = Verdict::shed;
     } else if (too_slow) {
         const bool weak = std::ranges::all_of(outlook.ways, [](const Way& way) { return way.next->link.outage() > 0.1; });
