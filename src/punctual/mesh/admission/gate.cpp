@@ -22,13 +22,12 @@ void Gate::on_message(Instant now, const Message& message) {
 
 void Gate::advertise(Instant now, const Neighbour* parent, const BackbonePlace& place, RouterState& state) {
     const RouterState told = parent != nullptr && now - parent->heard_at < word_life ? parent->advert.state : RouterState{};
-    reserve_.set_booked(place.busy);
     ahead_ = told[2];
     const bool cut_off = now - std::exchange(advertised_at_, now) > 250ms || (parent != nullptr && parent->link.failures() >= KNOB(CUT, 6));
     const bool loaded = level_.rate(now) >= KNOB(LOADR, 80) || (parent != nullptr && (ahead_ > 0 || parent->prospect.utilisation >= KNOB(LOADU, 0.5)));
     if (cut_off || !loaded) late_ = 0;
     level_.on_late(now, static_cast<double>(std::exchange(late_, 0)));
-    level_.follow(now, ahead_, loaded, (parent != nullptr ? KNOB(RESW, 4) : 0) * reserve_.excess(now) + KNOB(WASTEW, 0) * wasted_ms_.at(now));
+    level_.follow(now, ahead_, loaded, parent != nullptr ? KNOB(RESW, 4) * reserve_.excess(now, place.busy) : KNOB(GWASTE, 1) * std::max(0.0, wasted_ms_.at(now) - KNOB(GW0, 0.12)));
     crowded_ = (told[0] & crowded_flag) != 0 || wasted_ms_.at(now) >= crowded_waste || now < alarm_until_ || is_busy();
     state[0] |= crowded_ ? crowded_flag : 0;
     state[2] = static_cast<std::uint8_t>(path_level());

@@ -7,6 +7,7 @@ namespace punctual::mesh {
 namespace {
 
 constexpr Duration memory = 5s;
+constexpr double priority_gain = 0.05;
 /// Pauses cost readings time, so they begin only near that limit.
 constexpr double pause_from_occupied = 0.3;
 /// In lengths of the last frame. The next relay both takes it in and sends it on, so a third here is two thirds there.
@@ -16,24 +17,13 @@ constexpr int spare_pause = 8;
 }  // namespace
 
 void ListeningReserve::on_message(Instant now, const Message& message) {
-    if (message.kind == Kind::command && limit_ < occupied(now) + KNOB(MARGIN, 0.3)) limit_ += KNOB(EARN, 0.004);
     if (message.goes_down() && (now > commands_until_ || message.priority <= priority_)) {
         commands_until_ = now + memory;
         priority_ = message.priority;
-    } else if (message.is_reading() && (message.is_spare() || message.priority > priority_)) {
-        lesser_until_ = now + memory;
+    } else if (message.is_reading()) {
+        readings_priority_ += priority_gain * (message.priority - readings_priority_);
     }
 }
-
-void ListeningReserve::on_command(Instant now, const Message& command, int hops_left) {
-    if (command.is_spare()) return;
-    if (command.expires - now < from_ms(KNOB(CH, 7)) * hops_left + from_ms(KNOB(C0, 15))) {
-        if (std::exchange(close_call_, command.tag) == command.tag) return;
-        limit_ = std::max(KNOB(LMIN, 0.25), std::min(limit_, occupied(now) + KNOB(CUTS, 0.1)) - KNOB(CUTS, 0.1) - 0.02);
-    }
-}
-
-double ListeningReserve::occupied(Instant now) const { return std::max(occupied_ms_.at(now), booked_); }
 
 void ListeningReserve::on_sent(Instant now, Duration time) {
     occupied_ms_.add(now, to_ms(time));
@@ -53,8 +43,11 @@ Instant ListeningReserve::paused_until(Instant now, std::span<const Queued> queu
     return occupied_ms_.at(now) > pause_from_occupied ? sent_at_ + pause * sent_for_ : now;
 }
 
-double ListeningReserve::excess(Instant now) const {
-    return now > std::min(commands_until_, lesser_until_) ? 0 : std::max(0.0, occupied(now) - limit_);
+double ListeningReserve::excess(Instant now, double booked) const {
+    const double gap = readings_priority_ - priority_;
+    if (now > commands_until_ || gap < 0.5) return 0;
+    const double limit = gap > 2.75 ? KNOB(LIM3, 0.25) : KNOB(LIM2, 0.75);
+    return std::max(0.0, std::max(occupied_ms_.at(now), booked) - limit);
 }
 
 }  // namespace punctual::mesh

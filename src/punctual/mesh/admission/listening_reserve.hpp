@@ -14,10 +14,6 @@ class ListeningReserve {
 public:
     /// Any message that is queued or ends here.
     void on_message(Instant now, const Message& message);
-    /// A command is here, with so many hops still to go.
-    void on_command(Instant now, const Message& command, int hops_left);
-    /// The share of the node's time that appointments take.
-    void set_booked(double share) { booked_ = share; }
     /// A frame that goes up has taken this long to receive.
     void on_received(Instant now, Duration time) { occupied_ms_.add(now, to_ms(time)); }
     /// Or to try, whatever came of it.
@@ -26,18 +22,13 @@ public:
     /// No frame of these messages goes up before this.
     [[nodiscard]] Instant paused_until(Instant now, std::span<const Queued> queue) const;
     /// By what share of its time the node is over its limit.
-    [[nodiscard]] double excess(Instant now) const;
+    [[nodiscard]] double excess(Instant now, double booked = 0) const;
 
 private:
-    [[nodiscard]] double occupied(Instant now) const;
-
-    double limit_ = 0.5;
-    double booked_ = 0;
-    Tag close_call_ = 0;  ///< The last command that had little time to spare.
     FadingRate occupied_ms_{250ms};
     Instant commands_until_ = Instant::min();
     std::uint8_t priority_ = lowest_priority;  ///< Of the commands.
-    Instant lesser_until_ = Instant::min();    ///< Readings that rank below them are passing.
+    double readings_priority_ = 0;             ///< The mean of the last few dozen.
     Instant sent_at_;
     Duration sent_for_{};
 };

@@ -37,14 +37,7 @@ const Way* GatedRouter::choose(const Outlook& outlook, const Queued& item) {
     if (outlook.direction == Direction::up) return choose_up(outlook, item);
     // Only a gateway holds commands back. Further on, a drop would waste the air that they have had.
     if (item.message.is_spare() && item.from == broadcast && !gate_.has_room(item.message.flow)) return nullptr;
-    const Way* way = downward::choose(outlook, item, is_crowded());
-    if (way != nullptr) gate_.reserve().on_command(outlook.now, item.message, way->advert.hops + 1);
-    return way;
-}
-
-void GatedRouter::on_delivered(Instant now, const Message& command) {
-    gate_.on_message(now, command);
-    gate_.reserve().on_command(now, command, 0);
+    return downward::choose(outlook, item, is_crowded());
 }
 
 RouterState GatedRouter::summarise(const Outlook& outlook) {

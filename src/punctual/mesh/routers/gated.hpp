@@ -14,7 +14,7 @@ public:
     void on_late(std::size_t readings) final { gate_.on_late(readings); }
     void on_received(Instant now, Duration time) final { gate_.reserve().on_received(now, time); }
     void on_sent(Instant now, Duration time) override { gate_.reserve().on_sent(now, time); }
-    void on_delivered(Instant now, const Message& command) final;
+    void on_delivered(Instant now, const Message& command) final { gate_.on_message(now, command); }
     void on_wasted(Instant now, Duration time) override { gate_.on_wasted(now, time); }
     [[nodiscard]] bool is_crowded() const final { return gate_.is_crowded(); }
 
