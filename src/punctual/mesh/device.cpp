@@ -98,12 +98,8 @@ private:
     }
 
     void call_roll(Instant now) {
-        const auto wanted = [&](bool company) {
-            return std::ranges::any_of(sources_, [&](const auto& entry) {
-                return entry.second.open && entry.second.end->wants_roll(now, company);
-            });
-        };
-        if (!wanted(true) || !(wanted(false) || station_.forwarder().has_readings())) return;
+        const auto wants = [&](const auto& entry) { return entry.second.open && entry.second.end->wants_roll(now); };
+        if (std::ranges::none_of(sources_, wants)) return;
         RollCall roll;
         for (auto& [flow, slot] : sources_) {
             if (slot.open) slot.end->answer(now, roll);

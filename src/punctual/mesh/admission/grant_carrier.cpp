@@ -1,7 +1,6 @@
 #include "punctual/mesh/admission/grant_carrier.hpp"
 
 #include <algorithm>
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -9,7 +8,8 @@ namespace {
 /// Between frames. It keeps grants to a few percent of a radio's time, and lets them gather.
 constexpr Duration frame_gap = 60ms;
 constexpr Duration retry_gap = 30ms;
-constexpr int most_tries = 6;
+/// A child that misses these is faded or away, and its gateway will see that the grant is still wanted.
+constexpr int most_tries = 3;
 
 }  // namespace
 
@@ -45,7 +45,7 @@ GrantCarrier::Child GrantCarrier::fill(Packet& packet) {
 
 void GrantCarrier::on_try(Instant now, bool arrived) {
     in_flight_ = false;
-    const bool over = arrived || ++tries_ == KNOB(GTRIES, 3);
+    const bool over = arrived || ++tries_ == most_tries;
     due_ = now + (over ? frame_gap : random_.between(retry_gap / 2, retry_gap));
     if (!over) return;
     tries_ = 0;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "punctual/mesh/knob.hpp"
-
 namespace punctual::mesh {
 namespace {
 
@@ -68,7 +66,7 @@ std::optional<Grant> GrantIssuer::on_stray(Instant now, FlowId flow) {
 
 bool GrantIssuer::take_turn(Instant now) {
     if (paid_until_ > now + saved_states * state_cost) return false;
-    paid_until_ = std::max(paid_until_, now) + scaled(state_cost, KNOB(GCOST, 1));
+    paid_until_ = std::max(paid_until_, now) + state_cost;
     return true;
 }
 

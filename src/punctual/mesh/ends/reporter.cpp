@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "punctual/mesh/knob.hpp"
-
 namespace punctual::mesh {
 namespace {
 
@@ -15,6 +13,9 @@ constexpr Duration shortest_silence = 100ms;
 /// A budget that lasts no longer than this leaves no time to wait for company at every hop.
 constexpr Duration urgent_budget = 600ms;
 constexpr Duration first_report_gap = 1s;
+/// Routine reports tell a new controller of the path, and a gateway of a grant that was lost.
+constexpr Duration longest_report_gap = 60s;
+/// A verdict that comes and goes is explained this often at most. Heartbeats tell of the changes between.
 constexpr Duration verdict_report_gap = 10s;
 constexpr Duration shed_silence = 5s;
 constexpr Duration shortest_report_gap = 200ms;
@@ -40,7 +41,7 @@ void Reporter::on_reading_sent(Instant now) {
     on_proof_sent(now);
     // After one miss, the controller must know a second after each reading that no burst has begun, or mark the flow.
     const Duration slice = 1s + flow_.deadline / 2;
-    const bool owed = KNOB(FOLLOW, 1) && flow_.period > slice && slice < usual_silence;
+    const bool owed = flow_.period > slice && slice < usual_silence;
     follow_up_ = owed ? Window{now + 1s, now + slice} : Window{};
 }
 
@@ -67,11 +68,15 @@ void Reporter::change(const FlowSpec& flow) {
 }
 
 void Reporter::on_verdict(Instant now, Verdict verdict) {
-    // Only a report has the bound that explains a mark, and over_rate can't wait.
-    if (verdict == Verdict::over_rate || (verdict != Verdict::fits && verdict != Verdict::shed && now >= reported_at_ + verdict_report_gap))
-        return hurry(now);
-    // That it fits again can wait for its next message, unless that is far off.
-    silence_ = std::min(silence_, verdict == Verdict::fits ? longest_silence_ : std::max(now - proved_at_, shortest_report_gap));
+    if (verdict == Verdict::fits) {
+        // That can wait for its next message, unless it has been resting.
+        silence_ = std::min(silence_, longest_silence_);
+    } else if (verdict == Verdict::over_rate ||
+               (verdict != Verdict::shed && now >= reported_at_ + verdict_report_gap)) {
+        hurry(now);
+    } else {
+        silence_ = std::min(silence_, std::max(now - proved_at_, shortest_report_gap));
+    }
 }
 
 void Reporter::hurry(Instant now) {
@@ -79,17 +84,11 @@ void Reporter::hurry(Instant now) {
     report_at_ = std::min(report_at_, std::max(now, reported_at_ + shortest_report_gap));
 }
 
-bool Reporter::wants_roll(Instant now, bool company) const {
-    if (!company) return now >= heartbeat_due();
-    return now >= heartbeat_due() || now >= follow_up_.earliest ||
-           (now >= proved_at_ + scaled(silence_, KNOB(RIPE, 0.75)) && follow_up_.latest > proved_at_ + silence_);
-}
-
 bool Reporter::joins_roll(Instant now, Instant expected) const {
-    if (now >= heartbeat_due()) return true;
+    if (now >= std::min(heartbeat_due(), follow_up_.earliest)) return true;
     const bool proves_itself = expected >= now && expected < heartbeat_due();
-    const bool too_early = now < follow_up_.earliest && follow_up_.latest <= proved_at_ + silence_;
-    return wants_roll(now, true) || (!proves_itself && !too_early && now > proved_at_ && heartbeat_due() < now + usual_silence);
+    const bool too_early = follow_up_.latest <= proved_at_ + silence_;
+    return !proves_itself && !too_early && now > proved_at_ && heartbeat_due() < now + usual_silence;
 }
 
 void Reporter::send_heartbeat(Instant now, Serial next_serial, ProofBody body, bool urgent) {
@@ -109,7 +108,7 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     reported_at_ = now;
     routine_ = path->verdict != Verdict::over_rate;
     report_at_ = now + (routine_ ? random_.between(report_gap_ * 3 / 4, report_gap_) : first_report_gap);
-    report_gap_ = std::min(2 * report_gap_, from_seconds(KNOB(RGAP, 60)));
+    report_gap_ = std::min(2 * report_gap_, longest_report_gap);
     const ProofBody::Report report{*path, next_serial, steady_from, blocks_.report(), held.state, held.spare};
     submit(now, next_serial, {.report = report}, urgent_ && path->verdict == Verdict::fits);
 }

@@ -32,8 +32,7 @@ public:
     [[nodiscard]] bool wants_company(Instant now) const { return now >= report_at_; }
     [[nodiscard]] Instant report_due() const { return routine_ ? never : report_at_; }
     [[nodiscard]] Instant due() const { return std::min(heartbeat_due(), report_due()); }
-    /// Whether a heartbeat is due. With `company`, one that would soon be is worth sending.
-    [[nodiscard]] bool wants_roll(Instant now, bool company) const;
+    [[nodiscard]] Instant heartbeat_due() const { return std::min(proved_at_ + silence_, follow_up_.latest); }
     /// Whether a heartbeat that goes now should speak for this flow, whose next proof by a reading is `expected` then.
     [[nodiscard]] bool joins_roll(Instant now, Instant expected) const;
 
@@ -52,7 +51,6 @@ public:
     [[nodiscard]] Instant sent_at() const { return sent_at_; }
 
 private:
-    [[nodiscard]] Instant heartbeat_due() const { return std::min(proved_at_ + silence_, follow_up_.latest); }
     void submit(Instant now, Serial next_serial, ProofBody body, bool urgent);
 
     struct Window {

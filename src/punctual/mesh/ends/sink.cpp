@@ -20,6 +20,10 @@ Duration most_rounded(Duration age, Duration rounding) {
     return std::min(age, rounding * std::max<std::int64_t>(usual_most_hops, hops_that_fit));
 }
 
+bool belongs_to(const Message& message, const FlowSpec& flow) {
+    return message.kind == Kind::proof || message.is_reading() == (flow.direction == Direction::up);
+}
+
 Instant sent_after(Instant now, const FlowSpec& flow, const Message& message) {
     return std::min(message.expires - life_of(message.kind, flow), now);
 }
@@ -91,7 +95,7 @@ void Sink::on_message(Instant now, const Message& message) {
 
 std::optional<Tag> Sink::expected_tag(const Message& reading) {
     const Flow* flow = find(reading.flow);
-    if (flow == nullptr || flow->spec.direction != Direction::up) return std::nullopt;
+    if (flow == nullptr || !belongs_to(reading, flow->spec)) return std::nullopt;
     const std::optional<Serial> serial = windows_[number(reading.flow)].guess(reading);
     return serial ? std::optional(flow->key.tag_for(reading, flow->spec, *serial)) : std::nullopt;
 }
@@ -136,7 +140,7 @@ void Sink::take_sibling(Instant now, const ProofBody::Sibling& sibling, const Li
 }
 
 bool Sink::take_payload(Instant now, const Flow& flow, const Message& message, const Contents& contents) {
-    if (message.is_reading() != (flow.spec.direction == Direction::up)) return false;
+    if (!belongs_to(message, flow.spec)) return false;
     const Instant sent = sent_after(now, flow.spec, message);
     const std::optional<Serial> serial = windows_[number(message.flow)].find(message, contents, flow.spec, sent);
     const bool believed = believe(flows_[number(message.flow)]->payloads, message.flow, contents, serial, sent);

@@ -31,8 +31,8 @@ public:
     void on_grant(Instant now, const Grant& grant);
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return reporter_.due(); }
-    /// Whether the device should call the roll for this flow's sake. With `company`, a frame is leaving anyway.
-    [[nodiscard]] bool wants_roll(Instant now, bool company) const { return reporter_.wants_roll(now, company); }
+    /// Whether the device should call the roll for this flow's sake.
+    [[nodiscard]] bool wants_roll(Instant now) const { return now >= reporter_.heartbeat_due(); }
     void answer(Instant now, RollCall& roll);
     [[nodiscard]] Serial next_serial() const { return next_serial_; }
 

@@ -1,7 +1,6 @@
 #include "punctual/mesh/ends/valve.hpp"
 
 #include <algorithm>
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -12,7 +11,8 @@ constexpr std::size_t most_waiting = 8;
 constexpr Duration youngest_to_repeat = 600ms;
 constexpr Duration oldest_to_repeat = 1200ms;
 constexpr std::size_t most_to_repeat = 12;
-constexpr double loss_gain = 0.02;
+/// A path with a bound over this could not bring receipts back promptly anyway.
+constexpr Duration slow_way_up = 200ms;
 
 }  // namespace
 
@@ -80,8 +80,6 @@ void Valve::hand_over(Instant now, const Message& command) {
         return;
     }
     if (command.serial > next_serial_ && next_serial_ > 0) context_.forwarder.on_trouble();
-    const Serial skipped = command.serial - next_serial_;
-    loss_ += loss_gain * ((skipped > 0 && skipped < most_waiting ? 1 : 0) - loss_);
     const bool new_block = next_serial_ == 0 || command.serial / serial_block != (next_serial_ - 1) / serial_block;
     next_serial_ = command.serial + 1;
     arm_watchdog(now);
@@ -91,13 +89,15 @@ void Valve::hand_over(Instant now, const Message& command) {
     if (new_block) context_.flash.write_fence(flow_.id, next_serial_);
 }
 
-/// In a crowded mesh a receipt waits for the next, if that should come soon. Three together take half the air.
+/// On a crowded and slow path a receipt waits for the next, if that should come soon. Three together take half the air.
 void Valve::give_receipt(Instant now, const Message& command) {
     const Receipt receipt{command.serial, command.payload, now};
     if (!can_join(receipts_, receipt)) send_receipts(now);
     receipts_.push_back(receipt);
     const Duration pace = command.expires - std::exchange(last_expiry_, command.expires);
-    const bool may_wait = !closed_ && !command.urgent && context_.forwarder.is_crowded() && loss_ > KNOB(BLOSS, 0.05);
+    const std::optional<PathReport> path = way_up(now);
+    const bool may_wait =
+        !closed_ && !command.urgent && context_.forwarder.is_crowded() && path && path->bound > slow_way_up;
     if (!may_wait || !can_join(receipts_, {command.serial + 1, command.payload, now + pace}))
         send_receipts(now, command.urgent);
 }
@@ -143,15 +143,21 @@ void Valve::on_wakeup(Instant now) {
     if (now >= reporter_.due()) report(now);
 }
 
-void Valve::report(Instant now) {
+std::optional<PathReport> Valve::way_up(Instant now) {
     FlowSpec receipts = flow_;
     receipts.direction = Direction::up;
     receipts.priority = 0;
     std::optional<PathReport> path = context_.forwarder.assess(now, receipts);
     // Whether commands fit is for the gateway to say: they take another path.
     if (path) path->verdict = Verdict::fits;
+    return path;
+}
+
+void Valve::report(Instant now) {
+    const std::optional<PathReport> path = way_up(now);
     if (watchdog_at_ == never) context_.forwarder.on_trouble();
-    path && !reporter_.wants_company(now) ? reporter_.send_heartbeat(now, next_serial_, {}) : reporter_.send(now, next_serial_, path);
+    if (!path || reporter_.wants_company(now)) return reporter_.send(now, next_serial_, path);
+    reporter_.send_heartbeat(now, next_serial_, {});
 }
 
 Instant Valve::next_wakeup() const {

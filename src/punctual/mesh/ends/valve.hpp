@@ -31,6 +31,7 @@ private:
     void send_receipts(Instant now, bool urgent = false);
     void repeat_receipts(Instant now);
     [[nodiscard]] Instant receipts_due() const;
+    std::optional<PathReport> way_up(Instant now);
     void report(Instant now);
     void arm_watchdog(Instant now);
 
@@ -47,7 +48,6 @@ private:
     std::vector<Receipts> sent_receipts_;  ///< The last few, unless they have been repeated.
     Instant last_expiry_;                  ///< Of the last command.
     Instant watchdog_at_ = never;
-    double loss_ = 0;  ///< The share of recent commands that followed a gap.
     bool closed_ = false;
 };
 

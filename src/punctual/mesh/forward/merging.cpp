@@ -1,6 +1,7 @@
 #include "punctual/mesh/forward/merging.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "punctual/mesh/knob.hpp"
 
@@ -30,9 +31,10 @@ bool Merging::allows(Instant now, Address gateway, const Message& message) const
     const auto flow = std::ranges::lower_bound(flows_, message.flow, {}, &Flow::id);
     if (flow == flows_.end() || flow->id != message.flow || flow->gateway != gateway || now < flow->barred_until)
         return false;
+    const Instant taken_at = message.kind == Kind::proof ? flow->taken_at : flow->payload_taken_at;
     // A device that has restarted begins a block that the gateway may not know of.
-    if (!message.brief) return now - flow->taken_at < memory && message.serial % serial_block >= serial_page;
-    return now - flow->taken_at < brief_memory && (message.serial - flow->serial - 1) % serial_page < longest_step;
+    if (!message.brief) return taken_at > now - memory && message.serial % serial_block >= serial_page;
+    return taken_at > now - brief_memory && (message.serial - flow->serial - 1) % serial_page < longest_step;
 }
 
 Merging::Flow& Merging::entry(Instant now, FlowId id) {
@@ -48,9 +50,11 @@ Merging::Flow& Merging::entry(Instant now, FlowId id) {
 void Merging::on_taken(Instant now, Address gateway, const Message& message) {
     if (!message.may_merge()) return;
     Flow& flow = entry(now, message.flow);
-    flow.gateway = gateway;
-    flow.serial = static_cast<std::uint8_t>(message.serial % serial_page);
+    if (std::exchange(flow.gateway, gateway) != gateway) flow.payload_taken_at = Instant::min();
     flow.taken_at = now;
+    if (message.kind == Kind::proof) return;
+    flow.payload_taken_at = now;
+    flow.serial = static_cast<std::uint8_t>(message.serial % serial_page);
 }
 
 void Merging::on_objection(Instant now, const Objection& objection) {

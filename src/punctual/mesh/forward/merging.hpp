@@ -7,7 +7,7 @@
 
 namespace punctual::mesh {
 
-/// Decides which readings a node may send to a gateway under one merged tag. The gateway must guess each one's serial,
+/// Decides which readings, receipts and proofs a node may send to a gateway under one merged tag. The gateway must guess each one's serial,
 /// so they are those that closely follow one that it has had from this node.
 class Merging {
 public:
@@ -19,10 +19,12 @@ public:
 private:
     struct Flow {
         FlowId id{};
-        Address gateway = broadcast;  ///< The one that took its last reading.
-        std::uint8_t serial = 0;      ///< That reading's, in its page.
+        Address gateway = broadcast;  ///< The one that took its last message.
+        std::uint8_t serial = 0;      ///< Its last reading's, in its page.
         std::uint8_t bars = 0;
         Instant taken_at;
+        /// Proofs don't count here: their tags may be right when its readings' are not.
+        Instant payload_taken_at = Instant::min();
         Instant barred_until = Instant::min();
     };
 

@@ -66,7 +66,7 @@ struct Message {
     [[nodiscard]] bool is_spare() const { return kind == Kind::spare_reading || kind == Kind::spare_command; }
     [[nodiscard]] bool is_reading() const { return kind <= Kind::late_reading; }
     [[nodiscard]] bool may_be_brief() const { return kind == Kind::reading || kind == Kind::spare_reading; }
-    [[nodiscard]] bool may_merge() const { return kind == Kind::reading || kind == Kind::vital_reading; }
+    [[nodiscard]] bool may_merge() const { return !goes_down() && !is_spare() && kind != Kind::late_reading; }
     [[nodiscard]] Serial serial_span() const { return brief ? serial_page : serial_block; }
     /// A proof or a bundle of receipts, which nobody needs for some hundreds of milliseconds.
     [[nodiscard]] bool is_patient() const { return kind == Kind::proof || bundled; }

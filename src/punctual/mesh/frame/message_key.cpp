@@ -20,10 +20,8 @@ WideCipher::Tweak tweak_of(const Message& message, const FlowSpec& flow) {
     return tweak;
 }
 
-/// No flow's readings are too short for it.
-bool takes_two_steps(const Message& message) {
-    return message.is_reading() && message.payload.size() >= min_payload_bytes;
-}
+/// Only a plain heartbeat or word of a gap is too short for that, and neither is a secret.
+bool is_hidden(const Message& message) { return message.payload.size() >= WideCipher::least_text_bytes; }
 
 // The byte after the common part of the tweak keeps the two steps apart.
 WideCipher::Tweak payload_tweak(const Message& reading, const FlowSpec& flow, std::uint32_t trace) {
@@ -69,9 +67,9 @@ MessageKey::MessageKey(const Key& device_key) : cipher_(CmacKey(device_key).dige
 
 void MessageKey::seal(Message& message, const FlowSpec& flow) const {
     const auto trace = static_cast<std::uint32_t>(message.serial % Contents::traces);
-    if (takes_two_steps(message)) {
+    if (!message.goes_down()) {
         WideCipher::Text text(message.payload.begin(), message.payload.end());
-        cipher_.encipher(payload_tweak(message, flow, trace), text);
+        if (is_hidden(message)) cipher_.encipher(payload_tweak(message, flow, trace), text);
         message.payload.assign(text.begin(), text.end());
         message.tag = tag_for(message, flow, message.serial);
         return;
@@ -89,7 +87,7 @@ Tag MessageKey::tag_for(const Message& reading, const FlowSpec& flow, Serial ser
 
 Contents MessageKey::open(const Message& message, const FlowSpec& flow) const {
     Contents contents;
-    if (!takes_two_steps(message)) {
+    if (message.goes_down()) {
         WideCipher::Text text = joined(message.tag, message.payload);
         cipher_.decipher(tweak_of(message, flow), text);
         split(text, contents.trace, contents.payload);
@@ -99,7 +97,7 @@ Contents MessageKey::open(const Message& message, const FlowSpec& flow) const {
     cipher_.decipher(tag_tweak(message, flow), text);
     contents.trace = head_of(text);
     text.assign(message.payload.begin(), message.payload.end());
-    cipher_.decipher(payload_tweak(message, flow, contents.trace), text);
+    if (is_hidden(message)) cipher_.decipher(payload_tweak(message, flow, contents.trace), text);
     contents.payload.assign(text.begin(), text.end());
     return contents;
 }

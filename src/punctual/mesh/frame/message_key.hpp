@@ -27,7 +27,7 @@ struct Contents {
 /// Hides and authenticates one device's messages from end to end. A payload and its serial's trace are enciphered as
 /// one block, whose first four bytes travel as the tag. So the receiver reads the serial off, and need not guess it.
 ///
-/// A reading must be legible without its tag, which may be merged with others. So its payload is enciphered with the
+/// All but a command must be legible without its tag, which may be merged with others. So its payload is enciphered with the
 /// trace as a tweak, and its tag is the trace enciphered with the result as a tweak.
 class MessageKey {
 public:
@@ -37,7 +37,7 @@ public:
     void seal(Message& message, const FlowSpec& flow) const;
     /// A command must have its whole serial again. Of any other, the bits of a brief one are enough.
     [[nodiscard]] Contents open(const Message& message, const FlowSpec& flow) const;
-    /// The tag that a sealed reading has if this is its serial. No two traces give the same.
+    /// The tag that a sealed message, other than a command, has if this is its serial. No two traces give the same.
     [[nodiscard]] Tag tag_for(const Message& reading, const FlowSpec& flow, Serial serial) const;
 
 private:

@@ -1,10 +1,15 @@
 #include "punctual/mesh/frame/receipts.hpp"
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
+namespace {
+
+/// With a command's usual 60 ms, its controller has the receipt within 150 ms.
+constexpr Duration prompt_receipt = 90ms;
+
+}  // namespace
 
 Instant wanted_by(const Message& message) {
-    return message.kind == Kind::receipt && !message.bundled ? message.expires - notice_life + from_ms(KNOB(PROMPT, 90)) : message.expires;
+    return message.kind == Kind::receipt && !message.bundled ? message.expires - notice_life + prompt_receipt : message.expires;
 }
 
 bool can_join(const Receipts& receipts, const Receipt& next) {
