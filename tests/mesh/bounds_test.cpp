@@ -64,7 +64,7 @@ TEST(Chebyshev, IsMetExactlyByTheWorstDistribution) {
 }
 
 Way way_to(Neighbour& next, std::uint8_t hops, double mean_ms) {
-    return {.next = &next, .advert = {.hops = hops, .state = encode(mean_ms)}};
+    return {.next = &next, .advert = {.hops = hops, .state = encode(mean_ms, mean_ms)}};
 }
 
 TEST(GammaBound, DoesNotTakeALongFrameForFailedTries) {

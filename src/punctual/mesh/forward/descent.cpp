@@ -67,8 +67,7 @@ const Way* Descent::choose(Instant now, const Queued& item, const Ways& ways) {
 Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     const Queued& item = queue_.items()[place];
     const FlowId flow = item.message.flow;
-    const bool has_readings = std::ranges::any_of(queue_.items(), [](const Queued& some) { return !some.message.goes_down(); });
-    Ticks waived = has_readings || !KNOB(WSEND, 0) ? 0 : radios_.calendar().page(0).sends;
+    Ticks waived = 0;
     Ways found = timed_ways(now, item, waived);
     Neighbour* back = way_back(now, item, found);
     const Way* way = back == nullptr ? choose(now, item, found) : nullptr;
@@ -150,7 +149,6 @@ Neighbour* Descent::way_back(Instant now, const Queued& item, const Ways& ways) 
 
 void Descent::on_try(Instant now, const Try& ended) {
     Downlinks& downlinks = topology_.downlinks();
-    if (!ended.arrived) ended.to->relays_until = now + from_ms(ended.went ? KNOB(FAILW, 0) * (now.time_since_epoch().count() * 7919 % 1000) / 1000.0 : KNOB(CCAW, 0));
     for (const Queued& item : queue_.items()) {
         if (item.radio != ended.radio) continue;
         if (ended.arrived) {

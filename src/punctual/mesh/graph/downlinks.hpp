@@ -32,8 +32,6 @@ public:
         Instant came_back_at = Instant::min();
         Rank told = no_rank;      ///< What the parents were last offered.
         Few<Address, 8> holders;  ///< Those who were offered it, and have not been told that it has ended.
-        Instant used_at = Instant::min();  ///< When a command last came.
-        std::uint8_t told_mean = 0;
         bool changed = false;     ///< It is far from that now.
         bool in_round = false;    ///< It belongs to the round of offers that is under way.
     };
@@ -62,7 +60,6 @@ public:
     /// Forgets old offers, and tells the neighbour table which entries are needed. Call it once a second.
     void tidy(Instant now);
 
-    void mark(FlowId flow, std::uint8_t mean) { edit(flow)->changed = true; edit(flow)->told_mean = mean; }
     enum class News : std::uint8_t { none, cheaper, urgent };
     /// Marks the routes whose cost is far from what was last offered. Urgent are one that is dearer, and a first way.
     News mark_changes(Instant now);

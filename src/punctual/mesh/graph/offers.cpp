@@ -6,7 +6,6 @@
 #include <cmath>
 #include <utility>
 
-#include "punctual/mesh/frame/short_time.hpp"
 #include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
@@ -65,13 +64,6 @@ void Offers::on_restart(Instant now, Address neighbour) {
 
 void Offers::check_parent(Instant now) {
     if (targets_.empty() || due_ == never) return;
-    for (const Downlinks::Route& route : downlinks_.routes()) {
-        if (route.used_at < now - 1s || KNOB(FRESH, 0) < 1) continue;
-        const std::uint8_t mean = summarise_(now, downlinks_.ways_to_offer(now, route, broadcast)).state[0];
-        if (std::abs(to_ms(ByteTime::decode(mean) - ByteTime::decode(route.told_mean))) < KNOB(FRESH, 0)) continue;
-        downlinks_.mark(route.flow, mean);
-        news_due_ = std::min(news_due_, std::max(now, ended_ + shortest_news_gap + weariness()));
-    }
     double best = no_rank;
     double best_told = 2 * no_rank;
     for (const Neighbour& neighbour : neighbours_.all()) {

@@ -47,25 +47,33 @@ Choice usual_choice(const Outlook& outlook) {
     return cheapest(outlook, [](const LinkEstimate& link) { return link.hoped_free_chance() / (1 + KNOB(OUTW, 15) * link.outage()); }, toll_ms);
 }
 
+/// A command goes round a fade, so for its time one counts as no more than it is.
+double fair_chance(const Way& way) {
+    const LinkEstimate& link = way.next->link;
+    return std::max(link.hoped_free_chance() / (1 + link.outage()), least_chance);
+}
+
 }  // namespace
 
 const Way* choose(const Outlook& outlook, const Queued& item, bool crowded) {
     const bool spare = item.message.is_spare();
     // The mean of a way down is weighted against fades, and says little of how quick it can be.
     const int hops = std::ranges::min(outlook.ways, {}, [](const Way& way) { return way.advert.hops; }).advert.hops;
-    const double least_ms = hops * (!spare ? hopeless_share * hop_ms : crowded ? crowded_hop_ms : hop_ms) + last_hop_ms;
+    const double least_ms = hops * (!spare ? hopeless_share * hop_ms : crowded ? KNOB(CHOP, 4.5) : hop_ms) + last_hop_ms;
     if (item.message.expires - outlook.now < from_ms(least_ms)) return nullptr;
     return cheapest(outlook, [&](const LinkEstimate& link) { return link.chance(outlook.now); }, [](const Way& way) { return to_ms(way.wait); }).way;
 }
 
 RouterState summarise(const Outlook& outlook) {
     const Choice usual = usual_choice(outlook);
-    return encode(mean_through(*usual.way, usual.chance) + toll_ms(*usual.way) + leaving_ms(*usual.way));
+    const double tolls_ms = toll_ms(*usual.way) + leaving_ms(*usual.way);
+    return encode(mean_through(*usual.way, fair_chance(*usual.way)) + KNOB(FTOLL, 0.3) * tolls_ms,
+                  cost_through(*usual.way, usual.chance) + tolls_ms);
 }
 
 PathReport forecast(const Outlook& outlook, const FlowSpec& flow) {
     const Choice usual = usual_choice(outlook);
-    const Delay delay = delay_through(*usual.way, usual.chance, mean_beyond(*usual.way), flow.payload_bytes);
+    const Delay delay = delay_through(*usual.way, fair_chance(*usual.way), mean_beyond(*usual.way), flow.payload_bytes);
     return {.bound = gamma_bound(delay, flow.q), .chebyshev_bound = chebyshev_bound(delay.moments, flow.q)};
 }
 

@@ -25,6 +25,12 @@ constexpr double detour_ms = 6;
 constexpr double weak_link_ms = 1;
 constexpr double strong_margin_db = 15;
 
+double time_beyond(const Way& way, std::uint8_t code) {
+    return to_ms(ByteTime::decode(code)) + (way.sideways ? 1.3 * usual_try_ms : 0);
+}
+
+double weighted_beyond(const Way& way) { return time_beyond(way, way.advert.state[1]); }
+
 /// The standard normal quantile, to within 0.003 for q >= 0.5 (Abramowitz and Stegun, 26.2.22).
 double normal_quantile(double q) {
     const double t = std::sqrt(-2 * std::log(1 - std::max(q, 0.5)));
@@ -33,15 +39,19 @@ double normal_quantile(double q) {
 
 }  // namespace
 
-RouterState encode(double mean_ms) { return {to_byte_time(from_ms(mean_ms))}; }
+RouterState encode(double mean_ms, double cost_ms) {
+    return {to_byte_time(from_ms(mean_ms)), to_byte_time(from_ms(cost_ms))};
+}
 
-double mean_beyond(const Way& way) { return to_ms(ByteTime::decode(way.advert.state[0])) + (way.sideways ? 1.3 * usual_try_ms : 0); }
+double cost_through(const Way& way, double chance) { return weighted_beyond(way) + way.next->link.try_ms() / chance; }
+
+double mean_beyond(const Way& way) { return time_beyond(way, way.advert.state[0]); }
 
 double mean_through(const Way& way, double chance) { return mean_beyond(way) + way.next->link.try_ms() / chance; }
 
 double cost_beyond(const Way& way) {
     return (way.detour ? KNOB(DETOUR, 8) : 0) + KNOB(WEAKMS, 3) * std::max(0.0, 1 - way.next->link.margin_db() / strong_margin_db) +
-           mean_beyond(way) / usual_try_ms * frame_ms;
+           weighted_beyond(way) / usual_try_ms * frame_ms;
 }
 
 double cost_of_hop(double chance) { return (1 + (1 / chance - 1) * KNOB(BELIEF, 0.7)) * frame_ms; }

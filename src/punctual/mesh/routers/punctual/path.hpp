@@ -5,12 +5,13 @@
 
 namespace punctual::mesh {
 
-/// A way down is told by its mean time to the valve.
-RouterState encode(double mean_ms);
-/// That from `way`'s neighbour on.
+/// A way down is told by its mean time to the valve, and by its cost, which is that time weighted against fades.
+RouterState encode(double mean_ms, double cost_ms);
+/// The mean from `way`'s neighbour on.
 double mean_beyond(const Way& way);
-/// That from here, if tries to `way`'s neighbour succeed with `chance`.
+/// Each from here, if tries to `way`'s neighbour succeed with `chance`.
 double mean_through(const Way& way, double chance);
+double cost_through(const Way& way, double chance);
 
 /// What a command costs, in milliseconds, after it has reached `way`'s neighbour.
 double cost_beyond(const Way& way);
