@@ -43,7 +43,7 @@ TEST_F(Grants, ARefusedFlowSendsSpareReadingsUntilItIsOnTrial) {
     EXPECT_FALSE(next_reading_is_spare());
 }
 
-TEST_F(Grants, OneThatIsNotRenewedLapses) {
+TEST_F(Grants, OneThatTheGatewayNoLongerHoldsIsWithdrawn) {
     grant(refused, true);
     restart_gateway();
     run_for(grant_life + 2s);
@@ -57,6 +57,57 @@ TEST_F(Grants, ASensorThatRestartsIsToldAgainAtOnce) {
     restart_device();
     run_for(5s);
     EXPECT_THAT(states, ElementsAre(admitted, admitted));
+}
+
+struct Issuer : testing::Test {
+    /// How many grants are sent in answer to a message of this kind every 100 ms.
+    int sent_in(Duration time, Kind kind) {
+        int sent = 0;
+        for (const Instant end = now + time; now < end; now += 100ms)
+            sent += issuer.on_message(now, {.kind = kind, .flow = flow}) ? 1 : 0;
+        return sent;
+    }
+
+    GrantIssuer issuer;
+    Instant now = start;
+    FlowId flow = sensor_flow.id;
+};
+
+TEST_F(Issuer, RepeatsAGrantOnlyIfAReportShowsThatItWasLost) {
+    issuer.set({flow, admitted});
+    EXPECT_EQ(sent_in(10min, Kind::reading), 1);
+    issuer.on_held(now, {flow, admitted});
+    EXPECT_EQ(sent_in(1min, Kind::reading), 0);
+    issuer.on_held(now, {flow, pending});
+    EXPECT_EQ(sent_in(1min, Kind::reading), 1);
+}
+
+TEST_F(Issuer, DoesNotArgueWithASensorWhoseRouterHasGivenItUp) {
+    issuer.set({flow, admitted});
+    EXPECT_EQ(sent_in(1min, Kind::spare_reading), 1);
+}
+
+TEST_F(Issuer, InsistsLessAndLessToASensorThatDoesNotHear) {
+    issuer.set({flow, refused, true});
+    EXPECT_EQ(sent_in(2s, Kind::reading), 2);
+    EXPECT_EQ(sent_in(58s, Kind::reading), 4);
+    issuer.set({flow, refused, false});
+    EXPECT_EQ(sent_in(2s, Kind::spare_reading), 2);
+    EXPECT_EQ(sent_in(1min, Kind::reading), 0);
+}
+
+TEST_F(Issuer, RationsStatesButNeverWordOfSpareness) {
+    int sent = 0;
+    for (int change = 0; change < 600; ++change) {
+        for (int id = 10; id < 20; ++id) {
+            issuer.set({static_cast<FlowId>(id), change % 2 == 0 ? admitted : degraded});
+            sent += issuer.on_message(now, {.flow = static_cast<FlowId>(id)}) ? 1 : 0;
+        }
+        now += 100ms;
+    }
+    EXPECT_NEAR(sent, 50 + 5 * 60, 2);
+    issuer.set({flow, degraded, true});
+    EXPECT_EQ(sent_in(100ms, Kind::reading), 1);
 }
 
 struct Reserve : testing::Test {

@@ -129,6 +129,23 @@ TEST_F(MergedTags, FitNoFrameInWhichAReadingWasChanged) {
     EXPECT_EQ(deliver(merged({reading(0), reading(1)})), 2);
 }
 
+TEST_F(MergedTags, CoverHeartbeatsToo) {
+    const Message heartbeat = make_message(Kind::proof, flows[1], 40, encode(ProofBody{}), now + notice_life, key);
+    Message changed = heartbeat;
+    changed.payload[0] ^= 1;
+    EXPECT_EQ(deliver(merged({reading(0), changed})), 0);
+    EXPECT_TRUE(log.proofs.empty());
+    EXPECT_EQ(deliver(merged({reading(0), heartbeat})), 1);
+    EXPECT_EQ(log.proofs.at(0).next_serial, 40);
+}
+
+TEST_F(MergedTags, AreNotTriedForReadingsOnTheStrengthOfAHeartbeat) {
+    const Message heartbeat = make_message(Kind::proof, flows[0], 40, encode(ProofBody{}), now + notice_life, key);
+    merging.on_taken(now, gateway_address, heartbeat);
+    EXPECT_TRUE(merging.allows(now, gateway_address, heartbeat));
+    EXPECT_FALSE(merging.allows(now, gateway_address, make_message(Kind::reading, flows[0], 40, numbered(1), now, key)));
+}
+
 TEST_F(MergedTags, DoNotLetTwoCopiesOfAForgeryCancel) {
     Message forged = reading(1);
     forged.payload[0] ^= 1;

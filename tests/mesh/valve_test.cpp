@@ -202,6 +202,19 @@ TEST_F(Commands, WithoutTheirBlockAreRefusedByAValveThatIsInAnother) {
     EXPECT_EQ(commands.size(), 1);
 }
 
+TEST_F(Commands, HaveTheirReceiptsBackAtOnceInAnAlarm) {
+    FlowSpec bursting = sensor_flow;
+    bursting.min_period = 50ms;
+    open(bursting);
+    join();
+    for (Serial serial = 0; serial < 50; ++serial) {
+        device->send(now, bursting.id, numbered(serial));
+        command(flow, serial, serial == 0);
+        run_for(100ms);
+        ASSERT_EQ(std::ranges::count(gateway.arrivals, flow.id, &Arrival::flow), serial + 1);
+    }
+}
+
 /// The baselines take the mesh to be crowded at all times.
 class CrowdedReceipts : public testing::Test, protected Rig {
 protected:

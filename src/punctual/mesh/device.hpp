@@ -20,8 +20,8 @@ public:
     virtual void on_command(Instant now, FlowId flow, const Payload& payload) = 0;
     /// The flow's commands have stopped, whatever the cause. Fires once, and again only after another command.
     virtual void on_watchdog(Instant now, FlowId flow) = 0;
-    /// What the controller now says of a flow of readings. It starts as `pending`, and goes back to that if nothing
-    /// has been heard for 150 s.
+    /// What the controller now says of a flow of readings. It starts as `pending`, and goes back to that after 150 s
+    /// without a way to a gateway.
     virtual void on_state(Instant /*now*/, FlowId /*flow*/, FlowState /*state*/) {}
 };
 

@@ -96,8 +96,9 @@ void Valve::give_receipt(Instant now, const Message& command) {
     receipts_.push_back(receipt);
     const Duration pace = command.expires - std::exchange(last_expiry_, command.expires);
     const std::optional<PathReport> path = way_up(now);
-    const bool may_wait =
-        !closed_ && !command.urgent && context_.forwarder.is_crowded() && path && path->bound > slow_way_up;
+    // With no backbone, every receipt would contend for a frame of its own on most hops.
+    const bool dear = !context_.forwarder.plans() || (path && path->bound > slow_way_up);
+    const bool may_wait = !closed_ && !command.urgent && context_.forwarder.is_crowded() && dear;
     if (!may_wait || !can_join(receipts_, {command.serial + 1, command.payload, now + pace}))
         send_receipts(now, command.urgent);
 }
