@@ -64,7 +64,7 @@ ChannelSet Bookings::taken_during(Stretch stretch, std::optional<bool> odd) cons
 /// How long what comes then waits for this node's own next appointment.
 int Bookings::wait_after(Stretch stretch, int lead) const {
     const Ticks sends = calendar_.page(radio_).sends;
-    return sends == 0 ? 0 : distance_to(sends, stretch.start + stretch.length + lead);
+    return sends == 0 ? 0 : distance_to(sends & ~std::rotl(sends, 1), stretch.start + stretch.length + lead);
 }
 
 bool Bookings::leaves_room(Ticks wanted) const {

@@ -29,7 +29,7 @@ Instant Calendar::departure_after(Instant at) const {
 
 Calendar::Opening Calendar::opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes, Ticks waived) const {
     Ticks own = (busy(radio) & ~waived) | (to != nullptr ? used_by_others(radio, to->channel) : 0);
-    const bool knows = to != nullptr && to->prospect.cycle == clock_.name() && now < clock_.stale_at() + 10s;
+    const bool knows = to != nullptr && to->prospect.cycle == clock_.name() && now - 10s < clock_.stale_at();
     // The receiver need not be free while the sender approaches.
     const Ticks theirs = knows ? to->prospect.busy & std::rotr(to->prospect.busy, approach_ticks) : 0;
     if ((own | theirs) == 0) return {now};
