@@ -29,9 +29,11 @@ Moments delay_by(const Outlook& outlook, const Way& way) {
 bool should_spill(const Outlook& outlook) {
     const BackbonePlace& place = outlook.place;
     if (place.failing) return true;
-    if (outlook.now < outlook.may_spill_at) return false;
-        const Duration wait = place.departure - outlook.now;
-    const bool worth_trying = wait > from_ms(KNOB(SPILLW, 14.6));
+    // Where the parent has time to spare and tries succeed, a frame more harms nobody.
+    const bool quiet = place.parent->prospect.utilisation < KNOB(QUIETU, 0.3) && place.parent->link.free_chance() > KNOB(QUIETC, 0.9);
+    if (outlook.now < outlook.may_spill_at && !quiet) return false;
+    const Duration wait = place.departure - outlook.now;
+    const bool worth_trying = wait > from_ms(quiet ? try_ms : KNOB(SPILLW, 14.6));
     std::size_t bits = 0;
     for (const Queued& item : outlook.queue) {
         const Message& message = item.message;
