@@ -26,7 +26,7 @@ COMPUTATION = re.compile("|".join([
     r"__(libc_single_threaded|assert_fail|errno_location|popcount\w+|u?(div|mod|divmod)ti[34]|float\w+|fix\w+)",
     r"operator (new|delete).*|malloc|free|abort|bcmp|(__)?(mem(cpy|move|set|cmp|chr)|str(len|cmp|ncmp))(_chk)?",
     r"(exp|exp2|expm1|log|log2|log10|log1p|pow|sqrt|cbrt|erfc?|lgamma(_r)?|ceil|floor|trunc|l?l?round|l?l?rint"
-    r"|nearbyint|fmod|fmin|fmax|ldexp|frexp|hypot|sin|cos|sincos|tanh|nextafter)[fl]?",
+    r"|nearbyint|fmod|remainder|fmin|fmax|ldexp|frexp|hypot|sin|cos|sincos|tanh|nextafter)[fl]?",
     r"nettle_(aes128|ccm|cmac128|sha256|mem)\w+|crc32(_z)?",
     r"(\S+ )?fmt::v\d+::(vformat|detail::).*",
     r"((typeinfo|vtable|VTT) for )?(\S+ )?(std|__cxxabiv1)::.*|typeinfo for \w+",

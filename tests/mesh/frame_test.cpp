@@ -203,7 +203,7 @@ TEST(Proofs, AReportComesBackWithBoundsNoSmaller) {
     const ProofBody got =
         decode_proof(encode(ProofBody{9, ProofBody::Report{sent, Serial{1} << 63, 5, {300, 7}}})).value();
     EXPECT_EQ(got.beat, 9);
-    const auto& [path, next_serial, steady_from, boot] = got.report.value();
+    const auto& [path, next_serial, steady_from, boot, state, spare] = got.report.value();
     EXPECT_EQ(std::tie(boot.count, boot.life), std::tuple(300, 7));
     EXPECT_EQ(steady_from, 5);
     EXPECT_EQ(next_serial, Serial{1} << 63);

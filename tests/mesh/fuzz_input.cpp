@@ -109,6 +109,7 @@ private:
         check(bytes_for(encoded_bits(packet)) <= transmission.frame.body.size(),
               "a packet is no larger than its frame");
         FrameGuard& guard = strangers_[bits % stranger_count].guard;
+        if (!channels_[packet.home - first_channel]) packet.home = first_channel;
         if (packet.hello) {
             packet.hello->channels &= channels_;
             if (to_all || (bits & 0x40) == 0) packet.hello->epoch = guard.lifetime().epoch;

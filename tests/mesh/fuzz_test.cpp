@@ -5,11 +5,13 @@
 
 #include "mesh/fuzz_input.hpp"
 #include "mesh/random_packet.hpp"
+#include "punctual/mesh/frame/ack.hpp"
 
 namespace punctual::mesh {
 namespace {
 
 std::vector<std::uint8_t> random_input(Random& random) {
+    const std::size_t backbone_ack_bytes = encode(Ack{.answer = Answer{}}, 0).size();
     std::vector<std::uint8_t> input{random_byte(random), random_byte(random)};
     for (int piece = 0; piece < 150; ++piece) {
         // Restarts are rare, or no route would last.
@@ -19,7 +21,7 @@ std::vector<std::uint8_t> random_input(Random& random) {
         if (step <= Step::raw_frame) {
             encode(random_packet(random, Instant{}), Instant{}, frame);
         } else {
-            frame.body.resize(random.below(9));
+            frame.body.resize(step == Step::answer && random.chance(0.3) ? 5 + backbone_ack_bytes : random.below(9));
         }
         for (std::uint8_t& byte : frame.body) {
             if (step > Step::raw_frame || random.chance(0.005)) byte = random_byte(random);

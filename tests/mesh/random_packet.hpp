@@ -7,6 +7,10 @@ namespace punctual::mesh {
 
 inline std::uint8_t random_byte(Random& random) { return static_cast<std::uint8_t>(random.bits()); }
 
+inline std::uint8_t random_bits(Random& random, std::size_t width) {
+    return static_cast<std::uint8_t>(low_bits(random.bits(), width));
+}
+
 /// Of one of a few gateways, or of none.
 inline Pulse random_pulse(Random& random) { return {random.below(4) << byte_bits, random_byte(random)}; }
 
@@ -38,6 +42,21 @@ inline Message random_message(Random& random, Instant now) {
     message.payload.resize(random.chance(0.6) ? 5 : 1 + random.below(max_payload_bytes));
     for (std::uint8_t& byte : message.payload) byte = random_byte(random);
     return message;
+}
+
+/// Well formed, but with no regard to what a child would ask.
+inline Upkeep random_upkeep(Random& random) {
+    const auto channel = [&] { return static_cast<Channel>(first_channel + random.below(channel_count)); };
+    Upkeep upkeep{.ask = static_cast<Upkeep::Ask>(random.below(3))};
+    if (random.chance(0.5))
+        upkeep.demand = {DemandCode::decode(random_byte(random)), DemandCode::decode(random_byte(random))};
+    if (random.chance(0.5)) {
+        upkeep.request = {random.chance(0.5) ? ~Ticks{0} : random.bits(), random_bits(random, length_bits), channel()};
+        if (random.chance(0.3)) upkeep.request->replaces = random_bits(random, tick_bits);
+    }
+    if (random.chance(0.3)) upkeep.retune = {random.chance(0.5), channel()};
+    if (random.chance(0.3)) upkeep.length = random_bits(random, length_bits);
+    return upkeep;
 }
 
 /// One that fits a frame, and is well formed.
@@ -73,6 +92,7 @@ inline Packet random_packet(Random& random, Instant now) {
         return packet;
     }
     packet.short_counter = !packet.hello && random.chance(0.3);
+    if (!packet.hello && packet.offers.empty() && random.chance(0.3)) packet.upkeep = random_upkeep(random);
     packet.last_hop = random.chance(0.3);
     while (!packet.hello && packet.messages.size() < most_messages && random.chance(0.85)) {
         Message message = random_message(random, now);

@@ -1,0 +1,2 @@
+punctual_tests(backbone punctual_mesh)
+punctual_python_tests(backbone)
