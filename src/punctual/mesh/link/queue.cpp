@@ -22,7 +22,7 @@ void Queue::insert(const Queued& item) {
 }
 
 void Queue::push(Instant now, const Message& message, Instant turn, Address from) {
-    if (message.kind == Kind::receipt) turn = std::min(turn, wanted_by(message));
+    if (!message.has_deadline() && !message.is_spare()) turn = std::min(turn, wanted_by(message));
     insert({.turn = turn, .arrived = now, .from = from, .message = message});
     if (items_.size() <= capacity_) return;
     const auto least = std::ranges::max_element(items_, {}, [](const Queued& item) {
