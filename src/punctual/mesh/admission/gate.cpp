@@ -12,23 +12,47 @@ constexpr Duration word_life = 12s;
 constexpr Duration alarm_memory = 3s;
 /// The share of a node's time that failed tries take.
 constexpr double crowded_waste = 0.01;
+/// A gateway does not see the commands that fail further on. Its own failed tries show that they are too many.
+const double most_gateway_waste = KNOB(GW0, 0.33);
+/// A node that is a tenth of its time over its limit for commands sheds as one where 40% of messages are late.
+constexpr double reserve_weight = 4;
+
+/// A node that has not advertised for this long had no way up, and one with so many failures running has lost it.
+constexpr Duration longest_advert_gap = 250ms;
+constexpr int cut_off_failures = 6;
+/// Per millisecond: three flows in alarm.
+constexpr double loaded_rate = 0.06;
+constexpr double loaded_utilisation = 0.6;
 
 }  // namespace
 
 void Gate::on_message(Instant now, const Message& message) {
     reserve_.on_message(now, message);
-    if (message.has_deadline()) level_.on_message(now);
+    if (!message.has_deadline()) return;
+    level_.on_message(now);
+    if (std::exchange(last_flow_, message.flow) != message.flow) rivals_.add(now, 1);
 }
 
-void Gate::advertise(Instant now, const Neighbour* parent, const BackbonePlace& place, RouterState& state) {
-    const RouterState told = parent != nullptr && now - parent->heard_at < word_life ? parent->advert.state : RouterState{};
+/// Shedding does nothing for a lone flow on a bad link, or for any while the way is lost.
+bool Gate::is_loaded(Instant now, const Neighbour* parent) const {
+    if (rivals_.at(now) >= loaded_rate) return true;
+    return parent != nullptr && (ahead_ > 0 || parent->prospect.utilisation >= loaded_utilisation);
+}
+
+void Gate::advertise(Instant now, const Neighbour* parent, double booked, RouterState& state) {
+    const bool told_lately = parent != nullptr && parent->heard_at > now - word_life;
+    const RouterState told = told_lately ? parent->advert.state : RouterState{};
     ahead_ = told[2];
-    const bool cut_off = now - std::exchange(advertised_at_, now) > 250ms || (parent != nullptr && parent->link.failures() >= KNOB(CUT, 6));
-    const bool loaded = level_.rate(now) >= KNOB(LOADR, 80) || (parent != nullptr && (ahead_ > 0 || parent->prospect.utilisation >= KNOB(LOADU, 0.5)));
-    if (cut_off || !loaded) late_ = 0;
-    level_.on_late(now, static_cast<double>(std::exchange(late_, 0)));
-    level_.follow(now, ahead_, loaded, parent != nullptr ? KNOB(RESW, 4) * reserve_.excess(now, place.busy) : KNOB(GWASTE, 1) * std::max(0.0, wasted_ms_.at(now) - KNOB(GW0, 0.12)));
-    crowded_ = (told[0] & crowded_flag) != 0 || wasted_ms_.at(now) >= crowded_waste || now < alarm_until_ || is_busy();
+    const bool cut_off = now - std::exchange(advertised_at_, now) > longest_advert_gap ||
+                         (parent != nullptr && parent->link.failures() >= cut_off_failures);
+    const bool loaded = is_loaded(now, parent);
+    const std::size_t late = std::exchange(late_, 0);
+    if (loaded && !cut_off) level_.on_late(now, late);
+    const double waste = wasted_ms_.at(now);
+    const double commands_strain =
+        parent != nullptr ? reserve_weight * reserve_.excess(now, booked) : std::max(0.0, waste - most_gateway_waste);
+    level_.follow(now, commands_strain, loaded);
+    crowded_ = (told[0] & crowded_flag) != 0 || waste >= crowded_waste || now < alarm_until_ || is_busy();
     state[0] |= crowded_ ? crowded_flag : 0;
     state[2] = static_cast<std::uint8_t>(path_level());
 }

@@ -17,7 +17,8 @@ public:
     ListeningReserve& reserve() { return reserve_; }
 
     /// Takes in the parent's word, of which a gateway has none, and adds the path's to `state`.
-    void advertise(Instant now, const Neighbour* parent, const BackbonePlace& place, RouterState& state);
+    /// `booked` is the share of the node's time that appointments take.
+    void advertise(Instant now, const Neighbour* parent, double booked, RouterState& state);
     bool is_shed(Instant now, const FlowSpec& flow, Offered offered);
 
     /// Whether this node itself has room for a spare message of the flow.
@@ -28,6 +29,7 @@ public:
     [[nodiscard]] bool is_busy() const { return path_level() > 0; }
 
 private:
+    [[nodiscard]] bool is_loaded(Instant now, const Neighbour* parent) const;
     [[nodiscard]] double path_level() const { return std::max(level_.value(), ahead_); }
 
     Level level_;
@@ -35,6 +37,8 @@ private:
     ListeningReserve reserve_;
     double ahead_ = 0;
     std::size_t late_ = 0;
+    FlowId last_flow_{};
+    FadingRate rivals_{250ms};  ///< Promised messages that follow one of another flow.
     FadingRate wasted_ms_{1s};
     Instant alarm_until_ = Instant::min();
     Instant advertised_at_;

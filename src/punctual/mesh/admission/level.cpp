@@ -6,22 +6,41 @@
 #include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
+namespace {
 
-void Level::follow(Instant now, double ahead, bool loaded, double other_strain) {
+/// About what a flow at q = 0.95 can bear on its whole path, where one node is usually the worst by far.
+const double bearable_share = KNOB(BEAR, 0.03);
+/// Per millisecond. Among fewer messages than this, one that is late says little.
+constexpr double least_rate = 0.08;
+/// Past this, a fade or a collapse says no more about how much must go.
+constexpr double most_strain = 0.5;
+/// In steps for each share that is too much. A wide band has about 100, and word takes most of a second to act.
+const double proportional_gain = KNOB(P, 150);
+const double rise_per_s = KNOB(RISE, 130);
+/// A node that has not run for longer knows nothing of the time between.
+constexpr double longest_rise_s = 0.1;
+/// The fall has doubled after `calm_time_s`, so the highest level is gone within 13 s.
+constexpr double fall_per_s = 6;
+constexpr double calm_time_s = 5;
+constexpr double unloaded_fall_per_s = 40;
+
+}  // namespace
+
+void Level::follow(Instant now, double other_strain, bool loaded) {
     const double seconds = to_seconds(now - std::exchange(followed_at_, now));
-    const double late_share = late_.at(now) / std::max(messages_.at(now), KNOB(N0, 60) / 1000);
-    const double excess = std::min(late_share + other_strain, KNOB(CAP, 0.5)) - (value_ < spare_band.to ? KNOB(BEARS, 0.01) : KNOB(BEAR, 0.06));
-    boost_ = KNOB(P, 200) * std::max(0.0, std::min(late_share + other_strain, KNOB(CAP, 0.5)) - KNOB(BEAR, 0.06));
+    const double late_share = late_.at(now) / std::max(messages_.at(now), least_rate);
+    const double excess = std::min(late_share + other_strain, most_strain) - bearable_share;
     if (excess > 0) {
-        const double step = std::min(seconds, 0.1) * KNOB(RISE, 80) * excess;
-        value_ = std::min(value_ + step * (value_ < ahead ? KNOB(CATCH, 4) : 1), highest_level);
-        calm_s_ = std::max(0.0, calm_s_ - step * KNOB(UPSET, 1));
+        const double step = std::min(seconds, longest_rise_s) * rise_per_s * excess;
+        integral_ = std::min(integral_ + step, highest_level);
+        calm_s_ = std::max(0.0, calm_s_ - step);
     } else {
         calm_s_ += seconds;
-        const double calm = calm_s_ / KNOB(CALM, 5);
-        value_ = std::max(0.0, value_ - seconds * (KNOB(FALL, 6) * (1 + calm * calm) + (loaded ? 0 : KNOB(IDLE, 40))));
+        const double calm = calm_s_ / calm_time_s;
+        const double fall = fall_per_s * (1 + calm * calm) + (loaded ? 0 : unloaded_fall_per_s);
+        integral_ = std::max(0.0, integral_ - seconds * fall);
     }
-    if (KNOB(FIXED, -1) >= 0) value_ = now > Instant{} + 30s ? KNOB(FIXED, -1) : 0;  // DBG
+    value_ = std::min(integral_ + proportional_gain * std::max(0.0, excess), highest_level);
 }
 
 }  // namespace punctual::mesh

@@ -1,30 +1,33 @@
 #pragma once
 
 #include "punctual/mesh/forward/fading_rate.hpp"
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 
 /// A node's own limit: the standing under which flows must stop, so that it can keep its promises to the rest.
-/// It rises while too many promised messages run out of time here, and falls ever faster while few do.
+///
+/// It is a PI controller on the share of promised messages that run out of time here, so it assumes no capacity. The
+/// proportional part meets an alarm's first second and is given back at once. The integral finds what the node can
+/// carry, and falls ever faster while nothing is late. journal/admission.md has the measurements.
 class Level {
 public:
     /// A promised message has been queued here.
     void on_message(Instant now) { messages_.add(now, 1); }
-    /// So many have run out of time.
-    void on_late(Instant now, double messages) { late_.add(now, messages); }
+    /// So many have run out of time for lack of air.
+    void on_late(Instant now, std::size_t messages) { late_.add(now, static_cast<double>(messages)); }
 
-    /// Moves the level on to `now`. `ahead` is that of the path beyond, and `other_strain` counts as a share of late messages.
-    void follow(Instant now, double ahead, bool loaded, double other_strain);
-    double rate(Instant now) const { return 1000 * messages_.at(now); }
-    [[nodiscard]] double value() const { return std::min(value_ + boost_, 252.0); }
+    /// Moves the level on to `now`. `other_strain` counts as that share of late messages.
+    void follow(Instant now, double other_strain, bool loaded);
+    [[nodiscard]] double value() const { return value_; }
 
 private:
-    FadingRate messages_{from_ms(KNOB(MEM, 250))};
-    FadingRate late_{from_ms(KNOB(MEM, 250))};
+    static constexpr Duration memory = 250ms;
+
+    FadingRate messages_{memory};
+    FadingRate late_{memory};
     double value_ = 0;
-    double boost_ = 0;
-    double calm_s_ = 0;  ///< Since it last rose.
+    double integral_ = 0;
+    double calm_s_ = 0;  ///< For how long it has been falling, less a second for each step that it has risen.
     Instant followed_at_;
 };
 

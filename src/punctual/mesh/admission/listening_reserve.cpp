@@ -1,14 +1,18 @@
 #include "punctual/mesh/admission/listening_reserve.hpp"
 
 #include <algorithm>
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
 
 constexpr Duration memory = 5s;
 constexpr double priority_gain = 0.05;
-/// Pauses cost readings time, so they begin only near that limit.
+/// The share of its time that a node may give to readings that rank below the commands. A relay of the backbone is often
+/// over half booked, and holding all of them to less halves an uneven site's share.
+constexpr double most_occupied = 0.75;
+/// Where nearly all rank three below, which leaves a line of three hops free enough for q = 0.99.
+constexpr double most_occupied_by_lowest = 0.25;
+/// Pauses cost readings time, so an idle node makes none.
 constexpr double pause_from_occupied = 0.3;
 /// In lengths of the last frame. The next relay both takes it in and sends it on, so a third here is two thirds there.
 constexpr int pause = 2;
@@ -46,7 +50,7 @@ Instant ListeningReserve::paused_until(Instant now, std::span<const Queued> queu
 double ListeningReserve::excess(Instant now, double booked) const {
     const double gap = readings_priority_ - priority_;
     if (now > commands_until_ || gap < 0.5) return 0;
-    const double limit = gap > 2.75 ? KNOB(LIM3, 0.25) : KNOB(LIM2, 0.75);
+    const double limit = gap > lowest_priority - 0.25 ? most_occupied_by_lowest : most_occupied;
     return std::max(0.0, std::max(occupied_ms_.at(now), booked) - limit);
 }
 

@@ -8,7 +8,7 @@
 namespace punctual::mesh {
 
 /// Keeps a node on a valve's path listening, since a command can't overtake readings at a radio that is busy with them.
-/// Readings that rank below the commands may have half of its time. It pauses between its own frames of them, and
+/// Readings that rank below the commands may have only part of its time. It pauses between its own frames of them, and
 /// pushes back on their sources. journal/grants.md has the measurements.
 class ListeningReserve {
 public:
@@ -21,7 +21,7 @@ public:
 
     /// No frame of these messages goes up before this.
     [[nodiscard]] Instant paused_until(Instant now, std::span<const Queued> queue) const;
-    /// By what share of its time the node is over its limit.
+    /// By what share of its time the node is over its limit. Appointments take `booked` of it, used or not.
     [[nodiscard]] double excess(Instant now, double booked = 0) const;
 
 private:

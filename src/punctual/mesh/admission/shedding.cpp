@@ -1,12 +1,16 @@
 #include "punctual/mesh/admission/shedding.hpp"
 
-#include "punctual/mesh/admission/standing.hpp"
-#include "punctual/mesh/knob.hpp"
+#include <algorithm>
 
 namespace punctual::mesh {
 namespace {
 
+/// In steps of the level.
+constexpr double return_margin = 6;
+/// An alarm's first seconds shed more than must stay out, so the first return is quick.
 constexpr Duration first_penalty = 1s;
+constexpr int penalty_growth = 4;
+/// Every flow is to be back within 30 s of an overload's end, its trial included.
 constexpr Duration longest_penalty = 16s;
 constexpr Duration penalty_memory = 60s;
 
@@ -15,10 +19,10 @@ constexpr Duration penalty_memory = 60s;
 bool Shedding::is_shed(Instant now, FlowId flow, double standing, double level) {
     State& state = flows_[flow];
     if (state.shed) {
-        state.shed = now < state.out_until || level > std::max(0.0, standing - KNOB(HYST, 8));
+        state.shed = now < state.out_until || level > std::max(0.0, standing - return_margin);
     } else if (level > standing) {
         const bool again = now < state.out_until + penalty_memory;
-        state.penalty = again ? std::min(int(KNOB(PEN, 4)) * state.penalty, longest_penalty) : first_penalty;
+        state.penalty = again ? std::min(penalty_growth * state.penalty, longest_penalty) : first_penalty;
         state.out_until = now + state.penalty;
         state.shed = true;
     }

@@ -11,15 +11,22 @@ namespace {
 /// No message's turn is further off than this, so that long deadlines are not starved.
 constexpr Duration longest_turn = 150ms;
 constexpr Duration command_head_start = 150ms;
-/// A forecast is too long by about this: a retry takes whichever way is best, and the way down is weighted against
-/// fades.
-constexpr double leniency = 1.3;
+/// For each step of priority. A backlog then costs the lowest priority in it, before any source has heard of it.
+constexpr Duration reading_head_start = 60ms;
+/// A forecast runs long, since a retry takes whichever way is best. One that holds a flow out makes its messages spare,
+/// and so comes true.
+constexpr double leniency = 1.5;
+/// A flow that sends this often is judged by its own messages within a second or two, so only a hopeless one is held out.
+constexpr Duration telling_pace = 300ms;
+constexpr double telling_leniency = 3;
 
 }  // namespace
 
 Instant GatedRouter::turn(Instant now, const Message& message) const {
-    const int head_starts = message.goes_down() ? 1 + lowest_priority - message.priority : 0;
-    return std::min(message.expires, now + longest_turn) + (message.has_deadline() && !message.goes_down() ? (message.priority - 2) * from_ms(KNOB(X0, 60)) : 0ms) - head_starts * command_head_start;
+    const Instant due = std::min(message.expires, now + longest_turn);
+    if (message.goes_down()) return due - (1 + lowest_priority - message.priority) * command_head_start;
+    // Proofs and receipts rank with priority 2.
+    return message.has_deadline() ? due - (2 - message.priority) * reading_head_start : due;
 }
 
 void GatedRouter::on_arrival(Instant now, const Message& message, bool own) {
@@ -43,26 +50,23 @@ const Way* GatedRouter::choose(const Outlook& outlook, const Queued& item) {
 RouterState GatedRouter::summarise(const Outlook& outlook) {
     if (outlook.direction == Direction::down) return downward::summarise(outlook);
     RouterState state = summarise_up(outlook);
-    gate_.advertise(outlook.now, outlook.ways.front().next, outlook.place, state);
+    gate_.advertise(outlook.now, outlook.ways.front().next, outlook.place.busy, state);
     return state;
 }
 
 RouterState GatedRouter::summarise_end(Instant now) {
     RouterState state{};
-    gate_.advertise(now, nullptr, {}, state);
+    gate_.advertise(now, nullptr, 0, state);
     return state;
 }
 
 PathReport GatedRouter::assess(const Outlook& outlook, const FlowSpec& flow) {
     PathReport report = outlook.direction == Direction::up ? forecast_up(outlook, flow) : downward::forecast(outlook, flow);
     if (KNOB(RAW, 0)) return report;  // DBG
-    Offered offered = outlook.offered.value_or(Offered{flow.period});
-    const bool speaks_for_itself = outlook.offered && !offered.spare && offered.pace <= from_ms(KNOB(TELL, 300));
-    const bool too_slow = !speaks_for_itself && report.bound > scaled(flow.deadline, KNOB(LEN, leniency));
-    offered.spare |= too_slow && outlook.offered && KNOB(SLOWSP, 0);
+    const Offered offered = outlook.offered.value_or(Offered{flow.period});
     if (gate_.is_shed(outlook.now, flow, offered)) {
         report.verdict = Verdict::shed;
-    } else if (too_slow) {
+    } else if (report.bound > scaled(flow.deadline, offered.pace <= telling_pace ? telling_leniency : leniency)) {
         const bool weak = std::ranges::all_of(outlook.ways, [](const Way& way) { return way.next->link.outage() > 0.1; });
         report.verdict = weak ? Verdict::weak_link : gate_.is_busy() ? Verdict::busy_relay : Verdict::path_too_slow;
     }

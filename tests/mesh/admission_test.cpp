@@ -1,0 +1,174 @@
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+#include "mesh/fakes.hpp"
+#include "punctual/mesh/admission/gate.hpp"
+#include "punctual/mesh/admission/standing.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+constexpr Duration step = 50ms;
+
+/// Sources that each send a reading every step, behind a relay that can carry only so many, and whose word takes half a
+/// second to reach them.
+struct Neck : testing::Test {
+    struct Sender {
+        FlowSpec flow;
+        bool spare = false;
+        Gate gate;
+        bool shed = false;
+        int times_shed = 0;
+    };
+
+    void add(int count, std::uint8_t priority, std::uint16_t loop = 0, bool spare = false) {
+        for (int added = 0; added < count; ++added) {
+            FlowSpec flow = sensor_flow;
+            flow.id = static_cast<FlowId>(senders.size());
+            flow.priority = priority;
+            flow.loop = loop;
+            senders.push_back({flow, spare});
+        }
+    }
+
+    void run(Duration time, std::size_t capacity) {
+        offered = late = 0;
+        for (const Instant end = now + time; now < end; now += step) {
+            std::size_t sent = 0;
+            for (Sender& sender : senders) {
+                RouterState unused{};
+                sender.gate.advertise(now, &heard, 0, unused);
+                const bool shed = sender.gate.is_shed(now, sender.flow, {step, sender.spare});
+                if (!std::exchange(sender.shed, shed) && shed) ++sender.times_shed;
+                if (shed || sender.spare) continue;
+                relay.on_message(now, {.priority = sender.flow.priority, .flow = sender.flow.id});
+                ++sent;
+            }
+            offered += sent;
+            late += sent - std::min(sent, capacity);
+            relay.on_late(sent - std::min(sent, capacity));
+            gateway.heard_at = now;
+            relay.advertise(now, &gateway, 0, words[now + 500ms]);
+            heard.advert.state = words[now];
+            heard.heard_at = now;
+        }
+    }
+
+    [[nodiscard]] std::ptrdiff_t carried(std::uint8_t priority) const {
+        return std::ranges::count_if(senders, [&](const Sender& one) { return !one.shed && one.flow.priority == priority; });
+    }
+
+    Instant now = start;
+    std::vector<Sender> senders;
+    Gate relay;
+    Neighbour gateway;
+    Neighbour heard;
+    std::map<Instant, RouterState> words;
+    std::size_t offered = 0;
+    std::size_t late = 0;
+};
+
+TEST_F(Neck, NothingIsShedWhereTheAirSuffices) {
+    add(30, 3);
+    add(10, 3, 0, true);
+    run(60s, 30);
+    for (const Sender& sender : senders) EXPECT_EQ(sender.times_shed, 0);
+}
+
+TEST_F(Neck, ItCarriesNearlyAllThatItCanOfAnyPriorityWithFewLate) {
+    for (std::uint8_t priority = 0; priority <= lowest_priority; ++priority) {
+        for (const std::size_t capacity : {15, 30, 45}) {
+            SCOPED_TRACE(testing::Message() << "priority " << int{priority} << ", capacity " << capacity);
+            senders.clear();
+            add(60, priority);
+            run(15s, capacity);
+            run(60s, capacity);
+            EXPECT_GT(offered - late, 0.8 * static_cast<double>(capacity * (60s / step)));
+            EXPECT_LT(late, 0.05 * static_cast<double>(offered));
+        }
+    }
+}
+
+TEST_F(Neck, SpareFlowsGiveWayFirstAndThenLowerPriorities) {
+    add(5, 0, 0, true);
+    add(10, 1);
+    add(40, 2);
+    add(10, 3);
+    run(30s, 30);
+    EXPECT_EQ(carried(0), 0);
+    EXPECT_EQ(carried(3), 0);
+    EXPECT_GT(carried(2), 10);
+    for (const Sender& sender : senders) EXPECT_TRUE(sender.flow.priority != 1 || sender.times_shed == 0);
+}
+
+TEST_F(Neck, LoopsLeaveAndReturnAsWholes) {
+    for (std::uint16_t loop = 1; loop <= 12; ++loop) add(4, 1, loop);
+    std::set<std::ptrdiff_t> counts;
+    for (int look = 0; look < 100; ++look) {
+        run(300ms, 24);
+        for (std::size_t one = 0; one < senders.size(); ++one) ASSERT_EQ(senders[one].shed, senders[one / 4 * 4].shed);
+        counts.insert(carried(1));
+    }
+    EXPECT_GE(counts.size(), 4);
+}
+
+TEST_F(Neck, EveryFlowIsBackSoonAfterTheWorstOverload) {
+    add(20, 0);
+    add(20, 3);
+    run(60s, 2);
+    EXPECT_LT(carried(0), 6);
+    run(17s, 40);
+    EXPECT_EQ(carried(0) + carried(3), 40);
+}
+
+TEST_F(Neck, ALoneFlowIsNotShedForWhatItsLinkLoses) {
+    add(1, 3);
+    run(30s, 0);
+    EXPECT_EQ(senders.front().times_shed, 0);
+}
+
+TEST_F(Neck, WhatExpiredWhileThereWasNoWayShedsNothing) {
+    add(20, 3);
+    run(5s, 20);
+    now += 2s;
+    relay.on_late(800);
+    run(5s, 20);
+    for (const Sender& sender : senders) EXPECT_EQ(sender.times_shed, 0);
+}
+
+TEST(Shedding, AFlowThatIsShedAgainStaysOutForLonger) {
+    Shedding shedding;
+    Instant now = start;
+    for (const Duration out : {1s, 4s, 16s, 16s}) {
+        EXPECT_TRUE(shedding.is_shed(now, sensor_flow.id, 100, 101));
+        EXPECT_TRUE(shedding.is_shed(now + out - 1ms, sensor_flow.id, 100, 0));
+        EXPECT_TRUE(shedding.is_shed(now += out, sensor_flow.id, 100, 99));
+        EXPECT_FALSE(shedding.is_shed(now, sensor_flow.id, 100, 80));
+    }
+}
+
+TEST(Gate, AGatewayHoldsBackSomeValvesWhenTheirCommandsDoNotFit) {
+    Gate gateway;
+    Instant now = start;
+    std::vector<FlowSpec> valves(40, valve_flow);
+    for (std::size_t one = 0; one < valves.size(); ++one) valves[one].id = static_cast<FlowId>(one);
+    EXPECT_TRUE(gateway.has_room(valve_flow.id));
+    std::size_t sent = 0;
+    for (; now < start + 30s; now += 100ms) {
+        sent = 0;
+        for (const FlowSpec& valve : valves) {
+            if (gateway.is_shed(now, valve, {valve.period})) continue;
+            gateway.on_message(now, {.kind = Kind::command, .flow = valve.id});
+            if (++sent > 20) gateway.on_late(1);
+        }
+        RouterState state{};
+        gateway.advertise(now, nullptr, 0, state);
+    }
+    EXPECT_NEAR(static_cast<double>(sent), 19, 4);
+    EXPECT_FALSE(gateway.has_room(valve_flow.id));
+}
+
+}  // namespace
+}  // namespace punctual::mesh
