@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration cycle = 32ms;
 constexpr Address child{10};
-constexpr FlowSpec flow{.id = FlowId{1}, .period = 320ms, .min_period = cycle, .payload_bytes = 5};
+constexpr FlowSpec flow{.id = FlowId{1}, .period = 320ms, .min_period = cycle, .deadline = 250ms, .payload_bytes = 5};
 
 class Demanded : public testing::Test {
 protected:

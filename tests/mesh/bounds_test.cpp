@@ -63,16 +63,14 @@ TEST(Chebyshev, IsMetExactlyByTheWorstDistribution) {
     EXPECT_EQ(chebyshev_bound({.mean = 11, .variance = 99}, 0.99), 110ms);
 }
 
-Way way_to(Neighbour& next, std::uint8_t hops, double mean_ms) {
-    return {.next = &next, .advert = {.hops = hops, .state = encode(mean_ms, mean_ms)}};
-}
+Way way_to(Neighbour& next, std::uint8_t hops) { return {.next = &next, .advert = {.hops = hops}}; }
 
 TEST(GammaBound, DoesNotTakeALongFrameForFailedTries) {
     Neighbour gateway;
     for (int i = 0; i < 200; ++i) gateway.link.on_try_time(4500us);
     // Three tries fail running once in 125,000.
-    EXPECT_LT(gamma_bound(delay_through(way_to(gateway, 0, 0), 0.98, 60), 0.999), 3 * 4500us);
-    EXPECT_GT(gamma_bound(delay_through(way_to(gateway, 0, 0), 0.6, 60), 0.999), 6 * 4500us);
+    EXPECT_LT(gamma_bound(delay_through(way_to(gateway, 0), 0.98, 0, 60), 0.999), 3 * 4500us);
+    EXPECT_GT(gamma_bound(delay_through(way_to(gateway, 0), 0.6, 0, 60), 0.999), 6 * 4500us);
 }
 
 TEST(GammaBound, RisesWithTheMeanAndWithQ) {
@@ -80,7 +78,7 @@ TEST(GammaBound, RisesWithTheMeanAndWithQ) {
     for (const std::uint8_t hops : std::initializer_list<std::uint8_t>{1, 5, max_hops}) {
         for (double mean_ms = 1; mean_ms < 2000; mean_ms *= 1.1) {
             const auto bound = [&](double mean, double q) {
-                return gamma_bound(delay_through(way_to(relay, hops, mean), 0.9, 5), q);
+                return gamma_bound(delay_through(way_to(relay, hops), 0.9, mean, 5), q);
             };
             ASSERT_GT(bound(mean_ms, 0.01), 0us);
             ASSERT_GE(bound(mean_ms * 1.1, 0.95), bound(mean_ms, 0.95));

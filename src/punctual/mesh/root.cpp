@@ -143,7 +143,11 @@ void Root::go_on_air(Instant now, std::uint64_t first_count) { logic_->go_on_air
 void Root::set_grant(const Grant& grant) { logic_->grants().set(grant); }
 
 void Root::set_wired_time(const std::optional<WiredTime>& time) {
-    if (time) logic_->station().set_wired_time({to_ms(time->mean) + 0.3, to_ms(time->deviation) * to_ms(time->deviation)});
+    if (!time) return;
+    // More is a fault of the disks or the wire, for which the mesh should neither blame its paths nor drop readings.
+    constexpr Duration longest_mean = 20ms;
+    const double deviation_ms = to_ms(std::min(time->deviation, longest_mean / 2));
+    logic_->station().set_wired_time({to_ms(std::min(time->mean, longest_mean)) + 0.3, deviation_ms * deviation_ms});
 }
 
 void Root::set_serving(Instant now, bool serving) {

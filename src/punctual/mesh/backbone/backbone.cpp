@@ -72,7 +72,7 @@ void Backbone::on_message(Instant now, const Message& message, bool mergeable) {
     const std::size_t bits = encoded_bits(message, &message) + 3;
     const double size = mergeable ? 1 - merged_saving_bits / static_cast<double>(bits) : 1;
     if (!message.is_spare()) hop_size_ += hop_size_gain * (size - hop_size_);
-    if (!message.is_spare()) bits_.add(now, static_cast<double>(bits));
+    if (!message.is_spare() && message.expires - now >= calendar_.clock().cycle() / 2) bits_.add(now, static_cast<double>(bits));
     if (!message.has_deadline() || (bits < largest_bits_ && now < largest_until_)) return;
     largest_bits_ = bits;
     largest_until_ = now + 2s;
