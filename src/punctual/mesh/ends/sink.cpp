@@ -154,8 +154,7 @@ bool Sink::take_payload(Instant now, const Flow& flow, const Message& message, c
         listener_.on_proof(now, proof);
         return true;
     }
-    const Duration step = TimeLeft::step_at(life_of(message.kind, flow.spec));
-    const Duration rounding = (message.life == Life::any ? step : std::max(step, brief_time_unit)) + stamp_unit;
+    const Duration rounding = TimeLeft::step_at(life_of(message.kind, flow.spec)) + stamp_unit;
     const Duration uncertainty = most_rounded(now - sent, rounding);
     if (message.is_reading()) {
         listener_.on_arrival(now, {message.flow, *serial, contents.payload, sent, uncertainty, !message.is_spare()});

@@ -39,9 +39,9 @@ inline constexpr Serial most_overtakers = 12;
 /// A merged tag leaves it one guess, and so only the rest of the page to look ahead.
 inline constexpr Serial most_merged_ahead = serial_page - most_overtakers - 1;
 
-/// Of a flow. Unless it is `any`, a brief reading's time left goes in 7 or 8 bits of `brief_time_unit`.
+/// Of a flow. Unless it is `any`, a brief reading's time left goes in 8 or 9 bits of `brief_time_unit`.
 enum class Life : std::uint8_t { any, to_128_ms, to_256_ms };
-inline constexpr Duration brief_time_unit = 1ms;
+inline constexpr Duration brief_time_unit = 500us;
 
 /// A message as it travels from hop to hop.
 struct Message {

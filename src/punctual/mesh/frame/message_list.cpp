@@ -173,15 +173,15 @@ FlowId take_flow(BitReader& in, const Message& message, const Message* previous,
     return static_cast<FlowId>(static_cast<std::uint16_t>(number(previous->flow) + in.take(layout.step_bits)));
 }
 
-/// Of its time left in whole milliseconds, or 0 if that goes as a short time.
-std::size_t millisecond_bits(const Message& message) {
-    return !message.brief || message.life == Life::any ? 0 : message.life == Life::to_128_ms ? 7 : 8;
+/// Of its time left in `brief_time_unit`, or 0 if that goes as a short time.
+std::size_t brief_time_bits(const Message& message) {
+    return !message.brief || message.life == Life::any ? 0 : message.life == Life::to_128_ms ? 8 : 9;
 }
 
 void put_body(auto& out, const Message& message, Instant base) {
     out.put(message.serial, message.brief ? brief_serial_bits : serial_bits);
     if (message.whole_serial) out.put(message.serial / serial_block, serial_block_bits);
-    if (const std::size_t bits = millisecond_bits(message); bits > 0) {
+    if (const std::size_t bits = brief_time_bits(message); bits > 0) {
         out.put(std::clamp<std::int64_t>((message.expires - base) / brief_time_unit, 0, (1 << bits) - 1), bits);
     } else {
         out.put(TimeLeft::floor(message.expires - base), time_left_bits);
@@ -192,7 +192,7 @@ void put_body(auto& out, const Message& message, Instant base) {
 void take_body(BitReader& in, Instant base, Message& message) {
     message.serial = in.take(message.brief ? brief_serial_bits : serial_bits);
     if (message.whole_serial) message.serial += in.take(serial_block_bits) * serial_block;
-    const std::size_t bits = millisecond_bits(message);
+    const std::size_t bits = brief_time_bits(message);
     message.expires = base + (bits > 0 ? brief_time_unit * in.take<std::int64_t>(bits)
                                        : TimeLeft::decode(in.take<std::uint32_t>(time_left_bits)));
     for (std::uint8_t& byte : message.payload) byte = in.take_byte();
