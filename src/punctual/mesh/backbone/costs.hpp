@@ -1,6 +1,5 @@
 #pragma once
 
-#include "punctual/mesh/knob.hpp"
 #include "punctual/mesh/link/neighbours.hpp"
 
 // What a link costs the mesh, in ticks a cycle. Loads are in usual readings a cycle. Each node takes the parent through
@@ -10,7 +9,7 @@ namespace punctual::mesh {
 /// A usual reading with its share of a frame's forms.
 inline constexpr double reading_bits = 97;
 /// What is left of that on the hop to a gateway, where most tags are merged.
-#define last_hop_size KNOB(LAST, 0.72)
+inline constexpr double last_hop_size = 0.72;
 
 /// From this load on, a link is worth an appointment.
 double least_appointed_load();

@@ -94,7 +94,7 @@ void Sink::on_message(Instant now, const Message& message) {
 }
 
 std::optional<Tag> Sink::expected_tag(const Message& reading) {
-    const Flow* flow = find(reading.flow);
+    const Flow* flow = reading.kind == Kind::proof ? find_known(reading.flow) : find(reading.flow);
     if (flow == nullptr || !belongs_to(reading, flow->spec)) return std::nullopt;
     const std::optional<Serial> serial = windows_[number(reading.flow)].guess(reading);
     return serial ? std::optional(flow->key.tag_for(reading, flow->spec, *serial)) : std::nullopt;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "punctual/mesh/knob.hpp"
-
 namespace punctual::mesh {
 namespace {
 
@@ -26,7 +24,6 @@ constexpr std::uint8_t most_bars = 6;
 }  // namespace
 
 bool Merging::allows(Instant now, Address gateway, const Message& message) const {
-    if (!KNOB(MERGE, 1)) return false;
     if (!message.may_merge() || now < paused_until_) return false;
     const auto flow = std::ranges::lower_bound(flows_, message.flow, {}, &Flow::id);
     if (flow == flows_.end() || flow->id != message.flow || flow->gateway != gateway || now < flow->barred_until)

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "punctual/mesh/knob.hpp"
-
 namespace punctual::mesh {
 namespace {
 
@@ -38,9 +36,8 @@ WideCipher::Tweak tag_tweak(const Message& reading, const FlowSpec& flow) {
     return tweak;
 }
 
-/// A life of under 64 ms can't spare a whole millisecond at each hop.
+/// A life of under 64 ms needs the short time's finer steps.
 Life life_class(Duration life) {
-    if (!KNOB(COARSE, 1)) return Life::any;
     return life <= 64ms || life > 256ms ? Life::any : life <= 128ms ? Life::to_128_ms : Life::to_256_ms;
 }
 

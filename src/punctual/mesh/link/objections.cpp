@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <utility>
-#include <cstdio>  // DBG
-#include "punctual/mesh/knob.hpp"  // DBG
 
 namespace punctual::mesh {
 namespace {
@@ -44,7 +42,6 @@ void Objections::part_tags(Instant now, std::size_t radio, Address relay, Packet
             ++suspect.named;
     }
     if (restore_tags(packet)) return;
-    if (KNOB(DUMP, 0) > 0) fprintf(stderr, "SPOILT %d %.3f\n", number(relay), to_seconds(now.time_since_epoch()));  // DBG
     suspects_[relay] = {.until = now + suspicion_time, .heard_at = now};
     for (const Message& message : packet.messages) {
         if (message.merged) drops_.on_drop(message.flow, DropReason::bad_tag);
