@@ -73,22 +73,55 @@ TEST(Packets, AReadingHasTheDocumentedLayout) {
                                       .payload = {1, 2, 3, 4, 5}}}};
     const Frame frame = frame_of(packet);
     EXPECT_EQ(frame.sequence, 1);
-    EXPECT_EQ(frame.body, body_of({{0, 5}, {1, 1}, {0, 2}, {0xa5, 9}, {0x040302, 24}, {9, 8}, {1, 1}, {0, 1}, {3, 4}, {0, 1}},
-                                  {{0, 1}, {2, 2}, {1, 2}, {0, 1}, {0, 1}, {0, 1}, {1, 3}, {1, 1}, {0x1234, 16}, {7, 14},
-                                   {TimeLeft::floor(100ms), 10}, {0x0504030201, 40}, {0xddccbbaa, 32}}));
+    EXPECT_EQ(frame.body,
+              body_of({{0, 5}, {1, 1}, {0, 2}, {0xa5, 9}, {0x040302, 24}, {9, 8}, {1, 1}, {0, 1}, {3, 4}, {0, 1}},
+                      {{0, 1},
+                       {2, 2},
+                       {1, 2},
+                       {0, 1},
+                       {0, 1},
+                       {0, 1},
+                       {1, 3},
+                       {1, 1},
+                       {0x1234, 16},
+                       {7, 14},
+                       {TimeLeft::floor(100ms), 10},
+                       {0x0504030201, 40},
+                       {0xddccbbaa, 32}}));
 }
 
 TEST(Packets, MergedReadingsHaveTheDocumentedLayout) {
     Packet packet{.counter = 1, .short_counter = true, .last_hop = true};
     for (const int flow : {40, 45}) {
-        packet.messages.push_back({.priority = 2, .q_class = 1, .life = Life::to_128_ms, .brief = true, .merged = true,
-                                   .flow = static_cast<FlowId>(flow), .tag = static_cast<Tag>(flow), .serial = 23,
-                                   .expires = start + 99'900us, .payload = {1, 2, 3, 4, 5}});
+        packet.messages.push_back({.priority = 2,
+                                   .q_class = 1,
+                                   .life = Life::to_128_ms,
+                                   .brief = true,
+                                   .merged = true,
+                                   .flow = static_cast<FlowId>(flow),
+                                   .tag = static_cast<Tag>(flow),
+                                   .serial = 23,
+                                   .expires = start + 99'900us,
+                                   .payload = {1, 2, 3, 4, 5}});
     }
-    EXPECT_EQ(frame_of(packet).body,
-              body_of({{16, 5}, {0, 12}, {no_rank, 8}, {0, 7}},
-                      {{1, 1}, {1, 1}, {40 ^ 45, 32}, {1, 2}, {0, 1}, {1, 1}, {1, 1}, {0, 1}, {40, 12}, {7, 4}, {199, 8},
-                       {0x0504030201, 40}, {2, 4}, {1, 1}, {5, 3}, {7, 4}, {199, 8}, {0x0504030201, 40}}));
+    EXPECT_EQ(frame_of(packet).body, body_of({{16, 5}, {0, 12}, {no_rank, 8}, {0, 7}}, {{1, 1},
+                                                                                        {1, 1},
+                                                                                        {40 ^ 45, 32},
+                                                                                        {1, 2},
+                                                                                        {0, 1},
+                                                                                        {1, 1},
+                                                                                        {1, 1},
+                                                                                        {0, 1},
+                                                                                        {40, 12},
+                                                                                        {7, 4},
+                                                                                        {199, 8},
+                                                                                        {0x0504030201, 40},
+                                                                                        {2, 4},
+                                                                                        {1, 1},
+                                                                                        {5, 3},
+                                                                                        {7, 4},
+                                                                                        {199, 8},
+                                                                                        {0x0504030201, 40}}));
 }
 
 void expect_same(const Message& got, Message sent, bool last_hop) {
@@ -149,8 +182,11 @@ TEST(Packets, NineReadingsOfAnAlarmFitAFrameInWhateverOrderTheyCome) {
     Packet packet{.short_counter = true};
     for (const int flow : {950, 3, 410, 222, 640, 800, 77, 3, 515}) {
         EXPECT_TRUE(add_message(packet,
-                                {.life = Life::to_128_ms, .brief = true, .flow = static_cast<FlowId>(flow),
-                                 .serial = packet.messages.size(), .payload = numbered(1)},
+                                {.life = Life::to_128_ms,
+                                 .brief = true,
+                                 .flow = static_cast<FlowId>(flow),
+                                 .serial = packet.messages.size(),
+                                 .payload = numbered(1)},
                                 max_body_bits));
     }
     EXPECT_EQ(packet.messages[0].serial, 1);

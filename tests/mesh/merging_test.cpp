@@ -29,7 +29,8 @@ protected:
     }
 
     [[nodiscard]] Message reading(std::size_t flow) const {
-        Message message = make_message(Kind::reading, flows[flow], serials[flow], numbered(serials[flow]), now + 90ms, key);
+        Message message =
+            make_message(Kind::reading, flows[flow], serials[flow], numbered(serials[flow]), now + 90ms, key);
         message.brief = true;
         message.serial %= serial_page;
         return message;
@@ -143,7 +144,8 @@ TEST_F(MergedTags, AreNotTriedForReadingsOnTheStrengthOfAHeartbeat) {
     const Message heartbeat = make_message(Kind::proof, flows[0], 40, encode(ProofBody{}), now + notice_life, key);
     merging.on_taken(now, gateway_address, heartbeat);
     EXPECT_TRUE(merging.allows(now, gateway_address, heartbeat));
-    EXPECT_FALSE(merging.allows(now, gateway_address, make_message(Kind::reading, flows[0], 40, numbered(1), now, key)));
+    EXPECT_FALSE(
+        merging.allows(now, gateway_address, make_message(Kind::reading, flows[0], 40, numbered(1), now, key)));
 }
 
 TEST_F(MergedTags, DoNotLetTwoCopiesOfAForgeryCancel) {
@@ -276,7 +278,8 @@ TEST_P(FullFrames, AreMergedAgainSoonAfterOneFlowGetsADeadlineThatTheGatewayDoes
 }
 
 TEST(Objections, ComeBackFromAnAcknowledgement) {
-    for (const Objection objection : {Objection{Address{513}}, Objection{Address{7}, FlowId{0}}, {relay, FlowId{60'000}}}) {
+    for (const Objection objection :
+         {Objection{Address{513}}, Objection{Address{7}, FlowId{0}}, {relay, FlowId{60'000}}}) {
         std::int64_t second = 0;
         const Ack ack{.advert = {.rank = 0}, .objection = objection};
         EXPECT_EQ(decode_ack(view(encode(ack, 1)), second), ack);

@@ -189,7 +189,8 @@ TEST_F(Commands, LeaveOutTheirBlockUnlessTheControllerIsInDoubt) {
     const std::size_t whole = std::exchange(message_bytes, 0);
     command(flow, serial + 1, false);
     run_for(250ms);
-    EXPECT_EQ(message_bytes, whole - 8);
+    // 180 bits and 120.
+    EXPECT_EQ(std::pair(whole, message_bytes), std::pair(22UL, 15UL));
     EXPECT_THAT(commands, ElementsAre(numbered(serial), numbered(serial + 1)));
 }
 

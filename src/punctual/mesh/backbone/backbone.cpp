@@ -19,7 +19,7 @@ constexpr Duration plan_gap = 100ms;
 constexpr Duration longest_leaving = 500ms;
 constexpr double scarce_utilisation = 0.8;
 /// A merged reading leaves out its tag, priority and q, and bears a share of the merged tag.
-#define merged_saving_bits KNOB(SAVING, 30)
+constexpr double merged_saving_bits = 30;
 constexpr double hop_size_gain = 0.02;
 constexpr double hop_gain = 0.04;
 /// The radio's turn, and the time that an order takes to reach it.

@@ -38,8 +38,8 @@ Merging::Flow& Merging::entry(Instant now, FlowId id) {
     const auto place = [&] { return std::ranges::lower_bound(flows_, id, {}, &Flow::id); };
     if (const auto found = place(); found != flows_.end() && found->id == id) return *found;
     if (flows_.size() == most_flows) {
-        flows_.erase(
-            std::ranges::min_element(flows_, {}, [](const Flow& flow) { return std::max(flow.taken_at, flow.barred_until); }));
+        flows_.erase(std::ranges::min_element(
+            flows_, {}, [](const Flow& flow) { return std::max(flow.taken_at, flow.barred_until); }));
     }
     return *flows_.insert(place(), {.id = id, .taken_at = now});
 }

@@ -7,8 +7,8 @@
 
 namespace punctual::mesh {
 
-/// Decides which readings, receipts and proofs a node may send to a gateway under one merged tag. The gateway must guess each one's serial,
-/// so they are those that closely follow one that it has had from this node.
+/// Decides which readings, receipts and proofs a node may send to a gateway under one merged tag. The gateway must
+/// guess each one's serial, so they are those that closely follow one that it has had from this node.
 class Merging {
 public:
     [[nodiscard]] bool allows(Instant now, Address gateway, const Message& message) const;

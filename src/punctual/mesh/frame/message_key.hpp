@@ -27,8 +27,8 @@ struct Contents {
 /// Hides and authenticates one device's messages from end to end. A payload and its serial's trace are enciphered as
 /// one block, whose first four bytes travel as the tag. So the receiver reads the serial off, and need not guess it.
 ///
-/// All but a command must be legible without its tag, which may be merged with others. So its payload is enciphered with the
-/// trace as a tweak, and its tag is the trace enciphered with the result as a tweak.
+/// All but a command must be legible without its tag, which may be merged with others. So its payload is enciphered
+/// with the trace as a tweak, and its tag is the trace enciphered with the result as a tweak.
 class MessageKey {
 public:
     explicit MessageKey(const Key& device_key);

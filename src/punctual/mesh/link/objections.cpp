@@ -1,6 +1,7 @@
 #include "punctual/mesh/link/objections.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace punctual::mesh {
@@ -47,7 +48,7 @@ void Objections::part_tags(Instant now, std::size_t radio, Address relay, Packet
         if (message.merged) drops_.on_drop(message.flow, DropReason::bad_tag);
     }
     Messages& messages = packet.messages;
-    messages.erase(std::ranges::remove_if(messages, &Message::merged).begin(), messages.end());
+    messages.erase(std::remove_if(messages.begin(), messages.end(), std::mem_fn(&Message::merged)), messages.end());
 }
 
 void Objections::look_for_blame(Instant now, Address relay, const Packet& packet) {
