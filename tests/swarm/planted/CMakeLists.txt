@@ -2,6 +2,7 @@ add_library(planted_hunt OBJECT hunt.cpp)
 target_link_libraries(planted_hunt PUBLIC punctual_swarm)
 
 # Builds the swarm with one line of `source` made wrong, and tests that it reports a failure of this `kind`.
+# Several changes are parted by |.
 # The linker takes the changed copy, and so never looks for the file in its library.
 function(plant_bug name source right wrong kind)
     set(original ${PROJECT_SOURCE_DIR}/src/punctual/${source})
@@ -21,5 +22,6 @@ plant_bug(skipping_the_deadline_check controller/delivery/reading_flow.cpp
     "expires = arrival.sent_after + " "expires = arrival.sent_after + 1h + " late)
 plant_bug(reusing_serials_after_a_restart mesh/device.cpp
     "blocks_.first() * serial_block" "serial_block" serial_reused)
+# The clock is in the nonce too, and a random start keeps that apart by itself.
 plant_bug(reusing_nonces_after_a_restart mesh/link/frame_guard.cpp
-    "blocks.first()" "std::uint64_t{1}" nonce_reused)
+    "blocks_.first()|1s * Random" "std::uint64_t{1}|0s * Random" nonce_reused)

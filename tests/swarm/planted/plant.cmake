@@ -1,7 +1,12 @@
-# Writes ORIGINAL to CHANGED, with WRONG in place of RIGHT.
+# Writes ORIGINAL to CHANGED, with each part of WRONG in place of that part of RIGHT.
 file(READ ${ORIGINAL} text)
-string(REPLACE "${RIGHT}" "${WRONG}" planted "${text}")
-if(planted STREQUAL text)
-    message(WARNING "'${RIGHT}' is no longer in ${ORIGINAL}, so its test will fail: update tests/swarm/planted")
-endif()
-file(WRITE ${CHANGED} "${planted}")
+string(REPLACE "|" ";" rights "${RIGHT}")
+string(REPLACE "|" ";" wrongs "${WRONG}")
+foreach(right wrong IN ZIP_LISTS rights wrongs)
+    string(REPLACE "${right}" "${wrong}" planted "${text}")
+    if(planted STREQUAL text)
+        message(WARNING "'${right}' is no longer in ${ORIGINAL}, so its test will fail: update tests/swarm/planted")
+    endif()
+    set(text "${planted}")
+endforeach()
+file(WRITE ${CHANGED} "${text}")
