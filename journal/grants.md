@@ -42,3 +42,6 @@ no signal. And the valve did not count as carrying commands, since its own are n
 A reserve that always applies is dear. With a limit of 40% and unconditional pauses, Marrowind's alarm fell from 0.995 to 0.986 and `works` 1 from 0.78 to 0.69.
 With 50%, a steeper price, and pauses only from 30% on, they were 0.991 and 0.71, and `works` 1's valves rose from 0.85 to 0.93 and more. The sensors in
 `priority-inversion` keep 0.45, where they had 0.98 at the valve's cost.
+
+The long pause after spare frames first applied beside any command. A sensor of 200 readings a second that was waiting for its budget then had 0.89 to 0.97 on time,
+beside a valve with 250 ms that had never suffered from it. It now applies only where commands pass with under 100 ms left, and that sensor has 0.99 again.

@@ -97,5 +97,15 @@ TEST_F(Reserve, OnlyReadingsThatRankBelowTheCommandsGiveWay) {
     EXPECT_GT(pause_for({.kind = Kind::spare_reading, .priority = 0}), pause_for({.priority = 2}));
 }
 
+TEST_F(Reserve, SpareReadingsPauseLongOnlyForCommandsThatAreShortOfTime) {
+    const Message spare{.kind = Kind::spare_reading};
+    command.expires = now + 250ms;
+    reserve.on_message(now, command);
+    EXPECT_EQ(pause_for(spare), 0us);
+    command.expires = now + 60ms;
+    reserve.on_message(now, command);
+    EXPECT_GT(pause_for(spare), 0us);
+}
+
 }  // namespace
 }  // namespace punctual::mesh

@@ -13,10 +13,13 @@ constexpr double pause_from_occupied = 0.3;
 /// In lengths of the last frame. The next relay both takes it in and sends it on, so a third here is two thirds there.
 constexpr int pause = 2;
 constexpr int spare_pause = 8;
+/// A command with more time than this has 25 tries, and can bear spare readings as it does any lesser ones.
+constexpr Duration ample_time = 100ms;
 
 }  // namespace
 
 void ListeningReserve::on_message(Instant now, const Message& message) {
+    if (message.kind == Kind::command && message.expires - now < ample_time) hurried_until_ = now + memory;
     if (message.kind == Kind::command && (now > commands_until_ || message.priority <= priority_)) {
         commands_until_ = now + memory;
         priority_ = message.priority;
@@ -39,7 +42,7 @@ Instant ListeningReserve::paused_until(Instant now, std::span<const Queued> queu
         if (item.message.priority <= priority_) return now;
         all_spare = false;
     }
-    if (all_spare) return sent_at_ + spare_pause * sent_for_;
+    if (all_spare && now <= hurried_until_) return sent_at_ + spare_pause * sent_for_;
     return occupied_ms_.at(now) > pause_from_occupied ? sent_at_ + pause * sent_for_ : now;
 }
 

@@ -29,6 +29,7 @@ private:
     Instant commands_until_ = Instant::min();
     std::uint8_t priority_ = lowest_priority;  ///< Of the commands.
     Instant lesser_until_ = Instant::min();    ///< Readings that rank below them are passing.
+    Instant hurried_until_ = Instant::min();   ///< Commands with little time are passing.
     Instant sent_at_;
     Duration sent_for_{};
 };
