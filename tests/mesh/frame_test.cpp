@@ -85,8 +85,8 @@ TEST(Packets, ComeBackAsTheyWentWithNoMoreTimeLeft) {
         const auto fields = [](const Packet& p) {
             const Hello hello = p.hello.value_or(Hello{});
             return std::tuple(p.short_counter, p.short_counter ? p.counter % 256 : p.counter, p.clock, p.advert.rank,
-                              p.has_advert ? p.advert : Advert{}, p.solicits, p.returned, p.only_way, p.peers,
-                              hello.channels, hello.root_channels, hello.epoch, hello.uptime);
+                              p.has_advert ? p.advert : Advert{}, p.solicits, p.returned, p.only_way, p.asks_again,
+                              p.peers, hello.channels, hello.root_channels, hello.epoch, hello.uptime);
         };
         EXPECT_EQ(fields(got), fields(sent));
         EXPECT_TRUE(std::ranges::equal(got.offers, sent.offers, [](const RouteOffer& a, const RouteOffer& b) {

@@ -28,7 +28,7 @@ protected:
     }
 
     int probe_for(Duration time, HopWatch::Outcome outcome) {
-        return probe_for(time, [&](HopWatch::Hop hop) { watch.on_try(now, hop, outcome); });
+        return probe_for(time, [&](HopWatch::Hop hop) { watch.on_probe(now, hop, outcome); });
     }
 
     void lose_message(HopWatch::Hop hop = {}) {
@@ -69,7 +69,7 @@ TEST_F(Watching, AHopThatWorksAgainAfterALossIsClearedByAFewProbes) {
 TEST_F(Watching, OneThatFailsOrStaysFaintWarnsInTimeAndUntilItIsGoodAgain) {
     for (const HopWatch::Outcome outcome : {unanswered, barely_arrived}) {
         lose_message();
-        probe_for(time_to_warn, outcome);
+        probe_for(outcome == unanswered ? time_to_warn : 1200ms, outcome);
         EXPECT_EQ(warning(), device_address);
         EXPECT_LT(probe_for(1min, outcome), 6 * 60);
         EXPECT_EQ(warning(), device_address);
@@ -93,10 +93,12 @@ TEST_F(Watching, ABadWayDownConcernsOnlyItsOwnValve) {
     lose_message(valve);
     probe_for(time_to_warn, [&](HopWatch::Hop hop) {
         EXPECT_EQ(hop, valve);
-        watch.on_try(now, hop, unanswered);
+        watch.on_probe(now, hop, unanswered);
     });
     EXPECT_EQ(warning(valve), device_address);
     EXPECT_FALSE(warning(FlowId{4}));
+    now += 2s;
+    EXPECT_FALSE(warning(valve));
 }
 
 TEST_F(Watching, AValveSendsItsCommandsWarningBackUpForAWhile) {

@@ -65,7 +65,8 @@ inline Packet random_packet(Random& random, Instant now) {
     packet.only_way = random.chance(0.3);
     if (!packet.hello) packet.home = first_channel + random.below(channel_count);
     if (!packet.hello && packet.offers.empty() && random.chance(0.1)) {
-        packet.grants.resize(1 + random.below(most_grants));
+        packet.grants.resize(random.below(most_grants + 1));
+        packet.asks_again = packet.grants.empty();
         for (Grant& grant : packet.grants)
             grant = {random_flow(random), static_cast<FlowState>(random.below(5)), random.chance(0.5)};
         return packet;

@@ -60,6 +60,10 @@ void Forwarder::submit(Instant now, const Message& message) {
 
 void Forwarder::take_in(Instant now, const Reception& reception, const Packet& packet) {
     const Address sender = reception.frame.source;
+    if (packet.asks_again) {
+        for (const Queued& item : just_sent_.take(now, sender))
+            queue_.push(item.arrived, item.message, item.turn, item.from);
+    }
     if (!packet.messages.empty() && !packet.expected_rank)
         router_->on_received(now, now - reception.started_at + acknowledging_time);
     for (const Message& message : packet.messages) {
@@ -203,7 +207,7 @@ void Forwarder::on_try(Instant now, const Try& ended) {
                 topology_.downlinks().shun(now, item.message.flow, ended.to->address);
         }
         const double blame = std::min(1.0, ended.to->link.signal_chance(now) / load_signal_chance);
-        if (!ended.on_second) router_->on_wasted(now, scaled(ended.took + ended.rest, blame));
+        if (!ended.on_second && !ended.in_turns) router_->on_wasted(now, scaled(ended.took + ended.rest, blame));
         return queue_.finish(ended.radio, false);
     }
     const Rank rank = ended.advert.value_or(ended.to->advert).rank;
@@ -215,6 +219,9 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     }
     // A neighbour without a route has the messages all the same, but may hold them until they expire.
     const bool stranded = up && ended.advert && rank == no_rank;
+    for (const Queued& item : queue_.items()) {
+        if (item.radio == ended.radio && !stranded && !ended.refused) just_sent_.add(now, ended.to->address, item);
+    }
     const std::size_t before = queue_.size();
     queue_.finish(ended.radio, !stranded && !ended.refused);
     if (up && queue_.size() < before) router_->on_forwarded(before - queue_.size());

@@ -5,6 +5,7 @@
 #include "punctual/mesh/evidence/hop_watch.hpp"
 #include "punctual/mesh/graph/topology.hpp"
 #include "punctual/mesh/link/radios.hpp"
+#include "punctual/mesh/link/repeats.hpp"
 #include "punctual/mesh/routers/router.hpp"
 
 namespace punctual::mesh {
@@ -66,6 +67,7 @@ private:
     std::unique_ptr<Router> router_;
     Queue queue_;
     SeenMessages seen_;
+    JustSent just_sent_;
     Instant rests_until_ = Instant::min();  ///< After a failure, nothing goes up before this.
     Instant held_until_ = never;
 };

@@ -28,6 +28,7 @@ Station::Station(Instant now, const StationConfig& config, Role role, const Devi
       forwarder_(config, topology_, radios_, watch_, drops, std::move(deliver)),
       grants_(role == Role::root ? root_flows : relay_flows, random_),
       take_grant_(std::move(take_grant)),
+      band_(config.hardware.channels),
       acknowledgements_(now, role == Role::root),
       next_second_(now),
       next_survey_(topology_.to_survey() ? now : never),
@@ -46,18 +47,16 @@ void Station::on_frame(Instant now, const Reception& reception) {
         return parent != nullptr ? &parent->lifetime : nullptr;
     });
     if (!opened) {
-        if (reception.frame.destination == broadcast || !packet.grants.empty()) return;
-        // The radio has acknowledged it. Its sender may not know that this node has restarted.
-        acknowledgements_.on_refused(now);
-        watch_.on_tag(now, false);
-        return topology_.on_refused(now);
+        if (reception.frame.destination != broadcast && !packet.is_for_senders_life())
+            on_damaged(now, reception, packet);
+        return;
     }
     if (reception.frame.destination != broadcast) {
         watch_.on_tag(now, true);
         if (!topology_.is_root()) radios_.on_frame(now, reception, packet);
     }
     if (!packet.messages.empty()) acknowledgements_.on_frame();
-    if (packet.messages.empty() && packet.grants.empty() && !packet.hello) acknowledgements_.on_probe(now);
+    if (packet.messages.empty() && !packet.is_for_senders_life() && !packet.hello) acknowledgements_.on_probe(now);
     topology_.on_packet(now, reception, packet, *opened);
     for (const Grant& grant : packet.grants) {
         if (take_grant_ && !take_grant_(now, grant)) grants_.carry(now, grant);
@@ -68,10 +67,26 @@ void Station::on_frame(Instant now, const Reception& reception) {
     forwarder_.take_in(now, reception, packet);
 }
 
+/// The radio has acknowledged it. Its sender may not know that this node has restarted.
+void Station::on_damaged(Instant now, const Reception& reception, const Packet& packet) {
+    acknowledgements_.on_refused(now);
+    topology_.on_refused(now);
+    if (!guard_.looks_new(reception, packet)) return;
+    watch_.on_tag(now, false);
+    const Address sender = reception.frame.source;
+    const Neighbour* known = topology_.neighbours().find(sender);
+    const Channel channel = known != nullptr ? known->channel : packet.home;
+    const bool had_messages =
+        !packet.hello && byte_bits * reception.frame.body.size() >= encoded_bits(Packet{}) + byte_bits * tag_bytes;
+    if (had_messages && sender != broadcast && std::ranges::count(band_, channel) > 0)
+        requests_.on_damaged(now, {sender, channel});
+}
+
 void Station::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
     const Try ended = radios_.on_done(now, radio, result, topology_.neighbours());
-    if (ended.load == Try::Load::grants)
-        return grants_.on_try(now, result.outcome == TransmitResult::Outcome::acknowledged);
+    const bool acknowledged = result.outcome == TransmitResult::Outcome::acknowledged;
+    if (ended.load == Try::Load::grants) return grants_.on_try(now, acknowledged);
+    if (ended.load == Try::Load::request) return requests_.on_try(acknowledged);
     // A probe asks far more often than any message would, and its failures would soon break a link that is only faded.
     if (prober_.on_try(now, ended) && !ended.arrived) return;
     forwarder_.on_try(now, ended);
@@ -106,6 +121,10 @@ void Station::run(Instant now) {
         next_second_ = guard_.lifetime().began + (guard_.lifetime().seconds(now) + 1) * 1s;
     }
     if (new_second || radios_.any_idle()) forwarder_.expire(now);
+    if (const auto sender = requests_.due(); sender && radios_.all_idle()) {
+        Packet packet{.advert = acknowledgements_.advert(), .asks_again = true};
+        send_back(now, sender->address, sender->channel, packet);
+    }
     for (bool sent = true; sent && radios_.any_idle();) {
         const bool chore_first = topology_.chore_is_urgent(now) || grants_.due() <= now - grant_patience;
         sent = (chore_first && send_chore(now)) || forwarder_.send(now, acknowledgements_.advert()) ||
@@ -145,8 +164,12 @@ bool Station::send_chore(Instant now) {
 void Station::send_grants(Instant now) {
     Packet packet{.advert = acknowledgements_.advert()};
     const GrantCarrier::Child child = grants_.fill(packet);
-    const Neighbour to{.address = child.address, .channel = child.channel, .lifetime = guard_.lifetime()};
-    radios_.transmit(now, radios_.free_for(to.channel).value(), to.channel, &to, packet);
+    send_back(now, child.address, child.channel, packet);
+}
+
+void Station::send_back(Instant now, Address address, Channel channel, Packet& packet) {
+    const Neighbour to{.address = address, .channel = channel, .lifetime = guard_.lifetime()};
+    radios_.transmit(now, radios_.free_for(channel).value(), channel, &to, packet);
 }
 
 void Station::advertise(Instant now, bool new_second) {

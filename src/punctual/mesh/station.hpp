@@ -47,6 +47,9 @@ private:
     [[nodiscard]] Instant chore_due(Instant now) const;
     bool send_chore(Instant now);
     void send_grants(Instant now);
+    void on_damaged(Instant now, const Reception& reception, const Packet& packet);
+    /// To a node whose life this one may not know.
+    void send_back(Instant now, Address address, Channel channel, Packet& packet);
     void advertise(Instant now, bool new_second);
 
     Random random_;
@@ -58,6 +61,8 @@ private:
     Forwarder forwarder_;
     GrantCarrier grants_;
     TakeGrant take_grant_;
+    RepeatRequests requests_;
+    std::vector<Channel> band_;
     Acknowledgements acknowledgements_;
     Instant next_second_;
     Instant next_survey_;

@@ -22,12 +22,14 @@ public:
         arrived,
         barely_arrived,  ///< It did, but the hop has no link whose signal is safe from the next fade.
         unanswered,
+        unanswered_in_turns,  ///< The link has two channels in use, and needs only one.
         channel_busy,
     };
 
     HopWatch(Instant now, Address self) : self_(self), probed_at_(now), paid_until_(now) {}
 
     void on_try(Instant now, Hop hop, Outcome outcome);
+    void on_probe(Instant now, Hop hop, Outcome outcome);
     /// A frame or an acknowledgement for this node has passed or failed its tag. Its sender can't tell which.
     void on_tag(Instant now, bool passed);
     /// A message has run out of time here, after tries that failed.
@@ -40,10 +42,14 @@ public:
     void stamp(Instant now, Message& message) const;
 
     [[nodiscard]] Instant probe_due(Instant now) const { return next_probe(now).first; }
-    /// The hop to try with an empty frame, when that is due. Its outcome counts like any other.
+    /// The hop to try with an empty frame, when that is due.
     Hop take_probe(Instant now);
 
 private:
+    struct WayDown {
+        Suspicion suspicion;
+        Instant until;  ///< Commands that take other ways are no concern of this node's.
+    };
     struct Echo {
         Address weak_hop{};
         Instant until;
@@ -54,9 +60,9 @@ private:
     Address self_;
     Suspicion damage_;
     Suspicion up_;
-    std::map<FlowId, Suspicion> down_;  ///< Only those that are not clear.
-    std::map<FlowId, Echo> echoes_;     ///< One for each of this device's valves at most.
-    double busy_share_ = 0;             ///< Of recent tries, those that found the channel busy.
+    std::map<FlowId, WayDown> down_;  ///< Only those that are not clear.
+    std::map<FlowId, Echo> echoes_;   ///< One for each of this device's valves at most.
+    double busy_share_ = 0;           ///< Of recent tries, those that found the channel busy.
     Instant probed_at_;
     Instant paid_until_;  ///< When the probes so far would have been sent, at the rate that is allowed for good.
 };

@@ -6,7 +6,7 @@ namespace {
 HopWatch::Outcome outcome_of(const Try& ended) {
     using enum HopWatch::Outcome;
     if (!ended.went) return channel_busy;
-    if (!ended.arrived) return unanswered;
+    if (!ended.arrived) return ended.in_turns ? unanswered_in_turns : unanswered;
     return ended.at_risk ? barely_arrived : arrived;
 }
 
@@ -18,7 +18,11 @@ bool Prober::on_try(Instant now, const Try& ended) {
     if (is_probe) hop = std::exchange(under_way_, std::nullopt)->hop;
     if (ended.to == nullptr) return is_probe;
     if (ended.advert || ended.ack_damaged) watch_.on_tag(now, !ended.ack_damaged);
-    if (is_probe || hop || ended.load == Try::Load::readings) watch_.on_try(now, hop, outcome_of(ended));
+    if (is_probe) {
+        watch_.on_probe(now, hop, outcome_of(ended));
+    } else if (hop || ended.load == Try::Load::readings) {
+        watch_.on_try(now, hop, outcome_of(ended));
+    }
     return is_probe;
 }
 

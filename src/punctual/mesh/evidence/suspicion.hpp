@@ -12,7 +12,7 @@ namespace punctual::mesh {
 class Suspicion {
 public:
     static constexpr double doubt = 3;
-    static constexpr double proof = 9;
+    static constexpr double proof = 16;
 
     void add(Instant now, double log_odds) {
         const double before = at(now);
@@ -21,22 +21,22 @@ public:
         proven_ = proven_ || sum_ >= proof;
         added_at_ = now;
     }
-    /// Opens the matter, with as much again to spare as one good observation takes away.
+    /// Opens the matter, so that a few good observations are needed to close it.
     void raise() { sum_ = std::max(sum_, doubt + 2); }
 
-    /// From when it is proven until no doubt is left.
-    [[nodiscard]] bool holds(Instant now) const { return proven_ && at(now) >= doubt; }
+    /// From when it is proven until nothing is left of the sum.
+    [[nodiscard]] bool holds(Instant now) const { return proven_ && !is_clear(now); }
     [[nodiscard]] bool is_clear(Instant now) const { return at(now) <= 0; }
     /// The next time from `now` on at which the matter is open, if nothing more is observed.
     [[nodiscard]] Instant open_from(Instant now) const {
         const double sum = at(now);
-        return sum < doubt ? never : now + from_ms(1000 * std::max(0.0, sum - proof) / forgotten_per_s);
+        return sum < doubt && !holds(now) ? never : now + from_ms(1000 * std::max(0.0, sum - proof) / forgotten_per_s);
     }
 
 private:
-    /// So a proof stands for a second, and must then be renewed.
-    static constexpr double most = proof + 1;
-    static constexpr double forgotten_per_s = 1;
+    /// So a proof stands for 0.6 s, and must then be renewed.
+    static constexpr double most = proof + 0.15;
+    static constexpr double forgotten_per_s = 0.25;
 
     [[nodiscard]] double at(Instant now) const {
         return sum_ > 0 ? std::max(0.0, sum_ - forgotten_per_s * to_seconds(now - added_at_)) : 0;

@@ -205,12 +205,12 @@ void put_packet(auto& out, const Packet& packet, Instant base) {
     if (!packet.short_counter) out.put(packet.counter >> byte_bits, 24);
     out.put(packet.expected_rank.value_or(packet.advert.rank), byte_bits);
     out.put_flag(packet.only_way);
-    out.put_flag(!packet.grants.empty());
+    out.put_flag(packet.is_for_senders_life());
     if (!packet.hello) out.put(packet.home - first_channel, channel_bits);
     if (packet.has_advert) put_path(out, packet.advert);
     if (packet.hello) put_hello(out, *packet.hello, packet.advert.pulse);
     if (!packet.offers.empty()) put_offers(out, packet);
-    if (!packet.grants.empty()) put_grants(out, packet);
+    if (packet.is_for_senders_life()) put_grants(out, packet);
     const Message* previous = nullptr;
     for (const Message& message : packet.messages) put_message(out, message, std::exchange(previous, &message), base);
 }
@@ -269,6 +269,7 @@ bool decode(const Frame& frame, Instant base, Packet& packet) {
     if (has_offers && !take_offers(in, packet)) return false;
     packet.grants.clear();
     if (has_grants && !take_grants(in, packet)) return false;
+    packet.asks_again = has_grants && packet.grants.empty();
     packet.messages.clear();
     for (Form form; !in.at_end();) {
         if (packet.messages.size() == most_messages) return false;

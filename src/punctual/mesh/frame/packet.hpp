@@ -108,6 +108,10 @@ struct Packet {
     /// These go alone, to a child whose life the sender may not know. So their frame is sealed for the sender's own.
     Few<Grant, most_grants> grants;
     Few<Message, most_messages> messages;
+    /// The receiver's last frame was damaged. This goes alone too, and is sealed as grants are.
+    bool asks_again = false;
+
+    [[nodiscard]] bool is_for_senders_life() const { return asks_again || !grants.empty(); }
 };
 
 /// A message is shorter after one like it.

@@ -102,7 +102,7 @@ std::optional<FrameGuard::Opened> FrameGuard::open(Instant now, const Reception&
         if (last == recent_senders_.end()) return std::nullopt;
         packet.counter = last->counter + static_cast<std::uint8_t>(frame.sequence - last->counter);
     }
-    const Lifetime* life = packet.grants.empty() ? &lifetime_ : life_of ? life_of(frame.source) : nullptr;
+    const Lifetime* life = !packet.is_for_senders_life() ? &lifetime_ : life_of ? life_of(frame.source) : nullptr;
     if (life == nullptr) return std::nullopt;
     const std::int64_t clock = nearest((reception.started_at - life->began) / clock_unit, packet.clock, clock_bits);
     const std::optional<Duration> waited =
@@ -114,7 +114,14 @@ std::optional<FrameGuard::Opened> FrameGuard::open(Instant now, const Reception&
     // Both clocks were read to the microsecond.
     const Duration age = *waited + 2us + charge_for(lateness);
     for (Message& message : packet.messages) message.expires -= age;
-    return Opened{.built_at = built_at, .drifted = packet.grants.empty() && abs(lateness) > drift_to_correct};
+    return Opened{.built_at = built_at, .drifted = !packet.is_for_senders_life() && abs(lateness) > drift_to_correct};
+}
+
+bool FrameGuard::looks_new(const Reception& reception, const Packet& packet) const {
+    const std::int64_t clock = (reception.started_at - lifetime_.began) / clock_unit;
+    const auto last = std::ranges::find(recent_senders_, reception.frame.source, &Sender::address);
+    return abs((nearest(clock, packet.clock, clock_bits) - clock) * clock_unit) <= longest_stamp &&
+           (last == recent_senders_.end() || static_cast<std::uint8_t>(last->counter) != reception.frame.sequence);
 }
 
 bool FrameGuard::is_new(Instant now, Address sender, std::uint32_t counter) {

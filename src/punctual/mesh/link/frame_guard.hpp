@@ -70,6 +70,9 @@ public:
     std::optional<Opened> open(Instant now, const Reception& reception, Packet& packet,
                                const std::function<const Lifetime*(Address)>& life_of = {});
 
+    /// Whether a frame that could not be opened has the clock and number of a new one, as most damaged ones do.
+    [[nodiscard]] bool looks_new(const Reception& reception, const Packet& packet) const;
+
     /// Good for the present second of uptime and the next.
     [[nodiscard]] AckBody make_ack(Instant now, const Advert& advert) const;
     /// Nothing if the acknowledgement is damaged or forged, or if its sender is frozen or has restarted.

@@ -17,6 +17,7 @@ constexpr double command_pause_share = 0.25;
 Try::Load load_of(const Packet& packet) {
     if (!packet.messages.empty())
         return packet.messages.front().goes_down() ? Try::Load::commands : Try::Load::readings;
+    if (packet.asks_again) return Try::Load::request;
     if (!packet.grants.empty()) return Try::Load::grants;
     return !packet.offers.empty() && packet.hello ? Try::Load::offers : Try::Load::other;
 }
@@ -114,13 +115,8 @@ Try Radios::on_done(Instant now, std::size_t radio, const TransmitResult& result
         // A node that has had to refuse a frame sends no bare acknowledgements, so it soon gets a whole counter.
         ended.to->taken = {transmitter.counter, ended.arrived && !ended.advert ? now : Instant::min()};
         ended.rssi_dbm = result.ack_rssi_dbm;
-        ended.at_risk = transmitter.only_way && is_faint(ended.rssi_dbm);
     }
-    // A gateway has too many senders to leave its channel for one.
-    if (ended.to != nullptr && transmitter.only_way && ended.to->advert.rank != 0) {
-        ended.arrived ? ended.to->voice.on_success(now, ended.on_second, ended.at_risk)
-                      : ended.to->voice.on_failure(now, ended.on_second);
-    }
+    if (ended.to != nullptr && transmitter.only_way) on_only_way(now, ended);
     if (!ended.arrived && transmitter.to != broadcast && ended.load != Try::Load::commands) {
         ended.rest = transmitter.contention.rest(random_);
     }
@@ -146,21 +142,36 @@ Duration Radios::back_off(Instant now, const Try& ended, std::size_t messages) {
                          random_);
 }
 
-bool Radios::is_faint(float rssi_dbm) const { return signal_margin_db(rssi_dbm, sensitivity_dbm_) < safe_margin_db; }
+void Radios::on_only_way(Instant now, Try& ended) const {
+    ended.in_turns = ended.to->voice.takes_turns(now);
+    if (!ended.arrived) return ended.to->voice.on_failure(ended.on_second);
+    const double margin_db = signal_margin_db(ended.rssi_dbm, sensitivity_dbm_);
+    ended.at_risk = margin_db < safe_margin_db;
+    // A gateway has too many senders to leave its channel for one.
+    const bool stays = ended.to->advert.rank == 0 || (in_crowd() && !ended.on_second);
+    if (stays) {
+        ended.to->voice = {};
+    } else {
+        ended.to->voice.on_success(now, ended.on_second, margin_db);
+    }
+}
 
 void Radios::on_frame(Instant now, const Reception& reception, const Packet& packet) {
-    if (!packet.messages.empty()) ear_.on_messages(now, reception.frame.source, packet.expected_rank.has_value());
-    if (packet.only_way && (reception.channel != transmitters_.front().listens || is_faint(reception.rssi_dbm)))
-        ear_.on_need(now, reception.frame.source);
+    const Address sender = reception.frame.source;
+    if (!packet.messages.empty()) ear_.on_messages(now, sender);
+    if (in_crowd()) return ear_.stop();
+    if (packet.only_way)
+        ear_.on_only_way(now, sender, reception.channel != transmitters_.front().listens,
+                         signal_margin_db(reception.rssi_dbm, sensitivity_dbm_));
 }
 
 Instant Radios::tune(Instant now) {
     const Transmitter& only = transmitters_.front();
-    if (only.listens && on_second_ != ear_.listens_on_second(now)) {
+    if (only.listens && on_second_ != ear_.turns().on_second(now)) {
         on_second_ = !on_second_;
         only.radio->listen(on_second_ ? second_channel(band_, *only.listens) : *only.listens);
     }
-    return ear_.next_change(now);
+    return ear_.turns().next_change(now);
 }
 
 void Radios::make_way_for_command() {

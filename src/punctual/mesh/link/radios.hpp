@@ -8,7 +8,7 @@ namespace punctual::mesh {
 
 /// How one try ended.
 struct Try {
-    enum class Load : std::uint8_t { readings, commands, offers, grants, other };
+    enum class Load : std::uint8_t { readings, commands, offers, grants, request, other };
 
     std::uint8_t radio = 0;
     Load load = Load::other;
@@ -18,6 +18,7 @@ struct Try {
     std::optional<FlowId> valve;  ///< The flow of its first command.
     bool on_second = false;       ///< It was on the neighbour's second channel.
     bool at_risk = false;         ///< It arrived by the only way there is, and with no safe margin.
+    bool in_turns = false;        ///< The neighbour was changing between its two channels.
     bool ack_damaged = false;
     /// Its stamp overflowed, so the neighbour's host refuses what its radio acknowledged.
     bool refused = false;
@@ -40,6 +41,8 @@ public:
     [[nodiscard]] Instant paused_until(Direction direction) const {
         return backoffs_.at(number(direction)).paused_until();
     }
+    /// Whether tries often find their channel busy. Any that can be done without would then cost others theirs.
+    [[nodiscard]] bool in_crowd() const { return backoffs_.at(number(Direction::up)).busy_share() > crowd_share; }
     /// The radio to send with on this channel, unless all are busy or one is using it already.
     [[nodiscard]] std::optional<std::uint8_t> free_for(Channel channel) const;
     /// Whether the next frame to this neighbour may have a short counter.
@@ -70,6 +73,8 @@ public:
     [[gnu::always_inline]] void prefetch_tables() const { prefetch_object(transmitters_.front()); }
 
 private:
+    static constexpr double crowd_share = 0.1;
+
     struct Transmitter {
         Radio* radio = nullptr;
         Contention contention;
@@ -87,7 +92,7 @@ private:
         Duration waited{};  ///< Spent on busy channels since the last frame went on the air.
     };
 
-    [[nodiscard]] bool is_faint(float rssi_dbm) const;
+    void on_only_way(Instant now, Try& ended) const;
     Duration back_off(Instant now, const Try& ended, std::size_t messages);
 
     FrameGuard& guard_;

@@ -1,24 +1,30 @@
 #include "punctual/mesh/link/second_channel.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace punctual::mesh {
 namespace {
 
-/// On each channel in turn. It holds a few tries, and a command can wait for two.
-constexpr Duration dwell = 6ms;
+/// It holds two tries or three, and a command can wait for it.
+constexpr Duration turn = 8ms;
 /// Longer than a flow is ever silent.
-constexpr Duration listening_time = 2s;
-/// A node that is away half the time costs its senders half their tries, so a busy one stays at home. Its load is its
-/// frames a second, of which those that follow another sender's count for more.
+constexpr Duration turns_life = 2s;
+/// From when a radio is handed a frame to the middle of it, and from the end of the last to its acknowledgement.
+constexpr Duration lead = 2500us;
+/// A node that is away half the time costs its other senders half their tries, so a busy one stays at home. Its load is
+/// its frames a second, of which those that follow another sender's count for more.
 constexpr double most_load = 36;
 constexpr double rival_weight = 3;
 constexpr Duration load_memory = 1s;
-/// So many tries over a whole round of the receiver's can't all have missed its turn.
-constexpr int failures_to_change = 3;
-constexpr Duration time_to_change = 2 * dwell;
+/// After so many, the two ends may be out of step, as when an acknowledgement was lost.
+constexpr int failures_in_step = 5;
+/// A receiver that answers at home, but not on so many tries at its second channel, is too busy to go there.
+constexpr int failures_of_refusal = 6;
+constexpr Duration refusal_memory = 15s;
+constexpr double unlike_receivers_db = 2.5;
+
+bool is_need(bool on_second, double margin_db) { return on_second || margin_db < safe_margin_db; }
 
 }  // namespace
 
@@ -27,46 +33,50 @@ Channel second_channel(std::span<const Channel> band, Channel home) {
     return place < band.size() ? band[(place + band.size() / 2) % band.size()] : home;
 }
 
-void SecondEar::on_messages(Instant now, Address sender, bool commands) {
-    if (commands) {
-        commander_ = sender;
-        commanded_at_ = now;
-    }
+void Turns::on_frame(Instant now, bool on_second, double margin_db) {
+    since_ = on_second ? now - turn : now;
+    until_ = is_need(on_second, margin_db) ? now + turns_life : Instant::min();
+}
+
+bool Turns::on_second(Instant now) const { return now < until_ && (now - since_) / turn % 2 == 1; }
+
+Instant Turns::next_change(Instant now) const {
+    return now < until_ ? std::min(until_, since_ + ((now - since_) / turn + 1) * turn) : never;
+}
+
+void SecondEar::on_messages(Instant now, Address sender) {
     load_ /= 1 + to_ms(now - std::exchange(counted_at_, now)) / to_ms(load_memory);
     load_ += std::exchange(last_sender_, sender) == sender ? 1 : rival_weight;
-    if (load_ > most_load) until_ = Instant::min();
+    if (load_ > most_load) turns_.stop();
 }
 
-void SecondEar::on_need(Instant now, Address sender) {
-    // Commands have the least time, so it leaves its channel only for their own sake.
-    if (sender != commander_ && commanded_at_ > now - listening_time) return;
-    if (load_ <= most_load && std::exchange(until_, now + listening_time) <= now) since_ = now;
+void SecondEar::on_only_way(Instant now, Address sender, bool on_second, double margin_db) {
+    if (load_ > most_load) return;
+    const bool in_need = is_need(on_second, margin_db);
+    if (in_need && std::exchange(leader_, sender) != sender && turns_.next_change(now) != never)
+        shared_until_ = now + turns_life;
+    if (in_need || (sender == leader_ && now >= shared_until_)) turns_.on_frame(now, on_second, margin_db);
 }
 
-bool SecondEar::listens_on_second(Instant now) const { return now < until_ && (now - since_) / dwell % 2 == 1; }
-
-Instant SecondEar::next_change(Instant now) const {
-    return now < until_ ? since_ + ((now - since_) / dwell + 1) * dwell : never;
-}
-
-void SecondVoice::on_success(Instant now, bool on_second, bool faint) {
+void SecondVoice::on_success(Instant now, bool on_second, double margin_db) {
     failures_ = 0;
-    if (faint || on_second) heard_until_ = now + listening_time;
-    if (faint && (on_second || now > second_failed_at_ + longest_visit)) change(now, !on_second);
+    if (!on_second && second_failures_ >= failures_of_refusal) declined_until_ = now + refusal_memory;
+    if (on_second) declined_until_ = Instant::min();
+    if (on_second || now < declined_until_) second_failures_ = 0;
+    turns_.on_frame(now, on_second, margin_db);
+    faint_until_ = is_need(on_second, margin_db - unlike_receivers_db) ? now + turns_life : Instant::min();
 }
 
-void SecondVoice::on_failure(Instant now, bool on_second) {
-    if (failures_ == 0) failing_since_ = now;
-    failures_ = static_cast<std::uint8_t>(std::min(failures_ + 1, failures_to_change));
-    if (failures_ < failures_to_change || now - failing_since_ < time_to_change) return;
-    if (on_second) second_failed_at_ = now;
-    change(now, !on_second && now < heard_until_);
+void SecondVoice::on_failure(bool on_second) {
+    ++failures_;
+    if (on_second && second_failures_ < failures_of_refusal) ++second_failures_;
 }
 
-void SecondVoice::change(Instant now, bool to_second) {
-    on_second_ = to_second;
-    changed_at_ = now;
-    failures_ = 0;
+bool SecondVoice::uses_second(Instant now) const {
+    if (failures_ < failures_in_step || now >= faint_until_)
+        return now >= declined_until_ && turns_.on_second(now + lead);
+    // Four running meet a turn, however the two ends stand.
+    return (failures_ - failures_in_step) / 4 % 2 == 0;
 }
 
 }  // namespace punctual::mesh

@@ -5,9 +5,8 @@
 #include "punctual/radio/radio.hpp"
 
 // A link fades on each channel by itself. Where a sender has no other way, a fade of its receiver's one channel would
-// lose all its messages for a second or so. But a fade comes on gradually, and both ends see the signal fall. So the
-// receiver then listens on a second channel half the time, and the sender goes there when the first fails. Neither
-// tells the other, and no clocks are needed.
+// lose all its messages for a second or so. But a fade comes on gradually, and both ends see the signal fall. So both
+// then change between that channel and a second one, in step from their last frame. Neither tells the other.
 namespace punctual::mesh {
 
 /// Under this margin over the radio's sensitivity, a link may have faded by its next frame.
@@ -16,47 +15,58 @@ inline constexpr double safe_margin_db = 4.5;
 /// Half the band away from `home`, which it is if there is no other.
 Channel second_channel(std::span<const Channel> band, Channel home);
 
+/// The turns that a receiver takes. Each end of the link works them out from the frames that cross it.
+class Turns {
+public:
+    void on_frame(Instant now, bool on_second, double margin_db);
+    void stop() { until_ = Instant::min(); }
+
+    [[nodiscard]] bool on_second(Instant now) const;
+    [[nodiscard]] Instant next_change(Instant now) const;
+
+private:
+    Instant since_;  ///< The start of a turn on the first channel.
+    Instant until_ = Instant::min();
+};
+
 /// The receiver's half.
 class SecondEar {
 public:
     /// A frame of messages has come for this node.
-    void on_messages(Instant now, Address sender, bool commands);
-    /// A frame has come whose sender has no other way, and it was faint or on the second channel.
-    void on_need(Instant now, Address sender);
+    void on_messages(Instant now, Address sender);
+    /// A frame has come whose sender has no other way.
+    void on_only_way(Instant now, Address sender, bool on_second, double margin_db);
+    void stop() { turns_.stop(); }
 
-    [[nodiscard]] bool listens_on_second(Instant now) const;
-    [[nodiscard]] Instant next_change(Instant now) const;
+    [[nodiscard]] const Turns& turns() const { return turns_; }
 
 private:
-    Instant since_;
-    Instant until_ = Instant::min();
+    Turns turns_;
+    Address leader_{};                       ///< Whose frames set the turns.
+    Instant shared_until_ = Instant::min();  ///< Another needs them too.
     Instant counted_at_;
     double load_ = 0;
     Address last_sender_{};
-    Address commander_{};  ///< Who last sent it a command.
-    Instant commanded_at_ = Instant::min();
 };
 
-/// The sender's half, for one link.
+/// The sender's half, for one link. It is told of the frames that said that they had no other way.
 class SecondVoice {
 public:
-    [[nodiscard]] bool uses_second(Instant now) const { return on_second_ && now < changed_at_ + longest_visit; }
-    /// The link's last frame, which said that it was the only way, was acknowledged.
-    void on_success(Instant now, bool on_second, bool faint);
-    void on_failure(Instant now, bool on_second);
+    void on_success(Instant now, bool on_second, double margin_db);
+    void on_failure(bool on_second);
+
+    [[nodiscard]] bool takes_turns(Instant now) const {
+        return now >= declined_until_ && turns_.next_change(now) != never;
+    }
+    /// For a frame that is handed to the radio now.
+    [[nodiscard]] bool uses_second(Instant now) const;
 
 private:
-    /// Then it tries the first again, so that the receiver can stop.
-    static constexpr Duration longest_visit = 1s;
-
-    void change(Instant now, bool to_second);
-
-    Instant heard_until_ = Instant::min();  ///< The receiver is taken to listen on both until then.
-    Instant changed_at_;
-    Instant failing_since_;
-    Instant second_failed_at_ = Instant::min();
+    Turns turns_;
+    Instant faint_until_ = Instant::min();  ///< The receiver measures a little differently, and may be taking turns.
+    Instant declined_until_ = Instant::min();
     std::uint8_t failures_ = 0;
-    bool on_second_ = false;
+    std::uint8_t second_failures_ = 0;  ///< Since the last success there.
 };
 
 }  // namespace punctual::mesh
