@@ -77,33 +77,79 @@ TEST_F(Marks, TheOnlyRelayLosesThirtyInAHundredUnseen) {
     for (Duration at = 32s; at < 90s; at += 500ms) ASSERT_FALSE(held(sensor, at, at));
 }
 
-/// The parameter is the flow's period in milliseconds.
-class WorseLink : public Story, public testing::WithParamInterface<int> {};
+/// Something gets worse at 30 s. The parameter is the flow's period in milliseconds.
+class WorseLink : public Story, public testing::WithParamInterface<int> {
+protected:
+    /// Each must be marked within 2 s of its first miss, and stay so while the fault lasts.
+    void expect_marks(const std::vector<FlowId>& flows) {
+        begin(93s);
+        for (Duration at = 30s; at < 90s; at += 1s) {
+            run_until(at);
+            blamed.push_back(status(flows.front()).blame);
+        }
+        end();
+        for (const FlowId flow : flows) expect_mark(flow);
+    }
+
+    std::vector<std::optional<Address>> blamed;  ///< For the first flow, in each second of the fault.
+
+private:
+    void expect_mark(FlowId flow) {
+        EXPECT_TRUE(held(flow, 25s, 30s));
+        const auto miss = std::ranges::find_if(messages(flow), [](const swarm::Ledger::Message& message) {
+            return message.sent >= TrueTime{30s} && !message.arrived();
+        });
+        ASSERT_NE(miss, messages(flow).end());
+        const Duration due = miss->sent - TrueTime{} + 2s;
+        ASSERT_LT(due, 60s);
+        for (Duration at = due; at < 90s; at += 500ms) ASSERT_FALSE(held(flow, at, at)) << to_seconds(at);
+    }
+};
 
 // A 30 ms deadline has room for about eight tries, of which each now fails 85 times in 100: 73% could arrive.
-TEST_P(WorseLink, IsMarkedWithinTwoSeconds) {
+TEST_P(WorseLink, OfItsOwnIsMarkedWithinTwoSeconds) {
     two_gateways();
     const FlowId sensor = flow(1, 0, {.period = GetParam() * 1ms, .deadline = 30ms, .q = 0.95});
     happens(30s, 60s, event::Loss{0.85, 0, {0, 1}});
-    begin(93s);
-    end();
-    EXPECT_TRUE(held(sensor, 25s, 30s));
-    for (Duration at = 32s; at < 90s; at += 500ms) ASSERT_FALSE(held(sensor, at, at)) << to_seconds(at);
+    expect_marks({sensor});
 }
 
-// The relay must wait out a fade, and the next reading must get through to say so. Misses alone would take half a
-// minute.
-TEST_P(WorseLink, OfARelayIsMarkedWithinEightSeconds) {
+TEST_P(WorseLink, OfARelayIsMarkedWithinTwoSeconds) {
     two_gateways();
-    repeater(1, 0);
+    const std::size_t relay = repeater(1, 0);
     const FlowId sensor = flow(2, 0, {.period = GetParam() * 1ms, .deadline = 120ms, .q = 0.95});
     happens(30s, 60s, event::Loss{0.91, 0, {0, 1}});
-    begin(93s);
-    end();
-    EXPECT_TRUE(held(sensor, 25s, 30s));
-    EXPECT_FALSE(held(sensor, 30s, 38s));
+    expect_marks({sensor});
+    EXPECT_THAT(blamed, testing::Contains(Address(relay)));
 }
 
+/// A sensor and a valve behind three relays.
+class FarFlows : public WorseLink {
+protected:
+    std::vector<FlowId> behind_bad_relay(event::Loss loss) {
+        two_gateways();
+        repeater(1, 0);
+        const std::size_t relay = repeater(2, 0);
+        repeater(3, 0);
+        const FlowSpec up{.period = GetParam() * 1ms, .deadline = 120ms, .q = 0.9};
+        FlowSpec down = up;
+        down.direction = Direction::down;
+        loss.devices = {relay};
+        happens(30s, 60s, loss);
+        return {flow(4, 0, up), flow(4, 0.1, down)};
+    }
+};
+
+TEST_P(FarFlows, AreMarkedWithinTwoSecondsWhenARelayHardlyHears) { expect_marks(behind_bad_relay({.drop = 0.88})); }
+
+TEST_P(FarFlows, LoseLittleWhenARelayDamagesFramesThatItHasAcknowledged) {
+    const std::vector flows = behind_bad_relay({.corrupt = 0.15});
+    begin(93s);
+    end();
+    for (const FlowId flow : flows) EXPECT_GE(arrived(flow, 30s, 90s), 0.93);
+}
+
+INSTANTIATE_TEST_SUITE_P(AtAnyPace, FarFlows, testing::Values(250, 1000));
 INSTANTIATE_TEST_SUITE_P(AtAnyPace, WorseLink, testing::Values(50, 250, 1000));
 
 }  // namespace

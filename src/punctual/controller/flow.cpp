@@ -145,6 +145,7 @@ Cause Flow::own_trouble(Lookout& lookout) {
     const bool admitted = admission_.admitted();
     const Cause verdict = path_.trouble(lookout, spec_.direction, admitted);
     if (verdict != Cause::none && !refutes(verdict)) return verdict;
+    if (warnings_.at_bad_hop(lookout, silence_.accounted_until(), around_.config.lateness)) return Cause::weak_link;
     if (budget_left() < (admitted ? 1 : reserve(budget_)) || may_overdraw(lookout)) return Cause::budget_spent;
     return admitted && misses_too_often(lookout) ? Cause::missing : Cause::none;
 }
@@ -157,6 +158,7 @@ bool Flow::refutes(Cause verdict) const {
 
 bool Flow::misses_too_often(Lookout& lookout) {
     if (test_.failed() || presumed_lost(lookout, test_.misses_to_fail())) return true;
+    if (warnings_.unexplained(lookout, around_.config.lateness)) return true;
     // The messages that follow may yet pay for a miss, so the mark waits for as long as it would leave that miss aside.
     const std::optional<Instant> overdrawn = ledger_.overdrawn_since();
     if (overdrawn && lookout.passed(*overdrawn + notice - drift_over(notice) - around_.config.lateness)) return true;
@@ -210,6 +212,12 @@ void Flow::on_marked() {
 void Flow::heard(Instant at) {
     lease_.renew(std::min(at, around_.now));
     around_.roster.heard(spec_.device, lease_.heard());
+    warnings_.on_news(lease_.heard());
+}
+
+void Flow::heard(const Proof& proof) {
+    heard(proof.sent_after);
+    if (proof.weak_hop) warnings_.on_warning(around_.now, *proof.weak_hop);
 }
 
 void Flow::follow_pace(Instant sent, std::int64_t messages) {
@@ -232,6 +240,7 @@ void Flow::count_missed(const MissRun& run) {
     const std::int64_t promised = run.promised_at_most;
     last_miss_ = around_.now;
     path_.missed(run.at_least);
+    warnings_.on_miss(run.sent_after, std::min(around_.now, run.last_sent), promised > 0);
     add_to_window(run.at_least, promised);
     if (!admission_.admitted()) trial_.missed(spec_.q, std::min(around_.now, run.last_sent), run.at_least, ledger_);
     if (promised == 0 || forced_) return;
@@ -279,6 +288,7 @@ FlowStatus Flow::status() const {
     }
     // A router's moments leave out the time for which readings are held back, which is most of their delay.
     if (spec_.direction == Direction::up) status.chebyshev_bound = delays_.chebyshev_bound(spec_.deadline, spec_.q);
+    if (status.cause == Cause::weak_link) status.blame = warnings_.culprit();
     explain(status, spec_, around_, rival(), culprit_);
     return status;
 }

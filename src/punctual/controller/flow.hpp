@@ -11,6 +11,7 @@
 #include "punctual/controller/promise/path_news.hpp"
 #include "punctual/controller/promise/silence_watch.hpp"
 #include "punctual/controller/promise/trial.hpp"
+#include "punctual/controller/promise/warnings.hpp"
 #include "punctual/controller/standby/saved_budget.hpp"
 #include "punctual/controller/surroundings.hpp"
 
@@ -106,6 +107,7 @@ protected:
     [[nodiscard]] virtual std::string_view rival() const { return {}; }
 
     void heard(Instant at);
+    void heard(const Proof& proof);
     /// The last of this many further messages was sent at about `sent`.
     void follow_pace(Instant sent, std::int64_t messages);
     void count_on_time(Instant sent, Duration delay);
@@ -165,6 +167,7 @@ private:
     Pace pace_{spec_};
     SilenceWatch silence_;
     PathNews path_;
+    Warnings warnings_;
     bool spare_ = false;
     Grant grant_;
     bool to_be_saved_ = false;

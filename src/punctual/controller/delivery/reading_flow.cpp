@@ -88,7 +88,7 @@ void ReadingFlow::wait_for_earlier(const Arrival& arrival) {
 
 void ReadingFlow::on_proof(const Proof& proof) {
     if (!wanted(proof.sent_after)) return;
-    heard(proof.sent_after);
+    heard(proof);
     if (proof.short_gap) told_of_gap(proof.sent_after, *proof.short_gap);
     if (proof.steady_from) on_steady({*proof.steady_from, proof.next_serial});
     path().on_sign_of_life(proof.sent_after);

@@ -102,7 +102,7 @@ void ValveFlow::on_arrival(Address /*gateway*/, const Arrival& receipt) {
 }
 
 void ValveFlow::on_proof(const Proof& proof) {
-    heard(proof.sent_after);
+    heard(proof);
     charge_.on_valve(around().now, proof.next_serial);
     if (!proof.path) return;
     around().roster.set_via(spec().device, proof.path->via);

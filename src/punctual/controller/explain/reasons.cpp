@@ -18,6 +18,8 @@ std::optional<Address> to_blame(const FlowStatus& status, const FlowSpec& spec, 
         }
         case Cause::device_silent:
             return around.roster.first_silent(around.now, spec.device, around.gateways);
+        case Cause::weak_link:
+            return status.blame.value_or(spec.device);
         case Cause::busy_relay:
         case Cause::shed:
             return status.via.value_or(spec.device);
@@ -68,7 +70,7 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
         case Cause::weak_link:
             return fmt::format(
                 "the links of {} lose too many frames: look for interference or an obstruction, or add a repeater",
-                device);
+                blamed);
         case Cause::busy_relay:
             return fmt::format("{} is too busy for {:g} ms: slow other flows there, or add a gateway or repeater", path,
                                deadline_ms);

@@ -37,6 +37,7 @@ public:
 
     /// Every message that was sent before this has been added.
     void account_until(Instant until) { accounted_until_ = until; }
+    [[nodiscard]] Instant accounted_until() const { return accounted_until_; }
     void confirm(Instant sent);
     void clear() { messages_.clear(); }
     bool must_mark(Lookout& lookout, Duration deadline);
