@@ -1,6 +1,7 @@
 """A gateway's state, as the commands show it."""
 import json
 import os
+import shutil
 import signal
 
 from live_plant import ServingTest, children_of, eventually
@@ -31,3 +32,17 @@ class GatewayStates(ServingTest):
 
         self.assertEqual(eventually(kept).count("lost"), 1)
         self.assertIn("is a gateway", self.punctual("history", "PT-1", "--kind", "gateways", status=2))
+
+    def test_a_watcher_that_is_revoked_does_not_blame_the_gateways(self) -> None:
+        self.run_plant()
+        access = shutil.copytree(self.punctual("credential", "hmi").strip(), self.scratch / "hmi")
+        watch = self.start("watch", "PT-1.PV", "--access", access, "--status", "--json", "--for", "60")
+        assert watch.stdout
+        events = map(json.loads, watch.stdout)
+        next(event for event in events if event["state"] == "admitted")
+        self.punctual("credential", "hmi", "--revoke")
+        waiting = {"GW-1", "GW-2", "GW-3", "PT-1.PV"}
+        while waiting:
+            event = next(events)
+            self.assertIn("has been revoked", event["reason"])
+            waiting.discard(event["flow"] or event["gateway"])

@@ -176,7 +176,10 @@ std::string lost_gateway_note(Cause cause, const Surroundings& around) {
 void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& around, std::string_view rival,
              const std::optional<Culprit>& culprit) {
     if (status.cause == Cause::none) return;
-    if (culprit) {
+    const bool unserved = status.cause == Cause::no_gateway || status.cause == Cause::no_replica;
+    if (const std::string refusal = unserved ? around.refusal() : ""; !refusal.empty()) {
+        status.reason = "the gateways turn this controller away: " + refusal;
+    } else if (culprit) {
         status.blame = culprit->gateway;
         status.reason = reason(*culprit, status.cause, spec, around);
         if (culprit->is_cause) status.cause = culprit->cause;
