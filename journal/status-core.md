@@ -11,10 +11,10 @@ Runs are `punctual sim`, the radio is simulated, and the mesh changed while this
 - A takeover, a restart or a pause was charged at its worst for 2,000 messages, and a split was charged too little. Nothing was ever settled.
 - Nobody could say from the docs when a flow is admitted.
 
-## No classes
+## Classes
 
 If each flow pays for its own misses, every class does, however it is cut. The old journal had priced that at 23 valves marked against 15, and so I expected to need a shared pool.
-It was never built. The ledger's mark waits for the 2 s in which it still leaves the miss aside, and a fast flow pays for most misses meanwhile. The first build of the core, against the released program:
+The first build had none. The ledger's mark waits for the 2 s in which it still leaves the miss aside, and a fast flow pays for most misses meanwhile. The first build of the core, against the released program:
 
 | mean of 1 to 4 seeds | share before | after | flows that chatter before | after |
 |---|---|---|---|---|
@@ -26,7 +26,10 @@ It was never built. The ledger's mark waits for the 2 s in which it still leaves
 | pilot `herd` | 0.747 | 0.724 | 3 | 7.5 |
 | `yard` 2 `alarm` | 0.841 | 0.859 | 57 | 55 |
 
-The price is that a valve is marked for one miss among its first 100 commands, and that more flows chatter under faults: the second trial is 8 s where it was 10 to 30 s.
+More flows chatter under faults, since the second trial is 8 s where it was 10 to 30 s.
+
+Shares hid the other price: a valve was marked for one miss among its first 100 commands. A planned restart of a gateway then cost the pilot a loop, and a lost gateway cost a plant of 40 loops four.
+So a pool came back, but only for a flow's first miss, and with a bound that holds for any part of the class. A loan with no such bound is not safe: an outage adds messages to a class that earn nothing.
 
 ## The test's threshold
 

@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <numeric>
+
 #include "punctual/controller/promise/ledger.hpp"
 #include "punctual/controller/promise/miss_test.hpp"
 #include "punctual/controller/promise/miss_window.hpp"
@@ -65,6 +68,53 @@ TEST(Ledger, IsOverdrawnFromAMissThatEarlierMessagesCannotPayForUntilLaterOnesDo
         ledger.on_time(Instant{});
     }
     EXPECT_FALSE(ledger.overdrawn_since());
+}
+
+/// Flows that are alike, each marked as soon as its ledger is overdrawn.
+struct Alike {
+    Alike(int count, double q) : ledgers(count) {
+        for (Ledger& ledger : ledgers) {
+            ledger.reset(q);
+            ledger.join(pool);
+        }
+    }
+    void send(std::size_t flow, Instant now, bool on_time) {
+        on_time ? ledgers[flow].on_time(now) : ledgers[flow].missed(now, 1);
+        if (!ledgers[flow].overdrawn_since()) return;
+        ledgers[flow].marked(now, now, Ledger::Mark::trouble);
+        ++marks;
+    }
+
+    Pool pool;
+    std::deque<Ledger> ledgers;
+    int marks = 0;
+};
+
+TEST(Pool, LendsToAFewYoungFlowsThatMissOnce) {
+    Alike valves(180, 0.99);
+    for (std::size_t step = 0; step < 200; ++step) {
+        for (std::size_t flow = 0; flow < 180; ++flow) valves.send(flow, Instant{step * 1s}, step != 30 || flow >= 5);
+    }
+    EXPECT_EQ(valves.marks, 0);
+}
+
+TEST(Pool, LeavesEveryPartOfItsClassAtQThoughAnOutageShouldFollow) {
+    for (const double loss : {0.01, 0.04, 0.06, 0.2}) {
+        Alike sensors(100, 0.95);
+        Random random(1);
+        for (int step = 0; step < 150; ++step) {
+            for (std::size_t flow = 0; flow < 100; ++flow)
+                sensors.send(flow, Instant{step * 1s}, !random.chance(flow % 3 == 0 ? loss : 0.01));
+            // Every flow has had about as many messages, so the worst part is of those with the lowest balances.
+            std::vector<double> balances;
+            for (const Ledger& ledger : sensors.ledgers)
+                balances.push_back(0.05 * static_cast<double>(ledger.tally().messages) -
+                                   static_cast<double>(ledger.tally().misses));
+            std::ranges::sort(balances);
+            const int fewest = (2000 + step + 100) / (step + 1 + 100);
+            ASSERT_GE(std::accumulate(balances.begin(), balances.begin() + fewest, 0.0), -1e-9) << loss << " " << step;
+        }
+    }
 }
 
 TEST(Ledger, AMarkLeavesAsideTheMissesBeforeItButNotTheirDebt) {

@@ -122,6 +122,17 @@ TEST_F(Valve, TheFewCommandsThatAFailoverCostsDoNotMarkIt) {
     EXPECT_TRUE(primary.marks(valve).empty());
 }
 
+TEST_F(Valve, ReceiptsThatAFailoverHoldsUpDoNotMarkIt) {
+    repeat(400, 250ms, [&](int) { command(primary); });
+    const Instant back = now + 1300ms;
+    repeat(40, 250ms, [&](int i) {
+        valve_alive = i != 0;
+        receipt_delay = [&] { return std::max<Duration>(back - now, 30ms); };
+        command(primary);
+    });
+    EXPECT_TRUE(primary.marks(valve).empty());
+}
+
 TEST_F(Valve, SlowReceiptsForCommandsOfTheTrialDoNotMarkItAgain) {
     valve_alive = false;
     while (primary.state(valve) == FlowState::admitted) run_for(10ms);

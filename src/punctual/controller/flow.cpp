@@ -87,6 +87,7 @@ void Flow::adopt(const FlowSpec& spec) {
     spec_.min_period = std::clamp(spec.min_period, 1us, std::max(spec.period, 1us));
     spec_.period = std::max(spec.period, spec_.min_period);
     budget_ = miss_budget(spec.q);
+    ledger_.join(around_.pools.of(spec_));
 }
 
 Instant Flow::review() {

@@ -10,6 +10,7 @@
 #include "punctual/controller/explain/roster.hpp"
 #include "punctual/controller/history/note_writer.hpp"
 #include "punctual/controller/promise/grant_writer.hpp"
+#include "punctual/controller/promise/pool.hpp"
 #include "punctual/controller/standby/stops.hpp"
 
 namespace punctual::control {
@@ -56,6 +57,7 @@ struct Surroundings {
     Outages outages;
     StatusFeed feed;
     Stops stops;
+    Pools pools;
     NoteWriter notes;
     GrantWriter grants;
     std::vector<Notice> notices;

@@ -314,7 +314,9 @@ bool ReadingFlow::overdue() const {
 
 // Readings that don't come may never have been sent, as when an alarm ends. But not if their gateway is lost too.
 bool ReadingFlow::presumed_lost(Lookout& lookout, std::int64_t messages) const {
-    return gateway_ && lookout.passed(pace().expected(messages) + std::max(patience(), quick_failover)) &&
+    // A slower flow can afford to wait for its lease, and may have found another gateway by then.
+    const bool costly = pace().last() * budget() <= 4 * notice;
+    return costly && gateway_ && lookout.passed(pace().expected(messages) + std::max(patience(), quick_failover)) &&
            is_lost(*gateway_);
 }
 

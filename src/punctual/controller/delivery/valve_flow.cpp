@@ -5,6 +5,8 @@ namespace {
 
 // More commands than this without an outcome are not sent.
 constexpr std::size_t max_unsettled = 1024;
+// A failover holds receipts up for a second. A run of this many commands without one is an outage.
+constexpr std::int64_t outage_run = 7;
 constexpr int least_reserve = 6;
 // Receipts are seldom this slow, and never more than one bundle of them running.
 constexpr Duration slow_receipt = 500ms;
@@ -217,8 +219,9 @@ void ValveFlow::take_charge() {
         const auto working = [&](const GatewayLink& link) { return link.working(around().now); };
         if (std::ranges::count_if(around().gateways.all(), working) < around().roster.gateways()) {
             const std::int64_t while_waiting = (longest_wait(spec()) + slow_receipt) / spec().min_period + 1;
-            const std::int64_t outage = std::min(MissTest(spec().q).misses_to_fail() + while_waiting,
-                                                 (notice + spec().deadline) / spec().min_period + 1);
+            const std::int64_t outage =
+                std::min(std::max(MissTest(spec().q).misses_to_fail() + while_waiting, outage_run),
+                         (notice + spec().deadline) / spec().min_period + 1);
             accounts_.charge_at_least(saved.own.writer, static_cast<int>(std::min<std::int64_t>(outage, budget())));
         }
         inherit_ledger(saved);
@@ -283,6 +286,7 @@ bool ValveFlow::presumed_lost(Lookout& lookout, std::int64_t messages) const {
         return sent.serial <= last_confirmed_ || sent.issued < admission().admitted_from();
     });
     return messages <= sent_.end() - first &&
+           std::cmp_greater_equal(sent_.back().serial - last_confirmed_, outage_run) &&
            lookout.passed(first[messages - 1].issued + longest_wait(spec()) + slow_receipt);
 }
 

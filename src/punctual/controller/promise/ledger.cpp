@@ -42,9 +42,40 @@ Tally plus_misses(Tally tally, std::int64_t misses) { return {tally.messages + m
 
 }  // namespace
 
+void Ledger::join(Pool& pool) {
+    leave();
+    pool_ = &pool;
+    post();
+}
+
+void Ledger::leave() {
+    if (pool_ == nullptr) return;
+    pool_->shortfall -= posted_.shortfall;
+    pool_->debtors -= posted_.debtors;
+    posted_ = {};
+}
+
+void Ledger::post() {
+    if (pool_ == nullptr) return;
+    leave();
+    posted_ = {shortfall(tally_), within(tally_, allowed_) ? 0 : 1};
+    pool_->shortfall += posted_.shortfall;
+    pool_->debtors += posted_.debtors;
+}
+
+double Ledger::shortfall(Tally tally) const {
+    // Misses that are left aside earn nothing but count towards a window's worth, and a whole budget of them may come.
+    const double window = window_messages;
+    const double weight = std::min(window, static_cast<double>(tally.messages + left_aside_) + allowed_ * window);
+    const double balance = allowed_ * static_cast<double>(tally.messages) - static_cast<double>(tally.misses);
+    return std::max(0.0, Pool::limit * allowed_ * weight - balance);
+}
+
 void Ledger::reset(double q) {
     allowed_ = 1 - q;
     tally_ = {};
+    left_aside_ = 0;
+    post();
     recent_.clear();
     overdrawn_since_.reset();
     debt_ = 0;
@@ -53,6 +84,7 @@ void Ledger::reset(double q) {
 
 void Ledger::restore(Tally tally, double debt, Duration trial) {
     if (tally.messages > tally_.messages && recent_.empty()) tally_ = tally;
+    post();
     debt_ = std::max(debt_, debt);
     // The flow has been running, so its routes have settled, and a change of controller says nothing of its path.
     if (marked_at_ == long_ago) trial_ = std::clamp(trial, short_trial, longest_trial);
@@ -62,6 +94,7 @@ void Ledger::restore(Tally tally, double debt, Duration trial) {
 void Ledger::on_time(Instant now) {
     ++tally_.messages;
     ++since_marked_.messages;
+    if (posted_.shortfall > 0) post();
     if (overdrawn_since_ && covers(0)) overdrawn_since_.reset();
     debt_ = std::max(0.0, debt_ - allowed_);
     if (debt_ == 0 && now >= marked_at_ + chatter_span) marks_ = 0;
@@ -70,6 +103,7 @@ void Ledger::on_time(Instant now) {
 void Ledger::missed(Instant sent, std::int64_t misses) {
     missed_before_mark(misses);
     tally_ = plus_misses(tally_, misses);
+    post();
     if (recent_.size() == max_recent_runs) recent_.erase(recent_.begin());
     recent_.push_back({sent, misses});
     if (!overdrawn_since_ && !covers(0)) overdrawn_since_ = sent;
@@ -85,7 +119,14 @@ void Ledger::refund(std::int64_t misses) {
     since_marked_ = plus_misses(since_marked_, -std::min(misses, since_marked_.misses));
 }
 
-bool Ledger::covers(std::int64_t misses) const { return within(plus_misses(tally_, misses), allowed_); }
+bool Ledger::covers(std::int64_t misses) const {
+    const Tally tally = plus_misses(tally_, misses);
+    const bool pays = within(tally, allowed_);
+    if (pool_ == nullptr) return pays;
+    if (pays && (pool_->debtors == posted_.debtors || shortfall(tally) == 0)) return true;
+    const double short_by = pool_->shortfall - posted_.shortfall + shortfall(tally);
+    return (pays || tally.misses == 1) && short_by <= Pool::limit * allowed_ * window_messages;
+}
 
 bool Ledger::beyond_chance(std::int64_t misses) const {
     return rarer_than(least_chance, plus_misses(tally_, misses), allowed_);
@@ -93,8 +134,11 @@ bool Ledger::beyond_chance(std::int64_t misses) const {
 
 void Ledger::marked(Instant now, Instant aside_from, Mark mark) {
     for (const Run& run : recent_) {
-        if (run.sent >= aside_from) tally_ = plus_misses(tally_, -run.count);
+        if (run.sent < aside_from) continue;
+        tally_ = plus_misses(tally_, -run.count);
+        left_aside_ += run.count;
     }
+    post();
     recent_.clear();
     overdrawn_since_.reset();
     if (mark == Mark::nothing) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "punctual/controller/promise/pool.hpp"
 #include "punctual/controller/promise/terms.hpp"
 
 namespace punctual::control {
@@ -18,10 +19,18 @@ struct Tally {
 ///
 /// Its *balance* leaves aside the misses that a mark followed, as `overpromised` does, and a flow is marked in time to
 /// keep that from going below zero. So every flow reaches q by itself, and so does any class that it is put in.
+/// The one exception is its first miss, for which its `Pool` may lend.
 /// Its *debt* leaves nothing aside. A mark that comes before the last is paid for is a relapse, and lengthens the
 /// trial.
 class Ledger {
 public:
+    Ledger() = default;
+    ~Ledger() { leave(); }
+    Ledger(const Ledger&) = delete;
+    Ledger& operator=(const Ledger&) = delete;
+
+    /// Until this is called, nobody lends to it.
+    void join(Pool& pool);
     /// Starts again, for a new <D, q>.
     void reset(double q);
     /// Takes on what an earlier controller kept, where that says more.
@@ -74,6 +83,15 @@ private:
         std::int64_t count = 0;
     };
 
+    /// By how much a balance would be short of this flow's share of its pool.
+    [[nodiscard]] double shortfall(Tally tally) const;
+    /// Brings its part in the pool up to date with the tally.
+    void post();
+    void leave();
+
+    Pool* pool_ = nullptr;
+    Pool posted_;
+    std::int64_t left_aside_ = 0;
     double allowed_ = 0;
     Tally tally_;
     std::vector<Run> recent_;  ///< The last misses since the last mark.

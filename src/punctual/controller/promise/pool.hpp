@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <tuple>
+
+#include "punctual/core/flow.hpp"
+
+namespace punctual::control {
+
+/// What a class of flows lends to those of them that miss once before they have earned it.
+///
+/// The class is judged only once it has a window's worth of messages, but an alarm may cut it in any way. So each flow
+/// has a share of the `limit` to hold in its balance, such that any flows with a window's worth hold all of it. While
+/// the shares are short by no more than the limit, every such part of the class reaches q. So it does if nobody owes.
+struct Pool {
+    double shortfall = 0;
+    int debtors = 0;
+
+    /// Of a window's budget. More would lend more, and hold flows to a rate further under 1 - q while anyone owes.
+    static constexpr double limit = 0.25;
+};
+
+class Pools {
+public:
+    /// The reference stays valid.
+    Pool& of(const FlowSpec& spec) { return pools_[{spec.deadline, spec.q, spec.period, spec.priority}]; }
+
+private:
+    std::map<std::tuple<Duration, double, Duration, std::uint8_t>, Pool> pools_;
+};
+
+}  // namespace punctual::control
