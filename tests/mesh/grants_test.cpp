@@ -43,6 +43,23 @@ TEST_F(Grants, ARefusedFlowSendsSpareReadingsUntilItIsOnTrial) {
     EXPECT_FALSE(next_reading_is_spare());
 }
 
+TEST_F(Grants, AFlowThatWouldTakeMuchOfTheAirHasItsTrialInSpareRoom) {
+    FlowSpec heavy = sensor_flow;
+    heavy.min_period = 2ms;
+    open(heavy);
+    const auto spare_when = [&](FlowState state) {
+        grant(state);
+        gateway.arrivals.clear();
+        device->send(now, heavy.id, numbered(1));
+        run_for(2ms);
+        device->send(now, heavy.id, numbered(2));
+        run_for(1s);
+        return !gateway.arrivals.at(1).fits;
+    };
+    EXPECT_TRUE(spare_when(refused));
+    EXPECT_FALSE(spare_when(admitted));
+}
+
 TEST_F(Grants, OneThatIsNotRenewedLapses) {
     grant(refused, true);
     restart_gateway();

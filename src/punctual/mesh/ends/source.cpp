@@ -16,6 +16,11 @@ constexpr Duration assess_gap = 100ms;
 constexpr int readings_before_brief = 16;
 /// The longest life of a brief reading, in the flow's shortest periods. No more can overtake it than a gateway expects.
 constexpr int brief_life_periods = most_overtakers - burst_messages - 1;
+/// A trial is given air like a promise, but no more than this share of a radio's time. A flow that asks for more would
+/// cost others their promises, so it has to prove itself in spare room.
+constexpr double most_for_a_trial = 0.15;
+constexpr Duration byte_time = 32us;
+constexpr int usual_header_bytes = 10;
 
 }  // namespace
 
@@ -38,10 +43,16 @@ void Source::change(Instant now, const FlowSpec& flow) {
     assess_at_ = now;
 }
 
+bool Source::is_spare() const {
+    const Duration air = byte_time * (flow_.payload_bytes + usual_header_bytes);
+    return grant_.spare ||
+           (grant_.state != FlowState::admitted && air > scaled(std::max(gap_, flow_.min_period), most_for_a_trial));
+}
+
 std::optional<PathReport> Source::assess(Instant now) {
     if (now < assess_at_ && path_) return path_;
     assess_at_ = now + assess_gap;
-    path_ = context_.forwarder.assess(now, flow_, Offered{std::max(gap_, now - offered_at_), grant_.spare});
+    path_ = context_.forwarder.assess(now, flow_, Offered{std::max(gap_, now - offered_at_), is_spare()});
     if (!path_) return path_;
     const Verdict before = std::exchange(verdict_, forecast_.follow(now, path_->verdict));
     if (verdict_ != Verdict::fits) context_.forwarder.on_trouble();
@@ -82,7 +93,7 @@ void Source::send(Instant now, const Payload& payload) {
     }
     // Once the excess is dropped, the reports of it have had their time.
     if (verdict_ != Verdict::over_rate || spared_ <= spared_messages) reporter_.tell_of_gap(now, serial, gap_);
-    Kind kind = verdict_ == Verdict::fits && !grant_.spare ? Kind::reading : Kind::spare_reading;
+    Kind kind = verdict_ == Verdict::fits && !is_spare() ? Kind::reading : Kind::spare_reading;
     if (kind == Kind::reading && reporter_.wants_proof(now, gap_)) {
         kind = Kind::vital_reading;
         reporter_.on_proof_sent(now);

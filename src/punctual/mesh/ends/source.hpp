@@ -33,6 +33,7 @@ public:
     [[nodiscard]] Serial next_serial() const { return next_serial_; }
 
 private:
+    [[nodiscard]] bool is_spare() const;
     std::optional<PathReport> assess(Instant now);
     void report(Instant now, Serial next_serial, const std::optional<PathReport>& path);
 
