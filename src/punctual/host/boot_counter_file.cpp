@@ -10,6 +10,7 @@ namespace punctual::host {
 namespace {
 
 constexpr std::string_view heading = "punctual boot counter 1: ";
+constexpr std::string_view fence_heading = "punctual fence 1: ";
 
 std::string line_for(std::uint64_t value) { return fmt::format("{}{:010}\n", heading, value); }
 
@@ -65,14 +66,16 @@ void BootCounterFile::write_note(std::uint64_t value) {
 Serial BootCounterFile::read_fence(FlowId flow) const {
     if (!std::filesystem::exists(fence_path(path_, flow))) return 0;
     const std::string text = net::read_file(fence_path(path_, flow));
+    // A loss of power may have left it empty.
+    if (!text.starts_with(fence_heading)) return 0;
     Serial serial = 0;
-    std::from_chars(text.data(), text.data() + text.size(), serial);
+    std::from_chars(text.data() + fence_heading.size(), text.data() + text.size(), serial);
     return serial;
 }
 
 void BootCounterFile::write_fence(FlowId flow, Serial serial) {
     try {
-        net::write_private_file(fence_path(path_, flow), fmt::format("{}\n", serial), net::Sync::no);
+        net::write_private_file(fence_path(path_, flow), fmt::format("{}{}\n", fence_heading, serial), net::Sync::no);
     } catch (const std::system_error& error) {
         // A full disk must not stop the valve, whose fence holds for as long as it runs.
         fmt::print(stderr, "a restart would lose this valve's fence: {}\n", error.what());
