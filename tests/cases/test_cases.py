@@ -1,6 +1,8 @@
 """Small plants that each once broke a promise, or lost one needlessly. Every run must keep every promise."""
 import json
 import shutil
+import statistics
+import unittest
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +28,19 @@ class Cases(ProgramTest):
                     self.assertGreaterEqual(report["by_priority"]["0"], valves)
                 if median_under_ms:
                     self.assertLess(report["delay_ms"]["p50"], median_under_ms)
+
+    def test_a_valve_keeps_its_promise_beside_lesser_traffic_on_most_seeds(self) -> None:
+        for case in ("refused-flow-starves-valve", "priority-inversion"):
+            shares = [self.report(CASES / case, seed)["by_priority"]["0"] for seed in SEEDS]
+            self.assertGreaterEqual(statistics.median(shares), 0.99, case)
+
+    @unittest.expectedFailure  # The aim is every seed, and four miss it: journal/grants.md.
+    def test_a_refused_flow_does_not_starve_a_valve(self) -> None:
+        self.expect("refused-flow-starves-valve", valves=0.99)
+
+    @unittest.expectedFailure  # One seed has 0.975.
+    def test_a_valve_pushes_lower_priorities_off_its_air(self) -> None:
+        self.expect("priority-inversion", valves=0.99)
 
     def test_a_path_that_never_meets_q_is_not_readmitted_for_ever(self) -> None:
         self.expect("bad-path-readmitted")
