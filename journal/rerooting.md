@@ -51,6 +51,19 @@ Behind necks that carry a third of a cell, which third is carried is partly chan
 The pilot's `herd` judges three sensors whose only other links have 0 to 3 dB to spare. Over 40 seeds it scores 89 to 97% from one commit to
 the next. Asking lost neighbours again at once after losing the route helped; doing so whenever a weak link fades did not.
 
+## False deaths under load
+
+In the alarm of `hall` 2, 134 nodes left a living gateway at 86 s. Its neighbours failed 60% of their tries, so a dozen running was nothing, and a second
+opinion was asked once, which in a crowd brings no answer or a bare one.
+
+| times that a node left a living gateway, seed 1 | `hall` 1 | `hall` 2 | `hall` 3 | `skid` 2 |
+|---|---|---|---|---|
+| a dozen tries | 1 | 135 | 126 | 462 |
+| as many as the link's usual failures call for, and others are asked until they answer | 0 | 0 | 0 | 2 |
+
+`hall` 2's share went from 0.73 to 0.83. Two more changes were not measured apart: a witness must have known its link for a while, and a gateway denies news of its death.
+Names of 8 bits could collide, so they now hold the whole address, which makes an acknowledgement with state 64 µs longer.
+
 ## The herd scenario's share is missed
 
 `herd` on Marrowind asks for 0.80 and gets about 0.65. GW-1 is off for half the scored time, and its cell offers 58% of
