@@ -265,3 +265,19 @@ For 10334 I first had the successor charge a whole outage at the valve's fastest
 With both cures, seeds 20,001 to 40,000 break no rule of the audit. 105 have a late or stuck flow, which is 5 in 1,000 where there were 3. Of the first 2,000 seeds, three now
 fail for the larger charge on a fast valve after a restart. I left the checker's allowance as it was. The 14 stuck flows are shed or expire in the mesh; I read their
 drop counts, and traced them no further.
+
+## Lasting conditions
+
+Trials of 165 s with sudden faults had passed a controller that readmitted a hopeless path for ever and leaked budget across replacements and splits. So the swarm
+draws those kinds too. To keep 2,000 seeds affordable, only plants of up to 8 devices run long enough to fill windows: a seed costs 2.7 s, up from 1.65.
+A single split or replacement found nothing in 200 seeds. With up to six or eight running, 600 seeds found `shared_window` twice, `window` twice and `relapsing` three times
+in the old status rules. On the new ones:
+
+| found by | fault | outcome |
+|---|---|---|
+| 3 of 1,700 seeds | `unfenced`: a valve restarted while each side of a partition had a controller, and obeyed the earlier one | the fence is in flash |
+| 1 | `shared_window`: a holder that was on trial when the gateways split was admitted afterwards, and its successor charged it nothing | fixed in the controller |
+| 1 | `silent`: one miss just before a total loss put off its mark by 70 ms | fixed |
+| 1 | `stuck`: gateways that all lost their disks never learnt of replaced hardware | the swarm's fault: `apply` also rewrites their folders |
+| 1 | `stale_cause` for a flow that was closed while its controller was down | the check's fault; closed flows are left out |
+| 1 | `history_unanswered`: 160,000 rows took 7 s, and the run ended after 5 | the check's fault; a question still open gets 100 ms more for each 5,000 rows |

@@ -5,6 +5,8 @@ namespace {
 
 /// A reading that was sent this soon after a range begins may be stated to be before it.
 constexpr Duration range_edge = 1s;
+constexpr std::size_t page_rows = 5000;
+constexpr Duration time_per_page = 100ms;
 
 UtcTime utc(TrueTime time) { return sim::midnight + time.time_since_epoch(); }
 
@@ -35,6 +37,10 @@ void HistoryChecker::ask(FlowId flow, TrueTime from) {
 }
 
 void HistoryChecker::finish() {
+    // An answer is read page by page, so the longest may outlast the run.
+    std::size_t most_rows = 0;
+    for (const auto& [id, question] : open_) most_rows = std::max(most_rows, ledger_.messages(question.flow).size());
+    if (most_rows >= page_rows) simulation_.run_for(time_per_page * (most_rows / page_rows));
     for (const auto& [id, question] : open_) fail("history_unanswered", question, "no answer by the end");
 }
 
