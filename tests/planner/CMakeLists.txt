@@ -1,1 +1,2 @@
 punctual_tests(planner punctual_planner)
+punctual_python_tests(planner)

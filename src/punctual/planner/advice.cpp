@@ -4,15 +4,17 @@
 
 #include <algorithm>
 
-namespace punctual::planner {
-namespace {
+#include "punctual/planner/excerpt.hpp"
 
-bool stops(const Event& event, std::size_t device) {
-    const auto names = [&](const auto* what) { return what != nullptr && std::ranges::count(what->devices, device); };
-    return names(std::get_if<event::PowerOff>(&event.what)) || names(std::get_if<event::Pause>(&event.what));
+namespace punctual::planner {
+
+std::string_view cause_of(const report::Change& change) {
+    return change.cause.empty() ? change.state_text : change.cause;
 }
 
-}  // namespace
+std::string_view breach_text(const Trial& trial) {
+    return trial.findings.breaches.empty() ? "" : "; a promise was BROKEN, and `punctual sim` tells which";
+}
 
 std::string planning_reason(const Plant& plant, const Scenario& scenario, const FlowSpec& flow,
                             const report::Change& mark) {

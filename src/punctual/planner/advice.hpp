@@ -2,10 +2,15 @@
 
 #include <string>
 
-#include "punctual/plant/scenario.hpp"
-#include "punctual/report/flow_rows.hpp"
+#include "punctual/planner/trial.hpp"
 
 namespace punctual::planner {
+
+/// Its state, where it has no cause.
+std::string_view cause_of(const report::Change& change);
+
+/// A clause to end a trial's totals with. Empty if every promise was kept.
+std::string_view breach_text(const Trial& trial);
 
 /// A mark's reason for someone whose plant is not built yet. The controller's own may send an operator to check a
 /// device, and in a simulation nothing is broken but what `scenario` breaks.

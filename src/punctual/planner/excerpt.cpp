@@ -30,4 +30,20 @@ Scenario excerpt(const Scenario& whole, Duration from, Duration length, Duration
     return part;
 }
 
+Watched watched(const std::optional<Scenario>& scenario, const PlanOptions& options) {
+    const Scenario whole = scenario.value_or(Scenario{});
+    const bool as_scored = scenario && !options.watch;
+    const Duration from = as_scored ? whole.score_from : moment_of_interest(whole);
+    const Duration length = as_scored ? whole.score_until - from : options.watch.value_or(quiet_watch);
+    // With all the time before its scored seconds, this is the very run that `sim` makes.
+    Scenario part = excerpt(whole, from, length, as_scored ? std::max(from, full_settling) : full_settling);
+    part.seed = options.seed;
+    return {from, length, std::move(part)};
+}
+
+bool stops(const Event& event, std::size_t device) {
+    const auto names = [&](const auto* what) { return what != nullptr && std::ranges::count(what->devices, device); };
+    return names(std::get_if<event::PowerOff>(&event.what)) || names(std::get_if<event::Pause>(&event.what));
+}
+
 }  // namespace punctual::planner

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "punctual/plant/scenario.hpp"
+#include "punctual/planner/trial.hpp"
 
 namespace punctual::planner {
 
@@ -10,5 +10,17 @@ Duration moment_of_interest(const Scenario& scenario);
 /// A scenario in which a cold mesh has `settling` to itself and then goes through `length` of `whole` from `from` on,
 /// which is scored. Events keep their times relative to `from`.
 Scenario excerpt(const Scenario& whole, Duration from, Duration length, Duration settling);
+
+struct Watched {
+    Duration from{};  ///< In the scenario as it was given.
+    Duration length{};
+    Scenario part;
+};
+
+/// The excerpt that a plan is judged by: of the scenario, or of a quiet plant without one.
+Watched watched(const std::optional<Scenario>& scenario, const PlanOptions& options);
+
+/// Whether the event takes this device's power or pauses it.
+bool stops(const Event& event, std::size_t device);
 
 }  // namespace punctual::planner

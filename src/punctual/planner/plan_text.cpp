@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "punctual/planner/advice.hpp"
+#include "punctual/planner/sizing_text.hpp"
 #include "punctual/record/names.hpp"
 #include "punctual/report/cause_titles.hpp"
 #include "punctual/report/summary.hpp"
@@ -14,25 +15,13 @@ namespace {
 
 using report::Json;
 
-constexpr int plan_version = 1;
-
-/// Why a flow was not admitted: its dearest mark, or else the state that it was left in.
-const report::Change& obstacle(const report::FlowFindings& found) { return found.mark ? *found.mark : found.last; }
-
-std::string_view cause_of(const report::Change& change) {
-    return change.cause.empty() ? change.state_text : change.cause;
-}
-
 std::size_t count_admitted(const Trial& trial) {
     return static_cast<std::size_t>(std::ranges::count(trial.admitted, true));
 }
 
 std::string reason_of(const Plant& plant, const Trial& trial, std::size_t flow) {
-    return planning_reason(plant, trial.scenario, plant.directory.flows[flow].spec,
-                           obstacle(trial.findings.flows[flow]));
+    return planning_reason(plant, trial.scenario, plant.directory.flows[flow].spec, trial.obstacle(flow));
 }
-
-double watched_s(const Trial& trial) { return to_seconds(trial.scenario.score_until - trial.scenario.score_from); }
 
 Json outcome_json(const Plant& plant, const Trial& trial, std::size_t flow, const Names& names) {
     const report::FlowFindings& found = trial.findings.flows[flow];
@@ -40,7 +29,7 @@ Json outcome_json(const Plant& plant, const Trial& trial, std::size_t flow, cons
                  {"hops", found.hops > 0 ? Json(found.hops) : Json()},
                  {"bound_ms", found.path && found.path->bound ? Json(to_ms(*found.path->bound)) : Json()}};
     if (trial.admitted[flow]) return outcome;
-    const report::Change& why = obstacle(found);
+    const report::Change& why = trial.obstacle(flow);
     outcome.update({{"cause", cause_of(why)},
                     {"blame", why.blame ? Json(names.of(why.blame)) : Json()},
                     {"reason", reason_of(plant, trial, flow)}});
@@ -52,7 +41,7 @@ std::string terms_text(Duration deadline, double q) { return fmt::format("<{:g} 
 std::string trial_text(const Plant& plant, const Plan& plan, const Trial& trial) {
     std::map<std::string_view, std::vector<std::size_t>> by_cause;
     for (std::size_t i = 0; i < trial.admitted.size(); ++i) {
-        if (!trial.admitted[i]) by_cause[cause_of(obstacle(trial.findings.flows[i]))].push_back(i);
+        if (!trial.admitted[i]) by_cause[cause_of(trial.obstacle(i))].push_back(i);
     }
     std::string text;
     for (const auto& [cause, flows] : by_cause) {
@@ -73,11 +62,8 @@ std::string trial_text(const Plant& plant, const Plan& plan, const Trial& trial)
 
 std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& options) {
     const Names names(plant.directory);
-    Json result{{"version", plan_version},
-                {"plant", plant.name},
-                {"router", options.router},
-                {"seed", options.seed},
-                {"watched_s", watched_s(plan.trials.front())}};
+    Json result = heading_json(plant, options);
+    result["watched_s"] = plan.trials.front().watched_s();
     for (const Trial& trial : plan.trials) {
         result[trial.name] = {{"admitted", count_admitted(trial)},
                               {"not_admitted", trial.admitted.size() - count_admitted(trial)},
@@ -87,9 +73,10 @@ std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& o
     }
     if (plan.trials.size() > 1) {
         result["scenario"].update({{"watched_from_s", to_seconds(plan.watched_from)},
-                                   {"watched_s", watched_s(plan.trials.back())},
+                                   {"watched_s", plan.trials.back().watched_s()},
                                    {"later_events", plan.later_events}});
     }
+    if (plan.headroom) result["headroom"] = headroom_json(plant, *plan.headroom);
     Json& flows = result["flows"] = Json::array();
     for (std::size_t i = 0; i < plant.directory.flows.size(); ++i) {
         const FlowEntry& flow = plant.directory.flows[i];
@@ -103,18 +90,20 @@ std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& o
 }
 
 std::string plan_text(const Plant& plant, const Plan& plan, const PlanOptions& options) {
-    std::string text = fmt::format("{}: router {}, seed {}\n", plant.name, options.router, options.seed);
+    std::string text = heading_text(plant, options);
     for (const Trial& trial : plan.trials) text += trial_text(plant, plan, trial);
+    if (plan.headroom) text += headroom_text(plant, *plan.headroom);
     text += '\n';
     for (const Trial& trial : plan.trials) {
         const bool quiet = &trial == &plan.trials.front();
-        text += fmt::format(
-            "{}: {} of {} flows admitted, {} of {} loops whole{}\n",
-            quiet ? "Quiet"
-                  : fmt::format("Scenario from {:g} to {:g} s", to_seconds(plan.watched_from),
-                                to_seconds(plan.watched_from) + watched_s(trial)),
-            count_admitted(trial), trial.admitted.size(), trial.findings.loops_held, trial.findings.loops,
-            trial.findings.breaches.empty() ? "" : "; a promise was BROKEN, and `punctual sim` tells which");
+        text += fmt::format("{}: {} of {} flows admitted, {} of {} loops whole{}\n",
+                            quiet ? "Quiet"
+                                  : fmt::format("Scenario from {:g} to {:g} s", to_seconds(plan.watched_from),
+                                                to_seconds(plan.watched_from) + trial.watched_s()),
+                            count_admitted(trial), trial.admitted.size(), trial.findings.loops_held,
+                            trial.findings.loops, breach_text(trial));
+        if (const auto loops = lost_loops(plant, trial); !loops.empty())
+            text += fmt::format("  loops lost: {}\n", fmt::join(loops, ", "));
     }
     if (plan.later_events > 0)
         text += fmt::format("Events that begin later, and so played no part: {}\n", plan.later_events);

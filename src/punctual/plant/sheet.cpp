@@ -56,6 +56,8 @@ Sheet::Sheet(const std::filesystem::path& file, const Layout& layout, Mistakes& 
         whole_file().blame(fmt::format("has no header row with the columns {}", fmt::join(layout.required, ",")));
         return;
     }
+    separator_ = header.separator;
+    width_ = header.row.cells.size();
     read_header(header.row, layout);
     readable_ = columns_.contains(layout.required.front());
     read_rows(*text, header.separator, header.row, layout);
@@ -144,6 +146,12 @@ std::vector<Sheet::Row> Sheet::rows() const {
     rows.reserve(rows_.size());
     for (const CsvRow& row : rows_) rows.emplace_back(*this, row);
     return rows;
+}
+
+std::string Sheet::line_of(const std::map<std::string, std::string>& cells) const {
+    std::vector<std::string> line(width_);
+    for (const auto& [column, cell] : cells) line.at(places_in_file_.at(columns_.at(column))) = cell;
+    return fmt::format("{}", fmt::join(line, std::string(1, separator_)));
 }
 
 std::string_view Sheet::Row::text(std::string_view column) const {

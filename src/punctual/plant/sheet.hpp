@@ -45,6 +45,8 @@ public:
     [[nodiscard]] bool readable() const { return readable_; }
     [[nodiscard]] Place whole_file() const { return {mistakes_, file_}; }
     [[nodiscard]] std::vector<Row> rows() const;
+    /// A new row in this file's layout, from cells by their columns. They must need no quotes.
+    [[nodiscard]] std::string line_of(const std::map<std::string, std::string>& cells) const;
 
 private:
     void read_header(const CsvRow& header, const Layout& layout);
@@ -54,6 +56,8 @@ private:
     std::string file_;
     Mistakes& mistakes_;
     bool readable_ = false;
+    char separator_ = ',';
+    std::size_t width_ = 0;                                    ///< The header's cells.
     std::map<std::string, std::size_t, std::less<>> columns_;  ///< Places in `rows_`.
     std::vector<std::size_t> places_in_file_;
     std::vector<CsvRow> rows_;  ///< Without the user's own columns, of which there may be thousands.

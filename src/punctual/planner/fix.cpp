@@ -1,0 +1,252 @@
+#include "punctual/planner/fix.hpp"
+
+#include <fmt/format.h>
+
+#include "punctual/planner/excerpt.hpp"
+#include "punctual/planner/siting.hpp"
+#include "punctual/plant/limits.hpp"
+#include "punctual/plant/words.hpp"
+#include "punctual/scenario/flow_events.hpp"
+
+namespace punctual::planner {
+namespace {
+
+/// In a shortfall, a lost loop or a device out of reach weighs as much as this much of the share.
+constexpr double loop_weight = 0.02;
+/// A gain below this is within the scatter of runs, and not worth buying anything for.
+constexpr double least_gain = 0.01;
+constexpr int gateway_rounds = 4;
+
+bool is_about_links(std::string_view cause) {
+    return cause == "never_heard" || cause == "no_route" || cause == "device_silent" || cause == "weak_link" ||
+           cause == "missing";
+}
+
+Plant with_devices(Plant plant, Role role, const std::vector<Position>& positions) {
+    auto& devices = plant.directory.devices;
+    std::set<std::string> taken;
+    for (const DeviceEntry& device : devices) taken.insert(folded(device.name));
+    int serial = 0;
+    for (const Position position : positions) {
+        std::string name;
+        while (name.empty() || taken.contains(folded(name)))
+            name = fmt::format("{}-{}", role == Role::gateway ? "GW" : "RP", ++serial);
+        devices.push_back({name, static_cast<Address>(devices.size()), role});
+        plant.positions.emplace_back(position);
+    }
+    return plant;
+}
+
+Plant with_site_seed(Plant plant, std::uint64_t step) {
+    plant.radio.site_seed += step;
+    return plant;
+}
+
+class Search {
+public:
+    Search(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options)
+        : given_devices_(plant.directory.devices.size()),
+          owners_(flow_devices(plant.directory)),
+          options_(options),
+          scenario_(watched(scenario, options).part),
+          plant_(plant),
+          trial_(run_trials("The plant as it is", {run_of(plant, scenario_)}, options).front()) {
+        for (std::size_t i = 0; i < owners_.size(); ++i) {
+            const FlowEvents events = events_of(plant.directory, scenario_, i);
+            if (events.stops.empty() && events.cut_offs.empty()) {
+                counted_.push_back(i);
+            } else {
+                doomed_loops_.insert(plant.directory.flows[i].loop);
+            }
+        }
+    }
+
+    Fix fix() {
+        Fix fix{.before = trial_};
+        const bool modelled = !plant_.radio.links;
+        if (modelled && !enough()) add_repeaters();
+        if (!enough()) add_radios();
+        for (int round = 0; modelled && round < gateway_rounds && !enough(); ++round) {
+            if (!add_gateways()) break;
+        }
+        fix.plant = plant_;
+        fix.enough = enough();
+        fix.proofs.push_back({plant_.radio.site_seed, trial_});
+        if (plant_.directory.devices.size() == given_devices_) return fix;
+        const std::vector<Run> runs{run_of(with_site_seed(plant_, 3), scenario_),
+                                    run_of(with_site_seed(plant_, 4), scenario_)};
+        const std::vector<Trial> trials = run_trials("Other site seeds", runs, options_);
+        for (std::size_t i = 0; i < runs.size(); ++i) fix.proofs.push_back({runs[i].plant.radio.site_seed, trials[i]});
+        return fix;
+    }
+
+private:
+    /// Flows' devices, as the calm plant shows them under its own site seed and two others.
+    struct Survey {
+        std::set<std::size_t> stranded;
+        std::size_t troubles = 0;  ///< Flows, summed over the seeds.
+        std::size_t own_troubles = 0;
+    };
+
+    /// A `loss` event that names no device applies to new ones too.
+    [[nodiscard]] Run run_of(const Plant& plant, Scenario scenario) const {
+        for (Event& event : scenario.events) {
+            auto* loss = std::get_if<event::Loss>(&event.what);
+            if (loss == nullptr || loss->devices.size() != given_devices_) continue;
+            for (std::size_t i = given_devices_; i < plant.directory.devices.size(); ++i) loss->devices.push_back(i);
+        }
+        return {"fix", plant, std::move(scenario)};
+    }
+
+    [[nodiscard]] bool breaks_loop(const Trial& trial, std::size_t flow) const {
+        const std::string& loop = plant_.directory.flows[flow].loop;
+        return !trial.admitted[flow] && !loop.empty() && !doomed_loops_.contains(loop);
+    }
+
+    [[nodiscard]] static bool unreached(const Trial& trial, std::size_t flow) {
+        return !trial.admitted[flow] && trial.obstacle(flow).cause == "never_heard";
+    }
+
+    /// 0 for a plant that needs nothing.
+    [[nodiscard]] double shortfall(const Trial& trial) const {
+        report::Counts counts;
+        std::set<std::string> loops;
+        std::set<std::size_t> devices;
+        for (const std::size_t i : counted_) {
+            counts += trial.findings.flows[i].counts;
+            if (breaks_loop(trial, i)) loops.insert(plant_.directory.flows[i].loop);
+            if (unreached(trial, i)) devices.insert(owners_[i]);
+        }
+        return std::max(0.0, enough_share - promised_share(counts)) +
+               loop_weight * static_cast<double>(loops.size() + devices.size());
+    }
+
+    [[nodiscard]] bool enough() const { return shortfall(trial_) == 0; }
+
+    /// Takes the first of `plants`, which are in order of price, that is enough or about as good as the best.
+    /// False if none is worth having.
+    bool choose(std::string_view batch, const std::vector<Plant>& plants) {
+        std::vector<Run> runs;
+        runs.reserve(plants.size());
+        for (const Plant& plant : plants) runs.push_back(run_of(plant, scenario_));
+        const std::vector<Trial> trials = run_trials(batch, runs, options_);
+        double best = shortfall(trial_);
+        for (const Trial& trial : trials) best = std::min(best, shortfall(trial));
+        const double bar = best == 0 ? 0 : std::min(best + least_gain, shortfall(trial_) - least_gain);
+        for (std::size_t i = 0; i < trials.size(); ++i) {
+            if (shortfall(trials[i]) > bar) continue;
+            plant_ = plants[i];
+            trial_ = trials[i];
+            return true;
+        }
+        return false;
+    }
+
+    /// In an alarm, congestion looks like bad links. So this is without it, but with walls and whatever else lasts.
+    [[nodiscard]] Survey survey(const Plant& plant) const {
+        Scenario lasting = scenario_;
+        std::erase_if(lasting.events, [](const Event& event) {
+            return event.at > 0s || event.lasts || std::holds_alternative<event::Alarm>(event.what);
+        });
+        const Scenario calm = excerpt(lasting, 0s, quiet_watch, full_settling);
+        std::vector<Run> runs;
+        for (const std::uint64_t step : {0, 1, 2}) runs.push_back(run_of(with_site_seed(plant, step), calm));
+        const std::vector<Trial> trials = run_trials("Reach", runs, options_);
+        Survey found;
+        for (const Trial& trial : trials) {
+            for (const std::size_t i : counted_) {
+                if (trial.admitted[i] || !is_about_links(trial.obstacle(i).cause)) continue;
+                found.stranded.insert(owners_[i]);
+                ++found.troubles;
+                found.own_troubles += &trial == &trials.front() ? 1 : 0;
+            }
+        }
+        return found;
+    }
+
+    [[nodiscard]] std::vector<Position> repeaters_for(const Plant& plant, const Survey& found, double scale) const {
+        const std::set<std::size_t> owners(owners_.begin(), owners_.end());
+        std::vector<Position> sound;
+        std::vector<Position> stranded;
+        for (std::size_t i = 0; i < plant.positions.size(); ++i) {
+            // Nothing tells whether one of the plant's own repeaters is in reach.
+            const bool known =
+                owners.contains(i) || i >= given_devices_ || plant.directory.devices[i].role == Role::gateway;
+            if (known) (found.stranded.contains(i) ? stranded : sound).push_back(*plant.positions[i]);
+        }
+        // So close that a link which shadowing spoils can usually be jumped.
+        return site_repeaters(sound, stranded, scale * range_m(plant.radio, 1.5), scale * range_m(plant.radio, 2.5));
+    }
+
+    void add_repeaters() {
+        Plant plant = plant_;
+        Survey found = survey(plant);
+        if (found.own_troubles == 0) return;
+        for (const double scale : {1.0, 0.6}) {
+            const std::vector<Position> sites = repeaters_for(plant, found, scale);
+            if (sites.empty() || plant.positions.size() + sites.size() > limits::devices) continue;
+            Plant denser = with_devices(plant, Role::repeater, sites);
+            Survey then = survey(denser);
+            if (4 * then.troubles > 3 * found.troubles) continue;
+            plant = std::move(denser);
+            found = std::move(then);
+        }
+        if (plant.positions.size() > given_devices_) choose("With repeaters", {plant});
+    }
+
+    void add_radios() {
+        std::vector<Plant> plants;
+        for (const std::size_t radios : {2, 4, 6, 8, 12}) {
+            if (radios <= plant_.radio.gateway_radios || radios > plant_.radio.hardware.channels.size()) continue;
+            plants.emplace_back(plant_).radio.gateway_radios = radios;
+        }
+        choose("With more radios", plants);
+    }
+
+    [[nodiscard]] std::vector<Need> needs() const {
+        const auto sent = static_cast<double>(std::max<std::uint64_t>(1, trial_.findings.all.counts.sent));
+        const bool short_of_share = promised_share(trial_.findings.all.counts) < enough_share;
+        std::vector<Need> needs;
+        for (const std::size_t i : counted_) {
+            const report::Counts& counts = trial_.findings.flows[i].counts;
+            const double weight = (short_of_share ? static_cast<double>(counts.sent - counts.kept) / sent : 0) +
+                                  (breaks_loop(trial_, i) || unreached(trial_, i) ? loop_weight : 0);
+            if (weight > 0) needs.push_back({*plant_.positions[owners_[i]], weight});
+        }
+        return needs;
+    }
+
+    bool add_gateways() {
+        std::vector<Position> lasting;
+        std::size_t gateways = 0;
+        for (std::size_t i = 0; i < plant_.positions.size(); ++i) {
+            if (plant_.directory.devices[i].role != Role::gateway) continue;
+            ++gateways;
+            if (std::ranges::none_of(scenario_.events, [&](const Event& event) { return stops(event, i); }))
+                lasting.push_back(*plant_.positions[i]);
+        }
+        const auto sites = site_gateways(lasting, needs(), std::min<std::size_t>(4, limits::gateways - gateways));
+        std::vector<Plant> plants;
+        for (auto end = sites.begin(); end != sites.end();) {
+            plants.push_back(with_devices(plant_, Role::gateway, {sites.begin(), ++end}));
+        }
+        return choose("With more gateways", plants);
+    }
+
+    std::size_t given_devices_;
+    DeviceIndexes owners_;
+    const PlanOptions& options_;
+    Scenario scenario_;
+    FlowIndexes counted_;  ///< All but those whose device the scenario stops or cuts off.
+    std::set<std::string> doomed_loops_;
+    Plant plant_;  ///< The best so far.
+    Trial trial_;  ///< Of `plant_`.
+};
+
+}  // namespace
+
+Fix find_fix(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options) {
+    return Search(plant, scenario, options).fix();
+}
+
+}  // namespace punctual::planner

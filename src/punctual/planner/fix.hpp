@@ -1,0 +1,27 @@
+#pragma once
+
+#include "punctual/planner/trial.hpp"
+
+namespace punctual::planner {
+
+struct Proof {
+    std::uint64_t site_seed = 0;
+    Trial trial;
+};
+
+struct Fix {
+    /// The given plant, with any new devices after its own.
+    Plant plant;
+    Trial before;
+    /// The new plant under its own site seed and, if devices were added, under two that the search never saw.
+    std::vector<Proof> proofs;
+    /// Under its own site seed it has `enough_share` and every loop, and reaches every device.
+    /// Flows whose device the scenario stops or cuts off are left out of that.
+    bool enough = false;
+};
+
+/// Adds repeaters, then radios, then gateways, each only if simulation shows that it helps.
+/// A plant with measured links can only get radios.
+Fix find_fix(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options);
+
+}  // namespace punctual::planner

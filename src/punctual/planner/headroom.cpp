@@ -1,0 +1,138 @@
+#include "punctual/planner/headroom.hpp"
+
+#include "punctual/air/mixing.hpp"
+
+namespace punctual::planner {
+namespace {
+
+constexpr std::size_t most_relays = 5;
+
+/// The sensors that can burst: the scenario's own first, and otherwise scattered over the plant. Each alarm takes
+/// the first so many, so a larger one includes a smaller.
+FlowIndexes bursting_order(const Plant& plant, const Trial& quiet, const Trial& given) {
+    const auto& flows = plant.directory.flows;
+    FlowIndexes order;
+    for (std::size_t i = 0; i < flows.size(); ++i) {
+        if (quiet.admitted[i] && flows[i].spec.direction == Direction::up && may_burst(flows[i].spec))
+            order.push_back(i);
+    }
+    std::ranges::sort(order, {}, [&](std::size_t i) {
+        return std::pair{!given.findings.flows[i].alarmed, mix(quiet.scenario.seed, flows[i].name)};
+    });
+    return order;
+}
+
+Scenario with_alarm(const Plant& plant, Scenario quiet, std::span<const std::size_t> sensors) {
+    std::map<Duration, FlowIndexes> by_period;
+    for (const std::size_t i : sensors) by_period[plant.directory.flows[i].spec.min_period].push_back(i);
+    for (const auto& [period, flows] : by_period)
+        quiet.events.push_back({quiet.score_from, {}, event::Alarm{flows, period}});
+    return quiet;
+}
+
+class Sizing {
+public:
+    Sizing(const Plant& plant, const Trial& quiet) : plant_(plant), quiet_(quiet), broken_(lost_loops(plant, quiet)) {}
+
+    /// Of the whole plant, or of one gateway's cell.
+    [[nodiscard]] AlarmSize outcome(const Trial& trial, std::optional<std::size_t> gateway = {}) const {
+        AlarmSize size;
+        report::Counts counts;
+        for (std::size_t i = 0; i < trial.admitted.size(); ++i) {
+            if (!quiet_.admitted[i] || (gateway && quiet_.traffic.ways[i].back() != *gateway)) continue;
+            const std::string& loop = plant_.directory.flows[i].loop;
+            counts += trial.findings.flows[i].counts;
+            size.sensors += trial.findings.flows[i].alarmed ? 1 : 0;
+            if (!trial.admitted[i] && !loop.empty() && !broken_.contains(loop)) size.loops_lost.insert(loop);
+        }
+        size.load = static_cast<double>(counts.sent) / trial.watched_s();
+        size.share = promised_share(counts);
+        return size;
+    }
+
+    /// The last of the alarms that is carried before any fails, and the one that fails.
+    [[nodiscard]] std::pair<std::optional<AlarmSize>, std::optional<AlarmSize>> limit(
+        const std::map<std::size_t, Trial>& alarms, std::optional<std::size_t> gateway = {}) const {
+        std::optional<AlarmSize> largest;
+        for (const auto& [sensors, trial] : alarms) {
+            const AlarmSize size = outcome(trial, gateway);
+            if (!size.carried()) return {largest, size};
+            largest = size;
+        }
+        return {largest, std::nullopt};
+    }
+
+    [[nodiscard]] GatewayRoom room(const std::map<std::size_t, Trial>& alarms, const Trial& given,
+                                   std::size_t gateway) const {
+        const AlarmSize now = outcome(given, gateway);
+        const auto [largest, too_large] = limit(alarms, gateway);
+        GatewayRoom room{gateway, now.load, now.share, largest ? largest->load : 0};
+        if (now.carried()) room.carried = std::max(room.carried, now.load);
+        if (too_large) room.failed = std::max(too_large->load, room.carried);
+        return room;
+    }
+
+private:
+    const Plant& plant_;
+    const Trial& quiet_;
+    std::set<std::string> broken_;
+};
+
+std::vector<RelayLoad> busiest_relays(const Plant& plant, const Trial& trial) {
+    std::map<std::size_t, report::Counts> relayed;
+    for (std::size_t i = 0; i < trial.traffic.ways.size(); ++i) {
+        for (const std::size_t hop : std::span(trial.traffic.ways[i]).subspan(1)) {
+            if (plant.directory.devices[hop].role != Role::gateway) relayed[hop] += trial.findings.flows[i].counts;
+        }
+    }
+    std::vector<RelayLoad> relays;
+    relays.reserve(relayed.size());
+    for (const auto& [device, counts] : relayed) {
+        relays.push_back({device, trial.traffic.on_air[device], static_cast<double>(counts.sent) / trial.watched_s(),
+                          promised_share(counts)});
+    }
+    std::ranges::stable_sort(relays, std::greater{}, &RelayLoad::on_air);
+    relays.resize(std::min(relays.size(), most_relays));
+    return relays;
+}
+
+}  // namespace
+
+Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& given, const PlanOptions& options) {
+    const FlowIndexes order = bursting_order(plant, quiet, given);
+    const Sizing sizing(plant, quiet);
+    std::map<std::size_t, Trial> alarms{{0, quiet}};
+    const auto try_sizes = [&](std::string_view batch, std::set<std::size_t> sizes) {
+        std::erase_if(sizes, [&](std::size_t size) { return alarms.contains(size); });
+        std::vector<Run> runs;
+        runs.reserve(sizes.size());
+        for (const std::size_t size : sizes)
+            runs.push_back({"alarm", plant, with_alarm(plant, quiet.scenario, std::span(order).first(size))});
+        auto size = sizes.begin();
+        for (Trial& trial : run_trials(batch, runs, options)) alarms[*size++] = std::move(trial);
+    };
+    const std::size_t all = order.size();
+    try_sizes("Alarms of several sizes", {all / 8, all / 4, all / 2, all});
+    if (const auto [low, high] = sizing.limit(alarms); low && high) {
+        const auto between = [from = low->sensors, gap = high->sensors - low->sensors](std::size_t quarters) {
+            return from + gap * quarters / 4;
+        };
+        try_sizes("Alarms near the limit", {between(1), between(2), between(3)});
+    }
+
+    Headroom headroom{.relays = busiest_relays(plant, given),
+                      .left_out = static_cast<std::size_t>(std::ranges::count(quiet.admitted, false)),
+                      .can_burst = all};
+    std::tie(headroom.largest, headroom.too_large) = sizing.limit(alarms);
+    for (std::size_t i = 0; i < plant.directory.devices.size(); ++i) {
+        if (plant.directory.devices[i].role == Role::gateway)
+            headroom.gateways.push_back(sizing.room(alarms, given, i));
+    }
+    // A cell that never failed has room beyond what was tried.
+    std::ranges::stable_sort(headroom.gateways, {}, [](const GatewayRoom& room) {
+        return std::pair{!room.failed, room.headroom()};
+    });
+    return headroom;
+}
+
+}  // namespace punctual::planner

@@ -1,0 +1,227 @@
+#include "punctual/planner/sizing_text.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "punctual/planner/advice.hpp"
+#include "punctual/planner/siting.hpp"
+#include "punctual/report/cause_titles.hpp"
+
+namespace punctual::planner {
+namespace {
+
+using report::Json;
+
+const std::string& name_of(const Plant& plant, std::size_t device) { return plant.directory.devices[device].name; }
+
+std::string_view role_of(const Plant& plant, std::size_t device) {
+    return role_names.at(number(plant.directory.devices[device].role));
+}
+
+double four_places(double share) { return std::round(share * 1e4) / 1e4; }
+
+std::string listed(const std::set<std::string>& names) { return fmt::format("{}", fmt::join(names, ", ")); }
+
+Json alarm_json(const std::optional<AlarmSize>& size) {
+    if (!size) return {};
+    return {{"sensors", size->sensors},
+            {"messages_per_s", std::lround(size->load)},
+            {"promised_share", four_places(size->share)},
+            {"loops_lost", size->loops_lost}};
+}
+
+std::string alarm_text(const Headroom& headroom) {
+    if (!headroom.largest) return fmt::format("Largest alarm: none; even quiet, the share is under {}\n", enough_share);
+    if (headroom.can_burst == 0) return "Largest alarm: no admitted sensor has a min_period_ms to burst at\n";
+    std::string text = fmt::format("Largest alarm: {} of the {} sensors that can burst, {:.0f} messages/s in all\n",
+                                   headroom.largest->sensors, headroom.can_burst, headroom.largest->load);
+    if (const auto& next = headroom.too_large) {
+        text += fmt::format("  with {}, the share is {:.3f}{}{}\n", next->sensors, next->share,
+                            next->loops_lost.empty() ? "" : ", and these loops are lost: ", listed(next->loops_lost));
+    }
+    return text;
+}
+
+Json trial_json(const Plant& plant, const Trial& trial) {
+    return {{"promised_share", four_places(promised_share(trial.findings.all.counts))},
+            {"not_admitted", std::ranges::count(trial.admitted, false)},
+            {"loops", trial.findings.loops},
+            {"loops_lost", lost_loops(plant, trial)},
+            {"promises_kept", trial.findings.breaches.empty()}};
+}
+
+std::string trial_text(const Plant& plant, const Trial& trial) {
+    return fmt::format("share {:.3f}, {} of {} flows admitted, {} of {} loops whole{}\n",
+                       promised_share(trial.findings.all.counts), std::ranges::count(trial.admitted, true),
+                       trial.admitted.size(), trial.findings.loops - lost_loops(plant, trial).size(),
+                       trial.findings.loops, breach_text(trial));
+}
+
+std::string additions_text(const Plant& plant, const Fix& fix) {
+    std::string text;
+    if (fix.plant.radio.gateway_radios != plant.radio.gateway_radios) {
+        text += fmt::format("  {} radios for each gateway, in place of {}\n", fix.plant.radio.gateway_radios,
+                            plant.radio.gateway_radios);
+    }
+    for (std::size_t i = plant.positions.size(); i < fix.plant.positions.size(); ++i) {
+        const Position at = *fix.plant.positions[i];
+        const auto nearest =
+            std::ranges::min_element(plant.positions, {}, [&](const auto& other) { return distance_m(*other, at); });
+        text += fmt::format("  {} {} at ({}, {}), {:.0f} m from {}\n", role_of(fix.plant, i), name_of(fix.plant, i),
+                            at.x_m, at.y_m, distance_m(**nearest, at),
+                            name_of(plant, static_cast<std::size_t>(nearest - plant.positions.begin())));
+    }
+    return text;
+}
+
+/// Each loop that is still lost, and the other flows by cause.
+std::string remainder_text(const Plant& plant, const Trial& trial) {
+    std::string text;
+    std::map<std::string_view, std::size_t> others;
+    for (std::size_t i = 0; i < trial.admitted.size(); ++i) {
+        if (trial.admitted[i]) continue;
+        const FlowEntry& flow = plant.directory.flows[i];
+        if (flow.loop.empty()) {
+            ++others[cause_of(trial.obstacle(i))];
+        } else {
+            text += fmt::format("  loop {}, {}: {}\n", flow.loop, flow.name,
+                                planning_reason(plant, trial.scenario, flow.spec, trial.obstacle(i)));
+        }
+    }
+    for (const auto& [cause, flows] : others)
+        text += fmt::format("  flows in no loop, {}: {}\n", report::cause_title(cause), flows);
+    return text.empty() ? text : "\nStill not admitted:\n" + text;
+}
+
+std::string verdict_text(const Plant& plant, const Fix& fix, bool added) {
+    if (fix.enough) return added ? "That is enough." : "The plant needs nothing added.";
+    const std::string_view tried = plant.radio.links ? "With measured links only radios can be tried, and more"
+                                                     : "More repeaters, radios and gateways";
+    return fmt::format("{}. {} made it no better.", added ? "That is NOT enough" : "Nothing helps", tried);
+}
+
+}  // namespace
+
+Json heading_json(const Plant& plant, const PlanOptions& options) {
+    return {{"version", plan_version}, {"plant", plant.name}, {"router", options.router}, {"seed", options.seed}};
+}
+
+std::string heading_text(const Plant& plant, const PlanOptions& options) {
+    return fmt::format("{}: router {}, seed {}\n", plant.name, options.router, options.seed);
+}
+
+Json headroom_json(const Plant& plant, const Headroom& headroom) {
+    Json result{{"left_out", headroom.left_out},
+                {"can_burst", headroom.can_burst},
+                {"largest_alarm", alarm_json(headroom.largest)},
+                {"too_large", alarm_json(headroom.too_large)},
+                {"gateways", Json::array()},
+                {"relays", Json::array()}};
+    for (const GatewayRoom& room : headroom.gateways) {
+        result["gateways"].push_back({{"gateway", name_of(plant, room.device)},
+                                      {"load", std::lround(room.load)},
+                                      {"promised_share", four_places(room.share)},
+                                      {"carried", std::lround(room.carried)},
+                                      {"failed", room.failed ? Json(std::lround(*room.failed)) : Json()},
+                                      {"headroom", std::lround(room.headroom())}});
+    }
+    for (const RelayLoad& relay : headroom.relays) {
+        result["relays"].push_back({{"device", name_of(plant, relay.device)},
+                                    {"on_air", four_places(relay.on_air)},
+                                    {"relayed", std::lround(relay.relayed)},
+                                    {"promised_share", four_places(relay.share)}});
+    }
+    return result;
+}
+
+std::string headroom_text(const Plant& plant, const Headroom& headroom) {
+    std::string text = fmt::format("\n{:<22}{:>8}{:>8}{:>9}{:>11}{:>10}\n", "Gateways, messages/s", "load", "share",
+                                   "carried", "failed at", "headroom");
+    for (const GatewayRoom& room : headroom.gateways) {
+        text += fmt::format("  {:<20}{:>8.0f}{:>8.3f}{:>9.0f}{:>11}{:>10}{}\n", name_of(plant, room.device), room.load,
+                            room.share, room.carried, room.failed ? fmt::format("{:.0f}", *room.failed) : "-",
+                            std::lround(room.headroom()), room.failed ? "" : " or more");
+    }
+    if (!headroom.relays.empty())
+        text += fmt::format("{:<22}{:>8}{:>8}{:>9}\n", "Busiest relays", "relayed", "share", "on air");
+    for (const RelayLoad& relay : headroom.relays) {
+        text += fmt::format("  {:<20}{:>8.0f}{:>8.3f}{:>8.0f}%\n", name_of(plant, relay.device), relay.relayed,
+                            relay.share, 100 * relay.on_air);
+    }
+    text += alarm_text(headroom);
+    if (headroom.left_out > 0)
+        text +=
+            fmt::format("Flows that these figures leave out, as not admitted even when quiet: {}\n", headroom.left_out);
+    return text;
+}
+
+std::string losses_json(const Plant& plant, const Losses& losses, const PlanOptions& options) {
+    Json result = heading_json(plant, options);
+    result["intact"] = trial_json(plant, losses.intact);
+    result["losses"] = Json::array();
+    for (const Loss& loss : losses.losses) {
+        result["losses"].push_back({{"device", name_of(plant, loss.device)},
+                                    {"role", role_of(plant, loss.device)},
+                                    {"promised_share", four_places(loss.share)},
+                                    {"loops_lost", loss.lost},
+                                    {"loops_interrupted", loss.interrupted}});
+    }
+    return report::json_text(result, 1) + '\n';
+}
+
+std::string losses_text(const Plant& plant, const Losses& losses, const PlanOptions& options) {
+    std::string text = heading_text(plant, options) + "With every device: " + trial_text(plant, losses.intact);
+    if (const auto broken = lost_loops(plant, losses.intact); !broken.empty())
+        text += fmt::format("  not whole even so, and left out below: {}\n", listed(broken));
+    std::set<std::string> harmless;
+    for (const Loss& loss : losses.losses) {
+        if (loss.lost.empty() && loss.interrupted.empty()) {
+            harmless.insert(name_of(plant, loss.device));
+            continue;
+        }
+        text += fmt::format("\nWithout {} {}: share {:.3f}\n", role_of(plant, loss.device), name_of(plant, loss.device),
+                            loss.share);
+        if (!loss.lost.empty()) {
+            text += fmt::format("  still lost after {:g} s: {}\n", losses.intact.watched_s() - to_seconds(loss_delay),
+                                listed(loss.lost));
+        }
+        if (!loss.interrupted.empty()) text += fmt::format("  interrupted: {}\n", listed(loss.interrupted));
+    }
+    if (!harmless.empty()) text += fmt::format("\nNo other device's loop depends on: {}\n", listed(harmless));
+    return text;
+}
+
+std::string fix_json(const Plant& plant, const Fix& fix, const PlanOptions& options) {
+    Json result = heading_json(plant, options);
+    result.update({{"enough", fix.enough},
+                   {"gateway_radios", fix.plant.radio.gateway_radios},
+                   {"added", Json::array()},
+                   {"before", trial_json(plant, fix.before)},
+                   {"after", Json::array()}});
+    for (std::size_t i = plant.positions.size(); i < fix.plant.positions.size(); ++i) {
+        const Position at = *fix.plant.positions[i];
+        result["added"].push_back(
+            {{"device", name_of(fix.plant, i)}, {"role", role_of(fix.plant, i)}, {"x_m", at.x_m}, {"y_m", at.y_m}});
+    }
+    for (const Proof& proof : fix.proofs) {
+        result["after"].push_back(trial_json(fix.plant, proof.trial));
+        result["after"].back()["site_seed"] = proof.site_seed;
+    }
+    return report::json_text(result, 1) + '\n';
+}
+
+std::string fix_text(const Plant& plant, const Fix& fix, const PlanOptions& options) {
+    std::string text = heading_text(plant, options) + "As it is: " + trial_text(plant, fix.before);
+    const std::string additions = additions_text(plant, fix);
+    if (!additions.empty()) {
+        text += "\nAdded:\n" + additions + '\n';
+        for (const Proof& proof : fix.proofs) {
+            text += fmt::format("With these, site_seed {}: {}", proof.site_seed, trial_text(fix.plant, proof.trial));
+        }
+    }
+    return text + remainder_text(fix.plant, fix.proofs.front().trial) + '\n' +
+           verdict_text(plant, fix, !additions.empty()) + '\n';
+}
+
+}  // namespace punctual::planner

@@ -1,0 +1,98 @@
+#include "punctual/plant/plant_copy.hpp"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "punctual/plant/sheet.hpp"
+#include "punctual/plant/toml_section.hpp"
+
+namespace punctual {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_within(const fs::path& path, const fs::path& folder) {
+    const fs::path relative = fs::relative(path, folder);
+    return !relative.empty() && *relative.begin() != "..";
+}
+
+/// The copy of a file that is read-only is too, so it is replaced.
+void replace_file(const fs::path& file, std::string_view text) {
+    fs::remove(file);
+    std::ofstream out(file, std::ios::binary);
+    if (!(out << text).flush()) throw BadInput(file.string() + ": can't be written");
+}
+
+std::string devices_text(const fs::path& file, const Plant& grown, std::size_t first_new) {
+    Mistakes mistakes;
+    const Sheet sheet(file, {.required = {"device", "role", "x_m", "y_m"}, .most_rows = limits::devices}, mistakes);
+    std::string text = read_text(file, mistakes).value_or("");
+    const std::string_view line_end = text.find("\r\n") == std::string::npos ? "\n" : "\r\n";
+    if (!text.ends_with('\n')) text += line_end;
+    for (std::size_t i = first_new; i < grown.directory.devices.size(); ++i) {
+        const DeviceEntry& device = grown.directory.devices[i];
+        text += sheet.line_of({{"device", device.name},
+                               {"role", std::string(role_names.at(number(device.role)))},
+                               {"x_m", std::to_string(std::lround(grown.positions[i]->x_m))},
+                               {"y_m", std::to_string(std::lround(grown.positions[i]->y_m))}});
+        text += line_end;
+    }
+    return text;
+}
+
+void merge(toml::table& into, const toml::table& changes) {
+    for (const auto& [key, value] : changes) {
+        if (toml::table* inner = into[key].as_table(); inner != nullptr && value.is_table()) {
+            merge(*inner, *value.as_table());
+        } else {
+            into.insert_or_assign(key, value);
+        }
+    }
+}
+
+void write_settings(const fs::path& from, const std::vector<std::string>& overrides, const Plant& given,
+                    const Plant& grown, const fs::path& to) {
+    Mistakes mistakes;
+    const toml::table original = toml::parse(read_text(from / "plant.toml", mistakes).value_or(""));
+    toml::table settings = original;
+    for (const std::string& setting : overrides) merge(settings, toml::parse(setting));
+    const auto set = [&](std::string_view key, auto value) {
+        merge(settings, toml::table{{"radio", toml::table{{key, value}}}});
+    };
+    if (grown.radio.gateway_radios != given.radio.gateway_radios)
+        set("gateway_radios", static_cast<std::int64_t>(grown.radio.gateway_radios));
+    for (const auto& [key, trace] : {std::pair{"links", given.radio.links}, {"noise_trace", given.radio.noise_trace}}) {
+        if (trace && !is_within(*trace, from)) set(key, fs::canonical(*trace).string());
+    }
+    if (settings == original) return;
+    std::ostringstream text;
+    text << settings << '\n';
+    replace_file(to / "plant.toml", text.str());
+}
+
+}  // namespace
+
+void check_copy_target(const fs::path& from, const fs::path& to) try {
+    if (fs::exists(to) && !(fs::is_directory(to) && fs::is_empty(to)))
+        throw BadInput(to.string() + ": is there already; name a new or empty folder");
+    if (is_within(fs::absolute(to), from)) throw BadInput(to.string() + ": is inside the plant; name another folder");
+} catch (const fs::filesystem_error& error) {
+    throw BadInput(fmt::format("{}: {}", to.string(), error.code().message()));
+}
+
+void copy_plant(const fs::path& from, const std::vector<std::string>& overrides, const Plant& grown,
+                const fs::path& to) try {
+    check_copy_target(from, to);
+    const Plant given = load_plant(from, overrides);
+    fs::create_directories(to);
+    fs::copy(from, to, fs::copy_options::recursive);
+    if (const std::size_t had = given.directory.devices.size(); had < grown.directory.devices.size())
+        replace_file(to / "devices.csv", devices_text(from / "devices.csv", grown, had));
+    write_settings(from, overrides, given, grown, to);
+} catch (const fs::filesystem_error& error) {
+    throw BadInput(fmt::format("{}: {}", to.string(), error.code().message()));
+}
+
+}  // namespace punctual

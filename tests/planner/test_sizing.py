@@ -1,0 +1,128 @@
+"""Headroom, losses and fixes, as `punctual plan` gives them, held against `punctual sim`."""
+import json
+import math
+import os
+import pty
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from program import SOURCE, ProgramTest
+
+PILOT = SOURCE / "plants/pilot"
+GATEWAYS = ["GW-1,gateway,0,0", "GW-2,gateway,8,0", "GW-3,gateway,4,6"]
+
+
+class SizingTest(ProgramTest):
+    def plant(self, devices: list[str], flows: list[str], radio: str = "") -> Path:
+        plant = self.scratch / "plant"
+        plant.mkdir()
+        (plant / "plant.toml").write_text(f'# Ours.\nname = "small"\n[radio]\n{radio}\n')
+        (plant / "devices.csv").write_text("\n".join(["device,role,x_m,y_m", *devices]))
+        header = "flow,device,direction,period_ms,min_period_ms,deadline_ms,q,loop"
+        (plant / "flows.csv").write_text("\n".join([header, *flows]))
+        return plant
+
+    def crowd(self, sensors: int) -> Path:
+        """Sensors around two gateways of one radio each, which can't carry them all at 20 ms."""
+        return self.plant(GATEWAYS[:2] + [f"S{i},sensor,{4 + 12 * math.cos(i):.1f},{12 * math.sin(i):.1f}"
+                                          for i in range(sensors)],
+                          [f"S{i}.PV,S{i},up,1000,20,200,0.9," for i in range(sensors)], "gateway_radios = 1")
+
+    def alarm(self, sensors: int) -> Path:
+        file = self.scratch / "alarm.toml"
+        flows = json.dumps([f"S{i}.PV" for i in range(sensors)])
+        file.write_text(f'duration_s = 78\nscore = [60, 75]\n[[event]]\ntype = "alarm"\nat_s = 60\nperiod_ms = 20\n'
+                        f"flows = {flows}\n")
+        return file
+
+    def plan(self, *arguments: str | Path) -> Any:
+        return json.loads(self.punctual("plan", *arguments, "--json", "--jobs", "2"))
+
+    def sim(self, *arguments: str | Path) -> Any:
+        return json.loads(self.punctual("sim", *arguments, "--json"))
+
+    def test_an_alarm_well_below_the_largest_is_carried_and_one_well_above_is_not(self) -> None:
+        plant = self.crowd(40)
+        room = self.plan(plant, self.alarm(40))["headroom"]
+        largest, too_large = room["largest_alarm"]["sensors"], room["too_large"]["sensors"]
+        self.assertTrue(1 < largest < too_large <= room["can_burst"] == 40, room)
+        self.assertLess(room["gateways"][0]["headroom"], 0)
+        self.assertAlmostEqual(sum(gateway["load"] for gateway in room["gateways"]), 2000, delta=10)
+        self.assertGreaterEqual(self.sim(plant, self.alarm(largest // 2))["promised_share"], 0.97)
+        self.assertLess(self.sim(plant, self.alarm(min(40, 2 * too_large)))["promised_share"], 0.97)
+        self.assertGreater(sum(gateway["headroom"] for gateway in self.plan(plant)["headroom"]["gateways"]), 0)
+        self.assertNotIn("headroom", self.plan(plant, "--no-headroom"))
+
+    def test_the_answer_does_not_depend_on_the_number_of_jobs(self) -> None:
+        one, three = (self.punctual("plan", PILOT, "--jobs", jobs) for jobs in "13")
+        self.assertEqual(one, three)
+        self.assertRegex(one, r"GW-1 .* or more\n(.*\n)*Largest alarm: 34 of the 34 ")
+
+    def test_the_only_repeater_of_a_loop_is_the_busiest_relay_and_the_dearest_loss(self) -> None:
+        plant = self.plant([*GATEWAYS, "RP,repeater,-28,0", "FAR,sensor,-56,0", "NEAR,sensor,12,3"],
+                           ["FAR.PV,FAR,up,250,250,500,0.9,L-FAR", "NEAR.PV,NEAR,up,250,250,500,0.9,L-NEAR"],
+                           "shadowing_db = 0\nchannel_spread_db = 0\nfading_db = 0\nreceiver_spread_db = 0")
+        [relay] = self.plan(plant)["headroom"]["relays"]
+        self.assertEqual((relay["device"], relay["relayed"]), ("RP", 4))
+        # Four short frames in and four out each second, and a little upkeep.
+        self.assertTrue(0.005 < relay["on_air"] < 0.05, relay)
+        losses = self.plan(plant, "--any-one-loss")["losses"]
+        self.assertEqual([(loss["device"], loss["loops_lost"]) for loss in losses[:1]], [("RP", ["L-FAR"])])
+        self.assertEqual({loss["device"] for loss in losses[1:]}, {"GW-1", "GW-2", "GW-3"})
+        self.assertFalse(any("L-NEAR" in loss["loops_lost"] for loss in losses))
+        self.assertRegex(self.punctual("plan", plant, "--any-one-loss"), r"Without repeater RP.*\n.*lost.*: L-FAR\n")
+
+    def test_a_terminal_gets_a_progress_bar(self) -> None:
+        ours, theirs = pty.openpty()
+        self.addCleanup(os.close, ours)
+        self.addCleanup(os.close, theirs)
+        subprocess.run([os.environ["PUNCTUAL"], "plan", PILOT, "--any-one-loss", "--jobs", "2"], stderr=theirs,
+                       stdout=subprocess.DEVNULL, check=True)
+        self.assertRegex(os.read(ours, 4096).decode(), r"One loss at a time \[#* *\] \d+%")
+
+    def test_a_cluster_out_of_reach_gets_repeaters_that_serve_under_other_site_seeds(self) -> None:
+        plant = self.plant([], [f"S{i}.PV,S{i},up,500,500,500,0.9,L-{i}" for i in range(4)])
+        # As a spreadsheet saves it, with a column of the user's own and a name that a repeater would get.
+        rows = ["Y (m);Note;Device;Role;X (m)", "0;;GW-1;gateway;0", "0;;GW-2;gateway;8,5", "5;;rp-1;repeater;0",
+                *(f"{4 * i};tank;S{i};sensor;130,5" for i in range(4))]
+        (plant / "devices.csv").write_bytes("\r\n".join(rows).encode())
+        fix = self.plan(plant, "--fix", "fixed")
+        self.assertEqual((fix["before"]["promised_share"], fix["enough"]), (0, True))
+        self.assertEqual({device["role"] for device in fix["added"]}, {"repeater"})
+        self.assertEqual(len({proof["site_seed"] for proof in fix["after"]}), 3)
+        fixed = self.scratch / "fixed"
+        self.assertTrue((fixed / "devices.csv").read_bytes().startswith((plant / "devices.csv").read_bytes()))
+        self.assertEqual((fixed / "plant.toml").read_text(), (plant / "plant.toml").read_text())
+        for site_seed in 0, 11, 12, 13, 14:
+            run = self.sim(fixed, "--set", f"radio.site_seed={site_seed}")
+            self.assertGreaterEqual(run["promised_share"], 0.97, site_seed)
+            self.assertEqual(run["loops_held"], 4, site_seed)
+
+    def test_a_crowded_plant_gets_radios_and_the_proof_is_the_simulators_own_run(self) -> None:
+        plant, alarm = self.crowd(40), self.alarm(40)
+        fix = self.plan(plant, alarm, "--fix", "fixed", "--set", "radio.site_seed=5")
+        self.assertLess(fix["before"]["promised_share"], 0.97)
+        self.assertEqual((fix["enough"], fix["added"]), (True, []))
+        self.assertGreater(fix["gateway_radios"], 1)
+        self.assertIn("site_seed = 5", (self.scratch / "fixed/plant.toml").read_text())
+        self.assertEqual(self.sim("fixed", alarm)["promised_share"], fix["after"][0]["promised_share"])
+
+    def test_a_cluster_too_far_for_repeaters_gets_a_gateway(self) -> None:
+        plant = self.plant([*GATEWAYS, "S,sensor,2000,0"], ["S.PV,S,up,250,250,500,0.9,L"])
+        self.assertRegex(self.punctual("plan", plant, "--fix", "fixed", "--jobs", "2"),
+                         r"Added:\n  gateway GW-4 at \(2003, 0\), 3 m from S\n\n(.*\n)*That is enough")
+        self.assertEqual(self.sim("fixed")["loops_held"], 1)
+
+    def test_nothing_is_added_where_nothing_helps_or_nothing_is_needed(self) -> None:
+        plant = self.plant([*GATEWAYS, "S,sensor,12,0"], ["S.PV,S,up,250,250,1,0.9,L"])
+        text = self.punctual("plan", plant, "--fix", "same", "--jobs", "2")
+        self.assertRegex(text, r"loop L, S.PV(.*\n)*Nothing helps")
+        self.assertEqual((self.scratch / "same/devices.csv").read_text(), (plant / "devices.csv").read_text())
+        self.assertIn("needs nothing", self.punctual("plan", PILOT, "--fix", "pilot"))
+
+    def test_a_fix_overwrites_nothing(self) -> None:
+        plant = self.crowd(2)
+        self.assertIn("is there already", self.punctual("plan", plant, "--fix", plant, status=2))
+        self.assertIn("inside the plant", self.punctual("plan", plant, "--fix", "plant/fixed", status=2))
+        self.assertIn("go together", self.punctual("plan", plant, "--fix", "fixed", "--any-one-loss", status=2))
