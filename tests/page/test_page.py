@@ -157,6 +157,42 @@ class Page(unittest.TestCase):
         self.wait_for_text(".alarm", "Gateway lost: GW-1")
         self.assertRegex(self.texts(".alarm")[0], r"from 1000[01](\.\d)? s to 1003\d(\.\d)? s")
 
+        self.browser.find_element(By.ID, "events-tab").click()
+        self.browser.find_element(By.XPATH, "//*[@id='events']/button[b='Gateway GW-1: lost']").click()
+        self.wait_for_text("#clock", "At 1000")
+        self.assertEqual(self.texts("#gateways"), ["2 of 3"])
+        self.browser.find_element(By.ID, "time").send_keys(Keys.LEFT * 5)
+        self.wait_for_text("#clock", "At 999")
+        self.assertEqual(self.texts("#gateways"), ["3 of 3"])
+        self.browser.refresh()
+        self.wait_for_text("#clock", "At 999")
+        self.browser.find_element(By.ID, "zoom").click()
+        self.wait_for_text("#clock", "The worst from 9984 s to 10080 s")
+        self.browser.find_element(By.ID, "zoom").click()
+        self.wait_for_text("#clock", "At 10032 s")
+
+    def test_a_gateways_outage_names_its_loops_and_is_listed_with_the_times_lost_and_back(self) -> None:
+        scenario = TWO_LOST[:TWO_LOST.rindex("[[event]]")] + "for_s = 15\n"
+        self.browser.get(self.view(PILOT, self.record_of("outage", PILOT, scenario)) + "#t=80")
+        self.wait_for_text(".alarm", "1 loop: PIC-101")
+        self.assertFalse(self.browser.find_element(By.ID, "zoom").is_displayed())
+
+        self.browser.find_element(By.ID, "loads-tab").click()
+        ranking = [text.split() for text in self.texts("#loads .entry")]
+        self.assertEqual([row[0] for row in ranking[:4]], ["Gateway"] * 3 + ["Relay"])
+        self.assertEqual(ranking[2][1:3], ["GW-1", "0"])
+        relays = [int(row[2]) for row in ranking[3:]]
+        self.assertEqual(relays, sorted(relays, reverse=True))
+        self.browser.find_element(By.CSS_SELECTOR, "#loads .entry").click()
+        self.wait_for_text("#flow-count", f"at or through {ranking[0][1]}")
+
+        self.browser.find_element(By.ID, "events-tab").click()
+        events = "|".join(self.texts("#events .entry"))
+        self.assertRegex(events, r"Gateway GW-1: lost[^|]*at 7[01][.\d]* s, back at 8[5-9]")
+        self.assertRegex(events, r"Loop PIC-101: lost[^|]*at 7[01][.\d]* s, back at (8[5-9]|9\d|1[01]\d)")
+        self.browser.find_element(By.XPATH, "//*[@id='events']/button[b='Gateway GW-1: lost']").click()
+        self.wait_for(lambda: self.texts("#clock")[0] in ("At 71 s", "At 72 s"))
+
     def test_the_table_is_whole_at_any_width(self) -> None:
         self.addCleanup(self.browser.set_window_size, 1400, 1000)
         self.browser.get(self.view(PILOT, self.folder / "record"))

@@ -131,7 +131,9 @@ std::vector<Alarm> alarms_at(const Board& board, Board::Step step) {
         alarm.flows.push_back(mark.flow);
     }
     std::ranges::stable_sort(alarms, {}, [](const Alarm& alarm) {
-        return std::tuple{alarm.spell == nullptr, alarm.priority, -std::ssize(alarm.flows)};
+        // Gateways in the order in which they failed, which stays as their flows come and go.
+        return std::tuple{alarm.spell != nullptr ? alarm.spell->from : end_of_time, alarm.priority,
+                          -std::ssize(alarm.flows)};
     });
     return alarms;
 }

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "punctual/page/alarms.hpp"
+#include "punctual/page/loop_outages.hpp"
 #include "punctual/page/routes.hpp"
 #include "punctual/report/cause_titles.hpp"
 #include "punctual/report/flow_case.hpp"
@@ -91,11 +92,21 @@ Json spells_json(const Board& board, const DevicePlaces& place_of) {
     for (const auto& [gateway, spells] : board.spells()) {
         for (const Spell& spell : spells) {
             if (!spell.at_fault() || (spell.until && board.step_of(*spell.until) < board.first_step())) continue;
+            if (board.step_of(spell.from) > board.last_step()) break;
             found.push_back({{"gateway", place_of(gateway)},
                              {"state", spell.state},
                              {"since_s", in_seconds(spell.from)},
                              {"until_s", until_json(&spell)}});
         }
+    }
+    return found;
+}
+
+Json loops_json(const Board& board) {
+    Json found = Json::array();
+    for (const auto& [loop, from, until] : loop_outages(board)) {
+        found.push_back(
+            {{"loop", loop}, {"since_s", in_seconds(from)}, {"until_s", until ? Json(in_seconds(*until)) : Json()}});
     }
     return found;
 }
@@ -127,7 +138,8 @@ Json timeline_json(const Source& source, const DevicePlaces& place_of) {
             {"on_time", on_time},
             {"missed", missed},
             {"marked", marked},
-            {"spells", spells_json(board, place_of)}};
+            {"spells", spells_json(board, place_of)},
+            {"loops", loops_json(board)}};
 }
 
 Json alarms_json(const Board& board, Step step, const DevicePlaces& place_of) {

@@ -36,25 +36,56 @@ void add_flow(Board& board, std::size_t index, const Spool& spool) {
         flow.fates[i].on_time ? board.add_on_time(index, sent, flow.fates[i].delay) : board.add_misses(index, sent, 1);
     }
     for (const PathRow& path : flow.rows.paths) board.add_path(index, path);
-    for (const report::Change& change : flow.rows.states.changes()) board.add_change(index, change);
+    for (const report::Change& change : flow.rows.states.changes()) {
+        board.add_change(index, change);
+        // Beyond the board's end, only the end of a mark is of use, and more could push its own changes out.
+        if (board.step_of(change.at) > board.last_step() && !change.is_mark()) break;
+    }
 }
+
+/// A record, read once, from which boards of any part are made.
+struct Record {
+    Record(const Plant& today, std::filesystem::path record)
+        : folder(std::move(record)),
+          plant(recorded_plant(folder, today)),
+          summary(read_summary(folder / "summary.json")),
+          links(report::read_link_table(folder / "links.csv", plant.directory)) {
+        read_application_rows(folder, plant.directory, spool);
+    }
+
+    [[nodiscard]] Duration duration() const { return from_seconds(summary["duration_s"].get<double>()); }
+
+    /// At most `most_steps`, which end at `until`.
+    [[nodiscard]] std::unique_ptr<Source> source(Duration step, Duration until) const {
+        Board board(plant.directory, step, static_cast<std::size_t>(std::min(most_steps, (until + step - 1us) / step)));
+        board.advance(TrueTime{until - 1us});
+        for (std::size_t i = 0; i < plant.directory.flows.size(); ++i) add_flow(board, i, spool);
+        read_gateway_rows(folder, plant.directory, [&](const GatewayRow& row) { board.add_gateway(row); });
+        auto made = std::make_unique<Source>(plant, std::move(board));
+        made->summary = summary.dump();
+        made->links = links;
+        return made;
+    }
+
+    std::filesystem::path folder;
+    Plant plant;
+    nlohmann::json summary;
+    std::vector<LinkLoad> links;
+    Spool spool;
+};
 
 }  // namespace
 
 std::unique_ptr<Source> saved_source(const Plant& today, const std::filesystem::path& record) {
-    const Plant plant = recorded_plant(record, today);
-    const nlohmann::json summary = read_summary(record / "summary.json");
-    const Duration duration = from_seconds(summary["duration_s"].get<double>());
-    const Duration step = std::max(1s, std::chrono::ceil<std::chrono::seconds>(duration / most_steps));
-    Board board(plant.directory, step, static_cast<std::size_t>((duration + step - 1us) / step));
-    board.advance(TrueTime{duration - 1us});
-    Spool spool;
-    read_application_rows(record, plant.directory, spool);
-    for (std::size_t i = 0; i < plant.directory.flows.size(); ++i) add_flow(board, i, spool);
-    read_gateway_rows(record, plant.directory, [&](const GatewayRow& row) { board.add_gateway(row); });
-    auto source = std::make_unique<Source>(plant, std::move(board));
-    source->summary = summary.dump();
-    source->links = report::read_link_table(record / "links.csv", plant.directory);
+    const auto whole = std::make_shared<const Record>(today, record);
+    const Duration step = std::max(1s, std::chrono::ceil<std::chrono::seconds>(whole->duration() / most_steps));
+    auto source = whole->source(step, whole->duration());
+    if (step == 1s) return source;
+    source->zoom = [whole](TrueTime around) {
+        const Duration length = most_steps * 1s;
+        return whole->source(1s,
+                             std::clamp<Duration>(around.time_since_epoch() + length / 2, length, whole->duration()));
+    };
     return source;
 }
 

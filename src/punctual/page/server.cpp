@@ -30,29 +30,64 @@ bool names_this_server(const std::string& host, const std::string& address) {
            (std::regex_match(host, own_name) || host.substr(0, host.rfind(':')) == address);
 }
 
-void add_routes(httplib::Server& http, Source& source) {
-    http.Get("/plant.json", [&](const Request&, Response& response) {
-        const std::scoped_lock lock(source.mutex);
+/// Finds what a path asks for: the whole source, or under /zoom/SECONDS/ a part of a long record.
+class Sources {
+public:
+    static constexpr std::string_view prefix = "(?:/zoom/([0-9]{1,9}))?";
+
+    explicit Sources(Source& whole) : whole_(whole) {}
+
+    /// Answers 404 if there is no such part.
+    template <class Use>
+    void use(const Request& request, Response& response, const Use& use) {
+        if (!request.matches[1].matched) {
+            const std::scoped_lock lock(whole_.mutex);
+            return use(whole_);
+        }
+        if (!whole_.zoom) {
+            response.status = 404;
+            return;
+        }
+        const TrueTime around{std::chrono::seconds{std::stoll(request.matches[1])}};
+        const std::scoped_lock lock(mutex_);
+        if (!part_ || around != around_) part_ = whole_.zoom(around);
+        around_ = around;
+        use(*part_);
+    }
+
+private:
+    Source& whole_;
+    std::mutex mutex_;
+    TrueTime around_;
+    std::unique_ptr<Source> part_;  ///< The last that was asked for.
+};
+
+void add_routes(httplib::Server& http, const std::shared_ptr<Sources>& sources) {
+    const auto get = [&](std::string_view path, auto answer) {
+        http.Get(fmt::format("{}/{}", Sources::prefix, path), [=](const Request& request, Response& response) {
+            sources->use(request, response,
+                         [&](const Source& source) { answer(source, request.matches[2], response); });
+        });
+    };
+    get("plant.json", [](const Source& source, const std::string&, Response& response) {
         response.set_content(plant_document(source), json_type);
     });
-    http.Get(R"(/moment/(newest|[0-9]{1,12})\.json)", [&](const Request& request, Response& response) {
-        const std::string step = request.matches[1];
-        const std::scoped_lock lock(source.mutex);
+    get(R"(moment/(newest|[0-9]{1,12})\.json)", [](const Source& source, const std::string& step, Response& response) {
         response.set_content(moment_document(source, step == "newest" ? std::nullopt : std::optional{std::stoll(step)}),
                              json_type);
     });
-    http.Get(R"(/flow/([0-9]{1,9})\.json)", [&](const Request& request, Response& response) {
-        const std::size_t flow = std::stoul(request.matches[1]);
-        const std::scoped_lock lock(source.mutex);
+    get(R"(flow/([0-9]{1,9})\.json)", [](const Source& source, const std::string& place, Response& response) {
+        const std::size_t flow = std::stoul(place);
         if (flow < source.board.directory().flows.size())
             return response.set_content(flow_document(source, flow), json_type);
         response.status = 404;
     });
+    // These too wait for their part to be made: a browser has more patience with them than the page has with a
+    // document.
     for (const WebFile& file : web_files()) {
-        http.Get(file.name == "index.html" ? "/" : fmt::format("/{}", file.name),
-                 [&](const Request&, Response& response) {
-                     response.set_content(file.text.data(), file.text.size(), type_of(file.name));
-                 });
+        get(file.name == "index.html" ? "" : file.name, [&file](const Source&, const std::string&, Response& response) {
+            response.set_content(file.text.data(), file.text.size(), type_of(file.name));
+        });
     }
 }
 
@@ -87,7 +122,7 @@ Server::Server(Source& source, const std::string& address, std::uint16_t port) :
         response.set_content("This page can only be read, and only by its address or as localhost.\n", "text/plain");
         return httplib::Server::HandlerResponse::Handled;
     });
-    add_routes(http, source);
+    add_routes(http, std::make_shared<Sources>(source));
     const int bound = port == 0 ? http.bind_to_any_port(address) : http.bind_to_port(address, port) ? port : -1;
     if (bound < 0)
         throw BadInput(fmt::format("cannot listen on {} port {}: choose another with --port", address, port));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <vector>
@@ -23,6 +25,8 @@ struct Source {
     std::string summary;
     /// A simulated run's frames on each link.
     std::vector<LinkLoad> links;
+    /// For a record whose steps are longer than a second: the minutes around a time, second by second.
+    std::function<std::unique_ptr<Source>(TrueTime around)> zoom;
     std::mutex mutex;
 };
 

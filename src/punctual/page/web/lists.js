@@ -54,21 +54,21 @@ export function showAlarms(plant, moment, chosen, onFilter) {
     const label = alarm.blame === null ? title : `${title}: ${plant.devices[alarm.blame].name}`;
     const flows = alarm.flows.map((i) => plant.flows[i]);
     const valves = flows.filter((flow) => flow.down).length;
-    const loops = new Set(flows.map((flow) => flow.loop).filter(Boolean)).size;
+    const loops = [...new Set(flows.map((flow) => flow.loop).filter(Boolean))];
     const facts = [
       alarm.until_s === null
         ? `since ${timeText(plant, alarm.since_s)}`
         : `from ${timeText(plant, alarm.since_s)} to ${timeText(plant, alarm.until_s)}`,
       flows.length && `priority ${alarm.priority}`,
       valves && counted(valves, "valve"),
-      loops && counted(loops, "loop"),
+      loops.length && `${counted(loops.length, "loop")}: ${loops.join(", ")}`,
     ];
     const sample = alarm.blame === null && flows.length > 1 ? "First: " : "";
     /** @param {Moment} now */
     const members = (now) => now.alarms.flatMap((each) => (keyOf(each) === key ? each.flows : []));
     return button(
       key,
-      `alarm ${alarm.gateway ? gatewayTone(alarm.gateway) : moment.flows[alarm.flows[0]].state}`,
+      `entry alarm ${alarm.gateway ? gatewayTone(alarm.gateway) : moment.flows[alarm.flows[0]].state}`,
       key === chosen,
       () => onFilter({ key, label, flows: members }),
       [

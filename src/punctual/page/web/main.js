@@ -2,6 +2,7 @@ import { drawFlow, drawTimeline } from "./charts.js";
 import { counted, element, find, setText, timeText } from "./dom.js";
 import { STATES, showAlarms, showFlows, showGateways, showStates, termsText } from "./lists.js";
 import { PlantMap, wayUp } from "./map.js";
+import { showEvents, showLoads } from "./panels.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
 /** @typedef {import("./types.js").Filter} Filter */
@@ -10,6 +11,10 @@ const slider = find("time", HTMLInputElement);
 const search = find("search", HTMLInputElement);
 const linkKind = find("link-kind", HTMLSelectElement);
 const scroller = find("scroller", HTMLElement);
+const zoom = find("zoom", HTMLElement);
+/** A few minutes of a long record have a page of their own, at zoom/SECONDS/. */
+const zoomed = /\/zoom\/\d+\/$/.test(location.pathname);
+const TABS = ["alarms", "events", "loads"];
 
 /** @param {string} path */
 async function fetchJson(path) {
@@ -53,11 +58,13 @@ function showHeading({ name, summary, devices, flows, links }) {
 
 /**
  * The scored step at which most flows were marked, of those at which most gateways were at fault.
+ * Zoomed in, the middle one.
  * @param {Plant} plant
  * @param {Moment} moment
  */
 function worstStep({ summary, step_s, flows }, { timeline }) {
   if (!summary) return null;
+  if (zoomed) return timeline.first + Math.floor(timeline.marked.length / 2);
   const [from, until] = summary.score_s.map((seconds) => Math.floor(seconds / step_s));
   const scored = timeline.marked.slice(from, until + Number(from === until)).map((marked, i) => {
     const [start, end] = [(from + i) * step_s, (from + i + 1) * step_s];
@@ -66,6 +73,14 @@ function worstStep({ summary, step_s, flows }, { timeline }) {
     return faults.length * (flows.length + 1) + marked;
   });
   return from + scored.lastIndexOf(Math.max(...scored));
+}
+
+/** @param {string} chosen */
+function showTab(chosen) {
+  for (const tab of TABS) {
+    find(tab, HTMLElement).hidden = tab !== chosen;
+    find(`${tab}-tab`, HTMLElement).setAttribute("aria-pressed", String(tab === chosen));
+  }
 }
 
 /** Holds what the user has chosen, fetches what that needs, and redraws everything from it. */
@@ -95,6 +110,10 @@ class Page {
       search.value = "";
       this.narrow(null);
     };
+    for (const tab of TABS) find(`${tab}-tab`, HTMLElement).onclick = () => showTab(tab);
+    zoom.hidden = !zoomed && plant.step_s === 1;
+    zoom.textContent = zoomed ? "Whole record" : "Zoom in";
+    zoom.onclick = () => this.changeScale(Math.ceil((this.moment.step + 0.5) * plant.step_s));
     search.oninput = () => this.narrow(this.filter);
     linkKind.onchange = () => this.draw();
     window.onresize = () => this.draw();
@@ -153,6 +172,22 @@ class Page {
   goTo(step) {
     this.step = step;
     this.remember();
+  }
+
+  /**
+   * From a long record to the minutes around a moment, or back.
+   * @param {number} seconds
+   */
+  changeScale(seconds) {
+    const address = new URLSearchParams(location.hash.slice(1));
+    address.set("t", String(seconds));
+    location.assign(`${zoomed ? "../../" : `zoom/${seconds}/`}#${address}`);
+  }
+
+  /** @param {number} seconds */
+  showEvent(seconds) {
+    if (this.plant.step_s > 1) this.changeScale(Math.floor(seconds) + 1);
+    else this.goTo(Math.floor(seconds));
   }
 
   /** @param {number} flow */
@@ -235,6 +270,8 @@ class Page {
     showStates(moment, key, toggle);
     showGateways(plant, moment);
     showAlarms(plant, moment, key, toggle);
+    showEvents(plant, moment, (seconds) => this.showEvent(seconds));
+    showLoads(plant, moment, key, (device) => this.pickDevice(device));
     setText("flow-count", this.shown.length.toLocaleString() + (filter ? `, ${filter.label}` : ""));
     setText("clock", this.clockText());
     find("clear", HTMLElement).hidden = !filter && !search.value;

@@ -14,7 +14,9 @@
  * @typedef {{title: string, blame: number | null, reason: string, since_s: number, until_s: number | null,
  *            gateway: string | null, priority: number, flows: number[]}} Alarm
  * @typedef {{gateway: number, state: string, since_s: number, until_s: number | null}} Spell
- * @typedef {{first: number, on_time: number[], missed: number[], marked: number[], spells: Spell[]}} Timeline
+ * @typedef {{loop: string, since_s: number, until_s: number | null}} LoopOutage
+ * @typedef {{first: number, on_time: number[], missed: number[], marked: number[], spells: Spell[],
+ *            loops: LoopOutage[]}} Timeline
  * A device has a state and a reason only if it is a gateway, and not simply working.
  * @typedef {{via: number | null, load: number, state?: string, reason?: string}} DeviceNow
  * @typedef {{version: number, step: number, flows: FlowNow[], devices: DeviceNow[], alarms: Alarm[],
