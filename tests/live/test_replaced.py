@@ -94,6 +94,7 @@ class Replaced(LiveTest):
             eventually(self.heard, patience_s=30)
             print(f"{source}: heard again after {time.monotonic() - began:.1f} s")
             self.assertGreater(self.boot_count(), used)
+            eventually(lambda: self.gauge("serving") and self.gauge("caught_up"))
 
     def test_a_device_that_has_lost_its_counter_is_named_with_what_to_do(self) -> None:
         devices = self.start("devices", self.state / "devices")
