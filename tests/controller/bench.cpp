@@ -217,7 +217,9 @@ void Bench::pulse() {
         for (Seat& seat : seats_) {
             const auto echo = seat.echoes_.find(LinkId{i});
             if (!gateway.running || echo == seat.echoes_.end()) continue;
-            post(seat, LinkId{i}, wire::Pulse{{now, echo->second}, gateway.ready, gateway.ready ? "" : "no peer"});
+            wire::Pulse word{{now, echo->second}, gateway.ready, gateway.ready ? "" : "no peer"};
+            word.stopped = gateway.saw_stop;
+            post(seat, LinkId{i}, word);
             if (!whole_second || !gateway.route_cost) continue;
             post(seat, LinkId{i},
                  wire::Evidence{

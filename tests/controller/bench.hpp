@@ -64,6 +64,7 @@ struct FakeGateway {
     std::optional<Duration> route_cost;
     std::optional<Duration> route_bound;
     std::vector<wire::Command> commands;
+    std::vector<std::uint64_t> saw_stop;  ///< Controllers, numbered from 1 as they were added.
     std::vector<HistoryRow> rows;
     std::string gap;
 };

@@ -38,7 +38,7 @@ double messages_to_fail(double q, double loss, int messages) {
     Random random(1);
     int failures = 0;
     for (int i = 0; i < messages; ++i) {
-        random.chance(loss) ? test.missed(1) : test.on_time();
+        random.chance(loss) ? test.missed(Instant{}, 1) : test.on_time();
         if (!test.failed()) continue;
         ++failures;
         test.restart();
@@ -96,6 +96,35 @@ TEST(Pool, LendsToAFewYoungFlowsThatMissOnce) {
         for (std::size_t flow = 0; flow < 180; ++flow) valves.send(flow, Instant{step * 1s}, step != 30 || flow >= 5);
     }
     EXPECT_EQ(valves.marks, 0);
+}
+
+TEST(Pool, AFewBadFlowsDoNotGetAGoodOneMarkedForOneMiss) {
+    Alike valves(100, 0.99);
+    constexpr std::size_t bad = 3;
+    for (std::size_t step = 1; step < 300; ++step) {
+        for (std::size_t flow = 0; flow < 100; ++flow) {
+            const int before = valves.marks;
+            valves.send(flow, Instant{step * 250ms}, flow < bad ? step % 25 != 0 : step != 200 + flow);
+            ASSERT_TRUE(flow < bad || valves.marks == before) << step;
+        }
+    }
+}
+
+// Before that, sparing them would break `overpromised` if an alarm and an outage took the unlucky ones.
+TEST(Pool, FlowsWellAboveQAreLeftAloneFromTheirFortiethMessage) {
+    Alike sensors(100, 0.95);
+    std::vector<MissTest> tests(100, MissTest(0.95));
+    Random random(1);
+    for (Instant now; now < Instant{300s}; now += 1s) {
+        for (std::size_t flow = 0; flow < 100; ++flow) {
+            const bool lost = random.chance(0.02);
+            const int before = sensors.marks;
+            sensors.send(flow, now, !lost);
+            lost ? tests[flow].missed(now, 1) : tests[flow].on_time();
+            ASSERT_FALSE(tests[flow].failed());
+            ASSERT_TRUE(now < Instant{39s} || sensors.marks == before) << to_seconds(now - Instant{});
+        }
+    }
 }
 
 TEST(Pool, LeavesEveryPartOfItsClassAtQThoughAnOutageShouldFollow) {

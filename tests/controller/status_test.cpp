@@ -113,16 +113,16 @@ TEST_F(Status, AFlowReturnsOnAGoodRecordThoughItIsNeverCleanForLong) {
     run_clean(400, 50ms);
     repeat(40, 50ms, [&](int i) { sample(pressure, i % 3 == 0 ? std::nullopt : std::optional(10ms)); });
     ASSERT_EQ(seat.state(pressure), FlowState::degraded);
-    repeat(100, 50ms, [&](int i) { sample(pressure, i % 28 == 14 ? std::nullopt : std::optional(10ms)); });
+    repeat(80, 50ms, [&](int i) { sample(pressure, i % 28 == 14 ? std::nullopt : std::optional(10ms)); });
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
-TEST_F(Status, AFlowThatFailedTheTestNeedsFourSecondsWithoutMisses) {
+TEST_F(Status, AFlowThatHasGoneOnMissingNeedsALongerLull) {
     admit(seat, pressure);
     repeat(400, 50ms, [&](int i) { sample(pressure, i % 3 == 0 ? std::nullopt : std::optional(10ms)); });
-    run_clean(77, 50ms);
+    run_clean(90, 50ms);
     EXPECT_EQ(seat.state(pressure), FlowState::degraded);
-    run_clean(4, 50ms);
+    run_clean(20, 50ms);
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
@@ -455,6 +455,62 @@ TEST_F(Status, AFlowThatKeepsFallingSilentIsSoonHeldOut) {
     EXPECT_LE(seat.marks(pressure).size(), 4);
 }
 
+TEST_F(Status, OneSilenceAfterAMarkForMissesDoesNotLengthenThatWait) {
+    admit(seat, pressure);
+    repeat(2, 1s, [&](int) {
+        sample(pressure, std::nullopt);
+        prove(pressure);
+    });
+    run_clean(25, 1s);
+    run_for(2s);
+    run_clean(17, 1s);
+    ASSERT_EQ(seat.marks(pressure).size(), 2);
+    EXPECT_EQ(seat.marks(pressure).back().cause, Cause::device_silent);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
+TEST_F(Status, AFlowThatWasMarkedForMissesWaitsAgainstChatterForFifteenSecondsAtMost) {
+    admit(seat, pressure);
+    for (int spell = 0; spell < 2; ++spell) {
+        run_clean(25, 1s);
+        repeat(2, 1s, [&](int) {
+            sample(pressure, std::nullopt);
+            prove(pressure);
+        });
+    }
+    run_clean(14, 1s);
+    ASSERT_EQ(seat.marks(pressure).size(), 2);
+    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+    run_clean(3, 1s);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
+TEST_F(Status, TheCalmThatEndsTheWaitGrowsWithTheTimeBetweenTheMarks) {
+    admit(seat, pressure);
+    for (const auto& [seconds_apart, seconds_of_calm] : {std::pair{6, 10}, {12, 18}, {22, 30}}) {
+        SCOPED_TRACE(seconds_apart);
+        run_clean(60, 1s);
+        const std::size_t earlier = seat.marks(pressure).size();
+        for (int outage = 0; outage < 2; ++outage) {
+            run_clean(seconds_apart - 2, 1s);
+            run_for(2s);
+        }
+        ASSERT_EQ(seat.marks(pressure).size(), earlier + 2);
+        run_clean(seconds_of_calm - 1, 1s);
+        EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+        run_clean(3, 1s);
+        EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+    }
+}
+
+TEST_F(Status, AFlowThatKeepsFallingSilentIsNotMarkedThreeTimesInAMinute) {
+    admit(seat, pressure);
+    repeat(600, 1s, [&](int i) { sample(pressure, i % 25 == 24 ? std::nullopt : std::optional(10ms)); });
+    const std::vector<FlowStatus> marks = seat.marks(pressure);
+    ASSERT_GE(marks.size(), 3);
+    for (std::size_t i = 2; i < marks.size(); ++i) EXPECT_GE(marks[i].since - marks[i - 2].since, 60s);
+}
+
 TEST_F(Status, ClosingDoesNotHideAnOutage) {
     admit(seat, pressure);
     run_clean(20, 50ms);
@@ -536,11 +592,11 @@ TEST_F(Status, TheBoundOfASlowFlowCoversQWhileItsDelaysKeepGrowing) {
     EXPECT_GE(covered, 95);
 }
 
-TEST_F(Status, BadMomentsOfAFewMissesDoNotAddUpToAMark) {
+TEST_F(Status, AFlowThatHasComeThroughBadMomentsIsNotMarkedForAnother) {
     admit(seat, pressure);
     repeat(6000, 50ms, [&](int i) {
         const int bad_moment = i % 500 - 400;
-        const bool lost = bad_moment >= 0 && bad_moment < 15 && bad_moment % 3 == 0;
+        const bool lost = bad_moment >= 0 && bad_moment < (i < 500 ? 12 : 21) && bad_moment % 3 == 0;
         sample(pressure, lost ? std::nullopt : std::optional(90ms));
     });
     EXPECT_TRUE(seat.marks(pressure).empty());

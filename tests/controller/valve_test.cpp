@@ -122,6 +122,14 @@ TEST_F(Valve, TheFewCommandsThatAFailoverCostsDoNotMarkIt) {
     EXPECT_TRUE(primary.marks(valve).empty());
 }
 
+TEST_F(Valve, OneMissAmongItsFirstCommandsDoesNotMarkIt) {
+    repeat(200, 250ms, [&](int i) {
+        valve_alive = i != 2;
+        command(primary);
+    });
+    EXPECT_TRUE(primary.marks(valve).empty());
+}
+
 TEST_F(Valve, ReceiptsThatAFailoverHoldsUpDoNotMarkIt) {
     repeat(400, 250ms, [&](int) { command(primary); });
     const Instant back = now + 1300ms;
@@ -249,8 +257,8 @@ TEST_F(Valve, ClosingDoesNotHideABurstOfMisses) {
 
 TEST_F(Valve, ABudgetPassesToTheStandby) {
     Seat& standby = add({valve}, {.role = ControllerRole::standby});
-    repeat(555, 250ms, [&](int i) {
-        valve_alive = i % 110 != 109;
+    repeat(405, 250ms, [&](int i) {
+        valve_alive = i % 80 != 79;
         command(primary);
     });
     run_for(2s);
@@ -285,13 +293,16 @@ TEST_F(Valve, ABurstOfCommandsIsSavedWithoutWaitingForTheNextBeat) {
     primary.running = false;
     Seat& restarted = add({valve});
     run_for(1s);
-    EXPECT_THAT(restarted.controller.status(valve).budget_left, testing::AllOf(testing::Le(11), testing::Ge(11 - 4)));
+    EXPECT_EQ(restarted.controller.status(valve).budget_left, 11 - 4) << "the first may only be cut off";
+    for (FakeGateway& gateway : gateways) gateway.saw_stop = {1};
+    run_for(200ms);
+    EXPECT_THAT(restarted.controller.status(valve).budget_left, testing::AllOf(testing::Le(11), testing::Ge(9)));
 }
 
 TEST_F(Valve, CommandsAreUrgentOnceTheBudgetLeftCannotWaitForBundledReceipts) {
     const auto urgent_after = [&](int misses) {
-        repeat(110 * misses + 40, 100ms, [&](int i) {
-            valve_alive = i % 110 != 109;
+        repeat(80 * misses + 40, 100ms, [&](int i) {
+            valve_alive = i % 80 != 79;
             command(primary);
         });
         return gateways[0].commands.back().handling.urgent;

@@ -18,7 +18,7 @@ protected:
         Lookout lookout(now);
         return warnings.unexplained(lookout, 0us);
     }
-    void miss(bool promised = true) { warnings.on_miss(now, now, promised); }
+    void miss(bool promised = true) { warnings.on_misses(now, now, 1, promised); }
     void warn_for(Duration time) {
         for (const Instant end = now + time; now < end;) warnings.on_warning(now += 250ms, relay);
     }
@@ -52,6 +52,26 @@ TEST_F(Warned, AFlowThatStopsMissingReturnsThoughTheHopStillWarns) {
     EXPECT_TRUE(at_bad_hop());
     warn_for(31s);
     EXPECT_FALSE(at_bad_hop());
+}
+
+TEST_F(Warned, AFastFlowNeedsTwoMissesInTwoSecondsAndReturnsWhenTheyThinOut) {
+    warnings.set_terms(120ms, 50ms);
+    const auto misses_every = [&](Duration gap, int count) {
+        for (int i = 0; i < count; ++i) {
+            warn_for(gap);
+            miss();
+        }
+        return at_bad_hop();
+    };
+    EXPECT_FALSE(misses_every(2250ms, 10));
+    EXPECT_TRUE(misses_every(500ms, 1));
+    EXPECT_FALSE(misses_every(2250ms, 1));
+}
+
+TEST_F(Warned, AWarningIsEnoughForAFlowWithTimeForFewTries) {
+    warnings.set_terms(30ms, 1s);
+    warn_for(250ms);
+    EXPECT_TRUE(at_bad_hop());
 }
 
 TEST_F(Warned, AMessageThatMayHaveMissedCountsWhenItsMarkWouldBeDue) {

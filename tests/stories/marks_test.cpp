@@ -112,6 +112,7 @@ TEST_P(WorseLink, OfItsOwnIsMarkedWithinTwoSeconds) {
     const FlowId sensor = flow(1, 0, {.period = GetParam() * 1ms, .deadline = 30ms, .q = 0.95});
     happens(30s, 60s, event::Loss{0.85, 0, {0, 1}});
     expect_marks({sensor});
+    for (Duration at = 32s; at < 90s; at += 500ms) ASSERT_FALSE(held(sensor, at, at)) << to_seconds(at);
 }
 
 TEST_P(WorseLink, OfARelayIsMarkedWithinTwoSeconds) {

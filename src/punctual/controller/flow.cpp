@@ -158,11 +158,12 @@ bool Flow::refutes(Cause verdict) const {
 }
 
 bool Flow::misses_too_often(Lookout& lookout) {
-    if (test_.failed() || presumed_lost(lookout, test_.misses_to_fail())) return true;
+    if (test_.stands(lookout, pace_.last(), around_.config.lateness)) return true;
+    if (presumed_lost(lookout, test_.misses_to_fail())) return true;
     if (warnings_.unexplained(lookout, around_.config.lateness)) return true;
     // The messages that follow may yet pay for a miss, so the mark waits for as long as it would leave that miss aside.
     const std::optional<Instant> overdrawn = ledger_.overdrawn_since();
-    if (overdrawn && lookout.passed(*overdrawn + notice - drift_over(notice) - around_.config.lateness)) return true;
+    if (overdrawn && lookout.passed(mark_due(*overdrawn, around_.config.lateness))) return true;
     if (const std::int64_t misses = doubted(lookout); misses > 0 && !ledger_.covers(misses)) return true;
     return silence_.must_mark(lookout, spec_.deadline - around_.config.lateness);
 }
@@ -202,7 +203,8 @@ void Flow::on_marked() {
     const Cause cause = admission_.cause();
     const bool plant_wide =
         cause == Cause::no_gateway || cause == Cause::no_replica || cause == Cause::other_controller;
-    const Ledger::Mark own = test_.failed() ? Ledger::Mark::failed_test : Ledger::Mark::trouble;
+    const Ledger::Mark unproven = cause == Cause::device_silent ? Ledger::Mark::silence : Ledger::Mark::trouble;
+    const Ledger::Mark own = test_.failed() ? Ledger::Mark::failed_test : unproven;
     const Duration aside = notice + spec_.deadline;
     ledger_.marked(around_.now, around_.now - aside + drift_over(aside), plant_wide ? Ledger::Mark::nothing : own);
     marked_ = true;
@@ -223,6 +225,7 @@ void Flow::heard(const Proof& proof) {
 
 void Flow::follow_pace(Instant sent, std::int64_t messages) {
     if (pace_.follow(sent, messages)) save();
+    warnings_.set_terms(spec_.deadline, pace_.last());
 }
 
 void Flow::count_on_time(Instant sent, Duration delay) {
@@ -241,14 +244,15 @@ void Flow::count_missed(const MissRun& run) {
     const std::int64_t promised = run.promised_at_most;
     last_miss_ = around_.now;
     path_.missed(run.at_least);
-    warnings_.on_miss(run.sent_after, std::min(around_.now, run.last_sent), promised > 0);
+    warnings_.on_misses(run.sent_after, std::min(around_.now, run.last_sent), run.at_least, promised > 0);
     add_to_window(run.at_least, promised);
     if (!admission_.admitted()) trial_.missed(spec_.q, std::min(around_.now, run.last_sent), run.at_least, ledger_);
     if (promised == 0 || forced_) return;
     // Misses that come to light after a mark were sent shortly before it.
     if (marked_) return ledger_.missed_before_mark(promised);
-    test_.missed(promised);
-    ledger_.missed(std::max(run.sent_after, admission_.admitted_from()), promised);
+    const Instant sent = std::max(run.sent_after, admission_.admitted_from());
+    test_.missed(sent, promised);
+    ledger_.missed(sent, promised);
     delays_.add(around_.now, spec_, std::nullopt);
 }
 

@@ -8,6 +8,12 @@ namespace {
 // Three marks within this time flood an operator, so the second is a relapse even if the first cost no miss.
 constexpr Duration chatter_span = 60s;
 constexpr Duration first_relapse_trial = 8s;
+// Trouble that came twice may come again at that interval, so until the minute is up the trial outlasts the interval.
+// Misses are mostly a passing load's doing, and are given less.
+constexpr Duration longest_wary_of_silence = 30s;
+constexpr Duration longest_wary = 15s;
+// A path that has gone on failing its trial has had many tries at a lucky lull, so it needs one as long, up to this.
+constexpr Duration longest_lull = 5s;
 // Faults explain a few relapses, and a flow should be back within a minute of their end. So doubling stops here.
 constexpr Duration longest_doubled_trial = 32s;
 // But `relapsing` excuses only three marks, and two more outages would break it. A path may try as often as it likes,
@@ -16,6 +22,8 @@ constexpr Duration longest_doubled_trial = 32s;
 constexpr std::int64_t free_marks = 3;
 constexpr double damning_chance = 1e-4;
 constexpr Duration longest_trial = 3600s;
+// More would let one bad flow use up what its pool has to lend.
+constexpr double most_owed = 2.5;
 // The promise is 1e-9.
 constexpr double least_chance = 2e-9;
 // More runs than this between two marks are not all within 2 s + D of the second, or the test would have failed.
@@ -125,7 +133,8 @@ bool Ledger::covers(std::int64_t misses) const {
     if (pool_ == nullptr) return pays;
     if (pays && (pool_->debtors == posted_.debtors || shortfall(tally) == 0)) return true;
     const double short_by = pool_->shortfall - posted_.shortfall + shortfall(tally);
-    return (pays || tally.misses == 1) && short_by <= Pool::limit * allowed_ * window_messages;
+    const double owes = static_cast<double>(tally.misses) - allowed_ * static_cast<double>(tally.messages);
+    return owes <= most_owed && short_by <= Pool::limit * allowed_ * window_messages;
 }
 
 bool Ledger::beyond_chance(std::int64_t misses) const {
@@ -146,14 +155,25 @@ void Ledger::marked(Instant now, Instant aside_from, Mark mark) {
         return;
     }
     if (++marks_ == 1) {
-        trial_ = mark == Mark::failed_test ? full_trial : short_trial;
+        trial_ = mark == Mark::failed_test ? retest : short_trial;
         since_marked_ = {};
     } else if (marks_ > free_marks && rarer_than(damning_chance, since_marked_, allowed_)) {
         trial_ = std::min(3 * trial_, longest_trial);
     } else {
         trial_ = std::clamp(2 * trial_, first_relapse_trial, longest_doubled_trial);
     }
+    wary_until_ = marks_ == 2 ? marked_at_ + chatter_span : long_ago;
+    if (marks_ == 2) {
+        const bool twice_silent = mark == Mark::silence && last_mark_ == Mark::silence;
+        wary_trial_ = std::min(scaled(now - marked_at_, 1.5), twice_silent ? longest_wary_of_silence : longest_wary);
+    }
+    last_mark_ = mark;
     marked_at_ = now;
+}
+
+Instant Ledger::trial_ends(Instant began, Instant since) const {
+    const Duration lull = last_mark_ == Mark::failed_test ? std::min(since - began, longest_lull) : 0s;
+    return std::max(since + std::max(trial_, lull), std::min(since + wary_trial_, wary_until_));
 }
 
 void Ledger::admitted(double earned) {
@@ -165,6 +185,7 @@ void Ledger::admitted(double earned) {
 void Ledger::pardon() {
     trial_ = std::min(trial_, full_trial);
     marks_ = 0;
+    wary_until_ = long_ago;
 }
 
 }  // namespace punctual::control

@@ -19,7 +19,7 @@ struct Tally {
 ///
 /// Its *balance* leaves aside the misses that a mark followed, as `overpromised` does, and a flow is marked in time to
 /// keep that from going below zero. So every flow reaches q by itself, and so does any class that it is put in.
-/// The one exception is its first miss, for which its `Pool` may lend.
+/// The one exception is the few misses for which its `Pool` may lend.
 /// Its *debt* leaves nothing aside. A mark that comes before the last is paid for is a relapse, and lengthens the
 /// trial.
 class Ledger {
@@ -52,7 +52,7 @@ public:
     [[nodiscard]] bool beyond_chance(std::int64_t misses) const;
 
     /// What a mark says of the flow's path.
-    enum class Mark : std::uint8_t { nothing, trouble, failed_test };
+    enum class Mark : std::uint8_t { nothing, trouble, silence, failed_test };
     /// The mark leaves aside the misses sent since `aside_from`.
     void marked(Instant now, Instant aside_from, Mark mark);
     /// What the flow earned in its trial goes towards its debt.
@@ -62,6 +62,8 @@ public:
 
     /// For how long the flow must keep to q before it is admitted.
     [[nodiscard]] Duration trial() const { return trial_; }
+    /// When a trial is over that `began` then, and that misses last made start again at `since`.
+    [[nodiscard]] Instant trial_ends(Instant began, Instant since) const;
     /// Or what it must earn meanwhile, which lets a fast flow that is well above q go sooner.
     [[nodiscard]] double stake() const { return std::max(debt_, least_stake); }
     [[nodiscard]] Tally tally() const { return tally_; }
@@ -72,9 +74,10 @@ public:
 private:
     /// After a mark that is no relapse. With the time to find a new route, it fits the 2 s that a mark lasts.
     static constexpr Duration short_trial = 1s;
-    /// Before the first admission, while routes settle, and after a failed test: a path that loses a quarter is often
-    /// clean for a second.
+    /// Before the first admission, while routes settle.
     static constexpr Duration full_trial = 4s;
+    /// After a failed test: a path that loses a quarter is often clean for a second.
+    static constexpr Duration retest = 3s;
     /// A path that loses a quarter earns this much at q = 0.95 once in 10^10 tries.
     static constexpr double least_stake = 4;
 
@@ -102,6 +105,9 @@ private:
     std::int64_t marks_ = 0;
     Tally since_marked_;
     Instant marked_at_ = long_ago;
+    Mark last_mark_ = Mark::nothing;
+    Duration wary_trial_{};
+    Instant wary_until_ = long_ago;
 };
 
 }  // namespace punctual::control

@@ -9,6 +9,9 @@ namespace {
 // The loss that the promises say must be found. A flow that allows nearly as much is tested against twice its odds.
 constexpr double worse_rate = 0.25;
 
+// A score that falls back to this share of the threshold was a bad moment. A path that is worse goes on missing.
+constexpr double passing_share = 0.6;
+
 double threshold() { return std::log(MissTest::messages_per_false_alarm); }
 
 }  // namespace
@@ -24,9 +27,11 @@ MissTest::MissTest(double q) {
 void MissTest::on_time() {
     run_ = 0;
     score_ = std::max(0.0, score_ + on_time_weight_);
+    failed_ = failed_ && score_ > passing_share * threshold();
 }
 
-void MissTest::missed(std::int64_t misses) {
+void MissTest::missed(Instant sent, std::int64_t misses) {
+    if (score_ == 0) since_ = sent;
     score_ += miss_weight_ * static_cast<double>(std::clamp<std::int64_t>(counted_of_run_ - run_, 0, misses));
     run_ += misses;
     failed_ = failed_ || score_ >= threshold();
@@ -38,8 +43,14 @@ void MissTest::restart() {
     failed_ = false;
 }
 
+bool MissTest::stands(Lookout& lookout, Duration pace, Duration early) const {
+    if (!failed_) return false;
+    const double to_pass = std::floor((score_ - passing_share * threshold()) / -on_time_weight_);
+    return lookout.passed(mark_due(since_, early) - scaled(pace, to_pass));
+}
+
 std::int64_t MissTest::misses_to_fail() const {
-    return failed_ ? 0 : static_cast<std::int64_t>(std::ceil((threshold() - score_) / miss_weight_));
+    return failed_ ? 1 : static_cast<std::int64_t>(std::ceil((threshold() - score_) / miss_weight_));
 }
 
 }  // namespace punctual::control

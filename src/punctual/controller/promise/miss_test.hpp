@@ -2,6 +2,9 @@
 
 #include <cstdint>
 
+#include "punctual/controller/lookout.hpp"
+#include "punctual/controller/promise/terms.hpp"
+
 namespace punctual::control {
 
 /// Tells that a path has got worse: Page's CUSUM test (Biometrika, 1954) of the miss rate 1 - q against a quarter.
@@ -16,13 +19,15 @@ public:
     explicit MissTest(double q);
 
     void on_time();
-    /// This many messages in a row missed.
-    void missed(std::int64_t misses);
+    /// This many messages in a row missed, none of them sent before `sent`.
+    void missed(Instant sent, std::int64_t misses);
     void restart();
 
-    /// How many more misses, with none on time between, would fail it. None once it has failed.
+    /// How many more misses, with none on time between, would fail it. One at least.
     [[nodiscard]] std::int64_t misses_to_fail() const;
     [[nodiscard]] bool failed() const { return failed_; }
+    /// Whether it has failed, and messages at this pace can no longer undo that before the mark is due.
+    bool stands(Lookout& lookout, Duration pace, Duration early) const;
     /// It holds more than one miss's worth: too little to fail on, unless something else agrees.
     [[nodiscard]] bool suspect() const { return score_ > miss_weight_; }
 
@@ -33,6 +38,7 @@ private:
     /// which the lease and the budget deal with.
     std::int64_t counted_of_run_ = 1;
     double score_ = 0;
+    Instant since_;  ///< The first miss of that score.
     std::int64_t run_ = 0;
     bool failed_ = false;
 };

@@ -7,7 +7,7 @@
 
 namespace punctual::control {
 
-/// What a class of flows lends to those of them that miss once before they have earned it.
+/// What a class of flows lends to those of them that miss before they have earned it.
 ///
 /// The class is judged only once it has a window's worth of messages, but an alarm may cut it in any way. So each flow
 /// has a share of the `limit` to hold in its balance, such that any flows with a window's worth hold all of it. While

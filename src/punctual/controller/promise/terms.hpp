@@ -22,6 +22,9 @@ inline constexpr int worst_clock_ppm = 1000;
 /// The most that the controller's clock can differ from a true one over `span`, rounded up.
 constexpr Duration drift_over(Duration span) { return span / (1'000'000 / worst_clock_ppm - 1) + 2us; }
 
+/// When the mark is due for a miss that was `sent` then, if marks come `early` by this much.
+constexpr Instant mark_due(Instant sent, Duration early) { return sent + notice - drift_over(notice) - early; }
+
 /// Earlier than any clock's reading, and safe to add to.
 inline constexpr Instant long_ago{Duration::min() / 4};
 

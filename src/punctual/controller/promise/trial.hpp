@@ -13,7 +13,7 @@ class Trial {
 public:
     void clear() { *this = {}; }
     void run(Instant now) {
-        if (!since_) since_ = served_from_ = now;
+        if (!since_) since_ = began_ = served_from_ = now;
     }
 
     /// A calm that is long past must not pay for a path that is bad now, so it keeps no more than its stake.
@@ -29,7 +29,7 @@ public:
     }
 
     bool passed(Lookout& lookout, const Ledger& ledger) const {
-        return since_ && (earned_ >= ledger.stake() || lookout.passed(*since_ + ledger.trial()));
+        return since_ && (earned_ >= ledger.stake() || lookout.passed(ledger.trial_ends(began_, *since_)));
     }
     /// A trial is given air like a promise. One that fails all the same then goes on for its length in spare room, so
     /// a hopeless flow takes ever less from the others, and one that only lacked room gets its turn.
@@ -44,6 +44,7 @@ private:
     static constexpr Duration time_to_serve = 1s;
 
     std::optional<Instant> since_;
+    Instant began_;
     Instant served_from_ = long_ago;
     Instant failed_at_ = long_ago;
     double earned_ = 0;

@@ -8,10 +8,14 @@ namespace {
 
 // Longer than a device is ever silent.
 constexpr Duration warning_life = 1500ms;
-// A flow that has missed nothing for this long can bear the hop as it is.
-constexpr Duration miss_memory = 30s;
-
-Instant mark_due(Instant sent, Duration early) { return sent + notice - drift_over(notice) - early; }
+// Misses count against a hop once they are one in so many of the messages of 2 s. That is two at 50 ms, and any
+// miss of a slow flow. Three would find a loss of a quarter too late (journal/warnings.md).
+constexpr int messages_to_a_miss = 20;
+// A flow that has not missed like that for so many messages, or for so long, can bear the hop as it is.
+constexpr int messages_remembered = 40;
+constexpr Duration longest_memory = 30s;
+// A hop that warns fails 85% of its tries, so a flow with time for only eight of them loses a quarter.
+constexpr Duration eight_tries = 32ms;
 
 }  // namespace
 
@@ -21,8 +25,12 @@ void Warnings::on_warning(Instant now, Address node) {
     node_ = node;
 }
 
-void Warnings::on_miss(Instant first_sent, Instant last_sent, bool promised) {
-    missed_at_ = std::max(missed_at_, last_sent);
+void Warnings::on_misses(Instant first_sent, Instant last_sent, std::int64_t count, bool promised) {
+    const auto telling = static_cast<std::size_t>(std::max<std::int64_t>(1, notice / pace_ / messages_to_a_miss));
+    recent_.insert(recent_.end(), std::min<std::size_t>(std::max<std::int64_t>(count, 1), telling), last_sent);
+    while (recent_.size() > telling) recent_.pop_front();
+    if (recent_.size() == telling && recent_.front() >= last_sent - notice)
+        missed_at_ = std::max(missed_at_, last_sent);
     if (promised && news_ < first_sent + time_to_warn) unexplained_.push_back(first_sent);
 }
 
@@ -34,9 +42,11 @@ void Warnings::on_news(Instant sent) {
 bool Warnings::at_bad_hop(Lookout& lookout, Instant unsettled_from, Duration early) {
     if (warned_at_ == Instant::min()) return false;
     const bool warned = !lookout.passed(warned_at_ + warning_life);
-    if (warned && lookout.passed(mark_due(unsettled_from, early))) missed_at_ = lookout.now();
+    if (warned && (deadline_ <= eight_tries || lookout.passed(mark_due(unsettled_from, early))))
+        missed_at_ = lookout.now();
     const bool together = missed_at_ >= warned_from_ - notice;
-    convicted_ = warned && together && !lookout.passed(missed_at_ + miss_memory);
+    convicted_ =
+        warned && together && !lookout.passed(missed_at_ + std::min(messages_remembered * pace_, longest_memory));
     return convicted_;
 }
 

@@ -12,12 +12,17 @@ namespace punctual::control {
 /// say that it was until news has come that such a hop would have warned on.
 ///
 /// Neither half would do alone: a flow that sends once a second takes half a minute to show a loss of a quarter, and a
-/// hop does not know what the flow can bear.
+/// hop does not know what the flow can bear. A fast flow has many samples in 2 s, so it takes more than one miss.
 class Warnings {
 public:
     void on_warning(Instant now, Address node);
-    /// Messages have missed that were sent between these times.
-    void on_miss(Instant first_sent, Instant last_sent, bool promised);
+    /// The flow's deadline, and the time between its messages as it is now.
+    void set_terms(Duration deadline, Duration pace) {
+        deadline_ = deadline;
+        pace_ = std::max(pace, 1us);
+    }
+    /// So many messages have missed, which were sent between these times.
+    void on_misses(Instant first_sent, Instant last_sent, std::int64_t count, bool promised);
     /// The latest news of the flow was sent then.
     void on_news(Instant sent);
 
@@ -30,6 +35,9 @@ public:
     [[nodiscard]] std::optional<Address> culprit() const { return convicted_ ? std::optional(node_) : std::nullopt; }
 
 private:
+    Duration deadline_ = 1s;
+    Duration pace_ = 1s;
+    std::deque<Instant> recent_;  ///< The last misses, no more than would count against a hop.
     Address node_{};
     Instant warned_from_ = Instant::min();  ///< When this spell of warnings began.
     Instant warned_at_ = Instant::min();
