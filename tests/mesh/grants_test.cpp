@@ -43,6 +43,23 @@ TEST_F(Grants, ARefusedFlowSendsSpareReadingsUntilItIsOnTrial) {
     EXPECT_FALSE(next_reading_is_spare());
 }
 
+TEST_F(Grants, AFlowThatWouldTakeMuchOfTheAirHasItsTrialInSpareRoom) {
+    FlowSpec heavy = sensor_flow;
+    heavy.min_period = 2ms;
+    open(heavy);
+    const auto spare_when = [&](FlowState state) {
+        grant(state);
+        gateway.arrivals.clear();
+        device->send(now, heavy.id, numbered(1));
+        run_for(2ms);
+        device->send(now, heavy.id, numbered(2));
+        run_for(1s);
+        return !gateway.arrivals.at(1).fits;
+    };
+    EXPECT_TRUE(spare_when(refused));
+    EXPECT_FALSE(spare_when(admitted));
+}
+
 TEST_F(Grants, OneThatTheGatewayNoLongerHoldsIsWithdrawn) {
     grant(refused, true);
     restart_gateway();
@@ -146,6 +163,16 @@ TEST_F(Reserve, OnlyReadingsThatRankBelowTheCommandsGiveWay) {
     EXPECT_GT(reserve.excess(now), 0.2);
     EXPECT_GT(pause_for({.priority = 2}), 0us);
     EXPECT_GT(pause_for({.kind = Kind::spare_reading, .priority = 0}), pause_for({.priority = 2}));
+}
+
+TEST_F(Reserve, SpareReadingsPauseLongOnlyForCommandsThatAreShortOfTime) {
+    const Message spare{.kind = Kind::spare_reading};
+    command.expires = now + 250ms;
+    reserve.on_message(now, command);
+    EXPECT_EQ(pause_for(spare), 0us);
+    command.expires = now + 60ms;
+    reserve.on_message(now, command);
+    EXPECT_GT(pause_for(spare), 0us);
 }
 
 }  // namespace

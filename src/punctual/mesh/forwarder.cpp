@@ -43,6 +43,10 @@ void Forwarder::submit(Instant now, const Message& message) {
 
 void Forwarder::take_in(Instant now, const Reception& reception, const Packet& packet) {
     const Address sender = reception.frame.source;
+    if (packet.asks_again) {
+        for (const Queued& item : just_sent_.take(now, sender))
+            queue_.push(item.arrived, item.message, item.turn, item.from);
+    }
     if (!packet.messages.empty() && !packet.expected_rank)
         router_->on_received(now, now - reception.started_at + acknowledging_time);
     for (const Message& message : packet.messages) {
@@ -188,7 +192,7 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     if (!up) descent_.on_try(now, ended);
     if (!ended.arrived) {
         const double blame = std::min(1.0, ended.to->link.signal_chance(now) / load_signal_chance);
-        if (!ended.on_second && !ended.appointed) router_->on_wasted(now, scaled(ended.took + ended.rest, blame));
+        if (!ended.on_second && !ended.appointed && !ended.in_turns) router_->on_wasted(now, scaled(ended.took + ended.rest, blame));
         return queue_.finish(ended.radio, false);
     }
     if (up && backbone_ != nullptr) {
@@ -213,6 +217,9 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     const bool stranded = up && ended.advert && rank == no_rank;
     // A gateway that asks for single tags may have had to drop this frame too.
     const bool spoilt = ended.objection && !ended.objection->flow;
+    for (const Queued& item : queue_.items()) {
+        if (item.radio == ended.radio && !stranded && !ended.refused && !spoilt) just_sent_.add(now, ended.to->address, item);
+    }
     queue_.finish(ended.radio, !stranded && !ended.refused && !spoilt);
 }
 

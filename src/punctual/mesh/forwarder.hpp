@@ -8,6 +8,7 @@
 #include "punctual/mesh/forward/merging.hpp"
 #include "punctual/mesh/graph/topology.hpp"
 #include "punctual/mesh/link/radios.hpp"
+#include "punctual/mesh/link/repeats.hpp"
 #include "punctual/mesh/routers/router.hpp"
 
 namespace punctual::mesh {
@@ -83,6 +84,7 @@ private:
     SeenMessages seen_;
     Descent descent_;
     Merging merging_;
+    JustSent just_sent_;
     Instant rests_until_ = Instant::min();  ///< After a failure, nothing goes up before this.
     Instant held_until_ = never;
 };

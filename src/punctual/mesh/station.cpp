@@ -29,6 +29,7 @@ Station::Station(Instant now, const StationConfig& config, Role role, const Devi
       forwarder_(config, topology_, radios_, watch_, drops, std::move(deliver)),
       grants_(role == Role::root ? root_flows : relay_flows, random_),
       take_grant_(std::move(take_grant)),
+      band_(config.hardware.channels),
       acknowledgements_(now, role == Role::root),
       next_second_(now),
       next_survey_(topology_.to_survey() ? now : never),
@@ -54,18 +55,16 @@ void Station::on_frame(Instant now, std::size_t radio, const Reception& receptio
         return parent != nullptr ? &parent->lifetime : nullptr;
     });
     if (!opened) {
-        if (reception.frame.destination == broadcast || !packet.grants.empty()) return;
-        // The radio has acknowledged it. Its sender may not know that this node has restarted.
-        acknowledgements_.on_refused(now);
-        watch_.on_tag(now, false);
-        return topology_.on_refused(now);
+        if (reception.frame.destination != broadcast && !packet.is_for_senders_life())
+            on_damaged(now, reception, packet);
+        return;
     }
     if (reception.frame.destination != broadcast) {
         watch_.on_tag(now, true);
         if (!topology_.is_root()) radios_.on_frame(now, reception, packet);
     }
     if (!packet.messages.empty()) acknowledgements_.on_frame();
-    if (packet.messages.empty() && packet.grants.empty() && !packet.hello && !packet.upkeep) acknowledgements_.on_probe(now);
+    if (packet.messages.empty() && !packet.is_for_senders_life() && !packet.hello && !packet.upkeep) acknowledgements_.on_probe(now);
     topology_.on_packet(now, reception, packet, *opened);
     if (backbone_) backbone_->on_frame(now, radio, reception, packet);
     for (const Grant& grant : packet.grants) {
@@ -83,11 +82,27 @@ void Station::on_frame(Instant now, std::size_t radio, const Reception& receptio
     load_acks(now, false);
 }
 
+/// The radio has acknowledged it. Its sender may not know that this node has restarted.
+void Station::on_damaged(Instant now, const Reception& reception, const Packet& packet) {
+    acknowledgements_.on_refused(now);
+    topology_.on_refused(now);
+    if (!guard_.looks_new(reception, packet)) return;
+    watch_.on_tag(now, false);
+    const Address sender = reception.frame.source;
+    const Neighbour* known = topology_.neighbours().find(sender);
+    const Channel channel = known != nullptr ? known->channel : packet.home;
+    const bool had_messages =
+        !packet.hello && byte_bits * reception.frame.body.size() >= encoded_bits(Packet{}) + byte_bits * tag_bytes;
+    if (had_messages && sender != broadcast && std::ranges::count(band_, channel) > 0)
+        requests_.on_damaged(now, {sender, channel});
+}
+
 void Station::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
     const Try ended = radios_.on_done(now, radio, result, topology_.neighbours());
     if (backbone_) backbone_->on_try(now, ended);
-    if (ended.load == Try::Load::grants)
-        return grants_.on_try(now, result.outcome == TransmitResult::Outcome::acknowledged);
+    const bool acknowledged = result.outcome == TransmitResult::Outcome::acknowledged;
+    if (ended.load == Try::Load::grants) return grants_.on_try(now, acknowledged);
+    if (ended.load == Try::Load::request) return requests_.on_try(acknowledged);
     // A probe asks far more often than any message would, and its failures would soon break a link that is only faded.
     if (prober_.on_try(now, ended) && !ended.arrived) return;
     forwarder_.on_try(now, ended);
@@ -124,6 +139,10 @@ void Station::run(Instant now) {
     }
     if (new_second || radios_.any_idle()) forwarder_.expire(now);
     if (backbone_) keep_appointment(now);
+    if (const auto sender = requests_.due(); sender && radios_.all_idle()) {
+        Packet packet{.advert = acknowledgements_.advert(), .asks_again = true};
+        send_back(now, sender->address, sender->channel, packet);
+    }
     for (bool sent = true; sent && radios_.any_idle();) {
         const bool chore_first = topology_.chore_is_urgent(now) || grants_.due() <= now - grant_patience ||
  (backbone_ && backbone_->errand_due() <= now && forwarder_.queued() > 2);
@@ -186,8 +205,12 @@ bool Station::send_chore(Instant now) {
 void Station::send_grants(Instant now) {
     Packet packet{.advert = acknowledgements_.advert()};
     const GrantCarrier::Child child = grants_.fill(packet);
-    const Neighbour to{.address = child.address, .channel = child.channel, .lifetime = guard_.lifetime()};
-    radios_.transmit(now, radios_.chance_for(now, to.channel, nullptr, usual_chore_bytes).value().radio, to.channel, &to, packet);
+    send_back(now, child.address, child.channel, packet);
+}
+
+void Station::send_back(Instant now, Address address, Channel channel, Packet& packet) {
+    const Neighbour to{.address = address, .channel = channel, .lifetime = guard_.lifetime()};
+    radios_.transmit(now, radios_.chance_for(now, channel, nullptr, usual_chore_bytes).value().radio, channel, &to, packet);
 }
 
 void Station::advertise(Instant now, bool new_second) {

@@ -58,6 +58,9 @@ private:
     void keep_appointment(Instant now);
     bool send_errand(Instant now);
     void send_grants(Instant now);
+    void on_damaged(Instant now, const Reception& reception, const Packet& packet);
+    /// To a node whose life this one may not know.
+    void send_back(Instant now, Address address, Channel channel, Packet& packet);
     void advertise(Instant now, bool new_second);
     void load_acks(Instant now, bool changed);
 
@@ -71,6 +74,8 @@ private:
     std::optional<Backbone> backbone_;
     GrantCarrier grants_;
     TakeGrant take_grant_;
+    RepeatRequests requests_;
+    std::vector<Channel> band_;
     Acknowledgements acknowledgements_;
     Objections* objections_ = nullptr;
     bool objecting_ = false;  ///< Without a backbone: some radio is loaded with an objection.

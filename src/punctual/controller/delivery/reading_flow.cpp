@@ -88,7 +88,7 @@ void ReadingFlow::wait_for_earlier(const Arrival& arrival) {
 
 void ReadingFlow::on_proof(const Proof& proof) {
     if (!wanted(proof.sent_after)) return;
-    heard(proof.sent_after);
+    heard(proof);
     if (proof.short_gap) told_of_gap(proof.sent_after, *proof.short_gap);
     if (proof.steady_from) on_steady({*proof.steady_from, proof.next_serial});
     path().on_sign_of_life(proof.sent_after);
@@ -315,7 +315,9 @@ bool ReadingFlow::overdue() const {
 
 // Readings that don't come may never have been sent, as when an alarm ends. But not if their gateway is lost too.
 bool ReadingFlow::presumed_lost(Lookout& lookout, std::int64_t messages) const {
-    return gateway_ && lookout.passed(pace().expected(messages) + std::max(patience(), quick_failover)) &&
+    // A slower flow can afford to wait for its lease, and may have found another gateway by then.
+    const bool costly = pace().last() * budget() <= 4 * notice;
+    return costly && gateway_ && lookout.passed(pace().expected(messages) + std::max(patience(), quick_failover)) &&
            is_lost(*gateway_);
 }
 

@@ -18,6 +18,8 @@ std::optional<Address> to_blame(const FlowStatus& status, const FlowSpec& spec, 
         }
         case Cause::device_silent:
             return around.roster.first_silent(around.now, spec.device, around.gateways);
+        case Cause::weak_link:
+            return status.blame.value_or(spec.device);
         case Cause::busy_relay:
         case Cause::shed:
             return status.via.value_or(spec.device);
@@ -68,7 +70,7 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
         case Cause::weak_link:
             return fmt::format(
                 "the links of {} lose too many frames: look for interference or an obstruction, or add a repeater",
-                device);
+                blamed);
         case Cause::busy_relay:
             return fmt::format("{} is too busy for {:g} ms: slow other flows there, or add a gateway or repeater", path,
                                deadline_ms);
@@ -174,7 +176,10 @@ std::string lost_gateway_note(Cause cause, const Surroundings& around) {
 void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& around, std::string_view rival,
              const std::optional<Culprit>& culprit) {
     if (status.cause == Cause::none) return;
-    if (culprit) {
+    const bool unserved = status.cause == Cause::no_gateway || status.cause == Cause::no_replica;
+    if (const std::string refusal = unserved ? around.refusal() : ""; !refusal.empty()) {
+        status.reason = "the gateways turn this controller away: " + refusal;
+    } else if (culprit) {
         status.blame = culprit->gateway;
         status.reason = reason(*culprit, status.cause, spec, around);
         if (culprit->is_cause) status.cause = culprit->cause;

@@ -8,6 +8,12 @@ namespace {
 // Three marks within this time flood an operator, so the second is a relapse even if the first cost no miss.
 constexpr Duration chatter_span = 60s;
 constexpr Duration first_relapse_trial = 8s;
+// Trouble that came twice may come again at that interval, so until the minute is up the trial outlasts the interval.
+// Misses are mostly a passing load's doing, and are given less.
+constexpr Duration longest_wary_of_silence = 30s;
+constexpr Duration longest_wary = 15s;
+// A path that has gone on failing its trial has had many tries at a lucky lull, so it needs one as long, up to this.
+constexpr Duration longest_lull = 5s;
 // Faults explain a few relapses, and a flow should be back within a minute of their end. So doubling stops here.
 constexpr Duration longest_doubled_trial = 32s;
 // But `relapsing` excuses only three marks, and two more outages would break it. A path may try as often as it likes,
@@ -16,6 +22,8 @@ constexpr Duration longest_doubled_trial = 32s;
 constexpr std::int64_t free_marks = 3;
 constexpr double damning_chance = 1e-4;
 constexpr Duration longest_trial = 3600s;
+// More would let one bad flow use up what its pool has to lend.
+constexpr double most_owed = 2.5;
 // The promise is 1e-9.
 constexpr double least_chance = 2e-9;
 // More runs than this between two marks are not all within 2 s + D of the second, or the test would have failed.
@@ -42,9 +50,40 @@ Tally plus_misses(Tally tally, std::int64_t misses) { return {tally.messages + m
 
 }  // namespace
 
+void Ledger::join(Pool& pool) {
+    leave();
+    pool_ = &pool;
+    post();
+}
+
+void Ledger::leave() {
+    if (pool_ == nullptr) return;
+    pool_->shortfall -= posted_.shortfall;
+    pool_->debtors -= posted_.debtors;
+    posted_ = {};
+}
+
+void Ledger::post() {
+    if (pool_ == nullptr) return;
+    leave();
+    posted_ = {shortfall(tally_), within(tally_, allowed_) ? 0 : 1};
+    pool_->shortfall += posted_.shortfall;
+    pool_->debtors += posted_.debtors;
+}
+
+double Ledger::shortfall(Tally tally) const {
+    // Misses that are left aside earn nothing but count towards a window's worth, and a whole budget of them may come.
+    const double window = window_messages;
+    const double weight = std::min(window, static_cast<double>(tally.messages + left_aside_) + allowed_ * window);
+    const double balance = allowed_ * static_cast<double>(tally.messages) - static_cast<double>(tally.misses);
+    return std::max(0.0, Pool::limit * allowed_ * weight - balance);
+}
+
 void Ledger::reset(double q) {
     allowed_ = 1 - q;
     tally_ = {};
+    left_aside_ = 0;
+    post();
     recent_.clear();
     overdrawn_since_.reset();
     debt_ = 0;
@@ -53,6 +92,7 @@ void Ledger::reset(double q) {
 
 void Ledger::restore(Tally tally, double debt, Duration trial) {
     if (tally.messages > tally_.messages && recent_.empty()) tally_ = tally;
+    post();
     debt_ = std::max(debt_, debt);
     // The flow has been running, so its routes have settled, and a change of controller says nothing of its path.
     if (marked_at_ == long_ago) trial_ = std::clamp(trial, short_trial, longest_trial);
@@ -62,6 +102,7 @@ void Ledger::restore(Tally tally, double debt, Duration trial) {
 void Ledger::on_time(Instant now) {
     ++tally_.messages;
     ++since_marked_.messages;
+    if (posted_.shortfall > 0) post();
     if (overdrawn_since_ && covers(0)) overdrawn_since_.reset();
     debt_ = std::max(0.0, debt_ - allowed_);
     if (debt_ == 0 && now >= marked_at_ + chatter_span) marks_ = 0;
@@ -70,6 +111,7 @@ void Ledger::on_time(Instant now) {
 void Ledger::missed(Instant sent, std::int64_t misses) {
     missed_before_mark(misses);
     tally_ = plus_misses(tally_, misses);
+    post();
     if (recent_.size() == max_recent_runs) recent_.erase(recent_.begin());
     recent_.push_back({sent, misses});
     if (!overdrawn_since_ && !covers(0)) overdrawn_since_ = sent;
@@ -85,7 +127,15 @@ void Ledger::refund(std::int64_t misses) {
     since_marked_ = plus_misses(since_marked_, -std::min(misses, since_marked_.misses));
 }
 
-bool Ledger::covers(std::int64_t misses) const { return within(plus_misses(tally_, misses), allowed_); }
+bool Ledger::covers(std::int64_t misses) const {
+    const Tally tally = plus_misses(tally_, misses);
+    const bool pays = within(tally, allowed_);
+    if (pool_ == nullptr) return pays;
+    if (pays && (pool_->debtors == posted_.debtors || shortfall(tally) == 0)) return true;
+    const double short_by = pool_->shortfall - posted_.shortfall + shortfall(tally);
+    const double owes = static_cast<double>(tally.misses) - allowed_ * static_cast<double>(tally.messages);
+    return owes <= most_owed && short_by <= Pool::limit * allowed_ * window_messages;
+}
 
 bool Ledger::beyond_chance(std::int64_t misses) const {
     return rarer_than(least_chance, plus_misses(tally_, misses), allowed_);
@@ -93,8 +143,11 @@ bool Ledger::beyond_chance(std::int64_t misses) const {
 
 void Ledger::marked(Instant now, Instant aside_from, Mark mark) {
     for (const Run& run : recent_) {
-        if (run.sent >= aside_from) tally_ = plus_misses(tally_, -run.count);
+        if (run.sent < aside_from) continue;
+        tally_ = plus_misses(tally_, -run.count);
+        left_aside_ += run.count;
     }
+    post();
     recent_.clear();
     overdrawn_since_.reset();
     if (mark == Mark::nothing) {
@@ -102,14 +155,25 @@ void Ledger::marked(Instant now, Instant aside_from, Mark mark) {
         return;
     }
     if (++marks_ == 1) {
-        trial_ = mark == Mark::failed_test ? full_trial : short_trial;
+        trial_ = mark == Mark::failed_test ? retest : short_trial;
         since_marked_ = {};
     } else if (marks_ > free_marks && rarer_than(damning_chance, since_marked_, allowed_)) {
         trial_ = std::min(3 * trial_, longest_trial);
     } else {
         trial_ = std::clamp(2 * trial_, first_relapse_trial, longest_doubled_trial);
     }
+    wary_until_ = marks_ == 2 ? marked_at_ + chatter_span : long_ago;
+    if (marks_ == 2) {
+        const bool twice_silent = mark == Mark::silence && last_mark_ == Mark::silence;
+        wary_trial_ = std::min(scaled(now - marked_at_, 1.5), twice_silent ? longest_wary_of_silence : longest_wary);
+    }
+    last_mark_ = mark;
     marked_at_ = now;
+}
+
+Instant Ledger::trial_ends(Instant began, Instant since) const {
+    const Duration lull = last_mark_ == Mark::failed_test ? std::min(since - began, longest_lull) : 0s;
+    return std::max(since + std::max(trial_, lull), std::min(since + wary_trial_, wary_until_));
 }
 
 void Ledger::admitted(double earned) {
@@ -121,6 +185,7 @@ void Ledger::admitted(double earned) {
 void Ledger::pardon() {
     trial_ = std::min(trial_, full_trial);
     marks_ = 0;
+    wary_until_ = long_ago;
 }
 
 }  // namespace punctual::control

@@ -29,6 +29,7 @@ private:
     Instant commands_until_ = Instant::min();
     std::uint8_t priority_ = lowest_priority;  ///< Of the commands.
     double readings_priority_ = 0;             ///< The mean of the last few dozen.
+    Instant hurried_until_ = Instant::min();   ///< Commands with little time are passing.
     Instant sent_at_;
     Duration sent_for_{};
 };

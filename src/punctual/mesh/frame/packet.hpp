@@ -108,6 +108,10 @@ struct Packet {
     /// The XOR of the tags of its `merged` messages. Only `decode` sets it, and it leaves their own tags zero.
     Tag merged_tag = 0;
     Messages messages;
+    /// The receiver's last frame was damaged. This goes alone too, and is sealed as grants are.
+    bool asks_again = false;
+
+    [[nodiscard]] bool is_for_senders_life() const { return asks_again || !grants.empty(); }
 };
 
 /// The size of the body, seal included.
