@@ -96,6 +96,27 @@ TEST_F(Relay, KeepsQuietWhileAnotherWayIsAsGood) {
     EXPECT_THAT(told_within(2s), IsEmpty());
 }
 
+TEST_F(Relay, TellsEverLessOfARouteThatKeepsChangingButSoonOfItsEnd) {
+    std::size_t frames = 0;
+    for (int swing = 0; swing < 240; ++swing) {
+        offer(child, valve, swing % 2 == 0 ? 20 : 40);
+        frames += told_within(250ms).size();
+    }
+    EXPECT_LT(frames, 45);
+    offer(child, other_valve, no_rank);
+    EXPECT_THAT(told_within(800ms), testing::Contains(Pair(other_valve, no_rank)));
+}
+
+TEST_F(Relay, OffersFirstToAnIdleNeighbourAlthoughItIsAHopFurther) {
+    constexpr Address idle{20};
+    hear(idle, {.advert = {.rank = 2 * rank_per_hop}});
+    neighbours.find(parent)->prospect.busy = ~Ticks{0} >> 24;
+    offers.hurry(now);
+    now = offers.round_due();
+    Packet packet;
+    EXPECT_EQ(offers.fill(now, packet), neighbours.find(idle));
+}
+
 TEST_F(Relay, TellsItsParentWhenTheChildThatOfferedHasRestarted) {
     downlinks.on_restart(now, child);
     offers.check_changes(now);

@@ -70,6 +70,36 @@ TEST_F(Graph, ANeighbourIsAskedAgainSoonHoweverManyTriesOneFadeCost) {
     EXPECT_LT(uplinks.question().due, now + 1s);
 }
 
+TEST_F(Graph, ABusyParentMayMissMoreQuestionsThanAnIdleOne) {
+    const auto questions_until_lost = [&](Address address, double failing) {
+        now += 1s;
+        beacon(address, 8);
+        Neighbour& asked = *neighbours.find(address);
+        for (int i = 0; i < 500; ++i) random.chance(failing) ? asked.link.on_failure(now += 10ms) : asked.link.on_success(now += 10ms, 30);
+        uplinks.refresh(now);
+        uplinks.on_rank(now, asked, 12);
+        uplinks.refresh(now);
+        int questions = 0;
+        for (; uplinks.attached() && questions < 20; ++questions) uplinks.on_try(now = std::max(now, uplinks.question().due), asked, false);
+        return questions;
+    };
+    EXPECT_EQ(questions_until_lost(parent, 0.02), 4);
+    EXPECT_GE(questions_until_lost(other, 0.5), 8);
+}
+
+TEST_F(Graph, AParentInTheBackboneIsQuestionedOnlyWhenARouteIsLost) {
+    beacon(parent, 8);
+    beacon(other, 8);
+    neighbours.find(parent)->parent_until = now + 3s;
+    uplinks.refresh(now += 100ms);
+    uplinks.on_rank(now, *neighbours.find(other), 24);
+    uplinks.refresh(now);
+    EXPECT_FALSE(uplinks.question().urgent);
+    uplinks.on_rank(now, *neighbours.find(other), no_rank);
+    uplinks.refresh(now);
+    EXPECT_TRUE(uplinks.question().urgent);
+}
+
 /// The node has a solid link to a gateway, at which this share of its tries has been failing.
 class GatewayLink : public Graph {
 protected:
@@ -106,6 +136,25 @@ TEST_F(GatewayLink, ABusyOneGetsAsManyMoreAsItsLoadCanExplain) {
     const Duration silence = silence_until_suspected();
     EXPECT_GE(silence, 480ms);
     EXPECT_LE(silence, 700ms);
+}
+
+TEST_F(GatewayLink, ANodeWhoseQuestionsOftenFailAsksMoreSlowly) {
+    use(0.05);
+    const auto doubt = [&] {
+        try_once(false);
+        const Duration patience = uplinks.question().due - now;
+        for (int i = 0; i < 5; ++i) {
+            now = std::max(now, uplinks.question().due);
+            try_once(false);
+        }
+        try_once(true);
+        return patience;
+    };
+    EXPECT_EQ(doubt(), 250ms);
+    doubt();
+    EXPECT_GT(doubt(), 500ms);
+    uplinks.refresh(now += 2min);
+    EXPECT_EQ(doubt(), 250ms);
 }
 
 TEST_F(Graph, EveryWayButADetourLeadsToALowerRankWhateverIsHeard) {

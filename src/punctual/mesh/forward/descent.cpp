@@ -13,6 +13,13 @@ constexpr int dead_end_failures = 8;
 constexpr int most_tries_to_stranger = 3 * dead_end_failures;
 /// A neighbour that has sent within this time is alive, so failed tries show only that it is busy.
 constexpr Duration busy_memory = 100ms;
+/// A relay is away for about this long after it has taken a command.
+constexpr Duration relaying_time = 3ms;
+/// A guess, while another of a gateway's radios sends on the way's channel.
+constexpr Duration channel_in_use_wait = 1500us;
+constexpr Duration worth_of_joining = 6ms;
+/// With less than this for each hop and one more, a command is worth the readings of an appointment.
+constexpr Duration ample_hop_time = 7ms;
 
 bool answers(Instant now, const Way& way) {
     const bool only_busy = way.next->took_from_at > now - busy_memory;
@@ -21,7 +28,7 @@ bool answers(Instant now, const Way& way) {
 
 /// Whether the command would have too little time left after waiting for this way.
 bool is_pressed(Instant now, const Way& way, const Message& command) {
-    return !command.is_spare() && command.expires - now - way.wait < from_ms(KNOB(PRESS, 8) * (way.advert.hops + 1) + KNOB(PRESS0, 8));
+    return !command.is_spare() && command.expires - now - way.wait < ample_hop_time * (way.advert.hops + 2);
 }
 
 Rank why_returned(Instant now, const Ways& ways) {
@@ -48,10 +55,10 @@ std::optional<Radios::Chance> Descent::chance_for(Instant now, Channel channel, 
 
 Ways Descent::timed_ways(Instant now, const Queued& item, Ticks waived) const {
     Ways found = ways(now, item.message.flow, item.from);
+    if (!router_.plans()) return found;
     for (Way& way : found) {
-        if (!router_.plans()) break;
         const std::optional<Radios::Chance> chance = chance_for(now, way.next->channel, *way.next, item, waived);
-        way.wait = chance ? chance->opening.at - now : from_ms(KNOB(INUSE, 2));
+        way.wait = chance ? chance->opening.at - now : channel_in_use_wait;
     }
     return found;
 }
@@ -84,7 +91,7 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     const Neighbour& next = back != nullptr ? *back : *way->next;
     if (const Instant rested = std::max(radios_.paused_until(Direction::down), next.link.rests_until()); rested > now)
         return {Step::Kind::held, rested};
-    const bool only_way = way != nullptr && is_only_way(now, found, next) && (KNOB(ONLY, 0) > 0.5 || way->advert.rank == 0);
+    const bool only_way = way != nullptr && is_only_way(now, found, next);
     const Channel channel = radios_.channel_to(now, next, only_way);
     const std::optional<Radios::Chance> chance = chance_for(now, channel, next, item, waived);
     if (!chance) return {Step::Kind::no_radio};
@@ -104,7 +111,7 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
 /// A command that joins a frame goes at once and saves one, which is worth a dearer way.
 bool Descent::would_join(Instant now, const Queued& item, const Neighbour& to, Ticks waived) {
     Ways found = timed_ways(now, item, waived);
-    for (Way& way : found) way.wait = way.next == &to ? 0us : way.wait + from_ms(KNOB(JOIN, 6));
+    for (Way& way : found) way.wait = way.next == &to ? 0us : way.wait + worth_of_joining;
     const Way* way = choose(now, item, found);
     return way != nullptr && way->next == &to;
 }
@@ -154,7 +161,7 @@ void Descent::on_try(Instant now, const Try& ended) {
         if (ended.arrived) {
             const Downlinks::Route* route = downlinks.find(item.message.flow);
             const auto is_valve = [&](const Downlinks::Hop& hop) { return hop.next == ended.to->address && hop.advert.rank == 0; };
-            if (route != nullptr && std::ranges::none_of(route->hops, is_valve)) ended.to->relays_until = now + from_ms(KNOB(RELAY, 2.5));
+            if (route != nullptr && std::ranges::none_of(route->hops, is_valve)) ended.to->relays_until = now + relaying_time;
         } else if (ended.to->stranger && item.tries >= dead_end_failures) {
             // No estimate of a stranger's link would notice that it is gone.
             downlinks.shun(now, item.message.flow, ended.to->address);

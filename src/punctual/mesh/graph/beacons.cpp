@@ -2,13 +2,11 @@
 
 #include <algorithm>
 
-#include "punctual/mesh/knob.hpp"
-
 namespace punctual::mesh {
 namespace {
 
 constexpr Duration first_gap = 1200ms;
-constexpr double gap_growth = 2.8;
+constexpr double gap_growth = 4.5;
 constexpr Duration longest_gap = 300s;
 /// A node that has a route announces it unasked, so an orphan need not ask often.
 constexpr Duration longest_search_gap = 3s;
@@ -81,7 +79,7 @@ Channel Beacons::take(Instant now) {
         swept_at_ = now;
         cursor_ = random_.below(channel_count);
         next_sweep_ = now + random_.between(gap_ * 2 / 3, gap_ * 4 / 3);
-        gap_ = std::min(scaled(gap_, KNOB(BGROW, 4.5)), searching_ ? longest_search_gap : longest_gap);
+        gap_ = std::min(scaled(gap_, gap_growth), searching_ ? longest_search_gap : longest_gap);
     }
     while (!pending_[cursor_]) cursor_ = (cursor_ + 1) % channel_count;
     pending_.reset(cursor_);

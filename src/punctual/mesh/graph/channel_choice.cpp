@@ -1,7 +1,7 @@
 #include "punctual/mesh/graph/channel_choice.hpp"
 
 #include <algorithm>
-#include "punctual/mesh/knob.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -10,7 +10,8 @@ constexpr std::size_t survey_rounds = 10;
 constexpr double busy_weight = 12;
 /// A node that has had to move should not swing between the two emptiest channels.
 constexpr double second_choice_spread = 4;
-/// Where the gateway leaves few channels, sharing its own is better than crowding onto those.
+/// Where the gateway leaves few channels, sharing its own is better than crowding onto those. A backbone takes most
+/// frames off them, and then they count as any other.
 constexpr double root_channel_weight = 4;
 constexpr double disliked_weight = 40;
 /// Up to this many hops out, a device's children are within earshot of the gateway's.
@@ -46,7 +47,7 @@ std::vector<Channel> spread_channels(const std::vector<Channel>& channels, std::
 }
 
 ChannelChoice::ChannelChoice(const Hardware& hardware, bool backbone, Random& random)
-    : channels_(home_channels(hardware.channels, backbone)), root_weight_(backbone ? KNOB(ROOTW, 0) : root_channel_weight), busy_dbm_(hardware.sensitivity_dbm + 4), random_(random) {}
+    : channels_(home_channels(hardware.channels, backbone)), root_weight_(backbone ? 0 : root_channel_weight), busy_dbm_(hardware.sensitivity_dbm + 4), random_(random) {}
 
 std::optional<Channel> ChannelChoice::to_survey() const {
     if (channels_.size() == 1 || measured_ >= survey_rounds * channels_.size()) return std::nullopt;

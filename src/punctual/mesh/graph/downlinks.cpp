@@ -4,8 +4,6 @@
 #include <tuple>
 #include <utility>
 
-#include "punctual/mesh/knob.hpp"
-
 namespace punctual::mesh {
 namespace {
 
@@ -146,9 +144,10 @@ Downlinks::News Downlinks::mark_changes(Instant now) {
     News news = News::none;
     for (Route& route : routes_) {
         const Rank rank = rank_to_offer(now, route);
-        if (route.own || (rank <= route.told + KNOB(TRISE, 8) && rank >= route.told - KNOB(TFALL, 8))) continue;
+        if (route.own || (rank <= route.told + tolerated_rise && rank >= route.told - tolerated_fall)) continue;
         route.changed = true;
-        news = std::max(news, rank > route.told || route.told == no_rank ? News::urgent : News::cheaper);
+        const bool vital = rank == no_rank || route.told == no_rank;
+        news = std::max(news, vital ? News::vital : rank > route.told ? News::dearer : News::cheaper);
     }
     return news;
 }

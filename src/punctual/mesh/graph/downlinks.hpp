@@ -60,8 +60,8 @@ public:
     /// Forgets old offers, and tells the neighbour table which entries are needed. Call it once a second.
     void tidy(Instant now);
 
-    enum class News : std::uint8_t { none, cheaper, urgent };
-    /// Marks the routes whose cost is far from what was last offered. Urgent are one that is dearer, and a first way.
+    enum class News : std::uint8_t { none, cheaper, dearer, vital };
+    /// Marks the routes whose cost is far from what was last offered. Vital are a first way, and the end of the last.
     News mark_changes(Instant now);
     /// Puts the marked routes into the next round of offers, or `all`.
     void begin_round(Instant now, bool all);

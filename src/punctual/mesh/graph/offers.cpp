@@ -1,12 +1,9 @@
 #include "punctual/mesh/graph/offers.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <utility>
-
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -20,7 +17,7 @@ constexpr Duration urgent_news_wait = 40ms;
 constexpr Duration good_news_wait = 1s;
 constexpr Duration shortest_news_gap = 200ms;
 /// A wider corridor gives commands more ways round a fade, and costs more offers.
-constexpr Rank corridor_slack = 20;
+constexpr Rank corridor_slack = 24;
 static_assert(corridor_slack <= most_slack);
 constexpr double relay_targets = 3;
 /// Further out than this a corridor would take in a whole cell, so it is a single path.
@@ -28,6 +25,17 @@ constexpr int farthest_corridor_hops = 8;
 constexpr double valve_targets = 4;
 /// Each change of target sets off offers all the way up.
 constexpr double loyalty_ranks = 2;
+/// Between rounds, a neighbour must be this much better than all that have the offers to set off another.
+constexpr double gain_to_retarget = 14;
+/// What a neighbour would count for more if all its time were appointments.
+constexpr double busy_ranks = 12;
+/// Each frame beyond these few that a node has tried lately puts off its next round. Otherwise a crowd would make
+/// costs change, and the news of that would make the crowd.
+constexpr double free_frames = 10;
+constexpr Duration wait_per_frame = 250ms;
+constexpr Duration longest_weariness = 30s;
+/// News that a valve can or can't be reached waits no longer than this for it.
+constexpr Duration vital_weariness = 500ms;
 constexpr double tolerated_ranks = 3;
 constexpr int most_tries = 4;
 /// The margin of frames heard from a parent rests on about this many.
@@ -53,6 +61,11 @@ void Offers::hurry(Instant now) {
     repeat(now);
 }
 
+void Offers::on_uprooted(Instant now) {
+    frames_ = FadingRate(frame_memory);
+    hurry(now);
+}
+
 void Offers::repeat(Instant now) {
     repeats_ = true;
     due_ = std::min(due_, std::max(now, began_ + shortest_gap + weariness()) + random_.between(20ms, 150ms));
@@ -73,14 +86,15 @@ void Offers::check_parent(Instant now) {
         const auto target = std::ranges::find(targets_, neighbour.address, &Target::address);
         if (target != targets_.end() && !target->former) best_told = std::min(best_told, *cost);
     }
-    if (gap_ > 2 * shortest_gap && best_told > best + KNOB(RETARGET, 14)) repeat(now);
+    if (gap_ > 2 * shortest_gap && best_told > best + gain_to_retarget) repeat(now);
 }
 
 void Offers::check_changes(Instant now) {
     const Downlinks::News news = uplinks_.attached() ? downlinks_.mark_changes(now) : Downlinks::News::none;
     if (news == Downlinks::News::none) return;
-    const Duration wait = news == Downlinks::News::urgent ? urgent_news_wait : good_news_wait;
-    news_due_ = std::min(news_due_, std::max(now + random_.between(wait / 3, wait), ended_ + shortest_news_gap + weariness()));
+    const Duration wait = news == Downlinks::News::cheaper ? good_news_wait : urgent_news_wait;
+    const Duration rest = news == Downlinks::News::vital ? std::min(weariness(), vital_weariness) : weariness();
+    news_due_ = std::min(news_due_, std::max(now + random_.between(wait / 3, wait), ended_ + shortest_news_gap + rest));
 }
 
 void Offers::check_expectation(Instant now, Address sender, FlowId flow, Rank expected) {
@@ -104,8 +118,9 @@ Neighbour* Offers::fill_correction(Instant now, Packet& packet) {
 }
 
 Duration Offers::weariness() const {
-    const double frames = ended_ == Instant::min() ? 0 : 30000 * frames_.at(ended_);
-    return from_ms(std::min(KNOB(WEARY, 250) * std::max(0.0, frames - KNOB(WFREE, 10)), 30000.0));
+    if (ended_ == Instant::min()) return {};
+    const double frames = to_ms(frame_memory) * frames_.at(ended_);
+    return std::min(scaled(wait_per_frame, std::max(0.0, frames - free_frames)), longest_weariness);
 }
 
 std::optional<double> Offers::cost_of_target(Instant now, const Neighbour& neighbour) const {
@@ -114,8 +129,8 @@ std::optional<double> Offers::cost_of_target(Instant now, const Neighbour& neigh
     const int highest = uplinks_.rank() + (is_valve ? rank_per_hop / 2 : 0);
     if (neighbour.advert.rank > highest || !uplinks_.is_usable(neighbour) || (!is_valve && neighbour.child_until > now))
         return std::nullopt;
-    const double busy = neighbour.advert.rank == 0 ? 0 : std::popcount(neighbour.prospect.busy) / double{ticks_per_cycle};
-    return neighbour.advert.rank + rank_cost(outage_towards_here(neighbour) * KNOB(TOUT, 0.7)) + KNOB(TBUSY, 12) * busy;
+    const double busy = neighbour.advert.rank == 0 ? 0 : neighbour.busy_share();
+    return neighbour.advert.rank + rank_cost(outage_towards_here(neighbour)) + busy_ranks * busy;
 }
 
 void Offers::choose_targets(Instant now) {
@@ -131,7 +146,7 @@ void Offers::choose_targets(Instant now) {
     }
     std::ranges::sort(candidates);
     targets_.clear();
-    const double most_targets = uplinks_.hops() > farthest_corridor_hops ? 1 : is_valve ? KNOB(VT, 4) : KNOB(RT, 4);
+    const double most_targets = uplinks_.hops() > farthest_corridor_hops ? 1 : is_valve ? valve_targets : relay_targets;
     for (const auto& [rank, address] : candidates) {
         if (static_cast<double>(targets_.size()) >= most_targets) break;
         if (std::ranges::find(targets_, address, &Target::address) != targets_.end()) continue;
@@ -158,11 +173,11 @@ std::optional<RouteOffer> Offers::make_offer(Instant now, const Downlinks::Route
                                              const Neighbour& parent) const {
     const Target& target = targets_[target_];
     const Ways ways = downlinks_.ways_to_offer(now, route, target.address);
-    const Downlinks::Hop own{.slack = static_cast<Rank>(KNOB(SLACK, 24))};
+    const Downlinks::Hop own{.slack = corridor_slack};
     const Downlinks::Hop& hop = ways.empty() ? own : Downlinks::hop_of(route, ways.front());
     // Without a limit, nodes of one rank would keep a dead route alive by offering it round a circle.
     const int level_steps = !route.own && parent.advert.rank >= uplinks_.rank() ? hop.level_steps + 1 : 0;
-    if (!route.own && (ways.empty() || level_steps > KNOB(LEVEL, 3))) {
+    if (!route.own && (ways.empty() || level_steps > most_level_steps)) {
         if (std::ranges::find(route.holders, target.address) == route.holders.end()) return std::nullopt;
         const Ways left = downlinks_.ways(now, route, target.address);
         return RouteOffer{.flow = route.flow, .advert = summarise_(now, left), .last = true};
@@ -231,7 +246,7 @@ Neighbour* Offers::fill(Instant now, Packet& packet) {
         for (const Target& peer : targets_) {
             const Neighbour* other = neighbours_.find(peer.address);
             if (&peer != &target && !peer.former && !target.former && peer.stray <= slack && other != nullptr &&
-                other->advert.rank > 0 && packet.peers.size() < most_peers)
+                other->advert.rank > 0)
                 packet.peers.push_back(peer.address);
         }
         return parent;

@@ -20,11 +20,13 @@ public:
 
     /// The node has moved in the graph, or become a valve: rounds start to come quickly again.
     void hurry(Instant now);
+    /// The node's gateway is gone, so all its routes are news to others, however much it has sent lately.
+    void on_uprooted(Instant now);
     /// One more round, soon.
     void repeat(Instant now);
     /// A neighbour has restarted, and so forgotten what it was offered.
     void on_restart(Instant now, Address neighbour);
-    /// Hurries if the best parent has not had the last round. Call it once a second.
+    /// Adds a round if a neighbour is much better than those who had the last. Call it once a second.
     void check_parent(Instant now);
     /// Call it once a second, and after taking offers in.
     void check_changes(Instant now);
@@ -43,6 +45,8 @@ public:
     void on_try(Instant now, bool acknowledged);
 
 private:
+    static constexpr Duration frame_memory = 30s;
+
     struct Target {
         Address address{};
         Rank stray = 0;       ///< How much dearer the way down through it is than through the best.
@@ -77,7 +81,7 @@ private:
     Instant news_due_ = never;        ///< The next of only those that have changed.
     Instant ended_ = Instant::min();  ///< The last of either kind.
     Instant rests_until_ = Instant::min();
-    FadingRate frames_{30s};
+    FadingRate frames_{frame_memory};  ///< Those that it has tried.
     bool only_news_ = false;
     Duration gap_{};
     Instant began_ = Instant::min();

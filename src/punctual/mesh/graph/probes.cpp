@@ -2,14 +2,12 @@
 
 #include <cmath>
 
-#include "punctual/mesh/knob.hpp"
-
 namespace punctual::mesh {
 namespace {
 
 /// Probes are rationed: plenty after joining, then a trickle.
 constexpr double first_allowance = 24;
-constexpr double allowance_per_s = 0.08;
+constexpr double allowance_per_s = 0.03;
 constexpr double samples_to_know = 3;
 /// Sooner than this, a second probe would only see the same fade.
 constexpr Duration sample_gap = 2s;
@@ -30,9 +28,9 @@ void Probes::restart(Instant now) {
 
 Neighbour* Probes::take(Instant now) {
     allowance_ =
-        std::min(first_allowance, allowance_ + KNOB(PALLOW, 0.03) * to_seconds(now - std::exchange(taken_at_, now)));
+        std::min(first_allowance, allowance_ + allowance_per_s * to_seconds(now - std::exchange(taken_at_, now)));
     if (allowance_ < 1) {
-        due_ = now + from_ms(1000 * (1 - allowance_) / KNOB(PALLOW, 0.03)) + random_.between(0s, 1s);
+        due_ = now + from_ms(1000 * (1 - allowance_) / allowance_per_s) + random_.between(0s, 1s);
         return nullptr;
     }
     Neighbour* next = choose(now);

@@ -246,6 +246,7 @@ void Topology::refresh(Instant now) {
     }
     if (uplinks_.attached() && home_) return_home(*home_);
     const bool uprooted = announced_ && uplinks_.is_gone(gateway_);
+    if (uprooted) offers_.on_uprooted(now);
     gateway_ = uplinks_.pulse(now).gateway;
     if (uplinks_.attached() == announced_ && uplinks_.rank() + news_ranks > announced_rank_ && !uprooted) return;
     unrest_.on_upset(now);

@@ -5,8 +5,6 @@
 #include <cmath>
 #include <utility>
 
-#include "punctual/mesh/knob.hpp"
-
 namespace punctual::mesh {
 namespace {
 
@@ -14,6 +12,8 @@ namespace {
 constexpr Duration hold_down = 300ms;
 /// How fast the lowest recent rank follows a rising one. Descendants hear of the rise on their next acknowledgement.
 constexpr double ranks_forgotten_per_s = 2;
+/// Appointments have their pick of channels, so the link to that parent counts for no more than this.
+constexpr double dearest_anchor_link = 2 * rank_per_hop;
 constexpr double rank_hysteresis = 1.2;
 /// A loop in the backbone counts up to this, and is then left to the graph's own rules.
 constexpr Rank highest_anchor_rank = 24 * rank_per_hop;
@@ -28,7 +28,10 @@ constexpr double question_gap_growth = 1.22;
 constexpr double most_questions = 20;
 constexpr double questions_forgotten_per_s = 1;
 constexpr Duration bad_news_memory = 2s;
+/// A parent counts as lost after so many unanswered questions that its load would do it with this chance, within limits.
+constexpr double chance_of_false_loss = 0.001;
 constexpr int most_tries_to_verify = 4;
+constexpr int most_tries_to_busy_parent = 12;
 /// A gateway whose radios have all failed for this long is in doubt. Bursts of interference are shorter.
 constexpr Duration gateway_patience = 250ms;
 /// It is suspect when so many questions have failed after that, that its usual load would do it with this chance.
@@ -38,6 +41,10 @@ constexpr int fewest_tries_to_suspect = 12;
 /// Only a node with a link as solid as this may say so: two weak links fade at once now and then.
 constexpr double witness_outage = 0.02;
 constexpr double witness_samples = 1.5;
+/// A node whose questions often fail while the gateway lives asks more slowly, and leaves it to those who get through.
+constexpr Duration wait_per_false_alarm = 50ms;
+constexpr double most_false_alarms = 30;
+constexpr double false_alarms_forgotten_per_s = 0.3;
 /// How far two nodes' reckonings of its clock may differ.
 constexpr Duration clock_doubt = 30ms;
 /// One that is gone will announce its restart, but not the end of a pause or a jam.
@@ -45,6 +52,8 @@ constexpr Duration gone_question_gap = 800ms;
 /// Neighbours that have stopped answering are asked again, ever more seldom.
 constexpr Duration first_retry_gap = 100ms;
 constexpr Duration longest_retry_gap = 120s;
+/// A node whose parent in the backbone answers is in no hurry for them.
+constexpr Duration anchored_retry_gap = 8s;
 /// A node with no solid link lives on whichever weak one is up, so it gives up none of them.
 constexpr double weak_outage = 0.05;
 constexpr Duration longest_needy_retry_gap = 2s;
@@ -71,7 +80,7 @@ int tries_to_suspect(const LinkEstimate& gateway) {
 /// Questions that may go unanswered before a parent counts as lost. A busy one misses many.
 int tries_to_verify(const LinkEstimate& parent) {
     const double failing = std::clamp(1 - parent.free_chance(), 0.01, 0.99);
-    return std::clamp(static_cast<int>(std::log(KNOB(VLUCK, 0.001)) / std::log(failing)), most_tries_to_verify, 12);
+    return std::clamp(static_cast<int>(std::log(chance_of_false_loss) / std::log(failing)), most_tries_to_verify, most_tries_to_busy_parent);
 }
 
 }  // namespace
@@ -135,7 +144,7 @@ void Uplinks::on_try(Instant now, Neighbour& neighbour, bool acknowledged) {
     }
     const bool to_best = attached() && neighbour.address == best()->address;
     const bool asked = question_.urgent && now >= question_.due;
-    if (asked && gateway_doubted_from_ != never) may_doubt_at_ = now + random_.between(0ms, from_ms(KNOB(FAGAP, 20) * false_alarms_));
+    if (asked && gateway_doubted_from_ != never) may_doubt_at_ = now + random_.between(0ms, scaled(wait_per_false_alarm, false_alarms_));
     if (asked && !to_best) next_opinion_after_ = unanswered_ + 1;
     const bool to_gateway = neighbour.advert.rank == 0;
     if (leads_nowhere(neighbour)) may_ask_gone_at_ = now + random_.between(0ms, gone_question_gap);
@@ -155,7 +164,7 @@ void Uplinks::on_try(Instant now, Neighbour& neighbour, bool acknowledged) {
 }
 
 void Uplinks::end_doubt() {
-    if (gateway_doubted_from_ != never) false_alarms_ = std::min(false_alarms_ + unanswered_, KNOB(FAMAX, 30));
+    if (gateway_doubted_from_ != never) false_alarms_ = std::min(false_alarms_ + unanswered_, most_false_alarms);
     unanswered_ = 0;
     gateway_doubted_from_ = never;
 }
@@ -163,7 +172,7 @@ void Uplinks::end_doubt() {
 void Uplinks::on_gateway_failure(Instant now, Neighbour& gateway, bool asked) {
     if (gateway_doubted_from_ == never) {
         gateway_doubted_from_ = now + gateway_patience;
-        may_doubt_at_ = gateway_doubted_from_ + from_ms(KNOB(FAGAP, 20) * false_alarms_);
+        may_doubt_at_ = gateway_doubted_from_ + scaled(wait_per_false_alarm, false_alarms_);
         first_unanswered_ = pulse_of(gateway.address, gateway.lifetime, now + clock_doubt);
         unanswered_ = next_opinion_after_ = 0;
         tries_to_suspect_ = tries_to_suspect(gateway.link);
@@ -188,8 +197,8 @@ void Uplinks::take_rank(Instant now) {
     if (attached() && now >= strict_until_) {
         lowest_rank_ = std::min<double>(rank_, lowest_rank_ + ranks_forgotten_per_s * to_seconds(now - refreshed_at_));
     }
-    questions_ = std::max(0.0, questions_ - KNOB(QFORGET, 1) * to_seconds(now - refreshed_at_));
-    false_alarms_ = std::max(0.0, false_alarms_ - KNOB(FAFORGET, 0.3) * to_seconds(now - refreshed_at_));
+    questions_ = std::max(0.0, questions_ - questions_forgotten_per_s * to_seconds(now - refreshed_at_));
+    false_alarms_ = std::max(0.0, false_alarms_ - false_alarms_forgotten_per_s * to_seconds(now - refreshed_at_));
     refreshed_at_ = now;
     ways_.clear();
     gone_ = news_.gone(now);
@@ -215,10 +224,11 @@ void Uplinks::take_rank(Instant now) {
     }
     // A parent in the backbone answers all the time, so the rank rests on it whatever tries by contention have shown.
     const auto anchor = std::ranges::find_if(neighbours_.all(), [&](const Neighbour& neighbour) {
-        return KNOB(ANCHOR, 1) && neighbour.parent_until > now && neighbour.advert.rank < highest_anchor_rank && !leads_nowhere(neighbour);
+        return neighbour.parent_until > now && neighbour.advert.rank < highest_anchor_rank && !leads_nowhere(neighbour);
     });
     anchored_ = anchor != neighbours_.all().end();
-    const double graph_rank = best != nullptr && KNOB(MINRANK, 1) > 0.5 ? rank_through(*best) : no_rank;
+    // A relay of commands often takes a long way up, and its rank should still say how near it is.
+    const double graph_rank = best != nullptr ? rank_through(*best) : no_rank;
     if (anchored_) best = &*anchor;
     if (best == nullptr) {
         if (attached()) lost_at_ = now;
@@ -231,7 +241,7 @@ void Uplinks::take_rank(Instant now) {
         attached_at_ = now;
         gateway_doubted_from_ = never;
     }
-    const double rank = anchored_ ? std::min(graph_rank, best->advert.rank + std::min(rank_cost(best->link), rank_per_hop + KNOB(ACOST, 3))) : rank_through(*best);
+    const double rank = anchored_ ? std::min(graph_rank, best->advert.rank + std::min(rank_cost(best->link), dearest_anchor_link)) : rank_through(*best);
     if (!anchored_ && rank >= rank_ + bad_news_ranks) hear_bad_news(now, now - 20ms);
     if (!anchored_ && rank >= rank_ + setback_ranks) lost_at_ = now;
     if (std::abs(rank - rank_) >= rank_hysteresis) rank_ = static_cast<Rank>(std::lround(rank));
@@ -300,7 +310,7 @@ bool Uplinks::is_shaky(Instant now) const {
 }
 
 bool Uplinks::is_needy(Instant now) const {
-    if (anchored_ && best()->link.failures() < failures_of_a_fade && KNOB(NEEDY, 1)) return is_shaky(now);
+    if (anchored_ && best()->link.failures() < failures_of_a_fade) return is_shaky(now);
     return !attached() || best()->link.outage() > weak_outage || is_shaky(now);
 }
 
@@ -308,7 +318,7 @@ Duration Uplinks::retry_gap(Instant now, const Neighbour& neighbour) const {
     const LinkEstimate& link = neighbour.link;
     // Its announcement may have come during a fade.
     if (neighbour.advert.rank == no_rank) return std::max(2 * first_retry_gap, (now - lost_at_) / 4);
-    if (anchored_ && !is_needy(now)) return std::clamp(2 * link.failing_for(), from_seconds(KNOB(ARETRY, 8)), longest_retry_gap);
+    if (anchored_ && !is_needy(now)) return std::clamp(2 * link.failing_for(), anchored_retry_gap, longest_retry_gap);
     if (link.failures() < most_tries_to_verify) return attached() ? first_retry_gap : 0ms;
     if (!is_needy(now)) return std::clamp(link.failing_for() / 2, first_retry_gap, longest_retry_gap);
     // Links that were given up long ago may be all that a node has, just after it has lost its route.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <span>
 #include <vector>
 
@@ -40,6 +41,9 @@ struct Neighbour {
     Instant way_down_until = Instant::min();  ///< It is among the best ways to some valve.
     Need need = Need::none;                   ///< Until then.
     bool stranger = false;                    ///< It has no place in the table, so `link` is a guess and stays one.
+
+    /// Of its time, what it last said that appointments take.
+    [[nodiscard]] double busy_share() const { return std::popcount(prospect.busy) / double{ticks_per_cycle}; }
 };
 
 /// The slow cost of a link, in ranks. Outages weigh heavily, so that the graph rests on solid links and weak ones

@@ -1,8 +1,5 @@
 #include "punctual/mesh/routers/punctual/downward.hpp"
 
-#include <bit>
-
-#include "punctual/mesh/knob.hpp"
 #include "punctual/mesh/routers/punctual/path.hpp"
 
 namespace punctual::mesh::downward {
@@ -11,11 +8,18 @@ namespace {
 /// A command is given up when its time left is under this share of the quickest path's.
 constexpr double hopeless_share = 0.7;
 constexpr double hop_ms = 4;
-constexpr double crowded_hop_ms = 7;
+constexpr double crowded_hop_ms = 4.5;
 constexpr double last_hop_ms = 1.5;
 /// An offer stands for seconds, and a fade costs a command far more than a failed try.
-constexpr double outage_weight = 6;
+constexpr double outage_weight = 10;
 constexpr double least_chance = 0.02;
+/// The wait for free time grows as the square of the busy share, to which a frame's own length adds.
+constexpr double busy_ms = 22;
+constexpr double frame_share = 0.3;
+/// Of that toll, only this is time: a try takes whichever way is free first.
+constexpr double waited_share = 0.3;
+/// Each hop also takes air from others.
+constexpr double hop_toll_ms = 2;
 
 struct Choice {
     const Way* way = nullptr;
@@ -24,8 +28,8 @@ struct Choice {
 
 /// What a relay's appointments cost a command that comes to it, and again when it leaves.
 double toll_ms(const Way& way) {
-    const double busy = std::popcount(way.next->prospect.busy) / double{ticks_per_cycle};
-    return KNOB(DBUSY, 22) * busy * (busy + 0.3);
+    const double busy = way.next->busy_share();
+    return busy_ms * busy * (busy + frame_share);
 }
 
 double leaving_ms(const Way& way) { return way.advert.rank == 0 ? 0 : toll_ms(way); }
@@ -44,7 +48,7 @@ Choice cheapest(const Outlook& outlook, Chance chance_of, Wait wait_ms) {
 
 /// The best way in the long run, whatever fades there are now.
 Choice usual_choice(const Outlook& outlook) {
-    return cheapest(outlook, [](const LinkEstimate& link) { return link.hoped_free_chance() / (1 + KNOB(OUTW, 15) * link.outage()); }, toll_ms);
+    return cheapest(outlook, [](const LinkEstimate& link) { return link.hoped_free_chance() / (1 + outage_weight * link.outage()); }, toll_ms);
 }
 
 /// A command goes round a fade, so for its time one counts as no more than it is.
@@ -57,9 +61,9 @@ double fair_chance(const Way& way) {
 
 const Way* choose(const Outlook& outlook, const Queued& item, bool crowded) {
     const bool spare = item.message.is_spare();
-    // The mean of a way down is weighted against fades, and says little of how quick it can be.
+    // The mean of a way down says little of how quick it can be.
     const int hops = std::ranges::min(outlook.ways, {}, [](const Way& way) { return way.advert.hops; }).advert.hops;
-    const double least_ms = hops * (!spare ? hopeless_share * hop_ms : crowded ? KNOB(CHOP, 4.5) : hop_ms) + last_hop_ms;
+    const double least_ms = hops * (!spare ? hopeless_share * hop_ms : crowded ? crowded_hop_ms : hop_ms) + last_hop_ms;
     if (item.message.expires - outlook.now < from_ms(least_ms)) return nullptr;
     return cheapest(outlook, [&](const LinkEstimate& link) { return link.chance(outlook.now); }, [](const Way& way) { return to_ms(way.wait); }).way;
 }
@@ -67,8 +71,8 @@ const Way* choose(const Outlook& outlook, const Queued& item, bool crowded) {
 RouterState summarise(const Outlook& outlook) {
     const Choice usual = usual_choice(outlook);
     const double tolls_ms = toll_ms(*usual.way) + leaving_ms(*usual.way);
-    return encode(mean_through(*usual.way, fair_chance(*usual.way)) + KNOB(FTOLL, 0.3) * tolls_ms,
-                  cost_through(*usual.way, usual.chance) + tolls_ms);
+    return encode(mean_through(*usual.way, fair_chance(*usual.way)) + waited_share * tolls_ms,
+                  cost_through(*usual.way, usual.chance) + tolls_ms + hop_toll_ms);
 }
 
 PathReport forecast(const Outlook& outlook, const FlowSpec& flow) {

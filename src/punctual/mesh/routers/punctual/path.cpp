@@ -4,8 +4,6 @@
 
 #include "punctual/mesh/frame/short_time.hpp"
 
-#include "punctual/mesh/knob.hpp"
-
 namespace punctual::mesh {
 namespace {
 
@@ -20,9 +18,9 @@ constexpr double byte_ms = 0.032;
 
 /// Estimates of `chance` are noisy, and taking them at face value scatters commands over too many relays.
 constexpr double chance_belief = 0.7;
-constexpr double detour_ms = 6;
+constexpr double detour_ms = 8;
 /// A weak link loses most collisions, and its sender hears few of its rivals.
-constexpr double weak_link_ms = 1;
+constexpr double weak_link_ms = 1.5;
 constexpr double strong_margin_db = 15;
 
 double time_beyond(const Way& way, std::uint8_t code) {
@@ -50,11 +48,11 @@ double mean_beyond(const Way& way) { return time_beyond(way, way.advert.state[0]
 double mean_through(const Way& way, double chance) { return mean_beyond(way) + way.next->link.try_ms() / chance; }
 
 double cost_beyond(const Way& way) {
-    return (way.detour ? KNOB(DETOUR, 8) : 0) + KNOB(WEAKMS, 3) * std::max(0.0, 1 - way.next->link.margin_db() / strong_margin_db) +
+    return (way.detour ? detour_ms : 0) + weak_link_ms * std::max(0.0, 1 - way.next->link.margin_db() / strong_margin_db) +
            weighted_beyond(way) / usual_try_ms * frame_ms;
 }
 
-double cost_of_hop(double chance) { return (1 + (1 / chance - 1) * KNOB(BELIEF, 0.7)) * frame_ms; }
+double cost_of_hop(double chance) { return (1 + (1 / chance - 1) * chance_belief) * frame_ms; }
 
 Delay delay_through(const Way& way, double chance, double beyond_ms, std::size_t payload_bytes) {
     // Time that a long frame explains is not put down to failed tries, which would give it a long tail.

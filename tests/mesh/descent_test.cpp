@@ -1,0 +1,133 @@
+#include "punctual/mesh/forward/descent.hpp"
+
+#include <gtest/gtest.h>
+
+#include "mesh/fakes.hpp"
+#include "punctual/mesh/routers/punctual/path.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+constexpr Address relay{10};
+constexpr Address other_relay{11};
+constexpr FlowId valve{1};
+constexpr FlowId other_valve{2};
+
+struct NotingRadio final : Radio {
+    void listen(Channel /*channel*/) override {}
+    void open_window(const ReceiveWindow& /*window*/) override {}
+    void set_overhearing(bool /*all_frames*/) override {}
+    void join_group(std::optional<Address> /*group*/) override {}
+    void load_ack(const AckBody& /*body*/, float /*power_dbm*/) override {}
+    void load_key(const Key& /*key*/) override {}
+    void transmit(const Transmission& transmission) override { last = transmission; }
+    void cancel() override {}
+    void measure_energy(Channel /*channel*/) override {}
+
+    Transmission last;
+};
+
+/// A relay at the start of its cycle, on solid links.
+class CommandRelay : public testing::Test {
+protected:
+    CommandRelay() { radios.calendar().clock().lead(now, 1); }
+
+    void offer(Address from, FlowId flow, double mean_ms) {
+        const Packet packet{.counter = ++counter,
+                            .advert = {.rank = 3 * rank_per_hop},
+                            .hello = Hello{.channels = 1},
+                            .offers = {{flow, {.rank = 8, .hops = 2, .state = encode(mean_ms, mean_ms)}}}};
+        topology.neighbours().greet(now, from, packet, now, 30, Need::best_way_down);
+        topology.downlinks().on_offers(now, from, packet);
+    }
+
+    void queue_command(FlowId flow, Duration life = 200ms) {
+        queue.push(now, {.kind = Kind::command, .flow = flow, .expires = now + life, .payload = numbered(1)}, now,
+                   gateway_address);
+    }
+
+    Step send() { return descent.send(now, 0, {}); }
+
+    void acknowledge() {
+        const Try ended = radios.on_done(now, 0, {.outcome = TransmitResult::Outcome::acknowledged, .started_at = now},
+                                         topology.neighbours());
+        descent.on_try(now, ended);
+        queue.finish(0, true);
+    }
+
+    Instant now = start;
+    std::uint32_t counter = 0;
+    StationConfig config{.address = device_address, .router = "punctual"};
+    Random random{1};
+    Flash flash;
+    Drops drops;
+    Blocks blocks{flash};
+    FrameGuard guard{now, device_address, keys_of(device_address), blocks};
+    NotingRadio radio;
+    Radios radios{{&radio}, config.hardware, keys_of(device_address).frame, guard, random};
+    Topology topology{now, config, 0, random, {}};
+    HopWatch watch{now, device_address};
+    std::unique_ptr<Router> router = make_router(config.router);
+    Queue queue{8, drops};
+    Descent descent{topology, radios, watch, *router, queue};
+};
+
+TEST_F(CommandRelay, ACommandJoinsAFrameOnAWayThatIsALittleDearerButNotOnOneThatIsMuchDearer) {
+    for (const auto& [mean_ms, left_behind] : {std::pair(13, 0), std::pair(30, 1)}) {
+        offer(relay, valve, 10);
+        offer(relay, other_valve, mean_ms);
+        offer(other_relay, other_valve, 10);
+        queue_command(valve);
+        queue_command(other_valve);
+        ASSERT_EQ(send().kind, Step::Kind::sent);
+        EXPECT_EQ(radio.last.frame.destination, relay);
+        acknowledge();
+        EXPECT_EQ(queue.size(), left_behind);
+        now += 10ms;
+    }
+}
+
+TEST_F(CommandRelay, WaitsWhileTheNextRelayPassesTheLastCommandOn) {
+    offer(relay, valve, 10);
+    queue_command(valve);
+    send();
+    acknowledge();
+    queue_command(valve);
+    const Step step = send();
+    EXPECT_EQ(step.kind, Step::Kind::held);
+    EXPECT_EQ(step.until, now + 3ms);
+    now = step.until;
+    EXPECT_EQ(send().kind, Step::Kind::sent);
+}
+
+TEST_F(CommandRelay, GoesRoundARelayThatAppointmentsKeepBusyEvenWhileItIsFree) {
+    offer(relay, valve, 10);
+    offer(other_relay, valve, 14);
+    topology.neighbours().find(relay)->prospect = {.cycle = 1, .busy = ticks_of({20, 36})};
+    queue_command(valve);
+    ASSERT_EQ(send().kind, Step::Kind::sent);
+    EXPECT_EQ(radio.last.frame.destination, other_relay);
+}
+
+TEST_F(CommandRelay, GivesUpItsOwnAppointmentOnlyForACommandThatIsShortOfTime) {
+    offer(relay, valve, 10);
+    radios.calendar().page(0).receives = ticks_of({0, 30});
+    queue_command(valve, 60ms);
+    const Step step = send();
+    EXPECT_EQ(step.kind, Step::Kind::held);
+    EXPECT_GT(step.until, now + 15ms);
+    queue.items().front().message.expires = now + 30ms;
+    EXPECT_EQ(send().kind, Step::Kind::sent);
+    EXPECT_EQ(radio.last.at, std::nullopt);
+}
+
+TEST(HomeChannels, AreHalfOfAWideBandUnderABackboneAndOtherwiseAllOfIt) {
+    const std::vector<Channel> narrow{11, 15, 20, 25, 26};
+    const std::vector<Channel> wide = Hardware().channels;
+    EXPECT_EQ(home_channels(wide, true), (std::vector<Channel>{12, 14, 16, 18, 20, 22, 24, 26}));
+    EXPECT_EQ(home_channels(wide, false), wide);
+    EXPECT_EQ(home_channels(narrow, true), narrow);
+}
+
+}  // namespace
+}  // namespace punctual::mesh
