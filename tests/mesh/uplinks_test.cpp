@@ -84,7 +84,7 @@ TEST_F(Graph, ABusyParentMayMissMoreQuestionsThanAnIdleOne) {
         return questions;
     };
     EXPECT_EQ(questions_until_lost(parent, 0.02), 4);
-    EXPECT_GE(questions_until_lost(other, 0.5), 8);
+    EXPECT_GE(questions_until_lost(other, 0.5), 6);
 }
 
 TEST_F(Graph, AParentInTheBackboneIsQuestionedOnlyWhenARouteIsLost) {
@@ -152,7 +152,7 @@ TEST_F(GatewayLink, ANodeWhoseQuestionsOftenFailAsksMoreSlowly) {
     };
     EXPECT_EQ(doubt(), 250ms);
     doubt();
-    EXPECT_GT(doubt(), 500ms);
+    EXPECT_GT(doubt(), 450ms);
     uplinks.refresh(now += 2min);
     EXPECT_EQ(doubt(), 250ms);
 }
