@@ -30,7 +30,8 @@ protected:
     [[nodiscard]] Duration longest_silence(FlowId flow, Instant from) const {
         Duration longest{};
         for (const Proof& proof : gateway.proofs) {
-            if (proof.flow == flow) longest = std::max(longest, proof.sent_after - std::exchange(from, proof.sent_after));
+            if (proof.flow == flow)
+                longest = std::max(longest, proof.sent_after - std::exchange(from, proof.sent_after));
         }
         return std::max(longest, now - from);
     }
@@ -38,7 +39,8 @@ protected:
     [[nodiscard]] std::size_t proofs_sent() const {
         std::set<Instant> heartbeats;
         std::size_t reports = 0;
-        for (const Proof& proof : gateway.proofs) proof.path ? void(++reports) : void(heartbeats.insert(proof.sent_after));
+        for (const Proof& proof : gateway.proofs)
+            proof.path ? void(++reports) : void(heartbeats.insert(proof.sent_after));
         return reports + heartbeats.size();
     }
 

@@ -118,8 +118,7 @@ void Reporter::tell_of_gap(Instant now, Serial serial, Duration gap) {
     // A busy host may make every other gap a little short.
     if (gap >= flow_.min_period * 3 / 4 && now < gap_told_at_ + short_gap_repeat) return;
     gap_told_at_ = now;
-    submit(now, serial, {.short_gap = gap},
-           time_for(miss_budget(flow_.q), flow_, gap) <= urgent_budget);
+    submit(now, serial, {.short_gap = gap}, time_for(miss_budget(flow_.q), flow_, gap) <= urgent_budget);
 }
 
 void Reporter::submit(Instant now, Serial next_serial, ProofBody body, bool urgent) {

@@ -44,9 +44,7 @@ void Sink::set_directory(const Directory& directory) {
     }
 }
 
-const Sink::Flow* Sink::find(FlowId flow) {
-    return is_listed(flow) ? find_known(flow) : nullptr;
-}
+const Sink::Flow* Sink::find(FlowId flow) { return is_listed(flow) ? find_known(flow) : nullptr; }
 
 bool Sink::is_listed(FlowId flow) const {
     return number(flow) < flows_.size() && flows_[number(flow)] && !flows_[number(flow)]->retired;

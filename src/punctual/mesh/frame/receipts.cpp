@@ -13,7 +13,8 @@ constexpr Duration prompt_proof = 250ms;
 Instant wanted_by(const Message& message) {
     if (message.kind == Kind::proof) return message.expires - notice_life + prompt_proof;
     if (message.kind == Kind::late_reading) return message.expires - late_life;
-    return message.kind == Kind::receipt && !message.bundled ? message.expires - notice_life + prompt_receipt : message.expires;
+    return message.kind == Kind::receipt && !message.bundled ? message.expires - notice_life + prompt_receipt
+                                                             : message.expires;
 }
 
 bool can_join(const Receipts& receipts, const Receipt& next) {
