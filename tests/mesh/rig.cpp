@@ -26,7 +26,9 @@ void Rig::ToyRadio::transmit(const Transmission& transmission) {
     const bool stalls = transmission.csma && transmission.message_bytes > 0;
     done_at = std::max(begins, rig.now) + frame_time + (stalls ? std::exchange(rig.next_stall, {}) : 0us);
     cut_short.reset();
-    if (transmission.at && !transmission.csma && begins < rig.now + turn_time)
+    if (!transmission.at || transmission.csma) return;
+    ++rig.timed_frames;
+    if (begins < rig.now + scaled(rig.order_lateness, rig.lateness_random_.uniform()) + turn_time)
         std::tie(cut_short, done_at) = std::pair(TransmitResult::Outcome::too_late, rig.now);
 }
 
@@ -41,7 +43,8 @@ void Rig::ToyRadio::open_window(const ReceiveWindow& window) {
     check(std::cmp_less(std::ranges::count_if(windows, is_pending), most_pending_windows), "a window has room");
     check(window.from >= rig.now, "a window is ordered before it opens");
     check(std::ranges::count(rig.settings_.hardware.channels, window.channel) == 1, "the channel is allowed");
-    windows.push_back(window);
+    const bool late = window.from < rig.now + scaled(rig.order_lateness, rig.lateness_random_.uniform());
+    late ? void(++failed_windows) : windows.push_back(window);
 }
 
 Channel Rig::ToyRadio::tuned_at(Instant at) const {
@@ -149,6 +152,7 @@ void Rig::finish(ToyRadio& radio) {
         if (to == other.address) {
             result.outcome = acknowledged;
             result.ack_body = other.ack;
+            timed_frames_taken += job.at && !job.csma ? 1 : 0;
         }
         if (to == other.address || to == broadcast) hear(other.address, other.index, job, result.started_at);
     }
@@ -158,8 +162,13 @@ void Rig::finish(ToyRadio& radio) {
 void Rig::run_for(Duration time) {
     const Instant end = now + time;
     for (int steps_at_once = 0;;) {
+        for (ToyRadio& radio : radios_) {
+            for (; radio.failed_windows > 0; --radio.failed_windows)
+                host(radio.address).on_window_failed(now, radio.index, {});
+        }
         ToyRadio& radio = *std::ranges::min_element(radios_, {}, &ToyRadio::done_at);
-        const Instant next = std::min({radio.done_at, device->next_wakeup(), root->next_wakeup()});
+        const Instant wakeup = std::min(device->next_wakeup(), root->next_wakeup());
+        const Instant next = std::min(radio.done_at, std::min(wakeup, never - wake_lateness) + next_wake_late_);
         if (next > end) break;
         steps_at_once = next > now ? 0 : steps_at_once + 1;
         check(steps_at_once < most_steps_at_once, "a wake-up does not stay in the past");
@@ -167,7 +176,8 @@ void Rig::run_for(Duration time) {
         if (radio.done_at == next) {
             finish(radio);
         } else {
-            host(device->next_wakeup() == next ? device_address : gateway_address).on_wakeup(now);
+            host(device->next_wakeup() == wakeup ? device_address : gateway_address).on_wakeup(now);
+            next_wake_late_ = scaled(wake_lateness, lateness_random_.uniform());
         }
         check(device->queued() <= settings_.hardware.queue_messages, "the queue keeps to its capacity");
     }

@@ -52,6 +52,12 @@ public:
     std::size_t message_bytes = 0;  ///< Of all readings and commands sent.
     /// How long the next frame of messages that contends waits before it goes on the air.
     Duration next_stall{};
+    /// Each wake-up, and each timed order on its way to a radio, is late by a random time up to these.
+    Duration wake_lateness{};
+    Duration order_lateness{};
+    /// Of the frames that were ordered for an exact time, and those of them that were acknowledged.
+    int timed_frames = 0;
+    int timed_frames_taken = 0;
     /// Decides what comes of a frame for any other address.
     std::function<void(const Transmission&, TransmitResult&)> answer_for_others;
 
@@ -76,6 +82,7 @@ private:
         Channel measures = 0;
         AckBody ack;
         std::vector<ReceiveWindow> windows;
+        int failed_windows = 0;  ///< That the host has yet to hear of.
         std::optional<Transmission> job;
         std::optional<TransmitResult::Outcome> cut_short;  ///< The job ends so, without going on the air.
         Instant done_at = never;
@@ -91,6 +98,8 @@ private:
     void finish(ToyRadio& radio);
 
     Settings settings_;
+    Random lateness_random_{1};
+    Duration next_wake_late_{};
     Flash root_flash_;
     Lifetime root_life_;
     Lifetime device_life_;

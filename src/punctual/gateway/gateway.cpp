@@ -78,6 +78,10 @@ void Gateway::on_energy(Instant now, std::size_t radio, Channel channel, float d
     logic_->root.on_energy(now, radio, channel, dbm);
 }
 
+void Gateway::on_window_failed(Instant now, std::size_t radio, const WindowFailure& failure) {
+    logic_->root.on_window_failed(now, radio, failure);
+}
+
 void Gateway::on_link_up(Instant now, LinkId link, const Peer& peer) { logic_->wired.on_link_up(now, link, peer); }
 
 void Gateway::on_link_message(Instant now, LinkId link, ByteView message) {

@@ -33,6 +33,7 @@ public:
     void on_frame(Instant now, std::size_t radio, const Reception& reception) override;
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override;
     void on_energy(Instant now, std::size_t radio, Channel channel, float dbm) override;
+    void on_window_failed(Instant now, std::size_t radio, const WindowFailure& failure) override;
 
     void on_link_up(Instant now, LinkId link, const Peer& peer) override;
     void on_link_message(Instant now, LinkId link, ByteView message) override;

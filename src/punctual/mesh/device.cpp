@@ -191,6 +191,10 @@ void Device::on_energy(Instant now, std::size_t /*radio*/, Channel channel, floa
     logic_->run(now);
 }
 
+void Device::on_window_failed(Instant /*now*/, std::size_t /*radio*/, const WindowFailure& failure) {
+    logic_->station().on_window_failed(failure);
+}
+
 void Device::on_wakeup(Instant now) { logic_->run(now); }
 
 std::size_t Device::queued() const { return logic_->station().forwarder().queued(); }

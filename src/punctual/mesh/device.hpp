@@ -51,6 +51,7 @@ public:
     void on_frame(Instant now, std::size_t radio, const Reception& reception) override;
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override;
     void on_energy(Instant now, std::size_t radio, Channel channel, float dbm) override;
+    void on_window_failed(Instant now, std::size_t radio, const WindowFailure& failure) override;
     void on_wakeup(Instant now) override;
     [[nodiscard]] Instant next_wakeup() const override;
 

@@ -198,6 +198,10 @@ void Root::on_transmit_done(Instant now, std::size_t radio, const TransmitResult
 
 void Root::on_energy(Instant /*now*/, std::size_t /*radio*/, Channel /*channel*/, float /*dbm*/) {}
 
+void Root::on_window_failed(Instant /*now*/, std::size_t /*radio*/, const WindowFailure& failure) {
+    logic_->station().on_window_failed(failure);
+}
+
 void Root::on_wakeup(Instant now) { logic_->run(now); }
 
 Instant Root::next_wakeup() const { return logic_->next_wakeup(); }

@@ -122,7 +122,7 @@ void Station::on_energy(Instant now, Channel channel, float dbm) {
 
 void Station::run(Instant now) {
     if (!on_air_) return;
-    if (backbone_ && now >= wakeup_) backbone_->on_lateness(now - wakeup_);
+    if (backbone_ && now >= wakeup_) backbone_->lateness().on_wakeup(now - wakeup_);
     if (now >= next_survey_ && radios_.all_idle() && chore_opening(now) <= now) {
         next_survey_ = never;
         measuring_ = true;

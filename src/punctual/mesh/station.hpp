@@ -27,6 +27,9 @@ public:
     void on_frame(Instant now, std::size_t radio, const Reception& reception);
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result);
     void on_energy(Instant now, Channel channel, float dbm);
+    void on_window_failed(const WindowFailure& failure) {
+        if (backbone_ && failure.cause == WindowFailure::Cause::too_late) backbone_->lateness().on_missed_order();
+    }
     /// While it is off the air, it starts nothing and takes no frame. It begins on it.
     void set_on_air(Instant now, bool on_air);
     /// At a gateway, from hearing a reading until the controller has it.

@@ -22,9 +22,8 @@ constexpr double scarce_utilisation = 0.8;
 constexpr double merged_saving_bits = 30;
 constexpr double hop_size_gain = 0.02;
 constexpr double hop_gain = 0.04;
-/// The radio's turn, and the time that an order takes to reach it.
+/// The radio's turn, and the time that an order takes to reach it on a host that is never late.
 constexpr double lead_ticks = 0.8;
-constexpr double most_lateness_us = 3000;
 
 }  // namespace
 
@@ -52,12 +51,7 @@ Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology,
     }
 }
 
-Duration Backbone::lead() const { return scaled(calendar_.clock().tick(), lead_ticks) + Duration(std::lround(lateness_us_)); }
-
-/// Follows the 95th percentile.
-void Backbone::on_lateness(Duration lateness) {
-    lateness_us_ = std::clamp(lateness_us_ + (static_cast<double>(lateness.count()) > lateness_us_ ? 38 : -2), 0.0, most_lateness_us);
-}
+Duration Backbone::lead() const { return scaled(calendar_.clock().tick(), lead_ticks) + lateness_.allowance(); }
 
 void Backbone::on_frame(Instant now, std::size_t radio, const Reception& reception, const Packet& packet) {
     if (radio >= children_.size() || reception.frame.destination == broadcast) return;
@@ -84,7 +78,7 @@ void Backbone::on_hop(Duration time) {
 }
 
 void Backbone::on_try(Instant now, const Try& ended) {
-    if (ended.too_late) on_lateness(Duration::max());
+    if (ended.too_late) lateness_.on_missed_order();
     if (std::exchange(on_errand_, false) && (ended.arrived || (ended.went && --errands_.front().tries == 0))) errands_.erase(errands_.begin());
     ParentLink* link = std::exchange(under_way_, nullptr);
     if (link == nullptr) return;
@@ -126,6 +120,7 @@ void Backbone::plan(Instant now) {
     if (now < plan_at_ && now < choice_.due()) return;
     plan_at_ = now + plan_gap;
     demands_.tidy(now);
+    lateness_.forget(now - planned_at_);
     const ChannelSet listening = to_set(topology_.listening());
     for (std::size_t radio = 0; radio < children_.size(); ++radio) {
         const Channel home = topology_.listening()[radio];

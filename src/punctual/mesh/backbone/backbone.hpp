@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/mesh/access/host_lateness.hpp"
 #include "punctual/mesh/backbone/child_links.hpp"
 #include "punctual/mesh/backbone/parent_choice.hpp"
 #include "punctual/mesh/backbone/parent_link.hpp"
@@ -33,8 +34,7 @@ public:
     void set_wired_time(Moments time) { hop_ = time; }
     /// At a gateway, these take the place of what acknowledgements would say.
     void use(Objections& objections) { objections_ = &objections; }
-    /// The host was woken this late.
-    void on_lateness(Duration lateness);
+    HostLateness& lateness() { return lateness_; }
 
     /// Reviews the parent and the appointments if that is due.
     void plan(Instant now);
@@ -113,7 +113,7 @@ private:
     std::size_t largest_bits_ = 0;
     Instant largest_until_ = Instant::min();
     Moments hop_;
-    double lateness_us_ = 0;
+    HostLateness lateness_;
     Instant plan_at_;
     Instant planned_at_;
 

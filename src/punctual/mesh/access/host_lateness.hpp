@@ -1,0 +1,33 @@
+#pragma once
+
+#include <algorithm>
+
+#include "punctual/core/time.hpp"
+
+namespace punctual::mesh {
+
+/// How much earlier than otherwise a host must plan to give its radio a timed order. It sees how late it is woken. How
+/// long an order then takes, it learns only from those that come too late.
+class HostLateness {
+public:
+    void on_wakeup(Duration late) { waking_ = std::clamp(waking_ + (late > waking_ ? rise : -fall), 0us, most); }
+    void on_missed_order() { ordering_ = std::min(ordering_ + miss, most); }
+    void forget(Duration elapsed) { ordering_ -= std::min(ordering_, scaled(elapsed, forgetting)); }
+
+    [[nodiscard]] Duration allowance() const { return std::min(waking_ + ordering_, most); }
+
+private:
+    /// These follow the 95th percentile.
+    static constexpr Duration rise = 38us;
+    static constexpr Duration fall = 2us;
+    /// These settle at one missed order in 5 s, which is under 1% of those for one appointment.
+    static constexpr Duration miss = 250us;
+    static constexpr double forgetting = 50e-6;
+    /// A host that is later than this is frozen, and a longer lead would only delay its messages.
+    static constexpr Duration most = 3ms;
+
+    Duration waking_{};
+    Duration ordering_{};
+};
+
+}  // namespace punctual::mesh
