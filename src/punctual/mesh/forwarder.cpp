@@ -26,7 +26,7 @@ Forwarder::Forwarder(const StationConfig& config, Topology& topology, Radios& ra
       watch_(watch),
       drops_(drops),
       deliver_(std::move(deliver)),
-      router_(make_router(config.router)),
+      router_(make_router(config.router, config.hardware)),
       queue_(config.hardware.queue_messages * (topology.is_root() ? root_scale : 1), drops,
              [&watch](const Message& lost) { watch.on_loss(lost); }),
       seen_(seen_messages * (topology.is_root() ? root_scale : 1)),

@@ -30,8 +30,10 @@ ChannelSet to_set(const std::vector<Channel>& channels) {
     return set;
 }
 
+bool can_be_halved(const std::vector<Channel>& band) { return band.size() > widest_shared_band; }
+
 std::vector<Channel> home_channels(std::vector<Channel> band, bool backbone) {
-    if (backbone && band.size() > widest_shared_band) std::erase_if(band, [](Channel some) { return some % 2 == 1; });
+    if (backbone && can_be_halved(band)) std::erase_if(band, [](Channel some) { return some % 2 == 1; });
     return band;
 }
 

@@ -10,6 +10,9 @@ namespace punctual::mesh {
 
 ChannelSet to_set(const std::vector<Channel>& channels);
 
+/// Whether the band is wide enough to give contention and appointments half each.
+bool can_be_halved(const std::vector<Channel>& band);
+
 /// Those that nodes listen on between appointments. With a `backbone`, a wide band leaves every other one to it.
 std::vector<Channel> home_channels(std::vector<Channel> band, bool backbone);
 

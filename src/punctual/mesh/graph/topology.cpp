@@ -42,7 +42,7 @@ Topology::Topology(Instant now, const StationConfig& config, std::size_t root_ra
       uplinks_(config.address, neighbours_, random),
       downlinks_(neighbours_, is_root_ ? root_routes : device_routes),
       offers_(neighbours_, uplinks_, downlinks_, random, std::move(summarise_down)),
-      choice_(config.hardware, make_router(config.router)->plans(), random),
+      choice_(config.hardware, make_router(config.router, config.hardware)->plans(), random),
       beacons_(to_set(choice_.homes()), random),
       probes_(now, neighbours_, uplinks_, random),
       listening_(is_root_ ? spread_channels(choice_.homes(),

@@ -2,12 +2,13 @@
 #include <array>
 
 #include "punctual/core/check.hpp"
+#include "punctual/mesh/graph/channel_choice.hpp"
 #include "punctual/mesh/routers/router.hpp"
 #include "punctual/mesh/station_config.hpp"
 
-// Every router: its name, and the function in its own file that makes it. The first is the default.
+// Every router: its name, and the function in its own file that makes it.
 #define PUNCTUAL_ROUTERS(ROUTER) \
-    ROUTER(punctual)             \
+    ROUTER(backbone)             \
     ROUTER(contention)           \
     ROUTER(mta)                  \
     ROUTER(etx)
@@ -24,12 +25,16 @@ struct Entry {
     std::unique_ptr<Router> (*make)();
 };
 
+/// The default is whichever of the first two suits the band.
+constexpr std::string_view default_name = "punctual";
+
 #define LIST(name) Entry{#name, make_##name##_router},
 constexpr std::array routers{PUNCTUAL_ROUTERS(LIST)};
 
 }  // namespace
 
-std::unique_ptr<Router> make_router(std::string_view name) {
+std::unique_ptr<Router> make_router(std::string_view name, const Hardware& hardware) {
+    if (name == default_name) name = can_be_halved(hardware.channels) ? "backbone" : "contention";
     const auto* entry = std::ranges::find(routers, name, &Entry::name);
     check(entry != routers.end(), "the router's name is one of router_names()");
     return entry->make();
@@ -38,7 +43,7 @@ std::unique_ptr<Router> make_router(std::string_view name) {
 }  // namespace punctual::mesh
 
 std::vector<std::string_view> punctual::router_names() {
-    std::vector<std::string_view> names(mesh::routers.size());
-    std::ranges::transform(mesh::routers, names.begin(), &mesh::Entry::name);
+    std::vector names{mesh::default_name};
+    std::ranges::transform(mesh::routers, std::back_inserter(names), &mesh::Entry::name);
     return names;
 }

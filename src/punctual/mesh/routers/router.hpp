@@ -69,6 +69,6 @@ public:
 };
 
 /// `name` is one of `router_names()`.
-std::unique_ptr<Router> make_router(std::string_view name);
+std::unique_ptr<Router> make_router(std::string_view name, const Hardware& hardware);
 
 }  // namespace punctual::mesh

@@ -4,8 +4,8 @@
 namespace punctual::mesh {
 namespace {
 
-/// The default router. Readings go up the backbone, and contend where they must. docs/routing.md has the reasons.
-class PunctualRouter final : public GatedRouter {
+/// Readings go up the backbone, and contend where they must. docs/routing.md has the reasons.
+class BackboneRouter final : public GatedRouter {
 public:
     [[nodiscard]] bool plans() const override { return true; }
 
@@ -25,6 +25,6 @@ private:
 
 }  // namespace
 
-std::unique_ptr<Router> make_punctual_router() { return std::make_unique<PunctualRouter>(); }
+std::unique_ptr<Router> make_backbone_router() { return std::make_unique<BackboneRouter>(); }
 
 }  // namespace punctual::mesh
