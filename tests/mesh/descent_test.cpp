@@ -67,7 +67,7 @@ protected:
     Radios radios{{&radio}, config.hardware, keys_of(device_address).frame, guard, random};
     Topology topology{now, config, 0, random, {}};
     HopWatch watch{now, device_address};
-    std::unique_ptr<Router> router = make_router(config.router);
+    std::unique_ptr<Router> router = make_router(config.router, config.hardware);
     Queue queue{8, drops};
     Descent descent{topology, radios, watch, *router, queue};
 };
