@@ -250,14 +250,27 @@ TEST(Proofs, AReportComesBackWithBoundsNoSmaller) {
 }
 
 TEST(Proofs, OfAnyOtherLengthOrWithAnUnknownVerdictAreRefused) {
+    const auto sizes_taken = [](Payload payload) {
+        payload.resize(1);
+        std::vector<std::size_t> sizes;
+        for (; payload.size() < max_payload_bytes; payload.push_back(0)) {
+            if (decode_proof(payload)) sizes.push_back(payload.size());
+        }
+        return sizes;
+    };
     Payload report = encode(ProofBody{.report = ProofBody::Report{}});
-    for (std::size_t size = 0; size <= max_payload_bytes; ++size) {
-        EXPECT_EQ(decode_proof(Payload(size)).has_value(),
-                  size == 1 || size == 2 || size == report.size() || size == report.size() + 1)
-            << size;
+    EXPECT_FALSE(decode_proof({}));
+    EXPECT_EQ(sizes_taken(encode(ProofBody{})), (std::vector<std::size_t>{1, 5, 9, 13, 17}));
+    EXPECT_EQ(sizes_taken(encode(ProofBody{.short_gap = 0us})), std::vector<std::size_t>{2});
+    EXPECT_EQ(sizes_taken(report), (std::vector{report.size(), report.size() + 1}));
+    // An unknown verdict, and an unknown state.
+    for (const std::uint8_t standing : {0x07, 0x28}) {
+        report[1] = standing;
+        EXPECT_FALSE(decode_proof(report));
     }
-    report[1] = 0xff;
-    EXPECT_FALSE(decode_proof(report));
+    Payload heartbeat = encode(ProofBody{.siblings = {{.verdict = Verdict::shed}}});
+    heartbeat.back() = 0xff;
+    EXPECT_FALSE(decode_proof(heartbeat));
 }
 
 }  // namespace
