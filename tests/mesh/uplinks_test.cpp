@@ -75,12 +75,14 @@ TEST_F(Graph, ABusyParentMayMissMoreQuestionsThanAnIdleOne) {
         now += 1s;
         beacon(address, 8);
         Neighbour& asked = *neighbours.find(address);
-        for (int i = 0; i < 500; ++i) random.chance(failing) ? asked.link.on_failure(now += 10ms) : asked.link.on_success(now += 10ms, 30);
+        for (int i = 0; i < 500; ++i)
+            random.chance(failing) ? asked.link.on_failure(now += 10ms) : asked.link.on_success(now += 10ms, 30);
         uplinks.refresh(now);
         uplinks.on_rank(now, asked, 12);
         uplinks.refresh(now);
         int questions = 0;
-        for (; uplinks.attached() && questions < 20; ++questions) uplinks.on_try(now = std::max(now, uplinks.question().due), asked, false);
+        for (; uplinks.attached() && questions < 20; ++questions)
+            uplinks.on_try(now = std::max(now, uplinks.question().due), asked, false);
         return questions;
     };
     EXPECT_EQ(questions_until_lost(parent, 0.02), 4);

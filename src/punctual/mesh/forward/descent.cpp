@@ -50,7 +50,8 @@ Ways Descent::ways(Instant now, FlowId flow, Address avoid) const {
 std::optional<Radios::Chance> Descent::chance_for(Instant now, Channel channel, const Neighbour& to, const Queued& item,
                                                   Ticks waived) const {
     const Instant from = router_.plans() ? std::max(now, to.relays_until) : now;
-    return radios_.chance_for(from, channel, &to, bytes_for(usual_header_bits + encoded_bits(item.message)), true, waived);
+    return radios_.chance_for(from, channel, &to, bytes_for(usual_header_bits + encoded_bits(item.message)), true,
+                              waived);
 }
 
 Ways Descent::timed_ways(Instant now, const Queued& item, Ticks waived) const {
@@ -78,7 +79,8 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     Ways found = timed_ways(now, item, waived);
     Neighbour* back = way_back(now, item, found);
     const Way* way = back == nullptr ? choose(now, item, found) : nullptr;
-    if (way != nullptr && way->wait > from_ms(topology_.is_root() ? KNOB(GWAIT, 8) : 0) && is_pressed(now, *way, item.message)) {
+    if (way != nullptr && way->wait > from_ms(topology_.is_root() ? KNOB(GWAIT, 8) : 0) &&
+        is_pressed(now, *way, item.message)) {
         waived = ~Ticks{0};
         found = timed_ways(now, item, waived);
         way = choose(now, item, found);
@@ -160,8 +162,11 @@ void Descent::on_try(Instant now, const Try& ended) {
         if (item.radio != ended.radio) continue;
         if (ended.arrived) {
             const Downlinks::Route* route = downlinks.find(item.message.flow);
-            const auto is_valve = [&](const Downlinks::Hop& hop) { return hop.next == ended.to->address && hop.advert.rank == 0; };
-            if (route != nullptr && std::ranges::none_of(route->hops, is_valve)) ended.to->relays_until = now + relaying_time;
+            const auto is_valve = [&](const Downlinks::Hop& hop) {
+                return hop.next == ended.to->address && hop.advert.rank == 0;
+            };
+            if (route != nullptr && std::ranges::none_of(route->hops, is_valve))
+                ended.to->relays_until = now + relaying_time;
         } else if (ended.to->stranger && item.tries >= dead_end_failures) {
             // No estimate of a stranger's link would notice that it is gone.
             downlinks.shun(now, item.message.flow, ended.to->address);

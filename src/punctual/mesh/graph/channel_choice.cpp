@@ -49,7 +49,10 @@ std::vector<Channel> spread_channels(const std::vector<Channel>& channels, std::
 }
 
 ChannelChoice::ChannelChoice(const Hardware& hardware, bool backbone, Random& random)
-    : channels_(home_channels(hardware.channels, backbone)), root_weight_(backbone ? 0 : root_channel_weight), busy_dbm_(hardware.sensitivity_dbm + 4), random_(random) {}
+    : channels_(home_channels(hardware.channels, backbone)),
+      root_weight_(backbone ? 0 : root_channel_weight),
+      busy_dbm_(hardware.sensitivity_dbm + 4),
+      random_(random) {}
 
 std::optional<Channel> ChannelChoice::to_survey() const {
     if (channels_.size() == 1 || measured_ >= survey_rounds * channels_.size()) return std::nullopt;

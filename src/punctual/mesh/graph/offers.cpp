@@ -141,8 +141,7 @@ void Offers::choose_targets(Instant now) {
         if (!cost) continue;
         const auto last = std::ranges::find(targets_, neighbour.address, &Target::address);
         const bool had_last = last != targets_.end() && !last->former;
-        candidates.emplace_back(*cost - (had_last ? loyalty_ranks : 0),
-                                neighbour.address);
+        candidates.emplace_back(*cost - (had_last ? loyalty_ranks : 0), neighbour.address);
     }
     std::ranges::sort(candidates);
     targets_.clear();

@@ -28,7 +28,8 @@ constexpr double question_gap_growth = 1.22;
 constexpr double most_questions = 20;
 constexpr double questions_forgotten_per_s = 1;
 constexpr Duration bad_news_memory = 2s;
-/// A parent counts as lost after so many unanswered questions that its load would do it with this chance, within limits.
+/// A parent counts as lost after so many unanswered questions that its load would do it with this chance, within
+/// limits.
 constexpr double chance_of_false_loss = 0.001;
 constexpr int most_tries_to_verify = 4;
 constexpr int most_tries_to_busy_parent = 12;
@@ -80,7 +81,8 @@ int tries_to_suspect(const LinkEstimate& gateway) {
 /// Questions that may go unanswered before a parent counts as lost. A busy one misses many.
 int tries_to_verify(const LinkEstimate& parent) {
     const double failing = std::clamp(1 - parent.free_chance(), 0.01, 0.99);
-    return std::clamp(static_cast<int>(std::log(chance_of_false_loss) / std::log(failing)), most_tries_to_verify, most_tries_to_busy_parent);
+    return std::clamp(static_cast<int>(std::log(chance_of_false_loss) / std::log(failing)), most_tries_to_verify,
+                      most_tries_to_busy_parent);
 }
 
 }  // namespace
@@ -144,7 +146,8 @@ void Uplinks::on_try(Instant now, Neighbour& neighbour, bool acknowledged) {
     }
     const bool to_best = attached() && neighbour.address == best()->address;
     const bool asked = question_.urgent && now >= question_.due;
-    if (asked && gateway_doubted_from_ != never) may_doubt_at_ = now + random_.between(0ms, scaled(wait_per_false_alarm, false_alarms_));
+    if (asked && gateway_doubted_from_ != never)
+        may_doubt_at_ = now + random_.between(0ms, scaled(wait_per_false_alarm, false_alarms_));
     if (asked && !to_best) next_opinion_after_ = unanswered_ + 1;
     const bool to_gateway = neighbour.advert.rank == 0;
     if (leads_nowhere(neighbour)) may_ask_gone_at_ = now + random_.between(0ms, gone_question_gap);
@@ -241,7 +244,9 @@ void Uplinks::take_rank(Instant now) {
         attached_at_ = now;
         gateway_doubted_from_ = never;
     }
-    const double rank = anchored_ ? std::min(graph_rank, best->advert.rank + std::min(rank_cost(best->link), dearest_anchor_link)) : rank_through(*best);
+    const double rank =
+        anchored_ ? std::min(graph_rank, best->advert.rank + std::min(rank_cost(best->link), dearest_anchor_link))
+                  : rank_through(*best);
     if (!anchored_ && rank >= rank_ + bad_news_ranks) hear_bad_news(now, now - 20ms);
     if (!anchored_ && rank >= rank_ + setback_ranks) lost_at_ = now;
     if (std::abs(rank - rank_) >= rank_hysteresis) rank_ = static_cast<Rank>(std::lround(rank));

@@ -25,7 +25,7 @@ struct Neighbour {
     Prospect prospect{.utilisation = 0.2F};
     Instant prospected_at = Instant::min();
     Instant parent_until = Instant::min();  ///< It is this node's parent in the backbone.
-    std::optional<float> band_margin_db;  ///< What appointments with it have shown.
+    std::optional<float> band_margin_db;    ///< What appointments with it have shown.
     Instant blamed_at;
     float blame = 0;  ///< What it has lately cost as a parent, on top of its price.
     Lifetime lifetime;

@@ -48,7 +48,10 @@ Choice cheapest(const Outlook& outlook, Chance chance_of, Wait wait_ms) {
 
 /// The best way in the long run, whatever fades there are now.
 Choice usual_choice(const Outlook& outlook) {
-    return cheapest(outlook, [](const LinkEstimate& link) { return link.hoped_free_chance() / (1 + outage_weight * link.outage()); }, toll_ms);
+    return cheapest(
+        outlook,
+        [](const LinkEstimate& link) { return link.hoped_free_chance() / (1 + outage_weight * link.outage()); },
+        toll_ms);
 }
 
 /// A command goes round a fade, so for its time one counts as no more than it is.
@@ -65,7 +68,10 @@ const Way* choose(const Outlook& outlook, const Queued& item, bool crowded) {
     const int hops = std::ranges::min(outlook.ways, {}, [](const Way& way) { return way.advert.hops; }).advert.hops;
     const double least_ms = hops * (!spare ? hopeless_share * hop_ms : crowded ? crowded_hop_ms : hop_ms) + last_hop_ms;
     if (item.message.expires - outlook.now < from_ms(least_ms)) return nullptr;
-    return cheapest(outlook, [&](const LinkEstimate& link) { return link.chance(outlook.now); }, [](const Way& way) { return to_ms(way.wait); }).way;
+    return cheapest(
+               outlook, [&](const LinkEstimate& link) { return link.chance(outlook.now); },
+               [](const Way& way) { return to_ms(way.wait); })
+        .way;
 }
 
 RouterState summarise(const Outlook& outlook) {

@@ -48,7 +48,8 @@ double mean_beyond(const Way& way) { return time_beyond(way, way.advert.state[0]
 double mean_through(const Way& way, double chance) { return mean_beyond(way) + way.next->link.try_ms() / chance; }
 
 double cost_beyond(const Way& way) {
-    return (way.detour ? detour_ms : 0) + weak_link_ms * std::max(0.0, 1 - way.next->link.margin_db() / strong_margin_db) +
+    return (way.detour ? detour_ms : 0) +
+           weak_link_ms * std::max(0.0, 1 - way.next->link.margin_db() / strong_margin_db) +
            weighted_beyond(way) / usual_try_ms * frame_ms;
 }
 
