@@ -22,6 +22,9 @@ constexpr double scarce_utilisation = 0.8;
 constexpr double merged_saving_bits = 30;
 constexpr double hop_size_gain = 0.02;
 constexpr double hop_gain = 0.04;
+/// What a fault did to the hop's time is forgotten within this, however few messages there are to measure.
+constexpr Duration hop_memory = 12s;
+constexpr Moments first_hop{4, 4};
 /// The radio's turn, and the time that an order takes to reach it on a host that is never late.
 constexpr double lead_ticks = 0.8;
 
@@ -41,7 +44,7 @@ Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology,
       reserve_(KNOB(P0, 0.45)),
       bits_(400ms),
       commands_(3s),
-      hop_{topology.is_root() ? 3.5 : 4, topology.is_root() ? 1.0 : 4},
+      hop_(topology.is_root() ? Moments{3.5, 1} : first_hop),
       plan_at_(now),
       planned_at_(now) {
     const std::size_t count = loaded_.size();
@@ -74,7 +77,8 @@ void Backbone::on_message(Instant now, const Message& message, bool mergeable) {
 
 void Backbone::on_hop(Duration time) {
     const double error = to_ms(std::min(time, 3 * calendar_.clock().cycle())) - hop_.mean;
-    hop_ = {hop_.mean + hop_gain * error, hop_.variance + hop_gain * (error * error - hop_.variance)};
+    const double gain = std::clamp(to_ms(std::exchange(unsampled_, {})) / to_ms(hop_memory), hop_gain, 0.5);
+    hop_ = {hop_.mean + gain * error, hop_.variance + gain * (error * error - hop_.variance)};
 }
 
 void Backbone::on_try(Instant now, const Try& ended) {
@@ -161,6 +165,7 @@ void Backbone::plan_gateway(Instant now) {
 }
 
 void Backbone::plan_device(Instant now) {
+    if ((unsampled_ += now - planned_at_) > hop_memory) hop_ = first_hop;
     Neighbour* parent = this->parent();
     const bool answers = parent != nullptr && !link_->is_dead(now) && !link_->appointments().empty();
     if (parent != nullptr && !choice_.is_sound(*parent, answers)) std::exchange(parent, nullptr)->parent_until = Instant::min();

@@ -113,6 +113,7 @@ private:
     std::size_t largest_bits_ = 0;
     Instant largest_until_ = Instant::min();
     Moments hop_;
+    Duration unsampled_{};  ///< Since `hop_` last had a sample.
     HostLateness lateness_;
     Instant plan_at_;
     Instant planned_at_;
