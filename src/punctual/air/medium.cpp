@@ -3,9 +3,7 @@
 #include "punctual/air/decibels.hpp"
 #include "punctual/air/mixing.hpp"
 
-#include <cstdio>  // DBG
 namespace punctual {
-int dbg_class[40000]; int dbg_dev[40000];  // DBG
 namespace {
 
 constexpr std::uint32_t fcs_values = 65536;
@@ -70,7 +68,6 @@ Decoded Medium::decode(const Signal& signal, RadioId receiver, float received_db
     const float milliwatts = from_db(received_dbm);
     const double risk = hazard(signal.during, milliwatts);
     const bool damaged = risk > 0 && !random_.chance(std::exp(-risk));
-    if (static bool on = getenv("WHY"); on && damaged && (dbg_class[signal.sender] == 0) && now.time_since_epoch() > 64s) { float top = -200; int c = -1, who = 0; for (size_t i = 0; i < probes_.size(); ++i) { float x = overlaps_[i].sent_dbm + probes_[i].gain_db; if (x > top) top = x, c = dbg_class[probes_[i].link.from], who = probes_[i].link.from; } fprintf(stderr, "WHY %.4f %d %d ch %d sig %.0f top %.0f class %d who %d own %d\n", to_seconds(now.time_since_epoch()), (int)signal.sender, (int)receiver, signal.channel, received_dbm, top, c, who, who < 16); }  // DBG
     if (damaged && random_.below(fcs_values) != 0) return {Decoding::bit_errors};
 
     const float ratio =

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include <cstdio>  // DBG
 namespace punctual {
-static struct Dbg { double n[2][16][12]{}, b[2][16]{}, last = 0; ~Dbg() { if (!getenv("DUMP")) return; const char* names[] = {"appt", "appt-empty", "data", "spill", "cmd", "errand", "ask", "offer", "probe", "grant", "beacon", "apptgw", "datagw", "cmdgw"}; for (int p = 0; p < 2; ++p) for (int c = 0; c < 14; ++c) { double all = 0; for (double x : n[p][c]) all += x; if (all == 0) continue; fprintf(stderr, "FATE %s %-10s %6.0f/s %3.0fB", p ? "alarm" : "quiet", names[c], all / (p ? last - 60 : 15), b[p][c] / all); for (int f = 0; f < 11; ++f) if (n[p][c][f] > 0.003 * all) fprintf(stderr, " %s %.1f", std::string(name(TryFate(f))).c_str(), 100 * n[p][c][f] / all); fprintf(stderr, "\n"); } } } dbg;  // DBG
 
 Traffic::Traffic(const Plant& plant, const std::vector<DriftingClock>& clocks, Ether& ether)
     : ether_(ether), flights_(ether.layout.radios()) {
@@ -128,7 +126,6 @@ Frame Traffic::damaged(const Emission& emission) {
 
 void Traffic::close_try(RadioId sender, bool acknowledged) {
     const Flight& flight = flights_[sender];
-    if (const double t = to_seconds(ether_.now.time_since_epoch()); t > 45) { int c = transceivers_[sender].dbg(); if (flight.addressee.is_gateway) c = c == 0 ? 11 : c == 2 || c == 3 ? 12 : c; dbg.n[t > 60][c][number(c == 10 ? TryFate::succeeded : flight.fate == TryFate::succeeded && !acknowledged ? TryFate::ack_lost : flight.fate)]++; dbg.b[t > 60][c] += transceivers_[sender].dbg_bytes(); if (c == 4) dbg.last = t; }  // DBG
     if (flight.addressee.first == flight.addressee.end) return;
     const TryFate fate = flight.fate == TryFate::succeeded && !acknowledged ? TryFate::ack_lost : flight.fate;
     ++(flight.addressee.is_gateway ? ether_.counters.to_gateways : ether_.counters.to_devices)[number(fate)];

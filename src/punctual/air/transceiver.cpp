@@ -8,7 +8,6 @@
 #include "punctual/radio/seal.hpp"
 
 namespace punctual {
-extern int dbg_class[40000];  // DBG
 namespace {
 
 using Outcome = TransmitResult::Outcome;
@@ -207,7 +206,6 @@ void Transceiver::turn_to_send() {
 
 void Transceiver::send() {
     const TrueTime end = ether_.now + ether_.timing.on_air(mac_overhead_bytes + job_.frame.body.size());
-    dbg_class[id_] = job_.dbg;  // DBG
     emission_.kind = Emission::Kind::frame;
     emission_.wants_ack = job_.wants_ack;
     emission_.serves_message = job_.message_bytes > 0;
@@ -292,7 +290,6 @@ void Transceiver::acknowledge(const Emission& emission, const Frame& frame) {
         start + ether_.timing.on_air(ack_body_.empty() ? short_ack_bytes : mac_overhead_bytes + ack_body_.size());
     if (end > timed_turn()) return;
     ack_ends_ = end;
-    dbg_class[id_] = 100 + dbg_class[emission.signal.sender] % 100;  // DBG
     // The body is the one loaded beforehand: the host can't answer this frame in it.
     emission_.kind = ack_body_.empty() ? Emission::Kind::short_ack : Emission::Kind::long_ack;
     emission_.wants_ack = false;

@@ -60,8 +60,6 @@ public:
     /// Where it listens when it has nothing to send.
     [[nodiscard]] Channel home() const { return windows_.open() ? windows_.open()->channel : home_; }
 
-    int dbg() const { return job_.dbg; }  // DBG
-    int dbg_bytes() const { return job_.message_bytes; }  // DBG
 private:
     /// How far the host's transmission has got. Acknowledging is apart from this, and goes first.
     enum class Phase : std::uint8_t {

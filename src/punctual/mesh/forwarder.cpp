@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "punctual/mesh/frame/packing.hpp"
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -16,6 +15,16 @@ constexpr std::size_t seen_messages = 256;
 constexpr double load_signal_chance = 0.33;
 /// Two turns and a bare acknowledgement.
 constexpr Duration acknowledging_time = 736us;
+constexpr Duration ordering_time = 400us;
+/// An opening must hold this many bits of messages, if so many wait.
+constexpr std::size_t least_opening_bits = 250;
+/// At a departure, a message with under this share of the mean ahead is given up. One with under the second goes last.
+constexpr double hopeless_share = 0.53;
+constexpr double unfit_share = 0.76;
+/// A node with appointments may contend this often, with so many tries saved up. More would jam the contention of
+/// others.
+constexpr Duration spill_gap = 110ms;
+constexpr int spill_burst = 3;
 
 }  // namespace
 
@@ -107,10 +116,13 @@ Step Forwarder::send_up(Instant now, std::size_t place, const Advert& advert) {
     const Instant release = rested > now ? rested : router_->hold_until(outlook(now, Direction::up, ways));
     if (release > now) return {Step::Kind::held, release};
     released_at_ = std::min(released_at_, now);
-    const std::size_t least_bytes = bytes_for(usual_header_bits + std::max(encoded_bits(item.message), std::min<std::size_t>(bits_going_up(), KNOB(LEASTB, 230))));
+    const std::size_t least_bytes =
+        bytes_for(usual_header_bits +
+                  std::max(encoded_bits(item.message), std::min<std::size_t>(bits_going_up(), least_opening_bits)));
     if (radios_.calendar().clock().name() != 0) {
         for (Way& way : ways) {
-            if (const auto chance = radios_.chance_for(now, way.next->channel, way.next, least_bytes)) way.wait = chance->opening.at - now;
+            if (const auto chance = radios_.chance_for(now, way.next->channel, way.next, least_bytes))
+                way.wait = chance->opening.at - now;
         }
     }
     const Way* way = ways.empty() ? nullptr : router_->choose(outlook(now, Direction::up, ways), item);
@@ -141,30 +153,39 @@ bool Forwarder::has_readings() {
 
 std::size_t Forwarder::bits_going_up() {
     std::size_t bits = 0;
-    for (const Queued& item : queue_.items()) bits += item.message.goes_down() ? 0 : encoded_bits(item.message, &item.message);
+    for (const Queued& item : queue_.items())
+        bits += item.message.goes_down() ? 0 : encoded_bits(item.message, &item.message);
     return bits;
 }
 
 void Forwarder::depart(Instant now, const Advert& advert, const Backbone::Departure& departure) {
-    const Duration least = from_ms(KNOB(HOPELESS, 0.504) * delay_of(*departure.to).mean + 2);
+    const Duration least = from_ms(hopeless_share * delay_of(*departure.to).mean + 2);
     for (std::size_t place = 0; place < queue_.size();) {
         const Message& message = queue_.items()[place].message;
-        const bool hopeless = !message.goes_down() && (message.has_deadline() || message.is_spare()) && message.expires - now < least;
+        const bool hopeless =
+            !message.goes_down() && (message.has_deadline() || message.is_spare()) && message.expires - now < least;
         hopeless ? queue_.give_up(place, DropReason::no_bound_fits) : void(++place);
     }
-    Packet packet{.advert = advert, .short_counter = radios_.knows_counter(now, *departure.to), .home = topology_.listening().front()};
-    backbone_->fill(now, *departure.to, true, bits_going_up() + usual_header_bits > byte_bits * departure.body_bytes, packet);
-    if (!KNOB(NOBOUND, 0)) {
-        const Moments beyond = backbone_->place(now).beyond;
-        queue_.put_last([&](const Message& message) { return message.has_deadline() && !message.goes_down() && to_ms(message.expires - now) < KNOB(FITM, 0.892) * beyond.mean + 3; });
-    }
-    const auto first = std::ranges::find_if(queue_.items(), [](const Queued& item) { return !item.message.goes_down(); });
-    if (first != queue_.items().end()) pack(now, *departure.to, first - queue_.items().begin(), 0, departure.body_bytes, packet);
+    Packet packet{.advert = advert,
+                  .short_counter = radios_.knows_counter(now, *departure.to),
+                  .home = topology_.listening().front()};
+    backbone_->fill(now, *departure.to, true, bits_going_up() + usual_header_bits > byte_bits * departure.body_bytes,
+                    packet);
+    const Moments beyond = backbone_->place(now).beyond;
+    queue_.put_last([&](const Message& message) {
+        return message.has_deadline() && !message.goes_down() &&
+               to_ms(message.expires - now) < unfit_share * beyond.mean + 3;
+    });
+    const auto first =
+        std::ranges::find_if(queue_.items(), [](const Queued& item) { return !item.message.goes_down(); });
+    if (first != queue_.items().end())
+        pack(now, *departure.to, first - queue_.items().begin(), 0, departure.body_bytes, packet);
     radios_.transmit(now, 0, departure.appointed.channel, departure.to, packet, departure.appointed);
 }
 
 /// Packs the message at `first`, and as many after it that go up as fit.
-void Forwarder::pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, std::size_t body_bytes, Packet& packet) {
+void Forwarder::pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, std::size_t body_bytes,
+                     Packet& packet) {
     const std::size_t body_bits = std::min(byte_bits * body_bytes, max_body_bits);
     packet.last_hop = to.advert.rank == 0;
     for (Queued& item : queue_.items().subspan(first)) {
@@ -179,31 +200,29 @@ void Forwarder::pack(Instant now, const Neighbour& to, std::size_t first, std::u
     }
     part_tags_if_room(packet, body_bits);
     // The way up rides on every frame that has room for it, if its receiver could use it.
-    packet.has_advert = to.advert.rank + rank_per_hop / 2 > packet.advert.rank && encoded_bits(packet) + advert_bits <= body_bits;
+    packet.has_advert =
+        to.advert.rank + rank_per_hop / 2 > packet.advert.rank && encoded_bits(packet) + advert_bits <= body_bits;
 }
 
 void Forwarder::on_try(Instant now, const Try& ended) {
     const bool up = ended.load == Try::Load::readings;
     if (ended.rest > 0us) rests_until_ = now + ended.rest;
     if (!up && ended.load != Try::Load::commands) return;
-    if (up && ended.went && !ended.appointed && radios_.calendar().page(0).sends != 0) spilt_until_ = std::max(spilt_until_, now) + from_ms(KNOB(SPGAP, 76.7));
+    if (up && ended.went && !ended.appointed && radios_.calendar().page(0).sends != 0)
+        spilt_until_ = std::max(spilt_until_, now) + spill_gap;
     if (up && ended.went) router_->on_sent(now, ended.took);
     if (ended.to == nullptr) return queue_.finish(ended.radio, false);
     if (!up) descent_.on_try(now, ended);
     if (!ended.arrived) {
         const double blame = std::min(1.0, ended.to->link.signal_chance(now) / load_signal_chance);
-        if (!ended.on_second && !ended.appointed && !ended.in_turns) router_->on_wasted(now, scaled(ended.took + ended.rest, blame));
+        if (!ended.on_second && !ended.appointed && !ended.in_turns)
+            router_->on_wasted(now, scaled(ended.took + ended.rest, blame));
         return queue_.finish(ended.radio, false);
     }
-    if (up && backbone_ != nullptr) {
-        const bool appointed = radios_.calendar().page(0).sends != 0;
-        for (const Queued& item : queue_.items()) {
-            if (item.radio == ended.radio && (item.message.has_deadline() || !appointed)) backbone_->on_hop(now - (appointed ? std::min(radios_.calendar().departure_after(item.arrived + 400us), now - ended.took) : std::max(item.arrived, std::min(released_at_, now - ended.took))));
-        }
-        released_at_ = never;
-    }
+    if (up && backbone_ != nullptr) time_hop(now, ended);
     for (const Queued& item : queue_.items()) {
-        if (item.radio == ended.radio && ended.to->advert.rank == 0) merging_.on_taken(now, ended.to->address, item.message);
+        if (item.radio == ended.radio && ended.to->advert.rank == 0)
+            merging_.on_taken(now, ended.to->address, item.message);
     }
     if (ended.objection) merging_.on_objection(now, *ended.objection);
     const Rank rank = ended.advert.value_or(ended.to->advert).rank;
@@ -218,9 +237,25 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     // A gateway that asks for single tags may have had to drop this frame too.
     const bool spoilt = ended.objection && !ended.objection->flow;
     for (const Queued& item : queue_.items()) {
-        if (item.radio == ended.radio && !stranded && !ended.refused && !spoilt) just_sent_.add(now, ended.to->address, item);
+        if (item.radio == ended.radio && !stranded && !ended.refused && !spoilt)
+            just_sent_.add(now, ended.to->address, item);
     }
     queue_.finish(ended.radio, !stranded && !ended.refused && !spoilt);
+}
+
+/// A hop's time counts from when its message could first have left, so holding and the wait for a departure are no part
+/// of it.
+void Forwarder::time_hop(Instant now, const Try& ended) {
+    Calendar& calendar = radios_.calendar();
+    const bool appointed = calendar.page(0).sends != 0;
+    const Instant began = now - ended.took;
+    for (const Queued& item : queue_.items()) {
+        if (item.radio != ended.radio || (appointed && !item.message.has_deadline())) continue;
+        const Instant from = appointed ? std::min(calendar.departure_after(item.arrived + ordering_time), began)
+                                       : std::max(item.arrived, std::min(released_at_, began));
+        backbone_->on_hop(now - from);
+    }
+    released_at_ = never;
 }
 
 Ways Forwarder::ways_for(Instant now, Direction direction, FlowId flow) {
@@ -243,15 +278,13 @@ Outlook Forwarder::outlook(Instant now, Direction direction, const Ways& ways) {
             .ways = {ways.data(), ways.size()},
             .queue = queue_.items(),
             .is_valve = topology_.downlinks().has_own(),
- .place = backbone_ != nullptr ? backbone_->place(now) : BackbonePlace(),
- .may_spill_at = spilt_until_ - from_ms(KNOB(SPGAP, 76.7) * KNOB(SPBURST, 3))};
+            .place = backbone_ != nullptr ? backbone_->place(now) : BackbonePlace(),
+            .may_spill_at = spilt_until_ - spill_burst * spill_gap};
 }
 
 Advert Forwarder::summarise(Instant now, Direction direction, const Ways& ways) {
     if (ways.empty()) return {};
-    const std::size_t late = queue_.take_late_readings();
-    if (backbone_) backbone_->lates += late;  // DBG
-    router_->on_late(late);
+    router_->on_late(queue_.take_late_readings());
     Outlook seen = outlook(now, direction, ways);
     seen.gateway_died = !topology_.uplinks().news().gone(now).empty();
     return {.rank = static_cast<Rank>(std::min(std::round(rank_through(ways.front())), no_rank - 1.0)),
@@ -266,7 +299,9 @@ std::optional<PathReport> Forwarder::assess(Instant now, const FlowSpec& flow, s
     seen.offered = offered;
     PathReport report = router_->assess(seen, flow);
     if (backbone_ != nullptr && flow.direction == Direction::up)
-        backbone_->on_own_flow(now, flow, report.verdict == Verdict::shed ? std::nullopt : std::optional(offered ? offered->pace : flow.period));
+        backbone_->on_own_flow(
+            now, flow,
+            report.verdict == Verdict::shed ? std::nullopt : std::optional(offered ? offered->pace : flow.period));
     report.hops = ways.front().advert.hops + 1;
     report.via = ways.front().next->address;
     return report;

@@ -63,12 +63,14 @@ public:
     }
 
 private:
+    void time_hop(Instant now, const Try& ended);
     bool is_copy(Instant now, const Message& message, Address sender, const Packet& packet);
     void enqueue(Instant now, const Message& message, Address from);
     Ways ways_for(Instant now, Direction direction, FlowId flow);
     Outlook outlook(Instant now, Direction direction, const Ways& ways);
     Step send_up(Instant now, std::size_t place, const Advert& advert);
-    void pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, std::size_t body_bytes, Packet& packet);
+    void pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, std::size_t body_bytes,
+              Packet& packet);
     [[nodiscard]] std::size_t bits_going_up();
 
     Topology& topology_;

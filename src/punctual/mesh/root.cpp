@@ -6,7 +6,6 @@
 #include "punctual/mesh/ends/sink.hpp"
 #include "punctual/mesh/place.hpp"
 #include "punctual/mesh/station.hpp"
-#include "punctual/mesh/knob.hpp"
 namespace punctual {
 
 using namespace mesh;
@@ -62,7 +61,7 @@ public:
         // The clocks that count its life down may all run slow.
         const Duration life = scaled(std::min(expires - now, longest_life), 1 - 2e-6 * clock_ppm_);
         Message command =
-            make_message(!KNOB(RAW, 0) && grants_.grant(id).spare && !handling.promised ? Kind::spare_command : Kind::command,
+            make_message(grants_.grant(id).spare && !handling.promised ? Kind::spare_command : Kind::command,
                          flow->spec, serial, payload, now + life, flow->key);
         command.whole_serial = handling.in_doubt;
         // A flow on trial gets air, but after the promised ones of its priority.
@@ -87,7 +86,6 @@ private:
         sink_.on_message(now, message);
         const Sink::Flow* flow = sink_.find(message.flow);
         if (flow != nullptr && flow->spec.direction != Direction::up) return;
-        if (KNOB(RAW, 0)) return;  // DBG
         const auto grant = flow != nullptr ? grants_.on_message(now, message) : grants_.on_stray(now, message.flow);
         if (grant) station_.grants().carry(now, *grant);
     }

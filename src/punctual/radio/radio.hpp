@@ -75,7 +75,6 @@ struct Transmission {
     /// For the report alone: how many of the body's bytes belong to readings and commands, with their own
     /// headers and tags. A frame with none counts as control air time, and so does its acknowledgement.
     std::uint8_t message_bytes = 0;
-    std::uint8_t dbg = 0;  // DBG
 };
 
 struct TransmitResult {

@@ -1,30 +1,43 @@
 #include "punctual/mesh/access/appointments.hpp"
 
-#include <cstdio>  // DBG
-#include "punctual/mesh/knob.hpp"
+#include "punctual/mesh/graph/channel_choice.hpp"
 
 namespace punctual::mesh {
 namespace {
 
 /// A frame's header and seal, and its first message's form.
 constexpr std::size_t overhead_bits = 84;
-// In cycles. The parent's state is asked for less often while the room that it takes is needed.
-constexpr int state_gap = 3;
-constexpr int backlog_state_gap = 8;
+/// In cycles.
 constexpr int keep_alive_gap = 16;
-/// Both channels have then failed twice.
-constexpr int failures_to_give_up = 8;
-constexpr int long_wait = 16;
-constexpr double retune_gain_db = 2;
 constexpr double failure_gain = 0.02;
+/// The parent's state is asked for less often while the room that it takes is needed. Its time is asked for now and
+/// then.
+constexpr int state_gap = 9;
+constexpr int backlog_state_gap = 14;
+constexpr int time_gap = 12;
+/// In ticks. After a failure a frame must hold two cycles' messages, so a short appointment is a false saving.
+constexpr int least_asked_length = 9;
+constexpr int long_wait = 12;
+constexpr int failures_to_give_up = 14;
+/// A channel that is worth this much is kept. Otherwise another must be better by the gain.
+constexpr double content_db = 6.4;
+constexpr double retune_gain_db = 2.6;
+/// Two channels are safer than one, since one that fails leaves a way to say so.
+constexpr double alike_db = 3;
 
 int length_for(std::size_t bits) {
-    return std::clamp(ticks_for(bytes_for(bits + overhead_bits), bare_ack_bytes), (int)KNOB(MINLEN, 9), longest_appointment);
+    return std::clamp(ticks_for(bytes_for(bits + overhead_bits), bare_ack_bytes), least_asked_length,
+                      longest_appointment);
 }
 
 ChannelSet crowded_channels(const Neighbour& parent, ChannelSet band) {
-    if (band.count() > KNOB(WIDE, 11)) return ~ChannelSet(21845);
-    return ChannelSet().set(parent.channel - first_channel) | (parent.advert.hops < 2 ? parent.root_channels : ChannelSet());
+    std::vector<Channel> channels;
+    for (std::size_t bit = 0; bit < channel_count; ++bit) {
+        if (band[bit]) channels.push_back(static_cast<Channel>(first_channel + bit));
+    }
+    if (can_be_halved(channels)) return to_set(home_channels(channels, true));
+    return ChannelSet().set(parent.channel - first_channel) |
+           (parent.advert.hops < 2 ? parent.root_channels : ChannelSet());
 }
 
 }  // namespace
@@ -69,9 +82,11 @@ void Appointments::fill(Instant /*now*/, const Turn& turn, bool backlog, Upkeep&
     held.last = turn.position;
     upkeep.retune = held.retune;
     if (held.wanted_length < held.stretch.length) upkeep.length = held.wanted_length;
-    const int gap = backlog ? KNOB(BGAP, 18.6) : KNOB(SGAP, 7.86);
-    if (upkeep.ask == Upkeep::Ask::nothing && turn.position - held.told >= gap * ticks_per_cycle) {
-        const bool wants_time = turn.position - held.answered >= (is_odd_cycle(turn.position) != held.answered_odd ? 1 : 2) * KNOB(AGAP, 10.5) * ticks_per_cycle;
+    const int gap = backlog ? backlog_state_gap : state_gap;
+    if (upkeep.ask == Upkeep::Ask::nothing && turn.position - held.told >= gap * std::int64_t{ticks_per_cycle}) {
+        const bool wants_time =
+            turn.position - held.answered >=
+            (is_odd_cycle(turn.position) != held.answered_odd ? 1 : 2) * time_gap * std::int64_t{ticks_per_cycle};
         upkeep.ask = wants_time ? Upkeep::Ask::answer : Upkeep::Ask::prospect;
     }
     if (upkeep.ask != Upkeep::Ask::nothing) held.told = turn.position;
@@ -80,7 +95,6 @@ void Appointments::fill(Instant /*now*/, const Turn& turn, bool backlog, Upkeep&
 void Appointments::on_try(Instant now, const Turn& turn, const Upkeep& sent, std::optional<double> margin_db) {
     Held* held = find(turn.start);
     if (held == nullptr) return;
-    if (KNOB(TRACE, 0) && failure_rate_ > 0.25) fprintf(stderr, "TR %p %ld s%d odd %d ch %d %s %.0f retune %d>%d worth %.1f taken %04lx\n", (void*)this, turn.position / 64 % 10000, turn.start, is_odd_cycle(turn.position), turn.channel, margin_db ? "ok  " : "FAIL", margin_db.value_or(0), sent.retune ? sent.retune->odd : -1, sent.retune ? sent.retune->channel : 0, record_.worth(now, turn.channel), held->taken[is_odd_cycle(turn.position)].to_ulong());  // DBG
     failure_rate_ += failure_gain * ((margin_db ? 0 : 1) - failure_rate_);
     const bool asked = sent.ask != Upkeep::Ask::nothing;
     held->long_ack = asked || (held->long_ack && !margin_db);
@@ -96,7 +110,7 @@ void Appointments::on_try(Instant now, const Turn& turn, const Upkeep& sent, std
         ++held->failures;
         if (held->retune && held->retune->odd == is_odd_cycle(turn.position)) held->retuned_last = !held->retuned_last;
     }
-    if (held->stretch.length == 0 || held->failures >= (held->wanted_length == 0 ? 1 : KNOB(GIVEUP, 12))) {
+    if (held->stretch.length == 0 || held->failures >= (held->wanted_length == 0 ? 1 : failures_to_give_up)) {
         held_.erase(held_.begin() + (held - held_.data()));
         return;
     }
@@ -106,25 +120,26 @@ void Appointments::on_try(Instant now, const Turn& turn, const Upkeep& sent, std
 }
 
 void Appointments::plan_retune(Instant now, Held& held) {
-    // Two channels are safer than one, since one that fails leaves a way to say so.
-    const double alike_db = KNOB(ALIKE, 3.05);
-    double gain = KNOB(RGAIN, 2.81);
+    double gain = retune_gain_db;
     for (const std::size_t odd : {0, 1}) {
         const Channel own = held.channels.at(odd);
         const Channel other = held.channels.at(1 - odd);
         const double present = record_.worth(now, own) - (own == other ? alike_db : 0);
-        if (present > KNOB(CONTENT, 5.94)) continue;
+        if (present > content_db) continue;
         const ChannelSet allowed = band_ & ~held.taken.at(odd);
         const auto consider = [&](Channel channel, double worth) {
-            if (worth - present > gain) std::tie(held.retune, gain) = std::pair(Retune{odd == 1, channel}, worth - present);
+            if (worth - present > gain)
+                std::tie(held.retune, gain) = std::pair(Retune{odd == 1, channel}, worth - present);
         };
-        if (const auto best = record_.best(now, ChannelSet(allowed).reset(own - first_channel).reset(other - first_channel)))
+        if (const auto best =
+                record_.best(now, ChannelSet(allowed).reset(own - first_channel).reset(other - first_channel)))
             consider(*best, record_.worth(now, *best));
         if (allowed[other - first_channel]) consider(other, record_.worth(now, other) - alike_db);
     }
 }
 
-void Appointments::on_answer(Instant /*now*/, const Answer& answer, const std::optional<Request>& request, std::int64_t position) {
+void Appointments::on_answer(Instant /*now*/, const Answer& answer, const std::optional<Request>& request,
+                             std::int64_t position) {
     const Stretch stretch = answer.appointment;
     if (stretch.length == 0) return;
     Held* held = find(stretch.start);
@@ -152,9 +167,10 @@ std::optional<Request> Appointments::wish(Instant now, std::size_t bits, bool wh
     const Channel channel = record_.best(now, band_).value_or(home_);
     for (const Held& held : held_) {
         if (!whole && held.wanted_length > 0 && held.wanted_length < longest_appointment) {
-            return Request{.length = static_cast<std::uint8_t>(length_for(bits_in(held.wanted_length) + bits - capacity)),
-                           .channel = channel,
-                           .replaces = held.stretch.start};
+            return Request{
+                .length = static_cast<std::uint8_t>(length_for(bits_in(held.wanted_length) + bits - capacity)),
+                .channel = channel,
+                .replaces = held.stretch.start};
         }
     }
     if (held_.size() >= most) return std::nullopt;
@@ -162,9 +178,12 @@ std::optional<Request> Appointments::wish(Instant now, std::size_t bits, bool wh
 }
 
 std::optional<Request> Appointments::wish_to_move(Instant now) const {
-    const auto held = std::ranges::find_if(held_, [](const Held& some) { return some.wait >= KNOB(LONGWAIT, 17.8) && some.wanted_length > 0; });
+    const auto held =
+        std::ranges::find_if(held_, [](const Held& some) { return some.wait >= long_wait && some.wanted_length > 0; });
     if (held == held_.end()) return std::nullopt;
-    return Request{.length = held->stretch.length, .channel = record_.best(now, band_).value_or(home_), .replaces = held->stretch.start};
+    return Request{.length = held->stretch.length,
+                   .channel = record_.best(now, band_).value_or(home_),
+                   .replaces = held->stretch.start};
 }
 
 void Appointments::trim(std::size_t bits) {
@@ -204,8 +223,6 @@ double Appointments::wait() const {
     return sum / static_cast<double>(held_.size());
 }
 
-int Appointments::failures() const {
-    return held_.empty() ? 0 : std::ranges::min(held_, {}, &Held::failures).failures;
-}
+int Appointments::failures() const { return held_.empty() ? 0 : std::ranges::min(held_, {}, &Held::failures).failures; }
 
 }  // namespace punctual::mesh

@@ -1,7 +1,5 @@
 #include "punctual/mesh/access/bookings.hpp"
 
-#include "punctual/mesh/knob.hpp"
-
 namespace punctual::mesh {
 namespace {
 
@@ -13,7 +11,7 @@ constexpr double window_ticks = 0.75;
 constexpr int life_cycles = 48;
 constexpr int first_life_cycles = 10;
 /// A device keeps one run free, for its leaves, for commands and for its own chores.
-constexpr int least_free_run = 10;
+constexpr int least_free_run = 9;
 /// In ticks of waiting: what it costs to leave a gap on both sides, and the least gain that is worth a move.
 constexpr double loose_cost = 4;
 constexpr int least_gain = 8;
@@ -68,7 +66,7 @@ int Bookings::wait_after(Stretch stretch, int lead) const {
 }
 
 bool Bookings::leaves_room(Ticks wanted) const {
-    return reserved_ != 0 || starts_of_runs(~(calendar_.busy(radio_) | wanted), KNOB(FREERUN, 9)) != 0;
+    return reserved_ != 0 || starts_of_runs(~(calendar_.busy(radio_) | wanted), least_free_run) != 0;
 }
 
 std::optional<Stretch> Bookings::place(Address child, Ticks free, int length, int lead) {
@@ -85,7 +83,8 @@ std::optional<Stretch> Bookings::place(Address child, Ticks free, int length, in
         const bool snug = ((std::rotl(ticks, 1) | std::rotr(ticks, 1 + lead)) & occupied) != 0;
         // A gateway has no wait to mind, and a gap that is too short for another child is lost to it.
         const double loose = calendar_.page(radio_).sends == 0 ? 4 * loose_cost : loose_cost;
-        const int apart = std::min(distance_to(others, stretch.start + length), std::countl_zero(std::rotr(others, stretch.start)));
+        const int apart =
+            std::min(distance_to(others, stretch.start + length), std::countl_zero(std::rotr(others, stretch.start)));
         const double cost = wait_after(stretch, lead) + (snug ? 0 : loose) - spread_worth * apart + random_.uniform();
         if (!best || cost < least) {
             best = stretch;
@@ -97,14 +96,14 @@ std::optional<Stretch> Bookings::place(Address child, Ticks free, int length, in
 
 Stretch Bookings::book(Instant now, Address child, const Request& request, int lead) {
     // The child has not heard of this one, and asks again.
-    const auto unheard = std::ranges::find_if(bookings_, [&](const Booking& some) { return some.child == child && !some.kept; });
+    const auto unheard =
+        std::ranges::find_if(bookings_, [&](const Booking& some) { return some.child == child && !some.kept; });
     if (unheard != bookings_.end()) bookings_.erase(unheard);
     write_page();
     const int shortest = whole_starts_ != 0 ? longest_appointment : shortest_appointment;
     const int length = std::clamp<int>(request.length, shortest, longest_appointment);
-    const auto old = std::ranges::find_if(bookings_, [&](const Booking& some) {
-        return some.child == child && some.stretch.start == request.replaces;
-    });
+    const auto old = std::ranges::find_if(
+        bookings_, [&](const Booking& some) { return some.child == child && some.stretch.start == request.replaces; });
     std::optional<Stretch> placed;
     if (old == bookings_.end()) {
         for (int ticks = length; !placed && ticks >= shortest; --ticks)
@@ -114,7 +113,8 @@ Stretch Bookings::book(Instant now, Address child, const Request& request, int l
         const Stretch longer{old->stretch.start, static_cast<std::uint8_t>(length)};
         const Ticks more = ticks_of(longer) & ~ticks_of(old->stretch);
         if ((more & (calendar_.busy(radio_) | reserved_ | ~request.free)) == 0 && leaves_room(more) &&
-            !taken_during(longer, false)[old->channels[0] - first_channel] && !taken_during(longer, true)[old->channels[1] - first_channel]) {
+            !taken_during(longer, false)[old->channels[0] - first_channel] &&
+            !taken_during(longer, true)[old->channels[1] - first_channel]) {
             old->stretch = longer;
             write_page();
             return longer;
@@ -148,7 +148,9 @@ void Bookings::keep_answer(std::uint8_t start, const Answer& answer) {
 }
 
 void Bookings::evict(Instant now, Ticks needed) {
-    const auto goes = [&](const Booking& booking) { return now > booking.expires || (ticks_of(booking.stretch) & needed) != 0; };
+    const auto goes = [&](const Booking& booking) {
+        return now > booking.expires || (ticks_of(booking.stretch) & needed) != 0;
+    };
     if (std::erase_if(bookings_, goes) > 0) write_page();
 }
 
@@ -158,7 +160,8 @@ void Bookings::write_page() {
     page.on_channel = {};
     for (const Booking& booking : bookings_) {
         page.receives |= ticks_of(booking.stretch);
-        for (const std::size_t odd : {0, 1}) page.on_channel.at(odd).at(booking.channels.at(odd) - first_channel) |= ticks_of(booking.stretch);
+        for (const std::size_t odd : {0, 1})
+            page.on_channel.at(odd).at(booking.channels.at(odd) - first_channel) |= ticks_of(booking.stretch);
     }
     order_at_ = Instant::min();
 }

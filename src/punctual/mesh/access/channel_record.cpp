@@ -2,8 +2,6 @@
 
 #include <tuple>
 
-#include "punctual/mesh/knob.hpp"
-
 namespace punctual::mesh {
 namespace {
 
@@ -16,6 +14,20 @@ constexpr double guess_weight = 0.7;
 /// Under this margin a frame is lost, and this often one is lost for another reason on a channel that is new.
 constexpr double needed_db = 1;
 constexpr double rival_chance = 0.15;
+constexpr double higher_sample_weight = 0.31;
+constexpr double flattery_db = 0.8;
+/// What a channel's worth loses if others contend on it, at random, and for each recent failure.
+constexpr double crowded_db = 2.4;
+constexpr double scatter_db = 1;
+constexpr double failure_db = 1.1;
+/// Failures fade with time and with each success, and one that a weak signal explains counts for less.
+constexpr Duration failure_memory = 9s;
+constexpr double kept_on_success = 0.83;
+constexpr double weak_discount = 0.34;
+/// In deviations. A channel of which little is known is worth a try.
+constexpr double curiosity = 0.38;
+/// More margin than this is of no use.
+constexpr double plenty_db = 7.6;
 
 double kept_after(Duration elapsed, Duration memory) {
     const double x = static_cast<double>(elapsed.count()) / static_cast<double>(memory.count());
@@ -28,21 +40,23 @@ double band_margin_db_of(const Neighbour& neighbour) {
     if (neighbour.band_margin_db) return *neighbour.band_margin_db;
     // A neighbour is known because it was heard, so its two samples flatter it, and the higher one most.
     const auto [low, high] = std::minmax<double>({neighbour.link.margin_db(), neighbour.inward_margin_db});
-    return low + KNOB(BLEND, 0.309) * (high - low) - KNOB(FLATTER, 1.42);
+    return low + higher_sample_weight * (high - low) - flattery_db;
 }
 
 ChannelRecord::ChannelRecord(double margin_db, ChannelSet crowded, Random& random)
     : guess_db_(static_cast<float>(margin_db)), mean_db_(guess_db_) {
     for (std::size_t bit = 0; bit < channel_count; ++bit) {
         // The random part keeps neighbouring links from all trying the same channel first.
-        entries_.at(bit).handicap_db = static_cast<float>((crowded[bit] ? KNOB(CROWD, 2.06) : 0) + KNOB(RANDDB, 1.01) * random.uniform());
+        entries_.at(bit).handicap_db =
+            static_cast<float>((crowded[bit] ? crowded_db : 0) + scatter_db * random.uniform());
     }
 }
 
 void ChannelRecord::add(Instant now, Entry& entry, double margin_db, double belief) {
     const double expected = forecast(now, entry).margin_db;
     // Samples within one fade say the same thing, so they share a sample's weight.
-    const auto weight = static_cast<float>(belief * (entry.weight == 0 ? 1 : 1 - kept_after(now - entry.heard_at, fading_time)));
+    const auto weight =
+        static_cast<float>(belief * (entry.weight == 0 ? 1 : 1 - kept_after(now - entry.heard_at, fading_time)));
     entry.last_db = static_cast<float>(expected + belief * (margin_db - expected));
     entry.heard_at = now;
     entry.weight = std::min(entry.weight + weight, longest_memory);
@@ -60,7 +74,7 @@ void ChannelRecord::add(Instant now, Entry& entry, double margin_db, double beli
 void ChannelRecord::on_success(Instant now, Channel channel, double margin_db) {
     Entry& entry = entries_.at(channel - first_channel);
     add(now, entry, margin_db, 1);
-    entry.failures *= KNOB(FORGIVE, 0.866);
+    entry.failures *= kept_on_success;
 }
 
 void ChannelRecord::on_failure(Instant now, Channel channel) {
@@ -69,27 +83,30 @@ void ChannelRecord::on_failure(Instant now, Channel channel) {
     const double weak = 1 / (1 + std::exp(1.7 * (expected.margin_db - needed_db) / expected.deviation_db));
     const double belief = weak / (weak + (1 - weak) * rival_chance);
     if (belief > 0.05) add(now, entry, std::min(expected.margin_db, needed_db) - 0.7 * expected.deviation_db, belief);
-    entry.failures = static_cast<float>(failures(now, entry) + 1 - KNOB(WEAKF, 0.344) * belief);
+    entry.failures = static_cast<float>(failures(now, entry) + 1 - weak_discount * belief);
     entry.failed_at = now;
 }
 
 double ChannelRecord::failures(Instant now, const Entry& entry) {
-    return entry.failures == 0 ? 0 : entry.failures * kept_after(now - entry.failed_at, from_seconds(KNOB(FMEM, 8.83)));
+    return entry.failures == 0 ? 0 : entry.failures * kept_after(now - entry.failed_at, failure_memory);
 }
 
 ChannelRecord::Forecast ChannelRecord::forecast(Instant now, const Entry& entry) const {
     const double kept = entry.weight == 0 ? 0 : kept_after(now - entry.heard_at, fading_time);
     const double usual = usual_db(entry);
-    return {usual + kept * (entry.last_db - usual), spread_db * std::sqrt(0.1 + (1 - kept * kept) * (2 - entry.own_share()))};
+    return {usual + kept * (entry.last_db - usual),
+            spread_db * std::sqrt(0.1 + (1 - kept * kept) * (2 - entry.own_share()))};
 }
 
-double ChannelRecord::margin_db(Instant now, Channel channel) const { return forecast(now, entries_.at(channel - first_channel)).margin_db; }
+double ChannelRecord::margin_db(Instant now, Channel channel) const {
+    return forecast(now, entries_.at(channel - first_channel)).margin_db;
+}
 
 double ChannelRecord::worth(Instant now, Channel channel) const {
     const Entry& entry = entries_.at(channel - first_channel);
     const Forecast expected = forecast(now, entry);
-    return std::min(expected.margin_db - KNOB(CAUTION, 0.365) * expected.deviation_db, KNOB(PLENTY, 9.91)) - entry.handicap_db -
-           KNOB(FAILDB, 1.2) * failures(now, entry);
+    return std::min(expected.margin_db + curiosity * expected.deviation_db, plenty_db) - entry.handicap_db -
+           failure_db * failures(now, entry);
 }
 
 std::optional<Channel> ChannelRecord::best(Instant now, ChannelSet allowed) const {
@@ -98,7 +115,8 @@ std::optional<Channel> ChannelRecord::best(Instant now, ChannelSet allowed) cons
     for (std::size_t bit = 0; bit < channel_count; ++bit) {
         const auto channel = static_cast<Channel>(first_channel + bit);
         if (!allowed[bit]) continue;
-        if (const double value = worth(now, channel); !best || value > most) std::tie(best, most) = std::pair(channel, value);
+        if (const double value = worth(now, channel); !best || value > most)
+            std::tie(best, most) = std::pair(channel, value);
     }
     return best;
 }

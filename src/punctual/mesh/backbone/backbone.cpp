@@ -1,9 +1,6 @@
 #include "punctual/mesh/backbone/backbone.hpp"
 
-#include <cstdio>
-
 #include "punctual/mesh/backbone/costs.hpp"
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -13,11 +10,10 @@ constexpr std::size_t gateway_children = 512;
 /// Each gateway radio keeps these ticks for commands and for newcomers, which leaves room for five full frames.
 constexpr std::uint8_t gateway_gap = 14;
 /// The share of all headroom that the backbone is sized for, if the gateway could take it.
-constexpr double planned_alarm = 0.4;
+constexpr double planned_alarm = 0.45;
 constexpr double most_planned_fill = 0.85;
 constexpr Duration plan_gap = 100ms;
 constexpr Duration longest_leaving = 500ms;
-constexpr double scarce_utilisation = 0.8;
 /// A merged reading leaves out its tag, priority and q, and bears a share of the merged tag.
 constexpr double merged_saving_bits = 30;
 constexpr double hop_size_gain = 0.02;
@@ -27,10 +23,34 @@ constexpr Duration hop_memory = 12s;
 constexpr Moments first_hop{4, 4};
 /// The radio's turn, and the time that an order takes to reach it on a host that is never late.
 constexpr double lead_ticks = 0.8;
+/// Where a radio is spare, commands need none of that.
+constexpr std::uint8_t listening_gap = 12;
+constexpr double least_reserve = 0.045;
+constexpr double reserve_s = 2;
+/// A gateway sends nothing on, so the same share of its time strains it less.
+constexpr double gateway_weight = 0.86;
+/// Commands need a node that is listening. So a valve counts as this much busier, and so does a relay for carrying any,
+/// and for each a second.
+constexpr double valve_utilisation = 1.1;
+constexpr double command_path_utilisation = 0.19;
+constexpr double command_utilisation = 0.034;
+/// In ticks a reading: the blame for a parent that is dead, gives no appointment or too few, or fails every time.
+constexpr double dead_blame = 30;
+constexpr double refusal_blame = 9;
+constexpr double shortage_blame = 3.8;
+constexpr double failure_blame = 14;
+/// A measured load counts for this many of its deviations less.
+constexpr double load_doubt = 0.78;
+/// A link keeps its appointment down to this share of the load that earns one.
+constexpr double keeping_share = 0.75;
+constexpr double scarce_utilisation = 0.72;
+/// After so many failures of each appointment, messages contend.
+constexpr int failures_to_contend = 1;
 
 }  // namespace
 
-Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology, Radios& radios, FrameGuard& guard, Random& random)
+Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology, Radios& radios, FrameGuard& guard,
+                   Random& random)
     : topology_(topology),
       radios_(radios),
       calendar_(radios.calendar()),
@@ -41,7 +61,7 @@ Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology,
       choice_(now, topology, demands_, random),
       loaded_(topology.listening().size()),
       utilisations_(loaded_.size()),
-      reserve_(KNOB(P0, 0.45)),
+      reserve_(planned_alarm),
       bits_(400ms),
       commands_(3s),
       hop_(topology.is_root() ? Moments{3.5, 1} : first_hop),
@@ -49,7 +69,9 @@ Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology,
       planned_at_(now) {
     const std::size_t count = loaded_.size();
     for (std::size_t radio = 0; radio < count; ++radio) {
-        const Stretch gap{static_cast<std::uint8_t>(radio * ticks_per_cycle / count), static_cast<std::uint8_t>(!topology.is_root() ? 0 : radios.count() > count ? KNOB(GAP2, 12) : KNOB(GAP, gateway_gap))};
+        const std::uint8_t kept_free = radios.count() > count ? listening_gap : gateway_gap;
+        const Stretch gap{static_cast<std::uint8_t>(radio * ticks_per_cycle / count),
+                          topology.is_root() ? kept_free : std::uint8_t{0}};
         children_.emplace_back(calendar_, radio, gap, radios.count() == count && topology.is_root(), random);
     }
 }
@@ -63,13 +85,16 @@ void Backbone::on_frame(Instant now, std::size_t radio, const Reception& recepti
     if (upkeep.demand) demands_.on_child(now, reception.frame.source, radio, *upkeep.demand);
 }
 
-void Backbone::on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace) { demands_.on_own_flow(now, flow, pace); }
+void Backbone::on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace) {
+    demands_.on_own_flow(now, flow, pace);
+}
 
 void Backbone::on_message(Instant now, const Message& message, bool mergeable) {
     const std::size_t bits = encoded_bits(message, &message) + 3;
     const double size = mergeable ? 1 - merged_saving_bits / static_cast<double>(bits) : 1;
     if (!message.is_spare()) hop_size_ += hop_size_gain * (size - hop_size_);
-    if (!message.is_spare() && message.expires - now >= calendar_.clock().cycle() / 2) bits_.add(now, static_cast<double>(bits));
+    if (!message.is_spare() && message.expires - now >= calendar_.clock().cycle() / 2)
+        bits_.add(now, static_cast<double>(bits));
     if (!message.has_deadline() || (bits < largest_bits_ && now < largest_until_)) return;
     largest_bits_ = bits;
     largest_until_ = now + 2s;
@@ -83,7 +108,8 @@ void Backbone::on_hop(Duration time) {
 
 void Backbone::on_try(Instant now, const Try& ended) {
     if (ended.too_late) lateness_.on_missed_order();
-    if (std::exchange(on_errand_, false) && (ended.arrived || (ended.went && --errands_.front().tries == 0))) errands_.erase(errands_.begin());
+    if (std::exchange(on_errand_, false) && (ended.arrived || (ended.went && --errands_.front().tries == 0)))
+        errands_.erase(errands_.begin());
     ParentLink* link = std::exchange(under_way_, nullptr);
     if (link == nullptr) return;
     const bool had_appointments = !link->appointments().empty();
@@ -95,7 +121,7 @@ void Backbone::on_try(Instant now, const Try& ended) {
     if (ended.to != nullptr && link == &*link_) {
         const bool lost = had_appointments && !ended.arrived && link->appointments().empty();
         if (link->is_dead(now)) {
-            ParentChoice::blame(now, *ended.to, KNOB(BDEAD, 30));
+            ParentChoice::blame(now, *ended.to, dead_blame);
             choice_.hurry(now);
         }
         if (lost || ended.answer || !ended.arrived) plan_at_ = now;
@@ -113,11 +139,13 @@ double Backbone::utilisation(Instant now, std::size_t radio) const {
     double ticks = std::popcount(calendar_.page(radio).receives);
     for (const Demands::Child& child : demands_.children()) {
         if (child.radio != radio || bookings.has(child.address)) continue;
-        ticks += child.demand.planned < least_appointed_load() ? ticks_contended(child.demand.planned) : ticks_taken(child.demand.planned, topology_.is_root());
+        ticks += child.demand.planned < least_appointed_load() ? ticks_contended(child.demand.planned)
+                                                               : ticks_taken(child.demand.planned, topology_.is_root());
     }
-    if (topology_.is_root()) return KNOB(ROOTU, 0.822) * ticks / (ticks_per_cycle - std::popcount(bookings.reserved()));
+    if (topology_.is_root()) return gateway_weight * ticks / (ticks_per_cycle - std::popcount(bookings.reserved()));
     const double commands = 1000 * commands_.at(now);
-    return ticks / ticks_per_cycle + (topology_.downlinks().has_own() ? KNOB(VTOLL, 0.479) : 0) + std::min(KNOB(CMAX, 1), commands > 0.5 ? KNOB(CBASE, 0.15) + KNOB(CTOLL, 0.04) * commands : 0);
+    return ticks / ticks_per_cycle + (topology_.downlinks().has_own() ? valve_utilisation : 0) +
+           std::min(1.0, commands > 0.5 ? command_path_utilisation + command_utilisation * commands : 0);
 }
 
 void Backbone::plan(Instant now) {
@@ -133,15 +161,6 @@ void Backbone::plan(Instant now) {
         utilisations_[radio] = static_cast<float>(utilisation(now, radio));
     }
     topology_.is_root() ? plan_gateway(now) : plan_device(now);
-    if (KNOB(DUMP, 0) > 0 && now >= dump_at_) {
-        dump_at_ = now + from_seconds(KNOB(DUMP, 0));
-        const Neighbour* p = parent();
-        const Demand d = demands_.total(reserve_);
-        if (dumps_++ > 0)
-            fprintf(stderr, "BB %d %d par %d ch %d hops %d plan %.2f meas %.2f cap %.2f tx %d rx %d U %.2f price %.1f res %.2f hop %.1f mean %.1f sd %.1f fail %.3f ref %d kids %zu margin %.1f cyc %d moves %d valve %d cmds %.1f wait %.1f blame %.1f n %zu late %d\n", dumps_ - 1, self_, p ? number(p->address) : -1, p ? p->channel : 0, advert_.hops, d.planned,
-                    bits_.at(now) * 32.768 / reading_bits, link_ ? link_->appointments().capacity_bits() / reading_bits : 0, std::popcount(calendar_.page(0).sends), std::popcount(calendar_.page(0).receives), utilisations_[0], prices_.light, reserve_, hop_.mean, place(now).delay.mean, std::sqrt(place(now).delay.variance),
-                    link_ ? link_->appointments().failure_rate() : 0, link_ ? link_->refusals() : 0, demands_.children().size(), p ? band_margin_db_of(*p) : 0, calendar_.clock().name(), std::exchange(moves_, 0), topology_.downlinks().has_own(), 1000 * commands_.at(now), link_ && !link_->appointments().empty() ? link_->appointments().wait() : 0, p ? p->blame / (1 + to_seconds(now - p->blamed_at) / 20) : 0, link_ ? link_->appointments().size() : 0, std::exchange(lates, 0));
-    }
     planned_at_ = now;
 }
 
@@ -149,7 +168,8 @@ void Backbone::plan(Instant now) {
 void Backbone::plan_gateway(Instant now) {
     choice_.rest();
     const Lifetime& life = guard_.lifetime();
-    calendar_.clock().lead(life.began, static_cast<CycleName>(1 + (number(topology_.address()) * 29U + life.epoch * 97U) % 255));
+    calendar_.clock().lead(life.began,
+                           static_cast<CycleName>(1 + (number(topology_.address()) * 29U + life.epoch * 97U) % 255));
     const Demand all = demands_.total(0);
     if (all.headroom == 0) return;
     const double seconds = to_seconds(now - planned_at_);
@@ -157,18 +177,21 @@ void Backbone::plan_gateway(Instant now) {
     const double potential = present + all.headroom;
     calm_headroom_share_ = std::max(all.headroom / potential, calm_headroom_share_ * (1 - seconds / 300));
     const double calm_headroom = calm_headroom_share_ * potential;
-    const double alarm_to_come = KNOB(P0, 0.45) * calm_headroom - (calm_headroom - all.headroom);
-    const double capacity = static_cast<double>(children_.size() * Appointments::bits_in(longest_appointment)) / (last_hop_size * reading_bits) *
-                            (ticks_per_cycle - std::popcount(children_.front().bookings().reserved())) / longest_appointment;
-    const double wanted = std::min(alarm_to_come, KNOB(FILL, most_planned_fill) * capacity - present) / all.headroom;
-    reserve_ += std::min(1.0, seconds / KNOB(RTAU, 2)) * (std::clamp(wanted, KNOB(PMIN, 0.0505), KNOB(P0, 0.45)) - reserve_);
+    const double alarm_to_come = planned_alarm * calm_headroom - (calm_headroom - all.headroom);
+    const double capacity = static_cast<double>(children_.size() * Appointments::bits_in(longest_appointment)) /
+                            (last_hop_size * reading_bits) *
+                            (ticks_per_cycle - std::popcount(children_.front().bookings().reserved())) /
+                            longest_appointment;
+    const double wanted = std::min(alarm_to_come, most_planned_fill * capacity - present) / all.headroom;
+    reserve_ += std::min(1.0, seconds / reserve_s) * (std::clamp(wanted, least_reserve, planned_alarm) - reserve_);
 }
 
 void Backbone::plan_device(Instant now) {
     if ((unsampled_ += now - planned_at_) > hop_memory) hop_ = first_hop;
     Neighbour* parent = this->parent();
     const bool answers = parent != nullptr && !link_->is_dead(now) && !link_->appointments().empty();
-    if (parent != nullptr && !choice_.is_sound(*parent, answers)) std::exchange(parent, nullptr)->parent_until = Instant::min();
+    if (parent != nullptr && !choice_.is_sound(*parent, answers))
+        std::exchange(parent, nullptr)->parent_until = Instant::min();
     if (topology_.rank() == no_rank && parent == nullptr) {
         choice_.rest();
         return move_to(now, nullptr);
@@ -178,34 +201,45 @@ void Backbone::plan_device(Instant now) {
     const double measured = bits_.at(now) * to_ms(calendar_.clock().cycle()) / reading_bits;
     const auto asked = [&] {
         const int held = link_ ? std::popcount(link_->appointments().ticks()) : 0;
-        const double unbooked = demand.planned < least_appointed_load() ? ticks_contended(demand.planned) : ticks_taken(demand.planned);
-        return ParentChoice::Case{parent, demand.planned, utilisations_.front(), held > 0 ? held : unbooked,
-                                  !children_.front().bookings().empty(), calendar_.clock().name()};
+        const double unbooked =
+            demand.planned < least_appointed_load() ? ticks_contended(demand.planned) : ticks_taken(demand.planned);
+        return ParentChoice::Case{parent,
+                                  demand.planned,
+                                  utilisations_.front(),
+                                  held > 0 ? held : unbooked,
+                                  !children_.front().bookings().empty(),
+                                  calendar_.clock().name()};
     };
     if (parent == nullptr || now >= choice_.due()) {
         const ParentChoice::Verdict verdict = choice_.review(now, asked());
-        if (verdict.ask != nullptr && errands_.empty()) errands_.push_back({verdict.ask->address, verdict.ask->channel, {.ask = Upkeep::Ask::prospect}, 1});
+        if (verdict.ask != nullptr && errands_.empty())
+            errands_.push_back({verdict.ask->address, verdict.ask->channel, {.ask = Upkeep::Ask::prospect}, 1});
         if (verdict.move_to != nullptr || parent == nullptr) move_to(now, parent = verdict.move_to);
     }
     if (parent == nullptr) return;
     parent->parent_until = link_->is_dead(now) ? Instant::min() : now + 3s;
     Appointments& appointments = link_->appointments();
     if (!appointments.empty()) parent->band_margin_db = static_cast<float>(appointments.band_margin_db());
-    if (link_->refusals() >= (appointments.empty() ? 2 : 4)) ParentChoice::blame(now, *parent, appointments.empty() ? KNOB(BREF, 9.34) : KNOB(BSHORT, 3.16));
-    ParentChoice::blame(now, *parent, KNOB(BFAIL, 13.3) * std::max(0.0, appointments.failure_rate() - 0.03));
+    if (link_->refusals() >= (appointments.empty() ? 2 : 4))
+        ParentChoice::blame(now, *parent, appointments.empty() ? refusal_blame : shortage_blame);
+    ParentChoice::blame(now, *parent, failure_blame * std::max(0.0, appointments.failure_rate() - 0.03));
     prices_ = choice_.price(now, asked());
 
-    const double load = std::max<double>(demand.planned, measured - KNOB(MSD, 0.456) * std::sqrt(measured));
-    const bool appointed = load >= least_appointed_load() * (appointments.empty() ? 1 : KNOB(KEEP, 0.669));
-    const bool scarce = parent->prospect.utilisation >= KNOB(SCARCE, 0.504);
-    link_->plan(now, demand, appointed ? std::max(static_cast<std::size_t>(hop_size_ * static_cast<double>(bits_to_book(load, scarce))), largest_bits_ + 30) : 0, scarce, !children_.front().bookings().empty());
+    const double load = std::max<double>(demand.planned, measured - load_doubt * std::sqrt(measured));
+    const bool appointed = load >= least_appointed_load() * (appointments.empty() ? 1 : keeping_share);
+    const bool scarce = parent->prospect.utilisation >= scarce_utilisation;
+    link_->plan(now, demand,
+                appointed
+                    ? std::max(static_cast<std::size_t>(hop_size_ * static_cast<double>(bits_to_book(load, scarce))),
+                               largest_bits_ + 30)
+                    : 0,
+                scarce, !children_.front().bookings().empty());
     if (leaving_ && (now >= leave_at_ || !appointments.empty() || !appointed)) leaving_->leave();
     if (leaving_ && leaving_->appointments().empty() && under_way_ != &*leaving_) leaving_.reset();
 }
 
 void Backbone::move_to(Instant now, Neighbour* parent) {
     if (!link_ && parent == nullptr) return;
-    ++moves_;
     under_way_ = nullptr;
     leaving_.reset();
     Neighbour* old = this->parent();
@@ -228,7 +262,8 @@ Backbone::Next Backbone::next_turn(Instant now, bool has_messages) {
     const auto position = static_cast<std::int64_t>(std::ceil(calendar_.clock().position(now) + 0.4));
     for (std::optional<ParentLink>* link : {&link_, &leaving_}) {
         if (!*link) continue;
-        const auto turn = (*link)->appointments().next(position, !has_messages && !(*link)->has_errand_for_appointment(now));
+        const auto turn =
+            (*link)->appointments().next(position, !has_messages && !(*link)->has_errand_for_appointment(now));
         if (turn && (first.link == nullptr || turn->position < first.turn.position)) first = {&**link, *turn};
     }
     return first;
@@ -246,7 +281,8 @@ std::optional<Backbone::Departure> Backbone::take_departure(Instant now, bool ha
         return std::nullopt;
     }
     const Channel channel = departing_.turn.channel;
-    return Departure{to, {at, channel, departing_.link->appointments().margin_db(now, channel)}, departing_.turn.body_bytes};
+    return Departure{
+        to, {at, channel, departing_.link->appointments().margin_db(now, channel)}, departing_.turn.body_bytes};
 }
 
 void Backbone::fill(Instant now, const Neighbour& to, bool appointed, bool backlog, Packet& packet) {
@@ -256,7 +292,9 @@ void Backbone::fill(Instant now, const Neighbour& to, bool appointed, bool backl
     if (upkeep != Upkeep{}) packet.upkeep = upkeep;
 }
 
-Instant Backbone::errand_due() const { return !errands_.empty() ? Instant::min() : link_ ? link_->errand_due() : never; }
+Instant Backbone::errand_due() const {
+    return !errands_.empty() ? Instant::min() : link_ ? link_->errand_due() : never;
+}
 
 Neighbour* Backbone::take_errand(Instant now, Packet& packet) {
     if (!errands_.empty()) {
@@ -277,19 +315,26 @@ Neighbour* Backbone::take_errand(Instant now, Packet& packet) {
 }
 
 BackbonePlace Backbone::place(Instant now) {
-    BackbonePlace place{.parent = parent(), .price = prices_.light, .busy = std::popcount(calendar_.busy(0)) / double{ticks_per_cycle}, .cycle = calendar_.clock().cycle(), .delay = hop_};
+    BackbonePlace place{.parent = parent(),
+                        .price = prices_.light,
+                        .busy = std::popcount(calendar_.busy(0)) / double{ticks_per_cycle},
+                        .cycle = calendar_.clock().cycle(),
+                        .delay = hop_};
     if (place.parent == nullptr) return place;
     const Appointments& held = link_->appointments();
     place.wait = wait_for_departure(held.size(), place.cycle);
-    place.beyond = delay_of(*place.parent) + (held.empty() ? wait_for_departure(place.parent->prospect.departures, place.cycle)
-                                                           : Moments{held.wait() * to_ms(calendar_.clock().tick()), 0});
+    place.beyond =
+        delay_of(*place.parent) + (held.empty() ? wait_for_departure(place.parent->prospect.departures, place.cycle)
+                                                : Moments{held.wait() * to_ms(calendar_.clock().tick()), 0});
     place.delay = hop_ + place.beyond;
     if (const Next next = next_turn(now, true); next.link != nullptr) {
         place.departure = calendar_.clock().instant(static_cast<double>(next.turn.position));
         const Appointments& appointments = next.link->appointments();
-        place.capacity_bits = static_cast<std::size_t>(static_cast<double>(std::max(appointments.capacity_bits(), link_->appointments().capacity_bits())) / hop_size_);
+        place.capacity_bits = static_cast<std::size_t>(
+            static_cast<double>(std::max(appointments.capacity_bits(), link_->appointments().capacity_bits())) /
+            hop_size_);
         place.largest_bits = appointments.largest_bits();
-        place.failing = appointments.failures() >= KNOB(FAILING, 2);
+        place.failing = appointments.failures() >= failures_to_contend;
     }
     return place;
 }
@@ -309,21 +354,28 @@ Instant Backbone::load_ack(Instant now, std::size_t radio) {
     if (form == any && !with_pulse_) form = prospect;
     if (wanted.form == any && bare_) form = bare;
     if (form == bare && urgent_) form = any;
-    const std::optional<Objection> objection = objections_ != nullptr ? objections_->load(now, radio, wanted.child) : std::nullopt;
+    const std::optional<Objection> objection =
+        objections_ != nullptr ? objections_->load(now, radio, wanted.child) : std::nullopt;
     if (objection) form = any;
-    const Loaded loaded{form, form == answer ? wanted.answer.ticket : std::uint16_t{}, form == bare ? 0 : advert_number_, objection};
+    const Loaded loaded{form, form == answer ? wanted.answer.ticket : std::uint16_t{},
+                        form == bare ? 0 : advert_number_, objection};
     if (std::exchange(loaded_[radio], loaded) == loaded) return wanted.until;
     Ack ack{.advert = advert_, .objection = objection};
     if (form == answer) ack.answer = wanted.answer;
     if (form == prospect) {
         const double own = std::popcount(calendar_.page(radio).sends);
-        ack.prospect = {.cycle = calendar_.clock().name(),
-                        .busy = calendar_.busy(radio),
-                        .heavy_price = static_cast<float>(prices_.heavy),
-                        .utilisation = utilisations_[radio] + static_cast<float>((own > 0 || topology_.is_root() ? own : ticks_taken(demands_.total(reserve_).planned)) / ticks_per_cycle),
-                        .reserve = static_cast<float>(reserve_),
-                        .deviation_ms = static_cast<float>(std::sqrt(place(now).delay.variance)),
- .departures = static_cast<std::uint8_t>(std::min<std::size_t>(link_ ? link_->appointments().size() : 0, 3))};
+        ack.prospect = {
+            .cycle = calendar_.clock().name(),
+            .busy = calendar_.busy(radio),
+            .heavy_price = static_cast<float>(prices_.heavy),
+            .utilisation = utilisations_[radio] +
+                           static_cast<float>(
+                               (own > 0 || topology_.is_root() ? own : ticks_taken(demands_.total(reserve_).planned)) /
+                               ticks_per_cycle),
+            .reserve = static_cast<float>(reserve_),
+            .deviation_ms = static_cast<float>(std::sqrt(place(now).delay.variance)),
+            .departures =
+                static_cast<std::uint8_t>(std::min<std::size_t>(link_ ? link_->appointments().size() : 0, 3))};
     }
     radios_.load_ack(radio, form == bare ? AckBody() : guard_.make_ack(now, ack));
     return wanted.until;
@@ -332,7 +384,8 @@ Instant Backbone::load_ack(Instant now, std::size_t radio) {
 Instant Backbone::give_orders(Instant now, bool has_messages) {
     Instant wakeup = choice_.due();
     for (std::size_t radio = 0; radio < children_.size(); ++radio) {
-        wakeup = std::min({wakeup, load_ack(now, radio), children_[radio].bookings().order_windows(now, lead(), radios_.radio(radio))});
+        wakeup = std::min({wakeup, load_ack(now, radio),
+                           children_[radio].bookings().order_windows(now, lead(), radios_.radio(radio))});
     }
     if (const Next next = next_turn(now, has_messages); next.link != nullptr) {
         const Instant due = calendar_.clock().instant(static_cast<double>(next.turn.position)) - lead();

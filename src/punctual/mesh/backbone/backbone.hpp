@@ -21,7 +21,8 @@ public:
         std::size_t body_bytes = 0;
     };
 
-    Backbone(Instant now, const StationConfig& config, Topology& topology, Radios& radios, FrameGuard& guard, Random& random);
+    Backbone(Instant now, const StationConfig& config, Topology& topology, Radios& radios, FrameGuard& guard,
+             Random& random);
 
     void on_frame(Instant now, std::size_t radio, const Reception& reception, const Packet& packet);
     void on_try(Instant now, const Try& ended);
@@ -118,11 +119,6 @@ private:
     Instant plan_at_;
     Instant planned_at_;
 
-    Instant dump_at_ = Instant::min();
-    int dumps_ = 0, moves_ = 0, self_ = number(topology_.address());
-public:
-    int lates = 0;  // DBG
-private:
     Advert advert_;
     std::uint32_t advert_number_ = 1;
     bool bare_ = false;

@@ -2,7 +2,6 @@
 
 #include "punctual/mesh/access/channel_record.hpp"
 #include "punctual/mesh/access/ticks.hpp"
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -13,14 +12,28 @@ constexpr double appointment_ticks = 3.4;
 constexpr double appointment_bits = 844;
 /// A frame with one reading, with its assessment and acknowledgement.
 constexpr double contended_ticks = 4.5;
+/// A try by contention takes more than its own time from its receiver: it may fail, or spoil another.
+constexpr double contention_weight = 1.8;
+constexpr double strain_weight = 3.6;
+constexpr double knee = 0.77;
+constexpr double appointed_load = 1.2;
+/// Bookings follow the planned load, which is seldom all there, and add so many of its deviations.
+constexpr double booked_share = 0.8;
+constexpr double booked_deviations = 0.43;
+constexpr double scarce_booked_deviations = 0.47;
+constexpr double channel_choice_db = 2.2;
+/// For each reading, in ticks: a hop's delay, and a link that is always faded.
+constexpr double hop_ticks = 8.8;
+constexpr double appointed_outage_ticks = 71;
+constexpr double contended_outage_ticks = 94;
 
-/// Steep from 70% on, where a node has no room left for its leaves, its retries or a surprise.
+/// Steep from the knee on, where a node has no room left for its leaves, its retries or a surprise.
 double strain(double utilisation) {
     // Past all of a node's time it rises evenly, so that prices stay comparable.
-    if (utilisation > 1) return strain(1) + KNOB(ALPHA, 1.19) * ticks_per_cycle * 8 * (utilisation - 1);
+    if (utilisation > 1) return strain(1) + strain_weight * ticks_per_cycle * 8 * (utilisation - 1);
     const double square = utilisation * utilisation;
-    const double over = std::max(0.0, utilisation - KNOB(KNEE, 0.726));
-    return KNOB(ALPHA, 1.19) * ticks_per_cycle * (square * square + 6 * over * over);
+    const double over = std::max(0.0, utilisation - knee);
+    return strain_weight * ticks_per_cycle * (square * square + 6 * over * over);
 }
 
 double added_strain(double utilisation, double ticks) {
@@ -29,10 +42,12 @@ double added_strain(double utilisation, double ticks) {
 
 }  // namespace
 
-double least_appointed_load() { return KNOB(THETA, 1.13); }
+double least_appointed_load() { return appointed_load; }
 
 std::size_t bits_to_book(double load, bool scarce) {
-    return static_cast<std::size_t>(reading_bits * (KNOB(OVER, 1.04) * load + (scarce ? KNOB(KSDS, 0.465) : KNOB(KSD, 0.62)) * std::sqrt(load)));
+    return static_cast<std::size_t>(
+        reading_bits *
+        (booked_share * load + (scarce ? scarce_booked_deviations : booked_deviations) * std::sqrt(load)));
 }
 
 double ticks_taken(double load, bool last_hop) {
@@ -41,7 +56,7 @@ double ticks_taken(double load, bool last_hop) {
     return std::max(1.0, bits / appointment_bits) * appointment_ticks + std::max(bits, 250.0) * ticks_per_bit;
 }
 
-double ticks_contended(double load) { return KNOB(CONT, 1.92) * contended_ticks * load; }
+double ticks_contended(double load) { return contention_weight * contended_ticks * load; }
 
 double link_cost(const Neighbour& parent, double load, double own_utilisation, double parents_utilisation) {
     const LinkEstimate& link = parent.link;
@@ -49,9 +64,10 @@ double link_cost(const Neighbour& parent, double load, double own_utilisation, d
     const bool appointed = load >= least_appointed_load();
     const double receiving = appointed ? sending : ticks_contended(load);
     // An appointment has its pick of channels.
-    const double outage = appointed ? outage_of(band_margin_db_of(parent) + KNOB(PICK, 3.0), link.samples()) : link.outage();
+    const double outage =
+        appointed ? outage_of(band_margin_db_of(parent) + channel_choice_db, link.samples()) : link.outage();
     return receiving + added_strain(parents_utilisation, receiving) + added_strain(own_utilisation, sending) +
-           load * (KNOB(HOP, 11.2) + (appointed ? KNOB(WFS, 77.0) : KNOB(WFC, 58.8)) * outage);
+           load * (hop_ticks + (appointed ? appointed_outage_ticks : contended_outage_ticks) * outage);
 }
 
 }  // namespace punctual::mesh

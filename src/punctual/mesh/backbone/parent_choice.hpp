@@ -56,7 +56,6 @@ private:
     double lowest_price_ = 0;
     double reviewed_price_ = 0;
     Instant priced_at_;
-    Instant born_ = priced_at_;  // DBG
 };
 
 /// What an advert of the way up says that one more reading costs.

@@ -1,7 +1,5 @@
 #include "punctual/mesh/backbone/parent_link.hpp"
 
-#include "punctual/mesh/knob.hpp"
-
 namespace punctual::mesh {
 namespace {
 
@@ -19,11 +17,17 @@ constexpr Duration answer_wait = 120ms;
 constexpr Duration longest_refusal_gap = 4s;
 constexpr Duration first_move_gap = 500ms;
 constexpr Duration longest_move_gap = 16s;
-/// Room that is not needed is kept this long, unless the parent is short of it.
+/// Room that is not needed is kept this long, and less if the parent is short of it.
+constexpr Duration ample_time = 5s;
+constexpr Duration scarce_ample_time = 500ms;
+/// It takes both for a parent to be dead.
+constexpr int dead_failures = 8;
+constexpr Duration dead_time = 330ms;
 
 }  // namespace
 
-ParentLink::ParentLink(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Calendar& calendar, Random& random)
+ParentLink::ParentLink(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Calendar& calendar,
+                       Random& random)
     : address_(parent.address),
       channel_(parent.channel),
       calendar_(calendar),
@@ -40,12 +44,12 @@ void ParentLink::plan(Instant now, Demand demand, std::size_t bits, bool scarce,
     demand_ = demand;
     has_children_ = has_children;
     const bool changed = std::abs(demand.planned - told_.planned) > std::max(slight_load, slight_share * told_.planned);
-    tell_at_ = changed ? std::max(now, told_at_ + shortest_telling_gap)
+    tell_at_ = changed                        ? std::max(now, told_at_ + shortest_telling_gap)
                : demand.planned > slight_load ? told_at_ + longest_telling_gap
                                               : never;
     const std::size_t kept = scarce ? bits : bits + bits / 5;
     ample_since_ = appointments_.capacity_bits() > kept ? std::min(ample_since_, now) : never;
-    if (ample_since_ <= now - from_seconds(scarce ? KNOB(SAMPLE, 0.5) : KNOB(AMPLE, 5.99))) appointments_.trim(kept);
+    if (ample_since_ <= now - (scarce ? scarce_ample_time : ample_time)) appointments_.trim(kept);
     if (bits <= appointments_.capacity_bits()) refusals_ = 0;
 
     wish_.reset();
@@ -60,11 +64,9 @@ void ParentLink::stop_asking() {
     tell_at_ = Instant::min();
 }
 
-void ParentLink::leave() {
-    appointments_.trim(0);
-}
+void ParentLink::leave() { appointments_.trim(0); }
 
-bool ParentLink::is_dead(Instant now) const { return failures_ >= KNOB(FAILS, 8) && now - failing_since_ > from_ms(KNOB(DEADMS, 339.0)); }
+bool ParentLink::is_dead(Instant now) const { return failures_ >= dead_failures && now - failing_since_ > dead_time; }
 
 Instant ParentLink::time_due() const {
     const CycleClock& clock = calendar_.clock();
@@ -131,7 +133,8 @@ bool ParentLink::on_try(Instant now, const Try& ended) {
 }
 
 bool ParentLink::on_answer(Instant now, const Answer& answer) {
-    const auto asked = std::ranges::find_if(asked_, [&](const Asked& some) { return some.ticket == answer.ticket && some.at > now - 1s; });
+    const auto asked = std::ranges::find_if(
+        asked_, [&](const Asked& some) { return some.ticket == answer.ticket && some.at > now - 1s; });
     if (asked == asked_.end()) return true;
     const Asked question = std::exchange(*asked, {});
     follow_ups_ = 0;

@@ -1,7 +1,6 @@
 #include "punctual/mesh/ends/source.hpp"
 
 #include "punctual/mesh/admission/grant_issuer.hpp"
-#include "punctual/mesh/knob.hpp"
 namespace punctual::mesh {
 namespace {
 
@@ -111,7 +110,6 @@ void Source::send(Instant now, const Payload& payload) {
 
 void Source::on_grant(Instant now, const Grant& grant) {
     grant_ = grant;
-    if (KNOB(RAW, 0)) grant_.spare = false;  // DBG
     grant_expires_ = now + grant_life;
 }
 

@@ -1,6 +1,5 @@
 #include "punctual/mesh/graph/topology.hpp"
 
-#include "punctual/mesh/knob.hpp"
 #include "punctual/mesh/link/signal_margin.hpp"
 #include "punctual/mesh/routers/router.hpp"
 
@@ -45,12 +44,9 @@ Topology::Topology(Instant now, const StationConfig& config, std::size_t root_ra
       choice_(config.hardware, make_router(config.router, config.hardware)->plans(), random),
       beacons_(to_set(choice_.homes()), random),
       probes_(now, neighbours_, uplinks_, random),
-      listening_(is_root_
-                     ? spread_channels(choice_.homes(),
-                                       std::min<std::size_t>(
-                                           KNOB(LISTEN, 7), root_radios - (root_radios >= radios_to_spare_one ? 1 : 0)),
-                                       config.address)
-                     : std::vector{choice_.choose({}, nullptr)}),
+      listening_(is_root_ ? spread_channels(choice_.homes(), root_radios - (root_radios >= radios_to_spare_one ? 1 : 0),
+                                            config.address)
+                          : std::vector{choice_.choose({}, nullptr)}),
       attached_at_(now),
       unrest_(now) {
     if (!is_root_ && !to_survey()) beacons_.search(now);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "punctual/mesh/knob.hpp"
 #include "punctual/mesh/link/signal_margin.hpp"
 
 namespace punctual::mesh {
@@ -14,6 +13,10 @@ constexpr Duration longest_try = 25ms;
 /// Commands give way last: only where three tries in four fail, and then for less long.
 constexpr double failed_commands_per_success = 3;
 constexpr double command_pause_share = 0.25;
+/// Senders that wait for the same opening spread out over this much of it.
+constexpr double opening_spread_ms = 4.5;
+/// An appointment goes with no more power than gives this margin.
+constexpr double appointed_margin_db = 18;
 
 Try::Load load_of(const Packet& packet) {
     if (!packet.messages.empty())
@@ -73,7 +76,8 @@ std::optional<std::uint8_t> Radios::free_for(Channel channel) const {
     return chosen;
 }
 
-std::optional<Radios::Chance> Radios::chance_for(Instant now, Channel channel, const Neighbour* to, std::size_t body_bytes, bool hurried, Ticks waived) const {
+std::optional<Radios::Chance> Radios::chance_for(Instant now, Channel channel, const Neighbour* to,
+                                                 std::size_t body_bytes, bool hurried, Ticks waived) const {
     const std::optional<std::uint8_t> usual = free_for(channel);
     if (!usual) return std::nullopt;
     Chance best{*usual, calendar_.opening(now, *usual, to, body_bytes, waived)};
@@ -82,12 +86,13 @@ std::optional<Radios::Chance> Radios::chance_for(Instant now, Channel channel, c
         const Calendar::Opening opening = calendar_.opening(now, radio, to, body_bytes, waived);
         if (opening.at < best.opening.at) best = {static_cast<std::uint8_t>(radio), opening};
     }
-    if (best.opening.at > now) best.opening.at += scaled(std::min(best.opening.spare, from_ms(hurried ? 0.2 : KNOB(JIT, 3.21))), jitter_);
+    if (best.opening.at > now)
+        best.opening.at += scaled(std::min(best.opening.spare, from_ms(hurried ? 0.2 : opening_spread_ms)), jitter_);
     return best;
 }
 
 void Radios::transmit(Instant now, std::uint8_t radio, Channel channel, const Neighbour* to, Packet& packet,
- const std::optional<Appointed>& appointed) {
+                      const std::optional<Appointed>& appointed) {
     Transmitter& transmitter = transmitters_[radio];
     transmitter.busy = true;
     transmitter.load = load_of(packet);
@@ -115,18 +120,20 @@ void Radios::transmit(Instant now, std::uint8_t radio, Channel channel, const Ne
     if (appointed) {
         transmission.csma.reset();
         transmission.at = appointed->at;
-        transmission.power_dbm = contention.full_power_dbm() - static_cast<float>(std::max(0.0, appointed->margin_db - KNOB(AMARGIN, 13.8)));
+        transmission.power_dbm =
+            contention.full_power_dbm() - static_cast<float>(std::max(0.0, appointed->margin_db - appointed_margin_db));
     } else if (calendar_.clock().name() != 0) {
         Calendar::Opening opening = calendar_.opening(now, radio, to, bytes_for(encoded_bits(packet)));
         // The radio takes one frame at a time, so this one must not wait across an appointment.
         if (opening.at > now && calendar_.departure_after(now) < opening.at) opening.at = now;
         if (opening.at > now + longest_stamp / 2 || transmitter.load == Try::Load::commands) opening.at = now;
         if (opening.bounded) transmission.csma->min_exponent = transmission.csma->backoffs = 0;
-        if (opening.at > now) transmitter.since = *(transmission.at = opening.at + scaled(std::min<Duration>(opening.spare, 4ms), jitter_));
+        if (opening.at > now)
+            transmitter.since =
+                *(transmission.at = opening.at + scaled(std::min<Duration>(opening.spare, 4ms), jitter_));
         transmitter.bounded = opening.bounded;
         jitter_ = random_.uniform();
     }
-    transmission.dbg = appointed ? packet.messages.empty() : !to ? 10 : transmitter.load == Try::Load::commands ? (packet.advert.rank == 0 ? 13 : 4) : !packet.messages.empty() ? 2 + (calendar_.page(0).sends != 0) : packet.upkeep ? 5 + (packet.upkeep->ask == Upkeep::Ask::prospect) : !packet.offers.empty() ? 7 : !packet.grants.empty() ? 9 : 8;  // DBG
     transmitter.built_at = now;
     transmission.message_bytes = message_bytes(packet);
     guard_.seal(now, packet, to != nullptr ? &to->lifetime : nullptr, transmission);
@@ -157,7 +164,8 @@ Try Radios::on_done(Instant now, std::size_t radio, const TransmitResult& result
     transmitter.waited = ended.went ? Duration{} : ended.took_with_waits;
     if (ended.to != nullptr && result.outcome == acknowledged) {
         if (!result.ack_body.empty()) {
-            if (const auto ack = guard_.open_ack(now, ended.to->address, ended.to->lifetime, result.ack_body)) take(now, guard_.self(), *ack, ended);
+            if (const auto ack = guard_.open_ack(now, ended.to->address, ended.to->lifetime, result.ack_body))
+                take(now, guard_.self(), *ack, ended);
             ended.to->doubted = ended.ack_damaged = !ended.advert;
         }
         ended.arrived = !ended.to->doubted;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "punctual/mesh/knob.hpp"
 #include "punctual/mesh/routers/punctual/downward.hpp"
 
 namespace punctual::mesh {
@@ -16,7 +15,8 @@ constexpr Duration reading_head_start = 60ms;
 /// A forecast runs long, since a retry takes whichever way is best. One that holds a flow out makes its messages spare,
 /// and so comes true.
 constexpr double leniency = 1.5;
-/// A flow that sends this often is judged by its own messages within a second or two, so only a hopeless one is held out.
+/// A flow that sends this often is judged by its own messages within a second or two, so only a hopeless one is held
+/// out.
 constexpr Duration telling_pace = 300ms;
 constexpr double telling_leniency = 3;
 
@@ -61,13 +61,14 @@ RouterState GatedRouter::summarise_end(Instant now) {
 }
 
 PathReport GatedRouter::assess(const Outlook& outlook, const FlowSpec& flow) {
-    PathReport report = outlook.direction == Direction::up ? forecast_up(outlook, flow) : downward::forecast(outlook, flow);
-    if (KNOB(RAW, 0)) return report;  // DBG
+    PathReport report =
+        outlook.direction == Direction::up ? forecast_up(outlook, flow) : downward::forecast(outlook, flow);
     const Offered offered = outlook.offered.value_or(Offered{flow.period});
     if (gate_.is_shed(outlook.now, flow, offered)) {
         report.verdict = Verdict::shed;
     } else if (report.bound > scaled(flow.deadline, offered.pace <= telling_pace ? telling_leniency : leniency)) {
-        const bool weak = std::ranges::all_of(outlook.ways, [](const Way& way) { return way.next->link.outage() > 0.1; });
+        const bool weak =
+            std::ranges::all_of(outlook.ways, [](const Way& way) { return way.next->link.outage() > 0.1; });
         report.verdict = weak ? Verdict::weak_link : gate_.is_busy() ? Verdict::busy_relay : Verdict::path_too_slow;
     }
     return report;

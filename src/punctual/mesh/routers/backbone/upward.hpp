@@ -2,7 +2,7 @@
 
 #include "punctual/mesh/routers/router.hpp"
 
-// How the default router sends readings, receipts and proofs. One bound on the delay from each neighbour to the
+// How the router `backbone` sends readings, receipts and proofs. One bound on the delay from each neighbour to the
 // controller decides where a message may go, how long it may wait, and whether a flow fits.
 namespace punctual::mesh::upward {
 

@@ -1,7 +1,6 @@
-#include "punctual/mesh/routers/punctual/upward.hpp"
+#include "punctual/mesh/routers/backbone/upward.hpp"
 
 #include "punctual/mesh/backbone/parent_choice.hpp"
-#include "punctual/mesh/knob.hpp"
 #include "punctual/mesh/routers/punctual/path.hpp"
 
 namespace punctual::mesh::upward {
@@ -13,6 +12,29 @@ constexpr double hopeless_share = 0.5;
 constexpr double queue_ms_per_message = 0.8;
 /// The share of a path's mean delay that no luck saves.
 constexpr double least_share = 0.4;
+constexpr double quiet_utilisation = 0.3;
+constexpr double quiet_chance = 0.9;
+/// A message leaves its appointment to contend if the wait is this long, and would leave it less than this quantile of
+/// the delay ahead. It must still have this share of the mean. A queue of so many cycles' room contends too.
+constexpr double long_wait_ms = 9.5;
+constexpr double spill_q = 0.88;
+constexpr double spill_share = 0.8;
+constexpr double backlog_cycles = 1.5;
+/// Holding leaves a message this quantile of the delay ahead, and a margin.
+constexpr double holding_q = 0.99;
+constexpr Duration holding_margin = 27ms;
+/// What a try by contention costs: for each tick of its way's price, each expected try, each millisecond until the
+/// neighbour is free, and a neighbour that is fully used.
+constexpr double price_weight = 0.72;
+constexpr double try_cost = 9.9;
+constexpr double wait_cost = 0.24;
+constexpr double busy_cost = 9.2;
+/// And for a neighbour that is not the parent, that is no nearer, or whose bound does not fit, and for each millisecond
+/// by which it does not.
+constexpr double stranger_cost = 5.1;
+constexpr double detour_cost = 8.1;
+constexpr double unfit_cost = 7.9;
+constexpr double late_cost = 0.5;
 
 Duration bound(Moments delay, double q) { return gamma_bound({delay, least_share * delay.mean}, q); }
 
@@ -21,7 +43,8 @@ double q_of(const Message& message) { return q_classes.at(message.q_class); }
 Moments delay_by(const Outlook& outlook, const Way& way) {
     const Instant now = outlook.now;
     const Moments first = until_success({try_ms + to_ms(way.wait) / 2, 1}, std::max(way.next->link.chance(now), 0.02));
-    return Moments{first.mean + to_ms(way.wait) / 2, first.variance} + wait_for_departure(way.next->prospect.departures, outlook.place.cycle) + delay_of(*way.next);
+    return Moments{first.mean + to_ms(way.wait) / 2, first.variance} +
+           wait_for_departure(way.next->prospect.departures, outlook.place.cycle) + delay_of(*way.next);
 }
 
 }  // namespace
@@ -30,10 +53,11 @@ bool should_spill(const Outlook& outlook) {
     const BackbonePlace& place = outlook.place;
     if (place.failing) return true;
     // Where the parent has time to spare and tries succeed, a frame more harms nobody.
-    const bool quiet = place.parent->prospect.utilisation < KNOB(QUIETU, 0.3) && place.parent->link.free_chance() > KNOB(QUIETC, 0.9);
+    const bool quiet =
+        place.parent->prospect.utilisation < quiet_utilisation && place.parent->link.free_chance() > quiet_chance;
     if (outlook.now < outlook.may_spill_at && !quiet) return false;
     const Duration wait = place.departure - outlook.now;
-    const bool worth_trying = wait > from_ms(quiet ? try_ms : KNOB(SPILLW, 14.6));
+    const bool worth_trying = wait > from_ms(quiet ? try_ms : long_wait_ms);
     std::size_t bits = 0;
     for (const Queued& item : outlook.queue) {
         const Message& message = item.message;
@@ -41,17 +65,17 @@ bool should_spill(const Outlook& outlook) {
         const std::size_t size = encoded_bits(message, &message);
         bits += size;
         if (size + 20 > place.largest_bits) return true;
-        if (!message.has_deadline() || !worth_trying || KNOB(NOBOUND, 0)) continue;
+        if (!message.has_deadline() || !worth_trying) continue;
         const Duration left = message.expires - outlook.now;
         const Duration after_waiting = left - wait - from_ms(try_ms);
         if (after_waiting < from_ms(place.beyond.mean + 4 * std::sqrt(place.beyond.variance)) &&
-            after_waiting < bound(place.beyond, KNOB(SPILLQ, 0.835)) && to_ms(left) > KNOB(SPILLM, 0.8) * place.beyond.mean + try_ms)
+            after_waiting < bound(place.beyond, spill_q) && to_ms(left) > spill_share * place.beyond.mean + try_ms)
             return true;
     }
-    return worth_trying && static_cast<double>(bits) > KNOB(SPILLB, 1.42) * static_cast<double>(place.capacity_bits);
+    return worth_trying && static_cast<double>(bits) > backlog_cycles * static_cast<double>(place.capacity_bits);
 }
 
-Duration time_needed(const Outlook& outlook) { return bound(outlook.place.delay, KNOB(HOLDQ, 0.995)) + from_ms(KNOB(HOLDM, 19.9)); }
+Duration time_needed(const Outlook& outlook) { return bound(outlook.place.delay, holding_q) + holding_margin; }
 
 const Way* choose(const Outlook& outlook, const Queued& item) {
     const Message& message = item.message;
@@ -66,13 +90,14 @@ const Way* choose(const Outlook& outlook, const Queued& item) {
         const double price = price_of(way.advert);
         const bool is_parent = &next == outlook.place.parent;
         const double busy = next.prospect.utilisation * next.prospect.utilisation;
-        double cost = KNOB(WPRICE, 0.742) * price + KNOB(WP, 7.66) / std::max(next.link.chance(outlook.now), 0.02) + KNOB(WW, 0.229) * to_ms(way.wait) +
-                      KNOB(WBUSY, 9.18) * busy * busy + (is_parent ? 0 : KNOB(PRIM, 5.7)) +
-                      (!is_parent && (way.detour || price >= outlook.place.price) ? KNOB(ODD, 8.1) : 0) + (next.address == item.from ? 20 : 0);
+        double cost = price_weight * price + try_cost / std::max(next.link.chance(outlook.now), 0.02) +
+                      wait_cost * to_ms(way.wait) + busy_cost * busy * busy + (is_parent ? 0 : stranger_cost) +
+                      (!is_parent && (way.detour || price >= outlook.place.price) ? detour_cost : 0) +
+                      (next.address == item.from ? 20 : 0);
         if (cost >= least) continue;
-        if (timed && !KNOB(NOBOUND, 0)) {
+        if (timed) {
             const double late_ms = to_ms(bound(delay_by(outlook, way), q_of(message))) - left_ms;
-            if (late_ms > 0) cost += KNOB(UNFIT, 9.85) + KNOB(WLATE, 0.5) * late_ms;
+            if (late_ms > 0) cost += unfit_cost + late_cost * late_ms;
         }
         if (cost < least) std::tie(best, least) = std::pair(&way, cost);
     }
@@ -89,7 +114,8 @@ RouterState summarise(const Outlook& outlook) {
 }
 
 PathReport forecast(const Outlook& outlook, const FlowSpec& flow) {
-    const Moments delay = outlook.place.parent != nullptr ? outlook.place.wait + outlook.place.delay : delay_by(outlook, outlook.ways.front());
+    const Moments delay = outlook.place.parent != nullptr ? outlook.place.wait + outlook.place.delay
+                                                          : delay_by(outlook, outlook.ways.front());
     return {.bound = bound(delay, flow.q), .chebyshev_bound = chebyshev_bound(delay, flow.q)};
 }
 

@@ -1,5 +1,5 @@
+#include "punctual/mesh/routers/backbone/upward.hpp"
 #include "punctual/mesh/routers/gated.hpp"
-#include "punctual/mesh/routers/punctual/upward.hpp"
 
 namespace punctual::mesh {
 namespace {
