@@ -117,6 +117,16 @@ TEST_F(Relay, OffersFirstToAnIdleNeighbourAlthoughItIsAHopFurther) {
     EXPECT_EQ(offers.fill(now, packet), neighbours.find(idle));
 }
 
+TEST_F(Relay, OffersFirstToANeighbourThatSendsItCommands) {
+    constexpr Address commander{20};
+    hear(commander, {.advert = {.rank = 2 * rank_per_hop}});
+    offers.hurry(now);
+    now = offers.round_due();
+    neighbours.find(commander)->commanded_at = now - 1s;
+    Packet packet;
+    EXPECT_EQ(offers.fill(now, packet), neighbours.find(commander));
+}
+
 TEST_F(Relay, TellsItsParentWhenTheChildThatOfferedHasRestarted) {
     downlinks.on_restart(now, child);
     offers.check_changes(now);

@@ -20,8 +20,9 @@ constexpr Duration shortest_news_gap = 200ms;
 constexpr Rank corridor_slack = 24;
 static_assert(corridor_slack <= most_slack);
 constexpr double relay_targets = 3;
-/// Further out than this a corridor would take in a whole cell, so it is a single path.
-constexpr int farthest_corridor_hops = 8;
+/// Further out than this a corridor would take in a whole cell, so it is a single path. These are the backbone's hops,
+/// which for a valve are often many more than its commands take.
+constexpr int farthest_corridor_hops = 16;
 constexpr double valve_targets = 4;
 /// Each change of target sets off offers all the way up.
 constexpr double loyalty_ranks = 2;
@@ -36,6 +37,9 @@ constexpr Duration wait_per_frame = 250ms;
 constexpr Duration longest_weariness = 30s;
 /// News that a valve can or can't be reached waits no longer than this for it.
 constexpr Duration vital_weariness = 500ms;
+/// One that sends commands this way keeps its offers, or it would go on choosing by costs that are ever older.
+constexpr double commander_ranks = 8;
+constexpr Duration commander_memory = 5s;
 constexpr double tolerated_ranks = 3;
 constexpr int most_tries = 4;
 /// The margin of frames heard from a parent rests on about this many.
@@ -129,8 +133,10 @@ std::optional<double> Offers::cost_of_target(Instant now, const Neighbour& neigh
     const int highest = uplinks_.rank() + (is_valve ? rank_per_hop / 2 : 0);
     if (neighbour.advert.rank > highest || !uplinks_.is_usable(neighbour) || (!is_valve && neighbour.child_until > now))
         return std::nullopt;
+    const bool commands = neighbour.commanded_at > now - commander_memory;
     const double busy = neighbour.advert.rank == 0 ? 0 : neighbour.busy_share();
-    return neighbour.advert.rank + rank_cost(outage_towards_here(neighbour)) + busy_ranks * busy;
+    return neighbour.advert.rank + rank_cost(outage_towards_here(neighbour)) + busy_ranks * busy -
+           (commands ? commander_ranks : 0);
 }
 
 void Offers::choose_targets(Instant now) {

@@ -160,8 +160,10 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
         return;
     }
     if (packet.expected_rank && packet.returned) return;
-    if (packet.expected_rank)
+    if (packet.expected_rank) {
+        neighbours_.for_each(sender, [&](Neighbour& commander) { commander.commanded_at = now; });
         return offers_.check_expectation(now, sender, packet.messages.front().flow, *packet.expected_rank);
+    }
     on_advert(now, sender, packet.advert, packet.has_advert);
     if (Neighbour* child = packet.messages.empty() ? nullptr : neighbours_.find(sender)) {
         child->took_from_at = now;

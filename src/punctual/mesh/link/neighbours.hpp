@@ -37,6 +37,7 @@ struct Neighbour {
     float inward_margin_db = 0;               ///< Of its frames to this node, which decides the way down.
     Instant took_from_at = Instant::min();    ///< When this node last had messages from it.
     Instant relays_until = Instant::min();    ///< It is probably away, passing on a command that it had from here.
+    Instant commanded_at = Instant::min();    ///< When this node last had a command from it.
     Instant child_until = Instant::min();     ///< It sends up through this node.
     Instant way_down_until = Instant::min();  ///< It is among the best ways to some valve.
     Need need = Need::none;                   ///< Until then.
