@@ -2,7 +2,7 @@
 
 ## Problem
 
-With the first backbone, 0.81 and 0.89 of commands were on time in the alarms of two `works` sites of two cells each (A and
+With the first backbone, 0.89 and 0.81 of commands were on time in the alarms of two `works` sites of two cells each (A and
 B below), and 0.49 on a quiet `skid` 2. On B a command took 11 tries for 5 hops, and 29 ms at the median. The graph's
 upkeep was 1,000 frames a second on B and 2,200 on `skid`.
 
@@ -18,8 +18,8 @@ I logged every try of every command with the air's own cause of failure, and eac
 | all relays near a gateway listened on one channel | they avoided the gateway's seven, out of eight | no such rule under a backbone, where those are nearly idle |
 | 10 to 20 ms of waiting at a hop | offers went to the lowest ranks, which are the backbone's busiest nodes | offer to idle nodes, price a way by its relay's appointments as they are now, and raise the toll on readings |
 | runs of tries to a relay that was away | it was passing the last command on | leave it 3 ms, and pack what gathers |
-| 1,800 offers a second on `skid` | failures moved costs, and the news made failures | each frame puts the next round off |
-| 800 questions a second to a living gateway | each neighbour asked without pause until it got through | false alarms slow the asker |
+| over 1,000 offers a second on `skid` | failures moved costs, and the news made failures | each frame puts the next round off |
+| 800 tries a second to question a living gateway | each neighbour asked without pause until it got through | false alarms slow the asker |
 | 570 beacons a second on a quiet B | half went on channels where nobody listens | home channels only, and gaps that grow by 4.5 and not 2.8 |
 | a settled plant did worse than a cold one | a relay stopped offering to one who still sent it commands, whose costs then aged | such a neighbour keeps its offers |
 | a settled `yard` lost a third of its farthest valves' commands | past 8 hops a corridor was one path, and the backbone's hops counted | the limit is 16 |
@@ -73,7 +73,7 @@ promised share was 0.65 with it and 0.58 without, and the valves' 0.70 and 0.68.
 
 ## What is left
 
-- A cost moves one hop for each round of offers, so commands miss ten to thirty times as often in the first 30 s as later. A valve
+- A cost moves one hop for each round of offers, so on quiet `works` sites 2 to 12% of commands miss from 8 to 16 s, and about 0.2% after 50 s. A valve
   that is marked twice then is still held out at 60 s.
 - Where many valves lie behind one neck, a relay carries 100 commands a second and is away for a third of its senders' tries.
 - `skid` is short of air: a command and its receipt take about four frames, on five channels. A frame that several valves hear

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "punctual/mesh/frame/packing.hpp"
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -20,6 +19,8 @@ constexpr Duration channel_in_use_wait = 1500us;
 constexpr Duration worth_of_joining = 6ms;
 /// With less than this for each hop and one more, a command is worth the readings of an appointment.
 constexpr Duration ample_hop_time = 7ms;
+/// A gateway's appointments hold full frames, so it waits this long for its gap whatever the hurry.
+constexpr Duration gateway_patience = 8000us;
 
 bool answers(Instant now, const Way& way) {
     const bool only_busy = way.next->took_from_at > now - busy_memory;
@@ -79,7 +80,7 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     Ways found = timed_ways(now, item, waived);
     Neighbour* back = way_back(now, item, found);
     const Way* way = back == nullptr ? choose(now, item, found) : nullptr;
-    if (way != nullptr && way->wait > from_ms(topology_.is_root() ? KNOB(GWAIT, 8) : 0) &&
+    if (way != nullptr && way->wait > (topology_.is_root() ? gateway_patience : 0us) &&
         is_pressed(now, *way, item.message)) {
         waived = ~Ticks{0};
         found = timed_ways(now, item, waived);
