@@ -37,7 +37,7 @@ constexpr Duration waste_memory = 250ms;
 #define need_per_root KNOB(C_NROOT, 4.3)
 #define need_ms KNOB(C_NMS, 3.5)
 /// If a slow path stopped the holding, frames would multiply and slow it further. So no hop counts for more.
-#define most_hop_ms KNOB(C_NHOP, 6.8)
+#define most_hop_ms KNOB(C_NHOP, 10)
 
 bool is_gateway(const Way& way) { return way.advert.rank == 0; }
 
@@ -108,7 +108,7 @@ public:
     }
 
     void on_sent(Instant now, Duration time) override {
-        GatedRouter::on_sent(now, time);
+        GatedRouter::on_sent(now, scaled(time, KNOB(C_RES, 1)));
         if (last_relays_) relaying_until_ = now + scaled(time, KNOB(C_RELAY, 0));
         rest_ = scaled(time, KNOB(C_REST, 0));
         if (load_ == 0) return;
@@ -145,7 +145,7 @@ private:
         if (item.tries == 0) load_ = std::min(outlook.queue.size(), most_messages);
         const double messages = load_to_price(outlook.queue.size(), message.expires - item.arrived);
         const auto toll_ms = [&](const Way& way, double chance) {
-            double toll = way.next->address == item.from ? KNOB(C_BACK, 0) : 0;
+            double toll = way.next->address == item.from ? KNOB(C_BACK, 10) : 0;
             if (way.next->address == last_) toll += outlook.now < relaying_until_ ? KNOB(C_RELAYT, 0) : -KNOB(C_STICK, 0);
             if (message.has_deadline() && KNOB(C_LATE, 0) > 0) {
                 const Duration bound = gamma_bound(delay_through(way, chance, path_beyond(way).mean_ms, 5), q_classes.at(message.q_class));
@@ -169,8 +169,10 @@ private:
         path.mean_ms += queue_ms_per_message * static_cast<double>(backlog);
         const double commands = 1000 * commands_.at(outlook.now);
         path.extra_tries += outlook.is_valve ? valve_toll : std::min(valve_toll, command_toll * commands);
-        path.waste = waste_ahead(outlook) + wasted_ms_.at(outlook.now) + KNOB(C_RESW, 10) * gate().reserve().excess(outlook.now);
+        path.waste = waste_ahead(outlook) + wasted_ms_.at(outlook.now) + KNOB(C_RESW, 2) * gate().reserve().excess(outlook.now);
         waste_ = path.waste;
+        strain_ += KNOB(C_STRAIN, 0) * std::max(0.0, waste_ - KNOB(C_W0, 0.5)) * std::min(0.1, to_seconds(outlook.now - std::exchange(strained_at_, outlook.now)));
+        if (strain_ >= 1) { gate().on_late(static_cast<std::size_t>(strain_)); strain_ -= std::floor(strain_); }
         mean_ms_ += mean_gain * (path.mean_ms - mean_ms_);
         return funnel::encode(path);
     }
@@ -199,6 +201,8 @@ private:
     double merged_ = 1;     ///< Frames and own messages that go up in one frame.
     int arrivals_ = 0;      ///< Those since the last.
     Instant arrived_at_;
+    double strain_ = 0;
+    Instant strained_at_;
     Address last_ = broadcast;
     bool last_relays_ = false;
     Instant relaying_until_ = Instant::min();

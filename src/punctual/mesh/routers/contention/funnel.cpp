@@ -21,14 +21,14 @@ constexpr double frame_ms = 3.2;
 /// How far the saving from a shared frame is believed. Above 1, a longer path could look cheaper than its own tail.
 #define sharing_belief KNOB(C_SHARE, 0.97)
 /// Estimates of `chance` are noisy, and taking them at face value scatters traffic over too many relays.
-#define chance_belief KNOB(C_CHANCE, 0.6)
+#define chance_belief KNOB(C_CHANCE, 0.4)
 // The fast terms are stale by the time they are used. These slow ones keep a message from wandering after them.
 #define rank_ms_per_hop KNOB(C_RANK, 0.8)
-#define detour_ms KNOB(C_DETOUR, 10)
+#define detour_ms KNOB(C_DETOUR, 5)
 /// A weak link loses most collisions, and its sender hears few of its rivals.
 #define weak_link_ms KNOB(C_WEAK, 1)
 #define strong_margin_db KNOB(C_STRONG, 15)
-#define waste_ms KNOB(C_WASTE, 6)
+#define waste_ms KNOB(C_WASTE, 10)
 
 }  // namespace
 
