@@ -1,25 +1,29 @@
 #include "punctual/mesh/forward/holding.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "punctual/mesh/frame/receipts.hpp"
-
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
 
 constexpr Duration rate_memory = 500ms;
+constexpr double need_per_mean = 1.8;
+constexpr double need_per_root = 4.3;
+constexpr double need_ms = 3.5;
+/// If a slow path stopped the holding, frames would multiply and slow it further. So no hop counts for more than this.
+constexpr double most_hop_ms = 6.8;
 /// A flow with a higher q keeps more, and so does one that is among the last to give way.
-#define high_priority_need KNOB(H_PRIO, 1.5)
+constexpr double high_priority_need = 1.5;
 constexpr std::array<double, q_classes.size()> need_by_q{1, 1, 1.5, 2};
 /// Where air is plentiful, time is worth more than a full frame.
 constexpr double roomy_need = 1.5;
 /// Air is dearest near the gateway, and traffic thickest, so most slack is spent there.
-#define slack_share KNOB(H_SHARE, 1.5)
-#define slack_share_power KNOB(H_POW, 0.95)
+constexpr double slack_share = 1.5;
+constexpr double slack_share_power = 0.95;
 /// The next reading of this device is sure to come, and sharing with it saves a frame on every hop.
-#define own_slack_share KNOB(H_OWN, 0.8)
+constexpr double own_slack_share = 0.8;
 /// Proofs of life share the lease with every hop's wait.
 constexpr Duration longest_hold = 90ms;
 constexpr Duration longest_own_hold = 110ms;
@@ -27,8 +31,8 @@ constexpr Duration longest_own_hold = 110ms;
 constexpr Duration longest_patient_hold = 120ms;
 constexpr Duration patient_age = 200ms;
 constexpr Duration oldest_held_proof = 280ms;
-#define least_expected_frames KNOB(H_EXP, 0.55)
-#define full_enough_bytes KNOB(H_FULL, 80)
+constexpr double least_expected_frames = 0.55;
+constexpr double full_enough_bytes = 80;
 
 double care_for(const Message& message) {
     return std::max(need_by_q.at(message.q_class), message.priority <= 1 ? high_priority_need : 1);
@@ -41,6 +45,11 @@ bool lease_runs_out(Instant now, const Message& message) {
 }
 
 }  // namespace
+
+Duration need_by_contention(double mean_ms, int hops) {
+    mean_ms = std::min(mean_ms, most_hop_ms * hops);
+    return from_ms(need_per_mean * mean_ms + need_per_root * std::sqrt(mean_ms) + need_ms);
+}
 
 Holding::Holding() : relayed_frames_(rate_memory) {}
 

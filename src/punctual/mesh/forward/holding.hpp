@@ -5,6 +5,9 @@
 
 namespace punctual::mesh {
 
+/// The time that a message keeps for a path on which every hop contends: enough for about 99 in 100.
+Duration need_by_contention(double mean_ms, int hops);
+
 /// Holds messages back so that they share a frame: one alone is mostly header. A message may spend part of its slack
 /// at each hop, and waits only if another is likely to come in that time.
 class Holding {

@@ -3,21 +3,19 @@
 #include <algorithm>
 #include <cmath>
 
-#include "punctual/mesh/knob.hpp"
-
 namespace punctual::mesh {
 namespace {
 
-#define rest_ms KNOB(L_REST, 1)
-#define busy_rest_ms KNOB(L_BUSY, 2.75)
-#define rest_growth KNOB(L_GROW, 1.5)
-#define first_exponent KNOB(L_E1, 2)
-#define retry_exponent KNOB(L_E2, 3)
+constexpr double rest_ms = 1;
+constexpr double busy_rest_ms = 2.75;
+constexpr double rest_growth = 1.5;
+constexpr double first_exponent = 2;
+constexpr double retry_exponent = 3;
 constexpr double command_exponent = 0;
 /// The least that IEEE 802.15.4 allows for it.
 constexpr double most_exponent = 3;
 /// Few, so that the host soon gets to choose again.
-#define most_backoffs KNOB(L_BACK, 1)
+constexpr double most_backoffs = 1;
 constexpr double lowest_busy_dbm = -95;
 constexpr double over_noise_db = 6;
 /// IEEE 802.15.4 allows a threshold of -75 dBm.
@@ -25,7 +23,7 @@ constexpr double most_allowance_db = 20;
 /// A channel that is always busy is jammed, and waiting for it helps nobody.
 constexpr double patience_in_tries = 6;
 constexpr double impatience_db = 3;
-#define wanted_margin_db KNOB(L_MARGIN, 24)
+constexpr double wanted_margin_db = 24;
 
 }  // namespace
 

@@ -13,19 +13,13 @@ public:
 
     Instant hold_until(const Outlook& outlook) final {
         const Way& way = outlook.ways.front();
-        const double mean_ms = std::min(ms_per_try * slow_etx(way), most_hop_ms * (way.advert.hops + 1));
-        return holding_.release(outlook, from_ms(need_per_mean * mean_ms + need_per_root * std::sqrt(mean_ms) + need_ms), is_crowded());
+        const Duration need = need_by_contention(ms_per_try * slow_etx(way), way.advert.hops + 1);
+        return holding_.release(outlook, need, is_crowded());
     }
 
 private:
     /// Turns a path's expected tries into its mean time. Chosen for the baselines' highest peak.
     static constexpr double ms_per_try = 4;
-    /// The time that a message keeps for the rest of its way: enough for about 99 in 100.
-    static constexpr double need_per_mean = 1.8;
-    static constexpr double need_per_root = 4.3;
-    static constexpr double need_ms = 3.5;
-    /// If a slow path stopped the holding, frames would multiply and slow it further. So no hop counts for more.
-    static constexpr double most_hop_ms = 6.8;
 
     Holding holding_;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "punctual/mesh/backbone/place.hpp"
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh::funnel {
 namespace {
@@ -13,22 +12,22 @@ using WasteCode = LogCode<4, 3, 20>;
 
 /// The air time of a frame without its messages (acknowledgement included), and of a usual message.
 constexpr double frame_ms = 3.2;
-#define message_ms KNOB(C_MSG, 0.48)
-#define full_frame KNOB(C_FULL, 7)
+constexpr double message_ms = 0.48;
+constexpr double full_frame = 7;
 /// A usual try under load.
-#define usual_try_ms KNOB(C_TRY, 4)
+constexpr double usual_try_ms = 4;
 
 /// How far the saving from a shared frame is believed. Above 1, a longer path could look cheaper than its own tail.
-#define sharing_belief KNOB(C_SHARE, 0.97)
+constexpr double sharing_belief = 0.97;
 /// Estimates of `chance` are noisy, and taking them at face value scatters traffic over too many relays.
-#define chance_belief KNOB(C_CHANCE, 0.4)
+constexpr double chance_belief = 0.6;
 // The fast terms are stale by the time they are used. These slow ones keep a message from wandering after them.
-#define rank_ms_per_hop KNOB(C_RANK, 0.8)
-#define detour_ms KNOB(C_DETOUR, 5)
+constexpr double rank_ms_per_hop = 0.8;
+constexpr double detour_ms = 5;
 /// A weak link loses most collisions, and its sender hears few of its rivals.
-#define weak_link_ms KNOB(C_WEAK, 1)
-#define strong_margin_db KNOB(C_STRONG, 15)
-#define waste_ms KNOB(C_WASTE, 10)
+constexpr double weak_link_ms = 1;
+constexpr double strong_margin_db = 15;
+constexpr double waste_ms = 6;
 
 }  // namespace
 
