@@ -1,5 +1,7 @@
 # Contention or a schedule near gateways
 
+[backbone.md](backbone.md) overturned this choice for wide bands.
+
 **Choice: contention.** No design that a real radio could run beat it by more than the noise between seeds. Slots at the
 gateways gained about 5% of capacity, and only with a global clock and a slot table that cost no air.
 

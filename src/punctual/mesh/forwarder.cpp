@@ -21,6 +21,8 @@ constexpr std::size_t least_opening_bits = 250;
 /// At a departure, a message with under this share of the mean ahead is given up. One with under the second goes last.
 constexpr double hopeless_share = 0.53;
 constexpr double unfit_share = 0.76;
+/// The longest frame. A spare message must have time for that and the whole mean.
+constexpr double frame_ms = 4;
 /// A node with appointments may contend this often, with so many tries saved up. More would jam the contention of
 /// others.
 constexpr Duration spill_gap = 110ms;
@@ -159,9 +161,11 @@ std::size_t Forwarder::bits_going_up() {
 }
 
 void Forwarder::depart(Instant now, const Advert& advert, const Backbone::Departure& departure) {
-    const Duration least = from_ms(hopeless_share * delay_of(*departure.to).mean + 2);
+    const double ahead_ms = delay_of(*departure.to).mean;
     for (std::size_t place = 0; place < queue_.size();) {
         const Message& message = queue_.items()[place].message;
+        const Duration least =
+            from_ms(message.is_spare() ? ahead_ms + frame_ms : hopeless_share * ahead_ms + frame_ms / 2);
         const bool hopeless =
             !message.goes_down() && (message.has_deadline() || message.is_spare()) && message.expires - now < least;
         hopeless ? queue_.give_up(place, DropReason::no_bound_fits) : void(++place);
