@@ -64,6 +64,38 @@ sent a whole `min_period` earlier, so the flow really missed 5 to 15%. Waiting b
 
 A hard guarantee is out of reach: it would hold a flow out for ever after its fourth outage, since the controller can't tell a repaired path from a lucky one.
 
+## The old tests' limits
+
+The core came with several of the old rules' tests loosened. Each has its old limit again, but for two.
+
+| old limit | what meets it |
+|---|---|
+| seven misses in a second mark nothing | the test's verdict is taken when the mark is due, so a bad moment can pass |
+| back within 80 messages on a good record, but after 4.5 s if it has gone on missing | a trial of 3 s, which grows to 5 s while it fails |
+| a flow that keeps falling silent is never marked three times in a minute | the second trial outlasts the time between the marks |
+| a valve may miss one command in 80 for a while | a loan of up to 2.5 misses, where it was one. The pool's bound is unchanged |
+| a slow flow with 30 ms is marked within 2 s of its own link getting worse | a warning alone marks a flow with time for only eight tries |
+
+- **100 new flows that each lose 2% are never marked.** This holds from their fortieth message. Before it there are 50 marks, and `overpromised` needs such marks. After 10 s, some 19 flows have
+  20 misses in 190 messages. If an alarm then takes just those, and outages that marks excuse bring them to 2,000 messages, their class is at 0.9. The old rules broke `class-excused` in that way.
+- **A successor is charged at most 11 for nine commands in flight.** This holds once two gateways have seen the first controller stop. Until then it is 13, since that one may be cut off and still
+  sending. The old charge let valves end a split with 21 to 23 misses of 20.
+
+The tests of the old classes went with them, and `Pool`'s tests ask the same of the ledger. A forecast that gets much worse no longer marks a flow whose messages refute it.
+
+## A gateway's loss
+
+`plan-ignores-late-fault`, as the mean of 8 seeds. Each row adds to the one above.
+
+| rule | loops | share |
+|---|---|---|
+| 904b622 | 35.0 | 0.990 |
+| the core | 29.0 | 0.975 |
+| the test rests during a failover | 31.1 | 0.988 |
+| the other gateways' `weak_link` has a second to change | 32.0 | 0.989 |
+
+I first took the valves' `weak_link` marks for hops' warnings, and excusing those changed nothing.
+
 ## A valve's budget between controllers
 
 One list of misses can't be merged after a split: taking the worse loses misses, and adding counts some twice. So each controller owns an account, with a number that rises at each save, and passes the

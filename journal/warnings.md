@@ -20,8 +20,8 @@ A source judged its first hop by four overlapping tests, and a relay by a fifth.
 | end-to-end probes | not built: they load the whole path when the cause is load |
 | the relay stamps what passes (kept) | either news comes within 1.35 s and has the stamp, or the lease runs out |
 
-A relay does not know D, so its stamp can't be a verdict. Asking for a miss as well removed every rule about deadlines from the mesh. The price: a slow flow with a
-tight deadline used to be marked about 1 s after its own link got worse, and now only after its first miss.
+A relay does not know D, so its stamp can't be a verdict. Asking for a miss as well removed every rule about deadlines from the mesh. The exception is a deadline of
+32 ms or less, for which the controller takes the warning alone.
 
 ## What each part gave
 
@@ -61,6 +61,17 @@ On Marrowind the warnings come from far devices whose links are all faint.
 | 24; 0.1 | 0.983 | 40 | 72 |
 
 With 16 the fast sensor at three hops is marked in time in 96% of its trials, so 24 was not taken.
+
+One miss and a warning at first held a fast flow out for as long as the warnings lasted, though it has 40 samples in 2 s. Now it takes a share of those, and 40 messages end it.
+
+| misses that convict at 50 ms | share on two cells of Marrowind, 3 seeds each | in time at three hops: 20 seeds; 50 |
+|---|---|---|
+| 1, for 30 s | 0.982 (one seed each, with the test and ledger as they were) | 0.96; 0.98 |
+| 2 (kept) | 0.990 | 0.96; 0.98 |
+| 3 | 0.992 | 0.93; 0.97 |
+| 4 | 0.992 (one seed each) | 0.91; 0.95 |
+
+Full air for every marked flow raised the share on time in crowds by up to 0.03, but lowered the promised share by 0.01 to 0.04, and the valves' too. It was not kept.
 
 A wrong guess: every frame that failed its tag was at first taken for damage. Replays then raised warnings, and repeats of them fed on themselves. Now its clock and number must be those of a new frame.
 

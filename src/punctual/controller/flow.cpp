@@ -144,7 +144,10 @@ Cause Flow::own_trouble(Lookout& lookout) {
     if (lookout.passed(lease_.end() - around_.config.lateness))
         return path_.shed() && !lookout.passed(lease_.heard() + shed_silence) ? Cause::shed : Cause::device_silent;
     const bool admitted = admission_.admitted();
-    const Cause verdict = path_.trouble(lookout, spec_.direction, admitted);
+    // What a gateway takes with it says nothing of the path that is left. It still costs budget and balance.
+    const bool failing_over = admitted && around_.gateways.failing_over(around_.now);
+    if (failing_over) test_.restart();
+    const Cause verdict = path_.trouble(lookout, spec_.direction, admitted, failing_over);
     if (verdict != Cause::none && !refutes(verdict)) return verdict;
     if (warnings_.at_bad_hop(lookout, silence_.accounted_until(), around_.config.lateness)) return Cause::weak_link;
     if (budget_left() < (admitted ? 1 : reserve(budget_)) || may_overdraw(lookout)) return Cause::budget_spent;

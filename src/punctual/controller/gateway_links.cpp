@@ -7,6 +7,8 @@ namespace {
 constexpr Duration ready_lease = 1250ms;
 // A beat and its answer may each wait a period. Shorter than a standby waits, so deafness never starts a takeover.
 constexpr Duration listening_gap = 450ms;
+// From when a gateway is missed until the commands that went to it have had their time for a receipt.
+constexpr Duration failover = 1250ms;
 // A client that is turned away dials again several times a second.
 constexpr Duration refusal_life = 2s;
 
@@ -68,9 +70,18 @@ void GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
 
 void GatewayLinks::beat(Instant now) {
     for (const GatewayLink& gateway : links_) send(gateway.link, gateway.clock.beat(now));
-    const auto working =
-        std::count_if(links_.begin(), links_.end(), [&](const GatewayLink& each) { return each.working(now); });
-    if (working < std::exchange(working_, working)) lost_at_ = now;
+    const std::ptrdiff_t working = count_working(now);
+    if (working >= std::exchange(working_, working)) return;
+    if (!lost_one(now)) first_lost_at_ = now;
+    lost_at_ = now;
+}
+
+std::ptrdiff_t GatewayLinks::count_working(Instant now) const {
+    return std::ranges::count_if(links_, [&](const GatewayLink& each) { return each.working(now); });
+}
+
+bool GatewayLinks::failing_over(Instant now) const {
+    return lost_one(now) ? now < first_lost_at_ + failover : count_working(now) < working_;
 }
 
 GatewayLink* GatewayLinks::find(LinkId link) {

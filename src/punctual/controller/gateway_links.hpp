@@ -62,6 +62,8 @@ public:
     [[nodiscard]] const GatewayLink* troubled(Instant now) const;
     /// Whether a gateway has stopped working within the time that its devices take to move.
     [[nodiscard]] bool lost_one(Instant now) const { return now < lost_at_ + 5s; }
+    /// Whether that has only just happened, so that what was on its way there is still turning out lost.
+    [[nodiscard]] bool failing_over(Instant now) const;
     /// Since when gateways have been heard without a break. Only silence within that time says anything of others.
     [[nodiscard]] Instant listening_since(Instant now) const;
     /// When gateways were first heard again, after a silence that was long enough to mark every flow.
@@ -79,6 +81,7 @@ public:
 
 private:
     void remove(LinkId link);
+    [[nodiscard]] std::ptrdiff_t count_working(Instant now) const;
     [[nodiscard]] Cause which_trouble(Instant now) const;
 
     Wire& wire_;
@@ -88,6 +91,7 @@ private:
     std::size_t turn_ = 0;
     std::ptrdiff_t working_ = 0;
     Instant lost_at_ = long_ago;
+    Instant first_lost_at_ = long_ago;  ///< Of losses that each came while `lost_one`.
     Instant answered_ = long_ago;
     Instant answered_ready_ = long_ago;
     Instant back_at_ = long_ago;

@@ -65,10 +65,11 @@ void PathNews::on_time(double q) {
 
 void PathNews::missed(std::int64_t count) { credit_ = std::max(0.0, credit_ - static_cast<double>(count)); }
 
-Cause PathNews::trouble(Lookout& lookout, Direction direction, bool admitted) const {
+Cause PathNews::trouble(Lookout& lookout, Direction direction, bool admitted, bool failing_over) const {
     // The other verdicts are measured, or mean that messages are being thrown away: waiting would only spend the
     // budget.
-    const bool may_pass = admitted && (is_forecast(cause_) || cause_ == Cause::no_route);
+    const bool may_pass =
+        admitted && (is_forecast(cause_) || cause_ == Cause::no_route || (failing_over && cause_ == Cause::weak_link));
     const Duration grace = direction == Direction::up ? sensor_grace : valve_grace;
     return may_pass && !lookout.passed(unfit_since_ + grace) ? Cause::none : cause_;
 }

@@ -32,7 +32,8 @@ public:
     [[nodiscard]] bool refuted() const { return credit_ >= 1; }
 
     /// An admitted flow is given a moment for the verdict to change back, as it often does when a load begins.
-    Cause trouble(Lookout& lookout, Direction direction, bool admitted) const;
+    /// While a gateway is `failing_over`, the word on links is of ways that have not been in use.
+    Cause trouble(Lookout& lookout, Direction direction, bool admitted, bool failing_over) const;
     [[nodiscard]] bool shed() const { return cause_ == Cause::shed; }
     [[nodiscard]] const std::optional<PathReport>& report() const { return report_; }
 
