@@ -73,6 +73,14 @@ One miss and a warning at first held a fast flow out for as long as the warnings
 
 Full air for every marked flow raised the share on time in crowds by up to 0.03, but lowered the promised share by 0.01 to 0.04, and the valves' too. It was not kept.
 
+A flow that a warning had marked went in spare room, lost readings there, and so stayed convicted. Now a fast flow's trial runs meanwhile, with a trial's turns of air. A slow flow passed it on no evidence, and was left out after these runs.
+
+| a flow that a warning has marked | Marrowind `alarm`, seed 2; its loops | two cells of Marrowind, 6 runs | `yard` 2, 2 runs; its valves | two cells of `works` |
+|---|---|---|---|---|
+| goes in spare room | 0.977; 38 | 0.990 | 0.82; 0.987 | 0.72, 0.60 |
+| has full air | 0.985; 40 | 0.992 | 0.81; 0.956 | 0.70, 0.64 |
+| is on trial (kept) | 0.991; 40 | 0.990 | 0.86; 0.997 | 0.72, 0.54 |
+
 A wrong guess: every frame that failed its tag was at first taken for damage. Replays then raised warnings, and repeats of them fed on themselves. Now its clock and number must be those of a new frame.
 
 ## A note in flash

@@ -334,6 +334,23 @@ TEST_F(Status, OnlyTheMissesOfAFailoverItselfAreKeptFromTheTest) {
     EXPECT_EQ(seat.marks(pressure).size(), 1);
 }
 
+TEST_F(Status, AFlowServesItsTrialWhileAHopStillWarns) {
+    admit(seat, pressure);
+    run_clean(400, 50ms);
+    const auto run_warned = [&](int count, int first_misses) {
+        repeat(count, 50ms, [&](int i) {
+            Proof proof{pressure, next_serial[pressure], now};
+            proof.weak_hop = level_device;
+            tell(wire::Evidence{.proofs = {proof}});
+            sample(pressure, i < first_misses ? std::nullopt : std::optional(10ms));
+        });
+    };
+    run_warned(10, 2);
+    ASSERT_EQ(seat.controller.status(pressure).cause, Cause::weak_link);
+    run_warned(40, 0);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
 TEST_F(Status, AGatewayThatComesLetsAFlowThatKeptRelapsingBackSoon) {
     gateways[2].running = false;
     admit(seat, pressure);

@@ -14,6 +14,8 @@ constexpr Duration decision_after_opening = 9s;
 constexpr Duration shed_silence = 15s;
 // At this pace, a flow's own messages show a bad path about as soon as the router can.
 constexpr Duration telling_pace = 300ms;
+// At this pace, even the shortest trial has samples enough to answer a hop's warning.
+constexpr Duration fast_pace = 125ms;
 
 }  // namespace
 
@@ -172,13 +174,14 @@ bool Flow::misses_too_often(Lookout& lookout) {
 }
 
 Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
-    // While old misses age, the path can prove itself.
-    if (trouble == Cause::none || (trouble == Cause::budget_spent && budget_left() < reserve(budget_))) {
+    // While old misses age, or a hop warns a fast flow, the path can prove itself.
+    const bool only_warned = trouble == Cause::weak_link && !path_.weak() && pace_.last() <= fast_pace;
+    if (trouble == Cause::none || only_warned || (trouble == Cause::budget_spent && budget_left() < reserve(budget_))) {
         trial_.run(around_.now);
     } else {
         trial_.clear();
     }
-    spare_ = is_spare(lookout, trouble);
+    spare_ = is_spare(lookout, only_warned ? Cause::none : trouble);
     if (trouble != Cause::none) return trouble;
     if (!trial_.passed(lookout, ledger_)) return trial_.failing() ? Cause::missing : Cause::on_trial;
     // Misses are counted only when news comes, so a lull in them may just be a lull in news.

@@ -34,6 +34,7 @@ public:
     /// An admitted flow is given a moment for the verdict to change back, as it often does when a load begins.
     /// While a gateway is `failing_over`, the word on links is of ways that have not been in use.
     Cause trouble(Lookout& lookout, Direction direction, bool admitted, bool failing_over) const;
+    [[nodiscard]] bool weak() const { return cause_ == Cause::weak_link; }
     [[nodiscard]] bool shed() const { return cause_ == Cause::shed; }
     [[nodiscard]] const std::optional<PathReport>& report() const { return report_; }
 

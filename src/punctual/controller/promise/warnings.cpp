@@ -1,5 +1,7 @@
 #include "punctual/controller/promise/warnings.hpp"
 
+#include <cmath>
+
 #include "punctual/controller/promise/terms.hpp"
 #include "punctual/core/evidence.hpp"
 
@@ -26,7 +28,8 @@ void Warnings::on_warning(Instant now, Address node) {
 }
 
 void Warnings::on_misses(Instant first_sent, Instant last_sent, std::int64_t count, bool promised) {
-    const auto telling = static_cast<std::size_t>(std::max<std::int64_t>(1, notice / pace_ / messages_to_a_miss));
+    const auto telling = static_cast<std::size_t>(
+        std::max<std::int64_t>(1, std::lround(to_seconds(notice) / to_seconds(pace_) / messages_to_a_miss)));
     recent_.insert(recent_.end(), std::min<std::size_t>(std::max<std::int64_t>(count, 1), telling), last_sent);
     while (recent_.size() > telling) recent_.pop_front();
     if (recent_.size() == telling && recent_.front() >= last_sent - notice)
