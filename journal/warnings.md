@@ -79,7 +79,9 @@ A flow that a warning had marked went in spare room, lost readings there, and so
 |---|---|---|---|---|
 | goes in spare room | 0.977; 38 | 0.990 | 0.82; 0.987 | 0.72, 0.60 |
 | has full air | 0.985; 40 | 0.992 | 0.81; 0.956 | 0.70, 0.64 |
-| is on trial (kept) | 0.991; 40 | 0.990 | 0.86; 0.997 | 0.72, 0.54 |
+| is on trial | 0.991; 40 | 0.990 | 0.86; 0.997 | 0.72, 0.54 |
+
+As kept, for fast flows only, Marrowind has 0.986 and 0.984 on seeds 1 and 2, with 38 loops. That misses the target of 0.99, and only 0.993 and 0.991 are on time.
 
 A wrong guess: every frame that failed its tag was at first taken for damage. Replays then raised warnings, and repeats of them fed on themselves. Now its clock and number must be those of a new frame.
 
