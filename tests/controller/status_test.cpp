@@ -319,6 +319,38 @@ TEST_F(Status, EachRelapseLengthensTheTrialAndAPromiseThatPaysItsWayEndsThat) {
     EXPECT_LE(seconds_out(), 3);
 }
 
+TEST_F(Status, OnlyTheMissesOfAFailoverItselfAreKeptFromTheTest) {
+    admit(seat, pressure);
+    const auto bad_second = [&] {
+        repeat(20, 50ms, [&](int i) { sample(pressure, i % 2 == 0 ? std::nullopt : std::optional(10ms)); });
+        run_clean(40, 50ms);
+    };
+    run_clean(600, 50ms);
+    gateways[2].running = false;
+    bad_second();
+    EXPECT_TRUE(seat.marks(pressure).empty());
+    gateways[1].running = false;
+    bad_second();
+    EXPECT_EQ(seat.marks(pressure).size(), 1);
+}
+
+TEST_F(Status, AFlowServesItsTrialWhileAHopStillWarns) {
+    admit(seat, pressure);
+    run_clean(400, 50ms);
+    const auto run_warned = [&](int count, int first_misses) {
+        repeat(count, 50ms, [&](int i) {
+            Proof proof{pressure, next_serial[pressure], now};
+            proof.weak_hop = level_device;
+            tell(wire::Evidence{.proofs = {proof}});
+            sample(pressure, i < first_misses ? std::nullopt : std::optional(10ms));
+        });
+    };
+    run_warned(10, 2);
+    ASSERT_EQ(seat.controller.status(pressure).cause, Cause::weak_link);
+    run_warned(40, 0);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
 TEST_F(Status, AGatewayThatComesLetsAFlowThatKeptRelapsingBackSoon) {
     gateways[2].running = false;
     admit(seat, pressure);

@@ -14,6 +14,8 @@ constexpr Duration decision_after_opening = 9s;
 constexpr Duration shed_silence = 15s;
 // At this pace, a flow's own messages show a bad path about as soon as the router can.
 constexpr Duration telling_pace = 300ms;
+// At this pace, even the shortest trial has samples enough to answer a hop's warning.
+constexpr Duration fast_pace = 125ms;
 
 }  // namespace
 
@@ -144,7 +146,10 @@ Cause Flow::own_trouble(Lookout& lookout) {
     if (lookout.passed(lease_.end() - around_.config.lateness))
         return path_.shed() && !lookout.passed(lease_.heard() + shed_silence) ? Cause::shed : Cause::device_silent;
     const bool admitted = admission_.admitted();
-    const Cause verdict = path_.trouble(lookout, spec_.direction, admitted);
+    // What a gateway takes with it says nothing of the path that is left. It still costs budget and balance.
+    const bool failing_over = admitted && around_.gateways.failing_over(around_.now);
+    if (failing_over) test_.restart();
+    const Cause verdict = path_.trouble(lookout, spec_.direction, admitted, failing_over);
     if (verdict != Cause::none && !refutes(verdict)) return verdict;
     if (warnings_.at_bad_hop(lookout, silence_.accounted_until(), around_.config.lateness)) return Cause::weak_link;
     if (budget_left() < (admitted ? 1 : reserve(budget_)) || may_overdraw(lookout)) return Cause::budget_spent;
@@ -169,13 +174,14 @@ bool Flow::misses_too_often(Lookout& lookout) {
 }
 
 Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
-    // While old misses age, the path can prove itself.
-    if (trouble == Cause::none || (trouble == Cause::budget_spent && budget_left() < reserve(budget_))) {
+    // While old misses age, or a hop warns a fast flow, the path can prove itself.
+    const bool only_warned = trouble == Cause::weak_link && !path_.weak() && pace_.last() <= fast_pace;
+    if (trouble == Cause::none || only_warned || (trouble == Cause::budget_spent && budget_left() < reserve(budget_))) {
         trial_.run(around_.now);
     } else {
         trial_.clear();
     }
-    spare_ = is_spare(lookout, trouble);
+    spare_ = is_spare(lookout, only_warned ? Cause::none : trouble);
     if (trouble != Cause::none) return trouble;
     if (!trial_.passed(lookout, ledger_)) return trial_.failing() ? Cause::missing : Cause::on_trial;
     // Misses are counted only when news comes, so a lull in them may just be a lull in news.
