@@ -106,4 +106,4 @@ Single steps often overshot, and constants that are shared with `contention` hur
 | `works` | 6.1 | weak links in the necks. At 2 to 5 dB they lose 10 to 40% of their frames to distant senders on the same channel, and each loss costs a cycle. Nobody plans channels across links |
 | `skid` | | commands, which contend on five channels |
 
-The first two columns are the prototype's. What we would try next: the gateway assigns the first two rings' times, channels and subtrees, and prices do the rest; and commands ride in appointments' acknowledgements.
+The rooflines are the prototype's, and scaled for merged tags. What we would try next: the gateway assigns the first two rings' times, channels and subtrees, and prices do the rest; and commands ride in appointments' acknowledgements.

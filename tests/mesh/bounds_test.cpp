@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "punctual/core/random.hpp"
-#include "punctual/mesh/routers/punctual/path.hpp"
+#include "punctual/mesh/routers/path.hpp"
 
 namespace punctual::mesh {
 namespace {

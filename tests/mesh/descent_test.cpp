@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
-#include "punctual/mesh/routers/punctual/path.hpp"
+#include "punctual/mesh/routers/path.hpp"
 
 namespace punctual::mesh {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "punctual/mesh/routers/punctual/downward.hpp"
+#include "punctual/mesh/routers/downward.hpp"
 
 namespace punctual::mesh {
 namespace {

@@ -1,7 +1,7 @@
 #include "punctual/mesh/routers/backbone/upward.hpp"
 
 #include "punctual/mesh/backbone/parent_choice.hpp"
-#include "punctual/mesh/routers/punctual/path.hpp"
+#include "punctual/mesh/routers/path.hpp"
 
 namespace punctual::mesh::upward {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "punctual/mesh/routers/contention/funnel.hpp"
 #include "punctual/mesh/routers/gated.hpp"
-#include "punctual/mesh/routers/punctual/path.hpp"
+#include "punctual/mesh/routers/path.hpp"
 
 namespace punctual::mesh {
 namespace {

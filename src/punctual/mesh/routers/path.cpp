@@ -1,4 +1,4 @@
-#include "punctual/mesh/routers/punctual/path.hpp"
+#include "punctual/mesh/routers/path.hpp"
 
 #include <algorithm>
 

@@ -1,6 +1,6 @@
-#include "punctual/mesh/routers/punctual/downward.hpp"
+#include "punctual/mesh/routers/downward.hpp"
 
-#include "punctual/mesh/routers/punctual/path.hpp"
+#include "punctual/mesh/routers/path.hpp"
 
 namespace punctual::mesh::downward {
 namespace {
