@@ -10,7 +10,7 @@ constexpr std::size_t most_waiting = 8;
 /// Receipts between these ages are repeated for a controller that is in doubt. Younger ones may be on their way.
 constexpr Duration youngest_to_repeat = 600ms;
 constexpr Duration oldest_to_repeat = 1200ms;
-constexpr std::size_t most_to_repeat = 12;
+constexpr std::size_t most_to_repeat = 32;
 /// A path with a bound over this could not bring receipts back promptly anyway.
 constexpr Duration slow_way_up = 200ms;
 
@@ -109,22 +109,25 @@ void Valve::send_receipts(Instant now, bool urgent) {
     message.urgent = urgent;
     context_.forwarder.submit(now, message);
     reporter_.on_proof_sent(receipts_.back().at);
-    std::erase_if(sent_receipts_, [&](const Receipts& old) { return now - old.back().at >= oldest_to_repeat; });
-    if (sent_receipts_.size() == most_to_repeat) sent_receipts_.erase(sent_receipts_.begin());
-    sent_receipts_.push_back(receipts_);
+    std::erase_if(sent_receipts_, [&](const Receipt& old) { return now - old.at >= oldest_to_repeat; });
+    for (const Receipt& receipt : receipts_) {
+        if (sent_receipts_.size() == most_to_repeat) sent_receipts_.erase(sent_receipts_.begin());
+        sent_receipts_.push_back(receipt);
+    }
     receipts_.clear();
     if (reporter_.wants_company(now)) report(now);
 }
 
 /// No acknowledgement proves delivery, and one lost bundle would be three misses running.
 void Valve::repeat_receipts(Instant now) {
-    const auto too_young = std::ranges::find_if(
-        sent_receipts_, [&](const Receipts& receipts) { return now - receipts.front().at < youngest_to_repeat; });
-    for (const Receipts& receipts : std::span(sent_receipts_.begin(), too_young)) {
-        if (now - receipts.back().at < oldest_to_repeat)
-            context_.forwarder.submit(now, to_message(receipts, flow_, context_.key));
+    auto next =
+        std::ranges::find_if(sent_receipts_, [&](const Receipt& sent) { return now - sent.at < oldest_to_repeat; });
+    while (next != sent_receipts_.end() && now - next->at >= youngest_to_repeat) {
+        Receipts bundle{*next++};
+        while (next != sent_receipts_.end() && can_join(bundle, *next)) bundle.push_back(*next++);
+        context_.forwarder.submit(now, to_message(bundle, flow_, context_.key));
     }
-    sent_receipts_.erase(sent_receipts_.begin(), too_young);
+    sent_receipts_.erase(sent_receipts_.begin(), next);
 }
 
 Instant Valve::receipts_due() const { return receipts_.empty() ? never : receipts_.front().at + longest_receipt_hold; }

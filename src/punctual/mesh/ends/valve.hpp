@@ -43,10 +43,10 @@ private:
     Reporter reporter_;
     KeyDoubt doubt_;
     Serial next_serial_;
-    std::vector<Message> waiting_;         ///< In order of serial.
-    Receipts receipts_;                    ///< Those that wait for the next.
-    std::vector<Receipts> sent_receipts_;  ///< The last few, unless they have been repeated.
-    Instant last_expiry_;                  ///< Of the last command.
+    std::vector<Message> waiting_;        ///< In order of serial.
+    Receipts receipts_;                   ///< Those that wait for the next.
+    std::vector<Receipt> sent_receipts_;  ///< The last few, unless they have been repeated.
+    Instant last_expiry_;                 ///< Of the last command.
     Instant watchdog_at_ = never;
     bool closed_ = false;
 };
