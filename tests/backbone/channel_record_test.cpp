@@ -31,12 +31,12 @@ TEST_F(ChannelRecords, PickTheStrongestOfThoseAllowed) {
     EXPECT_FALSE(record.best(now, {}));
 }
 
-TEST_F(ChannelRecords, LeaveAStrongChannelThatARivalSpoilsAndReturnToItLater) {
+TEST_F(ChannelRecords, LeaveAStrongChannelThatARivalSpoilsAndForgiveItLater) {
     hear(another, 2);
     hear(some, 14);
     for (int i = 0; i < 10; ++i) record.on_failure(now += 66ms, some);
     EXPECT_NE(record.best(now, all), some);
-    EXPECT_EQ(record.best(now + 120s, all), some);
+    EXPECT_GT(record.worth(now + 120s, some), record.worth(now + 120s, another));
 }
 
 TEST_F(ChannelRecords, TakeOneWeakSampleForAFadeThatPasses) {

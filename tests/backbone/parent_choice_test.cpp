@@ -12,7 +12,8 @@ class Choice : public testing::Test {
 protected:
     Choice() {
         for (const Address address : {Address{10}, Address{11}}) {
-            const Packet packet{.counter = 1, .hello = Hello{.channels = 1, .epoch = 1}};
+            const Packet packet{
+                .counter = 1, .advert = {.rank = rank_per_hop}, .hello = Hello{.channels = 1, .epoch = 1}};
             topology.neighbours().greet(now, address, packet, now, 30, Need::none);
         }
         parent = topology.neighbours().find(Address{10});
@@ -114,6 +115,7 @@ TEST_F(Choice, APriceRisesWithEveryHopAtAnyLoad) {
 }
 
 TEST_F(Choice, ASettledNodeReviewsEverMoreSeldomUntilItsPriceLeaps) {
+    choice.review(now, {.load = 2});
     for (int i = 0; i < 20; ++i) {
         now = choice.due();
         review();

@@ -13,6 +13,9 @@ constexpr std::uint8_t gateway_gap = 14;
 constexpr double planned_alarm = 0.45;
 constexpr double most_planned_fill = 0.85;
 constexpr Duration plan_gap = 100ms;
+/// A silence that is longer than a usual fade is blamed in proportion, up to the longest.
+constexpr Duration fade_time = 400ms;
+constexpr Duration longest_silence = 3s;
 constexpr Duration longest_leaving = 500ms;
 /// A merged reading leaves out its tag, priority and q, and bears a share of the merged tag.
 constexpr double merged_saving_bits = 30;
@@ -92,8 +95,9 @@ void Backbone::on_own_flow(Instant now, const FlowSpec& flow, std::optional<Dura
 void Backbone::on_message(Instant now, const Message& message, bool mergeable) {
     const std::size_t bits = encoded_bits(message, &message) + 3;
     const double size = mergeable ? 1 - merged_saving_bits / static_cast<double>(bits) : 1;
-    if (!message.is_spare()) hop_size_ += hop_size_gain * (size - hop_size_);
-    if (!message.is_spare() && message.expires - now >= calendar_.clock().cycle() / 2)
+    hop_size_ += hop_size_gain * (size - hop_size_);
+    const bool has_room = parent() != nullptr && parent()->prospect.utilisation < scarce_utilisation;
+    if ((has_room || !message.is_spare()) && message.expires - now >= calendar_.clock().cycle() / 2)
         bits_.add(now, static_cast<double>(bits));
     if (!message.has_deadline() || (bits < largest_bits_ && now < largest_until_)) return;
     largest_bits_ = bits;
@@ -121,7 +125,9 @@ void Backbone::on_try(Instant now, const Try& ended) {
     if (ended.to != nullptr && link == &*link_) {
         const bool lost = had_appointments && !ended.arrived && link->appointments().empty();
         if (link->is_dead(now)) {
-            ParentChoice::blame(now, *ended.to, dead_blame);
+            // A fixed blame would keep a node with a dead parent for as long as every other way is dearer.
+            const double silence = to_seconds(std::min(link->failing_for(now), longest_silence));
+            ParentChoice::blame(now, *ended.to, dead_blame * std::max(1.0, silence / to_seconds(fade_time)));
             choice_.hurry(now);
         }
         if (lost || ended.answer || !ended.arrived) plan_at_ = now;

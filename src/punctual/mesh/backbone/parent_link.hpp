@@ -13,7 +13,9 @@ class ParentLink {
 public:
     ParentLink(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Calendar& calendar, Random& random);
 
-    [[nodiscard]] bool is(const Neighbour& neighbour) const { return neighbour.address == address_ && neighbour.channel == channel_; }
+    [[nodiscard]] bool is(const Neighbour& neighbour) const {
+        return neighbour.address == address_ && neighbour.channel == channel_;
+    }
     [[nodiscard]] Neighbour* find(Neighbours& neighbours) const { return neighbours.find(address_, channel_); }
 
     /// Works out what to tell and ask for. `bits` is the room that it needs in each cycle.
@@ -38,6 +40,7 @@ public:
     [[nodiscard]] int refusals() const { return refusals_; }
     /// Whether the parent has answered nothing for too long to be merely busy.
     [[nodiscard]] bool is_dead(Instant now) const;
+    [[nodiscard]] Duration failing_for(Instant now) const { return failures_ > 0 ? now - failing_since_ : Duration{}; }
 
 private:
     struct Asked {
