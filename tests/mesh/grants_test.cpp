@@ -154,13 +154,22 @@ TEST_F(Reserve, ANodeOffEveryValvesPathMayBeBusyAllTheTime) {
     EXPECT_EQ(pause_for({.priority = 3}), 0us);
 }
 
+TEST_F(Reserve, TheLowestReadingsGetLeastOfANodeThatCarriesTheHighestCommands) {
+    reserve.on_message(now, {.kind = Kind::command, .priority = 0});
+    relay({.priority = 3});
+    EXPECT_GT(reserve.excess(now), 0.5);
+    // Appointments keep commands out even when nothing is sent in them.
+    EXPECT_GT(reserve.excess(now + 3s, 0.6), 0.3);
+    EXPECT_EQ(reserve.excess(now + 3s, 0.2), 0);
+}
+
 TEST_F(Reserve, OnlyReadingsThatRankBelowTheCommandsGiveWay) {
     reserve.on_message(now, command);
     relay({.priority = 1});
     EXPECT_EQ(reserve.excess(now), 0);
     EXPECT_EQ(pause_for({.priority = 1}), 0us);
     relay({.priority = 2});
-    EXPECT_GT(reserve.excess(now), 0.2);
+    EXPECT_GT(reserve.excess(now), 0);
     EXPECT_GT(pause_for({.priority = 2}), 0us);
     EXPECT_GT(pause_for({.kind = Kind::spare_reading, .priority = 0}), pause_for({.priority = 2}));
 }

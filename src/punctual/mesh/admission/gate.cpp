@@ -29,7 +29,7 @@ constexpr double loaded_utilisation = 0.6;
 void Gate::on_message(Instant now, const Message& message) {
     reserve_.on_message(now, message);
     if (!message.has_deadline()) return;
-    level_.on_message(now);
+    level_.on_message(now, message.priority);
     if (std::exchange(last_flow_, message.flow) != message.flow) rivals_.add(now, 1);
 }
 
@@ -37,6 +37,12 @@ void Gate::on_message(Instant now, const Message& message) {
 bool Gate::is_loaded(Instant now, const Neighbour* parent) const {
     if (rivals_.at(now) >= loaded_rate) return true;
     return parent != nullptr && (ahead_ > 0 || parent->prospect.utilisation >= loaded_utilisation);
+}
+
+/// Appointments outlast their flows by seconds, which must not take the level on through the priorities above.
+double Gate::reserve_strain(Instant now, double booked) const {
+    if (level_.value() >= band_of(reserve_.readings_priority()).to) return 0;
+    return KNOB(RESW, reserve_weight) * reserve_.excess(now, booked);
 }
 
 void Gate::advertise(Instant now, const Neighbour* parent, double booked, RouterState& state) {
@@ -50,7 +56,7 @@ void Gate::advertise(Instant now, const Neighbour* parent, double booked, Router
     if (loaded && !cut_off) level_.on_late(now, late);
     const double waste = wasted_ms_.at(now);
     const double commands_strain =
-        parent != nullptr ? reserve_weight * reserve_.excess(now, booked) : std::max(0.0, waste - most_gateway_waste);
+        parent != nullptr ? reserve_strain(now, booked) : std::max(0.0, waste - most_gateway_waste);
     level_.follow(now, commands_strain, loaded);
     crowded_ = (told[0] & crowded_flag) != 0 || waste >= crowded_waste || now < alarm_until_ || is_busy();
     state[0] |= crowded_ ? crowded_flag : 0;

@@ -29,6 +29,7 @@ public:
     [[nodiscard]] bool is_busy() const { return path_level() > 0; }
 
 private:
+    [[nodiscard]] double reserve_strain(Instant now, double booked) const;
     [[nodiscard]] bool is_loaded(Instant now, const Neighbour* parent) const;
     [[nodiscard]] double path_level() const { return std::max(level_.value(), ahead_); }
 

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "punctual/mesh/admission/standing.hpp"
 #include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
@@ -14,33 +13,52 @@ const double bearable_share = KNOB(BEAR, 0.03);
 constexpr double least_rate = 0.08;
 /// Past this, a fade or a collapse says no more about how much must go.
 constexpr double most_strain = 0.5;
-/// In steps for each share that is too much. A wide band has about 100, and word takes most of a second to act.
-const double proportional_gain = KNOB(P, 150);
-const double rise_per_s = KNOB(RISE, 130);
+/// The share of the load to stop for each share that is late. Word takes most of a second to act, so more would ring.
+const double proportional_gain = KNOB(P, 0.5);
+const double rise_per_s = KNOB(RISE, 1.6);
+/// The share of the load that each step is taken to stop, besides what is seen. It keeps a fade from passing through
+/// the priorities that have no traffic here.
+const double least_share_per_step = KNOB(FLOOR, 0.004);
+/// What is left of a priority is taken to be spread over at least so many steps.
+constexpr double least_steps = 12;
 /// A node that has not run for longer knows nothing of the time between.
 constexpr double longest_rise_s = 0.1;
-/// The fall has doubled after `calm_time_s`, so the highest level is gone within 13 s.
-constexpr double fall_per_s = 6;
-constexpr double calm_time_s = 5;
+/// The fall has doubled after `calm_time_s`, so the highest level is gone within 16 s.
+const double fall_per_s = KNOB(FALL, 2.5);
+const double calm_time_s = KNOB(CALM, 4);
 constexpr double unloaded_fall_per_s = 40;
 
 }  // namespace
 
+double Level::raised(Instant now, double from, double share, double total) const {
+    double level = from;
+    for (std::size_t priority = messages_.size(); priority-- > 0 && share > 0;) {
+        const double steps = priority_bands.at(priority).to - level;
+        if (steps <= 0) continue;
+        const double per_step = least_share_per_step + messages_.at(priority).at(now) / total / std::max(steps, least_steps);
+        level += std::min(steps, share / per_step);
+        share -= steps * per_step;
+    }
+    return std::min(level, highest_level);
+}
+
 void Level::follow(Instant now, double other_strain, bool loaded) {
     const double seconds = to_seconds(now - std::exchange(followed_at_, now));
-    const double late_share = late_.at(now) / std::max(messages_.at(now), least_rate);
-    const double excess = std::min(late_share + other_strain, most_strain) - bearable_share;
+    double total = 0;
+    for (const FadingRate& rate : messages_) total += rate.at(now);
+    total = std::max(total, least_rate);
+    const double excess = std::min(late_.at(now) / total, most_strain) + std::min(other_strain, KNOB(OS, 2)) - bearable_share;
     if (excess > 0) {
-        const double step = std::min(seconds, longest_rise_s) * rise_per_s * excess;
-        integral_ = std::min(integral_ + step, highest_level);
-        calm_s_ = std::max(0.0, calm_s_ - step);
+        const double share = std::min(seconds, longest_rise_s) * rise_per_s * excess;
+        const double before = std::exchange(integral_, raised(now, integral_, share, total));
+        calm_s_ = std::max(0.0, calm_s_ - (integral_ - before) * KNOB(UPSET, 2));
     } else {
         calm_s_ += seconds;
         const double calm = calm_s_ / calm_time_s;
         const double fall = fall_per_s * (1 + calm * calm) + (loaded ? 0 : unloaded_fall_per_s);
         integral_ = std::max(0.0, integral_ - seconds * fall);
     }
-    value_ = std::min(integral_ + proportional_gain * std::max(0.0, excess), highest_level);
+    value_ = raised(now, integral_, proportional_gain * excess, total);
 }
 
 }  // namespace punctual::mesh

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/mesh/admission/standing.hpp"
 #include "punctual/mesh/forward/fading_rate.hpp"
 
 namespace punctual::mesh {
@@ -12,7 +13,7 @@ namespace punctual::mesh {
 class Level {
 public:
     /// A promised message has been queued here.
-    void on_message(Instant now) { messages_.add(now, 1); }
+    void on_message(Instant now, std::uint8_t priority) { messages_.at(std::min(priority, lowest_priority)).add(now, 1); }
     /// So many have run out of time for lack of air.
     void on_late(Instant now, std::size_t messages) { late_.add(now, static_cast<double>(messages)); }
 
@@ -23,7 +24,11 @@ public:
 private:
     static constexpr Duration memory = 250ms;
 
-    FadingRate messages_{memory};
+    /// The level above `from` that would stop this share of the `total` rate of messages.
+    [[nodiscard]] double raised(Instant now, double from, double share, double total) const;
+
+    std::array<FadingRate, lowest_priority + 1> messages_{FadingRate(memory), FadingRate(memory), FadingRate(memory),
+                                                          FadingRate(memory)};
     FadingRate late_{memory};
     double value_ = 0;
     double integral_ = 0;

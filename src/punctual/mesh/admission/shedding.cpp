@@ -6,7 +6,7 @@ namespace punctual::mesh {
 namespace {
 
 /// In steps of the level.
-constexpr double return_margin = 6;
+constexpr double return_margin = 3;
 /// An alarm's first seconds shed more than must stay out, so the first return is quick.
 constexpr Duration first_penalty = 1s;
 constexpr int penalty_growth = 4;

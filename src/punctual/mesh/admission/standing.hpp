@@ -19,9 +19,9 @@ struct Band {
     [[nodiscard]] constexpr double at(double lot) const { return from + lot * (to - from); }
 };
 
-/// A level moves at one pace, so a band is as wide as its usual share of an alarm's load. The first few levels shed nothing.
-inline constexpr Band spare_band{4, 28};
-inline constexpr std::array<Band, lowest_priority + 1> priority_bands{{{192, 255}, {152, 192}, {56, 152}, {32, 56}}};
+/// The first few levels shed nothing.
+inline constexpr Band spare_band{4, 31};
+inline constexpr std::array<Band, lowest_priority + 1> priority_bands{{{199, 255}, {143, 199}, {87, 143}, {31, 87}}};
 /// Some flows stand above any level.
 inline constexpr double highest_level = 252;
 
