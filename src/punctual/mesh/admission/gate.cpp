@@ -1,7 +1,6 @@
 #include "punctual/mesh/admission/gate.hpp"
 
 #include "punctual/mesh/admission/standing.hpp"
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -13,7 +12,7 @@ constexpr Duration alarm_memory = 3s;
 /// The share of a node's time that failed tries take.
 constexpr double crowded_waste = 0.01;
 /// A gateway does not see the commands that fail further on. Its own failed tries show that they are too many.
-const double most_gateway_waste = KNOB(GW0, 0.33);
+constexpr double most_gateway_waste = 0.33;
 /// A node that is a tenth of its time over its limit for commands sheds as one where 40% of messages are late.
 constexpr double reserve_weight = 4;
 
@@ -42,7 +41,7 @@ bool Gate::is_loaded(Instant now, const Neighbour* parent) const {
 /// Appointments outlast their flows by seconds, which must not take the level on through the priorities above.
 double Gate::reserve_strain(Instant now, double booked) const {
     if (level_.value() >= band_of(reserve_.readings_priority()).to) return 0;
-    return KNOB(RESW, reserve_weight) * reserve_.excess(now, booked);
+    return reserve_weight * reserve_.excess(now, booked);
 }
 
 void Gate::advertise(Instant now, const Neighbour* parent, double booked, RouterState& state) {

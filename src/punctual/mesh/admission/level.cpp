@@ -2,30 +2,32 @@
 
 #include <utility>
 
-#include "punctual/mesh/knob.hpp"
 
 namespace punctual::mesh {
 namespace {
 
 /// About what a flow at q = 0.95 can bear on its whole path, where one node is usually the worst by far.
-const double bearable_share = KNOB(BEAR, 0.03);
+constexpr double bearable_share = 0.03;
 /// Per millisecond. Among fewer messages than this, one that is late says little.
 constexpr double least_rate = 0.08;
 /// Past this, a fade or a collapse says no more about how much must go.
 constexpr double most_strain = 0.5;
+/// Commands cannot wait for the integral, so their strain may stop all of the load at once.
+constexpr double most_other_strain = 2;
 /// The share of the load to stop for each share that is late. Word takes most of a second to act, so more would ring.
-const double proportional_gain = KNOB(P, 0.5);
-const double rise_per_s = KNOB(RISE, 1.6);
+constexpr double proportional_gain = 0.5;
+constexpr double rise_per_s = 1.6;
 /// The share of the load that each step is taken to stop, besides what is seen. It keeps a fade from passing through
 /// the priorities that have no traffic here.
-const double least_share_per_step = KNOB(FLOOR, 0.004);
+constexpr double least_share_per_step = 0.004;
 /// What is left of a priority is taken to be spread over at least so many steps.
 constexpr double least_steps = 12;
 /// A node that has not run for longer knows nothing of the time between.
 constexpr double longest_rise_s = 0.1;
 /// The fall has doubled after `calm_time_s`, so the highest level is gone within 16 s.
-const double fall_per_s = KNOB(FALL, 2.5);
-const double calm_time_s = KNOB(CALM, 4);
+constexpr double fall_per_s = 2.5;
+constexpr double calm_time_s = 4;
+constexpr double calm_s_per_step = 2;
 constexpr double unloaded_fall_per_s = 40;
 
 }  // namespace
@@ -47,11 +49,11 @@ void Level::follow(Instant now, double other_strain, bool loaded) {
     double total = 0;
     for (const FadingRate& rate : messages_) total += rate.at(now);
     total = std::max(total, least_rate);
-    const double excess = std::min(late_.at(now) / total, most_strain) + std::min(other_strain, KNOB(OS, 2)) - bearable_share;
+    const double excess = std::min(late_.at(now) / total, most_strain) + std::min(other_strain, most_other_strain) - bearable_share;
     if (excess > 0) {
         const double share = std::min(seconds, longest_rise_s) * rise_per_s * excess;
         const double before = std::exchange(integral_, raised(now, integral_, share, total));
-        calm_s_ = std::max(0.0, calm_s_ - (integral_ - before) * KNOB(UPSET, 2));
+        calm_s_ = std::max(0.0, calm_s_ - (integral_ - before) * calm_s_per_step);
     } else {
         calm_s_ += seconds;
         const double calm = calm_s_ / calm_time_s;

@@ -32,7 +32,7 @@ private:
     FadingRate late_{memory};
     double value_ = 0;
     double integral_ = 0;
-    double calm_s_ = 0;  ///< For how long it has been falling, less a second for each step that it has risen.
+    double calm_s_ = 0;  ///< For how long it has been falling, less some for each step that it has risen.
     Instant followed_at_;
 };
 
