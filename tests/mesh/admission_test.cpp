@@ -57,7 +57,8 @@ struct Neck : testing::Test {
     }
 
     [[nodiscard]] std::ptrdiff_t carried(std::uint8_t priority) const {
-        return std::ranges::count_if(senders, [&](const Sender& one) { return !one.shed && one.flow.priority == priority; });
+        return std::ranges::count_if(senders,
+                                     [&](const Sender& one) { return !one.shed && one.flow.priority == priority; });
     }
 
     Instant now = start;

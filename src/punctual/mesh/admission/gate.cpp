@@ -21,7 +21,7 @@ constexpr Duration longest_advert_gap = 250ms;
 constexpr int cut_off_failures = 6;
 /// Per millisecond: three flows in alarm.
 constexpr double loaded_rate = 0.06;
-constexpr double loaded_utilisation = 0.6;
+constexpr double loaded_utilisation = 0.4;
 
 }  // namespace
 

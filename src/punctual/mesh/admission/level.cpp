@@ -2,7 +2,6 @@
 
 #include <utility>
 
-
 namespace punctual::mesh {
 namespace {
 
@@ -24,11 +23,21 @@ constexpr double least_share_per_step = 0.004;
 constexpr double least_steps = 12;
 /// A node that has not run for longer knows nothing of the time between.
 constexpr double longest_rise_s = 0.1;
-/// The fall has doubled after `calm_time_s`, so the highest level is gone within 16 s.
-constexpr double fall_per_s = 2.5;
-constexpr double calm_time_s = 4;
-constexpr double calm_s_per_step = 2;
+/// With all of a priority left. The fall grows by as much in `calm_time_s`, and any level is gone within 17 s.
+constexpr double fall_per_s = 2;
+constexpr double calm_time_s = 3.5;
+/// Or an alarm after a quiet hour would find the level falling as fast as it can rise.
+constexpr double longest_calm_s = 16;
+constexpr double calm_s_per_step = 4;
 constexpr double unloaded_fall_per_s = 40;
+
+/// Of the priority that `level` is in. The fewer of its flows are left, the more each one that returns adds.
+double share_left(double level) {
+    for (const Band& band : priority_bands) {
+        if (level > band.from) return (band.to - level) / (band.to - band.from);
+    }
+    return 1;
+}
 
 }  // namespace
 
@@ -37,7 +46,8 @@ double Level::raised(Instant now, double from, double share, double total) const
     for (std::size_t priority = messages_.size(); priority-- > 0 && share > 0;) {
         const double steps = priority_bands.at(priority).to - level;
         if (steps <= 0) continue;
-        const double per_step = least_share_per_step + messages_.at(priority).at(now) / total / std::max(steps, least_steps);
+        const double per_step =
+            least_share_per_step + messages_.at(priority).at(now) / total / std::max(steps, least_steps);
         level += std::min(steps, share / per_step);
         share -= steps * per_step;
     }
@@ -49,15 +59,16 @@ void Level::follow(Instant now, double other_strain, bool loaded) {
     double total = 0;
     for (const FadingRate& rate : messages_) total += rate.at(now);
     total = std::max(total, least_rate);
-    const double excess = std::min(late_.at(now) / total, most_strain) + std::min(other_strain, most_other_strain) - bearable_share;
+    const double excess =
+        std::min(late_.at(now) / total, most_strain) + std::min(other_strain, most_other_strain) - bearable_share;
     if (excess > 0) {
         const double share = std::min(seconds, longest_rise_s) * rise_per_s * excess;
         const double before = std::exchange(integral_, raised(now, integral_, share, total));
         calm_s_ = std::max(0.0, calm_s_ - (integral_ - before) * calm_s_per_step);
     } else {
-        calm_s_ += seconds;
+        calm_s_ = std::min(calm_s_ + seconds, longest_calm_s);
         const double calm = calm_s_ / calm_time_s;
-        const double fall = fall_per_s * (1 + calm * calm) + (loaded ? 0 : unloaded_fall_per_s);
+        const double fall = fall_per_s * (share_left(integral_) + calm * calm) + (loaded ? 0 : unloaded_fall_per_s);
         integral_ = std::max(0.0, integral_ - seconds * fall);
     }
     value_ = raised(now, integral_, proportional_gain * excess, total);

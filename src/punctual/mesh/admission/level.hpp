@@ -13,7 +13,9 @@ namespace punctual::mesh {
 class Level {
 public:
     /// A promised message has been queued here.
-    void on_message(Instant now, std::uint8_t priority) { messages_.at(std::min(priority, lowest_priority)).add(now, 1); }
+    void on_message(Instant now, std::uint8_t priority) {
+        messages_.at(std::min(priority, lowest_priority)).add(now, 1);
+    }
     /// So many have run out of time for lack of air.
     void on_late(Instant now, std::size_t messages) { late_.add(now, static_cast<double>(messages)); }
 

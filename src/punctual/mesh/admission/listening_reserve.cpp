@@ -7,8 +7,8 @@ namespace {
 
 constexpr Duration memory = 5s;
 constexpr double priority_gain = 0.05;
-/// The share of its time that a node may give to readings that rank below the commands. A relay of the backbone is often
-/// over half booked, and holding all of them to less halves an uneven site's share.
+/// The share of its time that a node may give to readings that rank below the commands. A relay of the backbone is
+/// often over half booked, and holding all of them to less halves an uneven site's share.
 constexpr double most_occupied = 0.75;
 /// Where nearly all rank three below, which leaves a line of three hops free enough for q = 0.99.
 constexpr double most_occupied_by_lowest = 0.25;

@@ -24,7 +24,9 @@ public:
     /// By what share of its time the node is over its limit. Appointments take `booked` of it, used or not.
     [[nodiscard]] double excess(Instant now, double booked = 0) const;
     /// That of most readings here.
-    [[nodiscard]] std::uint8_t readings_priority() const { return static_cast<std::uint8_t>(std::lround(readings_priority_)); }
+    [[nodiscard]] std::uint8_t readings_priority() const {
+        return static_cast<std::uint8_t>(std::lround(readings_priority_));
+    }
 
 private:
     FadingRate occupied_ms_{250ms};

@@ -8,8 +8,8 @@
 #include "punctual/core/flow.hpp"
 #include "punctual/mesh/frame/message.hpp"
 
-// One scale for flows and nodes. Each flow has a standing on it, each node a level, and a flow may have the air while it
-// stands above the level of its path.
+// One scale for flows and nodes. Each flow has a standing on it, each node a level, and a flow may have the air while
+// it stands above the level of its path.
 namespace punctual::mesh {
 
 struct Band {
@@ -27,7 +27,8 @@ inline constexpr double highest_level = 252;
 
 inline Band band_of(std::uint8_t priority) { return priority_bands.at(std::min(priority, lowest_priority)); }
 
-/// Between 0 and 1, and the same for all flows of a loop. Multiples of the golden ratio spread any run of numbers evenly.
+/// Between 0 and 1, and the same for all flows of a loop. Multiples of the golden ratio spread any run of numbers
+/// evenly.
 inline double lot_of(const FlowSpec& flow) {
     return std::fmod((flow.loop != 0 ? flow.loop : number(flow.id)) * std::numbers::phi, 1.0);
 }
