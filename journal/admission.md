@@ -20,6 +20,7 @@ sites, and have a standard error of about 0.012.
 | a proportional part* | +0.026 | yes |
 | frequent readings outweigh the forecast* | +0.061 | yes |
 | a forecast may be 1.5 D, not D* | +0.037 | yes |
+| bear 3% late, not 7%* | +0.017 | 2% |
 | queue by priority* | +0.012, and +0.10 for priority 1 | yes |
 | queue by lot too, more so under strain* ("Queue readings by standing, so that a backlog costs few flows") | -0.032 | no |
 | near flows stand higher* ("Let flows with time to spare stand higher") | -0.006 | no |
@@ -36,9 +37,11 @@ sites, and have a standard error of about 0.012.
 - **That the forecast was a harmless filter.** It made a flow's messages spare, spare messages missed, and so it came true.
 - **That fixed gains would do.** They suited an alarm of priority 2. In a model of one neck with all flows at priority 3, the loop rang and carried
   a tenth or less of what it could at two capacities of three. The plants' noise had hidden that.
+- **That only promised messages matter.** In `priority0-overload` four flows in five became spare, crowded one another out, and shed nothing.
+  Late spare readings now raise a level of their own.
 
 ## What is left
 
 A level fixed beforehand beat the controller by about 0.06 with two radios, since an alarm's first second marks flows before any word can act. In `hall`
 everyone hears everyone, and flows behind a sound relay disturb the rest without being shed. `priority0-overload` is bound by booking: appointments count
-bits, but each of its readings fills a frame. The fixed limit for commands leaves the sensors of `priority-inversion` 0.05, where the price left 0.45.
+bits, but each of its readings fills a frame. The fixed limit for commands leaves the sensors of `priority-inversion` 0.03, where the price left 0.45.

@@ -48,7 +48,7 @@ struct Neck : testing::Test {
             }
             offered += sent;
             late += sent - std::min(sent, capacity);
-            relay.on_late(sent - std::min(sent, capacity));
+            relay.on_late({sent - std::min(sent, capacity)});
             gateway.heard_at = now;
             relay.advertise(now, &gateway, 0, words[now + 500ms]);
             heard.advert.state = words[now];
@@ -134,7 +134,7 @@ TEST_F(Neck, WhatExpiredWhileThereWasNoWayShedsNothing) {
     add(20, 3);
     run(5s, 20);
     now += 2s;
-    relay.on_late(800);
+    relay.on_late({800});
     run(5s, 20);
     for (const Sender& sender : senders) EXPECT_EQ(sender.times_shed, 0);
 }
@@ -150,6 +150,23 @@ TEST(Shedding, AFlowThatIsShedAgainStaysOutForLonger) {
     }
 }
 
+TEST(Gate, LateSpareReadingsShedOnlySpareFlows) {
+    Gate relay;
+    Neighbour parent;
+    Instant now = start;
+    for (; now < start + 10s; now += step) {
+        for (int flow = 0; flow < 10; ++flow)
+            relay.on_message(now, {.kind = Kind::spare_reading, .flow = static_cast<FlowId>(flow)});
+        relay.on_late({.spare = 5});
+        RouterState state{};
+        relay.advertise(now, &parent, 0, state);
+    }
+    FlowSpec flow = sensor_flow;
+    flow.priority = lowest_priority;
+    EXPECT_FALSE(relay.is_shed(now, flow, {step, false}));
+    EXPECT_TRUE(relay.is_shed(now, flow, {step, true}));
+}
+
 TEST(Gate, AGatewayHoldsBackSomeValvesWhenTheirCommandsDoNotFit) {
     Gate gateway;
     Instant now = start;
@@ -162,7 +179,7 @@ TEST(Gate, AGatewayHoldsBackSomeValvesWhenTheirCommandsDoNotFit) {
         for (const FlowSpec& valve : valves) {
             if (gateway.is_shed(now, valve, {valve.period})) continue;
             gateway.on_message(now, {.kind = Kind::command, .flow = valve.id});
-            if (++sent > 20) gateway.on_late(1);
+            if (++sent > 20) gateway.on_late({1});
         }
         RouterState state{};
         gateway.advertise(now, nullptr, 0, state);

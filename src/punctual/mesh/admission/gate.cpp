@@ -27,8 +27,8 @@ constexpr double loaded_utilisation = 0.4;
 
 void Gate::on_message(Instant now, const Message& message) {
     reserve_.on_message(now, message);
-    if (!message.has_deadline()) return;
-    level_.on_message(now, message.priority);
+    if (!message.has_deadline() && message.kind != Kind::spare_reading) return;
+    message.is_spare() ? spare_level_.on_message(now, lowest_priority) : level_.on_message(now, message.priority);
     if (std::exchange(last_flow_, message.flow) != message.flow) rivals_.add(now, 1);
 }
 
@@ -51,8 +51,11 @@ void Gate::advertise(Instant now, const Neighbour* parent, double booked, Router
     const bool cut_off = now - std::exchange(advertised_at_, now) > longest_advert_gap ||
                          (parent != nullptr && parent->link.failures() >= cut_off_failures);
     const bool loaded = is_loaded(now, parent);
-    const std::size_t late = std::exchange(late_, 0);
-    if (loaded && !cut_off) level_.on_late(now, late);
+    if (const Late late = std::exchange(late_, {}); loaded && !cut_off) {
+        level_.on_late(now, late.promised);
+        spare_level_.on_late(now, late.spare);
+    }
+    spare_level_.follow(now, 0, loaded);
     const double waste = wasted_ms_.at(now);
     const double commands_strain =
         parent != nullptr ? reserve_strain(now, booked) : std::max(0.0, waste - most_gateway_waste);
@@ -65,6 +68,12 @@ void Gate::advertise(Instant now, const Neighbour* parent, double booked, Router
 bool Gate::is_shed(Instant now, const FlowSpec& flow, Offered offered) {
     if (offered.pace < flow.period * 3 / 4) alarm_until_ = now + alarm_memory;
     return shedding_.is_shed(now, flow.id, standing_of(flow, offered.spare), path_level());
+}
+
+/// Spare flows that crowd one another out pass no trial, so some must stop. That never sheds a flow with a promise.
+double Gate::path_level() const {
+    const double spare_shed = std::min(1.0, spare_level_.value() / band_of(lowest_priority).to);
+    return std::max({level_.value(), spare_shed * spare_band.to, ahead_});
 }
 
 bool Gate::has_room(FlowId flow) const { return level_.value() <= standing_of({.id = flow}, true); }

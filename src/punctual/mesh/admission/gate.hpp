@@ -12,7 +12,7 @@ namespace punctual::mesh {
 class Gate {
 public:
     void on_message(Instant now, const Message& message);
-    void on_late(std::size_t messages) { late_ += messages; }
+    void on_late(Late messages) { late_ = {late_.promised + messages.promised, late_.spare + messages.spare}; }
     void on_wasted(Instant now, Duration time) { wasted_ms_.add(now, to_ms(time)); }
     ListeningReserve& reserve() { return reserve_; }
 
@@ -31,13 +31,14 @@ public:
 private:
     [[nodiscard]] double reserve_strain(Instant now, double booked) const;
     [[nodiscard]] bool is_loaded(Instant now, const Neighbour* parent) const;
-    [[nodiscard]] double path_level() const { return std::max(level_.value(), ahead_); }
+    [[nodiscard]] double path_level() const;
 
     Level level_;
+    Level spare_level_;  ///< Of spare readings among themselves, as if they had the lowest priority.
     Shedding shedding_;
     ListeningReserve reserve_;
     double ahead_ = 0;
-    std::size_t late_ = 0;
+    Late late_;
     FlowId last_flow_{};
     FadingRate rivals_{250ms};  ///< Promised messages that follow one of another flow.
     FadingRate wasted_ms_{1s};

@@ -5,8 +5,8 @@
 namespace punctual::mesh {
 namespace {
 
-/// About what a flow at q = 0.95 can bear on its whole path, where one node is usually the worst by far.
-constexpr double bearable_share = 0.03;
+/// A flow at q = 0.95 must bear this at two or three nodes of its path.
+constexpr double bearable_share = 0.02;
 /// Per millisecond. Among fewer messages than this, one that is late says little.
 constexpr double least_rate = 0.08;
 /// Past this, a fade or a collapse says no more about how much must go.
@@ -24,8 +24,8 @@ constexpr double least_steps = 12;
 /// A node that has not run for longer knows nothing of the time between.
 constexpr double longest_rise_s = 0.1;
 /// With all of a priority left. The fall grows by as much in `calm_time_s`, and any level is gone within 17 s.
-constexpr double fall_per_s = 2;
-constexpr double calm_time_s = 3.5;
+constexpr double fall_per_s = 1.8;
+constexpr double calm_time_s = 3.4;
 /// Or an alarm after a quiet hour would find the level falling as fast as it can rise.
 constexpr double longest_calm_s = 16;
 constexpr double calm_s_per_step = 4;

@@ -31,7 +31,7 @@ void Queue::push(Instant now, const Message& message, Instant turn, Address from
         const bool ordinary = held.kind == Kind::reading;
         return std::tuple(item.radio == Queued::waiting, held.is_spare(), ordinary, held.priority, item.turn);
     });
-    if (least->message.has_deadline()) ++late_readings_;
+    if (least->message.has_deadline()) ++late_.promised;
     drops_.on_drop(least->message.flow, DropReason::queue_full);
     items_.erase(least);
 }
@@ -54,7 +54,8 @@ void Queue::give_up(std::size_t place, DropReason reason) {
     if (on_loss_ && item.tries > 0 && !message.is_spare()) on_loss_(message);
     // A command that was tried often says more of its way than of the load, which only its gateway can hold back.
     const bool lacked_air = !message.goes_down() || (item.from == broadcast && item.tries <= most_tries_without_air);
-    if (message.has_deadline() && lacked_air && reason != DropReason::no_route) ++late_readings_;
+    if (message.has_deadline() && lacked_air && reason != DropReason::no_route) ++late_.promised;
+    if (message.kind == Kind::spare_reading && reason != DropReason::no_route) ++late_.spare;
     if (message.kind != Kind::proof && message.kind != Kind::late_reading) drops_.on_drop(message.flow, reason);
     if (message.kind == Kind::vital_reading) {
         message.kind = Kind::late_reading;

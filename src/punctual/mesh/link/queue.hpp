@@ -22,6 +22,12 @@ struct Queued {
     Message message;
 };
 
+/// How many messages have run out of time for lack of air.
+struct Late {
+    std::size_t promised = 0;
+    std::size_t spare = 0;  ///< Readings only.
+};
+
 /// The messages that a node holds, in the order in which they will go. Spare ones come after all others.
 class Queue {
 public:
@@ -47,8 +53,8 @@ public:
     /// Ends a radio's try. Its messages leave if they were acknowledged, and wait again if not.
     void finish(std::uint8_t radio, bool acknowledged);
 
-    /// How many promised messages it has given up since the last call.
-    std::size_t take_late_readings() { return std::exchange(late_readings_, 0); }
+    /// What it has given up since the last call.
+    Late take_late_readings() { return std::exchange(late_, {}); }
 
     [[nodiscard]] bool holds(const Message& message) const;
     [[nodiscard]] std::span<Queued> items() { return items_; }
@@ -61,7 +67,7 @@ private:
     DropSink& drops_;
     OnLoss on_loss_;
     std::vector<Queued> items_;
-    std::size_t late_readings_ = 0;
+    Late late_;
 };
 
 /// Remembers the messages that a node has taken in lately. A newer one may push an older out, and then a copy of

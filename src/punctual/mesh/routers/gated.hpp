@@ -11,7 +11,7 @@ class GatedRouter : public Router {
 public:
     [[nodiscard]] Instant turn(Instant now, const Message& message) const final;
     void on_arrival(Instant now, const Message& message, bool own) override;
-    void on_late(std::size_t readings) final { gate_.on_late(readings); }
+    void on_late(Late messages) final { gate_.on_late(messages); }
     void on_received(Instant now, Duration time) final { gate_.reserve().on_received(now, time); }
     void on_sent(Instant now, Duration time) override { gate_.reserve().on_sent(now, time); }
     void on_delivered(Instant now, const Message& command) final { gate_.on_message(now, command); }

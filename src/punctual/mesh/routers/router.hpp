@@ -45,8 +45,8 @@ public:
     [[nodiscard]] virtual Instant turn(Instant now, const Message& message) const = 0;
     /// A message has been queued: this node's own, or one to relay.
     virtual void on_arrival(Instant /*now*/, const Message& /*message*/, bool /*own*/) {}
-    /// So many promised messages have run out of time here.
-    virtual void on_late(std::size_t /*messages*/) {}
+    /// So many messages have run out of time here.
+    virtual void on_late(Late /*messages*/) {}
     /// A try has failed or found the channel busy, and took this long.
     virtual void on_wasted(Instant /*now*/, Duration /*time*/) {}
     /// A frame of messages that go up has taken this long to receive, or to try.
