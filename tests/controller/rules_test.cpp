@@ -157,5 +157,15 @@ TEST(Ledger, AMarkLeavesAsideTheMissesBeforeItButNotTheirDebt) {
     EXPECT_NEAR(ledger.debt(), 9, 1e-9);
 }
 
+TEST(Ledger, ForgivesARelapseOnlyAfterAMinuteBackHoweverLongTheFlowWasOut) {
+    Ledger ledger;
+    ledger.reset(0.9);
+    for (const Duration at : {10s, 20s}) ledger.marked(Instant{at}, Instant{at}, Ledger::Mark::trouble);
+    for (const Duration at : {200s, 259s}) ledger.on_time(Instant{at});
+    EXPECT_GT(ledger.standing_trial(), 0s);
+    ledger.on_time(Instant{260s});
+    EXPECT_EQ(ledger.standing_trial(), 0s);
+}
+
 }  // namespace
 }  // namespace punctual::control

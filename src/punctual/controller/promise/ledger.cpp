@@ -105,7 +105,10 @@ void Ledger::on_time(Instant now) {
     if (posted_.shortfall > 0) post();
     if (overdrawn_since_ && covers(0)) overdrawn_since_.reset();
     debt_ = std::max(0.0, debt_ - allowed_);
-    if (debt_ == 0 && now >= marked_at_ + chatter_span) marks_ = 0;
+    promised_from_ = std::min(promised_from_, now);
+    // A flow that has relapsed starts afresh only after a whole span of keeping its promise. A long wait while it was
+    // marked earns nothing with which to pay for three more marks.
+    if (debt_ == 0 && now >= (marks_ > 1 ? promised_from_ : marked_at_) + chatter_span) marks_ = 0;
 }
 
 void Ledger::missed(Instant sent, std::int64_t misses) {
@@ -168,6 +171,7 @@ void Ledger::marked(Instant now, Instant aside_from, Mark mark) {
         wary_trial_ = std::min(scaled(now - marked_at_, 1.5), twice_silent ? longest_wary_of_silence : longest_wary);
     }
     last_mark_ = mark;
+    promised_from_ = never;
     marked_at_ = now;
 }
 

@@ -105,6 +105,7 @@ private:
     std::int64_t marks_ = 0;
     Tally since_marked_;
     Instant marked_at_ = long_ago;
+    Instant promised_from_ = never;  ///< The first promised message on time since then.
     Mark last_mark_ = Mark::nothing;
     Duration wary_trial_{};
     Instant wary_until_ = long_ago;
