@@ -64,7 +64,8 @@ void Station::on_frame(Instant now, std::size_t radio, const Reception& receptio
         if (!topology_.is_root()) radios_.on_frame(now, reception, packet);
     }
     if (!packet.messages.empty()) acknowledgements_.on_frame();
-    if (packet.messages.empty() && !packet.is_for_senders_life() && !packet.hello && !packet.upkeep) acknowledgements_.on_probe(now);
+    if (packet.messages.empty() && !packet.is_for_senders_life() && !packet.hello && !packet.upkeep)
+        acknowledgements_.on_probe(now);
     topology_.on_packet(now, reception, packet, *opened);
     if (backbone_) backbone_->on_frame(now, radio, reception, packet);
     for (const Grant& grant : packet.grants) {
@@ -145,7 +146,7 @@ void Station::run(Instant now) {
     }
     for (bool sent = true; sent && radios_.any_idle();) {
         const bool chore_first = topology_.chore_is_urgent(now) || grants_.due() <= now - grant_patience ||
- (backbone_ && backbone_->errand_due() <= now && forwarder_.queued() > 2);
+                                 (backbone_ && backbone_->errand_due() <= now && forwarder_.queued() > 2);
         sent = (chore_first && send_chore(now)) || forwarder_.send(now, acknowledgements_.advert()) ||
                (!chore_first && send_chore(now));
     }
@@ -153,13 +154,15 @@ void Station::run(Instant now) {
         acknowledgements_.is_stale(now, forwarder_.queued())) {
         advertise(now, new_second);
     }
-    wakeup_ = std::min({next_second_, radios_.tune(now), radios_.any_idle() ? forwarder_.held_until() : never,
-                        radios_.all_idle() ? std::max(std::min(chore_due(now), next_survey_), chore_opening(now)) : never,
- backbone_ ? backbone_->give_orders(now, forwarder_.has_readings()) : never});
+    wakeup_ =
+        std::min({next_second_, radios_.tune(now), radios_.any_idle() ? forwarder_.held_until() : never,
+                  radios_.all_idle() ? std::max(std::min(chore_due(now), next_survey_), chore_opening(now)) : never,
+                  backbone_ ? backbone_->give_orders(now, forwarder_.has_readings()) : never});
 }
 
 void Station::keep_appointment(Instant now) {
     backbone_->plan(now);
+    watch_.set_appointed(radios_.calendar().page(0).sends != 0);
     const std::optional<Backbone::Departure> departure = backbone_->take_departure(now, forwarder_.has_readings());
     if (!departure) return;
     radios_.all_idle() ? forwarder_.depart(now, acknowledgements_.advert(), *departure) : radios_.call_back();
@@ -179,7 +182,8 @@ Instant Station::chore_opening(Instant now) const {
 }
 
 Instant Station::chore_due(Instant now) const {
-    return std::max(std::min({topology_.chore_due(), grants_.due(), watch_.probe_due(now), backbone_ ? backbone_->errand_due() : never}),
+    return std::max(std::min({topology_.chore_due(), grants_.due(), watch_.probe_due(now),
+                              backbone_ ? backbone_->errand_due() : never}),
                     radios_.paused_until(Direction::up));
 }
 
@@ -198,7 +202,8 @@ bool Station::send_chore(Instant now) {
     if (!chore) return false;
     packet.advert = acknowledgements_.advert();
     packet.has_advert = packet.hello.has_value();
-    radios_.transmit(now, radios_.chance_for(now, chore->channel, nullptr, usual_chore_bytes).value().radio, chore->channel, chore->to, packet);
+    radios_.transmit(now, radios_.chance_for(now, chore->channel, nullptr, usual_chore_bytes).value().radio,
+                     chore->channel, chore->to, packet);
     return true;
 }
 
@@ -210,7 +215,8 @@ void Station::send_grants(Instant now) {
 
 void Station::send_back(Instant now, Address address, Channel channel, Packet& packet) {
     const Neighbour to{.address = address, .channel = channel, .lifetime = guard_.lifetime()};
-    radios_.transmit(now, radios_.chance_for(now, channel, nullptr, usual_chore_bytes).value().radio, channel, &to, packet);
+    radios_.transmit(now, radios_.chance_for(now, channel, nullptr, usual_chore_bytes).value().radio, channel, &to,
+                     packet);
 }
 
 void Station::advertise(Instant now, bool new_second) {
@@ -223,7 +229,9 @@ void Station::advertise(Instant now, bool new_second) {
     if (backbone_ && topology_.is_root()) advert.state[0] |= MeanCode::encode(backbone_->place(now).delay.mean);
     advert.pulse = topology_.pulse(now, guard_.lifetime());
     const bool changed = acknowledgements_.update(now, advert, forwarder_.queued(), random_) || new_second;
-    if (backbone_) backbone_->set_advert(advert, acknowledgements_.bare(), acknowledgements_.urgent(now), acknowledgements_.with_pulse());
+    if (backbone_)
+        backbone_->set_advert(advert, acknowledgements_.bare(), acknowledgements_.urgent(now),
+                              acknowledgements_.with_pulse());
     load_acks(now, changed);
     if (changed) radios_.listen(topology_.listening());
 }

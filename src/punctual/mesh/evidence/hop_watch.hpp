@@ -44,6 +44,8 @@ public:
     [[nodiscard]] Instant probe_due(Instant now) const { return next_probe(now).first; }
     /// The hop to try with an empty frame, when that is due.
     Hop take_probe(Instant now);
+    /// A failed appointment is tried again in the next cycle, and a probe would test another channel.
+    void set_appointed(bool appointed) { appointed_ = appointed; }
 
 private:
     struct WayDown {
@@ -62,7 +64,8 @@ private:
     Suspicion up_;
     std::map<FlowId, WayDown> down_;  ///< Only those that are not clear.
     std::map<FlowId, Echo> echoes_;   ///< One for each of this device's valves at most.
-    double busy_share_ = 0;           ///< Of recent tries, those that found the channel busy.
+    bool appointed_ = false;
+    double busy_share_ = 0;  ///< Of recent tries, those that found the channel busy.
     Instant probed_at_;
     Instant paid_until_;  ///< When the probes so far would have been sent, at the rate that is allowed for good.
 };

@@ -20,7 +20,7 @@ bool Prober::on_try(Instant now, const Try& ended) {
     if (ended.advert || ended.ack_damaged) watch_.on_tag(now, !ended.ack_damaged);
     if (is_probe) {
         watch_.on_probe(now, hop, outcome_of(ended));
-    } else if (hop || ended.load == Try::Load::readings) {
+    } else if (hop || ended.appointed || ended.load == Try::Load::readings) {
         watch_.on_try(now, hop, outcome_of(ended));
     }
     return is_probe;
