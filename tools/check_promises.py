@@ -12,20 +12,25 @@ import time
 from contextlib import ExitStack, closing
 from pathlib import Path
 
+from check.disks import make_small
+from check.draw import draw_plan
 from check.judge import judge
-from check.plan import make_plan
+from check.plan import make_plan, named
 from check.play import Player
 from check.stage import Stage, boot_time, provision_on_loopback
 
 
 def run(options: argparse.Namespace) -> None:
-    plan = make_plan(options.plant, options.short)
+    plan = (make_plan(options.plant, options.short) if options.seed is None
+            else draw_plan(options.plant, options.seed, options.short, options.full_disk))
     options.record.mkdir(parents=True)
     with ExitStack() as cleanup:
         state = options.gateways_elsewhere
         if state is None:
             state = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="punctual-check-"))) / "state"
             provision_on_loopback(options.programs, options.plant, state, cleanup)
+            if options.full_disk:
+                make_small(state / "gateways" / named(options.plant, "gateway")[-1], cleanup)
         zero = boot_time() + (options.start_at - time.time() if options.start_at else 0)
         stage = cleanup.enter_context(closing(
             Stage(options.programs, options.plant, state, options.record, plan, zero)))
@@ -41,6 +46,10 @@ def main() -> int:
     parser.add_argument("--programs", type=Path, default=Path(__file__).resolve().parents[1] / "build" / "bin",
                         help="the folder with punctual and outside_client")
     parser.add_argument("--short", action="store_true", help="one minute and fewer faults, in place of three")
+    parser.add_argument("--seed", type=int, metavar="N",
+                        help="draw overlapping faults from this seed; --short then leaves out the calm at the end")
+    parser.add_argument("--full-disk", action="store_true",
+                        help="with --seed, also fill a gateway's disk. That mounts a small one: run under `unshare -rm`")
     parser.add_argument("--judge", action="store_true", help="run nothing, and judge the record that is there")
     parser.add_argument("--gateways-elsewhere", type=Path, metavar="STATE",
                         help="use this provisioned state, and leave its gateways, their faults and --judge to you")
@@ -49,6 +58,8 @@ def main() -> int:
     parser.add_argument("--clock-tolerance-ms", type=float, default=1, metavar="MS",
                         help="how far most gateways' time of day may be from this machine's")
     options = parser.parse_args()
+    if options.seed is None and options.full_disk or options.seed is not None and options.gateways_elsewhere:
+        parser.error("--full-disk needs --seed, and --seed needs the gateways on this machine")
     try:
         if not options.judge:
             run(options)

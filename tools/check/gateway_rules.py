@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import audit
 
-from check.plan import HALF_BLIND, SEATS
+from check.plan import HALF_BLIND, REVOKED, SEATS
 from check.record import Answer, Record, Span, micros, overlaps
 from check.verdict import Verdict
 
@@ -60,7 +60,7 @@ def check_doubts(record: Record, away: list[Absence], verdict: Verdict) -> None:
         if historian == HALF_BLIND:
             unfit.add(record.last_gateway)
         known = (span for since, span in losses if since <= answer.given)
-        return len(unfit) >= 2 or overlaps(known, answer.since, answer.until)
+        return historian == REVOKED or len(unfit) >= 2 or overlaps(known, answer.since, answer.until)
 
     losses = possible_losses(record, away)
     for historian, diary in record.historians.items():

@@ -1,6 +1,7 @@
 """Holds a record against every rule."""
 from pathlib import Path
 
+from check.access_rules import check_revocation
 from check.clock_rules import check_clocks
 from check.delays import measure_delays
 from check.flow_rules import check_flows, seat_views
@@ -26,6 +27,7 @@ def judge(plant: Path, folder: Path, clock_tolerance_ms: float = 1) -> Verdict:
     check_flows(record, views, verdict)
     check_returns(record, views, verdict)
     check_gateways(record, verdict)
+    check_revocation(record, verdict)
     check_clocks(record, verdict)
     check_valves(record, verdict)
     check_storage(record, verdict, round(clock_tolerance_ms * 1000))

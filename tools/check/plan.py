@@ -5,12 +5,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 SEATS = ("first-controller", "second-controller")
-PROBER, HALF_BLIND, SWEEPER = "prober", "half-blind", "sweeper"
+PROBER, HALF_BLIND, SWEEPER, REVOKED = "prober", "half-blind", "sweeper", "revoked"
 
 
 @dataclass
 class Fault:
-    """A scenario's event, which may also name a controller's seat, or be a gateway's planned `stop` or `restart`."""
+    """A scenario's event, which may also name a controller's seat, be a gateway's planned `stop` or `restart`,
+    make its disk `unwritable` or `full`, or `revoke` a client. A `disk` may also come back `damaged`, or with the rest
+    of its folder from a `backup` or as provisioned for a `new_machine`."""
     type: str
     at_s: float
     for_s: float

@@ -1,5 +1,6 @@
 """A plant's processes, each started by itself as docs/operations.md says."""
 import json
+import resource
 import shutil
 import signal
 import socket
@@ -10,7 +11,7 @@ from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
-from check.plan import HALF_BLIND, SEATS, SWEEPER, Fault, Plan, named, rows_of
+from check.plan import HALF_BLIND, REVOKED, SEATS, SWEEPER, Fault, Plan, named, rows_of
 
 
 def boot_time() -> float:
@@ -66,7 +67,8 @@ class Stage:
         if name == "air":
             return [punctual, "air", self.plant, self.air_scenario(), "--folder", self.state / "air", *self.air_options]
         if name in self.gateways:
-            return [punctual, "gateway", self.state / "gateways" / name]
+            # So that a write past the limit on a file's size fails, as on a bad disk, and does not end the process.
+            return ["env", "--ignore-signal=XFSZ", punctual, "gateway", self.state / "gateways" / name]
         if name in self.devices:
             alarm = [f"--alarm-flow={row['flow']}" for row in self.alarmed if row["device"] == name]
             return [*self.client("device", self.state / "devices", f"devices/{name}"), "--device", name, *alarm,
@@ -76,6 +78,9 @@ class Stage:
             return [*self.client("controller", operator, f"controllers/{name}.{self.lives[name]}"), *alarm,
                     f"--seat={SEATS.index(name)}", f"--closed-flow={self.plan.closed_flow}",
                     "--closed-s", *map(str, self.plan.closed_s)]
+        if name == REVOKED:
+            issued = subprocess.check_output([punctual, "credential", name, "--state", self.state], text=True)
+            return self.client("prober", Path(issued.strip()), f"history/{name}")
         role = "sweeper" if name == SWEEPER else "prober"
         return self.client(role, self.without_last_gateway(operator) if name == HALF_BLIND else operator,
                            f"history/{name}")
@@ -107,6 +112,9 @@ class Stage:
     def send(self, names: list[str], number: signal.Signals) -> None:
         for name in names:
             self.running[name].send_signal(number)
+
+    def limit_files(self, name: str, size: int) -> None:
+        resource.prlimit(self.running[name].pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
     def kill(self, names: list[str]) -> None:
         self.send(names, signal.SIGKILL)

@@ -1,0 +1,22 @@
+"""A client that one gateway was told to turn away gets nothing from any, as docs/security.md says."""
+import audit
+
+from check.gateway_rules import RECONNECT, absences
+from check.plan import REVOKED
+from check.record import Record, overlaps
+from check.verdict import Verdict
+
+# A gateway reads its list every second.
+SPREADS_IN = 2 * audit.SECOND
+
+
+def check_revocation(record: Record, verdict: Verdict) -> None:
+    # A gateway that was away, or has lost its list, may let the client read until a peer has told it.
+    untold = [(absence.end, absence.end + RECONNECT) for absence in absences(record)]
+    for revoked, _ in record.outages(REVOKED, "revoke"):
+        answers = [(name, answer) for name in record.flows for answer in record.answers(REVOKED, "probe", name)]
+        verdict.expect("untried", any(answer.rows for _, answer in answers), "the revoked client never read anything")
+        for name, answer in answers:
+            if answer.asked > revoked + SPREADS_IN and not overlaps(untold, answer.asked, answer.given):
+                verdict.expect("revoked", not answer.rows, f"{name}: {len(answer.rows)} rows at {answer.asked} us")
+        verdict.expect("untried", verdict.checked["revoked"] > 0, "nothing put revoked to the test")
