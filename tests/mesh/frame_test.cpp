@@ -46,13 +46,18 @@ Frame frame_of(const Packet& packet) {
 /// Each is a value and its width.
 using Fields = std::initializer_list<std::pair<std::uint64_t, std::size_t>>;
 
+/// Lowest bit first, and without the product's writer, so that a change to that shows.
 FrameBody body_of(Fields header, Fields messages) {
     FrameBody body;
-    BitWriter out(body);
+    std::size_t at = 0;
     for (const Fields fields : {header, messages}) {
-        for (const auto& [value, width] : fields) out.put(value, width);
+        for (const auto& [value, width] : fields) {
+            for (std::size_t bit = 0; bit < width; ++bit, ++at) {
+                body.resize(at / 8 + 1);
+                body.back() |= static_cast<std::uint8_t>((value >> bit & 1) << at % 8);
+            }
+        }
     }
-    out.finish();
     body.resize(body.size() + seal_bytes);
     return body;
 }
@@ -85,7 +90,7 @@ TEST(Packets, AReadingHasTheDocumentedLayout) {
                        {1, 1},
                        {0x1234, 16},
                        {7, 14},
-                       {TimeLeft::floor(100ms), 10},
+                       {328, 10},
                        {0x0504030201, 40},
                        {0xddccbbaa, 32}}));
 }
@@ -253,8 +258,9 @@ TEST(Proofs, OfAnyOtherLengthOrWithAnUnknownVerdictAreRefused) {
     const auto sizes_taken = [](Payload payload) {
         payload.resize(1);
         std::vector<std::size_t> sizes;
-        for (; payload.size() < max_payload_bytes; payload.push_back(0)) {
-            if (decode_proof(payload)) sizes.push_back(payload.size());
+        for (std::size_t size = 1; size <= max_payload_bytes; ++size) {
+            payload.resize(size);
+            if (decode_proof(payload)) sizes.push_back(size);
         }
         return sizes;
     };
@@ -264,7 +270,7 @@ TEST(Proofs, OfAnyOtherLengthOrWithAnUnknownVerdictAreRefused) {
     EXPECT_EQ(sizes_taken(encode(ProofBody{.short_gap = 0us})), std::vector<std::size_t>{2});
     EXPECT_EQ(sizes_taken(report), (std::vector{report.size(), report.size() + 1}));
     // An unknown verdict, and an unknown state.
-    for (const std::uint8_t standing : {0x07, 0x28}) {
+    for (const std::uint8_t standing : {0x07, 0x28, 0xff}) {
         report[1] = standing;
         EXPECT_FALSE(decode_proof(report));
     }
