@@ -3,6 +3,7 @@ import contextlib
 import os
 import sqlite3
 import subprocess
+import time
 from pathlib import Path
 
 from live_plant import DEVICES, FLOWS, ServingTest, eventually
@@ -33,6 +34,17 @@ class Disks(ServingTest):
             self.assertIn("kept its place", self.punctual("restart", seen_by_it / "GW-1"))
         self.assertIn("kept its place", log := self.finish(gateway, interrupt=True))
         self.assertNotRegex(log, "disk has failed|disk is full")
+
+    def test_a_gateway_whose_log_is_on_a_full_disk_goes_on(self) -> None:
+        state = self.provision()
+        # It has no air and no peer yet, and tries to say so.
+        self.start("-c", 'exec "$1" gateway "$2" >/dev/full 2>&1', "sh", os.environ["PUNCTUAL"],
+                   state / "gateways/GW-1", program=Path("sh"))
+        time.sleep(3)
+        self.start("air", self.plant, "--folder", state / "air")
+        self.start("gateway", state / "gateways/GW-2")
+        self.start("devices", state / "devices")
+        eventually(lambda: self.readings("--access", state / "clients/operator"), patience_s=30)
 
     def test_rows_on_zeroed_pages_come_back_from_the_peers_unasked(self) -> None:
         (self.plant / "flows.csv").write_text(FLOWS.replace("up,200", "up,40"))

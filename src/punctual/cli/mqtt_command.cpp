@@ -8,6 +8,7 @@
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/refusal_news.hpp"
 #include "punctual/client/controller_client.hpp"
+#include "punctual/host/log_line.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -33,7 +34,7 @@ public:
         if (const char* password = std::getenv("PUNCTUAL_MQTT_PASSWORD")) settings_.password = password;
         const client::Access access = plant_.access();
         bridge::MqttLink link(settings_, bridge::MqttPublisher::will(prefix_),
-                              [](const std::string& why) { fmt::print(stderr, "waiting for {}\n", why); });
+                              [](const std::string& why) { host::log_line("waiting for " + why); });
         net::Loop loop;
         client::ControllerClient plant(loop, access, {.role = ControllerRole::observer});
         plant.connect();
@@ -58,7 +59,7 @@ private:
         const bool losing = std::exchange(dropped_, link.dropped()) != link.dropped();
         const std::string trouble = losing ? link.trouble() : "";
         if (std::exchange(trouble_, trouble) == trouble) return;
-        fmt::print(stderr, "the broker {}\n", losing ? trouble + ", so messages are dropped" : "is back");
+        host::log_line(losing ? "the broker " + trouble + ", so messages are dropped" : "the broker is back");
     }
 
     LivePlantOptions plant_;

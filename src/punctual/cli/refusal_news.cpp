@@ -1,8 +1,8 @@
 #include "punctual/cli/refusal_news.hpp"
 
-#include <fmt/core.h>
-
 #include <utility>
+
+#include "punctual/host/log_line.hpp"
 
 namespace punctual::cli {
 
@@ -10,8 +10,8 @@ RefusalNews::RefusalNews(net::Loop& loop, const client::ControllerClient& plant)
     : looks_(loop, 250ms, [this, &plant] {
           const std::string refusal = plant.refusal();
           if (std::exchange(refused_, !refusal.empty()) == !refusal.empty()) return;
-          fmt::print(stderr, "the gateways {}\n",
-                     refused_ ? "turn this client away: " + refusal : "no longer turn this client away");
+          host::log_line(refused_ ? "the gateways turn this client away: " + refusal
+                                  : "the gateways no longer turn this client away");
       }) {}
 
 }  // namespace punctual::cli

@@ -6,6 +6,8 @@
 
 #include <charconv>
 
+#include "punctual/host/log_line.hpp"
+
 namespace punctual::host {
 namespace {
 
@@ -78,7 +80,7 @@ void BootCounterFile::write_fence(FlowId flow, Serial serial) {
         net::write_private_file(fence_path(path_, flow), fmt::format("{}{}\n", fence_heading, serial), net::Sync::no);
     } catch (const std::system_error& error) {
         // A full disk must not stop the valve, whose fence holds for as long as it runs.
-        fmt::print(stderr, "a restart would lose this valve's fence: {}\n", error.what());
+        log_line(fmt::format("a restart would lose this valve's fence: {}", error.what()));
     }
 }
 

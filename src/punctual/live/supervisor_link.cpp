@@ -1,11 +1,10 @@
 #include "punctual/live/supervisor_link.hpp"
 
-#include <fmt/core.h>
-
 #include <csignal>
 #include <cstdlib>
 
 #include "punctual/core/overloaded.hpp"
+#include "punctual/host/log_line.hpp"
 #include "punctual/host/send.hpp"
 #include "punctual/live/process_settings.hpp"
 #include "punctual/net/local_socket.hpp"
@@ -64,7 +63,7 @@ void SupervisorLink::on_order(ByteView bytes) {
 
 void SupervisorLink::tell(const News& news) {
     if (link_) return host::send(*link_, news);
-    if (const auto* notice = std::get_if<Notice>(&news)) fmt::print(stderr, "{}\n", notice->text);
+    if (const auto* notice = std::get_if<Notice>(&news)) host::log_line(notice->text);
 }
 
 void SupervisorLink::on_drop(FlowId flow, DropReason reason) { ++drops_[{flow, reason}]; }
