@@ -96,6 +96,16 @@ TEST_F(Blame, ADeviceThatStaysSilentWhenItsGatewayIsBackIsBlamedItself) {
     EXPECT_THAT(reasons(marks.of[remote[0]]), Each(HasSubstr("gateway " + name_of(2))));
 }
 
+TEST_F(Blame, ADeviceThatDiesAfterItWasHeardAgainIsBlamedItself) {
+    begin({{60s, 1s, event::PowerOff{{2}}}, {68s, {}, event::PowerOff{{device_of(remote[0])}}}});
+    simulation->run_for(18s);
+    marks.of.clear();
+    simulation->run_for(6s);
+    ASSERT_THAT(marks.of[remote[0]], Not(IsEmpty()));
+    EXPECT_EQ(marks.of[remote[0]].back().cause, Cause::device_silent);
+    EXPECT_THAT(reasons(marks.of[remote[0]]), Each(Not(HasSubstr("has not been heard through another"))));
+}
+
 TEST_F(Blame, TheLastGatewayIsNotBlamedForTheLossOfTheOthers) {
     begin({{60s, {}, event::PowerOff{{1, 2}}}});
     simulation->run_for(40s);

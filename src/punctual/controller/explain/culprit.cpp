@@ -18,8 +18,8 @@ const Outage* outage_behind(const Symptom& symptom, const FlowSpec& spec, const 
     if (own != nullptr && !tells(*own, around.now)) own = nullptr;
     const bool known = own != nullptr && before && before->gateway == own->gateway;
     if (symptom.cause == Cause::device_silent) {
-        const bool fell_with_it =
-            own != nullptr && symptom.heard > own->from - notice && symptom.heard < own->from + upheaval;
+        if (own == nullptr || symptom.heard > own->until) return nullptr;
+        const bool fell_with_it = symptom.heard > own->from - notice && symptom.heard < own->from + upheaval;
         return known || fell_with_it ? own : nullptr;
     }
     if (!is_of_the_path(symptom.cause)) return nullptr;
