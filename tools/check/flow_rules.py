@@ -4,8 +4,9 @@ from collections import Counter
 
 import audit
 
+from check.gateway_rules import RECONNECT, absences
 from check.plan import SEATS
-from check.record import Life, Line, Record, micros
+from check.record import Life, Line, Record, micros, overlaps
 from check.verdict import Verdict
 
 Views = dict[str, list[audit.Flow]]
@@ -73,14 +74,17 @@ def check_view(record: Record, flow: audit.Flow, seat: str, verdict: Verdict) ->
 
 def check_causes(record: Record, life: Life, flow: audit.Flow, verdict: Verdict) -> None:
     """A mark for an outage must send the engineer to the right place. Its first cause may be an early symptom, and
-    stands for 2 s."""
+    stands for 2 s. A device that falls silent with a gateway can't be told from one that the gateway carried."""
+    gateway_away = [(away.start - audit.NOTICE, away.end + RECONNECT) for away in absences(record) if away.end]
     for outages, causes in ((audit.cuts(flow, record.scenario), DEVICE_CAUSES), (record.dark, GATEWAY_CAUSES)):
         for start, end in outages:
             marked = next((time for time in flow.changes if time > start), end)
             due = record.awake_by(life.seat, marked + audit.SHORTEST_MARK + audit.TELLING)
             if flow.state_at(start) == "admitted" and due < min(end, life.end):
                 cause = life.status_at(flow.name, due)[1]
-                verdict.expect("wrong_cause", cause in causes, f"{flow.name} at {life.seat}: {cause} at {due} us")
+                alike = cause == "gateway_lost" and causes == DEVICE_CAUSES and overlaps(gateway_away, start, start)
+                verdict.expect("wrong_cause", cause in causes or alike,
+                               f"{flow.name} at {life.seat}: {cause} at {due} us")
 
 
 def check_life(record: Record, life: Life, name: str, verdict: Verdict) -> None:

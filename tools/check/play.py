@@ -68,6 +68,7 @@ class Player:
         elif fault.type == "revoke":
             (self.folder(self.stage.gateways[0]) / "revoked.txt").write_text("\n".join(fault.devices))
         else:
+            self.failed += self.stage.failed()  # The kill would hide it.
             self.stage.kill(fault.devices)
         began = self.stage.now()
         gateways = [name for name in fault.devices if name in self.stage.gateways]
