@@ -104,6 +104,28 @@ TEST_F(Neck, SpareFlowsGiveWayFirstAndThenLowerPriorities) {
     for (const Sender& sender : senders) EXPECT_TRUE(sender.flow.priority != 1 || sender.times_shed == 0);
 }
 
+TEST_F(Neck, PriorityZeroOutlastsAGrossOverloadOfAnyOtherPriority) {
+    add(10, 0);
+    for (const std::uint8_t priority : {1, 2, 3, 20, 255}) add(20, priority);
+    run(2s, 12);
+    for (const std::uint8_t priority : {3, 20, 255}) EXPECT_EQ(carried(priority), 0) << +priority;
+    run(30s, 12);
+    for (const std::uint8_t priority : {2, 3, 20, 255}) EXPECT_EQ(carried(priority), 0) << +priority;
+    for (const Sender& sender : senders) EXPECT_TRUE(sender.flow.priority != 0 || sender.times_shed == 0);
+}
+
+TEST_F(Neck, FlowsReturnOneByOneWhenThereIsRoomAgain) {
+    add(20, 2);
+    run(10s, 2);
+    std::set<std::ptrdiff_t> counts;
+    for (int look = 0; look < 400; ++look) {
+        run(step, 20);
+        counts.insert(carried(2));
+    }
+    EXPECT_EQ(carried(2), 20);
+    EXPECT_GT(counts.size(), 15);
+}
+
 TEST_F(Neck, LoopsLeaveAndReturnAsWholes) {
     for (std::uint16_t loop = 1; loop <= 12; ++loop) add(4, 1, loop);
     std::set<std::ptrdiff_t> counts;

@@ -10,7 +10,7 @@ constexpr double bearable_share = 0.02;
 /// Per millisecond. Among fewer messages than this, one that is late says little.
 constexpr double least_rate = 0.08;
 /// Past this, a fade or a collapse says no more about how much must go.
-constexpr double most_strain = 0.5;
+constexpr double most_strain = 0.8;
 /// Commands cannot wait for the integral, so their strain may stop all of the load at once.
 constexpr double most_other_strain = 2;
 /// The share of the load to stop for each share that is late. Word takes most of a second to act, so more would ring.
