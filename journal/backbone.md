@@ -84,6 +84,9 @@ Later trials, four seeds each:
 |---|---|---|
 | a gateway with few radios gives only whole appointments, on a grid | 2 radios: 0.45 to 0.62, 0.77 to 0.84, 0.25 to 0.43 | yes |
 | a gateway's commands never take an appointment's time | 0.62/0.86 to 0.73/0.69 | no: they wait about 8 ms first |
+| planning for 60% or 78% of the headroom, not 45% (six seeds) | mean 0.807 to 0.830 and 0.831; all of a third of Marrowind in alarm 0.65 to 0.69 and 0.78 | 70% |
+| no probes of a hop that has appointments: they tested another channel, failed in a crowd, and raised warnings (three seeds) | a third of Marrowind 0.932 to 0.967 | yes |
+| failed tries raise the level of admission too (six seeds) | 0.807 to 0.794 and 0.803 | no |
 | a toll that rises while a link is too full | mean 0.646 to 0.580, and `hall` 0.77 to 0.46 | no |
 | blame for a slow hop | 0.646 to 0.587, and to 0.378 with more | no |
 | losses counted for each appointment, not each link | 0.646 to 0.637 and 0.646 | no |

@@ -10,7 +10,7 @@ constexpr std::size_t gateway_children = 512;
 /// Each gateway radio keeps these ticks for commands and for newcomers, which leaves room for five full frames.
 constexpr std::uint8_t gateway_gap = 14;
 /// The share of all headroom that the backbone is sized for, if the gateway could take it.
-constexpr double planned_alarm = 0.45;
+constexpr double planned_alarm = 0.7;
 constexpr double most_planned_fill = 0.85;
 constexpr Duration plan_gap = 100ms;
 /// A silence that is longer than a usual fade is blamed in proportion, up to the longest.

@@ -22,7 +22,7 @@ struct ShareCode {
     static float decode(std::uint32_t code) { return step * static_cast<float>(code); }
 };
 using UtilisationCode = ShareCode<5, 124>;
-using ReserveCode = ShareCode<4, 45>;
+using ReserveCode = ShareCode<4, 75>;
 
 template <class Code>
 float take(BitReader& in) {
