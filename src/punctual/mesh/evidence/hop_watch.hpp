@@ -34,6 +34,7 @@ public:
     void on_tag(Instant now, bool passed);
     /// A message has run out of time here, after tries that failed.
     void on_loss(const Message& message);
+    void forget_way_up() { up_ = {}; }
     /// Stamps a message whose journey ends here. A warning on a command goes back up on its valve's receipts and
     /// proofs.
     Message on_delivery(Instant now, Message message);

@@ -17,6 +17,11 @@ bool Prober::on_try(Instant now, const Try& ended) {
     const bool is_probe = under_way_ && under_way_->radio == ended.radio;
     if (is_probe) hop = std::exchange(under_way_, std::nullopt)->hop;
     if (ended.to == nullptr) return is_probe;
+    // Tries that a dead gateway left unanswered, or the rush after it, say nothing of the hop that takes its place.
+    if (!hop && topology_.uplinks().news().to_pass_on(now).gateway != 0) {
+        watch_.forget_way_up();
+        return is_probe;
+    }
     if (ended.advert || ended.ack_damaged) watch_.on_tag(now, !ended.ack_damaged);
     if (is_probe) {
         watch_.on_probe(now, hop, outcome_of(ended));
