@@ -87,6 +87,8 @@ Later trials, four seeds each:
 | planning for 60% or 78% of the headroom, not 45% (six seeds) | mean 0.807 to 0.830 and 0.831; all of a third of Marrowind in alarm 0.65 to 0.69 and 0.78 | 70% |
 | no probes of a hop that has appointments: they tested another channel, failed in a crowd, and raised warnings (three seeds) | a third of Marrowind 0.932 to 0.967 | yes |
 | failed tries raise the level of admission too (six seeds) | 0.807 to 0.794 and 0.803 | no |
+| no rank rests on the backbone's parent (eight seeds) | mean 0.844 to 0.832, and 2 radios 0.78 to 0.57 | no |
+| none rests on a link that is faded 15% of the time, or after a gateway's death; and lateness sheds nothing for 3 s after one | mean unchanged. The pilot's flows back within 5 s of `herd`: 24% to 100%, but of 3 a run that count as feasible, where 14 did, since its cut-off cell no longer settles on a 0 dB link. Flows back in all: 3.4 to 6.5 a run | yes |
 | a toll that rises while a link is too full | mean 0.646 to 0.580, and `hall` 0.77 to 0.46 | no |
 | blame for a slow hop | 0.646 to 0.587, and to 0.378 with more | no |
 | losses counted for each appointment, not each link | 0.646 to 0.637 and 0.646 | no |

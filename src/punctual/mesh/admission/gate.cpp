@@ -19,6 +19,8 @@ constexpr double reserve_weight = 4;
 /// A node that has not advertised for this long had no way up, and one with so many failures running has lost it.
 constexpr Duration longest_advert_gap = 250ms;
 constexpr int cut_off_failures = 6;
+/// After a gateway's death, messages are late for want of a way, and not of room.
+constexpr Duration failover_time = 3s;
 /// Per millisecond: three flows in alarm.
 constexpr double loaded_rate = 0.06;
 constexpr double loaded_utilisation = 0.4;
@@ -44,6 +46,10 @@ double Gate::reserve_strain(Instant now, double booked) const {
     return reserve_weight * reserve_.excess(now, booked);
 }
 
+void Gate::on_news(Instant now, bool gateway_died) {
+    if (!std::exchange(gateway_died_, gateway_died) && gateway_died) failing_over_until_ = now + failover_time;
+}
+
 void Gate::advertise(Instant now, const Neighbour* parent, double booked, RouterState& state) {
     const bool told_lately = parent != nullptr && parent->heard_at > now - word_life;
     const RouterState told = told_lately ? parent->advert.state : RouterState{};
@@ -51,7 +57,7 @@ void Gate::advertise(Instant now, const Neighbour* parent, double booked, Router
     const bool cut_off = now - std::exchange(advertised_at_, now) > longest_advert_gap ||
                          (parent != nullptr && parent->link.failures() >= cut_off_failures);
     const bool loaded = is_loaded(now, parent);
-    if (const Late late = std::exchange(late_, {}); loaded && !cut_off) {
+    if (const Late late = std::exchange(late_, {}); loaded && !cut_off && now >= failing_over_until_) {
         level_.on_late(now, late.promised);
         spare_level_.on_late(now, late.spare);
     }

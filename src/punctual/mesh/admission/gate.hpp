@@ -27,6 +27,8 @@ public:
     [[nodiscard]] bool is_crowded() const { return crowded_; }
     /// Whether other traffic is what makes the path slow.
     [[nodiscard]] bool is_busy() const { return path_level() > 0; }
+    /// Whether there is recent news of a gateway's death.
+    void on_news(Instant now, bool gateway_died);
 
 private:
     [[nodiscard]] double reserve_strain(Instant now, double booked) const;
@@ -44,6 +46,8 @@ private:
     FadingRate wasted_ms_{1s};
     Instant alarm_until_ = Instant::min();
     Instant advertised_at_;
+    bool gateway_died_ = false;
+    Instant failing_over_until_ = Instant::min();
     bool crowded_ = false;
 };
 

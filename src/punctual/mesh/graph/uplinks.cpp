@@ -14,6 +14,8 @@ constexpr Duration hold_down = 300ms;
 constexpr double ranks_forgotten_per_s = 2;
 /// Appointments have their pick of channels, so the link to that parent counts for no more than this.
 constexpr double dearest_anchor_link = 2 * rank_per_hop;
+/// A rank that rests on a weaker link, or on any after a gateway's death, hides the need for another way.
+constexpr double most_anchor_outage = 0.15;
 constexpr double rank_hysteresis = 1.2;
 /// A loop in the backbone counts up to this, and is then left to the graph's own rules.
 constexpr Rank highest_anchor_rank = 24 * rank_per_hop;
@@ -227,7 +229,8 @@ void Uplinks::take_rank(Instant now) {
     }
     // A parent in the backbone answers all the time, so the rank rests on it whatever tries by contention have shown.
     const auto anchor = std::ranges::find_if(neighbours_.all(), [&](const Neighbour& neighbour) {
-        return neighbour.parent_until > now && neighbour.advert.rank < highest_anchor_rank && !leads_nowhere(neighbour);
+        return neighbour.parent_until > now && neighbour.link.outage() < most_anchor_outage &&
+               news_.gone(now).empty() && neighbour.advert.rank < highest_anchor_rank && !leads_nowhere(neighbour);
     });
     anchored_ = anchor != neighbours_.all().end();
     // A relay of commands often takes a long way up, and its rank should still say how near it is.

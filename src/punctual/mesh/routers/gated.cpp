@@ -50,6 +50,7 @@ const Way* GatedRouter::choose(const Outlook& outlook, const Queued& item) {
 RouterState GatedRouter::summarise(const Outlook& outlook) {
     if (outlook.direction == Direction::down) return downward::summarise(outlook);
     RouterState state = summarise_up(outlook);
+    gate_.on_news(outlook.now, outlook.gateway_died);
     gate_.advertise(outlook.now, outlook.ways.front().next, outlook.place.busy, state);
     return state;
 }
