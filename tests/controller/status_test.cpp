@@ -351,6 +351,15 @@ TEST_F(Status, AFlowServesItsTrialWhileAHopStillWarns) {
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
+TEST_F(Status, LullsThatPayForEachBadSpellDoNotLetAFastFlowRelapseForEver) {
+    admit(seat, pressure);
+    for (int spell = 0; spell < 12; ++spell) {
+        repeat(40, 50ms, [&](int i) { sample(pressure, i % 2 == 0 ? std::nullopt : std::optional(10ms)); });
+        for (int i = 0; i < 600 && seat.state(pressure) != FlowState::admitted; ++i) run_clean(1, 50ms);
+    }
+    EXPECT_EQ(seat.marks(pressure).size(), 4);
+}
+
 TEST_F(Status, AGatewayThatComesLetsAFlowThatKeptRelapsingBackSoon) {
     gateways[2].running = false;
     admit(seat, pressure);

@@ -18,7 +18,7 @@ constexpr Duration longest_lull = 5s;
 constexpr Duration longest_doubled_trial = 32s;
 // But `relapsing` excuses only three marks, and two more outages would break it. A path may try as often as it likes,
 // so luck would pass any trial of a fixed length in the end. From then on, a record that chance does not explain
-// triples the trial.
+// triples the trial, which no earnings cut short: a stake is only the last spell's debt, and does not grow.
 constexpr std::int64_t free_marks = 3;
 constexpr double damning_chance = 1e-4;
 constexpr Duration longest_trial = 3600s;
@@ -152,12 +152,15 @@ void Ledger::marked(Instant now, Instant aside_from, Mark mark) {
     overdrawn_since_.reset();
     if (mark == Mark::nothing) {
         if (marks_ == 0) trial_ = short_trial;
+        damned_ = damned_ && marks_ > 0;
         return;
     }
-    if (++marks_ == 1) {
+    ++marks_;
+    damned_ = marks_ > free_marks && rarer_than(damning_chance, since_marked_, allowed_);
+    if (marks_ == 1) {
         trial_ = mark == Mark::failed_test ? retest : short_trial;
         since_marked_ = {};
-    } else if (marks_ > free_marks && rarer_than(damning_chance, since_marked_, allowed_)) {
+    } else if (damned_) {
         trial_ = std::min(3 * trial_, longest_trial);
     } else {
         trial_ = std::clamp(2 * trial_, first_relapse_trial, longest_doubled_trial);
@@ -185,6 +188,7 @@ void Ledger::admitted(double earned) {
 void Ledger::pardon() {
     trial_ = std::min(trial_, full_trial);
     marks_ = 0;
+    damned_ = false;
     wary_until_ = long_ago;
 }
 

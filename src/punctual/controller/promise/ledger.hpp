@@ -66,6 +66,8 @@ public:
     [[nodiscard]] Instant trial_ends(Instant began, Instant since) const;
     /// Or what it must earn meanwhile, which lets a fast flow that is well above q go sooner.
     [[nodiscard]] double stake() const { return std::max(debt_, least_stake); }
+    /// Whether a trial that has `earned` this much is over early.
+    [[nodiscard]] bool is_paid_by(double earned) const { return !damned_ && earned >= stake(); }
     [[nodiscard]] Tally tally() const { return tally_; }
     [[nodiscard]] double debt() const { return debt_; }
     /// The last trial, if the next mark would be a relapse. Otherwise zero.
@@ -105,6 +107,7 @@ private:
     std::int64_t marks_ = 0;
     Tally since_marked_;
     Instant marked_at_ = long_ago;
+    bool damned_ = false;  ///< At its last mark, chance did not explain its record.
     Mark last_mark_ = Mark::nothing;
     Duration wary_trial_{};
     Instant wary_until_ = long_ago;

@@ -29,7 +29,7 @@ public:
     }
 
     bool passed(Lookout& lookout, const Ledger& ledger) const {
-        return since_ && (earned_ >= ledger.stake() || lookout.passed(ledger.trial_ends(began_, *since_)));
+        return since_ && (ledger.is_paid_by(earned_) || lookout.passed(ledger.trial_ends(began_, *since_)));
     }
     /// A trial is given air like a promise. One that fails all the same then goes on for its length in spare room, so
     /// a hopeless flow takes ever less from the others, and one that only lacked room gets its turn.
