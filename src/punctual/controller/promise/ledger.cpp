@@ -18,7 +18,7 @@ constexpr Duration longest_lull = 5s;
 constexpr Duration longest_doubled_trial = 32s;
 // But `relapsing` excuses only three marks, and two more outages would break it. A path may try as often as it likes,
 // so luck would pass any trial of a fixed length in the end. From then on, a record that chance does not explain
-// triples the trial.
+// triples the trial, which no earnings cut short: a stake is only the last spell's debt, and does not grow.
 constexpr std::int64_t free_marks = 3;
 constexpr double damning_chance = 1e-4;
 constexpr Duration longest_trial = 3600s;
@@ -105,10 +105,8 @@ void Ledger::on_time(Instant now) {
     if (posted_.shortfall > 0) post();
     if (overdrawn_since_ && covers(0)) overdrawn_since_.reset();
     debt_ = std::max(0.0, debt_ - allowed_);
-    promised_from_ = std::min(promised_from_, now);
-    // A flow that has relapsed starts afresh only after a whole span of keeping its promise. A long wait while it was
-    // marked earns nothing with which to pay for three more marks.
-    if (debt_ == 0 && now >= (marks_ > 1 ? promised_from_ : marked_at_) + chatter_span) marks_ = 0;
+    // Only time under a promise clears the record. A bad path may wait for a lull for as long as it likes.
+    if (debt_ == 0 && admitted_at_ >= marked_at_ && now >= admitted_at_ + chatter_span) marks_ = 0;
 }
 
 void Ledger::missed(Instant sent, std::int64_t misses) {
@@ -155,12 +153,15 @@ void Ledger::marked(Instant now, Instant aside_from, Mark mark) {
     overdrawn_since_.reset();
     if (mark == Mark::nothing) {
         if (marks_ == 0) trial_ = short_trial;
+        damned_ = damned_ && marks_ > 0;
         return;
     }
-    if (++marks_ == 1) {
+    ++marks_;
+    damned_ = marks_ > free_marks && rarer_than(damning_chance, since_marked_, allowed_);
+    if (marks_ == 1) {
         trial_ = mark == Mark::failed_test ? retest : short_trial;
         since_marked_ = {};
-    } else if (marks_ > free_marks && rarer_than(damning_chance, since_marked_, allowed_)) {
+    } else if (damned_) {
         trial_ = std::min(3 * trial_, longest_trial);
     } else {
         trial_ = std::clamp(2 * trial_, first_relapse_trial, longest_doubled_trial);
@@ -171,7 +172,6 @@ void Ledger::marked(Instant now, Instant aside_from, Mark mark) {
         wary_trial_ = std::min(scaled(now - marked_at_, 1.5), twice_silent ? longest_wary_of_silence : longest_wary);
     }
     last_mark_ = mark;
-    promised_from_ = never;
     marked_at_ = now;
 }
 
@@ -180,7 +180,8 @@ Instant Ledger::trial_ends(Instant began, Instant since) const {
     return std::max(since + std::max(trial_, lull), std::min(since + wary_trial_, wary_until_));
 }
 
-void Ledger::admitted(double earned) {
+void Ledger::admitted(Instant now, double earned) {
+    admitted_at_ = now;
     debt_ = std::max(0.0, debt_ - earned);
     // No mark can leave aside what was found after a closing, so the new promise starts with the balance that is left.
     overdrawn_since_.reset();
@@ -189,6 +190,7 @@ void Ledger::admitted(double earned) {
 void Ledger::pardon() {
     trial_ = std::min(trial_, full_trial);
     marks_ = 0;
+    damned_ = false;
     wary_until_ = long_ago;
 }
 
