@@ -49,7 +49,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, metavar="N",
                         help="draw overlapping faults from this seed; --short then leaves out the calm at the end")
     parser.add_argument("--full-disk", action="store_true",
-                        help="with --seed, also fill a gateway's disk. That mounts a small one: run under `unshare -rm`")
+                        help="with --seed, also fill a gateway's disk. That mounts one: run under `unshare -rm`")
     parser.add_argument("--judge", action="store_true", help="run nothing, and judge the record that is there")
     parser.add_argument("--gateways-elsewhere", type=Path, metavar="STATE",
                         help="use this provisioned state, and leave its gateways, their faults and --judge to you")

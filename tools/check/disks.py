@@ -32,7 +32,7 @@ def make_small(folder: Path, cleanup: contextlib.ExitStack) -> None:
     """Moves the folder onto a file system of its own, which can be filled without harm to anything else."""
     aside = shutil.copytree(folder, folder.with_name(f"{folder.name}.aside"))
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m,mode=700", "none", folder], check=True)
-    cleanup.callback(subprocess.run, ["umount", folder], check=True)
+    cleanup.callback(subprocess.check_call, ["umount", folder])
     put_back(aside, folder)
 
 
