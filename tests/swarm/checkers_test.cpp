@@ -205,6 +205,14 @@ TEST_F(Recovery, AMarkMustStopBlamingGatewaysThatAreBack) {
     EXPECT_THAT(failures_if(), HasSubstr("stale_cause"));
 }
 
+TEST_F(Recovery, OnlyAFlowThatIsClosedByThenMayStillBlameThem) {
+    becomes("refused", 33s, "no_replica");
+    trial.scenario.events.push_back({5s, {}, event::Open{{0}}});
+    EXPECT_THAT(failures_if(), HasSubstr("stale_cause"));
+    trial.scenario.events.back().lasts = 29s;
+    EXPECT_THAT(failures_if(), Not(HasSubstr("stale_cause")));
+}
+
 TEST_F(Recovery, AFlowThatStopsCarryingIsStuck) {
     EXPECT_THAT(failures_if({TrueTime{30s}, TrueTime{200s}}), HasSubstr("stuck"));
 }

@@ -37,11 +37,15 @@ void HistoryChecker::ask(FlowId flow, TrueTime from) {
 }
 
 void HistoryChecker::finish() {
-    // An answer is read page by page, so the longest may outlast the run.
-    std::size_t most_rows = 0;
-    for (const auto& [id, question] : open_) most_rows = std::max(most_rows, ledger_.messages(question.flow).size());
-    if (most_rows >= page_rows) simulation_.run_for(time_per_page * (most_rows / page_rows));
-    for (const auto& [id, question] : open_) fail("history_unanswered", question, "no answer by the end");
+    // An answer is read page by page, so a long one may outlast the run. Each has the time for its own pages only.
+    std::multimap<std::size_t, std::uint64_t> by_pages;
+    for (const auto& [id, question] : open_) by_pages.emplace(ledger_.messages(question.flow).size() / page_rows, id);
+    const TrueTime end = simulation_.now();
+    for (const auto& [pages, id] : by_pages) {
+        const TrueTime due = end + time_per_page * static_cast<int>(pages);
+        if (due > simulation_.now()) simulation_.run_for(due - simulation_.now());
+        if (open_.contains(id)) fail("history_unanswered", open_.at(id), "no answer by the end");
+    }
 }
 
 void HistoryChecker::check_answer(const Question& question, const History& history) {

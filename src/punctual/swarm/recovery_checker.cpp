@@ -42,7 +42,8 @@ void RecoveryChecker::check() {
     for (const FlowEntry& flow : flows) {
         const std::string cause = states_.cause(flow.spec.id, due);
         const bool blames_gateways = cause == name(Cause::no_gateway) || cause == name(Cause::no_replica);
-        if (blames_gateways && !is_closed(flow.spec))
+        const Spans lives = events_of(trial_.plant.directory, trial_.scenario, number(flow.spec.id)).lives();
+        if (blames_gateways && std::ranges::any_of(lives, [&](Span life) { return life.holds(due); }))
             failures_.add("stale_cause",
                           fmt::format("{} blames gateways that work, {}: {}", flow.name, at_time(due), cause));
         // A heavy flow that does fit is its equal.
