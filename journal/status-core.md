@@ -62,8 +62,8 @@ Two demands pull against each other. `relapsing` breaks at about the fifth mark 
 The halving was a wrong turn. It was meant to cure a test in which only 18% of a late sender's readings were promised. The cause was elsewhere: readings were given up as if the one before had been
 sent a whole `min_period` earlier, so the flow really missed 5 to 15%. Waiting by the gap that the device reports took that to 63%. The old rules had passed that test by readmitting a path that never met q.
 
-Tripling at first did nothing to a fast flow, which left any trial once it had earned its last spell's debt, in some 13 clean seconds. With the router `contention`, `bad-path-readmitted`
-broke `relapsing` in that way on 1 seed of 20. A tripled trial is now served in full.
+With the router `contention`, `bad-path-readmitted` still broke `relapsing` on 1 seed of 60. The minute that clears a flow's relapses ran from its mark, so a path that had waited minutes for a lull
+started afresh. It now runs from the flow's return. My first guess was another hole, and closing it left that seed as it was: a fast flow left even a tripled trial once it had earned its last spell's debt.
 
 A hard guarantee is out of reach: it would hold a flow out for ever after its fourth outage, since the controller can't tell a repaired path from a lucky one.
 

@@ -146,6 +146,22 @@ TEST(Pool, LeavesEveryPartOfItsClassAtQThoughAnOutageShouldFollow) {
     }
 }
 
+TEST(Ledger, OnlyAMinuteUnderAPromiseWipesOutARelapse) {
+    Ledger ledger;
+    ledger.reset(0.95);
+    Instant now;
+    const auto trial_after = [&](Duration out, Duration in) {
+        ledger.admitted(now += out, 0);
+        ledger.on_time(now += in);
+        ledger.marked(now, now, Ledger::Mark::trouble);
+        return ledger.trial();
+    };
+    EXPECT_EQ(trial_after(4s, 100s), 1s);
+    EXPECT_EQ(trial_after(200s, 10s), 8s);
+    EXPECT_EQ(trial_after(200s, 10s), 16s);
+    EXPECT_EQ(trial_after(20s, 60s), 1s);
+}
+
 TEST(Ledger, AMarkLeavesAsideTheMissesBeforeItButNotTheirDebt) {
     Ledger ledger;
     ledger.reset(0.9);

@@ -123,7 +123,7 @@ void Flow::judge(Lookout& lookout) {
         } else if (was) {
             marked_ = false;
             test_.restart();
-            ledger_.admitted(trial_.earned());
+            ledger_.admitted(around_.now, trial_.earned());
             on_admitted();
         }
     }

@@ -105,7 +105,8 @@ void Ledger::on_time(Instant now) {
     if (posted_.shortfall > 0) post();
     if (overdrawn_since_ && covers(0)) overdrawn_since_.reset();
     debt_ = std::max(0.0, debt_ - allowed_);
-    if (debt_ == 0 && now >= marked_at_ + chatter_span) marks_ = 0;
+    // Only time under a promise clears the record. A bad path may wait for a lull for as long as it likes.
+    if (debt_ == 0 && admitted_at_ >= marked_at_ && now >= admitted_at_ + chatter_span) marks_ = 0;
 }
 
 void Ledger::missed(Instant sent, std::int64_t misses) {
@@ -179,7 +180,8 @@ Instant Ledger::trial_ends(Instant began, Instant since) const {
     return std::max(since + std::max(trial_, lull), std::min(since + wary_trial_, wary_until_));
 }
 
-void Ledger::admitted(double earned) {
+void Ledger::admitted(Instant now, double earned) {
+    admitted_at_ = now;
     debt_ = std::max(0.0, debt_ - earned);
     // No mark can leave aside what was found after a closing, so the new promise starts with the balance that is left.
     overdrawn_since_.reset();

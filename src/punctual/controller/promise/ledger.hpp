@@ -56,7 +56,7 @@ public:
     /// The mark leaves aside the misses sent since `aside_from`.
     void marked(Instant now, Instant aside_from, Mark mark);
     /// What the flow earned in its trial goes towards its debt.
-    void admitted(double earned);
+    void admitted(Instant now, double earned);
     /// The plant has changed, so earlier marks say little of the flow's path as it is now.
     void pardon();
 
@@ -107,6 +107,7 @@ private:
     std::int64_t marks_ = 0;
     Tally since_marked_;
     Instant marked_at_ = long_ago;
+    Instant admitted_at_ = long_ago;
     bool damned_ = false;  ///< At its last mark, chance did not explain its record.
     Mark last_mark_ = Mark::nothing;
     Duration wary_trial_{};
