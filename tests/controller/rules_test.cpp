@@ -177,6 +177,7 @@ TEST(Ledger, ForgivesARelapseOnlyAfterAMinuteBackHoweverLongTheFlowWasOut) {
     Ledger ledger;
     ledger.reset(0.9);
     for (const Duration at : {10s, 20s}) ledger.marked(Instant{at}, Instant{at}, Ledger::Mark::trouble);
+    ledger.admitted(Instant{200s}, 0);
     for (const Duration at : {200s, 259s}) ledger.on_time(Instant{at});
     EXPECT_GT(ledger.standing_trial(), 0s);
     ledger.on_time(Instant{260s});
