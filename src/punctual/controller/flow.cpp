@@ -195,7 +195,8 @@ bool Flow::is_spare(Lookout& lookout, Cause trouble) const {
     // A shed valve's commands are held back by being spare. A sensor may have been shed because it was spare, and must
     // get its turn when its rest is over.
     if (trouble == Cause::shed)
-        return spec_.direction == Direction::down || (spare_ && (trial_.resting(lookout) || budget_left() < reserve(budget_)));
+        return spec_.direction == Direction::down ||
+               (spare_ && (trial_.resting(lookout) || budget_left() < reserve(budget_)));
     // A flow that is out for a fault elsewhere is on trial the moment that the fault ends, so it keeps its air.
     return is_forecast(trouble) || trouble == Cause::weak_link || trouble == Cause::over_rate ||
            trouble == Cause::budget_spent;

@@ -13,9 +13,9 @@ public:
         Stretch stretch;
         std::array<Channel, 2> channels{};  ///< In even and odd cycles.
         Instant expires;
-        bool kept = false;          ///< The child has come to it.
-        std::int64_t ordered = 0;   ///< The position of its last window.
-        std::int64_t served = 0;    ///< The position of the last one in which a frame came.
+        bool kept = false;         ///< The child has come to it.
+        std::int64_t ordered = 0;  ///< The position of its last window.
+        std::int64_t served = 0;   ///< The position of the last one in which a frame came.
         Upkeep::Ask ask = Upkeep::Ask::nothing;
         Answer answer;
     };

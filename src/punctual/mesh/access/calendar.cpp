@@ -24,10 +24,12 @@ Instant Calendar::departure_after(Instant at) const {
     const Ticks sends = pages_.front().sends;
     if (sends == 0) return never;
     const auto position = static_cast<std::int64_t>(clock_.position(at)) + 1;
-    return clock_.instant(static_cast<double>(position + distance_to(sends & ~std::rotl(sends, 1), static_cast<int>(position % ticks_per_cycle))));
+    return clock_.instant(static_cast<double>(
+        position + distance_to(sends & ~std::rotl(sends, 1), static_cast<int>(position % ticks_per_cycle))));
 }
 
-Calendar::Opening Calendar::opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes, Ticks waived) const {
+Calendar::Opening Calendar::opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes,
+                                    Ticks waived) const {
     Ticks own = (busy(radio) & ~waived) | (to != nullptr ? used_by_others(radio, to->channel) : 0);
     const bool knows = to != nullptr && to->prospect.cycle == clock_.name() && now - 10s < clock_.stale_at();
     // The receiver need not be free while the sender approaches.
@@ -38,7 +40,8 @@ Calendar::Opening Calendar::opening(Instant now, std::size_t radio, const Neighb
     const int tick = static_cast<int>(static_cast<std::int64_t>(position) % ticks_per_cycle);
     const double into_tick = position - std::floor(position);
     if (now < pages_[radio].done_until) {
-        const auto left = static_cast<std::uint8_t>(std::lround(clock_.position(pages_[radio].done_until) - std::floor(position)));
+        const auto left =
+            static_cast<std::uint8_t>(std::lround(clock_.position(pages_[radio].done_until) - std::floor(position)));
         own &= ~ticks_of({static_cast<std::uint8_t>(tick), left});
     }
     const int need = approach_ticks + ticks_for(body_bytes, ack_allowance_bytes);

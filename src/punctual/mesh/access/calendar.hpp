@@ -25,7 +25,7 @@ public:
         Ticks receives = 0;
         /// When it receives on each, in even and in odd cycles.
         std::array<std::array<Ticks, channel_count>, 2> on_channel{};
-        Instant done_until = Instant::min();            ///< The appointment that lasts until then is over early.
+        Instant done_until = Instant::min();  ///< The appointment that lasts until then is over early.
     };
 
     Calendar(const Hardware& hardware, std::size_t radios) : clock_(hardware), pages_(radios) {}
@@ -42,7 +42,8 @@ public:
 
     /// The first from `now` on for a frame of this size. If the two have none in common, it is the sender's own.
     /// The sender gives up its own appointments in `waived`.
-    [[nodiscard]] Opening opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes, Ticks waived = 0) const;
+    [[nodiscard]] Opening opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes,
+                                  Ticks waived = 0) const;
 
 private:
     CycleClock clock_;

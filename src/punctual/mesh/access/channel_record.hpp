@@ -8,8 +8,8 @@ namespace punctual::mesh {
 /// The mean margin of the link to a neighbour over all channels, as far as it is known.
 double band_margin_db_of(const Neighbour& neighbour);
 
-/// How one link has done on each channel. Multipath and fading differ between channels by about 4 dB, so the best two of
-/// sixteen are about 6 dB over the link's mean, and a hidden rival spoils one channel only.
+/// How one link has done on each channel. Multipath and fading differ between channels by about 4 dB, so the best two
+/// of sixteen are about 6 dB over the link's mean, and a hidden rival spoils one channel only.
 class ChannelRecord {
 public:
     /// `margin_db` is the link's mean over the band. Others contend on the `crowded` channels.
@@ -48,7 +48,9 @@ private:
     /// `belief` is the chance that the sample is true.
     void add(Instant now, Entry& entry, double margin_db, double belief);
     [[nodiscard]] Forecast forecast(Instant now, const Entry& entry) const;
-    [[nodiscard]] double usual_db(const Entry& entry) const { return mean_db_ + entry.own_share() * (entry.mean_db - mean_db_); }
+    [[nodiscard]] double usual_db(const Entry& entry) const {
+        return mean_db_ + entry.own_share() * (entry.mean_db - mean_db_);
+    }
     static double failures(Instant now, const Entry& entry);
 
     float guess_db_;

@@ -4,8 +4,8 @@
 
 namespace punctual::mesh {
 
-/// Where in its gateway's cycle a node is. A device learns that from its parent's answers, and from two of them how fast
-/// its own crystal runs. Positions are in ticks, counted on through the cycles.
+/// Where in its gateway's cycle a node is. A device learns that from its parent's answers, and from two of them how
+/// fast its own crystal runs. Positions are in ticks, counted on through the cycles.
 class CycleClock {
 public:
     explicit CycleClock(const Hardware& hardware);
@@ -22,8 +22,12 @@ public:
     [[nodiscard]] Duration tick() const { return tick_; }
     [[nodiscard]] Duration cycle() const { return ticks_per_cycle * tick_; }
 
-    [[nodiscard]] double position(Instant at) const { return position_ + static_cast<double>((at - anchor_).count()) * pace_; }
-    [[nodiscard]] Instant instant(double position) const { return anchor_ + Duration(std::llround((position - position_) / pace_)); }
+    [[nodiscard]] double position(Instant at) const {
+        return position_ + static_cast<double>((at - anchor_).count()) * pace_;
+    }
+    [[nodiscard]] Instant instant(double position) const {
+        return anchor_ + Duration(std::llround((position - position_) / pace_));
+    }
     [[nodiscard]] Phase phase(Instant at) const;
     /// The position at which this tick next begins, from `at` on.
     [[nodiscard]] std::int64_t next(int tick, Instant at) const;

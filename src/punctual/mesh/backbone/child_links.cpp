@@ -26,13 +26,14 @@ void ChildLinks::on_frame(Instant now, const Reception& reception, const Upkeep&
         const int lead_ticks = static_cast<int>(lead / clock.tick());
         answer = {.cycle = clock.name(), .phase = clock.phase(reception.started_at)};
         bookings_.describe(upkeep.request ? bookings_.book(now, child, *upkeep.request, lead_ticks) : stretch,
- upkeep.request ? std::nullopt : std::optional(is_odd(answer.phase)), lead_ticks, answer);
+                           upkeep.request ? std::nullopt : std::optional(is_odd(answer.phase)), lead_ticks, answer);
     }
     answer.ticket = ticket_of(child, reception.frame.sequence);
     if (kept != nullptr) {
         bookings_.keep_answer(stretch.start, answer);
     } else if (upkeep.ask == Upkeep::Ask::answer || (upkeep.ask == Upkeep::Ask::prospect && now >= question_.until)) {
-        question_ = {child, upkeep.ask, answer, now + (question_cycles * ticks_per_cycle + longest_appointment) * clock.tick()};
+        question_ = {child, upkeep.ask, answer,
+                     now + (question_cycles * ticks_per_cycle + longest_appointment) * clock.tick()};
     }
 }
 

@@ -13,7 +13,7 @@ public:
         enum class Form : std::uint8_t { any, bare, prospect, answer };
         Form form = Form::any;
         Answer answer;
-        Instant until = never;  ///< When that may change by itself.
+        Instant until = never;         ///< When that may change by itself.
         std::optional<Address> child;  ///< Whose appointment it is for.
     };
 

@@ -18,7 +18,9 @@ struct ShareCode {
     static constexpr std::size_t bits = width;
     static constexpr float step = most_percent / 100.0F / ((1 << width) - 1);
 
-    static std::uint64_t encode(float share) { return std::lround(std::clamp(share, 0.0F, most_percent / 100.0F) / step); }
+    static std::uint64_t encode(float share) {
+        return std::lround(std::clamp(share, 0.0F, most_percent / 100.0F) / step);
+    }
     static float decode(std::uint32_t code) { return step * static_cast<float>(code); }
 };
 using UtilisationCode = ShareCode<5, 124>;
@@ -94,8 +96,7 @@ AckBody encode(const Ack& ack, std::int64_t second) {
 }
 
 std::optional<Ack> decode_ack(ByteView body, std::int64_t& second) {
-    if (body.size() != pulse_form_bytes && body.size() != objection_form_bytes &&
-        body.size() != backbone_form_bytes)
+    if (body.size() != pulse_form_bytes && body.size() != objection_form_bytes && body.size() != backbone_form_bytes)
         return std::nullopt;
     BitReader in(body);
     Ack ack{.advert = {.rank = in.take_byte()}};

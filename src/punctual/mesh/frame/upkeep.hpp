@@ -86,8 +86,8 @@ struct Prospect {
     Ticks busy = 0;  ///< On the air, in pairs of ticks.
     float heavy_price = 0;
     float utilisation = 0;
-    float reserve = 0;  ///< The share of headroom to plan for.
-    float deviation_ms = 0;  ///< Of its delay, which counts from when a message first could leave.
+    float reserve = 0;            ///< The share of headroom to plan for.
+    float deviation_ms = 0;       ///< Of its delay, which counts from when a message first could leave.
     std::uint8_t departures = 0;  ///< Its appointments in a cycle, up to 3.
 
     bool operator==(const Prospect&) const = default;
@@ -97,9 +97,9 @@ struct Prospect {
 struct Answer {
     std::uint16_t ticket = 0;  ///< Names that frame.
     CycleName cycle = 0;
-    Phase phase = 0;      ///< Of that frame's first bit.
-    Stretch appointment;  ///< Of length 0 for none.
-    ChannelSet taken;     ///< The channels that it can't use.
+    Phase phase = 0;        ///< Of that frame's first bit.
+    Stretch appointment;    ///< Of length 0 for none.
+    ChannelSet taken;       ///< The channels that it can't use.
     std::uint8_t wait = 0;  ///< The ticks for which its messages wait at the parent. On the air, in fours.
 
     bool operator==(const Answer&) const = default;

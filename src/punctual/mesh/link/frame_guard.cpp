@@ -151,7 +151,8 @@ AckBody FrameGuard::make_ack(Instant now, const Ack& ack) const {
     return body;
 }
 
-std::optional<Ack> FrameGuard::open_ack(Instant now, Address sender, const Lifetime& lifetime, const AckBody& body) const {
+std::optional<Ack> FrameGuard::open_ack(Instant now, Address sender, const Lifetime& lifetime,
+                                        const AckBody& body) const {
     if (body.size() < ack_tag_bytes) return std::nullopt;
     ByteReader reader(view(body));
     const ByteView state = reader.take(body.size() - ack_tag_bytes);
@@ -159,7 +160,8 @@ std::optional<Ack> FrameGuard::open_ack(Instant now, Address sender, const Lifet
     const std::optional<Ack> ack = decode_ack(state, second);
     const std::int64_t expected = lifetime.seconds(now);
     second = nearest(expected, second, 2);
-    const bool good = second >= expected - 1 && reader.take_uint(ack_tag_bytes) == ack_tag(sender, lifetime.epoch, second, state);
+    const bool good =
+        second >= expected - 1 && reader.take_uint(ack_tag_bytes) == ack_tag(sender, lifetime.epoch, second, state);
     return good ? ack : std::nullopt;
 }
 

@@ -78,7 +78,7 @@ public:
     [[nodiscard]] AckBody make_ack(Instant now, const Ack& ack) const;
     /// Nothing if the acknowledgement is damaged or forged, or if its sender is frozen or has restarted.
     [[nodiscard]] std::optional<Ack> open_ack(Instant now, Address sender, const Lifetime& lifetime,
-                                                 const AckBody& body) const;
+                                              const AckBody& body) const;
 
 private:
     bool is_new(Instant now, Address sender, std::uint32_t counter);

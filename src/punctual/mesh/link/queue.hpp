@@ -47,7 +47,8 @@ public:
     void put_last(std::predicate<Message> auto unfit) {
         const auto end = std::ranges::find_if(items_, [](const Queued& item) { return item.message.is_spare(); });
         if (std::none_of(items_.begin(), end, [&](const Queued& item) { return unfit(item.message); })) return;
-        const auto first = std::stable_partition(items_.begin(), end, [&](const Queued& item) { return !unfit(item.message); });
+        const auto first =
+            std::stable_partition(items_.begin(), end, [&](const Queued& item) { return !unfit(item.message); });
         for (Queued& item : std::span(first, end)) item.turn = never - late_life;
     }
     /// Ends a radio's try. Its messages leave if they were acknowledged, and wait again if not.

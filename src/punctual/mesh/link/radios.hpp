@@ -66,7 +66,9 @@ public:
     /// The radio to send with on this channel, unless all are busy or one is using it already.
     [[nodiscard]] std::optional<std::uint8_t> free_for(Channel channel) const;
     /// The earliest for a frame of this size. `hurried` is for commands, which go at the very start of an opening.
-    [[nodiscard]] std::optional<Chance> chance_for(Instant now, Channel channel, const Neighbour* to, std::size_t body_bytes, bool hurried = false, Ticks waived = 0) const;
+    [[nodiscard]] std::optional<Chance> chance_for(Instant now, Channel channel, const Neighbour* to,
+                                                   std::size_t body_bytes, bool hurried = false,
+                                                   Ticks waived = 0) const;
     /// Whether the next frame to this neighbour may have a short counter.
     [[nodiscard]] bool knows_counter(Instant now, const Neighbour& neighbour) const {
         return guard_.follows_closely(now, neighbour.taken);
@@ -78,7 +80,7 @@ public:
     }
     /// To all on the channel, if there is no `to`.
     void transmit(Instant now, std::uint8_t radio, Channel channel, const Neighbour* to, Packet& packet,
- const std::optional<Appointed>& appointed = {});
+                  const std::optional<Appointed>& appointed = {});
     Try on_done(Instant now, std::size_t radio, const TransmitResult& result, Neighbours& neighbours);
     /// Calls back a device's frame if it is not on the air yet, unless it has commands.
     void make_way_for_command();
