@@ -12,7 +12,7 @@ std::optional<Upkeep> take_upkeep(BitReader& in) {
     if (upkeep.ask > Upkeep::Ask::answer) return std::nullopt;
     if (in.take_flag()) upkeep.demand = {DemandCode::decode(in.take_byte()), DemandCode::decode(in.take_byte())};
     if (in.take_flag()) {
-        Request& request = upkeep.request.emplace(in.take(ticks_per_cycle / 2));
+        Request& request = upkeep.request.emplace(Request{.free = in.take(ticks_per_cycle / 2)});
         request.free |= in.take(ticks_per_cycle / 2) << (ticks_per_cycle / 2);
         request.length = in.take<std::uint8_t>(length_bits);
         request.channel = take_channel(in);
