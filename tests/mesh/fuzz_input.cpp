@@ -40,8 +40,7 @@ struct Stranger {
 
 class Fuzzer {
 public:
-    explicit Fuzzer(const Rig::Settings& settings)
-        : rig_(settings), channels_((1U << settings.hardware.channels.size()) - 1) {
+    explicit Fuzzer(const Rig::Settings& settings) : rig_(settings) {
         for (std::uint16_t i = 0; i < stranger_count; ++i) strangers_.emplace_back(Address(first_stranger + i));
         rig_.answer_for_others = [this](const Transmission& job, TransmitResult& result) {
             Stranger& stranger = strangers_[number(job.frame.destination) % stranger_count];
@@ -109,9 +108,7 @@ private:
         check(bytes_for(encoded_bits(packet)) <= transmission.frame.body.size(),
               "a packet is no larger than its frame");
         FrameGuard& guard = strangers_[bits % stranger_count].guard;
-        if (!channels_[packet.home - first_channel]) packet.home = first_channel;
         if (packet.hello) {
-            packet.hello->channels &= channels_;
             if (to_all || (bits & 0x40) == 0) packet.hello->epoch = guard.lifetime().epoch;
             if ((bits & 0x10) == 0) packet.hello->uptime = floor<std::chrono::milliseconds>(rig_.now - start);
         }
@@ -148,7 +145,6 @@ private:
     }
 
     Rig rig_;
-    ChannelSet channels_;
     MessageKey device_key_{keys_of(device_address).device};
     std::deque<Stranger> strangers_;
     std::array<FlowSpec, flow_count> flows_;

@@ -29,7 +29,7 @@ Station::Station(Instant now, const StationConfig& config, Role role, const Devi
       forwarder_(config, topology_, radios_, watch_, drops, std::move(deliver)),
       grants_(role == Role::root ? root_flows : relay_flows, random_),
       take_grant_(std::move(take_grant)),
-      band_(config.hardware.channels),
+      band_(to_set(config.hardware.channels)),
       acknowledgements_(now, role == Role::root),
       next_second_(now),
       next_survey_(topology_.to_survey() ? now : never),
@@ -59,6 +59,8 @@ void Station::on_frame(Instant now, std::size_t radio, const Reception& receptio
             on_damaged(now, reception, packet);
         return;
     }
+    // A neighbour may have been given another band, and nothing must be sent outside this node's.
+    if (packet.hello) packet.hello->channels &= band_;
     if (reception.frame.destination != broadcast) {
         watch_.on_tag(now, true);
         if (!topology_.is_root()) radios_.on_frame(now, reception, packet);
@@ -72,7 +74,8 @@ void Station::on_frame(Instant now, std::size_t radio, const Reception& receptio
         if (take_grant_ && !take_grant_(now, grant)) grants_.carry(now, grant);
     }
     for (const Message& message : packet.messages) {
-        if (!message.goes_down()) grants_.on_message(message.flow, {reception.frame.source, packet.home});
+        if (!message.goes_down() && band_[packet.home - first_channel])
+            grants_.on_message(message.flow, {reception.frame.source, packet.home});
     }
     // A relay can't carry a reading on without its tag.
     if (objections_ == nullptr && std::ranges::any_of(packet.messages, &Message::merged)) return;
@@ -94,8 +97,7 @@ void Station::on_damaged(Instant now, const Reception& reception, const Packet& 
     const Channel channel = known != nullptr ? known->channel : packet.home;
     const bool had_messages =
         !packet.hello && byte_bits * reception.frame.body.size() >= encoded_bits(Packet{}) + byte_bits * tag_bytes;
-    if (had_messages && sender != broadcast && std::ranges::count(band_, channel) > 0)
-        requests_.on_damaged(now, {sender, channel});
+    if (had_messages && sender != broadcast && band_[channel - first_channel]) requests_.on_damaged(now, {sender, channel});
 }
 
 void Station::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {

@@ -78,7 +78,7 @@ private:
     GrantCarrier grants_;
     TakeGrant take_grant_;
     RepeatRequests requests_;
-    std::vector<Channel> band_;
+    ChannelSet band_;
     Acknowledgements acknowledgements_;
     Objections* objections_ = nullptr;
     bool objecting_ = false;  ///< Without a backbone: some radio is loaded with an objection.
