@@ -46,6 +46,17 @@ TEST_F(Warned, BothTogetherNameTheNodeUntilTheWarningsStop) {
     EXPECT_FALSE(at_bad_hop());
 }
 
+TEST_F(Warned, WhatWasSentBeforeTheFirstPathSaysNothingOfAHop) {
+    const Instant sent = now;
+    miss();
+    warnings.await_path(now += 300ms);
+    warnings.on_misses(sent, sent, 1, false);
+    warn_for(1s);
+    EXPECT_FALSE(at_bad_hop());
+    miss();
+    EXPECT_TRUE(at_bad_hop());
+}
+
 TEST_F(Warned, AFlowThatStopsMissingReturnsThoughTheHopStillWarns) {
     warn_for(10s);
     miss();

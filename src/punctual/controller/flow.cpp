@@ -150,6 +150,7 @@ Cause Flow::own_trouble(Lookout& lookout) {
     const bool failing_over = admitted && around_.gateways.failing_over(around_.now);
     if (failing_over) test_.restart();
     const Cause verdict = path_.trouble(lookout, spec_.direction, admitted, failing_over);
+    if (verdict == Cause::no_route && admission_.state() == FlowState::pending) warnings_.await_path(around_.now);
     if (verdict != Cause::none && !refutes(verdict)) return verdict;
     if (warnings_.at_bad_hop(lookout, silence_.accounted_until(), around_.config.lateness)) return Cause::weak_link;
     if (budget_left() < (admitted ? 1 : reserve(budget_)) || may_overdraw(lookout)) return Cause::budget_spent;

@@ -28,6 +28,7 @@ void Warnings::on_warning(Instant now, Address node) {
 }
 
 void Warnings::on_misses(Instant first_sent, Instant last_sent, std::int64_t count, bool promised) {
+    if (last_sent <= pathless_until_) return;
     const auto telling = static_cast<std::size_t>(
         std::max<std::int64_t>(1, std::lround(to_seconds(notice) / to_seconds(pace_) / messages_to_a_miss)));
     recent_.insert(recent_.end(), std::min<std::size_t>(std::max<std::int64_t>(count, 1), telling), last_sent);
@@ -35,6 +36,12 @@ void Warnings::on_misses(Instant first_sent, Instant last_sent, std::int64_t cou
     if (recent_.size() == telling && recent_.front() >= last_sent - notice)
         missed_at_ = std::max(missed_at_, last_sent);
     if (promised && news_ < first_sent + time_to_warn) unexplained_.push_back(first_sent);
+}
+
+void Warnings::await_path(Instant now) {
+    pathless_until_ = now;
+    missed_at_ = Instant::min();
+    recent_.clear();
 }
 
 void Warnings::on_news(Instant sent) {

@@ -23,6 +23,8 @@ public:
     }
     /// So many messages have missed, which were sent between these times.
     void on_misses(Instant first_sent, Instant last_sent, std::int64_t count, bool promised);
+    /// The flow has yet to get its first path, so what it has sent until now says nothing of any hop.
+    void await_path(Instant now);
     /// The latest news of the flow was sent then.
     void on_news(Instant sent);
 
@@ -42,6 +44,7 @@ private:
     Instant warned_from_ = Instant::min();  ///< When this spell of warnings began.
     Instant warned_at_ = Instant::min();
     Instant missed_at_ = Instant::min();
+    Instant pathless_until_ = Instant::min();
     Instant news_ = Instant::min();
     std::deque<Instant> unexplained_;
     bool convicted_ = false;
