@@ -20,6 +20,11 @@ constexpr double long_wait_ms = 9.5;
 constexpr double spill_q = 0.88;
 constexpr double spill_share = 0.8;
 constexpr double backlog_cycles = 1.5;
+/// A flow that sends no more often than this may contend with every message, unless its parent is as busy as this.
+constexpr Duration spilling_pace = 300ms;
+constexpr double crowded_utilisation = 0.5;
+/// A gateway's disks and wire.
+constexpr Moments wired_delay{3.5, 1};
 /// Holding leaves a message this quantile of the delay ahead, and a margin.
 constexpr double holding_q = 0.99;
 constexpr Duration holding_margin = 27ms;
@@ -45,6 +50,14 @@ Moments delay_by(const Outlook& outlook, const Way& way) {
     const Moments first = until_success({try_ms + to_ms(way.wait) / 2, 1}, std::max(way.next->link.chance(now), 0.02));
     return Moments{first.mean + to_ms(way.wait) / 2, first.variance} +
            wait_for_departure(way.next->prospect.departures, outlook.place.cycle) + delay_of(*way.next);
+}
+
+/// Of a message that leaves every appointment on its way. Each try may still wait for its ends to be free, and the hops
+/// further on are taken to be like the first.
+Moments delay_by_contention(const Neighbour& parent) {
+    const Moments one_try{try_ms + long_wait_ms / 2, long_wait_ms * long_wait_ms / 12};
+    const double chance = std::max(parent.link.free_chance() * (1 - parent.link.outage()), 0.02);
+    return (parent.advert.hops + 1) * until_success(one_try, chance) + wired_delay;
 }
 
 }  // namespace
@@ -114,8 +127,14 @@ RouterState summarise(const Outlook& outlook) {
 }
 
 PathReport forecast(const Outlook& outlook, const FlowSpec& flow) {
-    const Moments delay = outlook.place.parent != nullptr ? outlook.place.wait + outlook.place.delay
-                                                          : delay_by(outlook, outlook.ways.front());
+    const Neighbour* parent = outlook.place.parent;
+    Moments delay =
+        parent != nullptr ? outlook.place.wait + outlook.place.delay : delay_by(outlook, outlook.ways.front());
+    // The measured delay is mostly that of messages with time to wait for their appointments.
+    const bool may_spill = parent != nullptr && parent->prospect.utilisation < crowded_utilisation &&
+                           outlook.offered.value_or(Offered{flow.period}).pace > spilling_pace;
+    if (may_spill && bound(delay, flow.q) > flow.deadline)
+        delay = std::ranges::min(delay, delay_by_contention(*parent), {}, [&](Moments m) { return bound(m, flow.q); });
     return {.bound = bound(delay, flow.q), .chebyshev_bound = chebyshev_bound(delay, flow.q)};
 }
 
