@@ -1,6 +1,7 @@
 #include <list>
 #include <map>
 #include <punctual/client/device_client.hpp>
+#include <punctual/controller/status.hpp>
 #include <punctual/net/local_socket.hpp>
 
 #include "pacer.hpp"
@@ -10,14 +11,17 @@ namespace {
 
 using namespace punctual;
 
-class Valve : public DeviceListener {
+class Application : public DeviceListener {
 public:
-    explicit Valve(Diary& diary) : diary_(diary) {}
+    explicit Application(Diary& diary) : diary_(diary) {}
 
     void on_command(Instant now, FlowId flow, const Payload& payload) override {
         diary_.note("handed", now, names.at(flow), hex(payload), (own_now() - now).count());
     }
     void on_watchdog(Instant now, FlowId flow) override { diary_.note("watchdog", now, names.at(flow)); }
+    void on_state(Instant now, FlowId flow, FlowState state) override {
+        diary_.note("state", now, names.at(flow), name(state));
+    }
 
     std::map<FlowId, std::string> names;
 
@@ -29,12 +33,12 @@ private:
 
 void run_device(const Orders& orders, Diary& diary) {
     net::Loop loop;
-    Valve valve(diary);
+    Application application(diary);
     const auto air = net::local_connector(loop, orders.air_socket);
-    client::DeviceClient device(loop, orders.access / (orders.device + ".device"), air, valve);
+    client::DeviceClient device(loop, orders.access / (orders.device + ".device"), air, application);
     std::list<Pacer> pacers;
     for (const FlowEntry& flow : device.setup().flows) {
-        valve.names[flow.spec.id] = flow.name;
+        application.names[flow.spec.id] = flow.name;
         device.open(flow.spec.id);
         if (flow.spec.direction == Direction::down) continue;
         pacers.emplace_back(loop, orders, flow.spec, orders.alarm_flows.contains(flow.name), [&, flow] {

@@ -198,6 +198,20 @@ class CheckTest(unittest.TestCase):
                     lambda lines: [*lines, ["status", str(micros(100)), SLOW, "admitted", "none", "", "0"]])
         self.assertNotIn("not_returned", judge(PLANT, self.record).broken)
 
+    def test_a_sensor_that_still_takes_its_marked_flow_for_admitted(self) -> None:
+        self.add_a_calm("shed")
+        self.doctor(RESTARTED, "status", SLOW, lambda lines: [])
+        for word in "admitted", "degraded":
+            self.doctor(f"devices/{SLOW_SENSOR}.tsv", "state", SLOW, lambda lines: [["state", "1", SLOW, word]])
+            self.assertEqual(SLOW in " ".join(judge(PLANT, self.record).broken["wrong_grant"]), word == "admitted")
+
+    def test_a_revoked_client_that_still_reads(self) -> None:
+        run = json.loads((self.record / "run.json").read_text())
+        run["plan"]["faults"].append({"type": "revoke", "at_s": 5, "for_s": 1, "devices": ["revoked"]})
+        (self.record / "run.json").write_text(json.dumps(run))
+        shutil.copy(self.record / "history/prober.tsv", self.record / "history/revoked.tsv")
+        self.assert_caught("revoked")
+
     def test_a_flow_that_waits_for_a_budget_that_it_has(self) -> None:
         self.add_a_calm("budget_spent")
         self.assert_caught("false_budget")

@@ -35,7 +35,9 @@ def states_of(life: Life, name: str) -> list[tuple[int, str]]:
 def seat_view(record: Record, name: str, seat: str) -> audit.Flow:
     """A controller that is dead or paused promises nothing. Budgets and order carry over to its successor."""
     states = [change for life in record.lives if life.seat == seat for change in states_of(life, name)]
-    told = flow_with(record, name, states)
+    # A successor starts as pending, whatever the last was told.
+    starts = [(life.start, "pending") for life in record.lives if life.seat == seat]
+    told = flow_with(record, name, sorted(starts + states, key=lambda change: change[0]))
     states += [(start, "degraded") for start, _ in record.outages(seat)]
     states += [(end + audit.TELLING, told.state_at(end + audit.TELLING)) for _, end in record.outages(seat, "pause")]
     flow = flow_with(record, name, sorted(states, key=lambda change: change[0]))

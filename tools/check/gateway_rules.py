@@ -59,6 +59,10 @@ def check_doubts(record: Record, away: list[Absence], verdict: Verdict) -> None:
         unfit = {absence.gateway for absence in away if absence.start <= answer.given and answer.asked <= absence.fit}
         if historian == HALF_BLIND:
             unfit.add(record.last_gateway)
+        # A gateway whose disk was full has dropped its oldest rows, and says so.
+        if any(answer.since < end and answer.doubt == f"{name}: part of this time is past {name}'s retention"
+               for name in record.gateways for _, end in record.outages(name, "full")):
+            return True
         known = (span for since, span in losses if since <= answer.given)
         return historian == REVOKED or len(unfit) >= 2 or overlaps(known, answer.since, answer.until)
 

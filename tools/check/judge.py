@@ -6,6 +6,7 @@ from check.clock_rules import check_clocks
 from check.delays import measure_delays
 from check.flow_rules import check_flows, seat_views
 from check.gateway_rules import check_gateways
+from check.grant_rules import check_grants
 from check.note_rules import check_notes
 from check.record import Record
 from check.return_rules import check_returns
@@ -26,6 +27,7 @@ def judge(plant: Path, folder: Path, clock_tolerance_ms: float = 1) -> Verdict:
     views = seat_views(record)
     check_flows(record, views, verdict)
     check_returns(record, views, verdict)
+    check_grants(record, views, verdict)
     check_gateways(record, verdict)
     check_revocation(record, verdict)
     check_clocks(record, verdict)
