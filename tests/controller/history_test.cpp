@@ -82,5 +82,22 @@ TEST_F(HistoryTest, AStandbyKeepsTheMarksOfTheMomentsBeforeItTookOver) {
     EXPECT_EQ(marks.rows.back().code, number(FlowState::degraded));
 }
 
+TEST(Notes, GoToAnotherGatewayAsSoonAsTheirsFallsSilent) {
+    for (std::size_t dying = 0; dying < gateway_count; ++dying) {
+        Bench bench;
+        Seat& seat = bench.add({valve});
+        bench.admit(seat, valve);
+        bench.run_for(500ms);
+        bench.gateways[dying].running = false;
+        for (FakeGateway& gateway : bench.gateways) gateway.rows.clear();
+        seat.controller.close(valve);
+        bench.run_for(400ms);
+        std::ptrdiff_t kept = 0;
+        for (const FakeGateway& gateway : bench.gateways)
+            kept += std::ranges::count(gateway.rows, number(FlowState::closed), &HistoryRow::code);
+        EXPECT_EQ(kept, 1) << dying;
+    }
+}
+
 }  // namespace
 }  // namespace punctual::controller_test

@@ -31,7 +31,11 @@ void NoteWriter::take_over(UtcTime now) {
 }
 
 void NoteWriter::flush(Instant now, GatewayLinks& gateways) {
-    if (idle() || now < retry_at_) return;
+    const auto is_prompt = [&](LinkId link) {
+        const GatewayLink* gateway = gateways.find(link);
+        return gateway != nullptr && gateway->prompt(now);
+    };
+    if (idle() || (now < retry_at_ && (!sent_to_ || is_prompt(*sent_to_)))) return;
     const std::vector<LinkId> links = gateways.choose(now, 1);
     if (links.empty()) return;
     if (sent_.rows.empty()) {
@@ -41,6 +45,7 @@ void NoteWriter::flush(Instant now, GatewayLinks& gateways) {
         ++sent_.batch;
     }
     gateways.send(links, sent_);
+    sent_to_ = is_prompt(links.front()) ? std::optional(links.front()) : std::nullopt;
     retry_at_ = now + patience;
 }
 

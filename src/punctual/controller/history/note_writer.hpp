@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "punctual/controller/gateway_links.hpp"
 
@@ -16,7 +17,7 @@ public:
     /// For a row that is the primary's to write. It may have died, so the newest wait for `take_over`.
     void set_aside(wire::HistoryRow row);
     void take_over(UtcTime now);
-    /// Sends the next batch, or the last one again if its gateway has not answered.
+    /// Sends the next batch, or the last one again if its gateway has not answered or has gone.
     void flush(Instant now, GatewayLinks& gateways);
     void on_kept(const wire::NotesKept& kept);
     [[nodiscard]] bool idle() const { return waiting_.empty() && sent_.rows.empty(); }
@@ -25,6 +26,7 @@ private:
     std::deque<wire::HistoryRow> waiting_;
     std::deque<wire::HistoryRow> aside_;
     wire::Notes sent_;
+    std::optional<LinkId> sent_to_;  ///< If that gateway was prompt then.
     Instant retry_at_ = long_ago;
 };
 
