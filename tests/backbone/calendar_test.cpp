@@ -24,7 +24,9 @@ TEST_F(Calendars, WithNoAppointmentsLetAnyFrameGoAtOnce) {
 TEST_F(Calendars, KeepAFrameAndItsAcknowledgementClearOfTheSendersAppointments) {
     for (int round = 0; round < 2000; ++round) {
         const auto some = [&] { return ticks_of({static_cast<std::uint8_t>(random.below(ticks_per_cycle)), 10}); };
-        calendar.page(0) = {.sends = some(), .receives = some() | some()};
+        const Ticks sends = some();
+        const Ticks receives = some();
+        calendar.page(0) = {.sends = sends, .receives = receives | some()};
         const double now = random.uniform() * 3 * ticks_per_cycle;
         const Calendar::Opening found = opening(now);
         ASSERT_TRUE(found.bounded);

@@ -5,7 +5,6 @@
 
 #include "mesh/fakes.hpp"
 #include "punctual/mesh/admission/gate.hpp"
-#include "punctual/mesh/admission/standing.hpp"
 
 namespace punctual::mesh {
 namespace {

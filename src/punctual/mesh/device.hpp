@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "punctual/core/drops.hpp"
 #include "punctual/core/flow.hpp"

@@ -1,7 +1,6 @@
 #include "punctual/mesh/ends/roll_call.hpp"
 
 #include <algorithm>
-#include <span>
 #include <tuple>
 
 namespace punctual::mesh {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <optional>
 
 #include "punctual/core/grant.hpp"

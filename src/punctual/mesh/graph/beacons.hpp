@@ -1,7 +1,7 @@
 #pragma once
 
 #include "punctual/core/random.hpp"
-#include "punctual/mesh/frame/packet.hpp"
+#include "punctual/mesh/frame/upkeep.hpp"
 
 namespace punctual::mesh {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "punctual/mesh/link/link_estimate.hpp"
+#include "punctual/core/time.hpp"
 
 namespace punctual::mesh {
 
