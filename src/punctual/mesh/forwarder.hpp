@@ -41,6 +41,11 @@ public:
     /// When the messages that the last `send` held back are due.
     [[nodiscard]] Instant held_until() const { return held_until_; }
     [[nodiscard]] std::size_t queued() const { return queue_.size(); }
+    /// Whether a message of this flow has been waiting here since before then.
+    [[nodiscard]] bool has_waiting(FlowId flow, Instant since) {
+        return std::ranges::any_of(
+            queue_.items(), [&](const Queued& item) { return item.message.flow == flow && item.arrived < since; });
+    }
     /// Whether the way up may well fail for a second, and has room for more proofs of life.
     [[nodiscard]] bool is_shaky(Instant now) const { return topology_.uplinks().is_shaky(now) && !is_crowded(); }
     /// One of this node's own flows is failing.

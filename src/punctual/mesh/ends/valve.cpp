@@ -120,6 +120,8 @@ void Valve::send_receipts(Instant now, bool urgent) {
 
 /// No acknowledgement proves delivery, and one lost bundle would be three misses running.
 void Valve::repeat_receipts(Instant now) {
+    // Repeats would double a backlog, whose lateness would then ask for repeats for ever.
+    if (context_.forwarder.has_waiting(flow_.id, now - slow_way_up)) return;
     auto next =
         std::ranges::find_if(sent_receipts_, [&](const Receipt& sent) { return now - sent.at < oldest_to_repeat; });
     while (next != sent_receipts_.end() && now - next->at >= youngest_to_repeat) {
