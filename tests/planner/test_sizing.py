@@ -43,14 +43,14 @@ class SizingTest(ProgramTest):
         return json.loads(self.punctual("sim", *arguments, "--json"))
 
     def test_an_alarm_well_below_the_largest_is_carried_and_one_well_above_is_not(self) -> None:
-        plant = self.crowd(40)
-        room = self.plan(plant, self.alarm(40))["headroom"]
+        plant = self.crowd(80)
+        room = self.plan(plant, self.alarm(80))["headroom"]
         largest, too_large = room["largest_alarm"]["sensors"], room["too_large"]["sensors"]
-        self.assertTrue(1 < largest < too_large <= room["can_burst"] == 40, room)
+        self.assertTrue(1 < largest < too_large <= room["can_burst"] == 80, room)
         self.assertLess(room["gateways"][0]["headroom"], 0)
-        self.assertAlmostEqual(sum(gateway["load"] for gateway in room["gateways"]), 2000, delta=10)
+        self.assertAlmostEqual(sum(gateway["load"] for gateway in room["gateways"]), 4000, delta=10)
         self.assertGreaterEqual(self.sim(plant, self.alarm(largest // 2))["promised_share"], 0.97)
-        self.assertLess(self.sim(plant, self.alarm(min(40, 2 * too_large)))["promised_share"], 0.97)
+        self.assertLess(self.sim(plant, self.alarm(min(80, 2 * too_large)))["promised_share"], 0.97)
         self.assertGreater(sum(gateway["headroom"] for gateway in self.plan(plant)["headroom"]["gateways"]), 0)
         self.assertNotIn("headroom", self.plan(plant, "--no-headroom"))
 
