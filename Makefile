@@ -7,7 +7,7 @@
 
 export JOBS ?= $(shell nproc)
 # The parts that keep the promises, and those that read users' files.
-SANITIZED := core mesh backbone wire gateway controller store plant stories
+SANITIZED := core mesh backbone backbone wire gateway controller store plant stories
 
 .PHONY: build demo test lint sanitize ctest figures package clean configure test-packages
 .NOTPARALLEL:
