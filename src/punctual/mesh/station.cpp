@@ -97,7 +97,8 @@ void Station::on_damaged(Instant now, const Reception& reception, const Packet& 
     const Channel channel = known != nullptr ? known->channel : packet.home;
     const bool had_messages =
         !packet.hello && byte_bits * reception.frame.body.size() >= encoded_bits(Packet{}) + byte_bits * tag_bytes;
-    if (had_messages && sender != broadcast && band_[channel - first_channel]) requests_.on_damaged(now, {sender, channel});
+    if (had_messages && sender != broadcast && band_[channel - first_channel])
+        requests_.on_damaged(now, {sender, channel});
 }
 
 void Station::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
