@@ -89,6 +89,8 @@ Later trials, four seeds each:
 | failed tries raise the level of admission too (six seeds) | 0.807 to 0.794 and 0.803 | no |
 | no rank rests on the backbone's parent (eight seeds) | mean 0.844 to 0.832, and 2 radios 0.78 to 0.57 | no |
 | none rests on a link that is faded 15% of the time, or after a gateway's death; and lateness sheds nothing for 3 s after one | mean unchanged. The pilot's flows back within 5 s of `herd`: 24% to 100%, but of 3 a run that count as feasible, where 14 did, since its cut-off cell no longer settles on a 0 dB link. Flows back in all: 3.4 to 6.5 a run | yes |
+| a link whose messages queue books 1.2 times its measured load | a loaded chain held on 11 seeds of 12, not 6; mean unchanged | yes |
+| a second or third appointment for a weak link | 0.834 to 0.820 and 0.744 | no |
 | a toll that rises while a link is too full | mean 0.646 to 0.580, and `hall` 0.77 to 0.46 | no |
 | blame for a slow hop | 0.646 to 0.587, and to 0.378 with more | no |
 | losses counted for each appointment, not each link | 0.646 to 0.637 and 0.646 | no |
@@ -100,6 +102,24 @@ The toll and the blame lost for one reason: **a move costs more than a better ba
 
 About 75 constants were tuned by regression on random paired changes, in seven rounds of 1,000 to 2,300 runs, on site seeds under 100. The last four rounds took the mean from 0.788/0.894 to 0.802/0.933.
 Single steps often overshot, and constants that are shared with `contention` hurt `skid`, so those were left alone.
+
+## A gateway's death
+
+The gate asks that 95% of the pilot's flows that have another path are back 5 s after the death. It counts a flow as having one if the product carries it with that gateway never there.
+Contention carries 8 to 11 flows a run so, and the backbone 22, many over necks of 0 to 4 dB whose appointments fail 10 to 30% of the time. Each has about 21 of 25 back.
+**The backbone misses the gate.** On `crash-in-alarm`, over about 2,000 to 3,000 fresh seeds for each group of trials:
+
+| change | points gained | kept |
+|---|---|---|
+| forget children, since the way out may be through one | 1.8 | yes |
+| no parent that is a hop further out by rank, which ends loops | 2.4, to 92.5% | yes |
+| book nothing for 3 or 6 s | -2.7 | no |
+| contend freely; review more often; forget hop times; forget old prices | 0.2; -0.5; -0.2; -0.8 | no |
+| the controller's test rests for 2.5 or 3.5 s, not 1.25 | 0.7; 0.3 | no |
+| more appointments on weak links | -3.6 | no |
+| only the graph's own ways; a limit on extra hops | -0.1; 0.2 | no |
+
+In `herd`, whether the cut-off cell counts as having a path turns on one link of about 0 dB, and so on chance: 3 or 13 flows a run.
 
 ## The roofline, and what binds
 

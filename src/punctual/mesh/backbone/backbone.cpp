@@ -30,6 +30,9 @@ constexpr double lead_ticks = 0.8;
 constexpr std::uint8_t listening_gap = 12;
 constexpr double least_reserve = 0.045;
 constexpr double reserve_s = 2;
+/// A link whose hop takes this share of a cycle books this many times its measured load.
+constexpr double queueing_cycles = 0.3;
+constexpr double queueing_room = 1.2;
 /// A gateway sends nothing on, so the same share of its time strains it less.
 constexpr double gateway_weight = 0.86;
 /// Commands need a node that is listening. So a valve counts as this much busier, and so does a relay for carrying any,
@@ -195,6 +198,13 @@ void Backbone::plan_gateway(Instant now) {
 void Backbone::plan_device(Instant now) {
     if ((unsampled_ += now - planned_at_) > hop_memory) hop_ = first_hop;
     Neighbour* parent = this->parent();
+    // After a gateway's death the tree turns over, and the way out may be through a child.
+    const bool orphaned =
+        link_ && (parent == nullptr || topology_.rank() == no_rank || topology_.uplinks().is_gone(gateway_));
+    const bool died = !topology_.uplinks().news().gone(now).empty();
+    if (orphaned && died) demands_.forget_children();
+    choice_.keep_to_ranks(died);
+    if (parent != nullptr) gateway_ = parent->advert.pulse.gateway;
     const bool answers = parent != nullptr && !link_->is_dead(now) && !link_->appointments().empty();
     if (parent != nullptr && !choice_.is_sound(*parent, answers))
         std::exchange(parent, nullptr)->parent_until = Instant::min();
@@ -234,11 +244,11 @@ void Backbone::plan_device(Instant now) {
     const double load = std::max<double>(demand.planned, measured - load_doubt * std::sqrt(measured));
     const bool appointed = load >= least_appointed_load() * (appointments.empty() ? 1 : keeping_share);
     const bool scarce = parent->prospect.utilisation >= scarce_utilisation;
-    link_->plan(now, demand,
-                appointed
-                    ? std::max(static_cast<std::size_t>(hop_size_ * static_cast<double>(bits_to_book(load, scarce))),
-                               largest_bits_ + 30)
-                    : 0,
+    // Bookings count on a plan's load not all coming. Where messages queue, it has.
+    const bool queues = hop_.mean > queueing_cycles * to_ms(calendar_.clock().cycle());
+    const double bits =
+        std::max(static_cast<double>(bits_to_book(load, scarce)), queues ? queueing_room * measured * reading_bits : 0);
+    link_->plan(now, demand, appointed ? std::max(static_cast<std::size_t>(hop_size_ * bits), largest_bits_ + 30) : 0,
                 scarce, !children_.front().bookings().empty());
     if (leaving_ && (now >= leave_at_ || !appointments.empty() || !appointed)) leaving_->leave();
     if (leaving_ && leaving_->appointments().empty() && under_way_ != &*leaving_) leaving_.reset();

@@ -116,6 +116,7 @@ private:
     Moments hop_;
     Duration unsampled_{};  ///< Since `hop_` last had a sample.
     HostLateness lateness_;
+    GatewayName gateway_{};  ///< That of the last parent.
     Instant plan_at_;
     Instant planned_at_;
 

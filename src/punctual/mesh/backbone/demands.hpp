@@ -24,6 +24,7 @@ public:
     void on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace);
     void on_child(Instant now, Address child, std::size_t radio, Demand demand);
     /// Forgets the flows and children that have not been heard of lately.
+    void forget_children() { children_.clear(); }
     void tidy(Instant now);
 
     /// With this share of its own flows' headroom planned for.

@@ -55,6 +55,7 @@ void ParentChoice::blame(Instant now, Neighbour& neighbour, double ticks) {
 
 bool ParentChoice::is_sound(const Neighbour& neighbour, bool answers) const {
     const Uplinks& uplinks = topology_.uplinks();
+    if (ranked_ && neighbour.advert.rank >= topology_.rank() + rank_per_hop) return false;
     const bool leads_up = neighbour.advert.rank != no_rank && !uplinks.is_gone(neighbour.advert.pulse.gateway);
     return (uplinks.is_usable(neighbour) || (answers && leads_up)) && neighbour.advert.hops < most_hops &&
            !demands_.is_child(neighbour.address);

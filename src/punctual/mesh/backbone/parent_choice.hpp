@@ -37,6 +37,8 @@ public:
     [[nodiscard]] Instant due() const { return due_; }
     /// Until `review` is next called.
     void rest() { due_ = never; }
+    /// After a gateway's death, old prices let loops form. Meanwhile no parent may be a hop further out by rank.
+    void keep_to_ranks(bool ranked) { ranked_ = ranked; }
     void hurry(Instant now) { due_ = std::min(due_, now); }
     /// Whether it can be a parent at all. One that `answers` in appointments need not be reached by contention.
     [[nodiscard]] bool is_sound(const Neighbour& neighbour, bool answers = false) const;
@@ -52,6 +54,7 @@ private:
     Random& random_;
     Instant due_;
     Duration gap_{};
+    bool ranked_ = false;
     int questions_ = 0;  ///< In this review.
     double lowest_price_ = 0;
     double reviewed_price_ = 0;
