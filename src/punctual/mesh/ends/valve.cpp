@@ -138,6 +138,7 @@ void Valve::on_wakeup(Instant now) {
     while (!waiting_.empty() && now >= release_time(waiting_.front())) {
         const Message command = waiting_.front();
         waiting_.erase(waiting_.begin());
+        if (waiting_.empty()) waiting_.shrink_to_fit();
         now = clock_.since(now);
         hand_over(now, command);
     }

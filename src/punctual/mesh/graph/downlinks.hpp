@@ -19,8 +19,8 @@ public:
         std::uint8_t level_steps = 0;
         bool sideways = false;  ///< It made no offer, but was named in one.
         Address offered_by{};   ///< Who made that one, or else `next`.
+        bool visited = false;   ///< The last command has been there.
         Instant offered_at;
-        bool visited = false;  ///< The last command has been there.
         Instant shunned_until = Instant::min();
     };
     struct Route {
