@@ -14,6 +14,8 @@ REPAIR = 10 * audit.SECOND
 RECONNECT = 3 * audit.SECOND
 # A gateway doubts from this long before its newest row, and that row may be from before a lull.
 DOUBTED_BEFORE = 5 * audit.SECOND
+# A kill is written down once the process has gone, and its links close before that.
+KILL_TAKES = 20_000
 LONGEST_STALL = audit.SECOND // 2
 
 
@@ -56,7 +58,8 @@ def possible_losses(record: Record, away: list[Absence]) -> list[tuple[int, Span
 
 def check_doubts(record: Record, away: list[Absence], verdict: Verdict) -> None:
     def may_doubt(historian: str, answer: Answer) -> bool:
-        unfit = {absence.gateway for absence in away if absence.start <= answer.given and answer.asked <= absence.fit}
+        unfit = {absence.gateway for absence in away
+                 if absence.start - KILL_TAKES <= answer.given and answer.asked <= absence.fit}
         if historian == HALF_BLIND:
             unfit.add(record.last_gateway)
         # A gateway whose disk was full has dropped its oldest rows, and says so.
