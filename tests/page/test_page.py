@@ -4,6 +4,7 @@ import csv
 import http.client
 import json
 import os
+import re
 import shutil
 import socket
 import subprocess
@@ -57,6 +58,20 @@ type = "power_off"
 at_s = 110
 devices = ["GW-2"]
 """
+
+
+def whole_again(record: Path, loop: str, after_s: float) -> float:
+    """When the record next has all the flows of a loop admitted, in seconds."""
+    def rows(name: str) -> list[dict[str, str]]:
+        return list(csv.DictReader((record / name).read_text().splitlines()))
+
+    states = {row["flow"]: "pending" for row in rows("flows.csv") if row["loop"] == loop}
+    for row in sorted(rows("status.csv"), key=lambda row: int(row["t_us"])):
+        if row["flow"] in states:
+            states[row["flow"]] = row["state"]
+            if (time := int(row["t_us"]) / 1e6) > after_s and set(states.values()) == {"admitted"}:
+                return time
+    raise AssertionError(f"{loop} is never whole again")
 
 
 def start_browser() -> Chrome:
@@ -173,7 +188,8 @@ class Page(unittest.TestCase):
 
     def test_a_gateways_outage_names_its_loops_and_is_listed_with_the_times_lost_and_back(self) -> None:
         scenario = TWO_LOST[:TWO_LOST.rindex("[[event]]")] + "for_s = 15\n"
-        self.browser.get(self.view(PILOT, self.record_of("outage", PILOT, scenario)) + "#t=80")
+        record = self.record_of("outage", PILOT, scenario)
+        self.browser.get(self.view(PILOT, record) + "#t=80")
         self.wait_for_text(".alarm", "1 loop: PIC-101")
         self.assertFalse(self.browser.find_element(By.ID, "zoom").is_displayed())
 
@@ -189,7 +205,8 @@ class Page(unittest.TestCase):
         self.browser.find_element(By.ID, "events-tab").click()
         events = "|".join(self.texts("#events .entry"))
         self.assertRegex(events, r"Gateway GW-1: lost[^|]*at 7[01][.\d]* s, back at 8[5-9]")
-        self.assertRegex(events, r"Loop PIC-101: lost[^|]*at 7[01][.\d]* s, back at (8[5-9]|9\d|1[01]\d)")
+        [back] = re.findall(r"Loop PIC-101: lost[^|]*at 7[01][.\d]* s, back at ([.\d]+)", events)
+        self.assertAlmostEqual(float(back), whole_again(record, "PIC-101", 80), delta=0.1)
         self.browser.find_element(By.XPATH, "//*[@id='events']/button[b='Gateway GW-1: lost']").click()
         self.wait_for(lambda: self.texts("#clock")[0] in ("At 71 s", "At 72 s"))
 
