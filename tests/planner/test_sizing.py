@@ -100,7 +100,7 @@ class SizingTest(ProgramTest):
             self.assertEqual(run["loops_held"], 4, site_seed)
 
     def test_a_crowded_plant_gets_radios_and_the_proof_is_the_simulators_own_run(self) -> None:
-        plant, alarm = self.crowd(40), self.alarm(40)
+        plant, alarm = self.crowd(60), self.alarm(60)
         fix = self.plan(plant, alarm, "--fix", "fixed", "--set", "radio.site_seed=5")
         self.assertLess(fix["before"]["promised_share"], 0.97)
         self.assertEqual((fix["enough"], fix["added"]), (True, []))
