@@ -111,3 +111,9 @@ A controller that was killed never says, and looks like one that is cut off. The
 
 It was charged for every reading that it slept through: 80 of 100 after 4 s, and then out for 100 s. But `admitted` is a lease. Its mark is now dated to the lease's end, and only if it was frozen for over 2 s, so that
 a host that is merely late can't hide that.
+
+## A hopeless valve's fourth mark
+
+On `late-gateway` seed 17, a valve on a path of 7 to 9 hops passed trials of 16 and 32 s in lulls, and lost most of its commands after each return. Its fourth mark alone broke `relapsing`,
+before any trial was tripled. Now a flow that has three marks over more than two minutes, and missed a quarter of its promised messages, waits an hour or for a change of the plant.
+Seeds 1 to 20 then break no rule. It is still no proof: `etx` on `works` 100 with two radios, settled, broke the rule before this change.

@@ -22,6 +22,10 @@ constexpr Duration longest_doubled_trial = 32s;
 constexpr std::int64_t free_marks = 3;
 constexpr double damning_chance = 1e-4;
 constexpr Duration longest_trial = 3600s;
+// With few messages, one outage after the free marks breaks it. So a flow that has used them up, over longer than
+// faults last, and has missed this share of its promised messages since the first, gets the longest trial at once.
+constexpr Duration hopeless_span = 120s;
+constexpr double hopeless_share = 0.25;
 // More would let one bad flow use up what its pool has to lend.
 constexpr double most_owed = 2.5;
 // The promise is 1e-9.
@@ -157,12 +161,16 @@ void Ledger::marked(Instant now, Instant aside_from, Mark mark) {
         return;
     }
     ++marks_;
-    damned_ = marks_ > free_marks && rarer_than(damning_chance, since_marked_, allowed_);
+    const bool unexplained = marks_ >= free_marks && rarer_than(damning_chance, since_marked_, allowed_);
+    const bool hopeless =
+        unexplained && now - hopeless_span > first_marked_at_ && !within(since_marked_, hopeless_share);
+    damned_ = hopeless || (unexplained && marks_ > free_marks);
     if (marks_ == 1) {
         trial_ = mark == Mark::failed_test ? retest : short_trial;
         since_marked_ = {};
+        first_marked_at_ = now;
     } else if (damned_) {
-        trial_ = std::min(3 * trial_, longest_trial);
+        trial_ = hopeless ? longest_trial : std::min(3 * trial_, longest_trial);
     } else {
         trial_ = std::clamp(2 * trial_, first_relapse_trial, longest_doubled_trial);
     }

@@ -107,6 +107,7 @@ private:
     std::int64_t marks_ = 0;
     Tally since_marked_;
     Instant marked_at_ = long_ago;
+    Instant first_marked_at_ = never;  ///< Of those running, if this controller made it.
     Instant admitted_at_ = long_ago;
     bool damned_ = false;  ///< At its last mark, chance did not explain its record.
     Mark last_mark_ = Mark::nothing;
