@@ -141,3 +141,46 @@ The 30 s now apply only after two marks running for silence (c51ec07). A flow th
 
 On separate machines, only 0.81 of the readings were on time at 1b955be. Each run there has other virtual machines, and c51ec07 gave 0.88 with the same routing, so those are the likely cause.
 The pilot gave 0.89 at both commits, where it had 0.91 to 0.92. That was not traced.
+
+## Faults drawn from a seed
+
+The fixed schedule passed at 42adc2e, and the first three drawn plans all failed. Every run here is of the pilot, on one machine with 32 cores
+that ran other work too. Even seeds had `--full-disk`. The air never said that it was behind, and no failure was put down to load.
+**No run lost an acknowledged reading or receipt.**
+
+| commit | runs | highest load | broken |
+|---|---|---|---|
+| 42adc2e | the fixed schedule | 35 | |
+| | seed 1 | 39 | seven rules, six of them after a gateway had exited |
+| 42adc2e, c68d550 | seeds 2 and 3 | 39 | `wrong_cause`: 9 and 4 marks |
+| just before 41d25b2 | seeds 1 to 12, `--short` | 32 | 8: `history_command`. By the check's own faults, 6, 8 and 12: `needless_doubt`, and 10: `window`, `overpromised`, `silent`, `unnoticed` |
+| 90e4f88 | seeds 13 to 21 | 42 | 16 and 19: `wrong_grant`, 1 and 3 sensors. By the check's own faults, 14 and 20: `window`, `overpromised`, `silent`, and 16: `needless_doubt` |
+| **1ed3b60** | the fixed schedule, and seeds 1, 2, 8, 19 and 22 to 25 | 23 | 19 and 23: `wrong_grant`, 1 sensor each |
+
+A first start of seeds 13 to 15 was stopped within a minute, since its client had not been built again. The nine runs at 1ed3b60 checked 903,708
+hand-overs, 630,373 promised messages, 53,973 receipts, 1,334 outages, 297 takeovers, 521,987 rows of final history and 592 questions of a revoked client.
+
+| fault of the product | now |
+|---|---|
+| A gateway exited when its log was on the disk that had failed, since `fmt::print` throws. The live test of a full disk kept its log in a pipe | a log that can't be written is passed over |
+| A device that died within 10 s of a gateway's going was marked `gateway_lost`, though it had been heard since the gateway's return | `device_silent` |
+| History's notes waited 700 ms for a dead gateway, so a controller that was killed in that time lost 10 commands' rows | they go to another gateway at once |
+| **Open.** A sensor's application still held `degraded` over a minute after both controllers had admitted its flow, in 4 of 17 runs. The library's manual says that a lost word is sent again within a minute | Not traced. A gateway takes a grant that it sent to have arrived, and learns otherwise only from a routine report, 45 to 60 s apart, so a second loss would do it. Any cure costs air |
+
+The check was wrong in five ways. Its author changed these rules after they failed, and nobody else has judged that. The records that the last
+three had failed were judged again, not run again, but for seed 16's, where the two times were compared.
+
+| the check | now |
+|---|---|
+| missed the exit of a process that it later killed | looks before each kill |
+| did not know the cause `gateway_lost` | accepts it for a device that went from 2 s before a gateway's absence to 3 s after |
+| took "past retention" from a gateway whose disk had been full for needless doubt. The manual allows it, though two other disks had the rows | accepts exactly that doubt |
+| after a pause, gave a restarted controller its predecessor's last state, where it had been told nothing | it starts as `pending` |
+| wrote a kill down 3 ms after an answer had noticed it | allows 20 ms |
+
+**A state folder of 904b622** ran the pilot for 35 s with a controller and a revoked client, and was then opened at 1ed3b60. `stored` gave the same 3,967 rows for
+each gateway, and history the same readings, receipts, commands and statuses, byte for byte, to a credential of the old release. The revoked client was turned away,
+and all 69 flows were admitted.
+
+Not run: 1,000 processes, separate machines, and draws with `apply`, split controllers or the bridges. Merged tags and appointments can't be seen from
+outside. They are checked only through delivery, and how much the pilot uses them was not measured.
