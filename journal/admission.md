@@ -45,3 +45,6 @@ sites, and have a standard error of about 0.012.
 A level fixed beforehand beat the controller by about 0.06 with two radios, since an alarm's first second marks flows before any word can act. In `hall`
 everyone hears everyone, and flows behind a sound relay disturb the rest without being shed. `priority0-overload` is bound by booking: appointments count
 bits, but each of its readings fills a frame. The fixed limit for commands leaves the sensors of `priority-inversion` 0.03, where the price left 0.45.
+
+A gateway's limit on failed tries was first a share of one radio's time, however many it had. With 8 radios `skid` 2 then shed 18% of a load that the baselines carried whole.
+As a share of each radio's time, it went from 0.80 to 0.997. Gateways with two radios are as they were.

@@ -57,7 +57,7 @@ public:
     /// What a gateway tells others.
     RouterState summarise_end(Instant now) {
         router_->on_late(queue_.take_late_readings());
-        return router_->summarise_end(now);
+        return router_->summarise_end(now, radios_.count());
     }
     /// The router's view of a flow that starts here, or nothing if there is no way for it.
     std::optional<PathReport> assess(Instant now, const FlowSpec& flow, std::optional<Offered> offered = {});

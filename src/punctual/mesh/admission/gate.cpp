@@ -12,7 +12,7 @@ constexpr Duration alarm_memory = 3s;
 /// The share of a node's time that failed tries take.
 constexpr double crowded_waste = 0.01;
 /// A gateway does not see the commands that fail further on. Its own failed tries show that they are too many.
-constexpr double most_gateway_waste = 0.33;
+constexpr double most_waste_per_radio = 0.165;
 /// A node that is a tenth of its time over its limit for commands sheds as one where 40% of messages are late.
 constexpr double reserve_weight = 4;
 
@@ -63,8 +63,9 @@ void Gate::advertise(Instant now, const Neighbour* parent, double booked, Router
     }
     spare_level_.follow(now, 0, loaded);
     const double waste = wasted_ms_.at(now);
-    const double commands_strain =
-        parent != nullptr ? reserve_strain(now, booked) : std::max(0.0, waste - most_gateway_waste);
+    const double commands_strain = parent != nullptr
+                                       ? reserve_strain(now, booked)
+                                       : std::max(0.0, waste - most_waste_per_radio * static_cast<double>(radios_));
     level_.follow(now, commands_strain, loaded);
     crowded_ = (told[0] & crowded_flag) != 0 || waste >= crowded_waste || now < alarm_until_ || is_busy();
     state[0] |= crowded_ ? crowded_flag : 0;

@@ -29,6 +29,8 @@ public:
     [[nodiscard]] bool is_busy() const { return path_level() > 0; }
     /// Whether there is recent news of a gateway's death.
     void on_news(Instant now, bool gateway_died);
+    /// A gateway's, whose failed tries add up.
+    void set_radios(std::size_t radios) { radios_ = radios; }
 
 private:
     [[nodiscard]] double reserve_strain(Instant now, double booked) const;
@@ -46,6 +48,7 @@ private:
     FadingRate wasted_ms_{1s};
     Instant alarm_until_ = Instant::min();
     Instant advertised_at_;
+    std::size_t radios_ = 1;
     bool gateway_died_ = false;
     Instant failing_over_until_ = Instant::min();
     bool crowded_ = false;

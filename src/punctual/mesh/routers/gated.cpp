@@ -55,7 +55,8 @@ RouterState GatedRouter::summarise(const Outlook& outlook) {
     return state;
 }
 
-RouterState GatedRouter::summarise_end(Instant now) {
+RouterState GatedRouter::summarise_end(Instant now, std::size_t radios) {
+    gate_.set_radios(radios);
     RouterState state{};
     gate_.advertise(now, nullptr, 0, state);
     return state;

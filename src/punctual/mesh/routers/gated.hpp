@@ -21,7 +21,7 @@ public:
     Instant hold_until(const Outlook& outlook) override;
     const Way* choose(const Outlook& outlook, const Queued& item) final;
     RouterState summarise(const Outlook& outlook) final;
-    RouterState summarise_end(Instant now) final;
+    RouterState summarise_end(Instant now, std::size_t radios) final;
     PathReport assess(const Outlook& outlook, const FlowSpec& flow) final;
 
 protected:

@@ -63,7 +63,7 @@ public:
     /// What this node tells others of its path.
     virtual RouterState summarise(const Outlook& outlook) = 0;
     /// The same for a gateway, where the way up ends.
-    virtual RouterState summarise_end(Instant /*now*/) { return {}; }
+    virtual RouterState summarise_end(Instant /*now*/, std::size_t /*radios*/) { return {}; }
     /// Whether a flow that starts here can be carried. The link layer fills in `hops` and `via`.
     virtual PathReport assess(const Outlook& outlook, const FlowSpec& flow) = 0;
 };
