@@ -155,17 +155,18 @@ that ran other work too. Even seeds had `--full-disk`. The air never said that i
 | 42adc2e, c68d550 | seeds 2 and 3 | 39 | `wrong_cause`: 9 and 4 marks |
 | just before 41d25b2 | seeds 1 to 12, `--short` | 32 | 8: `history_command`. By the check's own faults, 6, 8 and 12: `needless_doubt`, and 10: `window`, `overpromised`, `silent`, `unnoticed` |
 | 90e4f88 | seeds 13 to 21 | 42 | 16 and 19: `wrong_grant`, 1 and 3 sensors. By the check's own faults, 14 and 20: `window`, `overpromised`, `silent`, and 16: `needless_doubt` |
-| **1ed3b60** | the fixed schedule, and seeds 1, 2, 8, 19 and 22 to 25 | 23 | 19 and 23: `wrong_grant`, 1 sensor each |
+| 1ed3b60 | the fixed schedule, and seeds 1, 2, 8, 19 and 22 to 25 | 23 | 19 and 23: `wrong_grant`, 1 sensor each |
+| **7b9be9d** | the same, after a change to the ledger | 27 | 24: `wrong_grant`, 1 sensor |
 
-A first start of seeds 13 to 15 was stopped within a minute, since its client had not been built again. The nine runs at 1ed3b60 checked 903,708
-hand-overs, 630,373 promised messages, 53,973 receipts, 1,334 outages, 297 takeovers, 521,987 rows of final history and 592 questions of a revoked client.
+A first start of seeds 13 to 15 was stopped within a minute, since its client had not been built again. The nine runs at 7b9be9d checked 903,782
+hand-overs, 634,063 promised messages, 53,984 receipts, 1,339 outages, 297 takeovers, 521,994 rows of final history and 1,080 questions of a revoked client.
 
 | fault of the product | now |
 |---|---|
 | A gateway exited when its log was on the disk that had failed, since `fmt::print` throws. The live test of a full disk kept its log in a pipe | a log that can't be written is passed over |
 | A device that died within 10 s of a gateway's going was marked `gateway_lost`, though it had been heard since the gateway's return | `device_silent` |
 | History's notes waited 700 ms for a dead gateway, so a controller that was killed in that time lost 10 commands' rows | they go to another gateway at once |
-| **Open.** A sensor's application still held `degraded` over a minute after both controllers had admitted its flow, in 4 of 17 runs. The library's manual says that a lost word is sent again within a minute | Not traced. A gateway takes a grant that it sent to have arrived, and learns otherwise only from a routine report, 45 to 60 s apart, so a second loss would do it. Any cure costs air |
+| **Open.** A sensor's application still held `degraded` over a minute after both controllers had admitted its flow, in 5 of 25 runs. The library's manual says that a lost word is sent again within a minute | Not traced. A gateway takes a grant that it sent to have arrived, and learns otherwise only from a routine report, 45 to 60 s apart, so a second loss would do it. Any cure costs air |
 
 The check was wrong in five ways. Its author changed these rules after they failed, and nobody else has judged that. The records that the last
 three had failed were judged again, not run again, but for seed 16's, where the two times were compared.
@@ -178,7 +179,7 @@ three had failed were judged again, not run again, but for seed 16's, where the 
 | after a pause, gave a restarted controller its predecessor's last state, where it had been told nothing | it starts as `pending` |
 | wrote a kill down 3 ms after an answer had noticed it | allows 20 ms |
 
-**A state folder of 904b622** ran the pilot for 35 s with a controller and a revoked client, and was then opened at 1ed3b60. `stored` gave the same 3,967 rows for
+**A state folder of 904b622** ran the pilot for 35 s with a controller and a revoked client, and was then opened at 7b9be9d. `stored` gave the same 3,964 rows for
 each gateway, and history the same readings, receipts, commands and statuses, byte for byte, to a credential of the old release. The revoked client was turned away,
 and all 69 flows were admitted.
 
