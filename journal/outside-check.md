@@ -157,6 +157,7 @@ that ran other work too. Even seeds had `--full-disk`. The air never said that i
 | 90e4f88 | seeds 13 to 21 | 42 | 16 and 19: `wrong_grant`, 1 and 3 sensors. By the check's own faults, 14 and 20: `window`, `overpromised`, `silent`, and 16: `needless_doubt` |
 | 1ed3b60 | the fixed schedule, and seeds 1, 2, 8, 19 and 22 to 25 | 23 | 19 and 23: `wrong_grant`, 1 sensor each |
 | **7b9be9d** | the same, after a change to the ledger | 27 | 24: `wrong_grant`, 1 sensor |
+| 6f843d5 | after a change to gateways' admission: the fixed schedule and seeds 1, 2 and 8, all `--short`, which judges no return and no grant | 7 | |
 
 A first start of seeds 13 to 15 was stopped within a minute, since its client had not been built again. The nine runs at 7b9be9d checked 903,782
 hand-overs, 634,063 promised messages, 53,984 receipts, 1,339 outages, 297 takeovers, 521,994 rows of final history and 1,080 questions of a revoked client.
