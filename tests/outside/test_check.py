@@ -118,10 +118,19 @@ class CheckTest(unittest.TestCase):
         self.assert_caught("window", "overpromised", "silent", "unnoticed")
 
     def test_two_seconds_of_total_loss_without_a_mark(self) -> None:
-        self.doctor(STANDBY, "reading", READINGS,
-                    lambda lines: [line for line in lines if not micros(16) < int(line[1]) < micros(18.2)])
-        self.doctor(STANDBY, "status", READINGS, lambda lines: [["status", "1", READINGS, "admitted", "none", "", "0"]])
-        self.assertIn("nothing on time for 2 s from 1", " ".join(judge(PLANT, self.record).broken["silent"]))
+        """The flow is admitted only from the loss on, so that the run's own losses, as at its start, are no misses."""
+        lost = {payload: time for payload, time in Record(PLANT, self.original).offered(READINGS).items()
+                if micros(16) < time < micros(18.2)}
+        first, subject = min(lost.values()), f"{READINGS} at second-controller"
+        self.doctor(STANDBY, "reading", READINGS, lambda lines: [line for line in lines if line[3] not in lost])
+        due = first + micros(2.12)
+        unmarked = f"{subject}: nothing on time for 2 s from {first} us, and still admitted"
+        for marked, expected in (due, []), (due + 1, [unmarked]):
+            self.doctor(STANDBY, "status", READINGS, lambda lines: [
+                ["status", str(first), READINGS, "admitted", "none", "", "0"],
+                ["status", str(marked), READINGS, "degraded", "missing", "a reason", "0"]])
+            self.assertEqual([found for found in judge(PLANT, self.record).broken["silent"] if subject in found],
+                             expected)
 
     def test_a_hopeless_flow_that_is_admitted_again_and_again(self) -> None:
         self.add_a_calm("missing", delivered=False)
