@@ -90,7 +90,11 @@ void Forwarder::enqueue(Instant now, const Message& message, Address from) {
     if (backbone_ != nullptr) {
         const Neighbour* parent = backbone_->parent();
         const bool mergeable = parent != nullptr && merging_.allows(now, parent->address, message);
-        message.goes_down() ? backbone_->on_command(now) : backbone_->on_message(now, message, mergeable);
+        if (message.goes_down()) {
+            backbone_->on_command(now);
+        } else if (!message.is_spare() || !router_->must_listen(now)) {
+            backbone_->on_message(now, message, mergeable);
+        }
     }
     if (message.goes_down() && !topology_.is_root()) radios_.make_way_for_command();
 }
@@ -302,10 +306,12 @@ std::optional<PathReport> Forwarder::assess(Instant now, const FlowSpec& flow, s
     Outlook seen = outlook(now, flow.direction, ways);
     seen.offered = offered;
     PathReport report = router_->assess(seen, flow);
-    if (backbone_ != nullptr && flow.direction == Direction::up)
-        backbone_->on_own_flow(
-            now, flow,
-            report.verdict == Verdict::shed ? std::nullopt : std::optional(offered ? offered->pace : flow.period));
+    if (backbone_ != nullptr && flow.direction == Direction::up) {
+        const Offered own = offered.value_or(Offered{flow.period});
+        // A light flow may be spare only for want of an appointment.
+        const bool books = report.verdict != Verdict::shed && !(own.spare && own.heavy && router_->must_listen(now));
+        backbone_->on_own_flow(now, flow, books ? std::optional(own.pace) : std::nullopt);
+    }
     report.hops = ways.front().advert.hops + 1;
     report.via = ways.front().next->address;
     return report;

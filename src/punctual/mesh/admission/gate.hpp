@@ -15,6 +15,7 @@ public:
     void on_late(Late messages) { late_ = {late_.promised + messages.promised, late_.spare + messages.spare}; }
     void on_wasted(Instant now, Duration time) { wasted_ms_.add(now, to_ms(time)); }
     ListeningReserve& reserve() { return reserve_; }
+    [[nodiscard]] const ListeningReserve& reserve() const { return reserve_; }
 
     /// Takes in the parent's word, of which a gateway has none, and adds the path's to `state`.
     /// `booked` is the share of the node's time that appointments take.

@@ -23,6 +23,8 @@ public:
     [[nodiscard]] Instant paused_until(Instant now, std::span<const Queued> queue) const;
     /// By what share of its time the node is over its limit. Appointments take `booked` of it, used or not.
     [[nodiscard]] double excess(Instant now, double booked = 0) const;
+    /// Whether commands with little time are passing.
+    [[nodiscard]] bool is_hurried(Instant now) const { return now <= hurried_until_; }
     /// That of most readings here.
     [[nodiscard]] std::uint8_t readings_priority() const {
         return static_cast<std::uint8_t>(std::lround(readings_priority_));

@@ -42,16 +42,17 @@ void Source::change(Instant now, const FlowSpec& flow) {
     assess_at_ = now;
 }
 
-bool Source::is_spare() const {
+bool Source::is_heavy() const {
     const Duration air = byte_time * (flow_.payload_bytes + usual_header_bytes);
-    return grant_.spare ||
-           (grant_.state != FlowState::admitted && air > scaled(std::max(gap_, flow_.min_period), most_for_a_trial));
+    return air > scaled(std::max(gap_, flow_.min_period), most_for_a_trial);
 }
+
+bool Source::is_spare() const { return grant_.spare || (grant_.state != FlowState::admitted && is_heavy()); }
 
 std::optional<PathReport> Source::assess(Instant now) {
     if (now < assess_at_ && path_) return path_;
     assess_at_ = now + assess_gap;
-    path_ = context_.forwarder.assess(now, flow_, Offered{std::max(gap_, now - offered_at_), is_spare()});
+    path_ = context_.forwarder.assess(now, flow_, Offered{std::max(gap_, now - offered_at_), is_spare(), is_heavy()});
     if (!path_) return path_;
     grant_expires_ = now + grant_life;
     const Verdict before = std::exchange(verdict_, forecast_.follow(now, path_->verdict));

@@ -38,6 +38,7 @@ public:
 
 private:
     [[nodiscard]] bool is_spare() const;
+    [[nodiscard]] bool is_heavy() const;
     std::optional<PathReport> assess(Instant now);
     void report(Instant now, Serial next_serial, const std::optional<PathReport>& path);
 

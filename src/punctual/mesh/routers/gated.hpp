@@ -16,6 +16,7 @@ public:
     void on_sent(Instant now, Duration time) override { gate_.reserve().on_sent(now, time); }
     void on_delivered(Instant now, const Message& command) final { gate_.on_message(now, command); }
     void on_wasted(Instant now, Duration time) override { gate_.on_wasted(now, time); }
+    [[nodiscard]] bool must_listen(Instant now) const final { return gate_.reserve().is_hurried(now); }
     [[nodiscard]] bool is_crowded() const final { return gate_.is_crowded(); }
 
     Instant hold_until(const Outlook& outlook) override;

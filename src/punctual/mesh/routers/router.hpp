@@ -18,6 +18,7 @@ inline constexpr Duration wired_time = 5ms;
 struct Offered {
     Duration pace{};     ///< The time between them.
     bool spare = false;  ///< As in its grant.
+    bool heavy = false;  ///< It takes much of a radio's time.
 };
 
 /// What a router sees when it is asked something. There is always at least one way.
@@ -38,6 +39,8 @@ struct Outlook {
 class Router {
 public:
     virtual ~Router() = default;
+    /// Whether commands with little time are passing, so that spare readings must not tie the radio down.
+    [[nodiscard]] virtual bool must_listen(Instant /*now*/) const { return false; }
 
     /// Whether its nodes build a backbone.
     [[nodiscard]] virtual bool plans() const { return false; }
