@@ -34,7 +34,6 @@ class Cases(ProgramTest):
             shares = [self.report(CASES / case, seed)["by_priority"]["0"] for seed in SEEDS]
             self.assertGreaterEqual(statistics.median(shares), 0.99, case)
 
-    @unittest.expectedFailure  # The aim is every seed, and four miss it: journal/grants.md.
     def test_a_refused_flow_does_not_starve_a_valve(self) -> None:
         self.expect("refused-flow-starves-valve", valves=0.99)
 
