@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstdlib>
 #include <system_error>
+#include <vector>
 
 namespace punctual {
 
@@ -40,6 +41,14 @@ ByteView File::read_at(std::uint64_t offset, std::span<std::uint8_t> buffer) con
     const ssize_t count = ::pread(descriptor_, buffer.data(), buffer.size(), static_cast<off_t>(offset));
     if (count < 0) fail("read");
     return buffer.first(static_cast<std::size_t>(count));
+}
+
+std::string File::read_all() const {
+    const off_t size = ::lseek(descriptor_, 0, SEEK_END);
+    if (size < 0) fail("read");
+    std::vector<std::uint8_t> buffer(static_cast<std::size_t>(size));
+    const ByteView bytes = read_at(0, buffer);
+    return {bytes.begin(), bytes.end()};
 }
 
 void File::fail(const char* doing) const {

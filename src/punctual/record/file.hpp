@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "punctual/core/bytes.hpp"
@@ -26,6 +27,7 @@ public:
     }
     /// Returns the part of `buffer` that was filled, which is short only at the file's end.
     [[nodiscard]] ByteView read_at(std::uint64_t offset, std::span<std::uint8_t> buffer) const;
+    [[nodiscard]] std::string read_all() const;
 
 private:
     File(int descriptor, std::filesystem::path path);

@@ -1,7 +1,5 @@
 #include "punctual/record/spool.hpp"
 
-#include "punctual/core/check.hpp"
-
 namespace punctual {
 namespace {
 
@@ -11,8 +9,6 @@ constexpr std::size_t link_bytes = 16;
 
 }  // namespace
 
-Spool::Spool() : file_(File::temporary()) {}
-
 void Spool::put(FlowId flow, ByteView row) {
     if (number(flow) >= chains_.size()) chains_.resize(number(flow) + std::size_t{1});
     Chain& chain = chains_[number(flow)];
@@ -20,9 +16,7 @@ void Spool::put(FlowId flow, ByteView row) {
     if (block.size() + row.size() + link_bytes > block_bytes) {
         put_uint(block, chain.last_block.offset, link_bytes / 2);
         put_uint(block, chain.last_block.size, link_bytes / 2);
-        file_.write(view(block));
-        chain.last_block = {file_bytes_, block.size()};
-        file_bytes_ += block.size();
+        chain.last_block = file_.append(view(block));
         block.clear();
     }
     block.reserve(block_bytes);
@@ -34,12 +28,10 @@ void Spool::replay(FlowId flow, RowSink& sink) const {
     const Chain& chain = chains_[number(flow)];
     std::vector<std::vector<std::uint8_t>> newest_first;
     for (Extent extent = chain.last_block; extent.size > 0;) {
-        std::vector<std::uint8_t>& block = newest_first.emplace_back(extent.size);
-        const ByteView read = file_.read_at(extent.offset, block);
-        check(read.size() == extent.size, "a spooled block is whole");
-        ByteReader link(read.last(link_bytes));
+        std::vector<std::uint8_t>& block = newest_first.emplace_back(file_.read(extent));
+        ByteReader link(view(block).last(link_bytes));
         extent = {link.take_uint(link_bytes / 2), link.take_uint(link_bytes / 2)};
-        block.resize(block.size() - link_bytes);
+        block.erase(block.end() - link_bytes, block.end());
     }
     for (auto block = newest_first.rbegin(); block != newest_first.rend(); ++block) decode_rows(view(*block), sink);
     decode_rows(view(chain.open_block), sink);

@@ -51,7 +51,7 @@ public:
 
     Report finish(const RunFigures& figures) {
         if (writer_) writer_->flush();
-        const auto findings = std::make_shared<const report::Findings>(judge());
+        const auto findings = std::make_shared<const report::Findings>(judge(scenario_));
         const report::Json summary = report::summarise(plant_, scenario_, *findings, figures);
         Report result{findings->breaches.empty(), report::summary_text(summary), report::json_text(summary, 1) + '\n',
                       findings};
@@ -65,14 +65,21 @@ public:
         return result;
     }
 
+    [[nodiscard]] report::Findings findings(Span scored) const {
+        Scenario scenario = scenario_;
+        scenario.score_from = scored.from.time_since_epoch();
+        scenario.score_until = scored.until.time_since_epoch();
+        return judge(scenario);
+    }
+
 private:
-    [[nodiscard]] report::Findings judge() const {
+    [[nodiscard]] report::Findings judge(const Scenario& scenario) const {
         const Directory& directory = plant_.directory;
-        const report::Blackouts blackouts = report::blackouts_of(directory, scenario_);
-        report::Judge judge(scenario_);
+        const report::Blackouts blackouts = report::blackouts_of(directory, scenario);
+        report::Judge judge(scenario);
         for (std::size_t i = 0; i < directory.flows.size(); ++i) {
             const FlowId id = directory.flows[i].spec.id;
-            report::FlowCase flow{directory.flows[i], scenario_, blackouts, events_of(directory, scenario_, i)};
+            report::FlowCase flow{directory.flows[i], scenario, blackouts, events_of(directory, scenario, i)};
             spool_.replay(id, flow.rows);
             judge.hear(flow, drops_[number(id)]);
         }
@@ -107,6 +114,8 @@ void Recorder::on_drop(FlowId flow, DropReason reason) { parts_->add_drops(flow,
 void Recorder::add_drops(FlowId flow, DropReason reason, std::uint64_t count) {
     parts_->add_drops(flow, reason, count, false);
 }
+
+report::Findings Recorder::findings(Span scored) const { return parts_->findings(scored); }
 
 Report Recorder::finish(const RunFigures& figures) { return parts_->finish(figures); }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "punctual/air/span.hpp"
 #include "punctual/core/drops.hpp"
 #include "punctual/plant/scenario.hpp"
 #include "punctual/record/rows.hpp"
@@ -43,6 +44,8 @@ public:
     /// For drops that were counted in another process.
     void add_drops(FlowId flow, DropReason reason, std::uint64_t count);
 
+    /// What the rows so far show, with other seconds scored. Its breaches mean nothing before the run's end.
+    [[nodiscard]] report::Findings findings(Span scored) const;
     /// Call once, after the gateways' disks have been read back. Completes the record.
     Report finish(const RunFigures& figures);
 

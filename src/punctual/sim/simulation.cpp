@@ -2,6 +2,7 @@
 
 #include "punctual/air/mixing.hpp"
 #include "punctual/gateway/stored_messages.hpp"
+#include "punctual/report/findings.hpp"
 #include "punctual/sim/fan_out.hpp"
 #include "punctual/sim/faults.hpp"
 #include "punctual/sim/link_counter.hpp"
@@ -152,6 +153,8 @@ Report Simulation::finish() {
         .links = parts_->links.loads(),
     });
 }
+
+report::Findings Simulation::findings(Span scored) const { return parts_->recorder.findings(scored); }
 
 void Simulation::at(TrueTime time, std::function<void()> action) { parts_->agenda.at(time, std::move(action)); }
 

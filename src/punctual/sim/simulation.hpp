@@ -35,6 +35,8 @@ public:
     void run_for(Duration duration) { run_until(now() + duration); }
     /// Runs to the scenario's end, reads the disks back and judges the run. Call it once.
     Report finish();
+    /// As `Recorder::findings`.
+    [[nodiscard]] report::Findings findings(Span scored) const;
 
     /// The action may do anything but move time.
     void at(TrueTime time, std::function<void()> action);

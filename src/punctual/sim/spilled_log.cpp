@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "punctual/core/check.hpp"
-
 namespace punctual::sim {
 namespace {
 
@@ -19,10 +17,8 @@ void SpilledLog::append(ByteView entry) {
     tail_.insert(tail_.end(), entry.begin(), entry.end());
     ++end_;
     if (tail_.size() < segment_bytes) return;
-    if (!spill_) spill_ = std::make_shared<Spill>();
-    spill_->file.write(tail_);
-    segments_.push_back({tail_first_, spill_->size, tail_.size()});
-    spill_->size += tail_.size();
+    if (!spill_) spill_ = std::make_shared<ScratchFile>();
+    segments_.push_back({tail_first_, spill_->append(tail_)});
     tail_.clear();
     tail_first_ = end_;
 }
@@ -31,7 +27,7 @@ void SpilledLog::cut(LogPosition end) {
     if (end >= end_) return;
     for (; tail_first_ > end; segments_.pop_back()) {
         tail_first_ = segments_.back().first;
-        if (tail_first_ <= end) tail_ = load(segments_.back());
+        if (tail_first_ <= end) tail_ = spill_->read(segments_.back().extent);
     }
     ByteReader reader(tail_);
     for (LogPosition position = tail_first_; position < end; ++position) take_entry(reader);
@@ -49,15 +45,10 @@ void SpilledLog::visit(LogPosition from, LogPosition to,
     };
     if (from < tail_first_) {
         auto segment = std::prev(std::ranges::upper_bound(segments_, from, {}, &Segment::first));
-        for (; segment != segments_.end() && segment->first < to; ++segment) scan(segment->first, load(*segment));
+        for (; segment != segments_.end() && segment->first < to; ++segment)
+            scan(segment->first, spill_->read(segment->extent));
     }
     scan(tail_first_, tail_);
-}
-
-std::vector<std::uint8_t> SpilledLog::load(const Segment& segment) const {
-    std::vector<std::uint8_t> bytes(segment.size);
-    check(spill_->file.read_at(segment.offset, bytes).size() == bytes.size(), "a spilled segment is read back whole");
-    return bytes;
 }
 
 }  // namespace punctual::sim

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "punctual/gateway/store.hpp"
-#include "punctual/record/file.hpp"
+#include "punctual/record/scratch_file.hpp"
 
 namespace punctual::sim {
 
@@ -20,19 +20,12 @@ public:
     void visit(LogPosition from, LogPosition to, const std::function<void(LogPosition, ByteView)>& visitor) const;
 
 private:
-    struct Spill {
-        File file = File::temporary();
-        std::uint64_t size = 0;
-    };
     struct Segment {
         LogPosition first;
-        std::uint64_t offset;
-        std::size_t size;
+        ScratchFile::Extent extent;
     };
 
-    [[nodiscard]] std::vector<std::uint8_t> load(const Segment& segment) const;
-
-    std::shared_ptr<Spill> spill_;
+    std::shared_ptr<ScratchFile> spill_;
     std::vector<Segment> segments_;
     std::vector<std::uint8_t> tail_;  ///< Entries from `tail_first_` on, each after its length.
     LogPosition tail_first_ = 0;
