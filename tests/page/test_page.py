@@ -14,6 +14,7 @@ import unittest
 from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import urlsplit
+from urllib.request import urlopen
 
 from selenium.webdriver import ActionChains, Chrome, ChromeOptions, Keys
 from selenium.webdriver.chrome.service import Service
@@ -74,6 +75,16 @@ def whole_again(record: Path, loop: str, after_s: float) -> float:
     raise AssertionError(f"{loop} is never whole again")
 
 
+def free_ports(count: int) -> int:
+    """The first of so many in a row."""
+    while True:
+        with contextlib.ExitStack() as held, contextlib.suppress(OSError, OverflowError):
+            first = int(held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1])
+            for port in range(first + 1, first + count):
+                held.enter_context(socket.create_server(("127.0.0.1", port)))
+            return first
+
+
 def start_browser() -> Chrome:
     options = ChromeOptions()
     for flag in ("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
@@ -106,6 +117,16 @@ class Page(unittest.TestCase):
         self.server = self.start("view", *arguments, "--port", "0")
         assert self.server.stdout
         return self.server.stdout.readline().strip().rpartition(" ")[2]
+
+    def live_view(self, plant: Path, state: Path) -> str:
+        urls: list[str] = []
+
+        def connects() -> str:
+            urls.append(self.view(plant, "--state", state))
+            return urls[-1]
+
+        self.wait_for(connects)
+        return urls[-1]
 
     def texts(self, selector: str) -> list[str]:
         found: list[str] = self.browser.execute_script(
@@ -321,17 +342,45 @@ class Page(unittest.TestCase):
                     answers += more
             self.assertEqual(answers.count(b"HTTP/1.1 "), 1, (method, host))
 
+    def test_the_page_and_the_metrics_show_the_plans_headroom_while_the_plant_runs(self) -> None:
+        plant, state = shutil.copytree(PILOT, self.folder / "planned"), self.folder / "planned state"
+        plan = subprocess.run([PUNCTUAL, "plan", plant, "--save", "--json", "--jobs", "2"], capture_output=True,
+                              check=True)
+        room = json.loads(plan.stdout)["headroom"]
+        planned = {gateway["gateway"]: gateway for gateway in room["gateways"]}
+        port = free_ports(len(planned))
+        self.start("run", plant, "--state", state, "--metrics", str(port))
+        self.browser.get(self.live_view(plant, state))
+        self.wait_for_text("#subtitle", "Live")
+        self.browser.find_element(By.ID, "loads-tab").click()
+        self.wait_for_text("#loads", f"{room['largest_alarm']['sensors']} sensors")
+
+        def shown(kind: str) -> list[tuple[str, int, int, int]]:
+            pattern = rf"{kind} (\S+)\s*room for (-?\d+)\D*(\d+) messages/s, of (\d+) in"
+            return [(name, int(headroom), int(load), int(carried))
+                    for name, headroom, load, carried in re.findall(pattern, "|".join(self.texts("#loads .entry")))]
+
+        # No controller runs, so there are no commands.
+        sensors = sum(1000 / float(flow["period_ms"]) for flow in csv.DictReader(
+            (plant / "flows.csv").read_text().splitlines()) if flow["direction"] == "up")
+        self.wait_for(lambda: abs(sum(row[2] for row in shown("Gateway")) / sensors - 1) < 0.05)
+        for kind, limits in (("Gateway", {each["carried"] for each in planned.values()}),
+                             ("Relay", {room["relay_carried"]})):
+            rows = shown(kind)
+            self.assertEqual({row[3] for row in rows}, limits)
+            self.assertEqual([row[1] for row in rows], sorted(carried - load for _, _, load, carried in rows))
+
+        def metric() -> float:
+            with urlopen(f"http://127.0.0.1:{port}/metrics") as answer:
+                [value] = re.findall(r'headroom_per_second{gateway="GW-1"} (\S+)', answer.read().decode())
+            return float(value)
+
+        self.wait_for(lambda: any(name == "GW-1" and abs(metric() - room) < 3 for name, room, *_ in shown("Gateway")))
+
     def test_a_live_plant_and_then_a_server_that_has_gone(self) -> None:
         state = self.folder / "state"
         self.start("run", PILOT, "--state", state)
-        urls: list[str] = []
-
-        def connects() -> str:
-            urls.append(self.view(PILOT, "--state", state))
-            return urls[-1]
-
-        self.wait_for(connects)
-        self.browser.get(urls[-1])
+        self.browser.get(self.live_view(PILOT, state))
         self.wait_for_text("#subtitle", "Live")
         self.wait_for(lambda: any(count != "0" for count in self.texts("#states .admitted b")))
         self.browser.find_element(By.ID, "search").send_keys(".PV")

@@ -4,6 +4,7 @@ import math
 import os
 import pty
 import subprocess
+import tomllib
 from pathlib import Path
 from typing import Any
 
@@ -64,7 +65,7 @@ class SizingTest(ProgramTest):
                            ["FAR.PV,FAR,up,250,250,500,0.9,L-FAR", "NEAR.PV,NEAR,up,250,250,500,0.9,L-NEAR"],
                            "shadowing_db = 0\nchannel_spread_db = 0\nfading_db = 0\nreceiver_spread_db = 0")
         [relay] = self.plan(plant)["headroom"]["relays"]
-        self.assertEqual((relay["device"], relay["relayed"]), ("RP", 4))
+        self.assertEqual((relay["device"], relay["load"]), ("RP", 4))
         # Four short frames in and four out each second, and a little upkeep.
         self.assertTrue(0.005 < relay["on_air"] < 0.05, relay)
         losses = self.plan(plant, "--any-one-loss")["losses"]
@@ -72,6 +73,29 @@ class SizingTest(ProgramTest):
         self.assertEqual({loss["device"] for loss in losses[1:]}, {"GW-1", "GW-2", "GW-3"})
         self.assertFalse(any("L-NEAR" in loss["loops_lost"] for loss in losses))
         self.assertRegex(self.punctual("plan", plant, "--any-one-loss"), r"Without repeater RP.*\n.*lost.*: L-FAR\n")
+
+    def test_a_loss_is_watched_as_the_simulator_would_play_it_whatever_the_jobs(self) -> None:
+        one, three = (self.punctual("plan", PILOT, "--any-one-loss", "--json", "--jobs", jobs) for jobs in "13")
+        self.assertEqual(one, three)
+        [loss] = [loss for loss in json.loads(one)["losses"] if loss["device"] == "GW-1"]
+        scenario = self.scratch / "loss.toml"
+        scenario.write_text('duration_s = 98\nscore = [65, 70]\n[[event]]\ntype = "power_off"\nat_s = 65\n'
+                            'devices = ["GW-1"]\n')
+        share = self.sim(PILOT, scenario)["promised_share"]
+        self.assertLess(share, 0.99)
+        self.assertAlmostEqual(loss["promised_share"], share, delta=0.02)
+
+    def test_saved_limits_are_the_plans_own_and_a_mistake_in_them_is_named(self) -> None:
+        plant = self.crowd(80)
+        room = self.plan(plant, "--save")["headroom"]
+        file = plant / "headroom.toml"
+        saved = tomllib.loads(file.read_text())
+        self.assertEqual({each["name"]: (each["carried"], each.get("failed")) for each in saved["gateway"]},
+                         {each["gateway"]: (each["carried"], each["failed"]) for each in room["gateways"]})
+        self.assertEqual(saved["largest_alarm"], room["largest_alarm"]["sensors"])
+        self.assertIn("--save keeps", self.punctual("plan", plant, "--save", "--no-headroom", status=2))
+        file.write_text(file.read_text().replace("carried =", "caried ="))
+        self.assertRegex(self.punctual("sim", plant, status=2), r"headroom.toml.*\d.*caried")
 
     def test_a_terminal_gets_a_progress_bar(self) -> None:
         ours, theirs = pty.openpty()

@@ -24,6 +24,9 @@ public:
             .called("S");
         arguments.flag("--no-headroom", no_headroom_,
                        "Don't try alarms of several sizes, which takes up to 7 more runs");
+        arguments.flag(
+            "--save", save_,
+            "Keep the limits in the plant's headroom.toml, so that the page and the metrics show the headroom");
         arguments.flag("--any-one-loss", any_one_loss_,
                        "List the loops that the loss of each gateway, and of each relay of a loop, would cost");
         arguments.add("--fix", fixed_, "Write a copy of the plant here, with what it needs added").called("OUT");
@@ -37,6 +40,8 @@ public:
     ExitStatus run() override {
         if (fixed_ && any_one_loss_)
             throw BadInput("--fix and --any-one-loss don't go together: fix the plant, then try losses on the copy");
+        if (save_ && (fixed_ || any_one_loss_ || no_headroom_))
+            throw BadInput("--save keeps the headroom, which --fix, --any-one-loss and --no-headroom don't find");
         const Plant plant = options_.plant.load();
         const Scenario loaded = options_.load_scenario(plant);
         const auto scenario = options_.scenario_file ? std::optional{loaded} : std::nullopt;
@@ -59,15 +64,24 @@ public:
         } else if (any_one_loss_) {
             print(planner::find_losses(plant, scenario, options), planner::losses_json, planner::losses_text);
         } else {
-            print(planner::make_plan(plant, scenario, options), planner::plan_json, planner::plan_text);
+            const planner::Plan plan = planner::make_plan(plant, scenario, options);
+            print(plan, planner::plan_json, planner::plan_text);
+            if (save_) save(planner::load_limits(plant, plan.headroom.value()));
         }
         return ExitStatus::ok;
     }
 
 private:
+    void save(const LoadLimits& limits) const {
+        const std::filesystem::path file = options_.plant.folder / load_limits_file;
+        replace_text(file, to_toml(limits));
+        if (!options_.json) fmt::print("The limits are in {}\n", file.string());
+    }
+
     RunOptions options_;
     std::optional<double> watch_s_;
     bool no_headroom_ = false;
+    bool save_ = false;
     bool any_one_loss_ = false;
     std::optional<std::filesystem::path> fixed_;
     std::uint64_t jobs_ = std::max(1U, std::thread::hardware_concurrency());

@@ -60,6 +60,7 @@ void GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     from.ready = pulse.ready;
     from.trouble = pulse.trouble;
     from.disk = pulse.disk;
+    from.load = pulse.load;
     // A pulse may have lain in a socket. It is only as fresh as the beat of ours that it answers.
     const Instant answered = from.clock.answered().value_or(long_ago);
     if (now - answered_ > listening_gap) listening_since_ = now;

@@ -21,6 +21,7 @@ struct GatewayLink {
     bool gave_checkpoints = false;
     std::string trouble;
     wire::DiskReport disk;
+    std::uint32_t load = 0;
 
     /// The link has worked both ways within the last second.
     [[nodiscard]] bool answering(Instant now) const { return clock.answered().value_or(long_ago) + 1s > now; }

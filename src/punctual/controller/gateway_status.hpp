@@ -27,8 +27,9 @@ struct GatewayStatus {
     Address gateway{};
     GatewayState state = GatewayState::unknown;
     Instant since;
-    std::string reason;  ///< For an engineer. Empty when working or unknown.
-    Duration sync{};     ///< What a sync of its disk has lately taken.
+    std::string reason;      ///< For an engineer. Empty when working or unknown.
+    Duration sync{};         ///< What a sync of its disk has lately taken.
+    std::uint32_t load = 0;  ///< The readings and receipts that it has lately heard each second. 0 when lost.
 };
 
 }  // namespace punctual

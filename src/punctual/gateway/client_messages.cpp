@@ -128,8 +128,8 @@ void WiredSide::Parts::on_command(Instant now, const wire::Command& command) {
 void WiredSide::Parts::send_pulse(Instant now, const Clients::Client& client, const std::string& not_ready) {
     const std::string& trouble = client.refusal.empty() ? not_ready : client.refusal;
     const wire::DiskReport disk{log.sync_time(now), log.error().value_or(""), replicator.mean_wait()};
-    to_clients.send(client.link,
-                    wire::Pulse{client.clock.beat(now), trouble.empty(), trouble, disk, clients.stopped()});
+    to_clients.send(client.link, wire::Pulse{client.clock.beat(now), trouble.empty(), trouble, disk, clients.stopped(),
+                                             static_cast<std::uint32_t>(std::lround(counters.load))});
 }
 
 }  // namespace punctual

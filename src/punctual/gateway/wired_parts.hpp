@@ -13,6 +13,7 @@
 #include "punctual/gateway/scrubber.hpp"
 #include "punctual/gateway/serving.hpp"
 #include "punctual/gateway/wired_side.hpp"
+#include "punctual/mesh/forward/fading_rate.hpp"
 
 namespace punctual {
 
@@ -73,6 +74,8 @@ struct WiredSide::Parts {
 
     std::map<LinkId, Address> peer_links;
     wire::SerialBlocks unshared_blocks;
+    mesh::FadingRate load{3s};
+    std::uint64_t arrivals_in_load = 0;
     Instant started_at;
     Instant tick_at;
     Instant share_at;

@@ -91,6 +91,9 @@ void WiredSide::Parts::share_blocks(Instant now) {
 }
 
 void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
+    load.add(now, static_cast<double>(counters.arrivals - std::exchange(arrivals_in_load, counters.arrivals)));
+    // They came, on average, half a tick ago.
+    counters.load = 1000 * load.at(now + beat_period / 2);
     counters.working_peers = std::count_if(ring.others().begin(), ring.others().end(),
                                            [&](const Ring::Member& member) { return member.works(now); });
     counters.clients = clients.all().size();

@@ -7,6 +7,7 @@
 #include "punctual/host/entropy.hpp"
 #include "punctual/live/revoked_list.hpp"
 #include "punctual/net/tls.hpp"
+#include "punctual/plant/mistakes.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::live {
@@ -113,8 +114,10 @@ void GatewayNode::count(Tally& tally) {
     tally.host_delays = tally.gateway_delays = radios_.take_delays();
     report_disk();
     read_revocations();
+    read_limit();
     figures_.counters = gateway_.counters();
     if (figures_.counters.trouble.empty()) figures_.counters.trouble = list_trouble_;
+    if (figures_.counters.trouble.empty()) figures_.counters.trouble = limit_trouble_;
     figures_.has_radios = radios_.trouble().empty();
     figures_.host_delay_p99 = tally.host_delays.quantile(0.99);
     if (metrics_) metrics_->publish(figures_);
@@ -131,6 +134,20 @@ void GatewayNode::read_revocations() {
     } catch (const BadInput& error) {
         list_trouble_ =
             fmt::format("it turns away only the clients that it knew of, or that its peers name: {}", error.what());
+    }
+}
+
+void GatewayNode::read_limit() {
+    figures_.carried.reset();
+    try {
+        Mistakes mistakes;
+        const std::optional<LoadLimits> limits = read_load_limits(folder_, mistakes);
+        mistakes.throw_if_any();
+        if (limits && limits->gateway_radios == radios_.radios().size() && limits->gateways.contains(name_))
+            figures_.carried = limits->gateways.at(name_).carried;
+        limit_trouble_.clear();
+    } catch (const BadInput& error) {
+        limit_trouble_ = fmt::format("its metrics have no headroom: {}", error.what());
     }
 }
 

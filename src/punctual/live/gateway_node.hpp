@@ -41,6 +41,7 @@ private:
     void on_drop(FlowId flow, DropReason reason) override;
     void post(SqliteStore::Answer answer);
     void read_revocations();
+    void read_limit();
     void report_disk();
     void admit(std::unique_ptr<net::Link> link);
 
@@ -50,6 +51,7 @@ private:
     net::Endpoint endpoint_;
     SupervisorLink& supervisor_;
     std::string list_trouble_;  ///< Why its list of revoked clients can't be read.
+    std::string limit_trouble_;
     Duration clock_step_{};
     GatewayFigures figures_;
     std::string trouble_;

@@ -67,6 +67,11 @@ std::vector<MetricFamily> families_of(const std::string& gateway, const GatewayF
     out.add("radios_attached", figures.has_radios, "1 while the link to the radios is up");
     out.add("host_delay_p99_seconds", to_seconds(figures.host_delay_p99),
             "From a radio's event until it was handled, over the last second");
+    out.add("load_per_second", counters.load, "Readings and receipts heard in each of the last few seconds");
+    if (figures.carried) {
+        out.add("carried_per_second", *figures.carried, "The highest load that `punctual plan` found it to carry");
+        out.add("headroom_per_second", *figures.carried - counters.load, "That, less the present load");
+    }
     out.declare("drops_total", "Messages let go, by reason; another copy may still have arrived");
     for (std::size_t reason = 0; reason < figures.drops.size(); ++reason) {
         out.sample(static_cast<double>(figures.drops[reason]))

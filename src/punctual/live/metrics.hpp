@@ -2,6 +2,7 @@
 
 #include <array>
 #include <mutex>
+#include <optional>
 
 #include "punctual/core/drops.hpp"
 #include "punctual/core/time.hpp"
@@ -15,6 +16,7 @@ struct GatewayFigures {
     std::array<std::uint64_t, number(DropReason::count)> drops{};
     bool has_radios = false;
     Duration host_delay_p99{};
+    std::optional<double> carried;  ///< The load that `plan` found it to carry.
 };
 
 /// Serves a gateway's figures to Prometheus at /metrics, from a thread of its own.

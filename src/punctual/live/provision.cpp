@@ -140,12 +140,20 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
                                  router,  plant.directory};
         net::write_private_file(folder_of(state, gateway) / gateway_setup_file, host::setup_text(setup));
     }
+    write_load_limits(state, plant);
     write_revoked(state, revoked_clients(state));
     write_access(state, state.client(operator_client), {std::string(operator_client), net::Rights::commander});
     for (const Path& client : fs::directory_iterator(state.clients())) {
         refresh(client / client::addresses_file, to_toml(addresses));
     }
     write_sites(state.air(), plant);
+}
+
+void write_load_limits(const StateFolder& state, const Plant& plant) {
+    for (const Path& gateway : fs::directory_iterator(state.gateways())) {
+        const Path file = gateway / load_limits_file;
+        plant.load_limits ? refresh(file, to_toml(*plant.load_limits)) : void(fs::remove(file));
+    }
 }
 
 Path add_client(const StateFolder& state, const std::string& name, net::Rights rights) {

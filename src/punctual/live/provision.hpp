@@ -10,6 +10,8 @@ namespace punctual::live {
 /// now. Gives `plant` the numbers that its names have had since the first time. Boot counters and disks are kept.
 /// Throws BadInput unless `addresses` has the air and exactly the plant's gateways.
 void provision(const StateFolder& state, Plant& plant, const std::string& router, const client::Addresses& addresses);
+/// A part of that. Gateways that run from this folder take it up within a second.
+void write_load_limits(const StateFolder& state, const Plant& plant);
 
 /// Writes a new client's folder within the state, and returns it. Throws BadInput if the name is or was in use.
 Path add_client(const StateFolder& state, const std::string& name, net::Rights rights);

@@ -71,6 +71,19 @@ void Board::add_gateway(const GatewayRow& row) {
     if (spells.size() > most_changes) spells.pop_front();
 }
 
+void Board::add_load(Address gateway, TrueTime at, double load) {
+    std::map<Step, double>& loads = loads_[gateway];
+    loads[step_of(at)] = load;
+    if (loads.size() > totals_.size()) loads.erase(loads.begin());
+}
+
+std::optional<double> Board::load(Address device, Step step) const {
+    const auto loads = loads_.find(device);
+    if (loads == loads_.end()) return std::nullopt;
+    const auto after = loads->second.upper_bound(step);
+    return (after == loads->second.begin() ? after : std::prev(after))->second;
+}
+
 const Spell* Board::spell(Address gateway, Step step) const {
     const auto found = spells_.find(gateway);
     if (found == spells_.end()) return nullptr;

@@ -57,6 +57,8 @@ public:
     void add_path(std::size_t flow, const PathRow& path);
     void add_change(std::size_t flow, report::Change change);
     void add_gateway(const GatewayRow& row);
+    /// What a gateway says that it hears each second. It stands until the next.
+    void add_load(Address gateway, TrueTime at, double load);
 
     [[nodiscard]] const Directory& directory() const { return directory_; }
     [[nodiscard]] Duration step_length() const { return step_; }
@@ -79,6 +81,8 @@ public:
     [[nodiscard]] const std::map<Address, std::deque<Spell>>& spells() const { return spells_; }
     /// The spell that `step` shows, by the same rule as for marks. Of several, the gateway's loss comes first.
     [[nodiscard]] const Spell* spell(Address gateway, Step step) const;
+    /// Nothing for a device that states no load of its own.
+    [[nodiscard]] std::optional<double> load(Address device, Step step) const;
     /// The last step that shows a mark or spell which ended at this time.
     [[nodiscard]] Step last_showing(TrueTime until) const { return step_of(until) - (step_ > 1s ? 0 : 1); }
 
@@ -97,6 +101,7 @@ private:
     std::vector<Flow> flows_;
     std::vector<Slot> totals_;
     std::map<Address, std::deque<Spell>> spells_;
+    std::map<Address, std::map<Step, double>> loads_;
 };
 
 }  // namespace punctual::page

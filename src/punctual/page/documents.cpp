@@ -56,6 +56,20 @@ Json devices_json(const Source& source) {
     return devices;
 }
 
+/// Only a running plant's: a record has no load that its gateways measured.
+Json limits_json(const Source& source) {
+    const std::optional<LoadLimits>& limits = source.plant.load_limits;
+    if (!limits || !source.started) return {};
+    Json gateways = Json::array();
+    for (const auto& [name, limit] : limits->gateways)
+        gateways.push_back({{"name", name}, {"carried", limit.carried}, {"or_more", !limit.failed}});
+    return {{"gateways", gateways},
+            {"relay_carried", limits->relay_carried},
+            {"largest_alarm", limits->largest_alarm},
+            {"loops_beyond", limits->loops_beyond},
+            {"loops_in_scenario", limits->loops_in_scenario}};
+}
+
 struct Recent {
     std::uint32_t missed = 0;
     float longest_ms = Slot::unknown;
@@ -182,6 +196,7 @@ std::string plant_document(const Source& source) {
                               {"summary", source.summary.empty() ? Json() : Json::parse(source.summary)},
                               {"has_gateway_states", !source.board.spells().empty()},
                               {"devices", devices_json(source)},
+                              {"limits", limits_json(source)},
                               {"flows", flows},
                               {"links", links}});
 }
@@ -211,7 +226,7 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
     for (const DeviceEntry& device : directory.devices) {
         const auto hop = routes.first_hops().find(device.address);
         devices.push_back({{"via", hop == routes.first_hops().end() ? Json() : place_of(hop->second)},
-                           {"load", tenths(loads[device.address])}});
+                           {"load", tenths(board.load(device.address, step).value_or(loads[device.address]))}});
         if (const Spell* spell = board.spell(device.address, step))
             devices.back().update({{"state", spell->state}, {"reason", spell->reason}});
     }

@@ -39,6 +39,7 @@ void LiveSource::note_paths() {
     const std::scoped_lock lock(source_.mutex);
     source_.board.advance(now);
     for (const auto& [id, watched] : flows_) source_.board.add_path(watched.place, path_row(port_.status(id), now));
+    for (const GatewayStatus& gateway : port_.gateways()) source_.board.add_load(gateway.gateway, now, gateway.load);
 }
 
 void LiveSource::on_reading(const Reading& reading) {

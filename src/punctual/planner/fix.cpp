@@ -16,6 +16,7 @@ constexpr double loop_weight = 0.02;
 /// A gain below this is within the scatter of runs, and not worth buying anything for.
 constexpr double least_gain = 0.01;
 constexpr int gateway_rounds = 4;
+constexpr std::uint64_t most_mendings = 2;
 
 bool is_about_links(std::string_view cause) {
     return cause == "never_heard" || cause == "no_route" || cause == "device_silent" || cause == "weak_link" ||
@@ -63,20 +64,23 @@ public:
 
     Fix fix() {
         Fix fix{.before = trial_};
-        const bool modelled = !plant_.radio.links;
-        if (modelled && !enough()) add_repeaters();
-        if (!enough()) add_radios();
-        for (int round = 0; modelled && round < gateway_rounds && !enough(); ++round) {
-            if (!add_gateways()) break;
+        const RadioSettings given = plant_.radio;
+        grow();
+        const bool grown =
+            plant_.directory.devices.size() > given_devices_ || plant_.radio.gateway_radios != given.gateway_radios;
+        std::vector<Proof> unseen;
+        for (std::uint64_t round = 0; grown && !given.links; ++round) {
+            unseen = unseen_sites(round);
+            if (round == most_mendings || !enough() ||
+                !mend(std::ranges::min(unseen, {}, [&](const Proof& proof) { return share(proof.trial); })))
+                break;
         }
         fix.plant = plant_;
         fix.enough = enough();
-        fix.proofs.push_back({plant_.radio.site_seed, trial_});
-        if (plant_.directory.devices.size() == given_devices_) return fix;
-        const std::vector<Run> runs{run_of(with_site_seed(plant_, 3), scenario_),
-                                    run_of(with_site_seed(plant_, 4), scenario_)};
-        const std::vector<Trial> trials = run_trials("Other site seeds", runs, options_);
-        for (std::size_t i = 0; i < runs.size(); ++i) fix.proofs.push_back({runs[i].plant.radio.site_seed, trials[i]});
+        fix.sturdy =
+            std::ranges::all_of(unseen, [&](const Proof& proof) { return share(proof.trial) >= enough_share; });
+        fix.proofs.push_back({given.site_seed, trial_});
+        fix.proofs.insert(fix.proofs.end(), unseen.begin(), unseen.end());
         return fix;
     }
 
@@ -87,6 +91,43 @@ private:
         std::size_t troubles = 0;  ///< Flows, summed over the seeds.
         std::size_t own_troubles = 0;
     };
+
+    void grow() {
+        const bool modelled = !plant_.radio.links;
+        if (modelled && !enough()) add_repeaters();
+        if (!enough()) add_radios();
+        for (int round = 0; modelled && round < gateway_rounds && !enough(); ++round) {
+            if (!add_gateways()) break;
+        }
+    }
+
+    /// Two runs under site seeds that no survey and no earlier round has had.
+    [[nodiscard]] std::vector<Proof> unseen_sites(std::uint64_t round) const {
+        std::vector<Run> runs;
+        for (const std::uint64_t step : {3, 4})
+            runs.push_back(run_of(with_site_seed(plant_, step + 4 * round), scenario_));
+        const std::vector<Trial> trials = run_trials("Other site seeds", runs, options_);
+        std::vector<Proof> proofs;
+        for (std::size_t i = 0; i < runs.size(); ++i) proofs.push_back({runs[i].plant.radio.site_seed, trials[i]});
+        return proofs;
+    }
+
+    /// The real site's shadowing is not known, so the plant gets what this other one needs too.
+    /// False if that is nothing, or nothing helps, or it would spoil the plant under its own seed.
+    bool mend(const Proof& other) {
+        if (share(other.trial) >= enough_share) return false;
+        Search there = *this;
+        there.plant_.radio.site_seed = other.site_seed;
+        there.trial_ = other.trial;
+        there.grow();
+        if (share(there.trial_) <= share(other.trial)) return false;
+        there.plant_.radio.site_seed = plant_.radio.site_seed;
+        Trial own = run_trials("The plant's own site seed", {run_of(there.plant_, scenario_)}, options_).front();
+        if (shortfall(own) > 0) return false;
+        plant_ = there.plant_;
+        trial_ = std::move(own);
+        return true;
+    }
 
     /// A `loss` event that names no device applies to new ones too.
     [[nodiscard]] Run run_of(const Plant& plant, Scenario scenario) const {
@@ -107,17 +148,21 @@ private:
         return !trial.admitted[flow] && trial.obstacle(flow).cause == "never_heard";
     }
 
+    [[nodiscard]] double share(const Trial& trial) const {
+        report::Counts counts;
+        for (const std::size_t i : counted_) counts += trial.findings.flows[i].counts;
+        return promised_share(counts);
+    }
+
     /// 0 for a plant that needs nothing.
     [[nodiscard]] double shortfall(const Trial& trial) const {
-        report::Counts counts;
         std::set<std::string> loops;
         std::set<std::size_t> devices;
         for (const std::size_t i : counted_) {
-            counts += trial.findings.flows[i].counts;
             if (breaks_loop(trial, i)) loops.insert(plant_.directory.flows[i].loop);
             if (unreached(trial, i)) devices.insert(owners_[i]);
         }
-        return std::max(0.0, enough_share - promised_share(counts)) +
+        return std::max(0.0, enough_share - share(trial)) +
                loop_weight * static_cast<double>(loops.size() + devices.size());
     }
 
@@ -191,7 +236,7 @@ private:
             plant = std::move(denser);
             found = std::move(then);
         }
-        if (plant.positions.size() > given_devices_) choose("With repeaters", {plant});
+        if (plant.positions.size() > plant_.positions.size()) choose("With repeaters", {plant});
     }
 
     void add_radios() {

@@ -13,14 +13,16 @@ struct Fix {
     /// The given plant, with any new devices after its own.
     Plant plant;
     Trial before;
-    /// The new plant under its own site seed and, if devices were added, under two that the search never saw.
+    /// The new plant under its own site seed and, if anything was added, under two that the search never saw.
     std::vector<Proof> proofs;
     /// Under its own site seed it has `enough_share` and every loop, and reaches every device.
     /// Flows whose device the scenario stops or cuts off are left out of that.
     bool enough = false;
+    bool sturdy = false;  ///< It has `enough_share` under the other site seeds too.
 };
 
 /// Adds repeaters, then radios, then gateways, each only if simulation shows that it helps.
+/// Where the result falls short under another site seed, it adds what that one needs too.
 /// A plant with measured links can only get radios.
 Fix find_fix(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options);
 

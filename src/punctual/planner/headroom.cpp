@@ -78,12 +78,17 @@ private:
     std::set<std::string> broken_;
 };
 
-std::vector<RelayLoad> busiest_relays(const Plant& plant, const Trial& trial) {
+/// The highest load first.
+std::vector<RelayLoad> relay_loads(const Plant& plant, const Trial& trial) {
     std::map<std::size_t, report::Counts> relayed;
     for (std::size_t i = 0; i < trial.traffic.ways.size(); ++i) {
         for (const std::size_t hop : std::span(trial.traffic.ways[i]).subspan(1)) {
             if (plant.directory.devices[hop].role != Role::gateway) relayed[hop] += trial.findings.flows[i].counts;
         }
+    }
+    for (std::size_t i = 0; i < trial.traffic.ways.size(); ++i) {
+        const auto own = relayed.find(trial.traffic.ways[i].front());
+        if (own != relayed.end()) own->second += trial.findings.flows[i].counts;
     }
     std::vector<RelayLoad> relays;
     relays.reserve(relayed.size());
@@ -91,9 +96,15 @@ std::vector<RelayLoad> busiest_relays(const Plant& plant, const Trial& trial) {
         relays.push_back({device, trial.traffic.on_air[device], static_cast<double>(counts.sent) / trial.watched_s(),
                           promised_share(counts)});
     }
-    std::ranges::stable_sort(relays, std::greater{}, &RelayLoad::on_air);
-    relays.resize(std::min(relays.size(), most_relays));
+    std::ranges::stable_sort(relays, std::greater{}, &RelayLoad::load);
     return relays;
+}
+
+double most_carried_by_a_relay(const Plant& plant, const Trial& trial) {
+    for (const RelayLoad& relay : relay_loads(plant, trial)) {
+        if (relay.share >= enough_share) return relay.load;
+    }
+    return 0;
 }
 
 }  // namespace
@@ -120,9 +131,14 @@ Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& give
         try_sizes("Alarms near the limit", {between(1), between(2), between(3)});
     }
 
-    Headroom headroom{.relays = busiest_relays(plant, given),
+    Headroom headroom{.relays = relay_loads(plant, given),
+                      .relay_carried = most_carried_by_a_relay(plant, given),
                       .left_out = static_cast<std::size_t>(std::ranges::count(quiet.admitted, false)),
-                      .can_burst = all};
+                      .can_burst = all,
+                      .loops_lost = sizing.outcome(given).loops_lost};
+    headroom.relays.resize(std::min(headroom.relays.size(), most_relays));
+    for (const auto& [sensors, trial] : alarms)
+        headroom.relay_carried = std::max(headroom.relay_carried, most_carried_by_a_relay(plant, trial));
     std::tie(headroom.largest, headroom.too_large) = sizing.limit(alarms);
     for (std::size_t i = 0; i < plant.directory.devices.size(); ++i) {
         if (plant.directory.devices[i].role == Role::gateway)
@@ -133,6 +149,17 @@ Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& give
         return std::pair{!room.failed, room.headroom()};
     });
     return headroom;
+}
+
+LoadLimits load_limits(const Plant& plant, const Headroom& headroom) {
+    LoadLimits found{.gateway_radios = plant.radio.gateway_radios,
+                     .relay_carried = headroom.relay_carried,
+                     .largest_alarm = headroom.largest ? headroom.largest->sensors : 0,
+                     .loops_in_scenario = headroom.loops_lost};
+    if (headroom.too_large) found.loops_beyond = headroom.too_large->loops_lost;
+    for (const GatewayRoom& room : headroom.gateways)
+        found.gateways[plant.directory.devices[room.device].name] = {room.carried, room.failed};
+    return found;
 }
 
 }  // namespace punctual::planner

@@ -19,8 +19,8 @@ struct GatewayRoom {
 struct RelayLoad {
     std::size_t device = 0;
     double on_air = 0;
-    double relayed = 0;  ///< Others' messages a second.
-    double share = 1;    ///< Of those.
+    double load = 0;   ///< Its own messages and those that it passes on.
+    double share = 1;  ///< Of those.
 };
 
 struct AlarmSize {
@@ -34,14 +34,19 @@ struct AlarmSize {
 
 struct Headroom {
     std::vector<GatewayRoom> gateways;  ///< The least headroom first.
-    std::vector<RelayLoad> relays;      ///< The few that are most on the air, in the scenario if there is one.
-    std::size_t left_out = 0;           ///< Flows that the quiet plant does not admit.
+    std::vector<RelayLoad> relays;      ///< The few with the highest loads, in the scenario if there is one.
+    /// The highest load that any relay carried in any run. Each has one radio, so this serves for them all.
+    double relay_carried = 0;
+    std::size_t left_out = 0;  ///< Flows that the quiet plant does not admit.
     std::size_t can_burst = 0;
+    std::set<std::string> loops_lost;    ///< In the scenario, of those that are whole in the quiet plant.
     std::optional<AlarmSize> largest;    ///< Absent if even the quiet plant falls short.
     std::optional<AlarmSize> too_large;  ///< The next that was tried.
 };
 
 /// Tries alarms of several sizes. `given` is the scenario's trial, or the quiet one again.
 Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& given, const PlanOptions& options);
+
+LoadLimits load_limits(const Plant& plant, const Headroom& headroom);
 
 }  // namespace punctual::planner

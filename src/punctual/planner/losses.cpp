@@ -1,37 +1,106 @@
 #include "punctual/planner/losses.hpp"
 
+#include <nlohmann/json.hpp>
+
 #include "punctual/planner/excerpt.hpp"
+#include "punctual/scenario/flow_events.hpp"
+#include "punctual/sim/branches.hpp"
+#include "punctual/sim/simulation.hpp"
 
 namespace punctual::planner {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, device, lost, interrupted, share)
+
 namespace {
 
-std::set<std::size_t> devices_that_matter(const Plant& plant, const Trial& intact) {
+/// By then every flow that a loss cuts off has been marked. A watch ends at the first look that finds no loop lost.
+constexpr Duration look_gap = 2 * share_watch;
+/// Enough to give a second run other draws.
+constexpr Duration second_delay = 1s;
+
+/// For every gateway, and every relay of a loop that is whole: the loops whose ways lead through it.
+std::map<std::size_t, std::set<std::string>> loops_by_device(const Plant& plant, const Trial& intact) {
     const auto broken = lost_loops(plant, intact);
-    std::set<std::size_t> devices;
+    std::map<std::size_t, std::set<std::string>> loops;
     for (std::size_t i = 0; i < plant.directory.devices.size(); ++i) {
-        if (plant.directory.devices[i].role == Role::gateway) devices.insert(i);
+        if (plant.directory.devices[i].role == Role::gateway) loops[i];
     }
     for (std::size_t i = 0; i < plant.directory.flows.size(); ++i) {
         const std::string& loop = plant.directory.flows[i].loop;
-        const DeviceIndexes& way = intact.traffic.ways[i];
-        if (!loop.empty() && !broken.contains(loop)) devices.insert(way.begin() + 1, way.end());
+        if (loop.empty() || broken.contains(loop)) continue;
+        for (const std::size_t hop : std::span(intact.traffic.ways[i]).subspan(1)) loops[hop].insert(loop);
     }
-    return devices;
+    return loops;
 }
 
-Loss cost_of(const Plant& plant, const Trial& intact, const Trial& without, std::size_t device) {
-    const auto& flows = plant.directory.flows;
-    std::set<std::string> ignored = lost_loops(plant, intact);
-    for (const FlowEntry& flow : flows) {
-        if (flow.spec.device == plant.directory.devices[device].address) ignored.insert(flow.loop);
+/// A plant that has been run up to the moment of the loss, from which each loss branches off.
+class Trunk {
+public:
+    Trunk(const Plant& plant, const Trial& intact, const PlanOptions& options)
+        : plant_(plant),
+          options_(options),
+          broken_(lost_loops(plant, intact)),
+          simulation_(plant, intact.scenario, {.router = options.router}) {
+        const TrueTime loss{intact.scenario.score_from + loss_delay};
+        while (simulation_.now() < loss) {
+            simulation_.run_until(std::min(simulation_.now() + 1s, loss));
+            options.progress("Up to the loss", in_seconds(simulation_.now()) / in_seconds(loss));
+        }
     }
-    Loss loss{.device = device, .share = promised_share(without.findings.all.counts)};
-    for (std::size_t i = 0; i < flows.size(); ++i) {
-        if (without.admitted[i] || flows[i].loop.empty() || ignored.contains(flows[i].loop)) continue;
-        (without.findings.flows[i].last.is_mark() ? loss.lost : loss.interrupted).insert(flows[i].loop);
+
+    std::vector<Loss> lose(std::string_view batch, const DeviceIndexes& devices, Duration delay) {
+        const auto branch = [&](std::size_t i) { return nlohmann::json(watch(devices[i], delay)).dump(); };
+        const auto tell = [&](std::size_t done) {
+            options_.progress(batch, static_cast<double>(done) / static_cast<double>(devices.size()));
+        };
+        if (!devices.empty()) tell(0);
+        std::vector<Loss> losses;
+        for (const std::string& text : sim::run_branches(devices.size(), options_.jobs, branch, tell))
+            losses.push_back(nlohmann::json::parse(text).get<Loss>());
+        return losses;
     }
-    std::erase_if(loss.interrupted, [&](const std::string& loop) { return loss.lost.contains(loop); });
-    return loss;
+
+private:
+    Loss watch(std::size_t device, Duration delay) {
+        const TrueTime end{simulation_.scenario().score_until};
+        simulation_.run_for(std::min(delay, (end - simulation_.now()) / 2));
+        const TrueTime from = simulation_.now();
+        simulation_.station(device).power_off();
+        simulation_.run_until(std::min(from + look_gap, end + closing_silence));
+        const double share = promised_share(simulation_.findings({from, std::min(from + share_watch, end)}).all.counts);
+        while (true) {
+            Loss loss = cost_of(device, trial_so_far(simulation_, {from, std::min(simulation_.now(), end)}));
+            loss.share = share;
+            if (loss.lost.empty() || simulation_.now() >= end) return loss;
+            simulation_.run_until(std::min(simulation_.now() + look_gap, end));
+        }
+    }
+
+    [[nodiscard]] Loss cost_of(std::size_t device, const Trial& without) const {
+        const auto& flows = plant_.directory.flows;
+        std::set<std::string> ignored = broken_;
+        for (const FlowEntry& flow : flows) {
+            if (flow.spec.device == plant_.directory.devices[device].address) ignored.insert(flow.loop);
+        }
+        Loss loss{.device = device};
+        for (std::size_t i = 0; i < flows.size(); ++i) {
+            if (without.admitted[i] || flows[i].loop.empty() || ignored.contains(flows[i].loop)) continue;
+            (without.findings.flows[i].last.is_mark() ? loss.lost : loss.interrupted).insert(flows[i].loop);
+        }
+        std::erase_if(loss.interrupted, [&](const std::string& loop) { return loss.lost.contains(loop); });
+        return loss;
+    }
+
+    const Plant& plant_;
+    const PlanOptions& options_;
+    std::set<std::string> broken_;
+    sim::Simulation simulation_;
+};
+
+/// Returns whether there were any others.
+bool keep_only(Loss& loss, const std::set<std::string>& loops) {
+    const auto other = [&](const std::string& loop) { return !loops.contains(loop); };
+    return std::erase_if(loss.lost, other) + std::erase_if(loss.interrupted, other) > 0;
 }
 
 }  // namespace
@@ -43,16 +112,24 @@ Losses find_losses(const Plant& plant, const std::optional<Scenario>& scenario, 
     part.seed = options.seed;
     Losses found{run_trials("The whole plant", {{"intact", plant, part}}, options).front()};
 
-    const std::set<std::size_t> devices = devices_that_matter(plant, found.intact);
-    std::vector<Run> runs;
-    for (const std::size_t device : devices) {
-        Run& run = runs.emplace_back(Run{"loss", plant, part});
-        run.scenario.events.push_back({part.score_from + loss_delay, {}, event::PowerOff{{device}}});
+    auto explained = loops_by_device(plant, found.intact);
+    DeviceIndexes devices;
+    for (const auto& [device, loops] : explained) devices.push_back(device);
+    Trunk trunk(plant, found.intact, options);
+    found.losses = trunk.lose("One loss at a time", devices, 0s);
+
+    // Near a plant's limit, any change makes some loops fall by chance. So one that does not lead through the lost
+    // device must fall in a second run too.
+    DeviceIndexes doubtful;
+    for (Loss loss : found.losses) {
+        if (keep_only(loss, explained[loss.device])) doubtful.push_back(loss.device);
     }
-    auto device = devices.begin();
-    for (const Trial& trial : run_trials("One loss at a time", runs, options)) {
-        found.losses.push_back(cost_of(plant, found.intact, trial, *device++));
+    for (const Loss& again : trunk.lose("Losses that cost distant loops, again", doubtful, second_delay)) {
+        explained[again.device].insert(again.lost.begin(), again.lost.end());
+        explained[again.device].insert(again.interrupted.begin(), again.interrupted.end());
     }
+    for (Loss& loss : found.losses) keep_only(loss, explained[loss.device]);
+
     std::ranges::stable_sort(found.losses, std::greater{}, [](const Loss& loss) {
         return std::pair{loss.lost.size(), loss.interrupted.size()};
     });

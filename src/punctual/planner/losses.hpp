@@ -9,7 +9,7 @@ struct Loss {
     std::size_t device = 0;
     std::set<std::string> lost;         ///< Still not whole when the watch ends.
     std::set<std::string> interrupted;  ///< Whole again by then.
-    double share = 1;
+    double share = 1;                   ///< In the `share_watch` after the loss.
 };
 
 struct Losses {
@@ -19,10 +19,11 @@ struct Losses {
 };
 
 inline constexpr Duration loss_watch = 30s;
+inline constexpr Duration share_watch = 5s;
 /// From the start of the watch until the device loses power.
 inline constexpr Duration loss_delay = 5s;
 
-/// One run for each device, from the scenario's first alarm on.
+/// Runs the plant into the scenario's first alarm, and from there once for each device. No other thread may be running.
 Losses find_losses(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options);
 
 }  // namespace punctual::planner

@@ -95,6 +95,7 @@ std::string remainder_text(const Plant& plant, const Trial& trial) {
 }
 
 std::string verdict_text(const Plant& plant, const Fix& fix, bool added) {
+    if (fix.enough && !fix.sturdy) return "That is enough under the plant's own site_seed, but NOT under all others.";
     if (fix.enough) return added ? "That is enough." : "The plant needs nothing added.";
     const std::string_view tried = plant.radio.links ? "With measured links only radios can be tried, and more"
                                                      : "More repeaters, radios and gateways";
@@ -116,6 +117,7 @@ Json headroom_json(const Plant& plant, const Headroom& headroom) {
                 {"can_burst", headroom.can_burst},
                 {"largest_alarm", alarm_json(headroom.largest)},
                 {"too_large", alarm_json(headroom.too_large)},
+                {"relay_carried", std::lround(headroom.relay_carried)},
                 {"gateways", Json::array()},
                 {"relays", Json::array()}};
     for (const GatewayRoom& room : headroom.gateways) {
@@ -129,7 +131,8 @@ Json headroom_json(const Plant& plant, const Headroom& headroom) {
     for (const RelayLoad& relay : headroom.relays) {
         result["relays"].push_back({{"device", name_of(plant, relay.device)},
                                     {"on_air", four_places(relay.on_air)},
-                                    {"relayed", std::lround(relay.relayed)},
+                                    {"load", std::lround(relay.load)},
+                                    {"headroom", std::lround(headroom.relay_carried - relay.load)},
                                     {"promised_share", four_places(relay.share)}});
     }
     return result;
@@ -144,10 +147,12 @@ std::string headroom_text(const Plant& plant, const Headroom& headroom) {
                             std::lround(room.headroom()), room.failed ? "" : " or more");
     }
     if (!headroom.relays.empty())
-        text += fmt::format("{:<22}{:>8}{:>8}{:>9}\n", "Busiest relays", "relayed", "share", "on air");
+        text += fmt::format("{:<22}{:>8}{:>8}{:>9}{:>11}{:>10}\n", "Busiest relays", "load", "share", "carried",
+                            "on air", "headroom");
     for (const RelayLoad& relay : headroom.relays) {
-        text += fmt::format("  {:<20}{:>8.0f}{:>8.3f}{:>8.0f}%\n", name_of(plant, relay.device), relay.relayed,
-                            relay.share, 100 * relay.on_air);
+        text += fmt::format("  {:<20}{:>8.0f}{:>8.3f}{:>9.0f}{:>10.0f}%{:>10}\n", name_of(plant, relay.device),
+                            relay.load, relay.share, headroom.relay_carried, 100 * relay.on_air,
+                            std::lround(headroom.relay_carried - relay.load));
     }
     text += alarm_text(headroom);
     if (headroom.left_out > 0)
@@ -174,17 +179,17 @@ std::string losses_text(const Plant& plant, const Losses& losses, const PlanOpti
     std::string text = heading_text(plant, options) + "With every device: " + trial_text(plant, losses.intact);
     if (const auto broken = lost_loops(plant, losses.intact); !broken.empty())
         text += fmt::format("  not whole even so, and left out below: {}\n", listed(broken));
+    const double watched_s = losses.intact.watched_s() - to_seconds(loss_delay);
     std::set<std::string> harmless;
     for (const Loss& loss : losses.losses) {
         if (loss.lost.empty() && loss.interrupted.empty()) {
             harmless.insert(name_of(plant, loss.device));
             continue;
         }
-        text += fmt::format("\nWithout {} {}: share {:.3f}\n", role_of(plant, loss.device), name_of(plant, loss.device),
-                            loss.share);
+        text += fmt::format("\nWithout {} {}: share {:.3f} in the first {:g} s\n", role_of(plant, loss.device),
+                            name_of(plant, loss.device), loss.share, std::min(to_seconds(share_watch), watched_s));
         if (!loss.lost.empty()) {
-            text += fmt::format("  still lost after {:g} s: {}\n", losses.intact.watched_s() - to_seconds(loss_delay),
-                                listed(loss.lost));
+            text += fmt::format("  still lost after {:g} s: {}\n", watched_s, listed(loss.lost));
         }
         if (!loss.interrupted.empty()) text += fmt::format("  interrupted: {}\n", listed(loss.interrupted));
     }
@@ -195,6 +200,7 @@ std::string losses_text(const Plant& plant, const Losses& losses, const PlanOpti
 std::string fix_json(const Plant& plant, const Fix& fix, const PlanOptions& options) {
     Json result = heading_json(plant, options);
     result.update({{"enough", fix.enough},
+                   {"enough_under_other_site_seeds", fix.sturdy},
                    {"gateway_radios", fix.plant.radio.gateway_radios},
                    {"added", Json::array()},
                    {"before", trial_json(plant, fix.before)},

@@ -9,6 +9,17 @@
 namespace punctual::planner {
 namespace {
 
+Trial trial_of(const sim::Simulation& simulation, report::Findings findings) {
+    Trial trial{.scenario = simulation.scenario(), .findings = std::move(findings)};
+    for (std::size_t i = 0; i < trial.findings.flows.size(); ++i) {
+        const report::FlowFindings& found = trial.findings.flows[i];
+        // A flow that opens or closes while it is watched can't be admitted throughout.
+        const bool comes_and_goes = !events_of(simulation.plant().directory, trial.scenario, i).opens.empty();
+        trial.admitted.push_back(found.held || (comes_and_goes && found.marks == 0 && !found.last.is_mark()));
+    }
+    return trial;
+}
+
 /// Adds to `simulated_us` as it goes.
 Trial run_trial(const Run& run, const std::string& router, std::atomic<std::int64_t>& simulated_us) {
     TrafficMeter meter(run.plant, run.scenario);
@@ -18,14 +29,9 @@ Trial run_trial(const Run& run, const std::string& router, std::atomic<std::int6
         simulation.run_for(step);
         simulated_us += step.count();
     }
-    Trial trial{run.name, run.scenario, *simulation.finish().findings};
+    Trial trial = trial_of(simulation, *simulation.finish().findings);
+    trial.name = run.name;
     trial.traffic = meter.traffic(trial.findings);
-    for (std::size_t i = 0; i < trial.findings.flows.size(); ++i) {
-        const report::FlowFindings& found = trial.findings.flows[i];
-        // A flow that opens or closes while it is watched can't be admitted throughout.
-        const bool comes_and_goes = !events_of(run.plant.directory, run.scenario, i).opens.empty();
-        trial.admitted.push_back(found.held || (comes_and_goes && found.marks == 0 && !found.last.is_mark()));
-    }
     return trial;
 }
 
@@ -48,8 +54,7 @@ std::vector<Trial> run_trials(std::string_view batch, const std::vector<Run>& ru
         }
     };
     const auto tell = [&] {
-        if (options.progress)
-            options.progress(batch, static_cast<double>(simulated_us) / static_cast<double>(total.count()));
+        options.progress(batch, static_cast<double>(simulated_us) / static_cast<double>(total.count()));
     };
     std::vector<std::future<void>> workers(std::min(options.jobs, runs.size()));
     for (auto& worker : workers) worker = std::async(std::launch::async, work);
@@ -59,6 +64,10 @@ std::vector<Trial> run_trials(std::string_view batch, const std::vector<Run>& ru
         tell();
     }
     return trials;
+}
+
+Trial trial_so_far(const sim::Simulation& simulation, Span watched) {
+    return trial_of(simulation, simulation.findings(watched));
 }
 
 double promised_share(const report::Counts& counts) {

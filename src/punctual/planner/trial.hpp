@@ -10,6 +10,10 @@
 #include "punctual/plant/scenario.hpp"
 #include "punctual/report/findings.hpp"
 
+namespace punctual::sim {
+class Simulation;
+}
+
 namespace punctual::planner {
 
 inline constexpr Duration quiet_watch = 15s;
@@ -27,7 +31,7 @@ struct PlanOptions {
     bool headroom = true;
     std::size_t jobs = 2;  ///< Runs at a time. No answer depends on it.
     /// Told how far each batch of runs has come, from 0 to 1, on the caller's thread.
-    std::function<void(std::string_view batch, double done)> progress;
+    std::function<void(std::string_view batch, double done)> progress = [](std::string_view, double) {};
 };
 
 struct Run {
@@ -51,6 +55,9 @@ struct Trial {
 
 /// Runs the real protocol in the simulator. The trials are in the order of the runs.
 std::vector<Trial> run_trials(std::string_view batch, const std::vector<Run>& runs, const PlanOptions& options);
+
+/// Of a run that is still under way. It has no traffic.
+Trial trial_so_far(const sim::Simulation& simulation, Span watched);
 
 /// Promised and on time, of those sent; 1 if none was.
 double promised_share(const report::Counts& counts);

@@ -155,6 +155,16 @@ void read_flows(const Sheet& sheet, const NameIndex* devices, Directory& directo
     }
 }
 
+bool still_hold(const LoadLimits& planned, const Plant& plant) {
+    std::size_t gateways = 0;
+    for (const DeviceEntry& device : plant.directory.devices) {
+        if (device.role != Role::gateway) continue;
+        if (!planned.gateways.contains(device.name)) return false;
+        ++gateways;
+    }
+    return gateways == planned.gateways.size() && planned.gateway_radios == plant.radio.gateway_radios;
+}
+
 }  // namespace
 
 Plant load_plant(const std::filesystem::path& folder, const std::vector<std::string>& overrides) {
@@ -178,6 +188,8 @@ Plant load_plant(const std::filesystem::path& folder, const std::vector<std::str
                        .short_optional = {"min", "max"}},
                       mistakes);
     read_flows(flows, devices.readable() ? &device_names.index() : nullptr, plant.directory);
+    plant.load_limits = read_load_limits(folder, mistakes);
+    if (plant.load_limits && !still_hold(*plant.load_limits, plant)) plant.load_limits.reset();
     mistakes.throw_if_any();
     return plant;
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "punctual/core/directory.hpp"
+#include "punctual/plant/load_limits.hpp"
 #include "punctual/radio/radio.hpp"
 
 namespace punctual {
@@ -57,6 +58,8 @@ struct Plant {
     Directory directory;
     /// One for each of `directory.devices`; absent only with measured links.
     std::vector<std::optional<Position>> positions;
+    /// What `plan --save` found, unless that was with other gateways or another number of radios.
+    std::optional<LoadLimits> load_limits;
 };
 
 /// Numbers devices and flows from 0 in the order of their rows. Throws BadInput.

@@ -18,13 +18,6 @@ bool is_within(const fs::path& path, const fs::path& folder) {
     return !relative.empty() && *relative.begin() != "..";
 }
 
-/// The copy of a file that is read-only is too, so it is replaced.
-void replace_file(const fs::path& file, std::string_view text) {
-    fs::remove(file);
-    std::ofstream out(file, std::ios::binary);
-    if (!(out << text).flush()) throw BadInput(file.string() + ": can't be written");
-}
-
 std::string devices_text(const fs::path& file, const Plant& grown, std::size_t first_new) {
     Mistakes mistakes;
     const Sheet sheet(file, {.required = {"device", "role", "x_m", "y_m"}, .most_rows = limits::devices}, mistakes);
@@ -69,10 +62,17 @@ void write_settings(const fs::path& from, const std::vector<std::string>& overri
     if (settings == original) return;
     std::ostringstream text;
     text << settings << '\n';
-    replace_file(to / "plant.toml", text.str());
+    replace_text(to / "plant.toml", text.str());
 }
 
 }  // namespace
+
+void replace_text(const fs::path& file, std::string_view text) {
+    std::error_code ignored;
+    fs::remove(file, ignored);
+    std::ofstream out(file, std::ios::binary);
+    if (!(out << text).flush()) throw BadInput(file.string() + ": can't be written");
+}
 
 void check_copy_target(const fs::path& from, const fs::path& to) try {
     if (fs::exists(to) && !(fs::is_directory(to) && fs::is_empty(to)))
@@ -89,8 +89,9 @@ void copy_plant(const fs::path& from, const std::vector<std::string>& overrides,
     fs::create_directories(to);
     fs::copy(from, to, fs::copy_options::recursive);
     if (const std::size_t had = given.directory.devices.size(); had < grown.directory.devices.size())
-        replace_file(to / "devices.csv", devices_text(from / "devices.csv", grown, had));
+        replace_text(to / "devices.csv", devices_text(from / "devices.csv", grown, had));
     write_settings(from, overrides, given, grown, to);
+    fs::remove(to / load_limits_file);
 } catch (const fs::filesystem_error& error) {
     throw BadInput(fmt::format("{}: {}", to.string(), error.code().message()));
 }

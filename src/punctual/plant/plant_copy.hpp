@@ -4,6 +4,9 @@
 
 namespace punctual {
 
+/// Replaces a file, also one that is read-only. Throws BadInput.
+void replace_text(const std::filesystem::path& file, std::string_view text);
+
 /// Throws BadInput unless `to` is a new or empty folder outside `from`.
 void check_copy_target(const std::filesystem::path& from, const std::filesystem::path& to);
 

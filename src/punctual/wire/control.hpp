@@ -39,7 +39,10 @@ struct Pulse {
     DiskReport disk;
     /// The last few controllers whose links closed while they were still talking, by the number in their `Hello`.
     std::vector<std::uint64_t> stopped;
-    static auto fields(auto& self) { return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped); }
+    std::uint32_t load = 0;  ///< The readings and receipts that it has lately heard each second.
+    static auto fields(auto& self) {
+        return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load);
+    }
 };
 
 struct RouteDown {

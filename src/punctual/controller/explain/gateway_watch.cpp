@@ -75,6 +75,7 @@ std::vector<GatewayStatus> GatewayWatch::beat(Instant now, const GatewayLinks& l
         const std::string refusal = links.refusal(now, status.gateway);
         const GatewayState seen = refusal.empty() ? state_of(now, link, disks) : GatewayState::not_ready;
         if (link != nullptr) status.sync = link->disk.sync;
+        status.load = seen != GatewayState::lost && link != nullptr ? link->load : 0;
         if (std::exchange(each.seen, seen) != seen) each.beats = 0;
         if (seen == status.state || ++each.beats < beats_to_believe(status.state, seen)) continue;
         status.state = seen;

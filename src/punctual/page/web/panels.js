@@ -1,4 +1,4 @@
-import { button, element, find, gatewayTone, refill, timeText } from "./dom.js";
+import { button, counted, element, find, gatewayTone, refill, timeText } from "./dom.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
 
@@ -36,24 +36,54 @@ export function showEvents(plant, { timeline }, onPick) {
 }
 
 /**
- * Every gateway and then the busiest relays, each by the messages that pass through it.
+ * What the planned alarms cost, or how to find out.
+ * @param {Plant} plant
+ */
+function planNotes({ limits, summary }) {
+  if (!limits) return summary ? [] : ["For the headroom, run punctual plan PLANT --save, and start view again."];
+  const { largest_alarm, loops_beyond, loops_in_scenario } = limits;
+  return [
+    `The largest alarm that the plan carried is of ${counted(largest_alarm, "sensor")}.`,
+    ...(loops_beyond.length ? [`A larger one costs ${loops_beyond.join(", ")}.`] : []),
+    ...(loops_in_scenario.length ? [`The planned scenario costs ${loops_in_scenario.join(", ")}.`] : []),
+  ];
+}
+
+/**
+ * Every gateway and then the busiest relays, the least headroom first. Without a plan's limits, the highest load first.
  * @param {Plant} plant
  * @param {Moment} moment
  * @param {string} chosen
  * @param {(device: number) => void} onPick
  */
 export function showLoads(plant, { devices }, chosen, onPick) {
-  const ranked = [...devices.keys()].sort((a, b) => devices[b].load - devices[a].load);
+  const { limits } = plant;
+  /** @param {{name: string, gateway: boolean}} device */
+  const limitOf = ({ name, gateway }) =>
+    limits &&
+    (gateway ? limits.gateways.find((each) => each.name === name) : { carried: limits.relay_carried, or_more: false });
   const relaying = new Set(devices.map(({ via }) => via));
-  const gateways = ranked.filter((i) => plant.devices[i].role === "gateway");
-  const relays = ranked.filter((i) => relaying.has(i) && !gateways.includes(i)).slice(0, MOST_RELAYS);
-  refill(
-    find("loads", HTMLElement),
-    [...gateways, ...relays].map((i) =>
-      button(`device ${i}`, "entry", chosen === `device ${i}`, () => onPick(i), [
-        element("b", `${gateways.includes(i) ? "Gateway" : "Relay"} ${plant.devices[i].name}`),
-        element("span", `${Math.round(devices[i].load)} messages/s`),
-      ]),
-    ),
-  );
+  const ranked = plant.devices
+    .map(({ name, role }, i) => ({ i, name, gateway: role === "gateway", load: Math.round(devices[i].load) }))
+    .filter(({ i, gateway }) => gateway || relaying.has(i))
+    .map((row) => {
+      const limit = limitOf(row);
+      return { ...row, limit, headroom: (limit ? limit.carried : 0) - row.load };
+    })
+    .sort((a, b) => a.headroom - b.headroom);
+  const shown = [...ranked.filter((row) => row.gateway), ...ranked.filter((row) => !row.gateway).slice(0, MOST_RELAYS)];
+  const entries = shown.map(({ i, name, gateway, load, limit, headroom }) => {
+    const title = element("b", `${gateway ? "Gateway" : "Relay"} ${name}`);
+    const parts = limit
+      ? [
+          title,
+          element("b", `room for ${headroom}${limit.or_more ? " or more" : ""}`),
+          element("span", `${load} messages/s, of ${limit.carried} in the plan`, "note"),
+        ]
+      : [title, element("span", `${load} messages/s`)];
+    const tone = limit && headroom < 0 ? " degraded" : "";
+    return button(`device ${i}`, `entry${tone}`, chosen === `device ${i}`, () => onPick(i), parts);
+  });
+  const notes = planNotes(plant);
+  refill(find("loads", HTMLElement), notes.length ? [element("p", notes.join(" "), "note"), ...entries] : entries);
 }

@@ -6,8 +6,11 @@
  *            loop: string, budget: number}} Flow
  * @typedef {{driver: string, router: string, seed: number, score_s: [number, number], broken: object,
  *            promised_share: number, held: number, flows: number, loops_held: number, loops: number}} Summary
+ * @typedef {{gateways: {name: string, carried: number, or_more: boolean}[], relay_carried: number,
+ *            largest_alarm: number, loops_beyond: string[], loops_in_scenario: string[]}} Limits
  * @typedef {{name: string, version: number, started_ms: number | null, step_s: number, summary: Summary | null,
- *            devices: Device[], flows: Flow[], links: [number, number, number][], has_gateway_states: boolean}} Plant
+ *            devices: Device[], flows: Flow[], links: [number, number, number][], has_gateway_states: boolean,
+ *            limits: Limits | null}} Plant
  *
  * @typedef {{state: string, reason: string, hops: number, bound_ms: number | null, budget_left: number | null,
  *            longest_ms: number | null, missed: number}} FlowNow
