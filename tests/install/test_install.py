@@ -1,4 +1,5 @@
 """What is installed works away from the checkout and the build folder."""
+import csv
 import json
 import os
 import shutil
@@ -9,6 +10,9 @@ from pathlib import Path
 from program import SOURCE, ProgramTest
 
 BUILD = Path(os.environ["PUNCTUAL_BUILD"])
+# Made by 0.1.0: a small plant, its state after 14 s with a controller and a revoked client, what `stored`, `history`
+# and `modbus --map` then printed, and that release's example. The keys in it have never served anything else.
+RELEASED = SOURCE / "tests/install/release-0.1.0.tar.xz"
 
 
 class Installed(ProgramTest):
@@ -24,15 +28,21 @@ class Installed(ProgramTest):
             self.assertTrue(process.poll() is None and time.monotonic() < give_up, log.read_text())
             time.sleep(0.1)
 
+    def install(self) -> Path:
+        self.call("cmake", "--install", BUILD, "--prefix", self.scratch / "prefix")
+        return self.scratch / "prefix"
+
+    def build(self, project: Path, prefix: Path) -> None:
+        self.call("cmake", "-G", "Ninja", "-S", project, "-B", project / "build", f"-DCMAKE_PREFIX_PATH={prefix}")
+        self.call("cmake", "--build", project / "build")
+
     def test_a_separate_project_builds_a_controller_that_moves_a_valve(self) -> None:
-        prefix = self.scratch / "prefix"
-        self.call("cmake", "--install", BUILD, "--prefix", prefix)
+        prefix = self.install()
         for file in prefix.rglob("*.cmake"):
             self.assertNotIn(str(SOURCE), file.read_text())
         project = shutil.copytree(prefix / "share/punctual/examples/minimal_controller", self.scratch / "project")
         self.assertLess(len((project / "main.cpp").read_text().splitlines()), 30)
-        self.call("cmake", "-G", "Ninja", "-S", project, "-B", project / "build", f"-DCMAKE_PREFIX_PATH={prefix}")
-        self.call("cmake", "--build", project / "build")
+        self.build(project, prefix)
 
         self.call(prefix / "bin/punctual", "init", "plant")
         log = self.scratch / "plant.log"
@@ -41,6 +51,30 @@ class Installed(ProgramTest):
         log = self.scratch / "controller.log"
         controller = project / "build/minimal_controller", "state/clients/operator", "PT-101.PV", "PV-101.OUT"
         self.wait_for("confirmed", log, self.start(log, *controller))
+
+    def test_the_first_releases_state_opens_whole_and_its_example_controller_works(self) -> None:
+        prefix = self.install()
+        self.call("tar", "xf", RELEASED)
+        self.build(self.scratch / "minimal_controller", prefix)
+        for gateway in "GW-1", "GW-2", "GW-3":
+            self.assertEqual(self.punctual("stored", f"state/gateways/{gateway}"),
+                             (self.scratch / f"stored/{gateway}.csv").read_text())
+
+        log = self.scratch / "plant.log"
+        self.wait_for("is running", log, self.start(log, prefix / "bin/punctual", "run", "plant", "--state", "state"))
+        log = self.scratch / "controller.log"
+        controller = "minimal_controller/build/minimal_controller", "state/clients/operator", "PT-1.PV", "PV-1.OUT"
+        self.wait_for("confirmed", log, self.start(log, *controller))
+
+        reader = "--access", "state/clients/hmi"
+        for kind in "readings", "commands", "receipts", "status":
+            before = (self.scratch / f"history/{kind}.jsonl").read_text().splitlines()
+            now = self.punctual("history", "--kind", kind, "--json", *reader).splitlines()
+            self.assertEqual([row for row in now if row in before], before)
+        self.assertEqual(*(
+            [(row["flow"], row["unit"], row["value_address"]) for row in csv.DictReader(table.splitlines())]
+            for table in (self.punctual("modbus", "--map", *reader), (self.scratch / "registers.csv").read_text())))
+        self.assertIn("revoked", self.punctual("watch", "--for", "1", "--access", "state/clients/gone", status=3))
 
     def test_the_demo_runs_from_the_debian_package(self) -> None:
         self.call("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", self.scratch)
