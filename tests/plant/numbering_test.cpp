@@ -93,16 +93,6 @@ TEST_F(RunningPlant, NeverGivesAFlowAnotherSender) {
     EXPECT_THAT(refusal("a,A,up,100,50,0.9\n"), IsEmpty());
 }
 
-TEST_F(RunningPlant, ReadsANumberingOfTheFirstFormat) {
-    const Numbering numbering = renumber(load_plant(folder).directory, {});
-    Numbering old = numbering;
-    old.owners.clear();
-    std::string text = to_text(old);
-    boost::replace_first(text, "\"format\":2", "\"format\":1");
-    boost::erase_first(text, ",\"owners\":{}");
-    EXPECT_EQ(parse_numbering(text, "n"), numbering);
-}
-
 TEST_F(RunningPlant, RefusesANameWhenTheNumbersAreUsedUp) {
     Numbering full;
     for (std::size_t i = 0; i < limits::names_ever; ++i) full.flows[std::to_string(i)] = static_cast<std::uint16_t>(i);

@@ -32,15 +32,6 @@ namespace {
 
 constexpr int format_version = 2;
 
-// Format 1 had no owners, so only those of its listed flows are known.
-void upgrade_first_format(nlohmann::json& json) {
-    json["format"] = format_version;
-    json["owners"] = nlohmann::json::object();
-    for (const FlowEntry& flow : json.at("directory").get<Directory>().flows) {
-        json["owners"][folded(flow.name)] = FlowOwner{flow.spec.device, flow.spec.direction};
-    }
-}
-
 // A gap or a repeat would make `renumber` give one number to two names.
 bool counts_up_from(std::size_t first, const std::map<std::string, std::uint16_t>& given) {
     std::vector<bool> seen(given.size());
@@ -65,7 +56,6 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
         auto json = nlohmann::json::parse(text);
         // Files of the first release have none.
         if (json.contains("directory")) json["directory"].emplace("ranges", nlohmann::json::array());
-        if (json.at("format") == 1) upgrade_first_format(json);
         if (json.at("format") != format_version) {
             throw BadInput(fmt::format("{}: has format {}, but this version of Punctual reads format {}", source,
                                        json.at("format").dump(), format_version));
