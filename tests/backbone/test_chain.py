@@ -1,6 +1,7 @@
 """A loaded chain through `punctual sim`: what appointments carry there, and how a relay's crash is repaired."""
 import csv
 import json
+import statistics
 import unittest
 from collections import Counter
 from typing import Any
@@ -46,6 +47,12 @@ class Chain(ProgramTest):
         self.assertLess(self.failed_share(), 0.05)
         # So the load is one that contention does not carry as cleanly.
         self.assertGreater(self.failed_share("--router", "contention"), 0.08)
+
+    def test_a_third_more_may_overflow_it_and_breaks_no_promise(self) -> None:
+        flows = self.scratch / "flows.csv"
+        flows.write_text(flows.read_text().replace(",40,40,", ",30,30,"))
+        shares = [self.sim("--seed", str(seed))["promised_share"] for seed in range(1, 6)]
+        self.assertGreater(statistics.median(shares), 0.9, shares)
 
     def test_the_crash_of_the_busier_relay_of_any_pair_is_repaired(self) -> None:
         self.sim("--record", "record")

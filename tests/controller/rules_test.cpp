@@ -125,6 +125,7 @@ TEST(Pool, FlowsWellAboveQAreLeftAloneFromTheirFortiethMessage) {
             ASSERT_TRUE(now < Instant{39s} || sensors.marks == before) << to_seconds(now - Instant{});
         }
     }
+    EXPECT_LE(sensors.marks, 50) << "of some 80 misses before then";
 }
 
 TEST(Pool, LeavesEveryPartOfItsClassAtQThoughAnOutageShouldFollow) {

@@ -22,6 +22,7 @@ class RegressionTest(unittest.TestCase):
     mta: Summary
     herd: Summary
     two_radios: list[Summary]
+    overloaded_baselines: list[Summary]
 
     @classmethod
     def setUpClass(cls) -> None:
@@ -38,10 +39,12 @@ class RegressionTest(unittest.TestCase):
         jobs = [Job(PUNCTUAL, plant, half), Job(PUNCTUAL, plant, everyone), Job(ETX, plant, half),
                 Job(MTA, plant, half), Job(PUNCTUAL, herd, cold_start)]
         few = [Job(router, plant, half, arguments=("--set=radio.gateway_radios=2",)) for router in (PUNCTUAL, ETX, MTA)]
-        lab.run(jobs + few)
+        overloads = [Job(router, plant, everyone) for router in (ETX, MTA)]
+        lab.run(jobs + few + overloads)
         assert not lab.failures, lab.failures
         cls.alarm, cls.overload, cls.etx, cls.mta, cls.herd = (run.summary for run in lab.runs(jobs))
         cls.two_radios = [run.summary for run in lab.runs(few)]
+        cls.overloaded_baselines = [run.summary for run in lab.runs(overloads)]
 
     def test_no_promise_breaks(self) -> None:
         self.assertEqual([run["broken"] for run in (self.alarm, self.overload, self.etx, self.mta)], [{}] * 4)
@@ -65,10 +68,11 @@ class RegressionTest(unittest.TestCase):
         self.assertEqual(ours["broken"], {})
         self.assertGreater(ours["promised_per_s"], 2 * max(baseline["promised_per_s"] for baseline in baselines))
 
-    @unittest.expectedFailure  # A known miss, by about 2%. The README lists it.
-    def test_with_eight_radios_the_default_router_beats_them(self) -> None:
-        for baseline in (self.etx, self.mta):
-            self.assertGreater(self.alarm["promised_per_s"], baseline["promised_per_s"])
+    @unittest.expectedFailure  # A known miss, which the README lists: it carries about 15% less than `etx`.
+    def test_with_eight_radios_the_default_router_carries_a_tenth_more_than_they_do(self) -> None:
+        """In the overload, since the baselines carry nearly all of the smaller alarm."""
+        for baseline in self.overloaded_baselines:
+            self.assertGreater(self.overload["promised_per_s"], 1.1 * baseline["promised_per_s"])
 
     def test_three_hundred_sensors_in_earshot_of_each_other_settle(self) -> None:
         self.assertEqual(self.herd["broken"], {})
