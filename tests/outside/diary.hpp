@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <chrono>
 #include <cstdint>
 #include <ctime>
 #include <fstream>
+#include <punctual/client/value.hpp>
 #include <punctual/core/bytes.hpp>
 #include <punctual/core/time.hpp>
 #include <string>
@@ -26,12 +28,12 @@ inline Instant own_now() {
 inline std::string hex(punctual::ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
 inline std::string hex(const Payload& payload) { return hex(punctual::view(payload)); }
 
-/// Looks random, and differs for each `number` that fits the payload: an odd factor permutes them.
+/// A float with a good status, as the bridges want. It looks random, and differs for each `number` under 2^30: an odd
+/// factor permutes them.
 inline Payload payload_for(std::uint64_t number, std::size_t bytes) {
-    Payload payload;
-    punctual::put_uint(payload, number * 0x9e3779b97f4a7c15U, sizeof number);
-    payload.resize(bytes);
-    return payload;
+    constexpr std::uint32_t first_float = 1U << 29;  // The 2^30 from here on are all normal numbers.
+    const auto bits = static_cast<std::uint32_t>(first_float + number * 0x9e3779b9U % (1U << 30));
+    return punctual::client::value_payload(std::bit_cast<float>(bits), bytes);
 }
 
 /// What one process did and saw, as lines of tab-separated fields: the kind, the time, the flow, and more.

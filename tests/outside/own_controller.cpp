@@ -9,19 +9,29 @@ namespace {
 
 using namespace punctual;
 
+/// Opens every flow that is listed, now or later, and notes all that it is told.
 class Witness : public ControlListener {
 public:
-    Witness(Diary& diary, const Directory& directory) : diary_(diary) {
-        for (const FlowEntry& flow : directory.flows) names_[flow.spec.id] = flow.name;
+    Witness(const Orders& orders, Diary& diary, ControlPort& plant) : orders_(orders), diary_(diary), plant_(plant) {
+        plant.subscribe(*this);
+        Witness::on_directory(plant.directory());
     }
 
     void on_reading(const Reading& reading) override {
         diary_.note("reading", reading.handed_over, names_.at(reading.flow), hex(reading.payload),
                     diary_.micros(reading.sent_after), (own_now() - reading.handed_over).count());
+        if (const auto changed = deadlines_.find(reading.flow); changed != deadlines_.end()) {
+            const Duration in_force = plant_.status(reading.flow).deadline;
+            if (std::exchange(changed->second, in_force) != in_force)
+                diary_.note("deadline", own_now(), names_.at(reading.flow), in_force.count());
+        }
     }
     void on_status(const FlowStatus& status) override {
         diary_.note("status", status.since, names_.at(status.flow), name(status.state), name(status.cause),
                     status.reason, (own_now() - status.since).count());
+    }
+    void on_gateway(const GatewayStatus& status) override {
+        diary_.note("gateway", status.since, "", name(status.state), status.reason);
     }
     void on_command_result(const CommandResult& result) override {
         diary_.note("result", result.ended, names_.at(result.flow), hex(result.payload), name(result.outcome));
@@ -29,10 +39,32 @@ public:
     void on_charge(FlowId flow, bool in_charge) override {
         diary_.note("charge", own_now(), names_.at(flow), in_charge ? "gained" : "lost");
     }
+    void on_directory(const Directory& directory) override {
+        diary_.note("directory", own_now(), "", directory.version);
+        const std::map<FlowId, FlowSpec> before = std::exchange(listed_, {});
+        for (const FlowEntry& flow : directory.flows) {
+            names_[flow.spec.id] = flow.name;
+            listed_[flow.spec.id] = flow.spec;
+        }
+        std::erase_if(deadlines_, [&](const auto& entry) { return !listed_.contains(entry.first); });
+        for (const auto& [id, spec] : listed_) {
+            if (before.contains(id)) {
+                if (before.at(id).deadline != spec.deadline) deadlines_.try_emplace(id);
+            } else if (names_.at(id) != orders_.written_flow) {
+                diary_.note("opened", own_now(), names_.at(id));
+                plant_.open(id);
+            }
+        }
+    }
 
 private:
+    const Orders& orders_;
     Diary& diary_;
+    ControlPort& plant_;
     std::map<FlowId, std::string> names_;
+    std::map<FlowId, FlowSpec> listed_;
+    /// As last noted, of the flows whose deadline the directory has changed.
+    std::map<FlowId, Duration> deadlines_;
 };
 
 }  // namespace
@@ -42,13 +74,12 @@ void run_controller(const Orders& orders, Diary& diary) {
     client::ControllerClient plant(loop, client::read_access(orders.access),
                                    {.role = orders.seat == 0 ? ControllerRole::primary : ControllerRole::standby});
     plant.connect(30s);
-    const Directory directory = plant.directory();
-    Witness witness(diary, directory);
-    plant.subscribe(witness);
+    Witness witness(orders, diary, plant);
+    std::vector<FlowId> valves;
     std::list<Pacer> pacers;
-    for (const FlowEntry& flow : directory.flows) {
-        plant.open(flow.spec.id);
-        if (flow.spec.direction == Direction::up) continue;
+    for (const FlowEntry& flow : plant.directory().flows) {
+        if (flow.spec.direction == Direction::up || flow.name == orders.written_flow) continue;
+        valves.push_back(flow.spec.id);
         pacers.emplace_back(loop, orders, flow.spec, orders.alarm_flows.contains(flow.name), [&, flow] {
             plant.at_once([&](Instant now) {
                 const Payload payload = payload_for(2 * diary.micros(now) + orders.seat, flow.spec.payload_bytes);
@@ -57,11 +88,17 @@ void run_controller(const Orders& orders, Diary& diary) {
             });
         });
     }
-    net::Timer close(loop, [&] { plant.close(plant.flow(orders.closed_flow)); });
-    net::Timer reopen(loop, [&] { plant.open(plant.flow(orders.closed_flow)); });
-    if (own_now() < orders.closed_from) {
-        close.set_after(orders.closed_from - own_now());
-        reopen.set_after(orders.closed_until - own_now());
+
+    std::list<net::Timer> timers;
+    const auto at = [&](Instant when, std::function<void()> work) {
+        if (own_now() < when) timers.emplace_back(loop, std::move(work)).set_after(when - own_now());
+    };
+    at(orders.closed_from, [&] { plant.close(plant.flow(orders.closed_flow)); });
+    at(orders.closed_until, [&] { plant.open(plant.flow(orders.closed_flow)); });
+    for (const Instant when : orders.take_over_at) {
+        at(when, [&] {
+            for (const FlowId valve : valves) plant.take_over(valve);
+        });
     }
     loop.run();
 }

@@ -1,5 +1,6 @@
 #include <list>
 #include <map>
+#include <optional>
 #include <punctual/client/device_client.hpp>
 #include <punctual/controller/status.hpp>
 #include <punctual/net/local_socket.hpp>
@@ -29,13 +30,27 @@ private:
     Diary& diary_;
 };
 
+/// A device that is revoked or replaced keeps its old key, and goes on.
+void follow_flows(const std::filesystem::path& file, client::DeviceClient& device) {
+    client::DeviceSetup setup;
+    try {
+        setup = client::read_device_setup(file);
+    } catch (const std::runtime_error&) {
+        return;  // A revoked one's file is gone.
+    }
+    if (setup.flows == device.setup().flows) return;
+    device.set_flows(setup.flows);
+    for (const FlowEntry& flow : setup.flows) device.open(flow.spec.id);
+}
+
 }  // namespace
 
 void run_device(const Orders& orders, Diary& diary) {
     net::Loop loop;
     Application application(diary);
     const auto air = net::local_connector(loop, orders.air_socket);
-    client::DeviceClient device(loop, orders.access / (orders.device + ".device"), air, application);
+    const std::filesystem::path file = orders.access / (orders.device + ".device");
+    client::DeviceClient device(loop, file, air, application);
     std::list<Pacer> pacers;
     for (const FlowEntry& flow : device.setup().flows) {
         application.names[flow.spec.id] = flow.name;
@@ -49,6 +64,8 @@ void run_device(const Orders& orders, Diary& diary) {
             });
         });
     }
+    std::optional<net::Ticker> follower;
+    if (orders.follow) follower.emplace(loop, 100ms, [&] { follow_flows(file, device); });
     loop.run();
 }
 

@@ -31,6 +31,7 @@ public:
     }
 
     [[nodiscard]] std::vector<FlowEntry> flows() const { return plant_.directory().flows; }
+    [[nodiscard]] std::uint64_t version() const { return plant_.directory().version; }
     void rest(Duration time) {
         loop_.run_until([] { return false; }, time);
     }
@@ -77,8 +78,8 @@ private:
 void run_prober(const Orders& orders, Diary& diary) {
     constexpr std::size_t stride = 7919;  // A prime, so that neighbours in the list are not asked together.
     Historian historian(orders, diary);
-    const auto flows = historian.flows();
     for (std::size_t turn = 0; own_now() < orders.stop_sending; ++turn) {
+        const auto flows = historian.flows();
         const UtcTime now = utc_of(own_now());
         const HistoryQuery recent{.from = now - span};
         const std::array queries{HistoryQuery{}, recent, HistoryQuery{.from = now - span, .to = now - span / 2},
@@ -93,6 +94,7 @@ void run_sweeper(const Orders& orders, Diary& diary) {
     constexpr std::size_t small_page = 60;
     const UtcTime alarm = utc_of(orders.alarm_from);
     Historian historian(orders, diary);
+    diary.note("directory", own_now(), "", historian.version());
     for (const FlowEntry& flow : historian.flows()) {
         historian.ask("arrivals", flow, {}, true);
         historian.ask("span", flow, {.from = alarm, .to = alarm + span, .limit = small_page}, true);

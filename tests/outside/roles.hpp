@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "diary.hpp"
 
@@ -14,6 +15,8 @@ struct Orders {
 
     std::string device;
     std::filesystem::path air_socket;
+    /// Whether the device watches its file for changes of its flows.
+    bool follow = false;
     std::set<std::string> alarm_flows;
     Instant alarm_from;
     Duration alarm_period{};
@@ -23,6 +26,12 @@ struct Orders {
     std::string closed_flow;
     Instant closed_from;
     Instant closed_until;
+    std::vector<Instant> take_over_at;
+    /// The valve that the controllers leave to a Modbus client.
+    std::string written_flow;
+
+    int modbus_port = 0;
+    int flow_count = 0;
 };
 
 /// Samples its sensors' flows, and notes each command and watchdog of its valves.
@@ -33,5 +42,11 @@ void run_controller(const Orders& orders, Diary& diary);
 void run_prober(const Orders& orders, Diary& diary);
 /// Asks once for all of every flow's past, and in small pages for the alarm's first seconds.
 void run_sweeper(const Orders& orders, Diary& diary);
+/// Reads one block of Modbus registers after another.
+void run_scanner(const Orders& orders, Diary& diary);
+/// Commands the device's valve through Modbus, at its period.
+void run_writer(const Orders& orders, Diary& diary);
+/// Only sleeps, and notes each time that the machine wakes it late.
+void run_sleeper(const Orders& orders, Diary& diary);
 
 }  // namespace outside

@@ -5,12 +5,12 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import unittest
 from collections.abc import Callable
 from pathlib import Path
 
 from check.judge import judge
 from check.record import Record, micros
+from doctoring import FIRST, RESTARTED, STANDBY, Doctoring, shifted
 from program import SOURCE
 
 PLANT = SOURCE / "plants" / "pilot"
@@ -18,18 +18,10 @@ PLANT = SOURCE / "plants" / "pilot"
 SENSOR, VALVE = "PT-1014", "PV-1003"
 READINGS, COMMANDS = f"{SENSOR}.PV", f"{VALVE}.OUT"
 SLOW_SENSOR, SLOW = "LT-1026", "LT-1026.PV"
-FIRST, RESTARTED, STANDBY = (f"controllers/{name}.tsv" for name in (
-    "first-controller.1", "first-controller.2", "second-controller.1"))
-
-Line = list[str]
 
 
-def shifted(line: Line, by_us: int) -> Line:
-    return [line[0], str(int(line[1]) + by_us), *line[2:]]
-
-
-class CheckTest(unittest.TestCase):
-    original: Path
+class CheckTest(Doctoring):
+    plant = PLANT
     outcome: subprocess.CompletedProcess[str]
 
     @classmethod
@@ -38,22 +30,6 @@ class CheckTest(unittest.TestCase):
         cls.outcome = subprocess.run([sys.executable, SOURCE / "tools" / "check_promises.py", PLANT, cls.original,
                                       "--short", "--programs", Path(os.environ["PUNCTUAL"]).parent],
                                      capture_output=True, text=True)
-
-    def setUp(self) -> None:
-        self.record = Path(self.enterContext(tempfile.TemporaryDirectory())) / "record"
-        shutil.copytree(self.original, self.record)
-
-    def lines(self, file: str) -> list[Line]:
-        return [line.split("\t") for line in (self.record / file).read_text().split("\n")[:-1]]
-
-    def rewrite(self, file: str, lines: list[Line]) -> None:
-        (self.record / file).write_text("".join("\t".join(line) + "\n" for line in lines))
-
-    def doctor(self, file: str, kind: str, flow: str, change: Callable[[list[Line]], list[Line]]) -> None:
-        lines = self.lines(file)
-        chosen = [line for line in lines if (line[0], line[2]) == (kind, flow)]
-        others = [line for line in lines if (line[0], line[2]) != (kind, flow)]
-        self.rewrite(file, others + change(chosen))
 
     def make_first_callback_late(self, file: str, kind: str, flow: str) -> None:
         """By one microsecond."""
@@ -87,9 +63,6 @@ class CheckTest(unittest.TestCase):
 
     def first_reading(self) -> str:
         return next(line[3] for line in self.lines(FIRST) if (line[0], line[2]) == ("reading", READINGS))
-
-    def assert_caught(self, *rules: str) -> None:
-        self.assertLessEqual(set(rules), set(judge(PLANT, self.record).broken))
 
     def test_every_promise_is_kept(self) -> None:
         self.assertEqual(self.outcome.returncode, 0, self.outcome.stdout + self.outcome.stderr)

@@ -3,7 +3,7 @@ import audit
 
 from check.gateway_rules import RECONNECT, absences
 from check.plan import REVOKED
-from check.record import Record, overlaps
+from check.record import Record, overlaps, span_of
 from check.verdict import Verdict
 
 # A gateway reads its list every second.
@@ -11,8 +11,9 @@ SPREADS_IN = 2 * audit.SECOND
 
 
 def check_revocation(record: Record, verdict: Verdict) -> None:
-    # A gateway that was away, or has lost its list, may let the client read until a peer has told it.
+    # A gateway that was away or cut off, or has lost its list, may let the client read until a peer has told it.
     untold = [(absence.end, absence.end + RECONNECT) for absence in absences(record)]
+    untold += map(span_of, record.splits())
     for revoked, _ in record.outages(REVOKED, "revoke"):
         answers = [(name, answer) for name in record.flows for answer in record.answers(REVOKED, "probe", name)]
         verdict.expect("untried", any(answer.rows for _, answer in answers), "the revoked client never read anything")

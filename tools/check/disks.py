@@ -3,7 +3,10 @@ import contextlib
 import shutil
 import sqlite3
 import subprocess
+from itertools import product
 from pathlib import Path
+
+from check.cast import Cast
 
 PAGE_BYTES = 4096
 
@@ -42,3 +45,44 @@ def fill(folder: Path) -> None:
     with contextlib.suppress(OSError), open(folder / "filler", "ab", buffering=0) as filler:
         while filler.write(bytes(16 * PAGE_BYTES)):
             pass
+
+
+class Disks:
+    """The folders of this machine's gateways, with their backups and images."""
+
+    def __init__(self, cast: Cast) -> None:
+        self.cast, self.copies = cast, cast.state / "backups"
+        self.images: list[str] = []
+        for gateway in cast.share.gateways:
+            shutil.copytree(cast.folder(gateway), self.copies / "new_machine" / gateway)
+
+    def back_up(self, gateway: str) -> None:
+        """Only the first time, and while it is still."""
+        if not (backup := self.copies / "backup" / gateway).exists():
+            shutil.copytree(self.cast.folder(gateway), backup)
+
+    def spoil(self, gateway: str, how: str) -> None:
+        disk = self.cast.folder(gateway) / "disk"
+        if how in ("empty", "old"):
+            shutil.rmtree(disk)
+        if how == "old":
+            shutil.copytree(self.copies / "backup" / gateway / "disk", disk)
+        elif how == "damaged":
+            damage(disk)
+        elif how in ("backup", "new_machine"):
+            put_back(self.copies / how / gateway, disk.parent)
+
+    def image(self, at_s: float) -> None:
+        """Keeps what every disk holds while no gateway runs, so that no repair can cover for an early answer."""
+        self.images.append(f"{at_s:.3f}")
+        for gateway in self.cast.share.gateways:
+            shutil.copytree(self.cast.folder(gateway) / "disk", self.copies / self.images[-1] / gateway)
+
+    def read_images(self) -> None:
+        damaged = {name for fault in self.cast.plan.faults if fault.disk == "damaged" for name in fault.devices}
+        for image, gateway in product(self.images, self.cast.share.gateways):
+            folder = self.cast.record / "disks" / image
+            folder.mkdir(parents=True, exist_ok=True)
+            with open(folder / f"{gateway}.csv", "w") as file:
+                subprocess.run([self.cast.punctual, "stored", self.cast.folder(gateway), "--disk",
+                                self.copies / image / gateway], stdout=file, check=gateway not in damaged)

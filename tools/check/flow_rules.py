@@ -56,7 +56,7 @@ def seat_views(record: Record) -> Views:
 
 
 def check_view(record: Record, flow: audit.Flow, seat: str, verdict: Verdict) -> None:
-    subject = f"{flow.name} at {seat}"
+    subject, dark, deaf = f"{flow.name} at {seat}", record.dark_at(seat), record.deaf(seat)
     # The disks are judged with the history, at more moments than the audit knows of.
     verdict.add(subject, (fault for fault in audit.check_delivery(flow) if fault[0] != "unreplicated"))
     verdict.count(len(flow.delivered.times), "late", "duplicate", "altered", "reordered")
@@ -67,24 +67,32 @@ def check_view(record: Record, flow: audit.Flow, seat: str, verdict: Verdict) ->
     verdict.add(subject, audit.check_silence(flow, record.scenario))
     verdict.add(subject, audit.check_total_loss(flow, record.scenario))
     verdict.count(flow.excused + flow.unexcused, "silent")
-    verdict.add(subject, audit.check_noticed(flow, record.scenario, record.dark + record.deaf))
-    outages = audit.cuts(flow, record.scenario) + audit.joined(record.dark + record.deaf)
+    verdict.add(subject, audit.check_noticed(flow, record.scenario, dark + deaf))
+    outages = audit.cuts(flow, record.scenario) + audit.joined(dark + deaf)
     verdict.count(sum(end > start + audit.NOTICE and flow.state_at(start) == "admitted" for start, end in outages),
                   "unnoticed")
-    verdict.add(subject, audit.check_blackouts(flow, record.dark))
+    verdict.add(subject, audit.check_blackouts(flow, dark))
 
 
 def check_causes(record: Record, life: Life, flow: audit.Flow, verdict: Verdict) -> None:
     """A mark for an outage must send the engineer to the right place. Its first cause may be an early symptom, and
     stands for 2 s. A device that falls silent with a gateway can't be told from one that the gateway carried."""
-    gateway_away = [(away.start - audit.NOTICE, away.end + RECONNECT) for away in absences(record) if away.end]
-    for outages, causes in ((audit.cuts(flow, record.scenario), DEVICE_CAUSES), (record.dark, GATEWAY_CAUSES)):
+    def fell_with_a_gateway(start: int) -> bool:
+        """It went at about the same time, and has not been heard since that came back."""
+        heard = max((int(fields[1]) for time, fields in life.diary.of("reading", flow.name) if time < start), default=0)
+        return any(went - audit.NOTICE <= start <= back + RECONNECT and heard <= back + audit.SECOND
+                   for went, back in gateway_away)
+
+    gateway_away = [(away.start, away.end) for away in absences(record) if away.end]
+    gateway_away += [span for span, _ in record.cut_off(life.seat)]
+    no_gateways = audit.joined(record.dark_at(life.seat) + record.deaf(life.seat))
+    for outages, causes in ((audit.cuts(flow, record.scenario), DEVICE_CAUSES), (no_gateways, GATEWAY_CAUSES)):
         for start, end in outages:
             marked = next((time for time in flow.changes if time > start), end)
             due = record.awake_by(life.seat, marked + audit.SHORTEST_MARK + audit.TELLING)
-            if flow.state_at(start) == "admitted" and due < min(end, life.end):
+            if flow.state_at(start) == "admitted" and flow.state_at(due) != "closed" and due < min(end, life.end):
                 cause = life.status_at(flow.name, due)[1]
-                alike = cause == "gateway_lost" and causes == DEVICE_CAUSES and overlaps(gateway_away, start, start)
+                alike = cause == "gateway_lost" and causes == DEVICE_CAUSES and fell_with_a_gateway(start)
                 verdict.expect("wrong_cause", cause in causes or alike,
                                f"{flow.name} at {life.seat}: {cause} at {due} us")
 
@@ -99,7 +107,8 @@ def check_life(record: Record, life: Life, name: str, verdict: Verdict) -> None:
         if state in ("degraded", "refused"):
             verdict.expect("no_reason", bool(reason.strip()), f"{subject}: at {time} us")
     check_causes(record, life, flow, verdict)
-    due = life.start + 60 * audit.SECOND
+    opened = [time for time, _ in life.diary.of("opened", name)]
+    due = max([life.start + 60 * audit.SECOND, *(time + 10 * audit.SECOND for time in opened)])
     closes, reopens = map(micros, record.plan.closed_s)
     if name == record.plan.closed_flow and life.start < closes:
         verdict.expect("bad_state", flow.state_at(closes + audit.TELLING) == "closed", f"{subject}: was not closed")
@@ -108,7 +117,9 @@ def check_life(record: Record, life: Life, name: str, verdict: Verdict) -> None:
             verdict.expect("while_closed", {flow.state_at(int(sent_after)), flow.state_at(time)} != {"closed"},
                            f"{subject}: {payload} at {time} us")
         due = max(due, reopens + 10 * audit.SECOND)
-    if due < life.end:
+    unlisted = [(micros(removal.at_s), life.end) for removal in record.changes("remove")
+                if name in record.flows_of(removal) and max(opened, default=0) < micros(removal.end_s) + RECONNECT]
+    if opened and due < life.end and not overlaps(unlisted, due, due):
         verdict.expect("undecided", flow.state_at(due) not in ("pending", "closed"),
                        f"{subject}: still {flow.state_at(due)} at {due} us")
 

@@ -14,13 +14,11 @@ REPAIR = 10 * audit.SECOND
 RECONNECT = 3 * audit.SECOND
 # A gateway doubts from this long before its newest row, and that row may be from before a lull.
 DOUBTED_BEFORE = 5 * audit.SECOND
-# A kill is written down once the process has gone, and its links close before that.
-KILL_TAKES = 20_000
 LONGEST_STALL = audit.SECOND // 2
 
 
 class Absence(NamedTuple):
-    """A gateway is away from `start` to `end`, and must be fit to answer again by `fit`."""
+    """A gateway may be away from `start` to `end`, and must be fit to answer again by `fit`."""
     gateway: str
     start: int
     end: int
@@ -30,8 +28,11 @@ class Absence(NamedTuple):
 
 
 def absences(record: Record) -> list[Absence]:
-    faults = [(fault, record.gateways if fault.sides else record.gateways.intersection(fault.devices),
-               micros(fault.at_s), micros(fault.at_s + fault.for_s))
+    """A partition counts for all, unless it only keeps gateways from one controller."""
+    whole = [fault for fault in record.plan.faults
+             if fault in record.splits() or any("controller" in side for side in fault.sides)]
+    faults = [(fault, record.gateways if fault in whole else record.gateways.intersection(fault.devices),
+               micros(fault.at_s - fault.took_s), micros(fault.end_s))
               for fault in record.plan.faults if not fault.on_the_air()]
     any_away = audit.joined((start, end) for _, gateways, start, end in faults if gateways)
     found = [Absence(gateway, 0, 0, RECONNECT, False, False) for gateway in record.gateways]
@@ -48,7 +49,9 @@ def possible_losses(record: Record, away: list[Absence]) -> list[tuple[int, Span
     """From when on, and about which span, history may say that two disks have lost it."""
     losses = []
     for one, other in combinations((absence for absence in away if absence.crashed), 2):
-        if one.gateway != other.gateway and overlaps([(one.start, one.fit)], other.start, other.fit):
+        # A crash that is planned for the very end of a repair's time is after it, however punctual the script was.
+        together = max(one.start, other.start) < min(one.fit, other.fit) - audit.TELLING
+        if one.gateway != other.gateway and together:
             back = max(one.end, other.end)
             since = -record.zero_unix if one.disk_lost or other.disk_lost else min(one.start, other.start)
             anywhere = (-record.zero_unix, record.zero_unix)
@@ -59,19 +62,20 @@ def possible_losses(record: Record, away: list[Absence]) -> list[tuple[int, Span
 def check_doubts(record: Record, away: list[Absence], verdict: Verdict) -> None:
     def may_doubt(historian: str, answer: Answer) -> bool:
         unfit = {absence.gateway for absence in away
-                 if absence.start - KILL_TAKES <= answer.given and answer.asked <= absence.fit}
+                 if absence.start <= answer.given and answer.asked <= absence.fit}
         if historian == HALF_BLIND:
             unfit.add(record.last_gateway)
         # A gateway whose disk was full has dropped its oldest rows, and says so.
-        if any(answer.since < end and answer.doubt == f"{name}: part of this time is past {name}'s retention"
-               for name in record.gateways for _, end in record.outages(name, "full")):
+        if any(start <= answer.given and answer.since < end
+               and answer.doubt == f"{name}: part of this time is past {name}'s retention"
+               for name in record.gateways for start, end in record.outages(name, "full")):
             return True
         known = (span for since, span in losses if since <= answer.given)
         return historian == REVOKED or len(unfit) >= 2 or overlaps(known, answer.since, answer.until)
 
     losses = possible_losses(record, away)
     for historian, diary in record.historians.items():
-        for kind, name in diary.lines:
+        for kind, name in diary.lines.keys() - {("directory", "")}:
             for answer in record.answers(historian, kind, name):
                 if not may_doubt(historian, answer):
                     verdict.expect("needless_doubt", not answer.doubt,
@@ -82,10 +86,11 @@ def check_stalls(record: Record, away: list[Absence], verdict: Verdict) -> None:
     """There is no election, so readings go on while a single gateway is away."""
     for seat in SEATS:
         times = sorted(time for name in record.flows for time, _ in record.told("reading", name, seat))
+        deprived = record.outages(seat) + [(start, end + RECONNECT) for (start, end), _ in record.cut_off(seat)]
         for absence in away:
             start, end = absence.start, absence.end
             others = [(other.start, other.end + RECONNECT) for other in away if other.gateway != absence.gateway]
-            if not overlaps(others + record.outages(seat), start, end):
+            if not overlaps(others + deprived, start, end):
                 edges = [start, *times[bisect_left(times, start):bisect_left(times, end)], end]
                 stall = max(later - earlier for earlier, later in pairwise(edges))
                 verdict.expect("stalled", stall <= LONGEST_STALL,

@@ -20,6 +20,8 @@ def check_grants(record: Record, views: Views, verdict: Verdict) -> None:
         admitted = any(flow.admitted_throughout(since, end) for flow in seats)
         if seats[0].down or not admitted and any("admitted" in flow.states_during(since, end) for flow in seats):
             continue
+        if record.plan.written_flow and not admitted:
+            continue  # The Modbus server is a controller too, and may have admitted it.
         started = max((back for _, back in record.outages(device, "power_off")), default=0)
         words = ["pending", *(state for time, (state,) in record.devices.of("state", name) if started <= time <= end)]
         verdict.expect("wrong_grant", (words[-1] == "admitted") == admitted, f"{name}: its sensor holds {words[-1]}")

@@ -2,6 +2,8 @@
 from pathlib import Path
 
 from check.access_rules import check_revocation
+from check.bridge_rules import check_bridges
+from check.change_rules import check_changes
 from check.clock_rules import check_clocks
 from check.delays import measure_delays
 from check.flow_rules import check_flows, seat_views
@@ -34,6 +36,8 @@ def judge(plant: Path, folder: Path, clock_tolerance_ms: float = 1) -> Verdict:
     check_valves(record, verdict)
     check_storage(record, verdict, round(clock_tolerance_ms * 1000))
     check_notes(record, verdict)
+    check_changes(record, verdict)
+    check_bridges(record, verdict)
     for rule in MUST_BE_TRIED:
         verdict.expect("untried", verdict.checked[rule] > 0, f"nothing put {rule} to the test")
     measure_delays(record, verdict)

@@ -4,8 +4,8 @@ from collections import Counter
 import audit
 
 from check.plan import SEATS
-from check.record import Life, Record, Row, overlaps
-from check.valve_rules import in_charge
+from check.record import Life, Record, Row, Span, overlaps
+from check.valve_rules import in_charge, tenures
 from check.verdict import Verdict
 
 STATES = ("pending", "admitted", "degraded", "refused", "closed")
@@ -13,6 +13,8 @@ OUTCOMES = ("confirmed", "not_sent", "unknown")
 ISSUER = "operator"
 # These rows are written about 100 ms after the event, so a controller that is killed loses its last few.
 NOTE_DELAY = 100_000 + audit.TELLING
+# A standby that takes over also writes the changes of this long before.
+WRITES_BACK = 1_500_000 - audit.TELLING
 
 
 def check_commands(record: Record, name: str, verdict: Verdict) -> None:
@@ -33,27 +35,29 @@ def check_commands(record: Record, name: str, verdict: Verdict) -> None:
                                f"{name}: {payload} was {outcome} at {time} us, and is kept as {kept.get(payload)}")
 
 
-def writes_status(record: Record, life: Life, time: int) -> bool:
-    """The standby does from the primary's death until it is itself away."""
-    away = [start for start, _ in record.outages(SEATS[1])]
-    standing_in = [(start, min((moment for moment in away if moment > start), default=record.end))
-                   for start, _ in record.outages(SEATS[0])]
-    return life.seat == SEATS[0] or overlaps(standing_in, time, time)
+def status_writing(record: Record, life: Life) -> list[Span]:
+    """The standby writes while it has a valve and is awake."""
+    if life.seat == SEATS[0]:
+        return [(0, record.end)]
+    away = [start for start, _ in record.outages(life.seat)]
+    return audit.joined((gained - WRITES_BACK, min([lost, *(time for time in away if time > gained)]) - audit.TELLING)
+                        for name in record.flows for gained, lost in tenures(life, name))
 
 
-def check_statuses(record: Record, name: str, verdict: Verdict) -> None:
+def check_statuses(record: Record, name: str, writing: list[list[Span]], verdict: Verdict) -> None:
     def tells(row: Row, time: int, fields: list[str]) -> bool:
         return (STATES[row.code], row.text) == (fields[0], fields[2]) and abs(row.earliest - time) < audit.TELLING
 
     rows = record.final_rows("statuses", name)
-    for life in record.lives:
+    for life, spans in zip(record.lives, writing):
         for time, fields in life.diary.of("status", name):
             if (fields[:2] != ["refused", "other_controller"] and time < life.end - NOTE_DELAY
-                    and writes_status(record, life, time)):
+                    and overlaps(spans, time, time)):
                 verdict.expect("history_status", any(tells(row, time, fields) for row in rows),
                                f"{name}: {fields[0]} ({fields[1]}) at {time} us at {life.seat} is not kept")
     told = record.told("status", name)
-    for row in rows:
+    # A Modbus server that takes writes adds marks of its own, which no client sees.
+    for row in [] if record.plan.written_flow else rows:
         # A kill may come between the writing of a row and its callback.
         dying = any(abs(row.earliest - life.end) < audit.TELLING for life in record.lives)
         verdict.expect("history_wrong", dying or any(tells(row, *line) for line in told),
@@ -61,6 +65,7 @@ def check_statuses(record: Record, name: str, verdict: Verdict) -> None:
 
 
 def check_notes(record: Record, verdict: Verdict) -> None:
+    writing = [status_writing(record, life) for life in record.lives]
     for name in record.flows:
         check_commands(record, name, verdict)
-        check_statuses(record, name, verdict)
+        check_statuses(record, name, writing, verdict)

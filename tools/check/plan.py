@@ -6,13 +6,15 @@ from pathlib import Path
 
 SEATS = ("first-controller", "second-controller")
 PROBER, HALF_BLIND, SWEEPER, REVOKED = "prober", "half-blind", "sweeper", "revoked"
+MODBUS, MQTT, BROKER = "modbus", "mqtt", "broker"
 
 
 @dataclass
 class Fault:
-    """A scenario's event, which may also name a controller's seat, be a gateway's planned `stop` or `restart`,
-    make its disk `unwritable` or `full`, or `revoke` a client. A `disk` may also come back `damaged`, or with the rest
-    of its folder from a `backup` or as provisioned for a `new_machine`."""
+    """A scenario's event, which may also name a controller's seat, a bridge or the broker, be a gateway's planned
+    `stop` or `restart`, make its disk `unwritable` or `full`, `revoke` a client, have a seat `take_over` every valve,
+    or `apply` a `change` to one device. A `disk` may also come back `damaged`, or with the rest of its folder from a
+    `backup` or as provisioned for a `new_machine`."""
     type: str
     at_s: float
     for_s: float
@@ -21,6 +23,17 @@ class Fault:
     sides: list[list[str]] = field(default_factory=list)
     loss_db: float = 0
     corrupt: float = 0
+    change: str = ""
+    # A fault that was played is sure from `at_s` on, and began at most this long before.
+    took_s: float = 0
+
+    @property
+    def end_s(self) -> float:
+        return self.at_s + self.for_s
+
+    def separates(self, one: str, other: str) -> bool:
+        """A name on no side reaches all."""
+        return sum(one in side or other in side for side in self.sides) == 2
 
     def on_the_air(self) -> bool:
         return self.type in ("obstruct", "loss")
@@ -35,6 +48,12 @@ class Plan:
     faults: list[Fault]
     closed_flow: str
     closed_s: tuple[float, float]
+    bridged: bool = False
+    # A valve that is commanded through Modbus, and not by the controllers.
+    written_flow: str = ""
+
+    def of_type(self, *types: str) -> list[Fault]:
+        return [fault for fault in self.faults if fault.type in types]
 
 
 def rows_of(file: Path) -> list[dict[str, str]]:

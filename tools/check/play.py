@@ -1,87 +1,87 @@
-"""Plays a plan on a stage, and writes down when each fault really began and ended."""
+"""Plays this machine's share of a plan, and writes down when each fault really began and ended."""
 import json
 import resource
-import shutil
 import signal
 import subprocess
 import time
 from dataclasses import asdict, replace
-from pathlib import Path
 
 from check import disks
-from check.plan import HALF_BLIND, PROBER, REVOKED, SEATS, SWEEPER, Fault
+from check.changes import Lists
+from check.plan import SEATS, SWEEPER, Fault
 from check.stage import Stage
 
 DRAIN_S = 3
-RECORD_VERSION = 3
+# How long gateways on other machines stay for the last historian.
+SWEEP_S = 90
+# They hold a partition for this much longer at each end, so that it surely lasts as the field's machine says.
+CLOCKS_APART_S = 0.1
+RECORD_VERSION = 4
 SIGNALS = {"pause": signal.SIGSTOP, "stop": signal.SIGTERM, "restart": signal.SIGUSR2}
 
 
 class Player:
-    def __init__(self, stage: Stage, own_gateways: bool) -> None:
-        self.stage, self.own_gateways = stage, own_gateways
-        self.backups = stage.state / "backups"
-        self.images: list[tuple[str, float]] = []
+    def __init__(self, stage: Stage) -> None:
+        self.stage, self.cast, self.plan, self.share = stage, stage.cast, stage.cast.plan, stage.cast.share
+        self.disks = disks.Disks(self.cast)
+        self.lists = Lists(self.cast.plant)
+        self.partitions: list[Fault] = []
         self.failed: list[str] = []
+        self.zero_unix_s = time.time() - stage.now()
 
-    def folder(self, gateway: str) -> Path:
-        return self.stage.state / "gateways" / gateway
+    def own_faults(self) -> list[Fault]:
+        def is_here(name: str) -> bool:
+            return name in self.share.gateways if name in self.cast.all_gateways else self.share.field
 
-    def disk(self, gateway: str) -> Path:
-        return self.folder(gateway) / "disk"
+        own = []
+        for fault in self.plan.faults:
+            if fault.type == "partition":
+                margin = 0 if self.share.field else CLOCKS_APART_S
+                own.append(replace(fault, at_s=fault.at_s - margin, for_s=fault.for_s + 2 * margin))
+            elif fault.type == "revoke":
+                own += [fault] * is_here(self.cast.all_gateways[0])
+            elif not fault.on_the_air() and fault.type != "take_over" and any(map(is_here, fault.devices)):
+                own.append(replace(fault, devices=list(filter(is_here, fault.devices))))
+        return own
 
-    def image_all(self) -> None:
-        """Keeps what every disk holds while no gateway runs, so that no repair can cover for an early answer."""
-        at_s = self.stage.now()
-        for gateway in self.stage.gateways:
-            shutil.copytree(self.disk(gateway), self.backups / f"{at_s:.3f}" / gateway)
-            self.images.append((gateway, at_s))
+    def set_partitions(self, partitions: list[Fault]) -> None:
+        before, after = self.cast.relays.cut_by(self.partitions), self.cast.relays.cut_by(partitions)
+        self.stage.send(list(after - before), signal.SIGSTOP)
+        self.stage.send(list(before - after), signal.SIGCONT)
+        self.partitions = partitions
 
-    def read_images(self) -> None:
-        damaged = {name for fault in self.stage.plan.faults if fault.disk == "damaged" for name in fault.devices}
-        for gateway, at_s in self.images:
-            folder = self.stage.record / "disks" / f"{at_s:.3f}"
-            folder.mkdir(parents=True, exist_ok=True)
-            with open(folder / f"{gateway}.csv", "w") as file:
-                subprocess.run([self.stage.programs / "punctual", "stored", self.disk(gateway).parent, "--disk",
-                                self.backups / folder.name / gateway], stdout=file, check=gateway not in damaged)
-
-    def spoil(self, gateway: str, disk: str) -> None:
-        if disk in ("empty", "old"):
-            shutil.rmtree(self.disk(gateway))
-        if disk == "old":
-            shutil.copytree(self.backups / gateway / "disk", self.disk(gateway))
-        elif disk == "damaged":
-            disks.damage(self.disk(gateway))
-        elif disk == "backup":
-            disks.put_back(self.backups / gateway, self.folder(gateway))
-        elif disk == "new_machine":
-            disks.put_back(self.backups / "provisioned" / gateway, self.folder(gateway))
+    def apply_of(self, fault: Fault) -> str:
+        return next(name for name, planned in self.cast.applies.items() if planned == fault)
 
     def begin(self, fault: Fault) -> float:
         if fault.type in SIGNALS:
             self.stage.send(fault.devices, SIGNALS[fault.type])
+        elif fault.type == "partition":
+            self.set_partitions([*self.partitions, fault])
         elif fault.type == "unwritable":
             self.stage.limit_files(fault.devices[0], 0)
         elif fault.type == "full":
-            disks.fill(self.folder(fault.devices[0]))
+            disks.fill(self.cast.folder(fault.devices[0]))
         elif fault.type == "revoke":
-            (self.folder(self.stage.gateways[0]) / "revoked.txt").write_text("\n".join(fault.devices))
-        else:
+            (self.cast.folder(self.cast.all_gateways[0]) / "revoked.txt").write_text("\n".join(fault.devices))
+        elif fault.type == "power_off":
             self.failed += self.stage.failed()  # The kill would hide it.
             self.stage.kill(fault.devices)
         began = self.stage.now()
-        gateways = [name for name in fault.devices if name in self.stage.gateways]
-        if gateways == self.stage.gateways:
-            self.image_all()
-        for gateway in gateways:
-            self.spoil(gateway, fault.disk)
+        if fault.type == "apply":
+            self.lists.edit(fault)
+            self.lists.write(self.cast.folder("plant"))
+            self.stage.start(self.apply_of(fault))
+        if any(planned.at_s == fault.at_s and planned.devices == self.cast.all_gateways
+               for planned in self.plan.faults):
+            self.disks.image(fault.at_s)
+        for gateway in set(fault.devices) & set(self.share.gateways):
+            self.disks.spoil(gateway, fault.disk)
         return began
 
     def end(self, fault: Fault) -> float:
-        for gateway in set(fault.devices) & set(self.stage.gateways) if fault.type == "pause" else ():
-            if not (self.backups / gateway).exists():
-                shutil.copytree(self.folder(gateway), self.backups / gateway)  # It is still, so this is its backup.
+        for gateway in set(fault.devices) & set(self.share.gateways) if fault.type == "pause" else ():
+            self.disks.back_up(gateway)
         if fault.type == "stop":
             self.failed += [f"{name} did not stop cleanly"
                             for name in fault.devices if self.stage.running[name].poll() != 0]
@@ -89,61 +89,72 @@ class Player:
         ended = self.stage.now()
         if fault.type == "pause":
             self.stage.send(fault.devices, signal.SIGCONT)
+        elif fault.type == "partition":
+            self.set_partitions([other for other in self.partitions if other is not fault])
         elif fault.type == "unwritable":
             self.stage.limit_files(fault.devices[0], resource.RLIM_INFINITY)
         elif fault.type == "full":
-            (self.folder(fault.devices[0]) / "filler").unlink()
+            (self.cast.folder(fault.devices[0]) / "filler").unlink()
+        elif fault.type == "apply":
+            self.stage.kill([self.apply_of(fault)])
+            ended = self.cast.output(self.apply_of(fault)).stat().st_mtime - self.zero_unix_s  # It prints as it ends.
         elif fault.type in ("power_off", "stop"):
             for name in fault.devices:
                 self.stage.start(name)
         return ended
 
     def play_faults(self) -> list[Fault]:
-        faults = [fault for fault in self.stage.plan.faults
-                  if not fault.on_the_air() and (self.own_gateways or fault.devices[0] not in self.stage.gateways)]
-        began: dict[int, float] = {}
+        faults = self.own_faults()
+        begun: dict[int, Fault] = {}
         played = []
-        for due, index in sorted((fault.at_s + after, index) for index, fault in enumerate(faults)
-                                 for after in (0, fault.for_s)):
+        for due, index in sorted((due, index) for index, fault in enumerate(faults)
+                                 for due in (fault.at_s, fault.end_s)):
             self.stage.wait_until(due)
             fault = faults[index]
-            if index in began:
-                played.append(replace(fault, at_s=began[index], for_s=self.end(fault) - began[index]))
+            if index in begun:
+                played.append(replace(begun[index], for_s=self.end(fault) - begun[index].at_s))
             else:
-                began[index] = self.begin(fault)
-                print(f"{began[index]:6.1f} s  {fault.type} for {fault.for_s:.1f} s, disk {fault.disk}:",
-                      *fault.devices, flush=True)
-        return played
+                before, began = self.stage.now(), self.begin(fault)
+                begun[index] = replace(fault, at_s=began, took_s=began - before)
+                print(f"{began:6.1f} s  {fault.change or fault.type} for {fault.for_s:.1f} s:", *fault.devices,
+                      *fault.sides, *[f"(disk {fault.disk})"] * (fault.disk != "kept"), flush=True)
+        return [fault for fault in played if self.share.field or fault.type != "partition"]
 
-    def played_by_the_air(self, zero_unix_s: float) -> list[Fault]:
+    def played_by_the_air(self) -> list[Fault]:
         """The air's own 0 is between the run's and when it made its socket, so these are the spans that are sure."""
-        late_s = (self.stage.state / "air" / "air.sock").stat().st_ctime - zero_unix_s
+        late_s = (self.cast.state / "air" / "air.sock").stat().st_ctime - self.zero_unix_s
         return [replace(fault, at_s=fault.at_s + late_s, for_s=fault.for_s - late_s)
-                for fault in filter(Fault.on_the_air, self.stage.plan.faults)]
+                for fault in filter(Fault.on_the_air, self.plan.faults)]
+
+    def sweep(self) -> None:
+        self.stage.kill([*SEATS, *self.cast.devices, "air"])
+        self.stage.start(SWEEPER)
+        self.stage.running[SWEEPER].wait()
+        if self.plan.bridged:
+            with open(self.cast.record / "bridges" / "registers.csv", "w") as file:
+                subprocess.run([self.cast.punctual, "modbus", "--map", "--access", self.cast.operator], stdout=file,
+                               check=True)
 
     def play(self) -> None:
         stage = self.stage
-        for gateway in stage.gateways if self.own_gateways else ():
-            shutil.copytree(self.folder(gateway), self.backups / "provisioned" / gateway)
-        revoked = [REVOKED] if any(fault.type == "revoke" for fault in stage.plan.faults) else []
         stage.wait_until(0)
-        zero_unix_s = time.time() - stage.now()
-        for name in ["air", *(stage.gateways if self.own_gateways else []), *SEATS, PROBER, HALF_BLIND, *revoked,
-                     *stage.devices]:
+        for name in self.cast.at_the_start():
             stage.start(name)
         processes = len(stage.running)
         print(f"{stage.now():6.1f} s  {processes} processes started", flush=True)
-        played = self.play_faults() + self.played_by_the_air(zero_unix_s)
-        stage.wait_until(stage.plan.stop_s + DRAIN_S)
+        played = self.play_faults()
+        stage.wait_until(self.plan.stop_s + DRAIN_S)
         failed = self.failed + stage.failed()
-        stage.kill([*SEATS, *stage.devices, "air"])
-        stage.start(SWEEPER)
-        stage.running[SWEEPER].wait()
+        if self.share.field:
+            played += self.played_by_the_air() + self.plan.of_type("take_over")
+            self.sweep()
+        else:
+            stage.wait_until(self.plan.stop_s + DRAIN_S + SWEEP_S)
         failed += stage.failed()
         stage.close()
-        if self.own_gateways:
-            self.image_all()
-            self.read_images()
-        run = {"version": RECORD_VERSION, "zero_unix_s": zero_unix_s, "processes": processes,
-               "failed": sorted(set(failed)), "plan": asdict(replace(stage.plan, faults=played))}
-        (stage.record / "run.json").write_text(json.dumps(run, indent=1))
+        self.disks.image(self.plan.stop_s + DRAIN_S)
+        self.disks.read_images()
+        run = {"version": RECORD_VERSION, "zero_unix_s": self.zero_unix_s, "processes": processes,
+               "failed": sorted(set(failed)), "plan": asdict(replace(self.plan, faults=played))}
+        name = "run" if self.share.field else f"run-{self.share.gateways[0]}"
+        (self.cast.record / f"{name}.json").write_text(json.dumps(run, indent=1))

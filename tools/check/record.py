@@ -2,14 +2,16 @@
 import json
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import asdict
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import audit
 
-from check.plan import SEATS, SWEEPER, Fault, Plan, named, rows_of
+from check.bridged import read_bridges
+from check.changes import every_flow
+from check.plan import SEATS, SWEEPER, Fault, Plan, named
 from check.play import DRAIN_S, RECORD_VERSION
 
 Line = tuple[int, list[str]]
@@ -18,6 +20,10 @@ Span = tuple[int, int]
 
 def micros(seconds: float) -> int:
     return round(seconds * audit.SECOND)
+
+
+def span_of(fault: Fault) -> Span:
+    return micros(fault.at_s), micros(fault.end_s)
 
 
 class Diary:
@@ -72,29 +78,69 @@ class Record:
         run = json.loads((folder / "run.json").read_text())
         if run["version"] != RECORD_VERSION:
             raise ValueError(f"{folder} is in version {run['version']} of the format")
-        faults = run["plan"].pop("faults")
+        machines = [run, *(json.loads(file.read_text()) for file in folder.glob("run-*.json"))]
+        faults = [fault for machine in machines for fault in machine["plan"].pop("faults")]
         if (elsewhere := folder / "elsewhere.json").exists():
             faults += json.loads(elsewhere.read_text())
+        self.folder = folder
         self.clocks_stepped = any(fault["type"] == "clock_step" for fault in faults)
         faults = [fault for fault in faults if fault["type"] != "clock_step"]
         self.plan = Plan(**run["plan"], faults=sorted((Fault(**fault) for fault in faults), key=lambda f: f.at_s))
         self.zero_unix, self.end = micros(run["zero_unix_s"]), micros(self.plan.stop_s + DRAIN_S)
-        self.failed: list[str] = run["failed"]
-        self.processes: int = run["processes"]
-        self.flows = {row["flow"]: row for row in rows_of(plant / "flows.csv")}
+        self.failed: list[str] = [name for machine in machines for name in machine["failed"]]
+        self.processes: int = sum(machine["processes"] for machine in machines)
+        self.flows = every_flow(plant, self.plan.of_type("apply"))
         self.gateways = set(named(plant, "gateway"))
         self.last_gateway = named(plant, "gateway")[-1]
         self.devices = Diary((folder / "devices").iterdir())
+        self.modbus_clients = Diary((folder / "bridges").glob("*.tsv"))
         self.historians = {file.stem: Diary([file]) for file in sorted((folder / "history").iterdir())}
         self.lives = [life for seat in SEATS for life in self.read_lives(seat, folder / "controllers")]
         self.copies = {micros(float(image.name)): self.count_copies(image) for image in (folder / "disks").iterdir()}
+        self.bridged = read_bridges(folder / "bridges", self.modbus_clients.of("scan", ""), self.zero_unix)
         alarm = {"type": "alarm", "at_s": self.plan.alarm_s, "flows": set(self.plan.alarm_flows)}
-        closes, reopens = self.plan.closed_s
-        opened: dict[str, Any] = {"type": "open", "flows": {self.plan.closed_flow}}
-        opens = [{**opened, "at_s": 0, "for_s": closes}, {**opened, "at_s": reopens}]
         self.scenario: dict[str, Any] = {"duration_s": self.plan.stop_s + DRAIN_S,
-                                         "event": [alarm, *opens, *map(asdict, self.plan.faults)]}
-        self.dark, self.deaf = audit.blackouts(self.scenario, self.gateways)
+                                         "event": [alarm, *self.openings(), *map(asdict, self.plan.faults)]}
+        self.dark, _ = audit.blackouts(self.scenario, self.gateways)
+
+    def openings(self) -> Iterator[dict[str, Any]]:
+        """For the flows that their application closes for a while, or that `apply` removes and brings back."""
+        gaps = {self.plan.closed_flow: self.plan.closed_s}
+        for removal, back in zip(self.changes("remove"), self.changes("return")):
+            gaps.update(dict.fromkeys(self.flows_of(removal), (removal.at_s, back.at_s)))
+        for flow, (closes, reopens) in gaps.items():
+            yield {"type": "open", "flows": {flow}, "at_s": 0, "for_s": closes}
+            yield {"type": "open", "flows": {flow}, "at_s": reopens}
+
+    def changes(self, *kinds: str) -> list[Fault]:
+        return [fault for fault in self.plan.faults if fault.change in kinds]
+
+    def flows_of(self, fault: Fault) -> list[str]:
+        return [name for name, row in self.flows.items() if row["device"] in fault.devices]
+
+    def cut_off(self, seat: str) -> list[tuple[Span, set[str]]]:
+        """Each partition that keeps gateways from a controller, and those that it can still reach."""
+        reach = [(span_of(fault), {name for name in self.gateways
+                                   if not (fault.separates(seat, name) or fault.separates("controller", name))})
+                 for fault in self.plan.of_type("partition")]
+        return [(span, near) for span, near in reach if near != self.gateways]
+
+    def deaf(self, seat: str) -> list[Span]:
+        """When a controller hears no gateway."""
+        events = [event for event in self.scenario["event"] if event["type"] != "partition"]
+        events += [{"type": "partition", "at_s": start / audit.SECOND, "for_s": (end - start) / audit.SECOND,
+                    "sides": [["controller"], self.gateways - near]} for (start, end), near in self.cut_off(seat)]
+        return audit.blackouts({**self.scenario, "event": events}, self.gateways)[1]
+
+    def splits(self) -> list[Fault]:
+        """The partitions that keep gateways apart."""
+        return [fault for fault in self.plan.of_type("partition")
+                if sum(not self.gateways.isdisjoint(side) for side in fault.sides) > 1]
+
+    def dark_at(self, seat: str) -> list[Span]:
+        """When nothing can be acknowledged to a controller: under two gateways run, or its side has just one."""
+        return audit.joined(self.dark + [span_of(fault) for fault in self.splits() for side in fault.sides
+                                         if seat in side and len(self.gateways.intersection(side)) == 1])
 
     def read_lives(self, seat: str, folder: Path) -> list[Life]:
         edges = [0, *(edge for span in self.outages(seat, "power_off") for edge in span), self.end]
@@ -109,7 +155,7 @@ class Record:
         return copies
 
     def outages(self, name: str, *types: str) -> list[Span]:
-        return [(micros(fault.at_s), micros(fault.at_s + fault.for_s)) for fault in self.plan.faults
+        return [span_of(fault) for fault in self.plan.faults
                 if name in fault.devices and fault.type in (types or ("power_off", "pause"))]
 
     def awake_by(self, name: str, due: int) -> int:
@@ -140,16 +186,23 @@ class Record:
 
     def offered(self, flow: str) -> dict[str, int]:
         """When each payload was sent."""
-        lines = self.told("command", flow) if self.is_valve(flow) else self.devices.of("sent", flow)
+        lines = self.told("command", flow) + self.modbus_clients.of("command", flow) + self.devices.of("sent", flow)
         return {fields[0]: time for time, fields in lines}
 
     def receipts(self, flow: str, seat: str | None = None) -> list[Line]:
         return [line for line in self.told("result", flow, seat) if line[1][1] == "confirmed"]
 
     def acknowledged(self, flow: str) -> dict[str, int]:
-        """When any controller first had each reading or receipt."""
+        """When any controller, or a bridge's client, first had each reading or receipt."""
         lines = self.receipts(flow) if self.is_valve(flow) else self.told("reading", flow)
-        return {fields[0]: time for time, fields in sorted(lines, reverse=True)}
+        had = [(time, fields[0]) for time, fields in lines]
+        had += [(look.answered, self.in_full(flow, look.value)) for look in self.bridged.looks.get(flow, [])]
+        had += [(got, reading["payload"]) for got, reading in self.bridged.readings.get(flow, [])]
+        return {payload: time for time, payload in sorted(had, reverse=True)}
+
+    def in_full(self, flow: str, value: str) -> str:
+        """The payload that two registers stand for."""
+        return value.ljust(2 * int(self.flows[flow].get("payload_bytes") or 5), "0")
 
 
 def overlaps(spans: Iterable[Span], start: int, end: int) -> bool:

@@ -4,7 +4,8 @@ from itertools import pairwise
 
 import audit
 
-from check.record import Life, Record, micros, overlaps
+from check.plan import SEATS
+from check.record import Life, Record, Span, micros, overlaps, span_of
 from check.verdict import Verdict
 
 TAKEOVER = audit.SECOND
@@ -29,12 +30,21 @@ def check_results(record: Record, life: Life, name: str, verdict: Verdict) -> No
                        f"{name}: {payload} of {issued} us ended as {found}")
 
 
+def tenures(life: Life, name: str) -> list[Span]:
+    changes = [*life.diary.of("charge", name), (life.end, ["lost"])]
+    return [(gained, lost) for (gained, fields), (lost, _) in pairwise(changes) if fields == ["gained"]]
+
+
 def check_valve(record: Record, name: str, verdict: Verdict) -> None:
+    """Commands come in the order of their sending. Only the first of a controller that has taken the valve from one
+    that still sends may be the older, and nothing of that one's follows it."""
     issued = record.offered(name)
-    handed = record.devices.of("handed", name)
-    for (_, (earlier, _)), (time, (later, _)) in pairwise(handed):
-        verdict.expect("unfenced", issued.get(earlier, 0) <= issued.get(later, time),
-                       f"{name}: {later} at {time} us is older than the command before it")
+    reigns = {payload: max((gained for gained, _ in own if gained <= time), default=0)
+              for life in record.lives for own in [tenures(life, name)]
+              for time, (payload,) in life.diary.of("command", name)}
+    for (_, (earlier, _)), (time, (later, _)) in pairwise(record.devices.of("handed", name)):
+        before, after = ((reigns.get(payload, 0), issued.get(payload, time)) for payload in (earlier, later))
+        verdict.expect("unfenced", before <= after, f"{name}: {later} at {time} us is older than the command before it")
 
 
 def check_watchdog(record: Record, name: str, verdict: Verdict) -> None:
@@ -61,12 +71,15 @@ def check_takeovers(record: Record, name: str, verdict: Verdict) -> list[int]:
     waits = []
     gains = {seat: [time for time, fields in record.told("charge", name, seat) if fields == ["gained"]]
              for seat in {life.seat for life in record.lives}}
+    shared = {span for span, _ in record.cut_off(SEATS[0])} & {span for span, _ in record.cut_off(SEATS[1])}
     for life in record.lives:
-        for start, end in record.outages(life.seat):
+        ousted = [span_of(fault) for fault in record.plan.of_type("take_over") if life.seat not in fault.devices]
+        unheard = [span for span, near in record.cut_off(life.seat) if not near and span not in shared]
+        for start, end in record.outages(life.seat) + ousted + unheard:
             if not life.start <= start <= life.end or not in_charge(life, name, start):
                 continue
             wait = min((time - start for seat, times in gains.items() for time in times
-                        if seat != life.seat and time > start), default=record.end)
+                        if seat != life.seat and time >= start), default=record.end)
             waits.append(wait)
             verdict.expect("slow_takeover", wait <= TAKEOVER, f"{name}: {wait} us after {start} us")
             back = min(end + STAYS_STANDBY, micros(record.plan.stop_s))
@@ -76,6 +89,16 @@ def check_takeovers(record: Record, name: str, verdict: Verdict) -> list[int]:
     return waits
 
 
+def check_one_in_charge(record: Record, name: str, verdict: Verdict) -> None:
+    """Each second in which neither the controllers nor their links have lately been disturbed."""
+    disturbed = [(0, 0), *record.dark, *map(span_of, record.plan.of_type("partition", "take_over")),
+                 *(span for seat in SEATS for span in record.outages(seat))]
+    for moment in range(0, micros(record.plan.stop_s), audit.SECOND):
+        if not overlaps(disturbed, moment - STAYS_STANDBY, moment + audit.TELLING):
+            count = sum(in_charge(life, name, moment) for life in record.lives if life.start <= moment < life.end)
+            verdict.expect("one_in_charge", count == 1, f"{name}: {count} controllers have it at {moment} us")
+
+
 def check_valves(record: Record, verdict: Verdict) -> None:
     waits = []
     for name in filter(record.is_valve, record.flows):
@@ -83,5 +106,7 @@ def check_valves(record: Record, verdict: Verdict) -> None:
             check_results(record, life, name, verdict)
         check_valve(record, name, verdict)
         check_watchdog(record, name, verdict)
+        if name != record.plan.written_flow:
+            check_one_in_charge(record, name, verdict)
         waits += check_takeovers(record, name, verdict)
     verdict.figures["slowest takeover, ms"] = max(waits, default=0) // 1000
