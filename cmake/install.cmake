@@ -1,12 +1,17 @@
-# What `cmake --install` and the Debian package hold: the programs, the client library, and the plants.
+# What `cmake --install` and the Debian package hold: the programs, the client library, the plants and the manual.
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
 install(TARGETS punctual punctual-device)
 install(DIRECTORY plants examples DESTINATION ${CMAKE_INSTALL_DATADIR}/punctual)
-install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/punctual)
+install(PROGRAMS tools/audit.py tools/make_plant.py tools/needless_marks.py
+    DESTINATION ${CMAKE_INSTALL_DATADIR}/punctual/tools)
+install(DIRECTORY tools/plantgen DESTINATION ${CMAKE_INSTALL_DATADIR}/punctual/tools PATTERN __pycache__ EXCLUDE)
+# The pages that are left out are of no use without the source.
+install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/punctual
+    REGEX "/(benchmarks|checking|figures|install|loops|source|testing)(\\.md|\\.png)?$" EXCLUDE)
 install(FILES packaging/punctual-gateway@.service DESTINATION lib/systemd/system)
-install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/punctual OPTIONAL)
+install(FILES CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/punctual)
 
 # Installs a part with its headers as Punctual::NAME, and then the parts that it links.
 function(punctual_install_part target)
@@ -15,7 +20,6 @@ function(punctual_install_part target)
         return()
     endif()
     set_target_properties(${target} PROPERTIES EXPORT_NAME ${CMAKE_MATCH_1})
-    target_compile_features(${target} INTERFACE cxx_std_20)
     install(TARGETS ${target} EXPORT Punctual INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
     install(DIRECTORY src/punctual/${CMAKE_MATCH_1} DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/punctual
         FILES_MATCHING PATTERN *.hpp)
@@ -26,7 +30,6 @@ function(punctual_install_part target)
     endforeach()
 endfunction()
 punctual_install_part(punctual_client)
-add_library(Punctual::client ALIAS punctual_client)
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Punctual)
 write_basic_package_version_file(PunctualConfigVersion.cmake COMPATIBILITY SameMinorVersion)
@@ -45,4 +48,5 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 # Only to build against the library.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS
     "libboost-dev, libcsv-dev, libfmt-dev, libpcg-cpp-dev, libssl-dev, libtomlplusplus-dev, nettle-dev, pkg-config")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS python3)
 include(CPack)

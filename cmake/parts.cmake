@@ -1,4 +1,7 @@
-add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+# Another project may have another compiler, with other warnings.
+if(PROJECT_IS_TOP_LEVEL)
+    add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+endif()
 
 option(PUNCTUAL_SANITIZE "Build with the address and undefined-behaviour sanitizers" OFF)
 if(PUNCTUAL_SANITIZE)
@@ -32,6 +35,7 @@ endfunction()
 function(punctual_part name)
     file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
     add_library(punctual_${name} STATIC ${sources})
+    target_compile_features(punctual_${name} INTERFACE cxx_std_20)
     target_include_directories(punctual_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
     target_link_libraries(punctual_${name} PUBLIC ${ARGN})
     target_link_libraries(punctual_all_parts INTERFACE punctual_${name})

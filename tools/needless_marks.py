@@ -44,7 +44,7 @@ def main() -> None:
     parser.add_argument("--router", default="punctual")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--sample", type=int, default=50, help="the most flows to force at once")
-    parser.add_argument("--punctual", type=Path, default=Path(__file__).parents[1] / "build/bin/punctual")
+    parser.add_argument("--punctual", type=Path, default="punctual", help="the program, if it is not on the PATH")
     args = parser.parse_args()
     scenario = tomllib.loads(args.scenario.read_text())
     start, end = (round(s * audit.SECOND) for s in scenario.get("score", [0, scenario["duration_s"]]))
