@@ -1,4 +1,4 @@
 punctual_tests(gateway punctual_gateway)
 
-# docs/formats-wire.md says how to run it.
+# docs/testing.md says how to run it.
 punctual_fuzzer(wire punctual_gateway fuzz_input.cpp cluster.cpp)

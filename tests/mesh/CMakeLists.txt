@@ -1,4 +1,4 @@
 punctual_tests(mesh punctual_mesh)
 
-# docs/formats-radio.md says how to run it.
+# docs/testing.md says how to run it.
 punctual_fuzzer(mesh punctual_mesh fuzz_input.cpp rig.cpp)
