@@ -13,21 +13,27 @@ Neighbour some_parent() { return {.channel = parents_home, .band_margin_db = goo
 
 class Appointed : public CalendarBench {
 protected:
-    void grant(Stretch stretch, std::optional<std::uint8_t> replaces = {}, ChannelSet taken = {}) {
-        held.on_answer(now(), {.appointment = stretch, .taken = taken},
-                       Request{.length = stretch.length, .channel = wanted, .replaces = replaces}, position);
+    void grant(Stretch stretch, ChannelSet taken = {}) {
+        held.on_answer(now(), {.appointment = stretch, .taken = taken}, Request{.channel = wanted}, position);
     }
-    /// Keeps the next one, and gives what its frame said.
-    Upkeep keep(bool answered) {
-        const Appointments::Turn turn = held.next(position).value();
+    Appointments::Turn aimed(bool can_wait = false) {
+        Appointments::Turn turn = held.next(position, receives).value();
         position = turn.position;
+        held.aim(now(), turn, can_wait);
+        return turn;
+    }
+    /// Gives what its frame said.
+    Upkeep keep(const Appointments::Turn& turn, bool answered) {
         Upkeep upkeep;
         held.fill(now(), turn, false, upkeep);
         held.on_try(now(), turn, upkeep, answered ? std::optional(good_db) : std::nullopt);
+        if (answered) held.follow_order(turn.start, receives);
         return upkeep;
     }
+    Upkeep keep(bool answered) { return keep(aimed(), answered); }
     [[nodiscard]] Instant now() const { return calendar.clock().instant(static_cast<double>(position)); }
 
+    Ticks receives = 0;
     std::int64_t position = calendar.clock().next(0, start);
     const std::int64_t first = position;
     Appointments held{start, some_parent(), 14, ChannelSet().set(), random};
@@ -36,12 +42,10 @@ protected:
 TEST_F(Appointed, AWishThatIsGrantedCoversTheLoadOrTheMostThatANodeMayHold) {
     for (const std::size_t bits : {1, 300, 900, 2500, 100'000}) {
         held.clear();
-        while (const std::optional<Request> wish = held.wish(now(), bits, false)) {
-            ASSERT_GE(wish->length, shortest_appointment);
-            ASSERT_LE(wish->length, longest_appointment);
-            const std::size_t before = held.capacity_bits();
-            grant({wish->replaces.value_or(held.size() * 12), wish->length}, wish->replaces);
-            ASSERT_GT(held.capacity_bits(), before);
+        while (held.wish(now(), bits)) {
+            grant({start_of_slot(static_cast<int>(held.size())), longest_appointment});
+            ASSERT_FALSE(held.wish(now(), bits)) << "the parent would give the same one again";
+            for (std::size_t i = 0; i < held.size(); ++i) keep(true);
         }
         const std::size_t full = Appointments::bits_in(longest_appointment);
         EXPECT_GE(held.capacity_bits(), std::min(bits, Appointments::most * full));
@@ -53,7 +57,7 @@ TEST_F(Appointed, NoneComesOfARefusalOrOfAnAnswerToNoRequest) {
     grant({20, 0});
     held.on_answer(now(), {.appointment = {20, 10}}, std::nullopt, position);
     EXPECT_TRUE(held.empty());
-    EXPECT_FALSE(held.next(position));
+    EXPECT_FALSE(held.next(position, 0));
 }
 
 TEST_F(Appointed, EachIsKeptOnceACycleInTheirOrder) {
@@ -66,26 +70,29 @@ TEST_F(Appointed, EachIsKeptOnceACycleInTheirOrder) {
 }
 
 TEST_F(Appointed, OneWhoseChannelIsTakenBeginsOnTheParentsOwn) {
-    grant({5, 10}, {}, ChannelSet().set(wanted - first_channel));
-    EXPECT_EQ(held.next(position).value().channel, parents_home);
+    grant({5, 10}, ChannelSet().set(wanted - first_channel));
+    EXPECT_EQ(aimed().aim.channel, parents_home);
 }
 
 TEST_F(Appointed, AnIdleOneIsKeptNowAndThenAndAgainAtOnceAfterAFailure) {
     grant({5, 10});
-    EXPECT_EQ(held.next(position, true).value().position, first + 5);
+    EXPECT_EQ(held.next(position, 0, true).value().position, first + 5);
     for (int i = 0; i < 4; ++i) keep(true);
-    const Duration gap = (held.next(position, true).value().position - position) * calendar.clock().tick();
+    const Duration gap = (held.next(position, 0, true).value().position - position) * calendar.clock().tick();
     EXPECT_GT(gap, 200ms);
     EXPECT_LT(gap, 700ms);
     keep(false);
-    EXPECT_EQ(held.next(position, true).value().position, position + ticks_per_cycle);
+    EXPECT_EQ(held.next(position, 0, true).value().position, position + ticks_per_cycle);
 }
 
 TEST_F(Appointed, RoomIsLeftForTheAcknowledgementThatWasAskedFor) {
     grant({5, 9});
+    bool asked = false;
     for (int i = 0; i < 40; ++i) {
-        const bool asked = keep(true).ask != Upkeep::Ask::nothing;
-        EXPECT_EQ(held.next(position).value().body_bytes, body_bytes_in(9, asked ? long_ack_bytes : bare_ack_bytes));
+        const Appointments::Turn turn = aimed();
+        const std::size_t late_bytes = turn.aim.berth == Berth::first ? 0 : spare_delay_bytes;
+        EXPECT_EQ(turn.body_bytes, body_bytes_in(9, asked ? long_ack_bytes : bare_ack_bytes) - late_bytes);
+        asked = keep(turn, true).ask != Upkeep::Ask::nothing;
     }
 }
 
@@ -103,41 +110,93 @@ TEST_F(Appointed, OneThatIsNeverAnsweredIsGivenUpWithinASecond) {
 TEST_F(Appointed, WhatIsNotNeededIsGivenBackInItsOwnFrame) {
     grant({5, 10});
     grant({40, 10});
+    keep(true);
+    keep(true);
     held.trim(Appointments::bits_in(longest_appointment));
     EXPECT_EQ(held.capacity_bits(), Appointments::bits_in(longest_appointment));
     EXPECT_EQ(held.size(), 2);
-    const std::array lengths{keep(true).length, keep(true).length};
-    EXPECT_EQ(std::ranges::count(lengths, 0), 1);
+    const std::array ends{keep(true).ends, keep(true).ends};
+    EXPECT_EQ(std::ranges::count(ends, true), 1);
     EXPECT_EQ(std::popcount(held.ticks()), longest_appointment);
 }
 
-TEST_F(Appointed, AMoveKeepsTheOldOneUntilTheNewOneHasHadItsTurn) {
+TEST_F(Appointed, OneThatIsToMoveIsKeptWhereItWasUntilTheNodesOwnChildHasMadeWay) {
     grant({5, 10});
-    grant({40, 10}, 5);
-    EXPECT_EQ(held.next(position, true).value().start, 40);
-    for (int i = 0; i < 3; ++i) keep(true);
+    receives = ticks_of({40, 10});
+    held.on_order(5, {40, 10});
+    EXPECT_EQ(held.departures(), Ticks{1} << 40);
+    for (int i = 0; i < 3; ++i) {
+        keep(true);
+        EXPECT_EQ(position - first, 5 + i * ticks_per_cycle);
+    }
+    receives = 0;
+    keep(true);
+    const std::int64_t last = position;
+    keep(true);
+    EXPECT_EQ(position - last, 35);
     EXPECT_EQ(held.ticks(), ticks_of({40, 10}));
 }
 
-// The parent is modelled: it listens on one channel for each kind of cycle, and follows each retune that it hears.
-TEST_F(Appointed, BothEndsLeaveAJammedChannelThoughAcknowledgementsAreLost) {
-    for (int round = 0; round < 50; ++round) {
+TEST_F(Appointed, OneThatIsRecalledEndsWithItsNextFrame) {
+    grant({5, 10});
+    held.on_order(5, {});
+    EXPECT_TRUE(keep(true).ends);
+    EXPECT_TRUE(held.empty());
+}
+
+TEST_F(Appointed, ANewOneIsNotKeptWhileAChildStillComesThen) {
+    grant({5, 10});
+    EXPECT_FALSE(held.next(position, ticks_of({12, 10})));
+    EXPECT_TRUE(held.next(position, ticks_of({15, 10})));
+}
+
+// The parent is modelled: it listens on the first channel and on that cycle's spare, and follows each retune it hears.
+class Tuned : public Appointed {
+protected:
+    void begin() {
         held.clear();
         grant({5, 10});
-        std::array parents{wanted, wanted};
-        std::optional<Channel> jammed;
-        int answered_lately = 0;
-        for (int cycle = 0; cycle < 100; ++cycle) {
-            ASSERT_FALSE(held.empty()) << round;
-            const Appointments::Turn turn = held.next(position).value();
-            if (cycle == 20 && parents[0] != parents[1]) jammed = turn.channel;
-            const bool heard =
-                turn.channel == parents.at(is_odd_cycle(turn.position) ? 1 : 0) && turn.channel != jammed;
-            const Upkeep sent = keep(heard && (cycle < 20 || cycle >= 60 || random.chance(0.8)));
-            if (heard && sent.retune) parents.at(sent.retune->odd ? 1 : 0) = sent.retune->channel;
-            answered_lately += cycle >= 80 && heard ? 1 : 0;
+        parents = {wanted, parents_home, parents_home};
+        for (int cycle = 0; cycle < 20; ++cycle) arrives(0, 1);
+    }
+    bool arrives(Channel jammed, double ack_chance) {
+        const Appointments::Turn turn = aimed();
+        EXPECT_TRUE(turn.aim.berth == Berth::first || turn.aim.berth == spare_berth(turn.position));
+        const bool heard = turn.aim.channel == parents.at(number(turn.aim.berth)) && turn.aim.channel != jammed;
+        const Upkeep sent = keep(turn, heard && random.chance(ack_chance));
+        if (heard && sent.retune) parents.at(number(sent.retune->berth)) = sent.retune->channel;
+        return heard;
+    }
+
+    std::array<Channel, 3> parents{};
+};
+
+TEST_F(Tuned, AJammedChannelCostsAFewFramesAndNeverThreeRunning) {
+    for (int round = 0; round < 50; ++round) {
+        begin();
+        const Channel jammed = parents.front();
+        int lost = 0;
+        for (int cycle = 0, running = 0; cycle < 100; ++cycle) {
+            running = arrives(jammed, 1) ? 0 : running + 1;
+            lost += running > 0 ? 1 : 0;
+            ASSERT_LT(running, 3) << round;
         }
-        EXPECT_EQ(answered_lately, 20) << round;
+        EXPECT_LE(lost, 4) << round;
+        EXPECT_NE(parents.front(), jammed) << round;
+    }
+}
+
+TEST_F(Tuned, BothEndsLeaveAJammedChannelThoughAcknowledgementsAreLost) {
+    for (int round = 0; round < 50; ++round) {
+        begin();
+        const Channel jammed = parents.front();
+        int heard_lately = 0;
+        for (int cycle = 20; cycle < 100; ++cycle) {
+            ASSERT_FALSE(held.empty()) << round;
+            const bool heard = arrives(jammed, cycle < 60 ? 0.8 : 1);
+            heard_lately += cycle >= 80 && heard ? 1 : 0;
+        }
+        EXPECT_EQ(heard_lately, 20) << round;
     }
 }
 

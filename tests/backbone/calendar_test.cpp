@@ -70,9 +70,8 @@ TEST_F(Calendars, FreeWhatIsLeftOfAnAppointmentThatIsOver) {
 }
 
 TEST_F(Calendars, KeepOneRadioOffTheChannelOnWhichAnotherReceives) {
-    calendar.page(1).on_channel[1][to.channel - first_channel] = ticks_of({0, 10});
+    calendar.page(1).on_channel[to.channel - first_channel] = ticks_of({0, 10});
     EXPECT_EQ(tick_at(opening(2).at), 10);
-    EXPECT_EQ(calendar.used_by_others(0, to.channel, false), 0);
     EXPECT_EQ(calendar.used_by_others(1, to.channel), 0);
     ++to.channel;
     EXPECT_EQ(opening(2).at, at(2));

@@ -73,8 +73,7 @@ TEST(ACycleClock, FindsATicksNextBeginningEvenAfterYears) {
         };
         EXPECT_EQ(next(5119us), 5120us);
         EXPECT_EQ(next(5121us), 5120us + clock.cycle());
-        EXPECT_EQ(is_odd(clock.phase(cycle_start + 1ms)), cycles % 2 == 1);
-        EXPECT_EQ(is_odd_cycle(clock.next(10, cycle_start)), cycles % 2 == 1);
+        EXPECT_EQ(spare_berth(clock.next(10, cycle_start)), cycles % 2 == 1 ? Berth::odd_spare : Berth::even_spare);
     }
 }
 

@@ -101,6 +101,15 @@ TEST(Acks, BringBackAnAnswerExactlyButForItsWait) {
     }
 }
 
+TEST(Acks, BringBackAnOrderThatOnlyItsChildTakesAndOnlyForThatAppointment) {
+    const Answer got = through_the_air({.answer = order_to_move(device_address, 0, {21, 10})}).answer.value();
+    EXPECT_TRUE(is_order(got, device_address, 0));
+    EXPECT_EQ(got.appointment, (Stretch{21, 10}));
+    EXPECT_FALSE(is_order(got, device_address, 11));
+    EXPECT_FALSE(is_order(got, Address{999}, 0));
+    EXPECT_FALSE(is_order({.ticket = got.ticket}, device_address, 0));
+}
+
 TEST(Acks, NeverCallABusyTickFree) {
     Random random(1);
     for (int round = 0; round < 1000; ++round) {

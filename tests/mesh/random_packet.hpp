@@ -50,12 +50,9 @@ inline Upkeep random_upkeep(Random& random) {
     Upkeep upkeep{.ask = static_cast<Upkeep::Ask>(random.below(3))};
     if (random.chance(0.5))
         upkeep.demand = {DemandCode::decode(random_byte(random)), DemandCode::decode(random_byte(random))};
-    if (random.chance(0.5)) {
-        upkeep.request = {random.chance(0.5) ? ~Ticks{0} : random.bits(), random_bits(random, length_bits), channel()};
-        if (random.chance(0.3)) upkeep.request->replaces = random_bits(random, tick_bits);
-    }
-    if (random.chance(0.3)) upkeep.retune = {random.chance(0.5), channel()};
-    if (random.chance(0.3)) upkeep.length = random_bits(random, length_bits);
+    if (random.chance(0.3)) upkeep.request = {random.chance(0.5) ? ~Ticks{0} : random.bits(), channel()};
+    if (random.chance(0.3)) upkeep.retune = {static_cast<Berth>(random.below(3)), channel()};
+    upkeep.ends = random.chance(0.3);
     return upkeep;
 }
 

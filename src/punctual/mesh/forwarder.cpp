@@ -23,6 +23,8 @@ constexpr double hopeless_share = 0.53;
 constexpr double unfit_share = 0.76;
 /// The longest frame. A spare message must have time for that and the whole mean.
 constexpr double frame_ms = 4;
+/// A frame may survey a channel if its messages would still have this much to spare after failing.
+constexpr Duration waiting_margin = 45ms;
 /// A node with appointments may contend this often, with so many tries saved up. More would jam the contention of
 /// others.
 constexpr Duration spill_gap = 110ms;
@@ -164,31 +166,36 @@ std::size_t Forwarder::bits_going_up() {
     return bits;
 }
 
-void Forwarder::depart(Instant now, const Advert& advert, const Backbone::Departure& departure) {
-    const double ahead_ms = delay_of(*departure.to).mean;
-    for (std::size_t place = 0; place < queue_.size();) {
-        const Message& message = queue_.items()[place].message;
+void Forwarder::depart(Instant now, const Advert& advert, const Neighbour& to) {
+    const double ahead_ms = delay_of(to).mean;
+    for (std::size_t index = 0; index < queue_.size();) {
+        const Message& message = queue_.items()[index].message;
         const Duration least =
             from_ms(message.is_spare() ? ahead_ms + frame_ms : hopeless_share * ahead_ms + frame_ms / 2);
         const bool hopeless =
             !message.goes_down() && (message.has_deadline() || message.is_spare()) && message.expires - now < least;
-        hopeless ? queue_.give_up(place, DropReason::no_bound_fits) : void(++place);
+        hopeless ? queue_.give_up(index, DropReason::no_bound_fits) : void(++index);
     }
-    Packet packet{.advert = advert,
-                  .short_counter = radios_.knows_counter(now, *departure.to),
-                  .home = topology_.listening().front()};
-    backbone_->fill(now, *departure.to, true, bits_going_up() + usual_header_bits > byte_bits * departure.body_bytes,
-                    packet);
-    const Moments beyond = backbone_->place(now).beyond;
+    const BackbonePlace place = backbone_->place(now);
+    const Moments beyond = place.beyond;
+    const Duration roomy = place.cycle + from_ms(beyond.mean) + waiting_margin;
+    const bool can_wait =
+        2 * bits_going_up() < place.largest_bits && std::ranges::all_of(queue_.items(), [&](const Queued& item) {
+            const Message& message = item.message;
+            return message.goes_down() || (message.expires - now > roomy && !message.urgent && item.tries == 0);
+        });
+    const Backbone::Departure departure = backbone_->take_departure(now, can_wait);
+    Packet packet{
+        .advert = advert, .short_counter = radios_.knows_counter(now, to), .home = topology_.listening().front()};
+    backbone_->fill(now, to, true, bits_going_up() + usual_header_bits > byte_bits * departure.body_bytes, packet);
     queue_.put_last([&](const Message& message) {
         return message.has_deadline() && !message.goes_down() &&
                to_ms(message.expires - now) < unfit_share * beyond.mean + 3;
     });
     const auto first =
         std::ranges::find_if(queue_.items(), [](const Queued& item) { return !item.message.goes_down(); });
-    if (first != queue_.items().end())
-        pack(now, *departure.to, first - queue_.items().begin(), 0, departure.body_bytes, packet);
-    radios_.transmit(now, 0, departure.appointed.channel, departure.to, packet, departure.appointed);
+    if (first != queue_.items().end()) pack(now, to, first - queue_.items().begin(), 0, departure.body_bytes, packet);
+    radios_.transmit(now, 0, departure.appointed.channel, &to, packet, departure.appointed);
 }
 
 /// Packs the message at `first`, and as many after it that go up as fit.

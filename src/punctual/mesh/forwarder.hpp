@@ -26,7 +26,7 @@ public:
     [[nodiscard]] bool plans() const { return router_->plans(); }
     void use(Backbone& backbone) { backbone_ = &backbone; }
     /// Sends what fits in an appointment, if only an empty frame.
-    void depart(Instant now, const Advert& advert, const Backbone::Departure& departure);
+    void depart(Instant now, const Advert& advert, const Neighbour& to);
     [[nodiscard]] bool has_readings();
 
     /// A message that starts here.

@@ -166,9 +166,8 @@ void Station::run(Instant now) {
 void Station::keep_appointment(Instant now) {
     backbone_->plan(now);
     watch_.set_appointed(radios_.calendar().page(0).sends != 0);
-    const std::optional<Backbone::Departure> departure = backbone_->take_departure(now, forwarder_.has_readings());
-    if (!departure) return;
-    radios_.all_idle() ? forwarder_.depart(now, acknowledgements_.advert(), *departure) : radios_.call_back();
+    if (const Neighbour* to = backbone_->due_departure(now, forwarder_.has_readings()))
+        radios_.all_idle() ? forwarder_.depart(now, acknowledgements_.advert(), *to) : radios_.call_back();
 }
 
 bool Station::send_errand(Instant now) {

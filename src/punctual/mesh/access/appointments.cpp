@@ -8,27 +8,14 @@ namespace {
 /// A frame's header and seal, and its first message's form.
 constexpr std::size_t overhead_bits = 84;
 /// In cycles.
-constexpr int keep_alive_gap = 16;
+constexpr int keep_alive_gap = 10;
 constexpr double failure_gain = 0.02;
 /// The parent's state is asked for less often while the room that it takes is needed. Its time is asked for now and
 /// then.
 constexpr int state_gap = 9;
 constexpr int backlog_state_gap = 14;
 constexpr int time_gap = 12;
-/// In ticks. After a failure a frame must hold two cycles' messages, so a short appointment is a false saving.
-constexpr int least_asked_length = 9;
-constexpr int long_wait = 12;
-constexpr int failures_to_give_up = 14;
-/// A channel that is worth this much is kept. Otherwise another must be better by the gain.
-constexpr double content_db = 6.4;
-constexpr double retune_gain_db = 2.6;
-/// Two channels are safer than one, since one that fails leaves a way to say so.
-constexpr double alike_db = 3;
-
-int length_for(std::size_t bits) {
-    return std::clamp(ticks_for(bytes_for(bits + overhead_bits), bare_ack_bytes), least_asked_length,
-                      longest_appointment);
-}
+constexpr int failures_to_give_up = 10;
 
 ChannelSet crowded_channels(const Neighbour& parent, ChannelSet band) {
     std::vector<Channel> channels;
@@ -47,10 +34,7 @@ std::size_t Appointments::bits_in(int length) {
 }
 
 Appointments::Appointments(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Random& random)
-    : home_(parent.channel),
-      band_(band),
-      last_hop_(parent.advert.rank == 0),
-      record_(band_margin_db_of(parent), crowded_channels(parent, band), random) {
+    : home_(parent.channel), record_(band_margin_db_of(parent), band, crowded_channels(parent, band), random) {
     // These two have been measured over many fades.
     for (const Duration ago : {20s, 10s}) {
         record_.on_success(now - ago, home_, parent.link.margin_db());
@@ -63,30 +47,33 @@ Appointments::Held* Appointments::find(std::uint8_t start) {
     return found == held_.end() ? nullptr : &*found;
 }
 
-std::optional<Appointments::Turn> Appointments::next(std::int64_t position, bool only_owed) const {
+std::optional<Appointments::Turn> Appointments::next(std::int64_t position, Ticks receives, bool only_owed) const {
     std::optional<Turn> first;
     for (const Held& held : held_) {
+        if ((ticks_of(held.stretch) & receives) != 0) continue;
         const std::int64_t from = std::max({position, held.last + 1, only_owed ? held.owed : 0});
         const std::int64_t at = from + wrapped(held.stretch.start - static_cast<int>(from % ticks_per_cycle));
-        if (first && first->position <= at) continue;
-        const bool odd = is_odd_cycle(at);
-        const bool retuned = held.retune && held.retune->odd == odd && held.retuned_last;
-        first = {held.stretch.start, at, retuned ? held.retune->channel : held.channels.at(odd ? 1 : 0),
-                 body_bytes_in(held.stretch.length, held.long_ack ? long_ack_bytes : bare_ack_bytes)};
+        if (!first || at < first->position) first = {held.stretch.start, at};
     }
     return first;
+}
+
+void Appointments::aim(Instant now, Turn& turn, bool can_wait) {
+    Held& held = *find(turn.start);
+    turn.aim = held.tuning.aim(now, record_, spare_berth(turn.position) == Berth::odd_spare,
+                               can_wait && held.failures == 0 && held.proven && !held.ends && !held.moves_to);
+    turn.body_bytes = body_bytes_in(held.stretch.length, (held.long_ack ? long_ack_bytes : bare_ack_bytes) +
+                                                             (turn.aim.berth == Berth::first ? 0 : spare_delay_bytes));
 }
 
 void Appointments::fill(Instant /*now*/, const Turn& turn, bool backlog, Upkeep& upkeep) {
     Held& held = *find(turn.start);
     held.last = turn.position;
-    upkeep.retune = held.retune;
-    if (held.wanted_length < held.stretch.length) upkeep.length = held.wanted_length;
+    upkeep.retune = turn.aim.retune;
+    upkeep.ends = held.ends;
     const int gap = backlog ? backlog_state_gap : state_gap;
     if (upkeep.ask == Upkeep::Ask::nothing && turn.position - held.told >= gap * std::int64_t{ticks_per_cycle}) {
-        const bool wants_time =
-            turn.position - held.answered >=
-            (is_odd_cycle(turn.position) != held.answered_odd ? 1 : 2) * time_gap * std::int64_t{ticks_per_cycle};
+        const bool wants_time = turn.position - held.answered >= time_gap * std::int64_t{ticks_per_cycle};
         upkeep.ask = wants_time ? Upkeep::Ask::answer : Upkeep::Ask::prospect;
     }
     if (upkeep.ask != Upkeep::Ask::nothing) held.told = turn.position;
@@ -95,47 +82,38 @@ void Appointments::fill(Instant /*now*/, const Turn& turn, bool backlog, Upkeep&
 void Appointments::on_try(Instant now, const Turn& turn, const Upkeep& sent, std::optional<double> margin_db) {
     Held* held = find(turn.start);
     if (held == nullptr) return;
-    failure_rate_ += failure_gain * ((margin_db ? 0 : 1) - failure_rate_);
+    held->tuning.on_try(now, turn.aim, margin_db, record_);
+    if (!turn.aim.surveys) failure_rate_ += failure_gain * ((margin_db ? 0 : 1) - failure_rate_);
     const bool asked = sent.ask != Upkeep::Ask::nothing;
     held->long_ack = asked || (held->long_ack && !margin_db);
     if (margin_db) {
-        record_.on_success(now, turn.channel, *margin_db);
         held->failures = 0;
-        if (sent.retune) held->channels.at(sent.retune->odd ? 1 : 0) = sent.retune->channel;
-        held->retune.reset();
-        held->retuned_last = false;
-        if (sent.length) held->stretch.length = *sent.length;
-    } else {
-        record_.on_failure(now, turn.channel);
+        held->proven = true;
+    } else if (!turn.aim.surveys) {
         ++held->failures;
-        if (held->retune && held->retune->odd == is_odd_cycle(turn.position)) held->retuned_last = !held->retuned_last;
     }
-    if (held->stretch.length == 0 || held->failures >= (held->wanted_length == 0 ? 1 : failures_to_give_up)) {
+    if (sent.ends || held->failures >= failures_to_give_up) {
         held_.erase(held_.begin() + (held - held_.data()));
         return;
     }
-    if (!held->retune) plan_retune(now, *held);
-    const bool owes = !margin_db || sent.request || held->retune || held->wanted_length < held->stretch.length;
+    const bool owes = !margin_db || asked || sent.retune || held->tuning.is_busy() || held->ends || held->moves_to;
     held->owed = turn.position + (owes ? 1 : keep_alive_gap) * ticks_per_cycle;
 }
 
-void Appointments::plan_retune(Instant now, Held& held) {
-    double gain = retune_gain_db;
-    for (const std::size_t odd : {0, 1}) {
-        const Channel own = held.channels.at(odd);
-        const Channel other = held.channels.at(1 - odd);
-        const double present = record_.worth(now, own) - (own == other ? alike_db : 0);
-        if (present > content_db) continue;
-        const ChannelSet allowed = band_ & ~held.taken.at(odd);
-        const auto consider = [&](Channel channel, double worth) {
-            if (worth - present > gain)
-                std::tie(held.retune, gain) = std::pair(Retune{odd == 1, channel}, worth - present);
-        };
-        if (const auto best =
-                record_.best(now, ChannelSet(allowed).reset(own - first_channel).reset(other - first_channel)))
-            consider(*best, record_.worth(now, *best));
-        if (allowed[other - first_channel]) consider(other, record_.worth(now, other) - alike_db);
-    }
+void Appointments::on_order(std::uint8_t from, Stretch to) {
+    Held* held = find(from);
+    if (held == nullptr) return;
+    held->ends |= to.length == 0;
+    if (to.length > 0) held->moves_to = to;
+    held->owed = 0;
+}
+
+void Appointments::follow_order(std::uint8_t from, Ticks receives) {
+    Held* held = find(from);
+    if (held == nullptr || !held->moves_to || held->ends || (ticks_of(*held->moves_to) & receives) != 0) return;
+    held->stretch = *std::exchange(held->moves_to, std::nullopt);
+    held->tuning.forget_rivals();
+    held->owed = held->answered = 0;
 }
 
 void Appointments::on_answer(Instant /*now*/, const Answer& answer, const std::optional<Request>& request,
@@ -143,71 +121,53 @@ void Appointments::on_answer(Instant /*now*/, const Answer& answer, const std::o
     const Stretch stretch = answer.appointment;
     if (stretch.length == 0) return;
     Held* held = find(stretch.start);
-    if (held == nullptr) {
-        if (!request || held_.size() == held_.capacity()) return;
-        if (Held* old = request->replaces ? find(*request->replaces) : nullptr) {
-            old->wanted_length = 0;
-            // The new one is first seen to work.
-            old->owed = position + ticks_per_cycle;
-        }
+    if (request) {
+        if (held == nullptr && held_.size() == held_.capacity()) return;
         const Channel channel = answer.taken[request->channel - first_channel] ? home_ : request->channel;
-        held = &held_.emplace_back(Held{.channels = {channel, channel}});
+        const Held given{.stretch = stretch, .tuning = Tuning(channel, home_)};
+        held = held != nullptr ? &(*held = given) : &held_.emplace_back(given);
     }
-    if (request) held->wanted_length = (held->stretch = stretch).length;
-    held->answered_odd = is_odd(answer.phase);
-    held->taken.at(held->answered_odd ? 1 : 0) = answer.taken;
-    if (request) held->taken = {answer.taken, answer.taken};
+    if (held == nullptr) return;
+    held->tuning.set_taken(answer.taken);
     held->wait = answer.wait;
     held->answered = position;
 }
 
-std::optional<Request> Appointments::wish(Instant now, std::size_t bits, bool whole) const {
-    const std::size_t capacity = capacity_bits();
-    if (bits <= capacity) return std::nullopt;
-    const Channel channel = record_.best(now, band_).value_or(home_);
-    for (const Held& held : held_) {
-        if (!whole && held.wanted_length > 0 && held.wanted_length < longest_appointment) {
-            return Request{
-                .length = static_cast<std::uint8_t>(length_for(bits_in(held.wanted_length) + bits - capacity)),
-                .channel = channel,
-                .replaces = held.stretch.start};
-        }
-    }
-    if (held_.size() >= most) return std::nullopt;
-    return Request{.length = static_cast<std::uint8_t>(length_for(bits - capacity)), .channel = channel};
-}
-
-std::optional<Request> Appointments::wish_to_move(Instant now) const {
-    const auto held =
-        std::ranges::find_if(held_, [](const Held& some) { return some.wait >= long_wait && some.wanted_length > 0; });
-    if (held == held_.end()) return std::nullopt;
-    return Request{.length = held->stretch.length,
-                   .channel = record_.best(now, band_).value_or(home_),
-                   .replaces = held->stretch.start};
+std::optional<Request> Appointments::wish(Instant now, std::size_t bits) const {
+    // The parent would take one that it has not seen kept to be unheard of, and give it again.
+    if (bits <= capacity_bits() || held_.size() >= most || !std::ranges::all_of(held_, &Held::proven))
+        return std::nullopt;
+    return Request{.channel = record_.best(now, record_.band()).value_or(home_)};
 }
 
 void Appointments::trim(std::size_t bits) {
-    while (capacity_bits() > bits) {
-        Held& shortest = *std::ranges::min_element(held_, {}, [](const Held& held) {
-            return held.wanted_length == 0 ? longest_appointment + 1 : held.wanted_length;
+    while (capacity_bits() > 0) {
+        Held& worst = *std::ranges::max_element(held_, {}, [](const Held& held) {
+            return std::tuple(!held.ends, !held.proven, -held.stretch.length, held.wait);
         });
-        const std::size_t others = capacity_bits() - bits_in(shortest.wanted_length);
-        const auto length = static_cast<std::uint8_t>(others >= bits ? 0 : length_for(bits - others));
-        if (length >= shortest.wanted_length || (length > 0 && last_hop_)) return;
-        shortest.wanted_length = length;
-        shortest.owed = 0;
+        if (capacity_bits() - bits_in(worst.stretch.length) < bits) break;
+        worst.ends = true;
+        worst.owed = 0;
     }
+    const auto unused = std::ranges::remove_if(held_, [](const Held& held) { return held.ends && !held.proven; });
+    held_.erase(unused.begin(), unused.end());
 }
 
 Ticks Appointments::ticks() const {
     Ticks ticks = 0;
-    for (const Held& held : held_) ticks |= ticks_of(held.stretch);
+    for (const Held& held : held_) ticks |= ticks_of(held.stretch) | ticks_of(held.moves_to.value_or(Stretch{}));
     return ticks;
 }
 
-std::size_t Appointments::capacity_bits() const {
+Ticks Appointments::departures() const {
+    Ticks ticks = 0;
+    for (const Held& held : held_) ticks |= held.ends ? 0 : Ticks{1} << held.moves_to.value_or(held.stretch).start;
+    return ticks;
+}
+
+std::size_t Appointments::capacity_bits(bool proven) const {
     std::size_t bits = 0;
-    for (const Held& held : held_) bits += bits_in(held.wanted_length);
+    for (const Held& held : held_) bits += held.ends || (proven && !held.proven) ? 0 : bits_in(held.stretch.length);
     return bits;
 }
 

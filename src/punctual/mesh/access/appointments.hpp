@@ -1,7 +1,7 @@
 #pragma once
 
 #include "punctual/mesh/access/calendar.hpp"
-#include "punctual/mesh/access/channel_record.hpp"
+#include "punctual/mesh/access/tuning.hpp"
 
 namespace punctual::mesh {
 
@@ -14,33 +14,47 @@ public:
     struct Turn {
         std::uint8_t start = 0;
         std::int64_t position = 0;
-        Channel channel = 0;
+        // These are known once it has been aimed.
+        Tuning::Aim aim;
         std::size_t body_bytes = 0;
+
+        /// The position at which its frame begins.
+        [[nodiscard]] double begins() const {
+            return static_cast<double>(position) + (aim.berth == Berth::first ? 0 : spare_delay_ticks);
+        }
     };
 
     /// `home` is this node's own channel.
     Appointments(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Random& random);
 
-    /// The first from this position on. With `only_owed`, of those that must be kept even with no message to send.
-    [[nodiscard]] std::optional<Turn> next(std::int64_t position, bool only_owed = false) const;
+    /// The first from this position on, but for any that overlap the node's `receives` as yet. With `only_owed`, of
+    /// those that must be kept even with no message to send.
+    [[nodiscard]] std::optional<Turn> next(std::int64_t position, Ticks receives, bool only_owed = false) const;
+    /// Chooses its channel. With `can_wait`, no message would be the worse for a failure.
+    void aim(Instant now, Turn& turn, bool can_wait);
     /// Adds what concerns this appointment. `backlog` if every bit of it is needed.
     void fill(Instant now, const Turn& turn, bool backlog, Upkeep& upkeep);
     /// `margin_db` is that of the acknowledgement, if one came.
     void on_try(Instant now, const Turn& turn, const Upkeep& sent, std::optional<double> margin_db);
+    /// The parent wants the one that begins at `from` to be `to`, or with a length of 0, wants it back.
+    void on_order(std::uint8_t from, Stretch to);
+    /// Moves this one, if it is to move and `receives` no longer stand in its way.
+    void follow_order(std::uint8_t from, Ticks receives);
     /// The parent's word on an appointment. `request` is what it answers, if anything.
     void on_answer(Instant now, const Answer& answer, const std::optional<Request>& request, std::int64_t position);
 
-    /// What to ask for so as to carry `bits` a cycle, less the free ticks. `whole` rules out growing one that it has.
-    [[nodiscard]] std::optional<Request> wish(Instant now, std::size_t bits, bool whole) const;
-    /// One that leaves its messages waiting at the parent.
-    [[nodiscard]] std::optional<Request> wish_to_move(Instant now) const;
+    /// What to ask for so as to carry `bits` a cycle, less the free ticks.
+    [[nodiscard]] std::optional<Request> wish(Instant now, std::size_t bits) const;
     /// Gives back what is not needed for `bits` a cycle.
     void trim(std::size_t bits);
     void clear() { held_.clear(); }
 
     [[nodiscard]] bool empty() const { return held_.empty(); }
     [[nodiscard]] Ticks ticks() const;
-    [[nodiscard]] std::size_t capacity_bits() const;
+    /// The first ticks of those that are to last, where they are to be.
+    [[nodiscard]] Ticks departures() const;
+    /// Of those that are to last. With `proven`, only of those in which a frame has arrived.
+    [[nodiscard]] std::size_t capacity_bits(bool proven = false) const;
     [[nodiscard]] std::size_t largest_bits() const;
     /// The mean ticks for which what it sends waits at the parent.
     [[nodiscard]] double wait() const;
@@ -49,8 +63,10 @@ public:
     [[nodiscard]] int failures() const;
     /// The share of tries that fail.
     [[nodiscard]] double failure_rate() const { return failure_rate_; }
-    [[nodiscard]] double band_margin_db() const { return record_.mean_db(); }
-    [[nodiscard]] double margin_db(Instant now, Channel channel) const { return record_.margin_db(now, channel); }
+    [[nodiscard]] double band_margin_db() const { return record_.worth_db(); }
+    [[nodiscard]] double margin_db(Instant now, Channel channel) const {
+        return record_.forecast(now, channel).margin_db;
+    }
 
     /// The bits of messages that an appointment of this length holds.
     static std::size_t bits_in(int length);
@@ -58,12 +74,10 @@ public:
 private:
     struct Held {
         Stretch stretch;
-        std::array<Channel, 2> channels{};
-        std::array<ChannelSet, 2> taken;
-        bool answered_odd = false;
-        std::uint8_t wanted_length = 0;
-        std::optional<Retune> retune;  ///< The parent may or may not have had it.
-        bool retuned_last = false;     ///< While that is so, the two channels are tried in turn.
+        Tuning tuning;
+        std::optional<Stretch> moves_to;
+        bool ends = false;
+        bool proven = false;
         std::uint8_t wait = 0;
         bool long_ack = false;  ///< The next acknowledgement may have state.
         int failures = 0;
@@ -74,11 +88,8 @@ private:
     };
 
     Held* find(std::uint8_t start);
-    void plan_retune(Instant now, Held& held);
 
     Channel home_;
-    ChannelSet band_;
-    bool last_hop_;  ///< A gateway has no use for part of an appointment.
     ChannelRecord record_;
     Few<Held, most + 1> held_;
     double failure_rate_ = 0;

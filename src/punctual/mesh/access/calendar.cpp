@@ -10,12 +10,10 @@ constexpr std::size_t ack_allowance_bytes = 22;
 
 }  // namespace
 
-Ticks Calendar::used_by_others(std::size_t radio, Channel channel, std::optional<bool> odd) const {
+Ticks Calendar::used_by_others(std::size_t radio, Channel channel) const {
     Ticks used = 0;
     for (std::size_t other = 0; other < pages_.size(); ++other) {
-        if (other == radio) continue;
-        if (odd != true) used |= pages_[other].on_channel[0].at(channel - first_channel);
-        if (odd != false) used |= pages_[other].on_channel[1].at(channel - first_channel);
+        if (other != radio) used |= pages_[other].on_channel.at(channel - first_channel);
     }
     return used;
 }

@@ -22,10 +22,10 @@ public:
     /// One radio's part.
     struct Page {
         Ticks sends = 0;
+        Ticks departures = 0;  ///< The first ticks of those sends that are to last.
         Ticks receives = 0;
-        /// When it receives on each, in even and in odd cycles.
-        std::array<std::array<Ticks, channel_count>, 2> on_channel{};
-        Instant done_until = Instant::min();  ///< The appointment that lasts until then is over early.
+        std::array<Ticks, channel_count> on_channel{};  ///< When each is an appointment's first channel.
+        Instant done_until = Instant::min();            ///< The appointment that lasts until then is over early.
     };
 
     Calendar(const Hardware& hardware, std::size_t radios) : clock_(hardware), pages_(radios) {}
@@ -35,7 +35,7 @@ public:
     Page& page(std::size_t radio) { return pages_[radio]; }
     [[nodiscard]] Ticks busy(std::size_t radio) const { return pages_[radio].sends | pages_[radio].receives; }
     /// When a gateway's other radios receive on this channel.
-    [[nodiscard]] Ticks used_by_others(std::size_t radio, Channel channel, std::optional<bool> odd = {}) const;
+    [[nodiscard]] Ticks used_by_others(std::size_t radio, Channel channel) const;
 
     /// When a message that came then could first leave by appointment, or `never`.
     [[nodiscard]] Instant departure_after(Instant at) const;

@@ -43,8 +43,8 @@ private:
     Instant stale_at_ = Instant::min();
 };
 
-/// Of the tick that begins nearest to it.
-constexpr bool is_odd(Phase phase) { return ((phase + 32) >> (phase_bits - 1) & 1) != 0; }
-constexpr bool is_odd_cycle(std::int64_t position) { return (position / ticks_per_cycle & 1) != 0; }
+constexpr Berth spare_berth(std::int64_t position) {
+    return (position / ticks_per_cycle & 1) != 0 ? Berth::odd_spare : Berth::even_spare;
+}
 
 }  // namespace punctual::mesh

@@ -11,6 +11,24 @@ inline constexpr std::size_t bytes_per_tick = 16;
 inline constexpr int longest_appointment = 10;  ///< It holds the longest frame.
 inline constexpr int shortest_appointment = 6;  ///< It holds a usual reading and an acknowledgement with state.
 
+/// Appointments begin with a slot where they can. Then none of a node's time is lost between them, and a rival that
+/// would spoil a long frame in an alarm is already found out by a short one.
+inline constexpr int slots_per_cycle = 6;
+constexpr std::uint8_t start_of_slot(int slot) {
+    const int ticks = slot % slots_per_cycle * ticks_per_cycle;
+    return static_cast<std::uint8_t>((ticks + slots_per_cycle / 2) / slots_per_cycle);
+}
+inline constexpr Ticks slot_starts = [] {
+    Ticks starts = 0;
+    for (int slot = 0; slot < slots_per_cycle; ++slot) starts |= Ticks{1} << start_of_slot(slot);
+    return starts;
+}();
+
+/// A frame on a spare channel begins this much later. By then a receiver that locked onto another's frame in the first
+/// window has read its address, and has turned.
+inline constexpr std::size_t spare_delay_bytes = 22;
+inline constexpr double spare_delay_ticks = static_cast<double>(spare_delay_bytes) / bytes_per_tick;
+
 inline constexpr std::size_t bare_ack_bytes = preamble_bytes + 5;
 inline constexpr std::size_t long_ack_bytes = preamble_bytes + mac_overhead_bytes + max_ack_body_bytes;
 /// The turn to acknowledge, the turn to whatever is next, and 128 us for the error of two clocks.
@@ -19,6 +37,9 @@ inline constexpr std::size_t turns_bytes = 16;
 constexpr int wrapped(int tick) { return tick & (ticks_per_cycle - 1); }
 
 constexpr Ticks ticks_of(Stretch stretch) { return std::rotl((Ticks{1} << stretch.length) - 1, stretch.start); }
+
+/// A radio must rest between two frames of its own.
+constexpr Ticks with_rests(Ticks sends) { return sends | std::rotl(sends, 1) | std::rotr(sends, 1); }
 
 /// The ticks at which `length` free ones begin.
 constexpr Ticks starts_of_runs(Ticks free, int length) {

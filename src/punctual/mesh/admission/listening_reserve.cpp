@@ -53,8 +53,9 @@ Instant ListeningReserve::paused_until(Instant now, std::span<const Queued> queu
 double ListeningReserve::excess(Instant now, double booked) const {
     const double gap = readings_priority_ - priority_;
     if (now > commands_until_ || gap < 0.5) return 0;
-    const double limit = gap > lowest_priority - 0.25 ? most_occupied_by_lowest : most_occupied;
-    return std::max(0.0, std::max(occupied_ms_.at(now), booked) - limit);
+    // Appointments always leave a slot free, which is enough but for the strictest limit.
+    if (gap <= lowest_priority - 0.25) return std::max(0.0, occupied_ms_.at(now) - most_occupied);
+    return std::max(0.0, std::max(occupied_ms_.at(now), booked) - most_occupied_by_lowest);
 }
 
 }  // namespace punctual::mesh

@@ -16,7 +16,7 @@ constexpr Duration plan_gap = 100ms;
 /// A silence that is longer than a usual fade is blamed in proportion, up to the longest.
 constexpr Duration fade_time = 400ms;
 constexpr Duration longest_silence = 3s;
-constexpr Duration longest_leaving = 500ms;
+constexpr Duration longest_leaving = 2s;
 /// A merged reading leaves out its tag, priority and q, and bears a share of the merged tag.
 constexpr double merged_saving_bits = 30;
 constexpr double hop_size_gain = 0.02;
@@ -26,24 +26,23 @@ constexpr Duration hop_memory = 12s;
 constexpr Moments first_hop{4, 4};
 /// The radio's turn, and the time that an order takes to reach it on a host that is never late.
 constexpr double lead_ticks = 0.8;
-/// Where a radio is spare, commands need none of that.
-constexpr std::uint8_t listening_gap = 12;
 constexpr double least_reserve = 0.045;
 constexpr double reserve_s = 2;
 /// A link whose hop takes this share of a cycle books this many times its measured load.
 constexpr double queueing_cycles = 0.3;
 constexpr double queueing_room = 1.2;
+/// For each share of tries that fail, a link books this much more, so that a backlog clears.
+constexpr double retry_room = 2;
 /// A gateway sends nothing on, so the same share of its time strains it less.
 constexpr double gateway_weight = 0.86;
 /// Commands need a node that is listening. So a valve counts as this much busier, and so does a relay for carrying any,
 /// and for each a second.
-constexpr double valve_utilisation = 1.1;
+constexpr double valve_utilisation = 1.6;
 constexpr double command_path_utilisation = 0.19;
 constexpr double command_utilisation = 0.034;
-/// In ticks a reading: the blame for a parent that is dead, gives no appointment or too few, or fails every time.
+/// In ticks a reading: the blame for a parent that is dead, gives no appointment, or fails every time.
 constexpr double dead_blame = 30;
 constexpr double refusal_blame = 9;
-constexpr double shortage_blame = 3.8;
 constexpr double failure_blame = 14;
 /// A measured load counts for this many of its deviations less.
 constexpr double load_doubt = 0.78;
@@ -75,10 +74,11 @@ Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology,
       planned_at_(now) {
     const std::size_t count = loaded_.size();
     for (std::size_t radio = 0; radio < count; ++radio) {
-        const std::uint8_t kept_free = radios.count() > count ? listening_gap : gateway_gap;
-        const Stretch gap{static_cast<std::uint8_t>(radio * ticks_per_cycle / count),
-                          topology.is_root() ? kept_free : std::uint8_t{0}};
-        children_.emplace_back(calendar_, radio, gap, radios.count() == count && topology.is_root(), random);
+        // Where a radio is spare, commands need none of the listening ones, and one slot of each will do for newcomers.
+        const bool whole = topology.is_root() && radios.count() == count;
+        const Stretch gap = whole ? Stretch{static_cast<std::uint8_t>(radio * ticks_per_cycle / count), gateway_gap}
+                                  : Stretch{start_of_slot(static_cast<int>(radio)), longest_appointment};
+        children_.emplace_back(calendar_, radio, topology.is_root() ? gap : Stretch{}, whole, random);
     }
 }
 
@@ -87,8 +87,17 @@ Duration Backbone::lead() const { return scaled(calendar_.clock().tick(), lead_t
 void Backbone::on_frame(Instant now, std::size_t radio, const Reception& reception, const Packet& packet) {
     if (radio >= children_.size() || reception.frame.destination == broadcast) return;
     const Upkeep upkeep = packet.upkeep.value_or(Upkeep{});
-    children_[radio].on_frame(now, reception, upkeep, lead());
     if (upkeep.demand) demands_.on_child(now, reception.frame.source, radio, *upkeep.demand);
+    const bool shared_out = upkeep.request && !topology_.is_root();
+    const int most = shared_out ? shares(reception.frame.source).of(reception.frame.source) : int{Appointments::most};
+    children_[radio].on_frame(now, reception, upkeep, lead(), most);
+}
+
+Shares Backbone::shares(Address asker) const {
+    return {{slots_filled(load_, is_last_hop()), link_ ? static_cast<int>(link_->appointments().size()) : 0},
+            demands_,
+            children_.front().bookings(),
+            asker};
 }
 
 void Backbone::on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace) {
@@ -123,7 +132,7 @@ void Backbone::on_try(Instant now, const Try& ended) {
     if (!link->on_try(now, ended)) {
         leaving_.reset();
         if (link_) link_->appointments().clear();
-        children_.front().bookings().evict(now, ~Ticks{0});
+        children_.front().bookings().clear();
     }
     if (ended.to != nullptr && link == &*link_) {
         const bool lost = had_appointments && !ended.arrived && link->appointments().empty();
@@ -140,16 +149,21 @@ void Backbone::on_try(Instant now, const Try& ended) {
 
 void Backbone::write_sends(Instant now) {
     const Ticks sends = (link_ ? link_->appointments().ticks() : 0) | (leaving_ ? leaving_->appointments().ticks() : 0);
-    if (std::exchange(calendar_.page(0).sends, sends) != sends) children_.front().bookings().evict(now, sends);
+    Calendar::Page& page = calendar_.page(0);
+    const Ticks departures = link_ ? link_->appointments().departures() : 0;
+    if (departures != 0 || sends == 0) page.departures = departures;
+    if (std::exchange(page.sends, sends) != sends) children_.front().bookings().rearrange(now, lead_in_ticks());
 }
 
 double Backbone::utilisation(Instant now, std::size_t radio) const {
     const Bookings& bookings = children_[radio].bookings();
-    double ticks = std::popcount(calendar_.page(radio).receives);
+    double ticks = topology_.is_root() ? std::popcount(calendar_.page(radio).receives) : 0;
     for (const Demands::Child& child : demands_.children()) {
-        if (child.radio != radio || bookings.has(child.address)) continue;
-        ticks += child.demand.planned < least_appointed_load() ? ticks_contended(child.demand.planned)
-                                                               : ticks_taken(child.demand.planned, topology_.is_root());
+        const bool booked = bookings.count(child.address) > 0;
+        if (child.radio != radio || (booked && topology_.is_root())) continue;
+        ticks += child.demand.planned < least_appointed_load() && !booked
+                     ? ticks_contended(child.demand.planned)
+                     : ticks_taken(std::max<double>(child.demand.planned, least_appointed_load()), topology_.is_root());
     }
     if (topology_.is_root()) return gateway_weight * ticks / (ticks_per_cycle - std::popcount(bookings.reserved()));
     const double commands = 1000 * commands_.at(now);
@@ -166,7 +180,7 @@ void Backbone::plan(Instant now) {
     for (std::size_t radio = 0; radio < children_.size(); ++radio) {
         const Channel home = topology_.listening()[radio];
         children_[radio].bookings().set_channels(home, (~band_ | listening).reset(home - first_channel));
-        children_[radio].bookings().evict(now);
+        children_[radio].bookings().expire(now);
         utilisations_[radio] = static_cast<float>(utilisation(now, radio));
     }
     topology_.is_root() ? plan_gateway(now) : plan_device(now);
@@ -213,16 +227,19 @@ void Backbone::plan_device(Instant now) {
         return move_to(now, nullptr);
     }
     if (parent != nullptr && parent->prospect.cycle != 0) reserve_ = parent->prospect.reserve;
-    const Demand demand = demands_.total(reserve_);
+    Demand demand = demands_.total(reserve_);
     const double measured = bits_.at(now) * to_ms(calendar_.clock().cycle()) / reading_bits;
+    load_ = std::max<double>(demand.planned, measured - load_doubt * std::sqrt(measured));
+    demand.planned = static_cast<float>(load_);
     const auto asked = [&] {
-        const int held = link_ ? std::popcount(link_->appointments().ticks()) : 0;
-        const double unbooked =
-            demand.planned < least_appointed_load() ? ticks_contended(demand.planned) : ticks_taken(demand.planned);
+        // A gateway counts what it has booked, and a relay what its children need.
+        const int held = is_last_hop() ? std::popcount(link_->appointments().ticks()) : 0;
+        const double needed =
+            load_ < least_appointed_load() ? ticks_contended(load_) : ticks_taken(load_, is_last_hop());
         return ParentChoice::Case{parent,
-                                  demand.planned,
+                                  load_,
                                   utilisations_.front(),
-                                  held > 0 ? held : unbooked,
+                                  held > 0 ? held : needed,
                                   !children_.front().bookings().empty(),
                                   calendar_.clock().name()};
     };
@@ -234,23 +251,38 @@ void Backbone::plan_device(Instant now) {
     }
     if (parent == nullptr) return;
     parent->parent_until = link_->is_dead(now) ? Instant::min() : now + 3s;
-    Appointments& appointments = link_->appointments();
+    const Appointments& appointments = link_->appointments();
     if (!appointments.empty()) parent->band_margin_db = static_cast<float>(appointments.band_margin_db());
-    if (link_->refusals() >= (appointments.empty() ? 2 : 4))
-        ParentChoice::blame(now, *parent, appointments.empty() ? refusal_blame : shortage_blame);
+    if (link_->refusals() >= 2 && appointments.empty()) ParentChoice::blame(now, *parent, refusal_blame);
     ParentChoice::blame(now, *parent, failure_blame * std::max(0.0, appointments.failure_rate() - 0.03));
     prices_ = choice_.price(now, asked());
+    plan_appointments(now, *parent, demand, measured);
+}
 
-    const double load = std::max<double>(demand.planned, measured - load_doubt * std::sqrt(measured));
-    const bool appointed = load >= least_appointed_load() * (appointments.empty() ? 1 : keeping_share);
-    const bool scarce = parent->prospect.utilisation >= scarce_utilisation;
+void Backbone::plan_appointments(Instant now, const Neighbour& parent, Demand demand, double measured) {
+    Appointments& appointments = link_->appointments();
+    Bookings& bookings = children_.front().bookings();
+    const Shares shared = shares();
+    shared.enforce(bookings, lead_in_ticks());
+    if (!leaving_ || !appointments.empty()) bookings.rearrange(now, lead_in_ticks());
+
+    const bool appointed = load_ >= least_appointed_load() * (appointments.empty() ? 1 : keeping_share);
+    const bool scarce = is_last_hop() && parent.prospect.utilisation >= scarce_utilisation;
     // Bookings count on a plan's load not all coming. Where messages queue, it has.
     const bool queues = hop_.mean > queueing_cycles * to_ms(calendar_.clock().cycle());
-    const double bits =
-        std::max(static_cast<double>(bits_to_book(load, scarce)), queues ? queueing_room * measured * reading_bits : 0);
-    link_->plan(now, demand, appointed ? std::max(static_cast<std::size_t>(hop_size_ * bits), largest_bits_ + 30) : 0,
-                scarce, !children_.front().bookings().empty());
-    if (leaving_ && (now >= leave_at_ || !appointments.empty() || !appointed)) leaving_->leave();
+    const double bits = std::max(static_cast<double>(bits_to_book(load_, scarce)),
+                                 queues ? queueing_room * measured * reading_bits : 0);
+    const double with_retries = hop_size_ * bits / std::max(0.5, 1 - retry_room * appointments.failure_rate());
+    const std::size_t most_bits = shared.own() * Appointments::bits_in(longest_appointment);
+    const std::size_t wanted = appointed ? std::min(most_bits, static_cast<std::size_t>(with_retries)) : 0;
+    link_->plan(now, demand, wanted, scarce, !bookings.empty());
+    if (std::cmp_greater(appointments.size(), shared.own())) appointments.trim(most_bits);
+    if (leaving_) {
+        const std::size_t needed = std::min(wanted, static_cast<std::size_t>(hop_size_ * load_ * reading_bits));
+        const std::size_t lacking = needed - std::min(needed, appointments.capacity_bits(true));
+        leaving_->appointments().trim(now < leave_at_ ? lacking : 0);
+    }
+    write_sends(now);
     if (leaving_ && leaving_->appointments().empty() && under_way_ != &*leaving_) leaving_.reset();
 }
 
@@ -268,7 +300,8 @@ void Backbone::move_to(Instant now, Neighbour* parent) {
         errands_.push_back({old->address, old->channel, {.demand = Demand{}}, 4});
     }
     link_.reset();
-    if (parent != nullptr) link_.emplace(now, *parent, topology_.listening().front(), band_, calendar_, random_);
+    if (parent != nullptr)
+        link_.emplace(now, topology_.address(), *parent, topology_.listening().front(), band_, calendar_, random_);
     write_sends(now);
 }
 
@@ -278,27 +311,31 @@ Backbone::Next Backbone::next_turn(Instant now, bool has_messages) {
     const auto position = static_cast<std::int64_t>(std::ceil(calendar_.clock().position(now) + 0.4));
     for (std::optional<ParentLink>* link : {&link_, &leaving_}) {
         if (!*link) continue;
-        const auto turn =
-            (*link)->appointments().next(position, !has_messages && !(*link)->has_errand_for_appointment(now));
+        const auto turn = (*link)->appointments().next(position, calendar_.page(0).receives,
+                                                       !has_messages && !(*link)->has_errand_for_appointment(now));
         if (turn && (first.link == nullptr || turn->position < first.turn.position)) first = {&**link, *turn};
     }
     return first;
 }
 
-std::optional<Backbone::Departure> Backbone::take_departure(Instant now, bool has_messages) {
+Neighbour* Backbone::due_departure(Instant now, bool has_messages) {
     departing_ = next_turn(now, has_messages);
-    if (departing_.link == nullptr) return std::nullopt;
-    const Instant at = calendar_.clock().instant(static_cast<double>(departing_.turn.position));
-    if (now < at - lead()) return std::nullopt;
+    if (departing_.link == nullptr) return nullptr;
+    if (now < calendar_.clock().instant(static_cast<double>(departing_.turn.position)) - lead()) return nullptr;
     Neighbour* to = departing_.link->find(topology_.neighbours());
     if (to == nullptr) {
         departing_.link->appointments().clear();
         write_sends(now);
-        return std::nullopt;
     }
-    const Channel channel = departing_.turn.channel;
-    return Departure{
-        to, {at, channel, departing_.link->appointments().margin_db(now, channel)}, departing_.turn.body_bytes};
+    return to;
+}
+
+Backbone::Departure Backbone::take_departure(Instant now, bool can_wait) {
+    Appointments& appointments = departing_.link->appointments();
+    Appointments::Turn& turn = departing_.turn;
+    appointments.aim(now, turn, can_wait);
+    return {{calendar_.clock().instant(turn.begins()), turn.aim.channel, appointments.margin_db(now, turn.aim.channel)},
+            turn.body_bytes};
 }
 
 void Backbone::fill(Instant now, const Neighbour& to, bool appointed, bool backlog, Packet& packet) {
@@ -384,10 +421,9 @@ Instant Backbone::load_ack(Instant now, std::size_t radio) {
             .cycle = calendar_.clock().name(),
             .busy = calendar_.busy(radio),
             .heavy_price = static_cast<float>(prices_.heavy),
-            .utilisation = utilisations_[radio] +
-                           static_cast<float>(
-                               (own > 0 || topology_.is_root() ? own : ticks_taken(demands_.total(reserve_).planned)) /
-                               ticks_per_cycle),
+            .utilisation =
+                utilisations_[radio] +
+                static_cast<float>((topology_.is_root() ? own : ticks_taken(load_, is_last_hop())) / ticks_per_cycle),
             .reserve = static_cast<float>(reserve_),
             .deviation_ms = static_cast<float>(std::sqrt(place(now).delay.variance)),
             .departures =

@@ -5,6 +5,7 @@
 #include "punctual/mesh/backbone/parent_choice.hpp"
 #include "punctual/mesh/backbone/parent_link.hpp"
 #include "punctual/mesh/backbone/place.hpp"
+#include "punctual/mesh/backbone/shares.hpp"
 #include "punctual/mesh/forward/fading_rate.hpp"
 #include "punctual/mesh/link/objections.hpp"
 
@@ -16,7 +17,6 @@ class Backbone {
 public:
     /// An appointment that the node is about to keep.
     struct Departure {
-        Neighbour* to = nullptr;
         Radios::Appointed appointed;
         std::size_t body_bytes = 0;
     };
@@ -39,8 +39,10 @@ public:
 
     /// Reviews the parent and the appointments if that is due.
     void plan(Instant now);
-    /// The departure whose frame must be ordered now, if there is one.
-    std::optional<Departure> take_departure(Instant now, bool has_messages);
+    /// Whom a frame must be ordered for now, if an appointment is that near.
+    Neighbour* due_departure(Instant now, bool has_messages);
+    /// Of that appointment. With `can_wait`, no message would be the worse for a failure.
+    Departure take_departure(Instant now, bool can_wait);
     /// Adds the upkeep to a frame that goes up, if it is for the parent. Call it before packing.
     void fill(Instant now, const Neighbour& to, bool appointed, bool backlog, Packet& packet);
     [[nodiscard]] Instant errand_due() const;
@@ -71,11 +73,15 @@ private:
 
     void plan_gateway(Instant now);
     void plan_device(Instant now);
+    void plan_appointments(Instant now, const Neighbour& parent, Demand demand, double measured);
+    [[nodiscard]] Shares shares(Address asker = broadcast) const;
+    [[nodiscard]] bool is_last_hop() const { return link_ && link_->is_last_hop(); }
     void move_to(Instant now, Neighbour* parent);
     void write_sends(Instant now);
     [[nodiscard]] Next next_turn(Instant now, bool has_messages);
     [[nodiscard]] double utilisation(Instant now, std::size_t radio) const;
     [[nodiscard]] Duration lead() const;
+    [[nodiscard]] int lead_in_ticks() const { return static_cast<int>(lead() / calendar_.clock().tick()); }
     Instant load_ack(Instant now, std::size_t radio);
 
     Topology& topology_;
@@ -91,7 +97,7 @@ private:
     Objections* objections_ = nullptr;
     std::vector<float> utilisations_;
     std::optional<ParentLink> link_;
-    std::optional<ParentLink> leaving_;  ///< The last parent, until the new one has given an appointment.
+    std::optional<ParentLink> leaving_;  ///< The last parent, until the new one's appointments can take the load.
     Instant leave_at_ = never;
     ParentLink* under_way_ = nullptr;
     Next departing_;
@@ -106,6 +112,7 @@ private:
     bool on_errand_ = false;
 
     ParentChoice::Prices prices_;
+    double load_ = 0;  ///< As planned, or as measured if that is more.
     double reserve_;
     double calm_headroom_share_ = 0;
     FadingRate bits_;

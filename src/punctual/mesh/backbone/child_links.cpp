@@ -5,6 +5,7 @@ namespace {
 
 /// A child whose only chance is one gap in each cycle gets two.
 constexpr int question_cycles = 2;
+constexpr int giving_cycles = 6;
 /// From the end of the longest frame in an appointment to the start of the next.
 constexpr double least_gap_ticks = 1.5;
 
@@ -15,25 +16,34 @@ ChildLinks::Wanted::Form form_for(Upkeep::Ask ask) {
 
 }  // namespace
 
-void ChildLinks::on_frame(Instant now, const Reception& reception, const Upkeep& upkeep, Duration lead) {
+void ChildLinks::on_frame(Instant now, const Reception& reception, const Upkeep& upkeep, Duration lead, int most) {
     const Address child = reception.frame.source;
     const CycleClock& clock = calendar_.clock();
-    const Bookings::Booking* kept = bookings_.on_frame(now, reception, upkeep);
+    Bookings::Booking* kept = bookings_.on_frame(now, reception, upkeep);
     const Stretch stretch = kept != nullptr ? kept->stretch : Stretch{};
-    if (kept == nullptr && question_.child == child && question_.loaded) question_ = {};
+    // An appointment that has been given is told until its child comes to it.
+    const bool gives = question_.answer.appointment.length > 0 && now < question_.until;
+    if (question_.child == child && (gives ? kept != nullptr : kept == nullptr && question_.loaded)) question_ = {};
+    if (kept != nullptr && (kept->moves_to || kept->recalled) && upkeep.ask != Upkeep::Ask::nothing &&
+        !upkeep.request) {
+        kept->ask = Upkeep::Ask::answer;
+        kept->answer = order_to_move(child, stretch.start, kept->recalled ? Stretch{} : *kept->moves_to);
+        return;
+    }
     Answer answer;
     if (upkeep.ask == Upkeep::Ask::answer && clock.name() != 0) {
         const int lead_ticks = static_cast<int>(lead / clock.tick());
         answer = {.cycle = clock.name(), .phase = clock.phase(reception.started_at)};
-        bookings_.describe(upkeep.request ? bookings_.book(now, child, *upkeep.request, lead_ticks) : stretch,
-                           upkeep.request ? std::nullopt : std::optional(is_odd(answer.phase)), lead_ticks, answer);
+        bookings_.describe(upkeep.request ? bookings_.book(now, child, *upkeep.request, lead_ticks, most) : stretch,
+                           lead_ticks, answer);
     }
     answer.ticket = ticket_of(child, reception.frame.sequence);
     if (kept != nullptr) {
         bookings_.keep_answer(stretch.start, answer);
-    } else if (upkeep.ask == Upkeep::Ask::answer || (upkeep.ask == Upkeep::Ask::prospect && now >= question_.until)) {
-        question_ = {child, upkeep.ask, answer,
-                     now + (question_cycles * ticks_per_cycle + longest_appointment) * clock.tick()};
+    } else if (upkeep.ask == Upkeep::Ask::answer ? !gives || upkeep.request
+                                                 : upkeep.ask == Upkeep::Ask::prospect && now >= question_.until) {
+        const int cycles = answer.appointment.length > 0 ? giving_cycles : question_cycles;
+        question_ = {child, upkeep.ask, answer, now + (cycles * ticks_per_cycle + longest_appointment) * clock.tick()};
     }
 }
 

@@ -20,8 +20,9 @@ public:
     ChildLinks(Calendar& calendar, std::size_t radio, Stretch gap, bool whole, Random& random)
         : calendar_(calendar), bookings_(calendar, radio, gap, whole, random) {}
 
-    /// `lead` is how long before an event the node must have given its radio the order.
-    void on_frame(Instant now, const Reception& reception, const Upkeep& upkeep, Duration lead);
+    /// `lead` is how long before an event the node must have given its radio the order. The sender may hold
+    /// `most` appointments.
+    void on_frame(Instant now, const Reception& reception, const Upkeep& upkeep, Duration lead, int most);
     Wanted wanted(Instant now, Duration lead);
     Bookings& bookings() { return bookings_; }
     [[nodiscard]] const Bookings& bookings() const { return bookings_; }

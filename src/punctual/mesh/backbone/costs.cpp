@@ -6,15 +6,14 @@
 namespace punctual::mesh {
 namespace {
 
-constexpr double ticks_per_bit = 1.0 / (bytes_per_tick * byte_bits);
-/// An appointment's header, acknowledgement and turns, and the bits that it holds at most.
-constexpr double appointment_ticks = 3.4;
+/// A link's appointments hold this many bits each, and the last of them is half empty on average.
+constexpr double unfilled_slots = 0.5;
 constexpr double appointment_bits = 844;
 /// A frame with one reading, with its assessment and acknowledgement.
 constexpr double contended_ticks = 4.5;
 /// A try by contention takes more than its own time from its receiver: it may fail, or spoil another.
 constexpr double contention_weight = 1.8;
-constexpr double strain_weight = 3.6;
+constexpr double strain_weight = 1.5;
 constexpr double knee = 0.77;
 constexpr double appointed_load = 1.2;
 /// Bookings follow the planned load, which is seldom all there, and add so many of its deviations.
@@ -24,7 +23,7 @@ constexpr double scarce_booked_deviations = 0.47;
 constexpr double channel_choice_db = 2.2;
 /// For each reading, in ticks: a hop's delay, and a link that is always faded.
 constexpr double hop_ticks = 8.8;
-constexpr double appointed_outage_ticks = 71;
+constexpr double appointed_outage_ticks = 130;
 constexpr double contended_outage_ticks = 94;
 
 /// Steep from the knee on, where a node has no room left for its leaves, its retries or a surprise.
@@ -50,10 +49,13 @@ std::size_t bits_to_book(double load, bool scarce) {
         (booked_share * load + (scarce ? scarce_booked_deviations : booked_deviations) * std::sqrt(load)));
 }
 
+double slots_filled(double load, bool last_hop) {
+    return (last_hop ? last_hop_size : 1) * load * reading_bits / appointment_bits;
+}
+
 double ticks_taken(double load, bool last_hop) {
     if (load < least_appointed_load()) return contended_ticks * load;
-    const double bits = (last_hop ? last_hop_size : 1) * static_cast<double>(bits_to_book(load, false));
-    return std::max(1.0, bits / appointment_bits) * appointment_ticks + std::max(bits, 250.0) * ticks_per_bit;
+    return std::max(1.0, unfilled_slots + slots_filled(load, last_hop)) * ticks_per_cycle / slots_per_cycle;
 }
 
 double ticks_contended(double load) { return contention_weight * contended_ticks * load; }

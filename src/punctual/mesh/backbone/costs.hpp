@@ -15,6 +15,8 @@ inline constexpr double last_hop_size = 0.72;
 double least_appointed_load();
 /// The bits of appointment that a load needs. Where the parent's time is `scarce`, its peaks get less room.
 std::size_t bits_to_book(double load, bool scarce);
+/// How many appointments a load would fill.
+double slots_filled(double load, bool last_hop = false);
 /// What a link takes from each of its ends.
 double ticks_taken(double load, bool last_hop = false);
 /// What contending senders take from their receiver.

@@ -20,6 +20,7 @@ constexpr std::uint8_t most_hops = 24;
 constexpr double least_hop_price = 3;
 /// From this load on, a node pays a rival's heavy price.
 constexpr double heavy_from = 0.79;
+constexpr double further_rise = 0.5;
 /// The share by which an old price may have fallen.
 constexpr double hope = 0.096;
 /// In ticks a reading: for changing to another gateway's cycle, and for a rival that does not answer.
@@ -32,8 +33,8 @@ constexpr double gap_growth = 1.3;
 constexpr double upsetting_rise = 1.6;
 /// A move costs tries and appointments, so a rival must be cheaper by a factor, by ticks a reading, and by ticks in
 /// all.
-constexpr double gain_factor = 1.2;
-constexpr double gain_per_reading = 3.4;
+constexpr double gain_factor = 1.05;
+constexpr double gain_per_reading = 2;
 constexpr double gain_ticks = 0.49;
 
 double blame_of(Instant now, const Neighbour& neighbour) {
@@ -97,8 +98,9 @@ double ParentChoice::cost_through(Instant now, const Neighbour& neighbour, const
     const double load = std::max(asked.load, 0.02);
     double price = price_of(neighbour.advert);
     if (!present) {
-        const double weight = std::min(1.0, load / heavy_from);
-        if (known) price += weight * (neighbour.prospect.heavy_price - price);
+        // Past the heavy load, the price is taken to go on rising.
+        const double weight = std::min(1.0, load / heavy_from) + further_rise * std::max(0.0, load / heavy_load - 1);
+        if (known) price += std::max(0.0, weight * (neighbour.prospect.heavy_price - price));
         const double age = known ? to_ms(now - neighbour.prospected_at) : 1e9;
         price *= 1 - hope * age / (age + to_ms(hope_time));
         // Its children would all have to book again.

@@ -15,8 +15,6 @@ constexpr Duration relays_time_gap = 1s;
 constexpr int most_follow_ups = 2;
 constexpr Duration answer_wait = 120ms;
 constexpr Duration longest_refusal_gap = 4s;
-constexpr Duration first_move_gap = 500ms;
-constexpr Duration longest_move_gap = 16s;
 /// Room that is not needed is kept this long, and less if the parent is short of it.
 constexpr Duration ample_time = 5s;
 constexpr Duration scarce_ample_time = 500ms;
@@ -26,17 +24,17 @@ constexpr Duration dead_time = 330ms;
 
 }  // namespace
 
-ParentLink::ParentLink(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Calendar& calendar,
-                       Random& random)
-    : address_(parent.address),
+ParentLink::ParentLink(Instant now, Address self, const Neighbour& parent, Channel home, ChannelSet band,
+                       Calendar& calendar, Random& random)
+    : self_(self),
+      address_(parent.address),
       channel_(parent.channel),
+      last_hop_(parent.advert.rank == 0),
       calendar_(calendar),
       random_(random),
       appointments_(now, parent, home, band, random),
       tell_at_(now),
-      may_ask_at_(now),
-      may_move_at_(now),
-      move_gap_(first_move_gap) {
+      may_ask_at_(now) {
     synchronised_ = parent.prospect.cycle == calendar.clock().name() && calendar.clock().name() != 0;
 }
 
@@ -54,8 +52,7 @@ void ParentLink::plan(Instant now, Demand demand, std::size_t bits, bool scarce,
 
     wish_.reset();
     if (!synchronised_ || now < may_ask_at_) return;
-    wish_ = appointments_.wish(now, bits, refusals_ % 2 == 1);
-    if (!wish_ && now >= may_move_at_) wish_ = appointments_.wish_to_move(now);
+    wish_ = appointments_.wish(now, bits);
 }
 
 void ParentLink::stop_asking() {
@@ -63,8 +60,6 @@ void ParentLink::stop_asking() {
     wish_.reset();
     tell_at_ = Instant::min();
 }
-
-void ParentLink::leave() { appointments_.trim(0); }
 
 bool ParentLink::is_dead(Instant now) const { return failures_ >= dead_failures && now - failing_since_ > dead_time; }
 
@@ -89,12 +84,8 @@ Upkeep ParentLink::fill(Instant now, const std::optional<Appointments::Turn>& tu
         sent_.request = wish_;
         if (wish_) {
             const Calendar::Page& page = calendar_.page(0);
-            // The radio must rest between two frames of its own.
-            const Ticks sends = page.sends | std::rotl(page.sends, 1) | std::rotr(page.sends, 1);
             // If nothing else will do, its own children must move.
-            const bool insists = refusals_ >= (appointments_.empty() ? 1 : 2);
-            const Ticks own = wish_->replaces ? ticks_of({*wish_->replaces, longest_appointment + 1}) & ~page.sends : 0;
-            sent_.request->free = (~sends | own) & ~(insists ? 0 : page.receives);
+            sent_.request->free = ~with_rests(page.sends) & ~(refusals_ > 0 ? 0 : page.receives);
         }
         // Asking a little early lets a reading carry the question.
         if (wish_ || (!turn && now + 1s >= time_due() && now >= may_ask_at_)) sent_.ask = Upkeep::Ask::answer;
@@ -106,7 +97,7 @@ Upkeep ParentLink::fill(Instant now, const std::optional<Appointments::Turn>& tu
 bool ParentLink::on_try(Instant now, const Try& ended) {
     if (!ended.went) return true;
     if (failures_ == 0) failing_since_ = now;
-    failures_ = ended.arrived ? 0 : failures_ + 1;
+    failures_ = ended.arrived ? 0 : failures_ + (turn_ && turn_->aim.surveys ? 0 : 1);
     if (turn_) {
         appointments_.on_try(now, *turn_, sent_, ended.arrived ? std::optional(ended.margin_db) : std::nullopt);
     } else if (!ended.arrived) {
@@ -120,7 +111,10 @@ bool ParentLink::on_try(Instant now, const Try& ended) {
         told_at_ = now;
         tell_at_ = never;
     }
-    const bool same_cycle = !ended.answer || on_answer(now, *ended.answer);
+    const bool ordered = turn_ && ended.answer && is_order(*ended.answer, self_, turn_->start);
+    if (ordered) appointments_.on_order(turn_->start, ended.answer->appointment);
+    if (turn_) appointments_.follow_order(turn_->start, calendar_.page(0).receives);
+    const bool same_cycle = !ended.answer || ordered || on_answer(now, *ended.answer);
     if (sent_.ask == Upkeep::Ask::answer) {
         *std::ranges::min_element(asked_, {}, &Asked::at) = {ended.ticket, ended.started_at, sent_.request};
         if (!turn_) follow_ups_ = most_follow_ups;
@@ -149,21 +143,13 @@ bool ParentLink::on_answer(Instant now, const Answer& answer) {
     const std::size_t before = appointments_.capacity_bits();
     appointments_.on_answer(now, answer, question.request, static_cast<std::int64_t>(clock.position(now)));
     if (!question.request) return true;
-    const bool moved = answer.appointment.length > 0 && answer.appointment.start != question.request->replaces;
-    if (appointments_.capacity_bits() > before) {
-        refusals_ = 0;
-    } else if (question.request->replaces && answer.appointment.length >= question.request->length) {
-        move_gap_ = moved ? first_move_gap : std::min(2 * move_gap_, longest_move_gap);
-        may_move_at_ = now + random_.between(move_gap_, 2 * move_gap_);
-    } else {
-        put_off_requests(now);
-    }
+    appointments_.capacity_bits() > before ? void(refusals_ = 0) : put_off_requests(now);
     return true;
 }
 
 /// Each kind of request is tried once before the pauses begin.
 void ParentLink::put_off_requests(Instant now) {
-    if (++refusals_ < (appointments_.empty() ? 2 : 4)) return;
+    if (++refusals_ < 2) return;
     may_ask_at_ = now + scaled(std::min(refusals_ * answer_wait * 2, longest_refusal_gap), 0.5 + random_.uniform());
 }
 

@@ -11,19 +11,19 @@ namespace punctual::mesh {
 /// exchange, and repeats what gets no answer. So either end may forget everything at any time.
 class ParentLink {
 public:
-    ParentLink(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Calendar& calendar, Random& random);
+    ParentLink(Instant now, Address self, const Neighbour& parent, Channel home, ChannelSet band, Calendar& calendar,
+               Random& random);
 
     [[nodiscard]] bool is(const Neighbour& neighbour) const {
         return neighbour.address == address_ && neighbour.channel == channel_;
     }
+    [[nodiscard]] bool is_last_hop() const { return last_hop_; }
     [[nodiscard]] Neighbour* find(Neighbours& neighbours) const { return neighbours.find(address_, channel_); }
 
     /// Works out what to tell and ask for. `bits` is the room that it needs in each cycle.
     void plan(Instant now, Demand demand, std::size_t bits, bool scarce, bool has_children);
     /// Keeps what it has, for now.
     void stop_asking();
-    /// Gives everything back.
-    void leave();
 
     /// When a frame must go to the parent by contention, unless messages take one there first.
     [[nodiscard]] Instant errand_due() const;
@@ -53,8 +53,10 @@ private:
     bool on_answer(Instant now, const Answer& answer);
     void put_off_requests(Instant now);
 
+    Address self_;
     Address address_;
     Channel channel_;
+    bool last_hop_;
     Calendar& calendar_;
     Random& random_;
     Appointments appointments_;
@@ -68,8 +70,6 @@ private:
 
     std::optional<Request> wish_;
     Instant may_ask_at_;
-    Instant may_move_at_;
-    Duration move_gap_{};
     Instant ample_since_ = never;
     int refusals_ = 0;
     int follow_ups_ = 0;

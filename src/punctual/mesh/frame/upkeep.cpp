@@ -14,12 +14,10 @@ std::optional<Upkeep> take_upkeep(BitReader& in) {
     if (in.take_flag()) {
         Request& request = upkeep.request.emplace(Request{.free = in.take(ticks_per_cycle / 2)});
         request.free |= in.take(ticks_per_cycle / 2) << (ticks_per_cycle / 2);
-        request.length = in.take<std::uint8_t>(length_bits);
         request.channel = take_channel(in);
-        if (in.take_flag()) request.replaces = in.take<std::uint8_t>(tick_bits);
     }
-    if (in.take_flag()) upkeep.retune = {in.take_flag(), take_channel(in)};
-    if (in.take_flag()) upkeep.length = in.take<std::uint8_t>(length_bits);
+    if (const auto berth = in.take(2); berth > 0) upkeep.retune = {static_cast<Berth>(berth - 1), take_channel(in)};
+    upkeep.ends = in.take_flag();
     return upkeep;
 }
 

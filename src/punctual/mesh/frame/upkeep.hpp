@@ -51,16 +51,16 @@ using PriceCode = LogCode<8, 26>;
 /// A child's wish for an appointment.
 struct Request {
     Ticks free = 0;  ///< When the child could send.
-    std::uint8_t length = 0;
     Channel channel = first_channel;
-    std::optional<std::uint8_t> replaces;  ///< The start of one that it has, which may grow or move.
 
     bool operator==(const Request&) const = default;
 };
 
-/// An appointment has one channel for even cycles and one for odd ones.
+/// A parent listens on an appointment's first channel, and a little later on the spare for that cycle.
+enum class Berth : std::uint8_t { first, even_spare, odd_spare };
+
 struct Retune {
-    bool odd = false;
+    Berth berth = Berth::first;
     Channel channel = first_channel;
 
     bool operator==(const Retune&) const = default;
@@ -75,7 +75,7 @@ struct Upkeep {
     std::optional<Request> request;
     // These are about the appointment that the frame keeps.
     std::optional<Retune> retune;
-    std::optional<std::uint8_t> length;  ///< It shrinks to this, or with 0 ends.
+    bool ends = false;
 
     bool operator==(const Upkeep&) const = default;
 };
@@ -109,6 +109,17 @@ constexpr std::uint16_t ticket_of(Address sender, std::uint8_t sequence) {
     return static_cast<std::uint16_t>(low_bits(number(sender) * 257U + sequence * 67U, ticket_bits));
 }
 
+/// In place of an answer, a parent may order a child to move the appointment that begins at `from`, or with a stretch
+/// of length 0 to give it back. Such an answer has no cycle.
+constexpr Answer order_to_move(Address child, std::uint8_t from, Stretch to) {
+    return {.ticket = ticket_of(child, from), .phase = static_cast<Phase>(1 + from), .appointment = to};
+}
+
+constexpr bool is_order(const Answer& answer, Address child, std::uint8_t from) {
+    const Answer order = order_to_move(child, from, {});
+    return answer.cycle == order.cycle && answer.ticket == order.ticket && answer.phase == order.phase;
+}
+
 void put_upkeep(auto& out, const Upkeep& upkeep) {
     out.put(number(upkeep.ask), 2);
     out.put_flag(upkeep.demand.has_value());
@@ -120,18 +131,11 @@ void put_upkeep(auto& out, const Upkeep& upkeep) {
     if (upkeep.request) {
         out.put(upkeep.request->free, ticks_per_cycle / 2);
         out.put(upkeep.request->free >> (ticks_per_cycle / 2), ticks_per_cycle / 2);
-        out.put(upkeep.request->length, length_bits);
         out.put(upkeep.request->channel - first_channel, channel_bits);
-        out.put_flag(upkeep.request->replaces.has_value());
-        if (upkeep.request->replaces) out.put(*upkeep.request->replaces, tick_bits);
     }
-    out.put_flag(upkeep.retune.has_value());
-    if (upkeep.retune) {
-        out.put_flag(upkeep.retune->odd);
-        out.put(upkeep.retune->channel - first_channel, channel_bits);
-    }
-    out.put_flag(upkeep.length.has_value());
-    if (upkeep.length) out.put(*upkeep.length, length_bits);
+    out.put(upkeep.retune ? 1 + number(upkeep.retune->berth) : 0, 2);
+    if (upkeep.retune) out.put(upkeep.retune->channel - first_channel, channel_bits);
+    out.put_flag(upkeep.ends);
 }
 
 /// Nothing if it is malformed.

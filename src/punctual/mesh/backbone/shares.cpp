@@ -1,0 +1,41 @@
+#include "punctual/mesh/backbone/shares.hpp"
+
+#include "punctual/mesh/backbone/costs.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// A link with no appointment contends, which is as good as this share of one.
+constexpr double contending_room = 0.25;
+/// Giving one back and booking another costs tries, so one that is held counts for more.
+constexpr double holding_weight = 1.2;
+/// All that the children bring must go on, whatever has been measured so far.
+constexpr double least_own_load = 0.3;
+
+}  // namespace
+
+Shares::Shares(Claim own, const Demands& demands, const Bookings& bookings, Address asker)
+    : links_{{.claim = {std::max(own.load, least_own_load), own.held}}} {
+    for (const Demands::Child& child : demands.children()) {
+        const int held = bookings.count(child.address);
+        if (held > 0 || child.address == asker || child.demand.planned >= least_appointed_load())
+            links_.push_back({child.address, {slots_filled(child.demand.planned), held}});
+    }
+    const auto need = [](const Link& link) {
+        return link.claim.load / std::max<double>(link.share, contending_room) *
+               (link.share < link.claim.held ? holding_weight : 1);
+    };
+    for (int slot = 1; slot < slots_per_cycle; ++slot) ++std::ranges::max_element(links_, {}, need)->share;
+}
+
+int Shares::of(Address child) const {
+    const auto link = std::ranges::find(links_, child, &Link::child);
+    // One that has told no demand gets what nobody else claims.
+    return link != links_.end() ? link->share : static_cast<int>(links_.size() == 1);
+}
+
+void Shares::enforce(Bookings& bookings, int lead) const {
+    for (const Link& link : std::span(links_).subspan(1)) bookings.allow(link.child, link.claim.load, link.share, lead);
+}
+
+}  // namespace punctual::mesh
