@@ -1,1 +1,1 @@
-punctual_python_tests(cases)
+punctual_python_tests(cases PROCESSORS 5)

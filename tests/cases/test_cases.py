@@ -3,6 +3,7 @@ import json
 import shutil
 import statistics
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -10,6 +11,7 @@ from program import ProgramTest
 
 CASES = Path(__file__).resolve().parent
 SEEDS = range(1, 21)
+JOBS = 5  # CMakeLists.txt tells ctest so.
 
 
 class Cases(ProgramTest):
@@ -18,10 +20,14 @@ class Cases(ProgramTest):
             self.punctual("sim", plant, plant / "scenarios/s.toml", f"--seed={seed}", "--json"))
         return report
 
+    def reports(self, plant: Path) -> list[dict[str, Any]]:
+        """One for each of the seeds, which run side by side."""
+        with ThreadPoolExecutor(JOBS) as pool:
+            return list(pool.map(lambda seed: self.report(plant, seed), SEEDS))
+
     def expect(self, case: str | Path, share: float = 0, valves: float = 0, median_under_ms: float = 0) -> None:
-        for seed in SEEDS:
+        for seed, report in zip(SEEDS, self.reports(CASES / case), strict=True):
             with self.subTest(seed=seed):
-                report = self.report(CASES / case, seed)
                 self.assertEqual(report["broken"], {})
                 self.assertGreaterEqual(report["promised_share"], share)
                 if valves:
@@ -31,7 +37,7 @@ class Cases(ProgramTest):
 
     def test_a_valve_keeps_its_promise_beside_lesser_traffic_on_most_seeds(self) -> None:
         for case in ("refused-flow-starves-valve", "priority-inversion"):
-            shares = [self.report(CASES / case, seed)["by_priority"]["0"] for seed in SEEDS]
+            shares = [report["by_priority"]["0"] for report in self.reports(CASES / case)]
             self.assertGreaterEqual(statistics.median(shares), 0.99, case)
 
     def test_a_refused_flow_does_not_starve_a_valve(self) -> None:
