@@ -294,7 +294,8 @@ Outlook Forwarder::outlook(Instant now, Direction direction, const Ways& ways) {
             .queue = queue_.items(),
             .is_valve = topology_.downlinks().has_own(),
             .place = backbone_ != nullptr ? backbone_->place(now) : BackbonePlace(),
-            .may_spill_at = spilt_until_ - spill_burst * spill_gap};
+            .may_spill_at = spilt_until_ - spill_burst * spill_gap,
+            .spills_rested_at = spilt_until_};
 }
 
 Advert Forwarder::summarise(Instant now, Direction direction, const Ways& ways) {

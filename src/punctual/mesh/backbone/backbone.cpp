@@ -387,6 +387,7 @@ BackbonePlace Backbone::place(Instant now) {
             static_cast<double>(std::max(appointments.capacity_bits(), link_->appointments().capacity_bits())) /
             hop_size_);
         place.largest_bits = appointments.largest_bits();
+        place.next_body_bits = byte_bits * next.turn.body_bytes;
         place.failing = appointments.failures() >= failures_to_contend;
     }
     return place;

@@ -32,8 +32,9 @@ struct BackbonePlace {
     Moments beyond;  ///< The part of that from the parent on.
     // Of its appointments, if it has any.
     Instant departure = never;
-    std::size_t capacity_bits = 0;  ///< In a cycle.
-    std::size_t largest_bits = 0;   ///< In the next frame.
+    std::size_t capacity_bits = 0;   ///< In a cycle.
+    std::size_t largest_bits = 0;    ///< In one frame.
+    std::size_t next_body_bits = 0;  ///< Of the next frame, with its header.
     bool failing = false;
 };
 

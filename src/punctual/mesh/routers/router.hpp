@@ -31,7 +31,8 @@ struct Outlook {
     bool is_valve = false;
     BackbonePlace place;
     Instant may_spill_at = Instant::min();
-    std::optional<Offered> offered;  ///< When a flow of readings is assessed.
+    Instant spills_rested_at = Instant::min();  ///< From then, it has all its tries by contention saved up.
+    std::optional<Offered> offered;             ///< When a flow of readings is assessed.
 };
 
 /// A routing policy. The link layer does the rest: it finds the ways, packs frames, and tries until a message has been

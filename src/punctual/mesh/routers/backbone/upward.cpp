@@ -23,6 +23,10 @@ constexpr double backlog_cycles = 1.5;
 /// A flow that sends no more often than this may contend with every message, unless its parent is as busy as this.
 constexpr Duration spilling_pace = 300ms;
 constexpr double crowded_utilisation = 0.5;
+/// Under such a parent, a node contends for spare readings only after this long without any such try.
+constexpr Duration spare_spill_gap = 800ms;
+/// A frame's header, with the upkeep that it often has and its first message's form.
+constexpr std::size_t header_bits = 150;
 /// A gateway's disks and wire.
 constexpr Moments wired_delay{3.5, 1};
 /// Holding leaves a message this quantile of the delay ahead, and a margin.
@@ -69,23 +73,32 @@ bool should_spill(const Outlook& outlook) {
     const bool quiet =
         place.parent->prospect.utilisation < quiet_utilisation && place.parent->link.free_chance() > quiet_chance;
     if (outlook.now < outlook.may_spill_at && !quiet) return false;
-    const Duration wait = place.departure - outlook.now;
-    const bool worth_trying = wait > from_ms(quiet ? try_ms : long_wait_ms);
+    // A flow that is held out must be able to show that it could return, but only with tries that nobody else needs.
+    const bool crowded = place.parent->prospect.utilisation >= crowded_utilisation;
+    const bool has_spare_room = quiet || outlook.now >= outlook.spills_rested_at + (crowded ? spare_spill_gap : 0ms);
+    const Duration least_wait = from_ms(quiet ? try_ms : long_wait_ms);
+    const Duration first_wait = place.departure - outlook.now;
     std::size_t bits = 0;
+    std::size_t ahead = 0;
     for (const Queued& item : outlook.queue) {
         const Message& message = item.message;
-        if (message.goes_down() || message.is_spare()) continue;
+        if (message.goes_down()) continue;
         const std::size_t size = encoded_bits(message, &message);
-        bits += size;
         if (size + 20 > place.largest_bits) return true;
-        if (!message.has_deadline() || !worth_trying) continue;
+        if (!message.is_spare()) bits += size;
+        ahead += size;
+        // In a crowd there is always a backlog, which contending can't clear.
+        const bool left_behind = header_bits + (has_spare_room ? ahead : size) > place.next_body_bits;
+        const Duration wait = first_wait + (left_behind ? place.cycle : 0us);
+        if (!(message.is_spare() ? has_spare_room : message.has_deadline()) || wait <= least_wait) continue;
         const Duration left = message.expires - outlook.now;
         const Duration after_waiting = left - wait - from_ms(try_ms);
         if (after_waiting < from_ms(place.beyond.mean + 4 * std::sqrt(place.beyond.variance)) &&
             after_waiting < bound(place.beyond, spill_q) && to_ms(left) > spill_share * place.beyond.mean + try_ms)
             return true;
     }
-    return worth_trying && static_cast<double>(bits) > backlog_cycles * static_cast<double>(place.capacity_bits);
+    return first_wait > least_wait &&
+           static_cast<double>(bits) > backlog_cycles * static_cast<double>(place.capacity_bits);
 }
 
 Duration time_needed(const Outlook& outlook) { return bound(outlook.place.delay, holding_q) + holding_margin; }
