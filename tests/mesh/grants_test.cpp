@@ -36,6 +36,18 @@ TEST_F(Grants, TheApplicationHearsEachStateOnce) {
     EXPECT_THAT(states, ElementsAre(admitted, degraded, admitted));
 }
 
+TEST_F(Grants, ASensorAnswersOneWithAReportThatSaysForHowLongItHasKeptItsPeriod) {
+    run_for(130s);
+    for (const Duration gap : {sensor_flow.period / 2, sensor_flow.period, sensor_flow.period, 0us}) {
+        device->send(now, sensor_flow.id, numbered(1));
+        run_for(gap);
+    }
+    gateway.proofs.clear();
+    grant(degraded);
+    run_for(grant_answer_wait + 1500ms);
+    EXPECT_THAT(gateway.proofs, testing::Contains(testing::Field(&Proof::steady_readings, 2)));
+}
+
 TEST_F(Grants, ARefusedFlowSendsSpareReadingsUntilItIsOnTrial) {
     grant(refused, true);
     EXPECT_TRUE(next_reading_is_spare());
@@ -90,26 +102,38 @@ struct Issuer : testing::Test {
     FlowId flow = sensor_flow.id;
 };
 
-TEST_F(Issuer, RepeatsAGrantOnlyIfAReportShowsThatItWasLost) {
+TEST_F(Issuer, RepeatsAGrantUntilAReportConfirmsIt) {
     issuer.set({flow, admitted});
-    EXPECT_EQ(sent_in(10min, Kind::reading), 1);
+    EXPECT_EQ(sent_in(6s, Kind::reading), 1);
+    EXPECT_EQ(sent_in(54s, Kind::reading), 4);
     issuer.on_held(now, {flow, admitted});
-    EXPECT_EQ(sent_in(1min, Kind::reading), 0);
+    EXPECT_EQ(sent_in(10min, Kind::reading), 0);
     issuer.on_held(now, {flow, pending});
-    EXPECT_EQ(sent_in(1min, Kind::reading), 1);
+    EXPECT_EQ(sent_in(1s, Kind::reading), 1);
+}
+
+TEST_F(Issuer, TellsAStateAgainIfAnotherGatewayMayHaveToldTheOneBetween) {
+    issuer.set({flow, admitted});
+    issuer.on_held(now, {flow, admitted});
+    for (const FlowState state : {degraded, admitted}) issuer.set({flow, state});
+    EXPECT_EQ(sent_in(1s, Kind::reading), 1);
 }
 
 TEST_F(Issuer, DoesNotArgueWithASensorWhoseRouterHasGivenItUp) {
     issuer.set({flow, admitted});
-    EXPECT_EQ(sent_in(1min, Kind::spare_reading), 1);
+    EXPECT_EQ(sent_in(4s, Kind::spare_reading), 1);
+    issuer.on_held(now, {flow, admitted});
+    EXPECT_EQ(sent_in(1min, Kind::spare_reading), 0);
 }
 
 TEST_F(Issuer, InsistsLessAndLessToASensorThatDoesNotHear) {
     issuer.set({flow, refused, true});
     EXPECT_EQ(sent_in(2s, Kind::reading), 2);
-    EXPECT_EQ(sent_in(58s, Kind::reading), 4);
+    EXPECT_EQ(sent_in(58s, Kind::reading), 5);
     issuer.set({flow, refused, false});
     EXPECT_EQ(sent_in(2s, Kind::spare_reading), 2);
+    EXPECT_EQ(sent_in(3s, Kind::reading), 0);
+    issuer.on_held(now, {flow, refused});
     EXPECT_EQ(sent_in(1min, Kind::reading), 0);
 }
 

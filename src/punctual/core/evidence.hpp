@@ -76,6 +76,8 @@ struct Proof {
     /// In the first reports of a sensor's life: in its earlier lives, every reading from this serial on, but for a
     /// life's first, followed the one before by at least `untold_gap` of the flow's `period`.
     std::optional<Serial> steady_from;
+    /// In a sensor's report: so many readings before `next_serial` each kept that distance, all in its present life.
+    std::uint16_t steady_readings = 0;
     /// A warning: this node, on the flow's path, has found its own hop bad. It says nothing of what the flow can bear,
     /// but a miss near that time was no chance. It comes with the flow's messages for as long as the hop is bad.
     std::optional<Address> weak_hop;

@@ -102,8 +102,10 @@ struct Fields<BootReport> {
 template <>
 struct Fields<Proof> {
     static auto of(auto& self) {
-        auto& [flow, next_serial, sent_after, path, short_gap, steady_from, weak_hop, boot, verdict] = self;
-        return std::tie(flow, next_serial, sent_after, path, short_gap, steady_from, weak_hop, boot, verdict);
+        auto& [flow, next_serial, sent_after, path, short_gap, steady_from, steady_readings, weak_hop, boot, verdict] =
+            self;
+        return std::tie(flow, next_serial, sent_after, path, short_gap, steady_from, steady_readings, weak_hop, boot,
+                        verdict);
     }
 };
 

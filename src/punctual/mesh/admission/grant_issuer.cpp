@@ -9,6 +9,8 @@ namespace {
 /// Longer than a grant's way down and a reading's way up. It doubles with each repeat to a sensor that can't hear.
 constexpr Duration time_to_obey = 1500ms;
 constexpr std::uint8_t most_doublings = 4;
+/// For the answer to come, with a heartbeat if need be. After a repeat it has twice as long.
+constexpr Duration time_to_confirm = grant_answer_wait + 4s;
 /// States churn just when air is short, and only an application waits for them. So a gateway tells five a second, but
 /// for a burst.
 constexpr Duration state_cost = 200ms;
@@ -24,7 +26,11 @@ GrantIssuer::Entry& GrantIssuer::entry(FlowId flow) {
 
 void GrantIssuer::set(const Grant& grant) {
     Entry& flow = entry(grant.flow);
+    if (flow.grant == grant) return;
     if (std::exchange(flow.grant, grant).spare != grant.spare) flow.repeats = 0;
+    // It may be what this gateway last told the sensor, but another may have told it of the one between.
+    flow.doubted_from = Instant::min();
+    flow.sent = false;
     flow.may_be_spare |= grant.spare;
 }
 
@@ -37,6 +43,7 @@ void GrantIssuer::on_held(Instant now, const Grant& held) {
     // It may have crossed the last grant.
     if (now < flow.sent_at + time_to_obey) return;
     flow.held = held;
+    flow.doubted_from = never;
     flow.may_be_spare = held.spare || flow.grant.spare;
 }
 
@@ -50,11 +57,12 @@ std::optional<Grant> GrantIssuer::on_message(Instant now, const Message& message
     if (flow.held.spare == flow.grant.spare) {
         if (disobeys && now >= flow.sent_at + time_to_obey * (1 << flow.repeats)) {
             flow.repeats = std::min<std::uint8_t>(flow.repeats + 1, most_doublings);
-        } else if (flow.held == flow.grant || !take_turn(now)) {
+        } else if ((flow.held == flow.grant && now < flow.doubted_from) || !take_turn(now)) {
             return std::nullopt;
         }
     }
     flow.sent_at = now;
+    flow.doubted_from = now + time_to_confirm * (std::exchange(flow.sent, true) ? 2 : 1);
     return flow.held = flow.grant;
 }
 

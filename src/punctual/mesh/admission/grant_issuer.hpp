@@ -10,10 +10,12 @@ namespace punctual::mesh {
 
 /// A source that has had no way to a gateway for this long goes back to the default grant.
 inline constexpr Duration grant_life = 150s;
+/// A source answers every grant with a report, which goes with its first message after this.
+inline constexpr Duration grant_answer_wait = 3s;
 
 /// Decides when a gateway sends a sensor its grant. That is always in answer to a message of the flow, which has just
-/// marked the way back. Nothing is repeated blindly: a reading's kind shows whether its sensor takes it for spare, and
-/// each report says which grant the sensor holds.
+/// marked the way back. A reading's kind shows whether its sensor takes it for spare, and each report says which grant
+/// the sensor holds. A grant is repeated until a report has confirmed it.
 class GrantIssuer {
 public:
     void set(const Grant& grant);
@@ -33,6 +35,8 @@ private:
         bool may_be_spare = false;
         std::uint8_t repeats = 0;
         Instant sent_at = Instant::min();
+        Instant doubted_from = never;  ///< When to send it for want of a report.
+        bool sent = false;             ///< Since it last changed.
     };
 
     Entry& entry(FlowId flow);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "punctual/mesh/admission/grant_issuer.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -84,6 +86,8 @@ void Reporter::hurry(Instant now) {
     report_at_ = std::min(report_at_, std::max(now, reported_at_ + shortest_report_gap));
 }
 
+void Reporter::answer_grant(Instant now) { report_at_ = std::min(report_at_, now + grant_answer_wait); }
+
 bool Reporter::joins_roll(Instant now, Instant expected) const {
     if (now >= std::min(heartbeat_due(), follow_up_.earliest)) return true;
     const bool proves_itself = expected >= now && expected < heartbeat_due();
@@ -97,8 +101,7 @@ void Reporter::send_heartbeat(Instant now, Serial next_serial, ProofBody body, b
     submit(now, next_serial, std::move(body), urgent);
 }
 
-void Reporter::send(Instant now, Serial next_serial, const std::optional<PathReport>& path,
-                    std::optional<Serial> steady_from, const Grant& held) {
+void Reporter::send(Instant now, Serial next_serial, const std::optional<PathReport>& path, const SensorWord& word) {
     on_proof_sent(now, path ? path->verdict : Verdict::fits);
     if (!path) {
         routine_ = false;
@@ -109,7 +112,8 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     routine_ = path->verdict != Verdict::over_rate;
     report_at_ = now + (routine_ ? random_.between(report_gap_ * 3 / 4, report_gap_) : first_report_gap);
     report_gap_ = std::min(2 * report_gap_, longest_report_gap);
-    const ProofBody::Report report{*path, next_serial, steady_from, blocks_.report(), held.state, held.spare};
+    const ProofBody::Report report{
+        *path, next_serial, word.steady_from, word.steady_readings, blocks_.report(), word.held.state, word.held.spare};
     submit(now, next_serial, {.report = report}, urgent_ && path->verdict == Verdict::fits);
 }
 

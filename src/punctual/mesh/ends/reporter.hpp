@@ -6,6 +6,13 @@
 
 namespace punctual::mesh {
 
+/// What only a sensor's report has. See `Proof`.
+struct SensorWord {
+    std::optional<Serial> steady_from;
+    std::uint16_t steady_readings = 0;
+    Grant held;
+};
+
 /// Keeps the controller's lease on one flow alive: it says when a heartbeat must speak for the flow because its own
 /// messages are too few, and sends reports on its path.
 class Reporter {
@@ -27,6 +34,8 @@ public:
     void on_verdict(Instant now, Verdict verdict);
     /// Reports as soon as it may.
     void hurry(Instant now);
+    /// Reports with the flow's first message after a moment, which lets one report answer two grants.
+    void answer_grant(Instant now);
 
     /// A routine report waits for a message of the flow, or takes the place of a heartbeat.
     [[nodiscard]] bool wants_company(Instant now) const { return now >= report_at_; }
@@ -38,8 +47,7 @@ public:
 
     void send_heartbeat(Instant now, Serial next_serial, ProofBody body, bool urgent = false);
     /// Sends a report. Without a path there is nobody to tell, and it is tried again shortly.
-    void send(Instant now, Serial next_serial, const std::optional<PathReport>& path,
-              std::optional<Serial> steady_from = {}, const Grant& held = {});
+    void send(Instant now, Serial next_serial, const std::optional<PathReport>& path, const SensorWord& word = {});
     /// Call it just before a reading is submitted, so that the two share their frames. Times reach the controller too
     /// roughly to show that this reading came too soon, and its own may be the last that gets through.
     void tell_of_gap(Instant now, Serial serial, Duration gap);

@@ -30,12 +30,14 @@ Source::Source(Instant now, const FlowSpec& flow, Serial first_serial, const End
       listener_(listener),
       reporter_(now, flow, context.forwarder, context.key, context.blocks, context.random),
       next_serial_(first_serial),
+      steady_from_(first_serial),
       paid_until_(now),
       offered_at_(now - flow.period),
       gap_(flow.period) {}
 
 void Source::change(Instant now, const FlowSpec& flow) {
     if (flow.min_period != flow_.min_period) paid_until_ = now;
+    if (flow.period != flow_.period) steady_from_ = next_serial_;
     flow_ = flow;
     reporter_.change(flow);
     reporter_.hurry(now);
@@ -64,13 +66,15 @@ std::optional<PathReport> Source::assess(Instant now) {
 }
 
 void Source::report(Instant now, Serial next_serial, const std::optional<PathReport>& path) {
-    reporter_.send(now, next_serial, path, context_.bursts.to_tell(now), grant_);
+    const Serial steady = std::min<Serial>(next_serial - std::min(next_serial, steady_from_), UINT16_MAX);
+    reporter_.send(now, next_serial, path, {context_.bursts.to_tell(now), static_cast<std::uint16_t>(steady), grant_});
     if (path) context_.bursts.on_told(now);
 }
 
 void Source::send(Instant now, const Payload& payload) {
     const Serial serial = next_serial_++;
     gap_ = now - std::exchange(offered_at_, now);
+    if (gap_ < scaled(flow_.period, untold_gap)) steady_from_ = next_serial_;
     context_.blocks.enter(next_serial_ / serial_block);
     context_.bursts.on_reading(now, flow_, serial, gap_);
     const bool over_rate = paid_until_ - now > burst_messages * flow_.min_period;
@@ -112,6 +116,7 @@ void Source::send(Instant now, const Payload& payload) {
 void Source::on_grant(Instant now, const Grant& grant) {
     grant_ = grant;
     grant_expires_ = now + grant_life;
+    reporter_.answer_grant(now);
 }
 
 void Source::on_wakeup(Instant now) {

@@ -50,6 +50,7 @@ private:
     FlowState told_state_ = FlowState::pending;
     Reporter reporter_;
     Serial next_serial_;
+    Serial steady_from_;  ///< No reading from this one on has come sooner than the flow's period.
     Instant paid_until_;  ///< When the readings so far would have been sent, at the fastest declared rate.
     Instant over_rate_until_ = Instant::min();
     std::int64_t spared_ = 0;

@@ -49,6 +49,7 @@ void put_report(Payload& payload, const ProofBody::Report& report) {
     put_count(payload, report.next_serial);
     put_count(payload, report.boot.count);
     put_uint(payload, report.boot.life, 2);
+    put_uint(payload, report.steady_readings, 2);
     if (report.steady_from) put_count(payload, *report.steady_from);
 }
 
@@ -64,6 +65,7 @@ bool take_report(ByteReader& reader, ProofBody::Report& report) {
     path.via = static_cast<Address>(reader.take_uint(2));
     report.next_serial = take_count(reader);
     report.boot = {.count = take_count(reader), .life = static_cast<std::uint16_t>(reader.take_uint(2))};
+    report.steady_readings = static_cast<std::uint16_t>(reader.take_uint(2));
     if (reader.left() > 0) report.steady_from = take_count(reader);
     return path.verdict <= Verdict::over_rate && report.state <= FlowState::closed;
 }
