@@ -62,6 +62,21 @@ TEST_F(SensorEstimates, ARestartIsChargedAtTheFastestRateUntilTheDeviceSaysThatI
     EXPECT_THAT(budget_left(seat, pressure), testing::AllOf(testing::Ge(96), testing::Le(98)));
 }
 
+TEST_F(SensorEstimates, ALongOutageIsChargedAtTheFastestRateUntilTheDeviceSaysThatItKeptItsPeriod) {
+    const auto tell_steady = [&](std::uint16_t readings) {
+        Proof report{pressure, next_serial[pressure], now, PathReport{}};
+        report.steady_readings = readings;
+        tell(wire::Evidence{.proofs = {report}});
+        run_for(1ms);
+    };
+    repeat(40, 1s, [&](int) { sample(pressure, std::nullopt); });
+    run_clean(2, 1s);
+    tell_steady(41);
+    EXPECT_LE(budget_left(seat, pressure), 62);
+    tell_steady(42);
+    EXPECT_THAT(budget_left(seat, pressure), testing::AllOf(testing::Ge(96), testing::Le(98)));
+}
+
 TEST_F(SensorEstimates, TheDevicesWordCountsThoughItComesBeforeTheGapIsSettled) {
     restart_sensor();
     tell_steady_from(0);

@@ -163,23 +163,6 @@ TEST(Ledger, OnlyAMinuteUnderAPromiseWipesOutARelapse) {
     EXPECT_EQ(trial_after(20s, 60s), 1s);
 }
 
-TEST(Ledger, AFlowThatFailsAtEveryReturnForMinutesIsHeldOutBeforeItsFourthMark) {
-    const auto trial_after_three_marks = [](Duration gap) {
-        Ledger ledger;
-        ledger.reset(0.99);
-        Instant now{10s};
-        for (int mark = 0; mark < 3; ++mark) {
-            ledger.admitted(now += gap, 0);
-            for (int i = 0; i < 5; ++i) ledger.on_time(now += 250ms);
-            ledger.missed(now, 5);
-            ledger.marked(now + 1s, now, Ledger::Mark::failed_test);
-        }
-        return ledger.trial();
-    };
-    EXPECT_EQ(trial_after_three_marks(100s), 3600s);
-    EXPECT_LE(trial_after_three_marks(15s), 32s);
-}
-
 TEST(Ledger, AMarkLeavesAsideTheMissesBeforeItButNotTheirDebt) {
     Ledger ledger;
     ledger.reset(0.9);

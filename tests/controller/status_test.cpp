@@ -314,7 +314,7 @@ TEST_F(Status, EachRelapseLengthensTheTrialAndAPromiseThatPaysItsWayEndsThat) {
         run_clean(1, 1s);
         return seconds;
     };
-    for (const int trial : {1, 8, 16, 48}) EXPECT_NEAR(seconds_out(), trial + 1, 1);
+    for (const int trial : {1, 8, 16, 32}) EXPECT_NEAR(seconds_out(), trial + 1, 1);
     run_clean(180, 1s);
     EXPECT_LE(seconds_out(), 3);
 }
@@ -357,7 +357,43 @@ TEST_F(Status, LullsThatPayForEachBadSpellDoNotLetAFastFlowRelapseForEver) {
         repeat(40, 50ms, [&](int i) { sample(pressure, i % 2 == 0 ? std::nullopt : std::optional(10ms)); });
         for (int i = 0; i < 600 && seat.state(pressure) != FlowState::admitted; ++i) run_clean(1, 50ms);
     }
+    EXPECT_EQ(seat.marks(pressure).size(), 3);
+    run_clean(2400, 50ms);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
+TEST_F(Status, AFlowWithLittleAllowanceIsMarkedBeforeAnOutageCanExceedIt) {
+    admit(seat, pressure);
+    for (int mark = 0; mark < 3; ++mark) {
+        run_clean(30, 50ms);
+        prove(pressure, PathReport{.verdict = Verdict::weak_link});
+        run_for(1ms);
+        while (seat.state(pressure) != FlowState::admitted) run_clean(1, 50ms);
+    }
+    ASSERT_EQ(seat.marks(pressure).size(), 3);
+    // One stretch has 60 messages on time, and can bear 20 misses.
+    repeat(20, 50ms, [&](int) { sample(pressure, std::nullopt); });
     EXPECT_EQ(seat.marks(pressure).size(), 4);
+}
+
+TEST_F(Status, AValveDoesNotSpendTheLastOfItsBudgetInALull) {
+    gateways[2].running = false;
+    Seat& commander = add({valve}, {.name = "other"});
+    admit(commander, valve);
+    const auto run = [&](Duration time, bool works) {
+        receipt_delay = [works] { return works ? std::optional(30ms) : std::nullopt; };
+        repeat(static_cast<int>(time / 250ms), 250ms, [&](int) { command(commander); });
+    };
+    run(60s, true);
+    for (Duration lull = 2s; lull < 20s; lull *= 2) {
+        run(100s, false);
+        run(lull, true);
+    }
+    run(10s, false);
+    EXPECT_EQ(commander.marks(valve).size(), 1);
+    gateways[2].running = true;
+    run(10s, true);
+    EXPECT_EQ(commander.state(valve), FlowState::admitted);
 }
 
 TEST_F(Status, AGatewayThatComesLetsAFlowThatKeptRelapsingBackSoon) {

@@ -16,6 +16,8 @@ constexpr Duration shed_silence = 15s;
 constexpr Duration telling_pace = 300ms;
 // At this pace, even the shortest trial has samples enough to answer a hop's warning.
 constexpr Duration fast_pace = 125ms;
+// A message that is this much past its deadline is seldom still to be heard of.
+constexpr Duration late_news = 500ms;
 
 }  // namespace
 
@@ -56,6 +58,12 @@ void Flow::close() {
     announce();
 }
 
+void Flow::pardon() {
+    ledger_.pardon();
+    stretches_.clear();
+    trial_.forget();
+}
+
 void Flow::change(const FlowSpec& wanted) {
     change_waiting_ = obstacle(wanted);
     wanted_.reset();
@@ -84,6 +92,7 @@ void Flow::adopt(const FlowSpec& spec) {
     if (spec.deadline != spec_.deadline || spec.q != spec_.q) {
         test_ = MissTest(spec.q);
         ledger_.reset(spec.q);
+        stretches_ = Stretches(spec.q);
     }
     spec_ = spec;
     spec_.min_period = std::clamp(spec.min_period, 1us, std::max(spec.period, 1us));
@@ -124,6 +133,7 @@ void Flow::judge(Lookout& lookout) {
             marked_ = false;
             test_.restart();
             ledger_.admitted(around_.now, trial_.earned());
+            stretches_.forgive(least_allowance());
             on_admitted();
         }
     }
@@ -171,6 +181,8 @@ bool Flow::misses_too_often(Lookout& lookout) {
     const std::optional<Instant> overdrawn = ledger_.overdrawn_since();
     if (overdrawn && lookout.passed(mark_due(*overdrawn, around_.config.lateness))) return true;
     if (const std::int64_t misses = doubted(lookout); misses > 0 && !ledger_.covers(misses)) return true;
+    if (const int allowance = stretches_.allowance(); allowance < budget_left() && may_miss_over(lookout, allowance))
+        return true;
     return silence_.must_mark(lookout, spec_.deadline - around_.config.lateness);
 }
 
@@ -180,13 +192,26 @@ Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
     if (trouble == Cause::none || only_warned || (trouble == Cause::budget_spent && budget_left() < reserve(budget_))) {
         trial_.run(around_.now);
     } else {
-        trial_.clear();
+        trial_.stop(around_.now);
     }
     spare_ = is_spare(lookout, only_warned ? Cause::none : trouble);
     if (trouble != Cause::none) return trouble;
-    if (!trial_.passed(lookout, ledger_)) return trial_.failing() ? Cause::missing : Cause::on_trial;
+    if (!trial_.passed(lookout, ledger_, risk())) return trial_.failing() ? Cause::missing : Cause::on_trial;
     // Misses are counted only when news comes, so a lull in them may just be a lull in news.
     return lease_.fresh(around_.now) && up_to_date() ? Cause::none : Cause::on_trial;
+}
+
+Trial::Risk Flow::risk() const {
+    if (stretches_.allowance() < least_allowance()) return Trial::Risk::breaks_promise;
+    // A fast flow's window soon moves on.
+    if (!ledger_.has_marks() || pace_.declared() <= fast_pace) return Trial::Risk::bearable;
+    const std::int64_t outage = (notice + longest_wait(spec_)) / pace_.declared() + 1;
+    return budget_left() - outage < reserve(budget_) ? Trial::Risk::spends_budget : Trial::Risk::bearable;
+}
+
+int Flow::least_allowance() const {
+    return static_cast<int>(
+        std::min<std::int64_t>((longest_wait(spec_) + late_news) / pace_.declared() + 3, reserve(budget_)));
 }
 
 bool Flow::on_trial() const { return open_ && !admission_.admitted() && trial_.running() && !spare_; }
@@ -216,9 +241,12 @@ void Flow::on_marked() {
     const Ledger::Mark unproven = cause == Cause::device_silent ? Ledger::Mark::silence : Ledger::Mark::trouble;
     const Ledger::Mark own = test_.failed() ? Ledger::Mark::failed_test : unproven;
     const Duration aside = notice + spec_.deadline;
-    ledger_.marked(around_.now, around_.now - aside + drift_over(aside), plant_wide ? Ledger::Mark::nothing : own);
+    const Instant aside_from = around_.now - aside + drift_over(aside);
+    if (!ledger_.has_marks()) trial_.on_first_mark(around_.now);
+    trial_.stop(around_.now);
+    ledger_.marked(around_.now, aside_from, plant_wide ? Ledger::Mark::nothing : own);
+    plant_wide ? stretches_.clear() : stretches_.marked(around_.now, aside_from);
     marked_ = true;
-    trial_.clear();
     silence_.clear();
 }
 
@@ -234,7 +262,12 @@ void Flow::heard(const Proof& proof) {
 }
 
 void Flow::follow_pace(Instant sent, std::int64_t messages) {
-    if (pace_.follow(sent, messages)) save();
+    if (pace_.follow(sent, messages)) {
+        // An alarm has begun or ended.
+        stretches_.clear();
+        trial_.forget();
+        save();
+    }
     warnings_.set_terms(spec_.deadline, pace_.last());
 }
 
@@ -242,7 +275,10 @@ void Flow::count_on_time(Instant sent, Duration delay) {
     path_.on_time(spec_.q);
     add_to_window(1, 0);
     delays_.add(around_.now, spec_, delay);
-    if (admission_.promised(sent)) ledger_.on_time(around_.now);
+    if (admission_.promised(sent)) {
+        ledger_.on_time(around_.now);
+        stretches_.on_time(sent);
+    }
     if (admission_.admitted()) {
         test_.on_time();
     } else {
@@ -256,13 +292,20 @@ void Flow::count_missed(const MissRun& run) {
     path_.missed(run.at_least);
     warnings_.on_misses(run.sent_after, std::min(around_.now, run.last_sent), run.at_least, promised > 0);
     add_to_window(run.at_least, promised);
-    if (!admission_.admitted()) trial_.missed(spec_.q, std::min(around_.now, run.last_sent), run.at_least, ledger_);
+    if (!admission_.admitted())
+        trial_.missed(spec_.q, std::min(around_.now, run.last_sent), run.at_least, pace_.declared(), ledger_);
     if (promised == 0 || forced_) return;
     // Misses that come to light after a mark were sent shortly before it.
-    if (marked_) return ledger_.missed_before_mark(promised);
+    if (marked_) {
+        // Within a stretch no alarm begins, so they came at the pace that the flow had.
+        const Duration span = std::max(admission_.admitted_until() - run.sent_after, 0us);
+        stretches_.missed_before_mark(std::min(promised, span / pace_.present() + 1));
+        return ledger_.missed_before_mark(promised);
+    }
     const Instant sent = std::max(run.sent_after, admission_.admitted_from());
     test_.missed(sent, promised);
     ledger_.missed(sent, promised);
+    stretches_.missed(sent, promised);
     delays_.add(around_.now, spec_, std::nullopt);
 }
 

@@ -10,6 +10,7 @@
 #include "punctual/controller/promise/miss_window.hpp"
 #include "punctual/controller/promise/path_news.hpp"
 #include "punctual/controller/promise/silence_watch.hpp"
+#include "punctual/controller/promise/stretches.hpp"
 #include "punctual/controller/promise/trial.hpp"
 #include "punctual/controller/promise/warnings.hpp"
 #include "punctual/controller/standby/saved_budget.hpp"
@@ -36,7 +37,7 @@ public:
     /// Why the last change that this controller proposed was left out.
     void set_change_refused(std::string why) { change_refused_ = std::move(why); }
     /// The plant has changed, so the flow's relapses are not held against it.
-    void pardon() { ledger_.pardon(); }
+    void pardon();
 
     virtual void on_arrival(Address gateway, const Arrival& arrival) = 0;
     virtual void on_proof(const Proof& proof) = 0;
@@ -88,6 +89,8 @@ protected:
     [[nodiscard]] virtual int at_risk() const = 0;
     /// Whether what can't be seen yet could overdraw the budget.
     virtual bool may_overdraw(Lookout& lookout) const = 0;
+    /// Whether more than so many may have missed unseen, at the flow's present pace.
+    virtual bool may_miss_over(Lookout& lookout, int misses) const = 0;
     /// The budget that an outage needs, without which the flow is not admitted.
     [[nodiscard]] virtual int reserve(int budget) const = 0;
     /// Whether the last few messages seem to be missing.
@@ -142,6 +145,9 @@ private:
     bool misses_too_often(Lookout& lookout);
     /// What keeps a flow that is not promised from being admitted, given its other trouble.
     Cause run_trial(Lookout& lookout, Cause trouble);
+    [[nodiscard]] Trial::Risk risk() const;
+    /// The allowance without which news could not come in time to keep the flow admitted.
+    [[nodiscard]] int least_allowance() const;
     void on_marked();
     /// Whether a flow that is not promised, and has this trouble, should use only air that no other flow needs.
     bool is_spare(Lookout& lookout, Cause trouble) const;
@@ -163,6 +169,7 @@ private:
     MissWindow window_;
     MissTest test_;
     Ledger ledger_;
+    Stretches stretches_;
     Trial trial_;
     Pace pace_{spec_};
     SilenceWatch silence_;

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "punctual/core/evidence.hpp"
-
 namespace punctual::control {
 namespace {
 

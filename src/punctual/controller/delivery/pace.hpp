@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/controller/promise/terms.hpp"
+#include "punctual/core/evidence.hpp"
 
 namespace punctual::control {
 
@@ -20,6 +21,8 @@ public:
     [[nodiscard]] Instant expected(std::int64_t nth) const { return last_sent_ + nth * last(); }
     /// `min_period` if it has been sending faster than its `period` lately, and otherwise that.
     [[nodiscard]] Duration declared() const { return hurry_ > 0 ? spec_.min_period : spec_.period; }
+    /// The closest that they follow each other unless an alarm begins.
+    [[nodiscard]] Duration present() const { return scaled(std::min(declared(), last()), untold_gap); }
     /// The closest that its messages may follow each other: `min_period`, unless it is known to break that.
     [[nodiscard]] Duration fastest(Instant heard) const;
     /// The same for what is past. One short gap may be only an alarm's beginning or end, and says nothing of earlier

@@ -90,7 +90,9 @@ void ReadingFlow::on_proof(const Proof& proof) {
     if (!wanted(proof.sent_after)) return;
     heard(proof);
     if (proof.short_gap) told_of_gap(proof.sent_after, *proof.short_gap);
-    if (proof.steady_from) on_steady({*proof.steady_from, proof.next_serial});
+    if (proof.steady_from) steady_ = {*proof.steady_from, proof.next_serial};
+    if (proof.steady_readings > 0) steady_run_ = {proof.next_serial - proof.steady_readings, proof.next_serial};
+    if (proof.path || proof.steady_from) settle_estimates();
     path().on_sign_of_life(proof.sent_after);
     if (proof.verdict) path().on_verdict(proof.sent_after, cause_of(*proof.verdict));
     if (proof.path) {
@@ -128,10 +130,10 @@ void ReadingFlow::on_replaced() {
     last_offered_.reset();
     estimates_.clear();
     steady_.reset();
+    steady_run_ = {};
 }
 
-void ReadingFlow::on_steady(Steady steady) {
-    steady_ = steady;
+void ReadingFlow::settle_estimates() {
     for (Estimate& estimate : estimates_) {
         const std::int64_t too_many = estimate.charged - most_lost_in(estimate);
         if (too_many > 0) refund(estimate.position, too_many);
@@ -140,11 +142,15 @@ void ReadingFlow::on_steady(Steady steady) {
 }
 
 std::int64_t ReadingFlow::most_lost_in(const Estimate& estimate) const {
+    const std::int64_t whole_periods = estimate.promised_for / scaled(spec().period, untold_gap);
+    if (steady_run_.from <= estimate.from && estimate.until <= steady_run_.until)
+        return std::min(estimate.charged, whole_periods + 1);
     const Serial life = estimate.until / serial_block;
+    if (life == (estimate.from - 1) / serial_block) return estimate.charged;
     if (!steady_ || steady_->from > estimate.from || steady_->life / serial_block < life) return estimate.charged;
     // Each life's first reading may come at once, and the serials of the last life say how many it had.
     const auto besides = static_cast<std::int64_t>(life - estimate.from / serial_block + estimate.until % serial_block);
-    return std::min(estimate.charged, estimate.promised_for / scaled(spec().period, untold_gap) + besides);
+    return std::min(estimate.charged, whole_periods + besides);
 }
 
 void ReadingFlow::settle(Lookout& lookout) {
@@ -251,7 +257,7 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     const Instant until = std::min(witness.latest, admission().admitted_until());
     Estimate charge{*next_, serial, until - from,
                     until < from ? 0 : std::min(at_most, most_lost(from, until, closest))};
-    if (restarted && charge.charged > 0) charge.charged = most_lost_in(charge);
+    if (charge.charged > 0) charge.charged = most_lost_in(charge);
     const std::int64_t promised = charge.charged;
 
     const auto estimate = [&](std::int64_t nth) {
@@ -263,7 +269,7 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     const std::int64_t after_mark =
         settled_until_ >= admission().admitted_from() ? std::max<std::int64_t>(0, at_least - promised) : 0;
     count_missed({settled_until_, at_least - after_mark, promised, last});
-    if (restarted && promised > 0) {
+    if (promised > 0 && (restarted || promised > charge.promised_for / spec().period + 1)) {
         if (estimates_.size() == most_estimates) estimates_.erase(estimates_.begin());
         charge.position = window().position();
         estimates_.push_back(charge);
@@ -282,19 +288,22 @@ void ReadingFlow::advance(Serial next, Instant sent_after) {
 
 Instant ReadingFlow::budget_lasts_until() const {
     // Every reading since some news may be missing, at the flow's fastest rate.
-    const Duration closest = std::min(fastest_pace(), scaled(spec().min_period, untold_gap));
+    return may_exceed_at(budget_left(), std::min(fastest_pace(), scaled(spec().min_period, untold_gap)));
+}
+
+Instant ReadingFlow::may_exceed_at(int misses, Duration closest) const {
     const auto lasts_until = [&](Instant news, std::int64_t left) {
         // One may follow another at once: an alarm's first, or the first after a restart or a pause.
         const Instant next = may_burst(spec()) ? news : std::clamp(last_arrived_ + closest, news, news + closest);
         const Instant end = next + closest * (left - 1);
         return end - drift_over(std::max(end - news, 0us));
     };
-    Instant until = lasts_until(settled_until_, budget_left());
+    Instant until = lasts_until(settled_until_, misses);
     // A gap may take D to settle, but news from beyond it says how many it holds. Readings that wait for it count too,
     // since they are lost if this controller stops.
     const auto count_from = [&](Serial next, Instant news) {
-        if (next_ && next >= *next_ && std::cmp_less(next - *next_, budget_left()))
-            until = std::max(until, lasts_until(news, budget_left() - static_cast<std::int64_t>(next - *next_)));
+        if (next_ && next >= *next_ && std::cmp_less(next - *next_, misses))
+            until = std::max(until, lasts_until(news, misses - static_cast<std::int64_t>(next - *next_)));
     };
     if (!waiting_.empty()) count_from(waiting_.back().arrival.serial + 1, waiting_.back().arrival.sent_after);
     if (const auto offered = last_offered_ ? last_offered_ : first_offered_)
@@ -307,6 +316,10 @@ bool ReadingFlow::may_overdraw(Lookout& lookout) const {
     const bool unsettled = settled_until_ <= admission().admitted_until() ||
                            (first_offered_ && first_offered_->came > settled_until_ + notice);
     return (admission().admitted() || !unsettled) && lookout.passed(budget_lasts_until() - around().config.lateness);
+}
+
+bool ReadingFlow::may_miss_over(Lookout& lookout, int misses) const {
+    return lookout.passed(may_exceed_at(misses, pace().present()) - around().config.lateness);
 }
 
 bool ReadingFlow::overdue() const {

@@ -30,7 +30,7 @@ private:
         Instant came;
     };
 
-    /// The readings that were lost around a restart, of which nobody has yet said how many there were.
+    /// Lost readings, of which nobody has yet said how many were sent under the promise.
     struct Estimate {
         Serial from = 0;
         Serial until = 0;
@@ -46,11 +46,18 @@ private:
         Serial life = 0;
     };
 
+    /// The same for the readings of one life from `from`, and before `until`.
+    struct SteadyRun {
+        Serial from = 0;
+        Serial until = 0;
+    };
+
     enum class Witness : std::uint8_t { reading, other };
 
     void settle(Lookout& lookout) override;
     [[nodiscard]] int at_risk() const override;
     bool may_overdraw(Lookout& lookout) const override;
+    bool may_miss_over(Lookout& lookout, int misses) const override;
     [[nodiscard]] int reserve(int budget) const override;
     [[nodiscard]] bool overdue() const override;
     bool presumed_lost(Lookout& lookout, std::int64_t messages) const override;
@@ -59,7 +66,7 @@ private:
     [[nodiscard]] Unsaved unsaved() const override;
     std::optional<Serial> complete(SavedBudget& saving) override;
 
-    void on_steady(Steady steady);
+    void settle_estimates();
     /// The estimate's charge, or less if the device's word shows that it was too high.
     [[nodiscard]] std::int64_t most_lost_in(const Estimate& estimate) const;
     /// How old a reading may be and still be expected.
@@ -68,6 +75,8 @@ private:
     void told_of_gap(Instant at, Duration gap) { pace().told_of_gap(at, gap, lease().heard()); }
     /// When the budget could be overdrawn, if no more news came.
     [[nodiscard]] Instant budget_lasts_until() const;
+    /// When more than `misses` could be missing, if no more news came and readings were this far apart.
+    [[nodiscard]] Instant may_exceed_at(int misses, Duration closest) const;
     [[nodiscard]] bool wanted(Instant sent_after) const;
     /// Whether this is the first reading after an outage that the loss of the flow's gateway explains.
     [[nodiscard]] bool ends_failover(std::optional<Address> last_gateway, const Arrival& arrival) const;
@@ -97,6 +106,7 @@ private:
     Duration slowest_{};  ///< The longest that a reading has lately taken to come.
     std::vector<Estimate> estimates_;
     std::optional<Steady> steady_;
+    SteadyRun steady_run_;
     Succession succession_{around()};
 };
 

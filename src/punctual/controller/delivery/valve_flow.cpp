@@ -177,6 +177,7 @@ void ValveFlow::settle(Lookout& lookout) {
         if (first.outcome == CommandOutcome::confirmed) {
             count_on_time(first.issued, first.delay);
         } else {
+            last_missed_issued_ = first.issued;
             count_missed({first.issued, 1, first.promised ? 1 : 0});
         }
     }
@@ -268,6 +269,8 @@ bool ValveFlow::may_overdraw(Lookout& lookout) const {
     return lookout.passed(answered + cut_off_after);
 }
 
+bool ValveFlow::may_miss_over(Lookout& /*lookout*/, int misses) const { return at_risk() >= misses; }
+
 const ValveFlow::Sent* ValveFlow::unanswered(std::int64_t nth) const {
     const auto first =
         std::ranges::partition_point(sent_, [&](const Sent& sent) { return sent.serial <= last_confirmed_; });
@@ -298,6 +301,9 @@ std::int64_t ValveFlow::doubted(Lookout& lookout) const {
 }
 
 bool ValveFlow::up_to_date() const {
+    // A miss is found only after the shortest trial would be over. So a later command must show that the way works.
+    if (last_missed_issued_ > last_confirmed_issued_ && around().now <= pace().expected(1) + spec().period)
+        return false;
     // The oldest command without an outcome may be a miss that has yet to be counted.
     const Duration patience = spec().deadline + std::max(spec().period, bundled_receipt);
     return at_risk() == 0 && (sent_.empty() || around().now <= sent_.front().issued + patience);

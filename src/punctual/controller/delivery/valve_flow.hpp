@@ -45,6 +45,7 @@ private:
     Cause first_trouble() override { return charge_.held() ? Cause::none : Cause::other_controller; }
     [[nodiscard]] int at_risk() const override;
     bool may_overdraw(Lookout& lookout) const override;
+    bool may_miss_over(Lookout& lookout, int misses) const override;
     [[nodiscard]] int reserve(int budget) const override;
     [[nodiscard]] bool overdue() const override;
     bool presumed_lost(Lookout& lookout, std::int64_t messages) const override;
@@ -74,6 +75,7 @@ private:
     std::uint8_t hops_up_ = UINT8_MAX;  ///< That its receipts take.
     std::deque<Sent> sent_;             ///< From the oldest that has not ended, by serial.
     Serial last_confirmed_ = 0;
+    Instant last_missed_issued_ = long_ago;
     Instant last_confirmed_issued_ = long_ago;
     std::optional<Serial> reached_;  ///< This controller's next serial, when it was last in charge.
     Accounts accounts_;

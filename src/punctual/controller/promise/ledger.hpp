@@ -5,15 +5,10 @@
 #include <vector>
 
 #include "punctual/controller/promise/pool.hpp"
+#include "punctual/controller/promise/tally.hpp"
 #include "punctual/controller/promise/terms.hpp"
 
 namespace punctual::control {
-
-/// Promised messages and their misses, leaving aside the misses that a mark followed within 2 s + D.
-struct Tally {
-    std::int64_t messages = 0;
-    std::int64_t misses = 0;
-};
 
 /// The account of all that a flow was promised. Each promised message earns 1 - q, and each miss among them costs 1.
 ///
@@ -66,10 +61,10 @@ public:
     [[nodiscard]] Instant trial_ends(Instant began, Instant since) const;
     /// Or what it must earn meanwhile, which lets a fast flow that is well above q go sooner.
     [[nodiscard]] double stake() const { return std::max(debt_, least_stake); }
-    /// Whether a trial that has `earned` this much is over early.
-    [[nodiscard]] bool is_paid_by(double earned) const { return !damned_ && earned >= stake(); }
     [[nodiscard]] Tally tally() const { return tally_; }
     [[nodiscard]] double debt() const { return debt_; }
+    /// Whether it has a mark that it has not lived down, so that the next would be a relapse.
+    [[nodiscard]] bool has_marks() const { return marks_ > 0; }
     /// The last trial, if the next mark would be a relapse. Otherwise zero.
     [[nodiscard]] Duration standing_trial() const { return marks_ > 0 ? trial_ : 0s; }
 
@@ -103,13 +98,10 @@ private:
     std::optional<Instant> overdrawn_since_;
     double debt_ = 0;
     Duration trial_ = full_trial;
-    /// The marks since it was last clear of debt, and all that it was promised after the first of them.
+    /// The marks since it was last clear of debt.
     std::int64_t marks_ = 0;
-    Tally since_marked_;
     Instant marked_at_ = long_ago;
-    Instant first_marked_at_ = never;  ///< Of those running, if this controller made it.
     Instant admitted_at_ = long_ago;
-    bool damned_ = false;  ///< At its last mark, chance did not explain its record.
     Mark last_mark_ = Mark::nothing;
     Duration wary_trial_{};
     Instant wary_until_ = long_ago;

@@ -9,45 +9,50 @@ namespace punctual::control {
 
 /// What a flow that is not promised has shown. Its messages earn and cost as they do in the ledger, and the trial
 /// starts again whenever they have cost more than they earned, or there is any other trouble.
+///
+/// The time from such a start to the next trouble, under a promise or not, was a *lull*. A flow that can't afford
+/// another failure has to outlast those by far.
 class Trial {
 public:
-    void clear() { *this = {}; }
-    void run(Instant now) {
-        if (!since_) since_ = began_ = served_from_ = now;
-    }
+    /// What another failure would do to the flow.
+    enum class Risk : std::uint8_t { bearable, spends_budget, breaks_promise };
+
+    /// There is trouble.
+    void stop(Instant now);
+    /// It is over, or has not begun. The lulls are still held against the flow.
+    void clear() { turn_ = {}; }
+    /// The path is not the one that had those lulls.
+    void forget() { longest_lull_ = lost_ = 0s; }
+    void run(Instant now);
 
     /// A calm that is long past must not pay for a path that is bad now, so it keeps no more than its stake.
-    void on_time(double q, const Ledger& ledger) { earned_ = std::min(earned_ + 1 - q, ledger.stake()); }
-    /// The last of them was `sent` then.
-    void missed(double q, Instant sent, std::int64_t misses, const Ledger& ledger) {
-        earned_ -= q * static_cast<double>(misses);
-        if (earned_ >= 0) return;
-        earned_ = 0;
-        if (!since_ || sent <= *since_) return;
-        since_ = failed_at_ = sent;
-        if (sent >= served_from_ + time_to_serve) served_from_ = sent + ledger.trial();
-    }
+    void on_time(double q, const Ledger& ledger) { turn_.earned = std::min(turn_.earned + 1 - q, ledger.stake()); }
+    /// They came at this `pace`, and the last of them was `sent` then.
+    void missed(double q, Instant sent, std::int64_t misses, Duration pace, const Ledger& ledger);
+    /// The flow has been marked, and had no mark before that it has not lived down.
+    void on_first_mark(Instant now);
 
-    bool passed(Lookout& lookout, const Ledger& ledger) const {
-        return since_ && (ledger.is_paid_by(earned_) || lookout.passed(ledger.trial_ends(began_, *since_)));
-    }
+    bool passed(Lookout& lookout, const Ledger& ledger, Risk risk) const;
     /// A trial is given air like a promise. One that fails all the same then goes on for its length in spare room, so
     /// a hopeless flow takes ever less from the others, and one that only lacked room gets its turn.
-    bool resting(Lookout& lookout) const { return !lookout.passed(served_from_); }
-    [[nodiscard]] double earned() const { return earned_; }
-    [[nodiscard]] bool running() const { return since_.has_value(); }
+    bool resting(Lookout& lookout) const { return !lookout.passed(turn_.served_from); }
+    [[nodiscard]] double earned() const { return turn_.earned; }
+    [[nodiscard]] bool running() const { return turn_.since.has_value(); }
     /// Whether it was misses that last made it start again.
-    [[nodiscard]] bool failing() const { return since_ == failed_at_; }
+    [[nodiscard]] bool failing() const { return turn_.since == turn_.failed_at; }
 
 private:
-    /// For a grant to reach the device, and take effect.
-    static constexpr Duration time_to_serve = 1s;
+    struct Turn {
+        std::optional<Instant> since;
+        Instant began;
+        Instant served_from = long_ago;
+        Instant failed_at = long_ago;
+        double earned = 0;
+    };
 
-    std::optional<Instant> since_;
-    Instant began_;
-    Instant served_from_ = long_ago;
-    Instant failed_at_ = long_ago;
-    double earned_ = 0;
+    Turn turn_;
+    Duration longest_lull_{};
+    Duration lost_{};  ///< The time that its misses fill.
 };
 
 }  // namespace punctual::control
