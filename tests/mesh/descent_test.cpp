@@ -65,7 +65,7 @@ protected:
     FrameGuard guard{now, device_address, keys_of(device_address), blocks};
     NotingRadio radio;
     Radios radios{{&radio}, config.hardware, keys_of(device_address).frame, guard, random};
-    Topology topology{now, config, 0, random, {}};
+    Topology topology{now, config, 0, true, random, {}};
     HopWatch watch{now, device_address};
     std::unique_ptr<Router> router = make_router(config.router, config.hardware);
     Queue queue{8, drops};

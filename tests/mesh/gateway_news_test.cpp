@@ -22,9 +22,9 @@ protected:
 };
 
 TEST_F(News, AGatewayIsGoneOnlyWhenTwoOfItsNeighboursAgree) {
-    news.on_suspicion(now, pulse(-400ms), false);
+    news.on_suspicion(now, pulse(-400ms), Address{7});
     EXPECT_TRUE(news.gone(now).empty());
-    news.on_suspicion(now, pulse(-200ms), true);
+    news.on_suspicion(now, pulse(-200ms), std::nullopt);
     EXPECT_EQ(news.to_pass_on(now), pulse(-400ms));
 }
 

@@ -32,14 +32,14 @@ constexpr int spill_burst = 3;
 
 }  // namespace
 
-Forwarder::Forwarder(const StationConfig& config, Topology& topology, Radios& radios, HopWatch& watch, DropSink& drops,
-                     Deliver deliver)
+Forwarder::Forwarder(const StationConfig& config, Router& router, Topology& topology, Radios& radios, HopWatch& watch,
+                     DropSink& drops, Deliver deliver)
     : topology_(topology),
       radios_(radios),
       watch_(watch),
       drops_(drops),
       deliver_(std::move(deliver)),
-      router_(make_router(config.router, config.hardware)),
+      router_(&router),
       queue_(config.hardware.queue_messages * (topology.is_root() ? root_scale : 1), drops,
              [&watch](const Message& lost) { watch.on_loss(lost); }),
       seen_(seen_messages * (topology.is_root() ? root_scale : 1)),

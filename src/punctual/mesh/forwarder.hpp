@@ -20,8 +20,8 @@ public:
     /// Is given each message whose journey ends here.
     using Deliver = std::function<void(Instant now, const Message& message)>;
 
-    Forwarder(const StationConfig& config, Topology& topology, Radios& radios, HopWatch& watch, DropSink& drops,
-              Deliver deliver);
+    Forwarder(const StationConfig& config, Router& router, Topology& topology, Radios& radios, HopWatch& watch,
+              DropSink& drops, Deliver deliver);
 
     [[nodiscard]] bool plans() const { return router_->plans(); }
     void use(Backbone& backbone) { backbone_ = &backbone; }
@@ -63,7 +63,7 @@ public:
     std::optional<PathReport> assess(Instant now, const FlowSpec& flow, std::optional<Offered> offered = {});
 
     [[gnu::always_inline]] void prefetch_tables() {
-        __builtin_prefetch(router_.get());
+        __builtin_prefetch(router_);
         prefetch_bytes(std::as_bytes(queue_.items()));
     }
 
@@ -83,7 +83,7 @@ private:
     HopWatch& watch_;
     DropSink& drops_;
     Deliver deliver_;
-    std::unique_ptr<Router> router_;
+    Router* router_;
     Backbone* backbone_ = nullptr;
     Instant released_at_ = never;  ///< Since when the readings have been trying to go by contention.
     Instant spilt_until_ = Instant::min() + 1h;

@@ -23,10 +23,11 @@ Station::Station(Instant now, const StationConfig& config, Role role, const Devi
     : random_(config.random_seed, number(config.address)),
       guard_(now - first_uptime(config.random_seed), config.address, keys, blocks),
       radios_(radios, config.hardware, keys.frame, guard_, random_),
-      topology_(now, config, role == Role::root ? radios.size() : 0, random_,
+      router_(make_router(config.router, config.hardware)),
+      topology_(now, config, role == Role::root ? radios.size() : 0, router_->plans(), random_,
                 [this](Instant at, const Ways& ways) { return forwarder_.summarise(at, Direction::down, ways); }),
       watch_(now, config.address),
-      forwarder_(config, topology_, radios_, watch_, drops, std::move(deliver)),
+      forwarder_(config, *router_, topology_, radios_, watch_, drops, std::move(deliver)),
       grants_(role == Role::root ? root_flows : relay_flows, random_),
       take_grant_(std::move(take_grant)),
       band_(to_set(config.hardware.channels)),
@@ -34,7 +35,7 @@ Station::Station(Instant now, const StationConfig& config, Role role, const Devi
       next_second_(now),
       next_survey_(topology_.to_survey() ? now : never),
       wakeup_(now) {
-    if (forwarder_.plans()) forwarder_.use(backbone_.emplace(now, config, topology_, radios_, guard_, random_));
+    if (router_->plans()) forwarder_.use(backbone_.emplace(now, config, topology_, radios_, guard_, random_));
 }
 
 void Station::set_on_air(Instant now, bool on_air) {
@@ -61,15 +62,13 @@ void Station::on_frame(Instant now, std::size_t radio, const Reception& receptio
     }
     // A neighbour may have been given another band, and nothing must be sent outside this node's.
     if (packet.hello) packet.hello->channels &= band_;
-    if (reception.frame.destination != broadcast) {
-        watch_.on_tag(now, true);
-        if (!topology_.is_root()) radios_.on_frame(now, reception, packet);
-    }
+    if (reception.frame.destination != broadcast) watch_.on_tag(now, true);
     if (!packet.messages.empty()) acknowledgements_.on_frame();
     if (packet.messages.empty() && !packet.is_for_senders_life() && !packet.hello && !packet.upkeep)
         acknowledgements_.on_probe(now);
     topology_.on_packet(now, reception, packet, *opened);
     if (backbone_) backbone_->on_frame(now, radio, reception, packet);
+    if (reception.frame.destination != broadcast && !topology_.is_root()) radios_.on_frame(now, reception, packet);
     for (const Grant& grant : packet.grants) {
         if (take_grant_ && !take_grant_(now, grant)) grants_.carry(now, grant);
     }
@@ -170,10 +169,16 @@ void Station::keep_appointment(Instant now) {
         radios_.all_idle() ? forwarder_.depart(now, acknowledgements_.advert(), *to) : radios_.call_back();
 }
 
+/// Only a neighbour that listens out is looked for on other channels with an empty frame.
+Channel Station::channel_for(Instant now, const Neighbour& to, Packet& packet) const {
+    packet.only_way = now < to.listens_out_until;
+    return radios_.channel_to(now, to, packet.only_way);
+}
+
 bool Station::send_errand(Instant now) {
     Packet packet{.advert = acknowledgements_.advert(), .home = topology_.listening().front()};
     const Neighbour* to = backbone_->take_errand(now, packet);
-    if (to != nullptr) radios_.transmit(now, 0, to->channel, to, packet);
+    if (to != nullptr) radios_.transmit(now, 0, channel_for(now, *to, packet), to, packet);
     return to != nullptr;
 }
 
@@ -201,11 +206,12 @@ bool Station::send_chore(Instant now) {
     Packet packet;
     const std::optional<Chore> chore = topology_.take_chore(now, guard_.lifetime(), packet);
     advertise(now, false);
-    if (!chore) return false;
+    if (!chore) return topology_.chore_due() > now && send_chore(now);
     packet.advert = acknowledgements_.advert();
     packet.has_advert = packet.hello.has_value();
-    radios_.transmit(now, radios_.chance_for(now, chore->channel, nullptr, usual_chore_bytes).value().radio,
-                     chore->channel, chore->to, packet);
+    const Channel channel = chore->kind == Chore::Kind::probe ? channel_for(now, *chore->to, packet) : chore->channel;
+    radios_.transmit(now, radios_.chance_for(now, channel, nullptr, usual_chore_bytes).value().radio, channel,
+                     chore->to, packet);
     return true;
 }
 

@@ -59,6 +59,7 @@ private:
     [[nodiscard]] Instant chore_opening(Instant now) const;
     bool send_chore(Instant now);
     void keep_appointment(Instant now);
+    Channel channel_for(Instant now, const Neighbour& to, Packet& packet) const;
     bool send_errand(Instant now);
     void send_grants(Instant now);
     void on_damaged(Instant now, const Reception& reception, const Packet& packet);
@@ -70,6 +71,7 @@ private:
     Random random_;
     FrameGuard guard_;
     Radios radios_;
+    std::unique_ptr<Router> router_;
     Topology topology_;
     HopWatch watch_;
     Prober prober_{watch_, topology_, radios_};

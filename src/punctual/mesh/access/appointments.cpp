@@ -15,7 +15,12 @@ constexpr double failure_gain = 0.02;
 constexpr int state_gap = 9;
 constexpr int backlog_state_gap = 14;
 constexpr int time_gap = 12;
+/// An appointment is given up after so many failures running, unless the link's usual rate gives them this chance.
 constexpr int failures_to_give_up = 10;
+constexpr double chance_of_bad_luck = 1e-5;
+constexpr int failures_to_doubt = 4;
+/// On a weaker link, a first appointment is on the one channel that is known to work.
+constexpr double blind_start_db = 6;
 
 ChannelSet crowded_channels(const Neighbour& parent, ChannelSet band) {
     std::vector<Channel> channels;
@@ -87,18 +92,27 @@ void Appointments::on_try(Instant now, const Turn& turn, const Upkeep& sent, std
     const bool asked = sent.ask != Upkeep::Ask::nothing;
     held->long_ack = asked || (held->long_ack && !margin_db);
     if (margin_db) {
+        usual_rate_ = failure_rate_;
         held->failures = 0;
         held->proven = true;
     } else if (!turn.aim.surveys) {
         ++held->failures;
     }
-    if (sent.ends || held->failures >= failures_to_give_up) {
+    if (sent.ends ||
+        (held->failures >= failures_to_give_up && std::pow(usual_rate_, held->failures) < chance_of_bad_luck)) {
         held_.erase(held_.begin() + (held - held_.data()));
         return;
     }
     const bool owes = !margin_db || asked || sent.retune || held->tuning.is_busy() || held->ends || held->moves_to;
     held->owed = turn.position + (owes ? 1 : keep_alive_gap) * ticks_per_cycle;
 }
+
+void Appointments::on_contact(Instant now, Channel channel, double margin_db) {
+    record_.on_success(now, channel, margin_db);
+    contact_ = channel;
+}
+
+bool Appointments::are_in_doubt() const { return failures() >= failures_to_doubt; }
 
 void Appointments::on_order(std::uint8_t from, Stretch to) {
     Held* held = find(from);
@@ -137,7 +151,8 @@ std::optional<Request> Appointments::wish(Instant now, std::size_t bits) const {
     // The parent would take one that it has not seen kept to be unheard of, and give it again.
     if (bits <= capacity_bits() || held_.size() >= most || !std::ranges::all_of(held_, &Held::proven))
         return std::nullopt;
-    return Request{.channel = record_.best(now, record_.band()).value_or(home_)};
+    const bool wary = contact_ && held_.empty() && band_margin_db() < blind_start_db;
+    return Request{.channel = wary ? *contact_ : record_.best(now, record_.band()).value_or(home_)};
 }
 
 void Appointments::trim(std::size_t bits) {

@@ -40,6 +40,8 @@ public:
     void on_order(std::uint8_t from, Stretch to);
     /// Moves this one, if it is to move and `receives` no longer stand in its way.
     void follow_order(std::uint8_t from, Ticks receives);
+    /// A frame by contention has reached the parent.
+    void on_contact(Instant now, Channel channel, double margin_db);
     /// The parent's word on an appointment. `request` is what it answers, if anything.
     void on_answer(Instant now, const Answer& answer, const std::optional<Request>& request, std::int64_t position);
 
@@ -61,6 +63,8 @@ public:
     [[nodiscard]] std::size_t size() const { return held_.size(); }
     /// The fewest tries in a row that any has lost.
     [[nodiscard]] int failures() const;
+    /// Whether the parent may have dropped them all.
+    [[nodiscard]] bool are_in_doubt() const;
     /// The share of tries that fail.
     [[nodiscard]] double failure_rate() const { return failure_rate_; }
     [[nodiscard]] double band_margin_db() const { return record_.worth_db(); }
@@ -93,6 +97,8 @@ private:
     ChannelRecord record_;
     Few<Held, most + 1> held_;
     double failure_rate_ = 0;
+    double usual_rate_ = 0;           ///< That, as it was at the last success.
+    std::optional<Channel> contact_;  ///< Where contention last reached the parent.
 };
 
 }  // namespace punctual::mesh

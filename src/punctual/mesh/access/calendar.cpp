@@ -26,6 +26,14 @@ Instant Calendar::departure_after(Instant at) const {
         position + distance_to(sends & ~std::rotl(sends, 1), static_cast<int>(position % ticks_per_cycle))));
 }
 
+Instant Calendar::receives_until(Instant now) const {
+    const Ticks receives = pages_.front().receives;
+    if (receives == 0) return now;
+    const auto position = static_cast<std::int64_t>(clock_.position(now));
+    const int ticks = distance_to(~(receives | std::rotr(receives, 1)), static_cast<int>(position % ticks_per_cycle));
+    return ticks == 0 ? now : clock_.instant(static_cast<double>(position + ticks)) + 1us;
+}
+
 Calendar::Opening Calendar::opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes,
                                     Ticks waived) const {
     Ticks own = (busy(radio) & ~waived) | (to != nullptr ? used_by_others(radio, to->channel) : 0);

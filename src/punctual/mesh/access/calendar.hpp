@@ -40,6 +40,9 @@ public:
     /// When a message that came then could first leave by appointment, or `never`.
     [[nodiscard]] Instant departure_after(Instant at) const;
 
+    /// The end of the appointments in which a device is receiving, or is about to.
+    [[nodiscard]] Instant receives_until(Instant now) const;
+
     /// The first from `now` on for a frame of this size. If the two have none in common, it is the sender's own.
     /// The sender gives up its own appointments in `waived`.
     [[nodiscard]] Opening opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes,

@@ -38,6 +38,7 @@ double kept_after(Duration elapsed, Duration memory) {
 
 double band_margin_db_of(const Neighbour& neighbour) {
     if (neighbour.band_margin_db) return *neighbour.band_margin_db;
+    if (neighbour.link.band().is_known()) return neighbour.link.band().mean_db();
     // A neighbour is known because it was heard, so its two samples flatter it, and the higher one most.
     const auto [low, high] = std::minmax<double>({neighbour.link.margin_db(), neighbour.inward_margin_db});
     return low + higher_sample_weight * (high - low) - flattery_db;

@@ -135,6 +135,8 @@ void Backbone::on_try(Instant now, const Try& ended) {
         children_.front().bookings().clear();
     }
     if (ended.to != nullptr && link == &*link_) {
+        // The hop's time was that of contention.
+        if (!had_appointments && !link->appointments().empty()) hop_ = first_hop;
         const bool lost = had_appointments && !ended.arrived && link->appointments().empty();
         if (link->is_dead(now)) {
             // A fixed blame would keep a node with a dead parent for as long as every other way is dearer.
@@ -212,15 +214,13 @@ void Backbone::plan_gateway(Instant now) {
 void Backbone::plan_device(Instant now) {
     if ((unsampled_ += now - planned_at_) > hop_memory) hop_ = first_hop;
     Neighbour* parent = this->parent();
+    const Turnover& turnover = topology_.uplinks().turnover();
     // After a gateway's death the tree turns over, and the way out may be through a child.
-    const bool orphaned =
-        link_ && (parent == nullptr || topology_.rank() == no_rank || topology_.uplinks().is_gone(gateway_));
-    const bool died = !topology_.uplinks().news().gone(now).empty();
-    if (orphaned && died) demands_.forget_children();
-    choice_.keep_to_ranks(died);
-    if (parent != nullptr) gateway_ = parent->advert.pulse.gateway;
+    const bool turns = std::exchange(turned_at_, turnover.began()) != turnover.began();
+    if (turns) demands_.forget_children();
+    choice_.keep_to_ranks(!topology_.uplinks().news().gone(now).empty());
     const bool answers = parent != nullptr && !link_->is_dead(now) && !link_->appointments().empty();
-    if (parent != nullptr && !choice_.is_sound(*parent, answers))
+    if (parent != nullptr && (turns || (!turnover.keeps_to_plan(now) && !choice_.is_sound(*parent, answers))))
         std::exchange(parent, nullptr)->parent_until = Instant::min();
     if (topology_.rank() == no_rank && parent == nullptr) {
         choice_.rest();
@@ -243,7 +243,10 @@ void Backbone::plan_device(Instant now) {
                                   !children_.front().bookings().empty(),
                                   calendar_.clock().name()};
     };
-    if (parent == nullptr || now >= choice_.due()) {
+    if (turnover.is_under_way(now) && topology_.uplinks().attached()) {
+        if (Neighbour* ranked = choice_.follow_ranks(now, parent, answers); ranked != parent)
+            move_to(now, parent = ranked);
+    } else if (parent == nullptr || now >= choice_.due()) {
         const ParentChoice::Verdict verdict = choice_.review(now, asked());
         if (verdict.ask != nullptr && errands_.empty())
             errands_.push_back({verdict.ask->address, verdict.ask->channel, {.ask = Upkeep::Ask::prospect}, 1});
@@ -252,6 +255,7 @@ void Backbone::plan_device(Instant now) {
     if (parent == nullptr) return;
     parent->parent_until = link_->is_dead(now) ? Instant::min() : now + 3s;
     const Appointments& appointments = link_->appointments();
+    parent->keeps_appointments = !appointments.empty();
     if (!appointments.empty()) parent->band_margin_db = static_cast<float>(appointments.band_margin_db());
     if (link_->refusals() >= 2 && appointments.empty()) ParentChoice::blame(now, *parent, refusal_blame);
     ParentChoice::blame(now, *parent, failure_blame * std::max(0.0, appointments.failure_rate() - 0.03));
@@ -300,6 +304,7 @@ void Backbone::move_to(Instant now, Neighbour* parent) {
         errands_.push_back({old->address, old->channel, {.demand = Demand{}}, 4});
     }
     link_.reset();
+    hop_ = first_hop;
     if (parent != nullptr)
         link_.emplace(now, topology_.address(), *parent, topology_.listening().front(), band_, calendar_, random_);
     write_sends(now);

@@ -123,7 +123,7 @@ private:
     Moments hop_;
     Duration unsampled_{};  ///< Since `hop_` last had a sample.
     HostLateness lateness_;
-    GatewayName gateway_{};  ///< That of the last parent.
+    Instant turned_at_ = Instant::min();  ///< When the last turnover began.
     Instant plan_at_;
     Instant planned_at_;
 

@@ -53,8 +53,10 @@ ChildLinks::Wanted ChildLinks::wanted(Instant now, Duration lead) {
         const CycleClock& clock = calendar_.clock();
         until = clock.instant(static_cast<double>(position)) - std::min(lead, scaled(clock.tick(), least_gap_ticks));
         if (now >= until) {
-            return {form_for(booking->ask), booking->answer,
-                    clock.instant(static_cast<double>(position + booking->stretch.length - 1)) + 2us, booking->child};
+            until = clock.instant(static_cast<double>(position + booking->stretch.length - 1)) + 2us;
+            // A child that has not heard of its appointment may have no other time to ask in.
+            if (booking->kept || booking->ordered_here)
+                return {form_for(booking->ask), booking->answer, until, booking->child};
         }
     }
     if (now >= question_.until) return {.until = until};

@@ -1,5 +1,6 @@
 #include "punctual/mesh/backbone/parent_choice.hpp"
 
+#include "punctual/mesh/access/channel_record.hpp"
 #include "punctual/mesh/backbone/costs.hpp"
 
 namespace punctual::mesh {
@@ -36,6 +37,10 @@ constexpr double upsetting_rise = 1.6;
 constexpr double gain_factor = 1.05;
 constexpr double gain_per_reading = 2;
 constexpr double gain_ticks = 0.49;
+
+/// A weaker link is surveyed before it is moved to, for this load or more.
+constexpr double unsure_db = 4;
+constexpr double load_to_survey = 0.5;
 
 double blame_of(Instant now, const Neighbour& neighbour) {
     return neighbour.blame == 0 ? 0 : neighbour.blame / (1 + to_ms(now - neighbour.blamed_at) / to_ms(blame_memory));
@@ -110,13 +115,28 @@ double ParentChoice::cost_through(Instant now, const Neighbour& neighbour, const
     return price + link_cost(neighbour, load, asked.utilisation, utilisation) / load + blame_of(now, neighbour);
 }
 
+Neighbour* ParentChoice::follow_ranks(Instant now, Neighbour* parent, bool answers) {
+    gap_ = shortest_gap;
+    due_ = now + gap_ / 2;
+    Uplinks& uplinks = topology_.uplinks();
+    Neighbour* best = uplinks.ways().front().next;
+    if (parent == nullptr || uplinks.turnover().keeps_to_plan(now)) return best;
+    const bool works = answers && parent->advert.rank < topology_.rank();
+    return works || uplinks.rank_through(*parent) < uplinks.rank_through(*best) + rank_per_hop ? parent : best;
+}
+
 ParentChoice::Verdict ParentChoice::review(Instant now, const Case& asked) {
     Neighbour* rival = nullptr;
     double least = std::numeric_limits<double>::max();
     for (Neighbour& neighbour : topology_.neighbours().all()) {
         if (&neighbour == asked.parent || !is_sound(neighbour) || !is_feasible(neighbour, asked)) continue;
-        if (const double cost = cost_through(now, neighbour, asked); cost < least)
-            std::tie(rival, least) = std::pair(&neighbour, cost);
+        const double cost = cost_through(now, neighbour, asked);
+        const bool unsure = neighbour.advert.rank > 0 && !neighbour.link.band().is_known() &&
+                            band_margin_db_of(neighbour) < unsure_db && &neighbour != topology_.uplinks().best();
+        if (!unsure && cost < least) std::tie(rival, least) = std::pair(&neighbour, cost);
+        if (unsure && !ranked_ && asked.parent != nullptr && asked.load > load_to_survey &&
+            cost * gain_factor < cost_through(now, *asked.parent, asked))
+            topology_.survey().want(now, neighbour, false);
     }
     const bool gains = rival != nullptr && (asked.parent == nullptr || least * gain_factor + gain_per_reading +
                                                                                gain_ticks / std::max(asked.load, 0.02) <

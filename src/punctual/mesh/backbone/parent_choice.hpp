@@ -34,6 +34,8 @@ public:
     /// What the node's own path costs. Call it whenever that may have changed.
     Prices price(Instant now, const Case& asked);
     Verdict review(Instant now, const Case& asked);
+    /// In place of `review` during a turnover, when prices are those of the old tree. The node must be attached.
+    Neighbour* follow_ranks(Instant now, Neighbour* parent, bool answers);
     [[nodiscard]] Instant due() const { return due_; }
     /// Until `review` is next called.
     void rest() { due_ = never; }

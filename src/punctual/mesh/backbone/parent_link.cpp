@@ -18,6 +18,8 @@ constexpr Duration longest_refusal_gap = 4s;
 /// Room that is not needed is kept this long, and less if the parent is short of it.
 constexpr Duration ample_time = 5s;
 constexpr Duration scarce_ample_time = 500ms;
+/// A parent that listens out does so only for moments, so it is tried with hardly a rest for this long.
+constexpr Duration calling_time = 2s;
 /// It takes both for a parent to be dead.
 constexpr int dead_failures = 8;
 constexpr Duration dead_time = 330ms;
@@ -70,7 +72,7 @@ Instant ParentLink::time_due() const {
 }
 
 Instant ParentLink::errand_due() const {
-    if (!appointments_.empty()) return never;
+    if (!appointments_.empty()) return calls_ && appointments_.are_in_doubt() ? rests_until_ : never;
     return std::max(rests_until_, follow_ups_ > 0 || wish_ ? Instant::min() : std::min(tell_at_, time_due()));
 }
 
@@ -96,16 +98,21 @@ Upkeep ParentLink::fill(Instant now, const std::optional<Appointments::Turn>& tu
 
 bool ParentLink::on_try(Instant now, const Try& ended) {
     if (!ended.went) return true;
+    calls_ = ended.to != nullptr && now < ended.to->listens_out_until;
     if (failures_ == 0) failing_since_ = now;
     failures_ = ended.arrived ? 0 : failures_ + (turn_ && turn_->aim.surveys ? 0 : 1);
     if (turn_) {
         appointments_.on_try(now, *turn_, sent_, ended.arrived ? std::optional(ended.margin_db) : std::nullopt);
     } else if (!ended.arrived) {
-        rests_until_ = now + random_.between(0ms, std::min(failures_ * failures_, 400) * 3ms);
+        const bool calls = calls_ && failing_for(now) < calling_time;
+        rests_until_ = now + random_.between(0ms, std::min(failures_ * failures_, calls ? 3 : 400) * 3ms);
     } else if (follow_ups_ > 0) {
         --follow_ups_;
     }
     if (!ended.arrived) return true;
+    if (!turn_) appointments_.on_contact(now, ended.channel, ended.margin_db);
+    // The parent is there, and the link is too weak to wait and see.
+    if (!turn_ && calls_ && appointments_.are_in_doubt()) appointments_.clear();
     if (sent_.demand) {
         told_ = *sent_.demand;
         told_at_ = now;

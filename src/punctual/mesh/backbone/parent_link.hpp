@@ -66,6 +66,7 @@ private:
     Instant tell_at_;
     Instant told_at_ = Instant::min();
     bool has_children_ = false;
+    bool calls_ = false;         ///< The parent listens out for this node.
     bool synchronised_ = false;  ///< The time has come from this parent.
 
     std::optional<Request> wish_;

@@ -20,7 +20,7 @@ void take_path(BitReader& in, Advert& advert) {
     advert.state = {in.take_byte(), in.take_byte(), in.take_byte()};
 }
 
-void put_hello(auto& out, const Hello& hello, Pulse own) {
+void put_hello(auto& out, const Hello& hello, Pulse own, bool has_offers) {
     out.put(hello.channels.to_ulong(), channel_count);
     out.put(hello.root_channels.to_ulong(), channel_count);
     out.put(hello.epoch, 24);
@@ -31,15 +31,24 @@ void put_hello(auto& out, const Hello& hello, Pulse own) {
         out.put(pulse.gateway, byte_bits * gateway_name_bytes);
         out.put(pulse.tick, byte_bits);
     }
+    // Offers leave no room for it.
+    if (has_offers) return;
+    out.put_flag(hello.way_out.rank != no_rank);
+    if (hello.way_out.rank == no_rank) return;
+    out.put(hello.way_out.gateway, byte_bits * gateway_name_bytes);
+    out.put(hello.way_out.rank, byte_bits);
+    out.put(number(hello.way_out.via), 16);
 }
 
-Hello take_hello(BitReader& in, Pulse& own) {
+Hello take_hello(BitReader& in, Pulse& own, bool has_offers) {
     Hello hello{.channels = in.take(channel_count),
                 .root_channels = in.take(channel_count),
                 .epoch = in.take<std::uint32_t>(24),
                 .uptime = uptime_unit * in.take<std::int64_t>(40)};
     for (Pulse* pulse : {&own, &hello.suspicion, &hello.gone})
         *pulse = in.take_flag() ? Pulse{in.take<GatewayName>(byte_bits * gateway_name_bytes), in.take_byte()} : Pulse{};
+    if (!has_offers && in.take_flag())
+        hello.way_out = {in.take<GatewayName>(byte_bits * gateway_name_bytes), in.take_byte(), in.take<Address>(16)};
     return hello;
 }
 
@@ -111,7 +120,7 @@ void put_packet(auto& out, const Packet& packet, Instant base) {
     if (!packet.hello) out.put_flag(packet.upkeep.has_value());
     if (!packet.hello && packet.upkeep) put_upkeep(out, *packet.upkeep);
     if (packet.has_advert) put_path(out, packet.advert);
-    if (packet.hello) put_hello(out, *packet.hello, packet.advert.pulse);
+    if (packet.hello) put_hello(out, *packet.hello, packet.advert.pulse, !packet.offers.empty());
     if (!packet.offers.empty()) put_offers(out, packet);
     if (packet.is_for_senders_life()) put_grants(out, packet);
     put_messages(out, packet, base);
@@ -161,7 +170,7 @@ bool decode(const Frame& frame, Instant base, Packet& packet) {
     if (!has_hello && in.take_flag() && !(packet.upkeep = take_upkeep(in))) return false;
     if (packet.has_advert) take_path(in, packet.advert);
     packet.hello.reset();
-    if (has_hello) packet.hello = take_hello(in, packet.advert.pulse);
+    if (has_hello) packet.hello = take_hello(in, packet.advert.pulse, has_offers);
     packet.offers.clear();
     packet.peers.clear();
     if (has_offers && !take_offers(in, packet)) return false;

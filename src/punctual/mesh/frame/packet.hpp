@@ -46,6 +46,15 @@ struct Advert {
 inline constexpr std::size_t hops_bits = 6;
 inline constexpr std::uint8_t max_hops = (1 << hops_bits) - 1;
 
+inline bool is_same_gateway(GatewayName a, GatewayName b) { return a >> byte_bits == b >> byte_bits; }
+
+/// Another gateway than its own that a node can reach, at what rank, and through which neighbour.
+struct WayOut {
+    GatewayName gateway = 0;
+    Rank rank = no_rank;
+    Address via = broadcast;
+};
+
 /// All that it takes to send to a node.
 struct Hello {
     ChannelSet channels;       ///< Where it listens.
@@ -54,6 +63,7 @@ struct Hello {
     Duration uptime{};         ///< In whole milliseconds.
     Pulse suspicion;           ///< Since when a gateway has not answered the sender.
     Pulse gone;                ///< Since when a gateway is said to have answered nobody.
+    WayOut way_out;            ///< Not in a frame that has offers.
 };
 
 /// "I can reach this flow's valve."

@@ -16,6 +16,7 @@ std::optional<Upkeep> take_upkeep(BitReader& in) {
         request.free |= in.take(ticks_per_cycle / 2) << (ticks_per_cycle / 2);
         request.channel = take_channel(in);
     }
+    if (in.take_flag()) upkeep.visit = {take_channel(in), in.take_flag()};
     if (const auto berth = in.take(2); berth > 0) upkeep.retune = {static_cast<Berth>(berth - 1), take_channel(in)};
     upkeep.ends = in.take_flag();
     return upkeep;

@@ -66,6 +66,14 @@ struct Retune {
     bool operator==(const Retune&) const = default;
 };
 
+/// A probe of a weak link.
+struct Visit {
+    Channel next = first_channel;  ///< Where the receiver is to wait for another.
+    bool depends = false;          ///< The sender has no way out like it, so the receiver is to listen out.
+
+    bool operator==(const Visit&) const = default;
+};
+
 struct Upkeep {
     /// What a later acknowledgement should carry.
     enum class Ask : std::uint8_t { nothing, prospect, answer };
@@ -73,6 +81,7 @@ struct Upkeep {
     Ask ask = Ask::nothing;
     std::optional<Demand> demand;  ///< Names the receiver as the sender's parent, or with nothing planned, takes leave.
     std::optional<Request> request;
+    std::optional<Visit> visit;
     // These are about the appointment that the frame keeps.
     std::optional<Retune> retune;
     bool ends = false;
@@ -132,6 +141,11 @@ void put_upkeep(auto& out, const Upkeep& upkeep) {
         out.put(upkeep.request->free, ticks_per_cycle / 2);
         out.put(upkeep.request->free >> (ticks_per_cycle / 2), ticks_per_cycle / 2);
         out.put(upkeep.request->channel - first_channel, channel_bits);
+    }
+    out.put_flag(upkeep.visit.has_value());
+    if (upkeep.visit) {
+        out.put(upkeep.visit->next - first_channel, channel_bits);
+        out.put_flag(upkeep.visit->depends);
     }
     out.put(upkeep.retune ? 1 + number(upkeep.retune->berth) : 0, 2);
     if (upkeep.retune) out.put(upkeep.retune->channel - first_channel, channel_bits);

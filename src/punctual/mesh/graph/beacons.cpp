@@ -50,6 +50,15 @@ void Beacons::search(Instant now) {
 
 void Beacons::solicit_once(Instant now) {
     asking_ = true;
+    sweep_once(now);
+}
+
+void Beacons::alert(Instant now) {
+    urgent_ = true;
+    sweep_once(now);
+}
+
+void Beacons::sweep_once(Instant now) {
     pending_ = channels_;
     next_beacon_ = now;
 }

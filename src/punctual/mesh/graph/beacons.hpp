@@ -19,6 +19,10 @@ public:
     void leave_to_others(Instant now);
     /// Starts to solicit, with no hurry.
     void search(Instant now);
+    /// Adds one quick sweep, which goes before messages.
+    void alert(Instant now);
+    /// Adds one sweep.
+    void sweep_once(Instant now);
     /// Adds one sweep that solicits.
     void solicit_once(Instant now);
     /// Brings the next sweep forward.

@@ -1,6 +1,7 @@
 #include "punctual/mesh/graph/gateway_news.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace punctual::mesh {
 namespace {
@@ -47,9 +48,11 @@ void GatewayNews::on_answer(Instant now, Pulse pulse, bool leads_up) {
     if (pulse.gateway == upward_.pulse.gateway) update(latest_);
 }
 
-void GatewayNews::on_suspicion(Instant now, Pulse pulse, bool own) {
+void GatewayNews::on_suspicion(Instant now, Pulse pulse, std::optional<Address> other) {
     if (pulse.tick == 0 || answered_after(now, pulse)) return;
-    Heard& suspicion = own ? own_suspicion_ : others_suspicion_;
+    if (other && std::exchange(other_witness_, *other) != *other && others_suspicion(now).gateway == pulse.gateway)
+        on_news(now, pulse, true);
+    Heard& suspicion = other ? others_suspicion_ : own_suspicion_;
     suspicion = {pulse, now + suspicion_memory};
     const Pulse mine = own_suspicion(now);
     const Pulse others = others_suspicion(now);

@@ -23,8 +23,8 @@ public:
 
     /// A neighbour with a route has told its pulse. `leads_up` if it is nearer to this node's own gateway.
     void on_answer(Instant now, Pulse pulse, bool leads_up);
-    /// One neighbour of a gateway has had no answer since `pulse`: this node, or another.
-    void on_suspicion(Instant now, Pulse pulse, bool own);
+    /// One neighbour of a gateway has had no answer since `pulse`: this node, or an `other`.
+    void on_suspicion(Instant now, Pulse pulse, std::optional<Address> other);
     /// A gateway is said to be gone since `pulse`. `is_own` if this node's rank leads there.
     void on_news(Instant now, Pulse pulse, bool is_own);
 
@@ -66,6 +66,7 @@ private:
     Heard latest_;  ///< From any neighbour.
     Heard own_suspicion_;
     Heard others_suspicion_;
+    Address other_witness_{};
     Few<Death, most_deaths> deaths_;  ///< The oldest news first.
 };
 

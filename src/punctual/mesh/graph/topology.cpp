@@ -1,7 +1,6 @@
 #include "punctual/mesh/graph/topology.hpp"
 
 #include "punctual/mesh/link/signal_margin.hpp"
-#include "punctual/mesh/routers/router.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -31,24 +30,28 @@ constexpr Duration denial_gap = 500ms;
 
 }  // namespace
 
-Topology::Topology(Instant now, const StationConfig& config, std::size_t root_radios, Random& random,
+Topology::Topology(Instant now, const StationConfig& config, std::size_t root_radios, bool plans, Random& random,
                    Offers::Summarise summarise_down)
     : self_(config.address),
       is_root_(root_radios > 0),
+      plans_(plans),
       sensitivity_dbm_(config.hardware.sensitivity_dbm),
       random_(random),
       neighbours_(config.hardware.neighbours, is_root_ ? root_routes : device_routes),
       uplinks_(config.address, neighbours_, random),
       downlinks_(neighbours_, is_root_ ? root_routes : device_routes),
       offers_(neighbours_, uplinks_, downlinks_, random, std::move(summarise_down)),
-      choice_(config.hardware, make_router(config.router, config.hardware)->plans(), random),
+      choice_(config.hardware, plans, random),
       beacons_(to_set(choice_.homes()), random),
       probes_(now, neighbours_, uplinks_, random),
+      survey_(neighbours_, config.hardware.channels, random),
+      standby_(self_, neighbours_, survey_, random),
       listening_(is_root_ ? spread_channels(choice_.homes(), root_radios - (root_radios >= radios_to_spare_one ? 1 : 0),
                                             config.address)
                           : std::vector{choice_.choose({}, nullptr)}),
       attached_at_(now),
       unrest_(now) {
+    if (plans) uplinks_.count_on_the_band();
     if (!is_root_ && !to_survey()) beacons_.search(now);
 }
 
@@ -75,6 +78,7 @@ void Topology::on_energy(Instant now, Channel channel, float dbm) {
 void Topology::on_advert(Instant now, Address sender, const Advert& advert, bool whole) {
     graph_changed_ |= uplinks_.on_pulse(now, advert);
     neighbours_.for_each(sender, [&](Neighbour& neighbour) {
+        if (is_behind_the_news(now, neighbour, advert, uplinks_.is_gone(advert.pulse.gateway))) return;
         uplinks_.on_rank(now, neighbour, advert.rank);
         if (neighbour.link.failed_for() > 0s && now - neighbour.link.tried_at() > 1s && neighbour.child_until > now)
             neighbour.link.give_another_chance();
@@ -152,8 +156,9 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
         }
         // A gateway has no use for a neighbour that offers no valve.
         if (!known && need == Need::none && (is_root_ || packet.advert.rank == no_rank)) return;
-        if (!neighbours_.greet(now, sender, packet, opened.built_at, margin_db, need)) return;
-        uplinks_.on_hello(now, *packet.hello);
+        const bool way_out = standby_.would_gain_by(packet, margin_db);
+        if (!neighbours_.greet(now, sender, packet, opened.built_at, margin_db, need, way_out)) return;
+        uplinks_.on_hello(now, sender, *packet.hello);
         graph_changed_ = true;
         if (!known) probes_.wake(now);
     } else if (reception.frame.destination == broadcast) {
@@ -169,6 +174,9 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
         child->took_from_at = now;
         if (packet.advert.rank >= uplinks_.rank()) child->child_until = now + child_memory;
     }
+    if (packet.upkeep && packet.upkeep->demand.value_or(Demand{}).planned > 0)
+        graph_changed_ |= uplinks_.on_child(now, sender);
+    if (Neighbour* greeter = packet.hello ? neighbours_.find(sender) : nullptr) standby_.on_hello(now, *greeter);
     downlinks_.on_offers(now, sender, packet);
     if (!packet.offers.empty()) offers_.check_changes(now);
     if (graph_changed_) refresh(now);
@@ -176,10 +184,16 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
 
 void Topology::on_try(Instant now, const Try& ended) {
     if (ended.load == Try::Load::offers && ended.went) offers_.on_try(now, ended.arrived);
+    uplinks_.turnover().on_try(ended.arrived);
+    if (ended.arrived) ended.to->answered_at = now;
+    if (survey_.on_try(now, ended) || standby_.on_try(ended)) return;
     if (ended.to == nullptr || ended.to->stranger) return;
     // The neighbour may not have been listening there.
     if ((ended.on_second || ended.appointed) && !ended.arrived) return;
     if (!ended.went) return ended.to->link.on_channel_busy(now, ended.load == Try::Load::commands);
+    // A bare acknowledgement may be another's, and must not pass for a silent gateway's sign of life.
+    const bool bare = ended.arrived && !ended.advert && !ended.appointed;
+    if (bare && ended.to->advert.rank == 0 && uplinks_.doubts(now, *ended.to)) return;
     if (!ended.appointed) ended.to->link.on_try_time(ended.took_with_waits);
     learn_from(now, *ended.to, ended);
 }
@@ -232,8 +246,16 @@ void Topology::on_second(Instant now, bool crowded) {
     neighbours_.forgive_idle_links(now);
     downlinks_.tidy(now);
     refresh(now);
+    review_standby(now);
     offers_.check_parent(now);
     offers_.check_changes(now);
+}
+
+void Topology::review_standby(Instant now) {
+    const bool calm = announced_ && uplinks_.news().gone(now).empty() && !uplinks_.is_upset(now);
+    if (is_root_ || !plans_ || !calm) return standby_.rest();
+    if (standby_.review(now, {.rank = rank(), .pulse = {gateway_}})) beacons_.sweep_once(now);
+    uplinks_.turnover().plan(gateway_, standby_.told());
 }
 
 void Topology::refresh(Instant now) {
@@ -246,7 +268,11 @@ void Topology::refresh(Instant now) {
         return;
     }
     if (uplinks_.attached() && home_) return_home(*home_);
-    const bool uprooted = announced_ && uplinks_.is_gone(gateway_);
+    const Turnover& turnover = uplinks_.turnover();
+    const bool turns = std::exchange(turned_at_, turnover.began()) != turnover.began() && uplinks_.attached();
+    const bool uprooted = turns || (announced_ && uplinks_.is_gone(gateway_));
+    // Ranks settle in steps meanwhile, and each would cost a sweep.
+    if (turnover.keeps_to_plan(now)) announced_rank_ = std::min(announced_rank_, uplinks_.rank());
     if (uprooted) offers_.on_uprooted(now);
     gateway_ = uplinks_.pulse(now).gateway;
     if (uplinks_.attached() == announced_ && uplinks_.rank() + news_ranks > announced_rank_ && !uprooted) return;
@@ -255,6 +281,7 @@ void Topology::refresh(Instant now) {
     announced_rank_ = uplinks_.rank();
     if (announced_) {
         beacons_.announce(now);
+        if (turns) beacons_.alert(now);
         offers_.hurry(now);
     } else {
         const bool common = uplinks_.news().to_pass_on(now).gateway != 0;
@@ -264,14 +291,15 @@ void Topology::refresh(Instant now) {
 }
 
 Instant Topology::chore_due() const {
-    return std::min(
-        {uplinks_.question().due, beacons_.due(), offers_.due(), probes_.due(), settle_at_, ask_for_beacon_at_});
+    return std::min({uplinks_.question().due, beacons_.due(), offers_.due(), probes_.due(), survey_.due(),
+                     standby_.due(), standby_.hello_due(), uplinks_.turnover().hello_due(), settle_at_,
+                     ask_for_beacon_at_});
 }
 
 bool Topology::chore_is_urgent(Instant now) const {
     const Uplinks::Question& question = uplinks_.question();
     return (beacons_.urgent() && beacons_.due() <= now) || (question.urgent && question.due <= now) ||
-           chore_due() <= now - chore_patience;
+           survey_.is_urgent() || uplinks_.turnover().hello_due() <= now || chore_due() <= now - chore_patience;
 }
 
 Pulse Topology::pulse(Instant now, const Lifetime& lifetime) const {
@@ -287,7 +315,8 @@ Hello Topology::hello(Instant now, const Lifetime& lifetime) const {
             .epoch = lifetime.epoch,
             .uptime = std::chrono::floor<std::chrono::milliseconds>(now - lifetime.began),
             .suspicion = uplinks_.news().own_suspicion(now),
-            .gone = uplinks_.news().to_pass_on(now)};
+            .gone = uplinks_.news().to_pass_on(now),
+            .way_out = standby_.told()};
 }
 
 std::optional<Chore> Topology::take_chore(Instant now, const Lifetime& lifetime, Packet& packet) {
@@ -300,6 +329,17 @@ std::optional<Chore> Topology::take_chore(Instant now, const Lifetime& lifetime,
         refresh(now);
     }
     const auto unicast = [](Chore::Kind kind, Neighbour* to) { return Chore{kind, to->channel, to}; };
+    const auto greeting = [&](Neighbour* to) {
+        packet.hello = hello(now, lifetime);
+        return unicast(Chore::Kind::probe, to);
+    };
+    if (now >= standby_.due()) review_standby(now);
+    if (const auto probe = now >= survey_.due() ? survey_.take(now) : std::nullopt) {
+        packet.upkeep = {.visit = probe->visit};
+        return Chore{Chore::Kind::visit, probe->channel, probe->to};
+    }
+    if (Turnover& turnover = uplinks_.turnover(); now >= turnover.hello_due() && turnover.take_hello(now))
+        return greeting(uplinks_.ways().front().next);
     if (const Uplinks::Question& question = uplinks_.question();
         now >= question.due && !(beacons_.urgent() && now >= beacons_.due())) {
         return unicast(Chore::Kind::probe, question.neighbour);
@@ -316,8 +356,7 @@ std::optional<Chore> Topology::take_chore(Instant now, const Lifetime& lifetime,
         ask_for_beacon_at_ = never;
         if (uplinks_.attached()) {
             packet.solicits = true;
-            packet.hello = hello(now, lifetime);
-            return unicast(Chore::Kind::probe, uplinks_.ways().front().next);
+            return greeting(uplinks_.ways().front().next);
         }
     }
     if (Neighbour* mistaken = offers_.fill_correction(now, packet)) return unicast(Chore::Kind::probe, mistaken);
@@ -325,6 +364,7 @@ std::optional<Chore> Topology::take_chore(Instant now, const Lifetime& lifetime,
         packet.hello = hello(now, lifetime);
         return unicast(Chore::Kind::offer, parent);
     }
+    if (Neighbour* unaware = now >= standby_.hello_due() ? standby_.take_hello(now) : nullptr) return greeting(unaware);
     if (Neighbour* unknown = now >= probes_.due() ? probes_.take(now) : nullptr) {
         return unicast(Chore::Kind::probe, unknown);
     }

@@ -6,14 +6,15 @@
 #include "punctual/mesh/graph/offers.hpp"
 #include "punctual/mesh/graph/pleas.hpp"
 #include "punctual/mesh/graph/probes.hpp"
+#include "punctual/mesh/graph/standby.hpp"
 #include "punctual/mesh/graph/unrest.hpp"
 #include "punctual/mesh/link/radios.hpp"
 
 namespace punctual::mesh {
 
-/// A frame that keeps the graph up: a beacon, an offer of routes or a probe.
+/// A frame that keeps the graph up: a beacon, an offer of routes, a probe or a survey's visit.
 struct Chore {
-    enum class Kind : std::uint8_t { beacon, offer, probe };
+    enum class Kind : std::uint8_t { beacon, offer, probe, visit };
     Kind kind = Kind::beacon;
     Channel channel = 0;
     Neighbour* to = nullptr;  ///< None for a beacon.
@@ -25,8 +26,8 @@ struct Chore {
 /// its channel and announces itself. A gateway is the end of the graph while it serves.
 class Topology {
 public:
-    /// `root_radios` is 0 for a device.
-    Topology(Instant now, const StationConfig& config, std::size_t root_radios, Random& random,
+    /// `root_radios` is 0 for a device. It `plans` if it is part of a backbone.
+    Topology(Instant now, const StationConfig& config, std::size_t root_radios, bool plans, Random& random,
              Offers::Summarise summarise_down);
 
     void set_serving(Instant now, bool serving);
@@ -60,6 +61,7 @@ public:
     /// What goes with that rank.
     [[nodiscard]] Pulse pulse(Instant now, const Lifetime& lifetime) const;
     Neighbours& neighbours() { return neighbours_; }
+    Survey& survey() { return survey_; }
     Uplinks& uplinks() { return uplinks_; }
     Downlinks& downlinks() { return downlinks_; }
 
@@ -67,6 +69,7 @@ private:
     void on_advert(Instant now, Address sender, const Advert& advert, bool whole);
     void learn_from(Instant now, Neighbour& neighbour, const Try& ended);
     void refresh(Instant now);
+    void review_standby(Instant now);
     void on_solicit(Instant now, Address sender, const Packet& packet, double margin_db);
     void deny_death(Instant now, const Hello& hello);
     void return_home(Channel home);
@@ -76,6 +79,7 @@ private:
 
     Address self_;
     bool is_root_;
+    bool plans_;
     double sensitivity_dbm_;
     Random& random_;
     Neighbours neighbours_;
@@ -85,14 +89,17 @@ private:
     ChannelChoice choice_;
     Beacons beacons_;
     Probes probes_;
+    Survey survey_;
+    Standby standby_;
     std::vector<Channel> listening_;
     std::optional<Channel> home_;  ///< Where an orphan listened before it began to try other channels.
     bool settled_ = false;         ///< The channel is final.
     Instant settle_at_ = never;
     bool announced_ = false;
     Rank announced_rank_ = no_rank;
-    GatewayName gateway_ = 0;  ///< The one that the rank led to at the last `refresh`.
-    Instant attached_at_;      ///< When the node last had a route, or started.
+    GatewayName gateway_ = 0;             ///< The one that the rank led to at the last `refresh`.
+    Instant attached_at_;                 ///< When the node last had a route, or started.
+    Instant turned_at_ = Instant::min();  ///< When the last turnover that was announced began.
     Unrest unrest_;
     Pleas pleas_;
     Earshot earshot_;

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <utility>
 
+#include "punctual/mesh/graph/survey.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -14,7 +16,8 @@ constexpr Duration hold_down = 300ms;
 constexpr double ranks_forgotten_per_s = 2;
 /// Appointments have their pick of channels, so the link to that parent counts for no more than this.
 constexpr double dearest_anchor_link = 2 * rank_per_hop;
-/// A rank that rests on a weaker link, or on any after a gateway's death, hides the need for another way.
+/// Without appointments, a rank that rests on a weaker link, or on any after a gateway's death, hides the need for
+/// another way.
 constexpr double most_anchor_outage = 0.15;
 constexpr double rank_hysteresis = 1.2;
 /// A loop in the backbone counts up to this, and is then left to the graph's own rules.
@@ -70,10 +73,9 @@ constexpr Duration eager_time = 20s;
 constexpr int failures_of_a_fade = 3;
 /// A question to a neighbour that is out of reach disturbs few others.
 constexpr double unanswered_question = 0.1;
+constexpr Duration upset_time = 2s;
 /// A node that has just found a route hears most ranks from beacons, without asking.
 constexpr Duration beacons_time = 1500ms;
-
-double rank_through(const Neighbour& neighbour) { return neighbour.advert.rank + rank_cost(neighbour.link); }
 
 int tries_to_suspect(const LinkEstimate& gateway) {
     const double failing = std::clamp(1 - gateway.free_chance(), chance_of_bad_luck, 0.99);
@@ -93,6 +95,23 @@ bool Uplinks::is_usable(const Neighbour& neighbour) const {
     return neighbour.advert.rank != no_rank && !neighbour.link.broken() && neighbour.heard_at > believes_from_;
 }
 
+double Uplinks::rank_through(const Neighbour& neighbour) const {
+    return neighbour.advert.rank + (by_band_ ? band_cost(neighbour) : rank_cost(neighbour.link));
+}
+
+bool Uplinks::is_upset(Instant now) const { return now < lost_at_ + upset_time || now >= gateway_doubted_from_; }
+
+bool Uplinks::doubts(Instant now, const Neighbour& gateway) const {
+    return leads_nowhere(gateway) ||
+           (gateway.advert.pulse.gateway == gateway_ && gateway_doubted_from_ <= now + gateway_patience / 2);
+}
+
+bool Uplinks::on_child(Instant now, Address child) {
+    if (!turnover_.on_child(now, child)) return false;
+    lowest_rank_ = no_rank;
+    return true;
+}
+
 bool Uplinks::on_pulse(Instant now, const Advert& advert) {
     const bool is_own = advert.pulse.gateway == gateway_;
     if (advert.rank == no_rank) {
@@ -107,10 +126,10 @@ bool Uplinks::on_pulse(Instant now, const Advert& advert) {
     return news_.gone(now) != gone_;
 }
 
-void Uplinks::on_hello(Instant now, const Hello& hello) {
+void Uplinks::on_hello(Instant now, Address sender, const Hello& hello) {
     news_.on_news(now, hello.gone, hello.gone.gateway == gateway_);
     if (hello.suspicion.gateway != gateway_) return;
-    news_.on_suspicion(now, hello.suspicion, false);
+    news_.on_suspicion(now, hello.suspicion, sender);
     // The hello may have moved the neighbours' entries, so the ways are not to be followed before the next refresh.
     if (attached() && hops_ == 1 && news_.others_suspicion(now).gateway != 0) hear_bad_news(now, now);
 }
@@ -161,7 +180,8 @@ void Uplinks::on_try(Instant now, Neighbour& neighbour, bool acknowledged) {
         end_doubt();
     } else if (to_best && to_gateway) {
         on_gateway_failure(now, neighbour, asked);
-    } else if (to_best && asked && ++unanswered_ % tries_to_verify(neighbour.link) == 0) {
+    } else if (to_best && asked && !turnover_.keeps_to_plan(now) && now >= neighbour.listens_out_until &&
+               ++unanswered_ % tries_to_verify(neighbour.link) == 0) {
         neighbour.heard_at = Instant::min();
         return refresh(now);
     }
@@ -188,7 +208,9 @@ void Uplinks::on_gateway_failure(Instant now, Neighbour& gateway, bool asked) {
         gateway_doubted_from_ = may_doubt_at_ = std::min(gateway_doubted_from_, now);
     }
     if (!asked || now < gateway_doubted_from_ || ++unanswered_ < tries_to_suspect_) return;
-    if (is_witness_) news_.on_suspicion(now, first_unanswered_, true);
+    // Its first failure may have had another cause, and others may have been answered just after it.
+    if (is_witness_)
+        news_.on_suspicion(now, pulse_of(gateway.address, gateway.lifetime, gateway_doubted_from_), std::nullopt);
     neighbours_.for_each(gateway.address, [](Neighbour& radio) { radio.heard_at = Instant::min(); });
     refresh(now);
 }
@@ -196,6 +218,18 @@ void Uplinks::on_gateway_failure(Instant now, Neighbour& gateway, bool asked) {
 void Uplinks::refresh(Instant now) {
     take_rank(now);
     find_question(now);
+}
+
+/// A parent in the backbone answers all the time, so the rank rests on it whatever tries by contention have shown.
+Neighbour* Uplinks::find_anchor(Instant now) {
+    // The gateway is asked until there is a verdict.
+    if (now >= gateway_doubted_from_) return nullptr;
+    const auto anchor = std::ranges::find_if(neighbours_.all(), [&](const Neighbour& neighbour) {
+        return neighbour.parent_until > now && neighbour.advert.rank < highest_anchor_rank &&
+               !leads_nowhere(neighbour) &&
+               (neighbour.keeps_appointments || (neighbour.link.outage() < most_anchor_outage && gone_.empty()));
+    });
+    return anchor == neighbours_.all().end() ? nullptr : &*anchor;
 }
 
 void Uplinks::take_rank(Instant now) {
@@ -216,6 +250,7 @@ void Uplinks::take_rank(Instant now) {
         gateway_doubted_from_ = never;
         hear_bad_news(now, now);
     }
+    if (turnover_.presume(now, gone_)) believes_from_ = Instant::min();
     Neighbour* best = nullptr;
     for (Neighbour& neighbour : neighbours_.all()) {
         if (leads_nowhere(neighbour)) {
@@ -227,15 +262,12 @@ void Uplinks::take_rank(Instant now) {
             best = &neighbour;
         }
     }
-    // A parent in the backbone answers all the time, so the rank rests on it whatever tries by contention have shown.
-    const auto anchor = std::ranges::find_if(neighbours_.all(), [&](const Neighbour& neighbour) {
-        return neighbour.parent_until > now && neighbour.link.outage() < most_anchor_outage &&
-               news_.gone(now).empty() && neighbour.advert.rank < highest_anchor_rank && !leads_nowhere(neighbour);
-    });
-    anchored_ = anchor != neighbours_.all().end();
+    Neighbour* planned = turnover_.parent(now, gone_);
+    Neighbour* anchor = planned != nullptr ? planned : find_anchor(now);
+    anchored_ = anchor != nullptr;
     // A relay of commands often takes a long way up, and its rank should still say how near it is.
-    const double graph_rank = best != nullptr ? rank_through(*best) : no_rank;
-    if (anchored_) best = &*anchor;
+    const double graph_rank = best != nullptr && planned == nullptr ? rank_through(*best) : no_rank;
+    if (anchored_) best = anchor;
     if (best == nullptr) {
         if (attached()) lost_at_ = now;
         if (attached() && !uprooted) believes_from_ = now + hold_down;
@@ -248,7 +280,7 @@ void Uplinks::take_rank(Instant now) {
         gateway_doubted_from_ = never;
     }
     const double rank =
-        anchored_ ? std::min(graph_rank, best->advert.rank + std::min(rank_cost(best->link), dearest_anchor_link))
+        anchored_ ? std::min(graph_rank, std::min(rank_through(*best), best->advert.rank + dearest_anchor_link))
                   : rank_through(*best);
     if (!anchored_ && rank >= rank_ + bad_news_ranks) hear_bad_news(now, now - 20ms);
     if (!anchored_ && rank >= rank_ + setback_ranks) lost_at_ = now;
@@ -318,6 +350,7 @@ bool Uplinks::is_shaky(Instant now) const {
 }
 
 bool Uplinks::is_needy(Instant now) const {
+    if (attached() && turnover_.keeps_to_plan(now)) return false;
     if (anchored_ && best()->link.failures() < failures_of_a_fade) return is_shaky(now);
     return !attached() || best()->link.outage() > weak_outage || is_shaky(now);
 }
@@ -347,7 +380,7 @@ void Uplinks::find_lost_neighbour(Instant now) {
     };
     for (Neighbour& neighbour : neighbours_.all()) {
         // A link that faults have made to look weak would never get the try that clears it.
-        const bool wronged = neighbour.link.failures() > 0 &&
+        const bool wronged = neighbour.link.failures() > 0 && !neighbour.link.band().is_known() &&
                              hoped_rank_through(neighbour) + rank_per_hop / 2.0 < rank_ &&
                              rank_through(neighbour) >= rank_;
         if (is_usable(neighbour) && !wronged) continue;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "punctual/core/random.hpp"
-#include "punctual/mesh/graph/gateway_news.hpp"
+#include "punctual/mesh/graph/turnover.hpp"
 #include "punctual/mesh/graph/way.hpp"
 
 namespace punctual::mesh {
@@ -26,7 +26,7 @@ public:
     void on_rank(Instant now, const Neighbour& neighbour, Rank rank);
     /// Call this too before storing an advert. True if the node needs a `refresh`.
     bool on_pulse(Instant now, const Advert& advert);
-    void on_hello(Instant now, const Hello& hello);
+    void on_hello(Instant now, Address sender, const Hello& hello);
     /// Call this after each try, once the link's estimate and the neighbour's advert have had it.
     void on_try(Instant now, Neighbour& neighbour, bool acknowledged);
 
@@ -52,6 +52,18 @@ public:
     };
     [[nodiscard]] const Question& question() const { return question_; }
     [[nodiscard]] bool is_usable(const Neighbour& neighbour) const;
+    /// The rank that the node would have through it.
+    [[nodiscard]] double rank_through(const Neighbour& neighbour) const;
+    /// Whether the node's route has just failed, or may be about to.
+    [[nodiscard]] bool is_upset(Instant now) const;
+    /// Whether this gateway has answered nothing for longer than a crowd explains.
+    [[nodiscard]] bool doubts(Instant now, const Neighbour& gateway) const;
+    /// A neighbour has named this node as its parent. True if the ranks must be looked at again.
+    bool on_child(Instant now, Address child);
+    /// For a node of a backbone, which surveys its weak links and has the pick of their channels.
+    void count_on_the_band() { by_band_ = true; }
+    Turnover& turnover() { return turnover_; }
+    [[nodiscard]] const Turnover& turnover() const { return turnover_; }
 
 private:
     [[nodiscard]] bool is_feasible(Instant now, const Neighbour& neighbour) const;
@@ -62,6 +74,7 @@ private:
     void end_doubt();
     void hear_bad_news(Instant now, Instant since);
     void pause_questions(Instant now);
+    [[nodiscard]] Neighbour* find_anchor(Instant now);
     void take_rank(Instant now);
     void list_ways(Instant now, Neighbour& best);
     void find_question(Instant now);
@@ -74,6 +87,8 @@ private:
     Address self_;
     Neighbours& neighbours_;
     Random& random_;
+    Turnover turnover_{neighbours_};
+    bool by_band_ = false;
     Rank rank_ = no_rank;
     std::uint8_t hops_ = 0;
     bool anchored_ = false;  ///< The rank rests on a parent in the backbone.

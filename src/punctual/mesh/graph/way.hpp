@@ -28,10 +28,11 @@ using Ways = Few<Way, 12>;
 /// Whether a fade of the link to `next` would leave none of these that is sound.
 inline bool is_only_way(Instant now, const Ways& ways, const Neighbour& next) {
     constexpr double sound_chance = 0.8;
-    return std::ranges::none_of(ways, [&](const Way& way) {
-        const LinkEstimate& link = way.next->link;
-        return way.next != &next && link.margin_db() >= safe_margin_db && link.signal_chance(now) >= sound_chance;
-    });
+    return now < next.listens_out_until || std::ranges::none_of(ways, [&](const Way& way) {
+               const LinkEstimate& link = way.next->link;
+               return way.next != &next && link.margin_db() >= safe_margin_db &&
+                      link.signal_chance(now) >= sound_chance;
+           });
 }
 
 }  // namespace punctual::mesh

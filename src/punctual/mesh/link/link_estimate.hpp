@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "punctual/core/time.hpp"
+#include "punctual/mesh/link/band_samples.hpp"
 
 namespace punctual::mesh {
 
@@ -64,6 +65,10 @@ public:
     /// The same, once it is broken.
     [[nodiscard]] Duration failed_for() const { return broken_ ? failing_for() : Duration{}; }
 
+    /// What a survey has shown of the other channels.
+    BandSamples& band() { return band_; }
+    [[nodiscard]] const BandSamples& band() const { return band_; }
+
     /// What outlasts a gateway's restart. A change needs a new version in gateway/saved_place.hpp.
     static auto fields(auto& self) {
         return std::tie(self.tried_at_, self.sampled_at_, self.failing_since_, self.margin_, self.last_margin_,
@@ -95,6 +100,7 @@ private:
     float clearness_;
     float try_ms_;
     float try_variance_;
+    BandSamples band_;
     int failures_ = 0;
     std::uint8_t blocks_ = 0;  ///< Busy channels in a row.
     bool broken_ = false;

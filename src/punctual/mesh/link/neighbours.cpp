@@ -26,6 +26,7 @@ double rank_through(const Neighbour& neighbour) {
 double dispensability(Instant now, const Neighbour& neighbour, double best) {
     const double detour = rank_through(neighbour) - best;
     if ((detour <= 0 && best < no_rank) || neighbour.parent_until > now) return -3.0 * rank_per_hop;
+    if (neighbour.way_out_until > now && neighbour.need != Need::best_way_down) return -1.0 * rank_per_hop;
     if (neighbour.way_down_until > now && !neighbour.link.broken()) {
         if (neighbour.need == Need::best_way_down) return -2.0 * rank_per_hop;
         return std::min<double>(detour, neighbour.need == Need::second_way_down ? 0 : rank_per_hop);
@@ -35,7 +36,9 @@ double dispensability(Instant now, const Neighbour& neighbour, double best) {
 
 }  // namespace
 
-double rank_cost(double outage) { return rank_per_hop * std::min(1 + outage_weight * outage, dearest_link_hops); }
+double unbounded_rank_cost(double outage) { return rank_per_hop * (1 + outage_weight * outage); }
+
+double rank_cost(double outage) { return std::min(unbounded_rank_cost(outage), rank_per_hop * dearest_link_hops); }
 
 double rank_cost(const LinkEstimate& link) {
     return rank_cost(link.outage() + std::max(0.0, worst_usual_free - link.free_chance()));
@@ -45,8 +48,8 @@ double hoped_rank_through(const Neighbour& neighbour) {
     return neighbour.advert.rank + rank_cost(neighbour.link.hoped_outage());
 }
 
-bool Neighbours::greet(Instant now, Address sender, const Packet& packet, Instant built_at, double margin_db,
-                       Need need) {
+bool Neighbours::greet(Instant now, Address sender, const Packet& packet, Instant built_at, double margin_db, Need need,
+                       bool way_out) {
     const Hello& hello = *packet.hello;
     if (const Neighbour* known = find(sender)) {
         // A restart may move the frame counter by any amount.
@@ -70,6 +73,7 @@ bool Neighbours::greet(Instant now, Address sender, const Packet& packet, Instan
                     .channel = channel,
                     .advert = packet.advert,
                     .link = LinkEstimate(now, margin_db),
+                    .way_out_until = way_out ? now + newcomer_grace : Instant::min(),
                     .inward_margin_db = static_cast<float>(margin_db),
                     .way_down_until = need == Need::none ? Instant::min() : now + newcomer_grace,
                     .need = need});
@@ -80,6 +84,7 @@ bool Neighbours::greet(Instant now, Address sender, const Packet& packet, Instan
             neighbour.link = LinkEstimate(now, margin_db);
         neighbour.lifetime = lifetime;
         neighbour.doubted = false;
+        if (packet.advert.rank != no_rank && packet.offers.empty()) neighbour.way_out = hello.way_out;
         neighbour.root_channels = hello.root_channels;
         neighbour.hello_counter = packet.counter;
         if (neighbour.stranger) return;

@@ -16,6 +16,14 @@ enum class Need : std::uint8_t { none, spare_way_down, second_way_down, best_way
 
 /// A radio that this node can send to. Each of a gateway's radios takes an entry of its own.
 struct Neighbour {
+    /// Of a survey.
+    struct Visits {
+        Instant until = Instant::min();
+        Instant due = Instant::min();
+        int failures = 0;
+        bool depends = false;
+    };
+
     Address address{};
     Channel channel = 0;
     Advert advert;     ///< Its way up.
@@ -25,9 +33,17 @@ struct Neighbour {
     Prospect prospect{.utilisation = 0.2F};
     Instant prospected_at = Instant::min();
     Instant parent_until = Instant::min();  ///< It is this node's parent in the backbone.
+    bool keeps_appointments = false;        ///< With this node, as that parent.
     std::optional<float> band_margin_db;    ///< What appointments with it have shown.
     Instant blamed_at;
     float blame = 0;  ///< What it has lately cost as a parent, on top of its price.
+    WayOut way_out;
+    int hellos = 0;                           ///< Sent to it alone, since this node's way out last changed.
+    Instant way_out_until = Instant::min();   ///< It is this node's way out, or may become that.
+    Instant presumed_until = Instant::min();  ///< Its gateway has died, and `advert` is made from its way out.
+    Instant listens_out_until = Instant::min();
+    Instant answered_at = Instant::min();  ///< On any channel.
+    Visits visits;
     Lifetime lifetime;
     ChannelSet root_channels;
     /// Its last acknowledgement with a tag had a wrong one: it may have restarted, and be refusing our frames.
@@ -50,6 +66,8 @@ struct Neighbour {
 /// The slow cost of a link, in ranks. Outages weigh heavily, so that the graph rests on solid links and weak ones
 /// remain as short cuts.
 double rank_cost(double outage);
+/// The same, where even the weakest links must be told apart.
+double unbounded_rank_cost(double outage);
 double rank_cost(const LinkEstimate& link);
 /// If its latest failures were the doing of a fault that is over.
 double hoped_rank_through(const Neighbour& neighbour);
@@ -65,8 +83,10 @@ public:
     explicit Neighbours(std::size_t capacity, std::size_t most_strangers = 0)
         : capacity_(capacity), most_strangers_(most_strangers) {}
 
-    /// Takes in a packet that has a hello. False if that is older than one already seen.
-    bool greet(Instant now, Address sender, const Packet& packet, Instant built_at, double margin_db, Need need);
+    /// Takes in a packet that has a hello. False if that is older than one already seen. A sender that offers a
+    /// better `way_out` has a claim to a place.
+    bool greet(Instant now, Address sender, const Packet& packet, Instant built_at, double margin_db, Need need,
+               bool way_out = false);
 
     /// For an empty table.
     void resume(std::span<const Neighbour> entries) {

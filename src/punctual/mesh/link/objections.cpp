@@ -35,7 +35,8 @@ bool Objections::restore_tags(Packet& packet) {
 
 void Objections::part_tags(Instant now, std::size_t radio, Address relay, Packet& packet) {
     std::erase_if(suspects_, [&](const auto& entry) { return now > entry.second.until; });
-    if (const auto found = suspects_.find(relay); found != suspects_.end()) {
+    // A relay heeds only the acknowledgements of its messages.
+    if (const auto found = suspects_.find(relay); found != suspects_.end() && !packet.messages.empty()) {
         Suspect& suspect = found->second;
         suspect.heard_at = now;
         const auto told = loaded_.find(radio);

@@ -91,6 +91,13 @@ std::optional<Radios::Chance> Radios::chance_for(Instant now, Channel channel, c
     return best;
 }
 
+Channel Radios::channel_to(Instant now, const Neighbour& to, bool only_way) const {
+    if (!only_way) return to.channel;
+    const Duration uptime = now - to.lifetime.began;
+    if (now < to.listens_out_until && to.voice.is_lost(now) && is_call_time(uptime)) return call_channel(band_, uptime);
+    return to.voice.uses_second(now) ? to.voice.turns().second(now, band_, to.channel) : to.channel;
+}
+
 void Radios::transmit(Instant now, std::uint8_t radio, Channel channel, const Neighbour* to, Packet& packet,
                       const std::optional<Appointed>& appointed) {
     Transmitter& transmitter = transmitters_[radio];
@@ -155,6 +162,7 @@ Try Radios::on_done(Instant now, std::size_t radio, const TransmitResult& result
     ended.ticket = transmitter.ticket;
     ended.started_at = result.started_at;
     ended.to = neighbours.find(transmitter.to, transmitter.home);
+    ended.channel = transmitter.channel;
     ended.valve = transmitter.valve;
     ended.on_second = !ended.appointed && transmitter.channel != transmitter.home;
     ended.went = result.outcome != channel_busy;
@@ -212,28 +220,41 @@ void Radios::on_only_way(Instant now, Try& ended) const {
         ended.to->voice = {};
     } else {
         ended.to->voice.on_success(now, ended.on_second, margin_db);
+        if (ended.on_second) ended.to->voice.turns().on_away(now, ended.channel);
     }
 }
 
 void Radios::on_frame(Instant now, const Reception& reception, const Packet& packet) {
     // A frame that waited for this one to end may no longer fit its opening.
     if (transmitters_.front().bounded) call_back();
-    if (calendar_.busy(0) != 0) return;
+    // It came by appointment.
+    if (now < calendar_.page(0).done_until) return;
+    if (const std::optional<Visit> visit = packet.upkeep ? packet.upkeep->visit : std::nullopt) {
+        if (std::ranges::count(band_, visit->next) > 0) call_ear_.on_visit(now, *visit);
+        return;
+    }
     const Address sender = reception.frame.source;
     if (!packet.messages.empty()) ear_.on_messages(now, sender);
     if (in_crowd()) return ear_.stop();
-    if (packet.only_way)
-        ear_.on_only_way(now, sender, reception.channel != transmitters_.front().listens,
-                         signal_margin_db(reception.rssi_dbm, sensitivity_dbm_));
+    if (!packet.only_way) return;
+    const bool away = reception.channel != transmitters_.front().listens;
+    if (away) ear_.turns().on_away(now, reception.channel);
+    ear_.on_only_way(now, sender, away, signal_margin_db(reception.rssi_dbm, sensitivity_dbm_));
 }
 
 Instant Radios::tune(Instant now) {
     const Transmitter& only = transmitters_.front();
-    if (only.listens && on_second_ != ear_.turns().on_second(now)) {
-        on_second_ = !on_second_;
-        only.radio->listen(on_second_ ? second_channel(band_, *only.listens) : *only.listens);
+    if (!only.listens) return never;
+    const Turns& turns = ear_.turns();
+    const CallEar::Tuning call = call_ear_.tuning(now, band_, now - guard_.lifetime().began);
+    const Channel channel =
+        call.channel.value_or(turns.on_second(now) ? turns.second(now, band_, *only.listens) : *only.listens);
+    if (channel != tuned_) {
+        // Turning would end a receive window.
+        if (const Instant free = calendar_.receives_until(now); free > now) return free;
+        only.radio->listen(tuned_ = channel);
     }
-    return ear_.turns().next_change(now);
+    return call.channel ? call.until : std::min(call.until, turns.next_change(now));
 }
 
 void Radios::make_way_for_command() {
@@ -253,7 +274,9 @@ void Radios::load_ack(std::size_t radio, const AckBody& ack) {
 void Radios::listen(const std::vector<Channel>& channels) {
     for (std::size_t i = 0; i < channels.size(); ++i) {
         Transmitter& transmitter = transmitters_[i];
-        if (std::exchange(transmitter.listens, channels[i]) != channels[i]) transmitter.radio->listen(channels[i]);
+        if (std::exchange(transmitter.listens, channels[i]) == channels[i]) continue;
+        transmitter.radio->listen(channels[i]);
+        if (i == 0) tuned_ = channels[i];
     }
 }
 

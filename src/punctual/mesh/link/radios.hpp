@@ -2,6 +2,7 @@
 
 #include "punctual/mesh/access/calendar.hpp"
 #include "punctual/mesh/link/backoff.hpp"
+#include "punctual/mesh/link/calls.hpp"
 #include "punctual/mesh/link/contention.hpp"
 #include "punctual/mesh/link/neighbours.hpp"
 
@@ -14,7 +15,8 @@ struct Try {
     std::uint8_t radio = 0;
     Load load = Load::other;
     Neighbour* to = nullptr;  ///< None for a beacon, or if the table has lost it meanwhile.
-    bool went = false;        ///< Whether the frame was on the air at all.
+    Channel channel = 0;
+    bool went = false;  ///< Whether the frame was on the air at all.
     bool arrived = false;
     std::optional<FlowId> valve;  ///< The flow of its first command.
     bool on_second = false;       ///< It was on the neighbour's second channel.
@@ -74,10 +76,8 @@ public:
         return guard_.follows_closely(now, neighbour.taken);
     }
 
-    /// The neighbour's own channel, or its second while that is the better.
-    [[nodiscard]] Channel channel_to(Instant now, const Neighbour& to, bool only_way) const {
-        return only_way && to.voice.uses_second(now) ? second_channel(band_, to.channel) : to.channel;
-    }
+    /// The neighbour's own channel, or its second while that is the better, or the one on which it listens out.
+    [[nodiscard]] Channel channel_to(Instant now, const Neighbour& to, bool only_way) const;
     /// To all on the channel, if there is no `to`.
     void transmit(Instant now, std::uint8_t radio, Channel channel, const Neighbour* to, Packet& packet,
                   const std::optional<Appointed>& appointed = {});
@@ -138,9 +138,10 @@ private:
     std::vector<Channel> band_;
     double sensitivity_dbm_;
     SecondEar ear_;
+    CallEar call_ear_;
     Calendar calendar_;
     double jitter_ = 0;  ///< How far into an opening the next frame goes. Others may wait for the same one.
-    bool on_second_ = false;
+    Channel tuned_ = 0;  ///< Where a device is listening just now.
     std::size_t idle_;
     std::size_t last_used_ = 0;
 };

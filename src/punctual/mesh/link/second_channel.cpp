@@ -17,6 +17,7 @@ constexpr Duration lead = 2500us;
 constexpr double most_load = 36;
 constexpr double rival_weight = 3;
 constexpr Duration load_memory = 1s;
+constexpr int failures_of_both = 3;
 /// After so many, the two ends may be out of step, as when an acknowledgement was lost.
 constexpr int failures_in_step = 5;
 /// A receiver that answers at home, but not on so many tries at its second channel, is too busy to go there.
@@ -36,6 +37,15 @@ Channel second_channel(std::span<const Channel> band, Channel home) {
 void Turns::on_frame(Instant now, bool on_second, double margin_db) {
     since_ = on_second ? now - turn : now;
     until_ = is_need(on_second, margin_db) ? now + turns_life : Instant::min();
+}
+
+void Turns::on_away(Instant now, Channel channel) {
+    away_ = channel;
+    away_at_ = now;
+}
+
+Channel Turns::second(Instant now, std::span<const Channel> band, Channel home) const {
+    return now < away_at_ + turns_life ? away_ : second_channel(band, home);
 }
 
 bool Turns::on_second(Instant now) const { return now < until_ && (now - since_) / turn % 2 == 1; }
@@ -68,9 +78,11 @@ void SecondVoice::on_success(Instant now, bool on_second, double margin_db) {
 }
 
 void SecondVoice::on_failure(bool on_second) {
-    ++failures_;
+    if (++failures_ == 0) failures_ = failures_in_step;
     if (on_second && second_failures_ < failures_of_refusal) ++second_failures_;
 }
+
+bool SecondVoice::is_lost(Instant now) const { return failures_ >= (takes_turns(now) ? failures_of_both : 1); }
 
 bool SecondVoice::uses_second(Instant now) const {
     if (failures_ < failures_in_step || now >= faint_until_)

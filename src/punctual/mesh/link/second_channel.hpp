@@ -19,12 +19,17 @@ Channel second_channel(std::span<const Channel> band, Channel home);
 class Turns {
 public:
     void on_frame(Instant now, bool on_second, double margin_db);
+    /// A frame has crossed on this other channel, which is the second for as long as more do.
+    void on_away(Instant now, Channel channel);
     void stop() { until_ = Instant::min(); }
 
+    [[nodiscard]] Channel second(Instant now, std::span<const Channel> band, Channel home) const;
     [[nodiscard]] bool on_second(Instant now) const;
     [[nodiscard]] Instant next_change(Instant now) const;
 
 private:
+    Channel away_ = 0;
+    Instant away_at_ = Instant::min();
     Instant since_;  ///< The start of a turn on the first channel.
     Instant until_ = Instant::min();
 };
@@ -38,6 +43,7 @@ public:
     void on_only_way(Instant now, Address sender, bool on_second, double margin_db);
     void stop() { turns_.stop(); }
 
+    Turns& turns() { return turns_; }
     [[nodiscard]] const Turns& turns() const { return turns_; }
 
 private:
@@ -58,6 +64,10 @@ public:
     [[nodiscard]] bool takes_turns(Instant now) const {
         return now >= declined_until_ && turns_.next_change(now) != never;
     }
+    Turns& turns() { return turns_; }
+    [[nodiscard]] const Turns& turns() const { return turns_; }
+    /// Whether the channels that it expects the receiver on have just failed.
+    [[nodiscard]] bool is_lost(Instant now) const;
     /// For a frame that is handed to the radio now.
     [[nodiscard]] bool uses_second(Instant now) const;
 

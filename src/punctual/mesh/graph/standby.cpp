@@ -1,0 +1,182 @@
+#include "punctual/mesh/graph/standby.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// A link with this margin needs no survey, and no help to be found in a fade.
+constexpr double solid_db = 6.5;
+/// A weak link is surveyed if it may beat every solid way by so many ranks, and depended on if it does by so many.
+constexpr double ranks_to_survey = 20;
+constexpr double ranks_to_depend = 12;
+/// Each visit that fails makes a link less hopeful by so many ranks, for a while.
+constexpr int ranks_per_failure = 2;
+/// The ranks of another cell rise and fall, and only a rise past this need be told.
+constexpr double border_ranks = 2 * rank_per_hop;
+/// A gain that is worth a sweep of beacons, unless it is under a quarter.
+constexpr int news_ranks = 2 * rank_per_hop;
+/// Better ways are told first, so that most nodes tell only one.
+constexpr Duration wait_per_rank = 25ms;
+constexpr Duration wait_spread = 600ms;
+/// Time for a loss to be told all through a cluster.
+constexpr Duration hold_time = 4s;
+constexpr Duration place_time = 3s;
+/// Few hear a node that has no more solid links than this, so it tells its way again and again.
+constexpr int few_solid_links = 2;
+constexpr Duration repeat_gap = 6s;
+constexpr Duration hello_gap = 700ms;
+constexpr int most_hellos = 30;
+
+/// A link that has not been tried is known by one frame, which may have been lucky by this much.
+constexpr double luck_db = 4;
+
+double margin_db_of(const Neighbour& neighbour) {
+    const LinkEstimate& link = neighbour.link;
+    if (link.band().is_known()) return link.band().mean_db();
+    return std::min<double>(link.margin_db(), neighbour.inward_margin_db) - (link.samples() < 1 ? luck_db : 0);
+}
+
+bool is_solid(const Neighbour& neighbour) { return margin_db_of(neighbour) >= solid_db; }
+
+/// A gateway can't be surveyed.
+bool is_known(const Neighbour& neighbour) {
+    return is_solid(neighbour) || neighbour.link.band().is_known() || neighbour.advert.rank == 0;
+}
+
+/// With the benefit of the doubt, until it is known.
+double hoped_cost(const Neighbour& neighbour) {
+    if (neighbour.advert.rank == 0 && !is_solid(neighbour)) return band_cost(margin_db_of(neighbour) - luck_db);
+    if (is_known(neighbour)) return band_cost(neighbour);
+    return band_cost(std::max<double>(neighbour.inward_margin_db, neighbour.link.margin_db()) - 1) +
+           ranks_per_failure * neighbour.visits.failures;
+}
+
+/// How a node with these two ways would do without `gateway`.
+WayOut way_without(GatewayName gateway, const Advert& advert, WayOut way_out) {
+    if (advert.pulse.gateway != 0 && !is_same_gateway(advert.pulse.gateway, gateway))
+        return {advert.pulse.gateway, advert.rank};
+    return is_same_gateway(way_out.gateway, gateway) ? WayOut{} : way_out;
+}
+
+}  // namespace
+
+bool Standby::leads_out(const Neighbour& neighbour) const {
+    return !is_same_gateway(neighbour.advert.pulse.gateway, own_.pulse.gateway);
+}
+
+WayOut Standby::way_by(Instant now, const Neighbour& neighbour) const {
+    // A child's frames do not say that it has followed this node to another gateway.
+    const bool follows = neighbour.child_until > now && neighbour.advert.rank > 0;
+    return way_without(own_.pulse.gateway, follows ? Advert{} : neighbour.advert,
+                       neighbour.way_out.via == self_ ? WayOut{} : neighbour.way_out);
+}
+
+/// Sets `way_` by the best link that is known, and has the most hopeful of the others surveyed.
+Neighbour* Standby::choose(Instant now) {
+    struct Choice {
+        Neighbour* next = nullptr;
+        double rank = no_rank - 1;
+    } best, hope, solid;
+    for (Neighbour& neighbour : neighbours_.all()) {
+        const int beyond = way_by(now, neighbour).rank;
+        const double rank = beyond + hoped_cost(neighbour) + (neighbour.address == told_.via ? 0 : rank_per_hop / 2);
+        const auto consider = [&](Choice& choice) { choice = rank < choice.rank ? Choice{&neighbour, rank} : choice; };
+        if (is_known(neighbour) && neighbour.link.broken()) continue;
+        // Those that are no nearer than the way was have probably lost as much, and are about to say so.
+        if (now < held_until_ && neighbour.address != held_via_ && beyond >= held_rank_ && !leads_out(neighbour))
+            continue;
+        consider(is_known(neighbour) ? best : hope);
+        // One that is further out may lead back here.
+        if (is_solid(neighbour) && beyond < told_.rank) consider(solid);
+    }
+    if (hope.rank + (solid.next != nullptr ? ranks_to_survey : rank_per_hop) >= best.rank) hope = {};
+    for (Neighbour* wanted : {best.next, hope.next}) {
+        if (wanted == nullptr) continue;
+        wanted->way_out_until = now + place_time;
+        if (!is_solid(*wanted)) survey_.want(now, *wanted, solid.rank > best.rank + ranks_to_depend);
+    }
+    way_ = {};
+    if (best.next == nullptr) return nullptr;
+    const double rank = best.rank + (leads_out(*best.next) ? border_ranks : 0);
+    way_ = {way_by(now, *best.next).gateway, static_cast<Rank>(std::min(rank, no_rank - 1.0)), best.next->address};
+    return best.next;
+}
+
+bool Standby::review(Instant now, const Advert& own) {
+    stale_ |= !is_same_gateway(std::exchange(own_, own).pulse.gateway, own.pulse.gateway) && told_.rank != no_rank;
+    const Neighbour* last = neighbours_.find(told_.via);
+    if (last != nullptr && !stale_ && !leads_out(*last) && way_by(now, *last).rank >= told_.rank &&
+        now >= held_until_) {
+        held_until_ = now + hold_time;
+        held_via_ = told_.via;
+        held_rank_ = told_.rank - rank_per_hop;
+    }
+    Neighbour* next = choose(now);
+    // What is told falls along every way, so that none is a loop.
+    const bool holds = next != nullptr ? way_by(now, *next).rank < told_.rank : told_.rank == no_rank;
+    const bool better = way_.rank + std::max(news_ranks, told_.rank / 4) <= told_.rank;
+    const bool worse = way_.rank >= told_.rank + std::max(2 * news_ranks, told_.rank / 2);
+    if (holds && !stale_ && !better && !worse) {
+        due_ = never;
+        if (next != nullptr && std::exchange(told_.via, way_.via) != way_.via) greet(now, *next);
+        return repeats(now);
+    }
+    if (due_ == never)
+        due_ = now + scaled(wait_per_rank, next != nullptr ? hoped_cost(*next) : 0) + random_.between(0ms, wait_spread);
+    if (now < due_) return repeats(now);
+    due_ = never;
+    const bool is_news = std::abs(way_.rank - told_.rank) >= news_ranks;
+    told_ = way_;
+    for (Neighbour& neighbour : neighbours_.all()) greet(now, neighbour);
+    return !std::exchange(stale_, false) && is_news;
+}
+
+bool Standby::repeats(Instant now) {
+    if (now < repeat_at_) return false;
+    repeat_at_ = now + random_.between(repeat_gap / 2, 3 * repeat_gap / 2);
+    for (Neighbour& neighbour : neighbours_.all()) neighbour.visits.failures -= neighbour.visits.failures / 4;
+    const auto helps = [](const Neighbour& neighbour) { return neighbour.advert.rank > 0 && is_solid(neighbour); };
+    return std::ranges::count_if(neighbours_.all(), helps) <= few_solid_links;
+}
+
+void Standby::greet(Instant now, Neighbour& neighbour) {
+    neighbour.hellos = 0;
+    hello_at_ = std::min(hello_at_, now + random_.between(hello_gap / 2, hello_gap));
+}
+
+void Standby::on_hello(Instant now, Neighbour& sender) {
+    if (is_misled(sender)) greet(now, sender);
+}
+
+bool Standby::is_misled(const Neighbour& neighbour) const {
+    if (neighbour.way_out.via != self_) return false;
+    const GatewayName its = neighbour.advert.pulse.gateway;
+    return (told_.via == neighbour.address && is_same_gateway(its, own_.pulse.gateway)) ||
+           way_without(its, own_, told_).rank >= neighbour.way_out.rank;
+}
+
+Neighbour* Standby::take_hello(Instant now) {
+    Neighbour* chosen = nullptr;
+    for (Neighbour& neighbour : neighbours_.all()) {
+        if (neighbour.advert.rank == 0 || neighbour.hellos >= most_hellos) continue;
+        if ((neighbour.address == told_.via || is_misled(neighbour)) &&
+            (chosen == nullptr || neighbour.hellos < chosen->hellos))
+            chosen = &neighbour;
+    }
+    greeting_ = chosen != nullptr;
+    hello_at_ = greeting_ ? now + random_.between(hello_gap / 2, hello_gap) : never;
+    if (greeting_) ++chosen->hellos;
+    return chosen;
+}
+
+bool Standby::on_try(const Try& ended) {
+    if (!std::exchange(greeting_, false)) return false;
+    if (ended.arrived) ended.to->hellos = most_hellos;
+    return !ended.arrived;
+}
+
+bool Standby::would_gain_by(const Packet& packet, double margin_db) const {
+    const WayOut way = way_without(own_.pulse.gateway, packet.advert, packet.hello->way_out);
+    return own_.rank != no_rank && way.rank + band_cost(margin_db) + rank_per_hop < way_.rank;
+}
+
+}  // namespace punctual::mesh
