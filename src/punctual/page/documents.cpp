@@ -56,15 +56,18 @@ Json devices_json(const Source& source) {
     return devices;
 }
 
+Json limit_json(const std::string& name, const LoadLimits::Limit& limit) {
+    return {{"name", name}, {"carried", limit.carried}, {"or_more", !limit.failed}};
+}
+
 /// Only a running plant's: a record has no load that its gateways measured.
 Json limits_json(const Source& source) {
     const std::optional<LoadLimits>& limits = source.plant.load_limits;
     if (!limits || !source.started) return {};
     Json gateways = Json::array();
-    for (const auto& [name, limit] : limits->gateways)
-        gateways.push_back({{"name", name}, {"carried", limit.carried}, {"or_more", !limit.failed}});
+    for (const auto& [name, limit] : limits->gateways) gateways.push_back(limit_json(name, limit));
     return {{"gateways", gateways},
-            {"relay_carried", limits->relay_carried},
+            {"relay", limit_json("", limits->relay)},
             {"largest_alarm", limits->largest_alarm},
             {"loops_beyond", limits->loops_beyond},
             {"loops_in_scenario", limits->loops_in_scenario}};

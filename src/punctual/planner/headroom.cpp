@@ -100,11 +100,14 @@ std::vector<RelayLoad> relay_loads(const Plant& plant, const Trial& trial) {
     return relays;
 }
 
-double most_carried_by_a_relay(const Plant& plant, const Trial& trial) {
-    for (const RelayLoad& relay : relay_loads(plant, trial)) {
-        if (relay.share >= enough_share) return relay.load;
+LoadLimits::Limit limit_of(std::vector<RelayLoad> relays) {
+    std::ranges::sort(relays, std::greater{}, &RelayLoad::load);
+    LoadLimits::Limit limit;
+    for (const RelayLoad& relay : relays) {
+        if (relay.share >= enough_share) return {relay.load, limit.failed};
+        limit.failed = relay.load;
     }
-    return 0;
+    return limit;
 }
 
 }  // namespace
@@ -132,13 +135,13 @@ Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& give
     }
 
     Headroom headroom{.relays = relay_loads(plant, given),
-                      .relay_carried = most_carried_by_a_relay(plant, given),
                       .left_out = static_cast<std::size_t>(std::ranges::count(quiet.admitted, false)),
                       .can_burst = all,
                       .loops_lost = sizing.outcome(given).loops_lost};
+    std::vector<RelayLoad> seen = headroom.relays;
+    for (const auto& [sensors, trial] : alarms) std::ranges::copy(relay_loads(plant, trial), std::back_inserter(seen));
+    headroom.relay_limit = limit_of(std::move(seen));
     headroom.relays.resize(std::min(headroom.relays.size(), most_relays));
-    for (const auto& [sensors, trial] : alarms)
-        headroom.relay_carried = std::max(headroom.relay_carried, most_carried_by_a_relay(plant, trial));
     std::tie(headroom.largest, headroom.too_large) = sizing.limit(alarms);
     for (std::size_t i = 0; i < plant.directory.devices.size(); ++i) {
         if (plant.directory.devices[i].role == Role::gateway)
@@ -153,7 +156,7 @@ Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& give
 
 LoadLimits load_limits(const Plant& plant, const Headroom& headroom) {
     LoadLimits found{.gateway_radios = plant.radio.gateway_radios,
-                     .relay_carried = headroom.relay_carried,
+                     .relay = headroom.relay_limit,
                      .largest_alarm = headroom.largest ? headroom.largest->sensors : 0,
                      .loops_in_scenario = headroom.loops_lost};
     if (headroom.too_large) found.loops_beyond = headroom.too_large->loops_lost;

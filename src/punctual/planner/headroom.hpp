@@ -35,8 +35,9 @@ struct AlarmSize {
 struct Headroom {
     std::vector<GatewayRoom> gateways;  ///< The least headroom first.
     std::vector<RelayLoad> relays;      ///< The few with the highest loads, in the scenario if there is one.
-    /// The highest load that any relay carried in any run. Each has one radio, so this serves for them all.
-    double relay_carried = 0;
+    /// The highest load that any relay carried in any run, and the next higher that one had. Each has one radio, so
+    /// this serves for them all.
+    LoadLimits::Limit relay_limit;
     std::size_t left_out = 0;  ///< Flows that the quiet plant does not admit.
     std::size_t can_burst = 0;
     std::set<std::string> loops_lost;    ///< In the scenario, of those that are whole in the quiet plant.

@@ -1,5 +1,6 @@
 #include "punctual/planner/losses.hpp"
 
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "punctual/planner/excerpt.hpp"
@@ -33,19 +34,22 @@ std::map<std::size_t, std::set<std::string>> loops_by_device(const Plant& plant,
     return loops;
 }
 
-/// A plant that has been run up to the moment of the loss, from which each loss branches off.
+/// A plant that is run up to the moment of the loss, from which each loss branches off.
 class Trunk {
 public:
-    Trunk(const Plant& plant, const Trial& intact, const PlanOptions& options)
-        : plant_(plant),
-          options_(options),
-          broken_(lost_loops(plant, intact)),
-          simulation_(plant, intact.scenario, {.router = options.router}) {
-        const TrueTime loss{intact.scenario.score_from + loss_delay};
-        while (simulation_.now() < loss) {
-            simulation_.run_until(std::min(simulation_.now() + 1s, loss));
-            options.progress("Up to the loss", in_seconds(simulation_.now()) / in_seconds(loss));
-        }
+    Trunk(const Plant& plant, const Scenario& scenario, const PlanOptions& options)
+        : plant_(plant), options_(options), simulation_(plant, scenario, {.router = options.router}) {}
+
+    /// Gives the run without a loss, which is made meanwhile.
+    Trial grow() {
+        const Scenario& scenario = simulation_.scenario();
+        const std::vector<Run> runs{{"intact", plant_, scenario}};
+        auto grown = std::async(options_.jobs > 1 ? std::launch::async : std::launch::deferred,
+                                [&] { simulation_.run_until(TrueTime{scenario.score_from + loss_delay}); });
+        Trial intact = run_trials("The whole plant", runs, options_).front();
+        grown.get();
+        broken_ = lost_loops(plant_, intact);
+        return intact;
     }
 
     std::vector<Loss> lose(std::string_view batch, const DeviceIndexes& devices, Duration delay) {
@@ -110,12 +114,12 @@ Losses find_losses(const Plant& plant, const std::optional<Scenario>& scenario, 
     Scenario part =
         excerpt(whole, moment_of_interest(whole), loss_delay + options.watch.value_or(loss_watch), full_settling);
     part.seed = options.seed;
-    Losses found{run_trials("The whole plant", {{"intact", plant, part}}, options).front()};
+    Trunk trunk(plant, part, options);
+    Losses found{trunk.grow()};
 
     auto explained = loops_by_device(plant, found.intact);
     DeviceIndexes devices;
     for (const auto& [device, loops] : explained) devices.push_back(device);
-    Trunk trunk(plant, found.intact, options);
     found.losses = trunk.lose("One loss at a time", devices, 0s);
 
     // Near a plant's limit, any change makes some loops fall by chance. So one that does not lead through the lost

@@ -13,6 +13,8 @@ namespace {
 
 using report::Json;
 
+constexpr std::size_t most_listed = 20;
+
 const std::string& name_of(const Plant& plant, std::size_t device) { return plant.directory.devices[device].name; }
 
 std::string_view role_of(const Plant& plant, std::size_t device) {
@@ -117,7 +119,7 @@ Json headroom_json(const Plant& plant, const Headroom& headroom) {
                 {"can_burst", headroom.can_burst},
                 {"largest_alarm", alarm_json(headroom.largest)},
                 {"too_large", alarm_json(headroom.too_large)},
-                {"relay_carried", std::lround(headroom.relay_carried)},
+                {"relay_carried", std::lround(headroom.relay_limit.carried)},
                 {"gateways", Json::array()},
                 {"relays", Json::array()}};
     for (const GatewayRoom& room : headroom.gateways) {
@@ -132,7 +134,7 @@ Json headroom_json(const Plant& plant, const Headroom& headroom) {
         result["relays"].push_back({{"device", name_of(plant, relay.device)},
                                     {"on_air", four_places(relay.on_air)},
                                     {"load", std::lround(relay.load)},
-                                    {"headroom", std::lround(headroom.relay_carried - relay.load)},
+                                    {"headroom", std::lround(headroom.relay_limit.carried - relay.load)},
                                     {"promised_share", four_places(relay.share)}});
     }
     return result;
@@ -150,9 +152,10 @@ std::string headroom_text(const Plant& plant, const Headroom& headroom) {
         text += fmt::format("{:<22}{:>8}{:>8}{:>9}{:>11}{:>10}\n", "Busiest relays", "load", "share", "carried",
                             "on air", "headroom");
     for (const RelayLoad& relay : headroom.relays) {
-        text += fmt::format("  {:<20}{:>8.0f}{:>8.3f}{:>9.0f}{:>10.0f}%{:>10}\n", name_of(plant, relay.device),
-                            relay.load, relay.share, headroom.relay_carried, 100 * relay.on_air,
-                            std::lround(headroom.relay_carried - relay.load));
+        text += fmt::format("  {:<20}{:>8.0f}{:>8.3f}{:>9.0f}{:>10.0f}%{:>10}{}\n", name_of(plant, relay.device),
+                            relay.load, relay.share, headroom.relay_limit.carried, 100 * relay.on_air,
+                            std::lround(headroom.relay_limit.carried - relay.load),
+                            headroom.relay_limit.failed ? "" : " or more");
     }
     text += alarm_text(headroom);
     if (headroom.left_out > 0)
@@ -193,7 +196,12 @@ std::string losses_text(const Plant& plant, const Losses& losses, const PlanOpti
         }
         if (!loss.interrupted.empty()) text += fmt::format("  interrupted: {}\n", listed(loss.interrupted));
     }
-    if (!harmless.empty()) text += fmt::format("\nNo other device's loop depends on: {}\n", listed(harmless));
+    if (harmless.size() > most_listed) {
+        text +=
+            fmt::format("\nNo other device's loop depends on any of the {} others that were tried\n", harmless.size());
+    } else if (!harmless.empty()) {
+        text += fmt::format("\nNo other device's loop depends on: {}\n", listed(harmless));
+    }
     return text;
 }
 

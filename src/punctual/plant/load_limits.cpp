@@ -22,13 +22,16 @@ toml::array array_of(const std::set<std::string>& names) {
     return array;
 }
 
+LoadLimits::Limit read_limit(const TomlValue& carried, const TomlValue& failed) {
+    return {carried.number(any_amount).value_or(0), failed.number(any_amount)};
+}
+
 void read_gateway(const TomlValue& entry, LoadLimits& into) {
     const toml::table* table = entry.table();
     if (table == nullptr) return;
     TomlSection section(*table, entry.place());
     const std::string name(section.required("name").text().value_or(""));
-    into.gateways[name] = {section.required("carried").number(any_amount).value_or(0),
-                           section.optional("failed").number(any_amount)};
+    into.gateways[name] = read_limit(section.required("carried"), section.optional("failed"));
     section.finish();
 }
 
@@ -45,7 +48,7 @@ std::optional<LoadLimits> read_load_limits(const std::filesystem::path& folder, 
         return static_cast<std::size_t>(section.required(key).whole(any_amount).value_or(0));
     };
     LoadLimits found{.gateway_radios = count("gateway_radios"),
-                     .relay_carried = section.required("relay_carried").number(any_amount).value_or(0),
+                     .relay = read_limit(section.required("relay_carried"), section.optional("relay_failed")),
                      .largest_alarm = count("largest_alarm"),
                      .loops_beyond = read_names(section.optional("loops_beyond")),
                      .loops_in_scenario = read_names(section.optional("loops_in_scenario"))};
@@ -61,15 +64,15 @@ std::string to_toml(const LoadLimits& limits) {
         if (limit.failed) entry.insert("failed", std::lround(*limit.failed));
         gateways.push_back(std::move(entry));
     }
+    toml::table all{{"gateway_radios", static_cast<std::int64_t>(limits.gateway_radios)},
+                    {"relay_carried", std::lround(limits.relay.carried)},
+                    {"largest_alarm", static_cast<std::int64_t>(limits.largest_alarm)},
+                    {"loops_beyond", array_of(limits.loops_beyond)},
+                    {"loops_in_scenario", array_of(limits.loops_in_scenario)},
+                    {"gateway", gateways}};
+    if (limits.relay.failed) all.insert("relay_failed", std::lround(*limits.relay.failed));
     std::ostringstream text;
-    text << "# From `punctual plan --save`. Loads are in messages a second.\n"
-         << toml::table{{"gateway_radios", static_cast<std::int64_t>(limits.gateway_radios)},
-                        {"relay_carried", std::lround(limits.relay_carried)},
-                        {"largest_alarm", static_cast<std::int64_t>(limits.largest_alarm)},
-                        {"loops_beyond", array_of(limits.loops_beyond)},
-                        {"loops_in_scenario", array_of(limits.loops_in_scenario)},
-                        {"gateway", gateways}}
-         << '\n';
+    text << "# From `punctual plan --save`. Loads are in messages a second.\n" << all << '\n';
     return text.str();
 }
 

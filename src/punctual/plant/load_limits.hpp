@@ -13,16 +13,16 @@ inline constexpr std::string_view load_limits_file = "headroom.toml";
 
 /// The loads that `plan` found a plant to carry, in messages a second. Headroom is one of these less the present load.
 struct LoadLimits {
-    struct Gateway {
+    struct Limit {
         double carried = 0;
         std::optional<double> failed;  ///< Absent if no alarm was too much for it.
 
-        bool operator==(const Gateway&) const = default;
+        bool operator==(const Limit&) const = default;
     };
 
     std::size_t gateway_radios = 0;
-    std::map<std::string, Gateway> gateways;
-    double relay_carried = 0;
+    std::map<std::string, Limit> gateways;
+    Limit relay;
     std::size_t largest_alarm = 0;            ///< In sensors.
     std::set<std::string> loops_beyond;       ///< What the next larger alarm costs.
     std::set<std::string> loops_in_scenario;  ///< What the scenario of the plan costs.

@@ -60,8 +60,7 @@ export function showLoads(plant, { devices }, chosen, onPick) {
   const { limits } = plant;
   /** @param {{name: string, gateway: boolean}} device */
   const limitOf = ({ name, gateway }) =>
-    limits &&
-    (gateway ? limits.gateways.find((each) => each.name === name) : { carried: limits.relay_carried, or_more: false });
+    limits && (gateway ? limits.gateways.find((each) => each.name === name) : limits.relay);
   const relaying = new Set(devices.map(({ via }) => via));
   const ranked = plant.devices
     .map(({ name, role }, i) => ({ i, name, gateway: role === "gateway", load: Math.round(devices[i].load) }))
@@ -81,7 +80,7 @@ export function showLoads(plant, { devices }, chosen, onPick) {
           element("span", `${load} messages/s, of ${limit.carried} in the plan`, "note"),
         ]
       : [title, element("span", `${load} messages/s`)];
-    const tone = limit && headroom < 0 ? " degraded" : "";
+    const tone = limit && !limit.or_more && headroom < 0 ? " degraded" : "";
     return button(`device ${i}`, `entry${tone}`, chosen === `device ${i}`, () => onPick(i), parts);
   });
   const notes = planNotes(plant);

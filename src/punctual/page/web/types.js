@@ -6,8 +6,9 @@
  *            loop: string, budget: number}} Flow
  * @typedef {{driver: string, router: string, seed: number, score_s: [number, number], broken: object,
  *            promised_share: number, held: number, flows: number, loops_held: number, loops: number}} Summary
- * @typedef {{gateways: {name: string, carried: number, or_more: boolean}[], relay_carried: number,
- *            largest_alarm: number, loops_beyond: string[], loops_in_scenario: string[]}} Limits
+ * @typedef {{name: string, carried: number, or_more: boolean}} Limit
+ * @typedef {{gateways: Limit[], relay: Limit, largest_alarm: number, loops_beyond: string[],
+ *            loops_in_scenario: string[]}} Limits
  * @typedef {{name: string, version: number, started_ms: number | null, step_s: number, summary: Summary | null,
  *            devices: Device[], flows: Flow[], links: [number, number, number][], has_gateway_states: boolean,
  *            limits: Limits | null}} Plant
