@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "mesh/fakes.hpp"
+#include "punctual/mesh/forward/vigil.hpp"
 #include "punctual/mesh/routers/path.hpp"
 
 namespace punctual::mesh {
@@ -111,6 +114,7 @@ TEST_F(CommandRelay, GoesRoundARelayThatAppointmentsKeepBusyEvenWhileItIsFree) {
 
 TEST_F(CommandRelay, GivesUpItsOwnAppointmentOnlyForACommandThatIsShortOfTime) {
     offer(relay, valve, 10);
+    offer(other_relay, valve, 10);
     radios.calendar().page(0).receives = ticks_of({0, 30});
     queue_command(valve, 60ms);
     const Step step = send();
@@ -119,6 +123,22 @@ TEST_F(CommandRelay, GivesUpItsOwnAppointmentOnlyForACommandThatIsShortOfTime) {
     queue.items().front().message.expires = now + 30ms;
     EXPECT_EQ(send().kind, Step::Kind::sent);
     EXPECT_EQ(radio.last.at, std::nullopt);
+}
+
+TEST_F(CommandRelay, InsistsOnItsOnlyWayFromTheLastStretchOnAndOnBothChannels) {
+    offer(relay, valve, 10);
+    radios.calendar().page(0).receives = ticks_of({0, 30});
+    queue_command(valve, 60ms);
+    EXPECT_EQ(send().until, now + 60ms - Vigil::last_stretch);
+    std::set<Channel> tried;
+    for (now += 60ms - Vigil::last_stretch; now < start + 40ms; now += 3ms) {
+        ASSERT_EQ(send().kind, Step::Kind::sent);
+        EXPECT_EQ(radio.last.frame.destination, relay);
+        tried.insert(radio.last.channel);
+        radios.on_done(now, 0, {.outcome = TransmitResult::Outcome::no_ack, .started_at = now}, topology.neighbours());
+        queue.finish(0, false);
+    }
+    EXPECT_EQ(tried, (std::set{first_channel, second_channel(config.hardware.channels, first_channel)}));
 }
 
 TEST(HomeChannels, AreHalfOfAWideBandUnderABackboneAndOtherwiseAllOfIt) {

@@ -64,6 +64,7 @@ void Forwarder::take_in(Instant now, const Reception& reception, const Packet& p
         router_->on_received(now, now - reception.started_at + acknowledging_time);
     for (const Message& message : packet.messages) {
         const Downlinks::Route* route = message.goes_down() ? topology_.downlinks().find(message.flow) : nullptr;
+        if (message.goes_down() && !packet.returned) vigil_.on_command(now, message, packet.only_way);
         if (is_copy(now, message, sender, packet)) {
             drops_.on_drop(message.flow, DropReason::duplicate);
         } else if (message.goes_down() ? route != nullptr && route->own : topology_.is_root()) {
@@ -103,7 +104,7 @@ void Forwarder::enqueue(Instant now, const Message& message, Address from) {
 
 bool Forwarder::send(Instant now, const Advert& advert) {
     held_until_ = never;
-    bool holds_readings = topology_.rank() == no_rank;
+    bool holds_readings = topology_.rank() == no_rank || yields(now);
     for (std::size_t place = 0; place < queue_.size(); ++place) {
         const Queued& item = queue_.items()[place];
         const bool down = item.message.goes_down();
@@ -153,6 +154,13 @@ Step Forwarder::send_up(Instant now, std::size_t place, const Advert& advert) {
     pack(now, next, place, chance->radio, std::max(chance->opening.body_bytes, first_bytes), packet);
     radios_.transmit(now, chance->radio, channel, &next, packet);
     return {Step::Kind::sent};
+}
+
+bool Forwarder::yields(Instant now) const {
+    if (!vigil_.watches()) return false;
+    return vigil_.is_kept() || std::ranges::any_of(queue_.items(), [&](const Queued& item) {
+               return item.message.kind == Kind::command && item.message.expires - now <= Vigil::last_stretch;
+           });
 }
 
 bool Forwarder::has_readings() {

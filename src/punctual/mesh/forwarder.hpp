@@ -6,6 +6,7 @@
 #include "punctual/mesh/evidence/hop_watch.hpp"
 #include "punctual/mesh/forward/descent.hpp"
 #include "punctual/mesh/forward/merging.hpp"
+#include "punctual/mesh/forward/vigil.hpp"
 #include "punctual/mesh/graph/topology.hpp"
 #include "punctual/mesh/link/radios.hpp"
 #include "punctual/mesh/link/repeats.hpp"
@@ -28,6 +29,9 @@ public:
     /// Sends what fits in an appointment, if only an empty frame.
     void depart(Instant now, const Advert& advert, const Neighbour& to);
     [[nodiscard]] bool has_readings();
+    Vigil& vigil() { return vigil_; }
+    /// Whether a command that is here or overdue needs the radio, so that nothing else may be sent.
+    [[nodiscard]] bool yields(Instant now) const;
 
     /// A message that starts here.
     void submit(Instant now, const Message& message);
@@ -90,6 +94,7 @@ private:
     Queue queue_;
     SeenMessages seen_;
     Descent descent_;
+    Vigil vigil_;
     Merging merging_;
     JustSent just_sent_;
     Instant rests_until_ = Instant::min();  ///< After a failure, nothing goes up before this.

@@ -14,6 +14,8 @@ constexpr std::size_t root_flows = 16384;
 constexpr std::size_t usual_chore_bytes = 28;
 /// Grants that have waited this long for a gap between messages go before them.
 constexpr Duration grant_patience = 100ms;
+/// Chores that yield to a command look again this often.
+constexpr Duration yielding_gap = 4ms;
 
 }  // namespace
 
@@ -141,6 +143,8 @@ void Station::run(Instant now) {
         next_second_ = guard_.lifetime().began + (guard_.lifetime().seconds(now) + 1) * 1s;
     }
     if (new_second || radios_.any_idle()) forwarder_.expire(now);
+    Vigil& vigil = forwarder_.vigil();
+    vigil.follow(now);
     if (backbone_) keep_appointment(now);
     if (const auto sender = requests_.due(); sender && radios_.all_idle()) {
         Packet packet{.advert = acknowledgements_.advert(), .asks_again = true};
@@ -157,7 +161,8 @@ void Station::run(Instant now) {
         advertise(now, new_second);
     }
     wakeup_ =
-        std::min({next_second_, radios_.tune(now), radios_.any_idle() ? forwarder_.held_until() : never,
+        std::min({next_second_, radios_.tune(now, vigil.on_second(now)), vigil.next_change(),
+                  radios_.any_idle() ? forwarder_.held_until() : never,
                   radios_.all_idle() ? std::max(std::min(chore_due(now), next_survey_), chore_opening(now)) : never,
                   backbone_ ? backbone_->give_orders(now, forwarder_.has_readings()) : never});
 }
@@ -165,6 +170,7 @@ void Station::run(Instant now) {
 void Station::keep_appointment(Instant now) {
     backbone_->plan(now);
     watch_.set_appointed(radios_.calendar().page(0).sends != 0);
+    if (forwarder_.yields(now)) return;
     if (const Neighbour* to = backbone_->due_departure(now, forwarder_.has_readings()))
         radios_.all_idle() ? forwarder_.depart(now, acknowledgements_.advert(), *to) : radios_.call_back();
 }
@@ -189,6 +195,7 @@ Instant Station::chore_opening(Instant now) const {
 }
 
 Instant Station::chore_due(Instant now) const {
+    if (forwarder_.yields(now)) return now + yielding_gap;
     return std::max(std::min({topology_.chore_due(), grants_.due(), watch_.probe_due(now),
                               backbone_ ? backbone_->errand_due() : never}),
                     radios_.paused_until(Direction::up));

@@ -11,7 +11,7 @@ constexpr double priority_gain = 0.05;
 /// often over half booked, and holding all of them to less halves an uneven site's share.
 constexpr double most_occupied = 0.75;
 /// Where nearly all rank three below, which leaves a line of three hops free enough for q = 0.99.
-constexpr double most_occupied_by_lowest = 0.25;
+constexpr double most_occupied_by_lowest = 0.44;
 /// Pauses cost readings time, so an idle node makes none.
 constexpr double pause_from_occupied = 0.3;
 /// In lengths of the last frame. The next relay both takes it in and sends it on, so a third here is two thirds there.

@@ -1,7 +1,9 @@
 #include "punctual/mesh/forward/descent.hpp"
 
 #include <algorithm>
+#include <utility>
 
+#include "punctual/mesh/forward/vigil.hpp"
 #include "punctual/mesh/frame/packing.hpp"
 
 namespace punctual::mesh {
@@ -21,6 +23,12 @@ constexpr Duration worth_of_joining = 6ms;
 constexpr Duration ample_hop_time = 7ms;
 /// A gateway's appointments hold full frames, so it waits this long for its gap whatever the hurry.
 constexpr Duration gateway_patience = 8000us;
+/// A way that has failed on both its channels for this long is not merely busy or faded.
+constexpr Duration longest_insistence = 400ms;
+/// From when a radio is handed a command to its first bit.
+constexpr Duration sending_lead = 1ms;
+/// With less, a command can't go two hops back and find another way.
+constexpr Duration time_for_long_detour = 60ms;
 
 bool answers(Instant now, const Way& way) {
     const bool only_busy = way.next->took_from_at > now - busy_memory;
@@ -30,6 +38,17 @@ bool answers(Instant now, const Way& way) {
 /// Whether the command would have too little time left after waiting for this way.
 bool is_pressed(Instant now, const Way& way, const Message& command) {
     return !command.is_spare() && command.expires - now - way.wait < ample_hop_time * (way.advert.hops + 2);
+}
+
+bool is_worth_insisting(const Way& way) { return way.next->link.failing_for() < longest_insistence; }
+
+/// The one way that is worth a try, if there is only one. Its failures would make a hopeless link look the better.
+const Way* sole_way(Instant now, const Ways& ways, const Way& chosen) {
+    const Way& strongest =
+        *std::ranges::max_element(ways, {}, [](const Way& way) { return way.next->link.margin_db(); });
+    const bool sound = strongest.next->link.margin_db() >= safe_margin_db || &strongest == &chosen;
+    const bool sole = sound && !strongest.detour && is_only_way(now, ways, *strongest.next);
+    return sole && is_worth_insisting(strongest) ? &strongest : nullptr;
 }
 
 Rank why_returned(Instant now, const Ways& ways) {
@@ -80,6 +99,13 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     Ways found = timed_ways(now, item, waived);
     Neighbour* back = way_back(now, item, found);
     const Way* way = back == nullptr ? choose(now, item, found) : nullptr;
+    const Way* sole = way != nullptr && !item.message.is_spare() ? sole_way(now, found, *way) : nullptr;
+    if (sole != nullptr && keeps_vigils(*sole->next) && radios_.paused_until(Direction::down) <= now) {
+        const Instant last_stretch = item.message.expires - Vigil::last_stretch;
+        if (now >= last_stretch) return insist(now, place, advert, *sole);
+        if (now + sole->wait > last_stretch) return {Step::Kind::held, last_stretch};
+        way = sole;
+    }
     if (way != nullptr && way->wait > (topology_.is_root() ? gateway_patience : 0us) &&
         is_pressed(now, *way, item.message)) {
         waived = ~Ticks{0};
@@ -100,14 +126,36 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     if (!chance) return {Step::Kind::no_radio};
     if (chance->opening.at > now) return {Step::Kind::held, chance->opening.at};
 
-    Packet packet{.advert = advert,
-                  .returned = back != nullptr,
-                  .short_counter = radios_.knows_counter(now, next),
-                  .only_way = only_way,
-                  .expected_rank = way != nullptr ? way->advert.rank : why_returned(now, ways(now, flow, next.address)),
-                  .home = topology_.listening().front()};
-    pack(now, place, next, *chance, waived, packet);
-    radios_.transmit(now, chance->radio, channel, &next, packet);
+    const Rank expected = way != nullptr ? way->advert.rank : why_returned(now, ways(now, flow, next.address));
+    return transmit(now, place, next, channel, *chance, waived,
+                    {.advert = advert, .returned = back != nullptr, .only_way = only_way, .expected_rank = expected});
+}
+
+bool Descent::keeps_vigils(const Neighbour& next) const {
+    const auto flows = std::ranges::count(topology_.downlinks().routes(), next.address, &Downlinks::Route::went_to);
+    return std::cmp_less_equal(flows, Vigil::most_watched);
+}
+
+/// The receiver keeps a vigil by now, so the command goes without pause, whatever either end has booked.
+Step Descent::insist(Instant now, std::size_t place, const Advert& advert, const Way& way) {
+    const Queued& item = queue_.items()[place];
+    const Neighbour& next = *way.next;
+    const bool has_failed = item.tries > 0 || next.link.failures() > 0;
+    const Channel channel = has_failed && Vigil::is_second_turn(item.message.expires - now - sending_lead)
+                                ? radios_.second_channel_of(next)
+                                : next.channel;
+    const std::optional<std::uint8_t> radio = radios_.free_for(channel);
+    if (!radio) return {Step::Kind::no_radio};
+    return transmit(now, place, next, channel, {*radio, {now}}, ~Ticks{0},
+                    {.advert = advert, .only_way = true, .expected_rank = way.advert.rank});
+}
+
+Step Descent::transmit(Instant now, std::size_t first, const Neighbour& to, Channel channel,
+                       const Radios::Chance& chance, Ticks waived, Packet packet) {
+    packet.short_counter = radios_.knows_counter(now, to);
+    packet.home = topology_.listening().front();
+    pack(now, first, to, chance, waived, packet);
+    radios_.transmit(now, chance.radio, channel, &to, packet);
     return {Step::Kind::sent};
 }
 
@@ -146,6 +194,9 @@ Neighbour* Descent::way_back(Instant now, const Queued& item, const Ways& ways) 
                           }));
     if (goes_on || topology_.is_root()) return nullptr;
     const Downlinks::Route* route = topology_.downlinks().find(item.message.flow);
+    const bool too_far =
+        route != nullptr && route->came_by_only_way && item.message.expires - now < time_for_long_detour;
+    if (too_far && !ways.empty() && !ways.front().visited && is_worth_insisting(ways.front())) return nullptr;
     const std::optional<Address> above = route != nullptr ? route->came_from : item.from;
     Neighbour* back = above ? topology_.neighbours().likeliest(now, *above) : nullptr;
     if (back != nullptr && back->link.signal_chance(now) >= least_signal_chance) return back;

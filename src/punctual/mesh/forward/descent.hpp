@@ -32,6 +32,11 @@ private:
     [[nodiscard]] Ways timed_ways(Instant now, const Queued& item, Ticks waived) const;
     [[nodiscard]] Outlook outlook(Instant now, const Ways& ways) const;
     const Way* choose(Instant now, const Queued& item, const Ways& ways);
+    /// As far as this node can tell from the flows that it sends there.
+    [[nodiscard]] bool keeps_vigils(const Neighbour& next) const;
+    Step insist(Instant now, std::size_t place, const Advert& advert, const Way& way);
+    Step transmit(Instant now, std::size_t first, const Neighbour& to, Channel channel, const Radios::Chance& chance,
+                  Ticks waived, Packet packet);
     Neighbour* way_back(Instant now, const Queued& item, const Ways& ways);
     bool would_join(Instant now, const Queued& item, const Neighbour& to, Ticks waived);
     void pack(Instant now, std::size_t first, const Neighbour& to, const Radios::Chance& chance, Ticks waived,

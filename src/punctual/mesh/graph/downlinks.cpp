@@ -172,6 +172,7 @@ bool Downlinks::on_command(Instant now, FlowId flow, Address from, const Packet&
     if (!packet.returned && (!seen || (was_returned && from == route->came_from))) {
         for (Hop& hop : route->hops) hop.visited = false;
         route->came_from = from;
+        route->came_by_only_way = packet.only_way;
         route->went_to = broadcast;
         return true;
     }

@@ -29,6 +29,7 @@ public:
         Few<Hop, 8> hops;
         std::optional<Address> came_from;  ///< Who last passed a command of this flow down to here.
         Address went_to = broadcast;       ///< Who this node passed that one to.
+        bool came_by_only_way = false;     ///< Its sender had no other sound link for it.
         Instant came_back_at = Instant::min();
         Rank told = no_rank;      ///< What the parents were last offered.
         Few<Address, 8> holders;  ///< Those who were offered it, and have not been told that it has ended.

@@ -45,6 +45,7 @@ constexpr int most_tries = 4;
 /// The margin of frames heard from a parent rests on about this many.
 constexpr double inward_samples = 3;
 constexpr double solid_outage = 0.01;
+constexpr double sound_margin_db = 6.5;
 constexpr std::uint32_t past_last_flow = 0x10000;
 
 double outage_towards_here(const Neighbour& neighbour) {
@@ -150,6 +151,13 @@ void Offers::choose_targets(Instant now) {
         candidates.emplace_back(*cost - (had_last ? loyalty_ranks : 0), neighbour.address);
     }
     std::ranges::sort(candidates);
+    // Weak links to low ranks must not take every place: the second is for a sound link, unless the first has one.
+    const auto sound = std::ranges::find_if(candidates, [&](const auto& candidate) {
+        const Neighbour& neighbour = *neighbours_.find(candidate.second);
+        return (neighbour.inward_margin_db + neighbour.link.margin_db()) / 2 >= sound_margin_db;
+    });
+    if (sound != candidates.end() && sound - candidates.begin() > 1)
+        std::rotate(candidates.begin() + 1, sound, sound + 1);
     targets_.clear();
     const double most_targets = uplinks_.hops() > farthest_corridor_hops ? 1 : is_valve ? valve_targets : relay_targets;
     for (const auto& [rank, address] : candidates) {
@@ -158,7 +166,8 @@ void Offers::choose_targets(Instant now) {
         targets_.push_back({address, static_cast<Rank>(std::lround(rank - candidates.front().first))});
     }
     first_may_fade_ =
-        !targets_.empty() && outage_towards_here(*neighbours_.find(targets_.front().address)) > solid_outage;
+        !targets_.empty() && (outage_towards_here(*neighbours_.find(targets_.front().address)) > solid_outage ||
+                              sound != candidates.begin());
 }
 
 void Offers::add_former_targets() {

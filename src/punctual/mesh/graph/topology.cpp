@@ -113,7 +113,10 @@ void Topology::deny_death(Instant now, const Hello& hello) {
 void Topology::check_earshot(Instant now) {
     const Neighbour* parent = uplinks_.best();
     const bool faint = announced_ && parent != nullptr && parent->inward_margin_db < weak_margin_db;
-    const Earshot::Step step = earshot_.on_second(faint && !downlinks_.routes().empty());
+    const bool at_risk = faint && !downlinks_.routes().empty();
+    // It may have missed every beacon of a sound parent, and a relay has no flow of its own to fail.
+    if (at_risk) unrest_.on_risk();
+    const Earshot::Step step = earshot_.on_second(at_risk);
     if (step == Earshot::Step::ask) ask_for_beacon_at_ = now;
     if (step == Earshot::Step::move) move_channel(now);
 }
@@ -143,8 +146,9 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
     }
     if (packet.hello) {
         const double margin_db = signal_margin_db(reception.rssi_dbm, sensitivity_dbm_);
-        // One that has a route wants to hear only of a better one.
-        const bool wanted = reception.frame.destination != broadcast || rank() + rank_per_hop < packet.advert.rank;
+        // One that has a route wants to hear only of a better one, or where there is air for that, of a sound one.
+        const int gain = margin_db > weak_margin_db && !crowded_ ? 0 : rank_per_hop;
+        const bool wanted = reception.frame.destination != broadcast || rank() + gain < packet.advert.rank;
         if (packet.solicits && announced_ && wanted) on_solicit(now, sender, packet, margin_db);
         if (is_root_ && announced_) deny_death(now, *packet.hello);
         const Need need = downlinks_.need_for(now, packet);
@@ -163,6 +167,8 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
         if (!known) probes_.wake(now);
     } else if (reception.frame.destination == broadcast) {
         return;
+    } else if (!is_root_ && reception.channel == listening_.front()) {
+        neighbours_.on_heard(now, sender, signal_margin_db(reception.rssi_dbm, sensitivity_dbm_));
     }
     if (packet.expected_rank && packet.returned) return;
     if (packet.expected_rank) {
@@ -228,6 +234,7 @@ void Topology::learn_from(Instant now, Neighbour& neighbour, const Try& ended) {
 }
 
 void Topology::on_second(Instant now, bool crowded) {
+    crowded_ = crowded;
     if (crowded && !is_root_) beacons_.put_off(crowded_beacon_delay);
     if (announced_ || is_root_) {
         attached_at_ = now;

@@ -93,7 +93,8 @@ private:
     Standby standby_;
     std::vector<Channel> listening_;
     std::optional<Channel> home_;  ///< Where an orphan listened before it began to try other channels.
-    bool settled_ = false;         ///< The channel is final.
+    bool crowded_ = false;
+    bool settled_ = false;  ///< The channel is final.
     Instant settle_at_ = never;
     bool announced_ = false;
     Rank announced_rank_ = no_rank;

@@ -15,25 +15,32 @@ public:
 
     void on_upset(Instant now) {
         upset_at_ = now;
-        rests_until_ = now + first_rest;
+        looked_at_ = now;
     }
     void on_trouble() { troubled_ = true; }
+    /// Commands rest on a faint link. The first looks then come sooner.
+    void on_risk() { at_risk_ = true; }
 
     /// Call this once a second. True if it is time to look. A crowd explains trouble, unless an upset was recent.
     bool on_second(Instant now, bool crowded) {
-        if (!std::exchange(troubled_, false) || now < rests_until_ || (crowded && now > upset_at_ + recent))
-            return false;
-        rests_until_ = now + std::clamp<Duration>(now - upset_at_, first_rest, longest_rest);
+        const bool at_risk = std::exchange(at_risk_, false);
+        const bool troubled = std::exchange(troubled_, false) || at_risk;
+        const Duration rest =
+            std::clamp<Duration>(looked_at_ - upset_at_, at_risk ? first_rest_at_risk : first_rest, longest_rest);
+        if (!troubled || now < looked_at_ + rest || (crowded && now > upset_at_ + recent)) return false;
+        looked_at_ = now;
         return true;
     }
 
 private:
     static constexpr Duration first_rest = 8s;
+    static constexpr Duration first_rest_at_risk = 2s;
     static constexpr Duration longest_rest = 300s;
     static constexpr Duration recent = 45s;
 
     Instant upset_at_;
-    Instant rests_until_;
+    Instant looked_at_;
+    bool at_risk_ = false;
     bool troubled_ = false;
 };
 

@@ -14,6 +14,8 @@ constexpr double calm_free = 0.8;
 constexpr double idle_handicap = 0.05;
 constexpr Duration in_use_time = 3s;
 constexpr double inward_gain = 0.25;
+/// Frames within one fade say the same thing.
+constexpr Duration inward_gap = 2s;
 constexpr Duration newcomer_grace = 3s;
 /// As dear as three good hops, so that any known way is likely to be preferred.
 constexpr float strangers_margin_db = 5;
@@ -92,6 +94,14 @@ bool Neighbours::greet(Instant now, Address sender, const Packet& packet, Instan
         neighbour.link.give_another_chance();
     });
     return true;
+}
+
+void Neighbours::on_heard(Instant now, Address sender, double margin_db) {
+    for_each(sender, [&](Neighbour& neighbour) {
+        if (neighbour.stranger || neighbour.measured_at > now - inward_gap) return;
+        neighbour.measured_at = now;
+        neighbour.inward_margin_db += static_cast<float>(inward_gain * (margin_db - neighbour.inward_margin_db));
+    });
 }
 
 void Neighbours::admit(Instant now, const Neighbour& newcomer) {

@@ -51,6 +51,7 @@ struct Neighbour {
     FrameGuard::Taken taken;
     std::uint32_t hello_counter = 0;          ///< Of the last frame that brought a hello.
     float inward_margin_db = 0;               ///< Of its frames to this node, which decides the way down.
+    Instant measured_at = Instant::min();     ///< When a frame without a hello last added to that.
     Instant took_from_at = Instant::min();    ///< When this node last had messages from it.
     Instant relays_until = Instant::min();    ///< It is probably away, passing on a command that it had from here.
     Instant commanded_at = Instant::min();    ///< When this node last had a command from it.
@@ -87,6 +88,9 @@ public:
     /// better `way_out` has a claim to a place.
     bool greet(Instant now, Address sender, const Packet& packet, Instant built_at, double margin_db, Need need,
                bool way_out = false);
+
+    /// Any other frame has come on this node's own channel.
+    void on_heard(Instant now, Address sender, double margin_db);
 
     /// For an empty table.
     void resume(std::span<const Neighbour> entries) {

@@ -59,6 +59,7 @@ public:
 
     [[nodiscard]] bool holds(const Message& message) const;
     [[nodiscard]] std::span<Queued> items() { return items_; }
+    [[nodiscard]] std::span<const Queued> items() const { return items_; }
     [[nodiscard]] std::size_t size() const { return items_.size(); }
 
 private:

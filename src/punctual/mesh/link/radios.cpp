@@ -210,7 +210,7 @@ Duration Radios::back_off(Instant now, const Try& ended, std::size_t messages) {
 }
 
 void Radios::on_only_way(Instant now, Try& ended) const {
-    ended.in_turns = ended.to->voice.takes_turns(now);
+    ended.in_turns = ended.on_second || ended.to->voice.takes_turns(now);
     if (!ended.arrived) return ended.to->voice.on_failure(ended.on_second);
     const double margin_db = signal_margin_db(ended.rssi_dbm, sensitivity_dbm_);
     ended.at_risk = margin_db < safe_margin_db;
@@ -242,13 +242,14 @@ void Radios::on_frame(Instant now, const Reception& reception, const Packet& pac
     ear_.on_only_way(now, sender, away, signal_margin_db(reception.rssi_dbm, sensitivity_dbm_));
 }
 
-Instant Radios::tune(Instant now) {
+Instant Radios::tune(Instant now, std::optional<bool> on_second) {
     const Transmitter& only = transmitters_.front();
     if (!only.listens) return never;
     const Turns& turns = ear_.turns();
     const CallEar::Tuning call = call_ear_.tuning(now, band_, now - guard_.lifetime().began);
-    const Channel channel =
+    Channel channel =
         call.channel.value_or(turns.on_second(now) ? turns.second(now, band_, *only.listens) : *only.listens);
+    if (on_second) channel = *on_second ? second_channel(band_, *only.listens) : *only.listens;
     if (channel != tuned_) {
         // Turning would end a receive window.
         if (const Instant free = calendar_.receives_until(now); free > now) return free;

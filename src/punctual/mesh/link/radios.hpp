@@ -78,6 +78,7 @@ public:
 
     /// The neighbour's own channel, or its second while that is the better, or the one on which it listens out.
     [[nodiscard]] Channel channel_to(Instant now, const Neighbour& to, bool only_way) const;
+    [[nodiscard]] Channel second_channel_of(const Neighbour& to) const { return second_channel(band_, to.channel); }
     /// To all on the channel, if there is no `to`.
     void transmit(Instant now, std::uint8_t radio, Channel channel, const Neighbour* to, Packet& packet,
                   const std::optional<Appointed>& appointed = {});
@@ -97,7 +98,8 @@ public:
     /// For a device, which has received this authentic frame.
     void on_frame(Instant now, const Reception& reception, const Packet& packet);
     /// For a device. Turns to the channel that it should be listening on, and returns when that next changes.
-    Instant tune(Instant now);
+    /// A vigil says whether it is `on_second`, and comes before all other reasons.
+    Instant tune(Instant now, std::optional<bool> on_second = {});
     /// For a device. True if the noise is loud enough to matter.
     bool set_noise(double dbm) { return transmitters_.front().contention.set_noise(dbm); }
     void measure_energy(Channel channel) { transmitters_.front().radio->measure_energy(channel); }
