@@ -65,7 +65,8 @@ void Station::on_frame(Instant now, std::size_t radio, const Reception& receptio
     // A neighbour may have been given another band, and nothing must be sent outside this node's.
     if (packet.hello) packet.hello->channels &= band_;
     if (reception.frame.destination != broadcast) watch_.on_tag(now, true);
-    if (!packet.messages.empty()) acknowledgements_.on_frame();
+    // The sender of a command wants only the busy ticks.
+    if (!packet.messages.empty()) acknowledgements_.on_frame(!packet.expected_rank || backbone_.has_value());
     if (packet.messages.empty() && !packet.is_for_senders_life() && !packet.hello && !packet.upkeep)
         acknowledgements_.on_probe(now);
     topology_.on_packet(now, reception, packet, *opened);

@@ -16,6 +16,12 @@ constexpr double most_waste_per_radio = 0.165;
 /// A node that is a tenth of its time over its limit for commands sheds as one where 40% of messages are late.
 constexpr double reserve_weight = 4;
 
+/// A device is jammed once busy channels and failed tries waste this much of its time, and this share of what its tries
+/// on the air take. All that hear one another see that alike, whatever their paths, so the lowest priority goes first.
+constexpr double least_jam = 0.03;
+constexpr double jam_share = 0.9;
+constexpr double jam_weight = 15;
+
 /// A node that has not advertised for this long had no way up, and one with so many failures running has lost it.
 constexpr Duration longest_advert_gap = 250ms;
 constexpr int cut_off_failures = 6;
@@ -46,6 +52,10 @@ double Gate::reserve_strain(Instant now, double booked) const {
     return reserve_weight * reserve_.excess(now, booked);
 }
 
+double Gate::jam_strain(Instant now) const {
+    return jam_weight * std::max(0.0, wasted_ms_.at(now) - least_jam - jam_share * tried_ms_.at(now));
+}
+
 void Gate::on_news(Instant now, bool gateway_died) {
     if (!std::exchange(gateway_died_, gateway_died) && gateway_died) failing_over_until_ = now + failover_time;
 }
@@ -56,7 +66,7 @@ void Gate::advertise(Instant now, const Neighbour* parent, double booked, Router
     ahead_ = told[2];
     const bool cut_off = now - std::exchange(advertised_at_, now) > longest_advert_gap ||
                          (parent != nullptr && parent->link.failures() >= cut_off_failures);
-    const bool loaded = is_loaded(now, parent);
+    const bool loaded = is_loaded(now, parent) || (parent != nullptr && jam_strain(now) > 0);
     if (const Late late = std::exchange(late_, {}); loaded && !cut_off && now >= failing_over_until_) {
         level_.on_late(now, late.promised);
         spare_level_.on_late(now, late.spare);
@@ -66,7 +76,7 @@ void Gate::advertise(Instant now, const Neighbour* parent, double booked, Router
     const double commands_strain = parent != nullptr
                                        ? reserve_strain(now, booked)
                                        : std::max(0.0, waste - most_waste_per_radio * static_cast<double>(radios_));
-    level_.follow(now, commands_strain, loaded);
+    level_.follow(now, commands_strain + (parent != nullptr && !cut_off ? jam_strain(now) : 0), loaded);
     crowded_ = (told[0] & crowded_flag) != 0 || waste >= crowded_waste || now < alarm_until_ || is_busy();
     state[0] |= crowded_ ? crowded_flag : 0;
     state[2] = static_cast<std::uint8_t>(path_level());

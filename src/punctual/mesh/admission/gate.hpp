@@ -14,6 +14,11 @@ public:
     void on_message(Instant now, const Message& message);
     void on_late(Late messages) { late_ = {late_.promised + messages.promised, late_.spare + messages.spare}; }
     void on_wasted(Instant now, Duration time) { wasted_ms_.add(now, to_ms(time)); }
+    /// A frame that goes up has been tried.
+    void on_sent(Instant now, Duration time) {
+        tried_ms_.add(now, to_ms(time));
+        reserve_.on_sent(now, time);
+    }
     ListeningReserve& reserve() { return reserve_; }
     [[nodiscard]] const ListeningReserve& reserve() const { return reserve_; }
 
@@ -35,6 +40,7 @@ public:
 
 private:
     [[nodiscard]] double reserve_strain(Instant now, double booked) const;
+    [[nodiscard]] double jam_strain(Instant now) const;
     [[nodiscard]] bool is_loaded(Instant now, const Neighbour* parent) const;
     [[nodiscard]] double path_level() const;
 
@@ -47,6 +53,7 @@ private:
     FlowId last_flow_{};
     FadingRate rivals_{250ms};  ///< Promised messages that follow one of another flow.
     FadingRate wasted_ms_{1s};
+    FadingRate tried_ms_{1s};
     Instant alarm_until_ = Instant::min();
     Instant advertised_at_;
     std::size_t radios_ = 1;

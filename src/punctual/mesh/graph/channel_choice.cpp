@@ -43,8 +43,12 @@ std::vector<Channel> spread_channels(const std::vector<Channel>& channels, std::
     std::vector<Channel> chosen(std::min(radios, sorted.size()));
     const std::size_t stride = sorted.size() / chosen.size();
     const std::size_t shift = stride >= least_stride_to_shift ? number(gateway) % stride : 0;
-    for (std::size_t i = 0; i < chosen.size(); ++i)
-        chosen[i] = sorted[(i + 1) * sorted.size() / chosen.size() - 1 - shift];
+    // Two radios on a narrow band have no room for that, but most frames come to the first.
+    const bool rotates = radios == 2 && stride < least_stride_to_shift;
+    for (std::size_t i = 0; i < chosen.size(); ++i) {
+        chosen[i] = sorted[rotates ? (number(gateway) + i * stride) % sorted.size()
+                                   : (i + 1) * sorted.size() / chosen.size() - 1 - shift];
+    }
     return chosen;
 }
 

@@ -1,6 +1,7 @@
 #include "punctual/mesh/link/acknowledgements.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <cstdlib>
 #include <utility>
 
@@ -13,6 +14,9 @@ constexpr std::size_t queue_step = 4;
 constexpr Duration rate_memory = 250ms;
 constexpr double busy_frames_per_s = 4;
 constexpr double bare_share = 0.75;
+/// Where the frames are commands. A long acknowledgement is lost twice as often, and the command is then sent again.
+constexpr double needless_bare_share = 0.98;
+constexpr double needless_gain = 0.1;
 /// A gateway's state seldom changes.
 constexpr double root_bare_share = 0.95;
 /// After a change of rank, every acknowledgement tells it.
@@ -27,6 +31,11 @@ constexpr Duration restart_time = 3s;
 
 Acknowledgements::Acknowledgements(Instant now, bool is_root)
     : is_root_(is_root), updated_at_(now), news_until_(now + restart_time) {}
+
+void Acknowledgements::on_frame(bool needs_state) {
+    ++frames_;
+    needless_share_ += needless_gain * ((needs_state ? 0 : 1) - needless_share_);
+}
 
 void Acknowledgements::on_refused(Instant now) {
     news_until_ = std::max(news_until_, now + restart_time);
@@ -45,8 +54,9 @@ bool Acknowledgements::update(Instant now, const Advert& advert, std::size_t que
         (frames_per_s_ * to_seconds(rate_memory) + std::exchange(frames_, 0)) / to_seconds(rate_memory + elapsed);
     queue_steps_ = queued / queue_step;
     if (std::abs(advert.rank - advert_.rank) > rank_per_hop / 2) news_until_ = std::max(news_until_, now + news_time);
-    const bool bare = now > news_until_ && advert.rank != no_rank && frames_per_s_ > busy_frames_per_s &&
-                      random.chance(is_root_ ? root_bare_share : bare_share);
+    const double share = is_root_ ? root_bare_share : std::lerp(bare_share, needless_bare_share, needless_share_);
+    const bool bare = now > news_until_ && advert.rank != no_rank &&
+                      frames_per_s_ > (1 - needless_share_) * busy_frames_per_s && random.chance(share);
     const bool changed = bare != bare_ || (!bare && advert != advert_);
     with_pulse_ = advert.rank == no_rank || random.chance(now < news_until_ ? 2 * pulse_share : pulse_share);
     bare_ = bare;

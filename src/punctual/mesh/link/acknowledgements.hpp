@@ -11,7 +11,8 @@ class Acknowledgements {
 public:
     Acknowledgements(Instant now, bool is_root);
 
-    void on_frame() { ++frames_; }
+    /// A frame of messages has come. With `needs_state`, its sender has a use for the state.
+    void on_frame(bool needs_state);
     /// Someone has asked for the state.
     void on_probe(Instant now);
     /// A frame could not be opened. Only an acknowledgement with a tag shows its sender that something is wrong.
@@ -33,6 +34,7 @@ private:
     bool bare_ = false;
     Advert advert_;
     int frames_ = 0;
+    double needless_share_ = 0;  ///< Of those, the ones whose senders have no use for the state.
     double frames_per_s_ = 0;
     std::size_t queue_steps_ = 0;
     Instant updated_at_;

@@ -44,7 +44,7 @@ void Backoff::add(Instant now, bool busy, double failures) {
 Duration Backoff::pause(Instant now, double share, Random& random) {
     if (excess_ <= free_failures) return {};
     const double growth = std::exp2((excess_ - free_failures) / failures_to_double) - 1;
-    paused_until_ = now + scaled(first_pause, share * growth * random.uniform());
+    paused_until_ = std::max(paused_until_, now + scaled(first_pause, share * growth * random.uniform()));
     return paused_until_ - now;
 }
 

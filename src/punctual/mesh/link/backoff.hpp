@@ -22,6 +22,7 @@ public:
     void on_no_answer(Instant now, int earlier);
     /// Starts this share of the pause that a failure calls for now, and returns it.
     Duration pause(Instant now, double share, Random& random);
+    void pause_until(Instant until) { paused_until_ = until; }
     [[nodiscard]] double busy_share() const { return busy_share_; }
     [[nodiscard]] Instant paused_until() const { return paused_until_; }
 

@@ -13,6 +13,7 @@ constexpr Duration longest_try = 25ms;
 /// Commands give way last: only where three tries in four fail, and then for less long.
 constexpr double failed_commands_per_success = 3;
 constexpr double command_pause_share = 0.25;
+constexpr Duration busy_pause = 1000us;
 /// Senders that wait for the same opening spread out over this much of it.
 constexpr double opening_spread_ms = 4.5;
 /// An appointment goes with no more power than gives this margin.
@@ -65,11 +66,14 @@ Radios::Radios(const std::vector<Radio*>& radios, const Hardware& hardware, cons
 
 std::optional<std::uint8_t> Radios::free_for(Channel channel) const {
     // Best is the radio that listens there anyway, then one that does not listen, then each in turn.
+    // Where all listen and all frames contend, half stay at home, so that senders have a radio to count on.
+    const std::size_t stay_home = contends() && transmitters_.back().listens ? transmitters_.size() / 2 : 0;
     std::optional<std::uint8_t> chosen;
     for (std::size_t step = 1; step <= transmitters_.size(); ++step) {
         const auto radio = static_cast<std::uint8_t>((last_used_ + step) % transmitters_.size());
         const Transmitter& transmitter = transmitters_[radio];
         if (transmitter.busy && (transmitter.channel == channel || transmitter.listens == channel)) return std::nullopt;
+        if (radio < stay_home && transmitter.listens != channel) continue;
         if (transmitter.busy || (chosen && transmitters_[*chosen].listens == channel)) continue;
         if (!chosen || transmitter.listens == channel || !transmitter.listens) chosen = radio;
     }
@@ -203,6 +207,9 @@ Duration Radios::back_off(Instant now, const Try& ended, std::size_t messages) {
     }
     // A radio that is kept for sending loses nothing by asking again, and a pause would outlast a burst of noise.
     if (commands && !ended.went && !transmitters_[ended.radio].listens) return {};
+    // One that listens is deaf while it asks.
+    if (commands && !ended.went && contends())
+        backoff.pause_until(now + random_.between(busy_pause / 2, busy_pause * 3 / 2));
     ended.went ? backoff.on_no_answer(now, ended.to->link.failures()) : backoff.on_busy_channel(now);
     // A relay speaks for many, and its full frames are the best use of the air.
     return backoff.pause(now, commands ? command_pause_share : 1.0 / std::max(1.0, static_cast<double>(messages)),

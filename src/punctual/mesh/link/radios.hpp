@@ -130,6 +130,8 @@ private:
         Duration waited{};  ///< Spent on busy channels since the last frame went on the air.
     };
 
+    /// Whether this node is in no backbone.
+    [[nodiscard]] bool contends() const { return calendar_.clock().name() == 0; }
     void on_only_way(Instant now, Try& ended) const;
     Duration back_off(Instant now, const Try& ended, std::size_t messages);
 

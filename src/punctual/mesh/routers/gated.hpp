@@ -13,7 +13,7 @@ public:
     void on_arrival(Instant now, const Message& message, bool own) override;
     void on_late(Late messages) final { gate_.on_late(messages); }
     void on_received(Instant now, Duration time) final { gate_.reserve().on_received(now, time); }
-    void on_sent(Instant now, Duration time) override { gate_.reserve().on_sent(now, time); }
+    void on_sent(Instant now, Duration time) override { gate_.on_sent(now, time); }
     void on_delivered(Instant now, const Message& command) final { gate_.on_message(now, command); }
     void on_wasted(Instant now, Duration time) override { gate_.on_wasted(now, time); }
     [[nodiscard]] bool must_listen(Instant now) const final { return gate_.reserve().is_hurried(now); }
