@@ -38,7 +38,7 @@ struct Neck : testing::Test {
             std::size_t sent = 0;
             for (Sender& sender : senders) {
                 RouterState unused{};
-                sender.gate.advertise(now, &heard, 0, unused);
+                sender.gate.advertise(now, &heard, unused);
                 const bool shed = sender.gate.is_shed(now, sender.flow, {step, sender.spare});
                 if (!std::exchange(sender.shed, shed) && shed) ++sender.times_shed;
                 if (shed || sender.spare) continue;
@@ -49,7 +49,7 @@ struct Neck : testing::Test {
             late += sent - std::min(sent, capacity);
             relay.on_late({sent - std::min(sent, capacity)});
             gateway.heard_at = now;
-            relay.advertise(now, &gateway, 0, words[now + 500ms]);
+            relay.advertise(now, &gateway, words[now + 500ms]);
             heard.advert.state = words[now];
             heard.heard_at = now;
         }
@@ -180,7 +180,7 @@ TEST(Gate, LateSpareReadingsShedOnlySpareFlows) {
             relay.on_message(now, {.kind = Kind::spare_reading, .flow = static_cast<FlowId>(flow)});
         relay.on_late({.spare = 5});
         RouterState state{};
-        relay.advertise(now, &parent, 0, state);
+        relay.advertise(now, &parent, state);
     }
     FlowSpec flow = sensor_flow;
     flow.priority = lowest_priority;
@@ -203,7 +203,7 @@ TEST(Gate, AGatewayHoldsBackSomeValvesWhenTheirCommandsDoNotFit) {
             if (++sent > 20) gateway.on_late({1});
         }
         RouterState state{};
-        gateway.advertise(now, nullptr, 0, state);
+        gateway.advertise(now, nullptr, state);
     }
     EXPECT_NEAR(static_cast<double>(sent), 19, 4);
     EXPECT_FALSE(gateway.has_room(valve_flow.id));

@@ -181,10 +181,8 @@ TEST_F(Reserve, ANodeOffEveryValvesPathMayBeBusyAllTheTime) {
 TEST_F(Reserve, TheLowestReadingsGetLeastOfANodeThatCarriesTheHighestCommands) {
     reserve.on_message(now, {.kind = Kind::command, .priority = 0});
     relay({.priority = 3});
-    EXPECT_NEAR(reserve.excess(now), 0.33, 0.01);
-    // Appointments keep commands out even when nothing is sent in them.
-    EXPECT_NEAR(reserve.excess(now + 3s, 0.6), 0.16, 0.01);
-    EXPECT_EQ(reserve.excess(now + 3s, 0.2), 0);
+    EXPECT_NEAR(reserve.excess(now), 0.39, 0.01);
+    EXPECT_EQ(reserve.excess(now + 3s), 0);
 }
 
 TEST_F(Reserve, OnlyReadingsThatRankBelowTheCommandsGiveWay) {

@@ -46,10 +46,11 @@ bool Gate::is_loaded(Instant now, const Neighbour* parent) const {
     return parent != nullptr && (ahead_ > 0 || parent->prospect.utilisation >= loaded_utilisation);
 }
 
-/// Appointments outlast their flows by seconds, which must not take the level on through the priorities above.
-double Gate::reserve_strain(Instant now, double booked) const {
+/// Readings that no longer come still count for a moment, which must not take the level on through the priorities
+/// above.
+double Gate::reserve_strain(Instant now) const {
     if (level_.value() >= band_of(reserve_.readings_priority()).to) return 0;
-    return reserve_weight * reserve_.excess(now, booked);
+    return reserve_weight * reserve_.excess(now);
 }
 
 double Gate::jam_strain(Instant now) const {
@@ -60,7 +61,7 @@ void Gate::on_news(Instant now, bool gateway_died) {
     if (!std::exchange(gateway_died_, gateway_died) && gateway_died) failing_over_until_ = now + failover_time;
 }
 
-void Gate::advertise(Instant now, const Neighbour* parent, double booked, RouterState& state) {
+void Gate::advertise(Instant now, const Neighbour* parent, RouterState& state) {
     const bool told_lately = parent != nullptr && parent->heard_at > now - word_life;
     const RouterState told = told_lately ? parent->advert.state : RouterState{};
     ahead_ = told[2];
@@ -74,7 +75,7 @@ void Gate::advertise(Instant now, const Neighbour* parent, double booked, Router
     spare_level_.follow(now, 0, loaded);
     const double waste = wasted_ms_.at(now);
     const double commands_strain = parent != nullptr
-                                       ? reserve_strain(now, booked)
+                                       ? reserve_strain(now)
                                        : std::max(0.0, waste - most_waste_per_radio * static_cast<double>(radios_));
     level_.follow(now, commands_strain + (parent != nullptr && !cut_off ? jam_strain(now) : 0), loaded);
     crowded_ = (told[0] & crowded_flag) != 0 || waste >= crowded_waste || now < alarm_until_ || is_busy();

@@ -23,8 +23,7 @@ public:
     [[nodiscard]] const ListeningReserve& reserve() const { return reserve_; }
 
     /// Takes in the parent's word, of which a gateway has none, and adds the path's to `state`.
-    /// `booked` is the share of the node's time that appointments take.
-    void advertise(Instant now, const Neighbour* parent, double booked, RouterState& state);
+    void advertise(Instant now, const Neighbour* parent, RouterState& state);
     bool is_shed(Instant now, const FlowSpec& flow, Offered offered);
 
     /// Whether this node itself has room for a spare message of the flow.
@@ -39,7 +38,7 @@ public:
     void set_radios(std::size_t radios) { radios_ = radios; }
 
 private:
-    [[nodiscard]] double reserve_strain(Instant now, double booked) const;
+    [[nodiscard]] double reserve_strain(Instant now) const;
     [[nodiscard]] double jam_strain(Instant now) const;
     [[nodiscard]] bool is_loaded(Instant now, const Neighbour* parent) const;
     [[nodiscard]] double path_level() const;

@@ -11,7 +11,7 @@ constexpr double priority_gain = 0.05;
 /// often over half booked, and holding all of them to less halves an uneven site's share.
 constexpr double most_occupied = 0.75;
 /// Where nearly all rank three below, which leaves a line of three hops free enough for q = 0.99.
-constexpr double most_occupied_by_lowest = 0.44;
+constexpr double most_occupied_by_lowest = 0.38;
 /// Pauses cost readings time, so an idle node makes none.
 constexpr double pause_from_occupied = 0.3;
 /// In lengths of the last frame. The next relay both takes it in and sends it on, so a third here is two thirds there.
@@ -50,12 +50,11 @@ Instant ListeningReserve::paused_until(Instant now, std::span<const Queued> queu
     return occupied_ms_.at(now) > pause_from_occupied ? sent_at_ + pause * sent_for_ : now;
 }
 
-double ListeningReserve::excess(Instant now, double booked) const {
+double ListeningReserve::excess(Instant now) const {
     const double gap = readings_priority_ - priority_;
     if (now > commands_until_ || gap < 0.5) return 0;
-    // Appointments always leave a slot free, which is enough but for the strictest limit.
-    if (gap <= lowest_priority - 0.25) return std::max(0.0, occupied_ms_.at(now) - most_occupied);
-    return std::max(0.0, std::max(occupied_ms_.at(now), booked) - most_occupied_by_lowest);
+    const double limit = gap > lowest_priority - 0.25 ? most_occupied_by_lowest : most_occupied;
+    return std::max(0.0, occupied_ms_.at(now) - limit);
 }
 
 }  // namespace punctual::mesh

@@ -21,8 +21,8 @@ public:
 
     /// No frame of these messages goes up before this.
     [[nodiscard]] Instant paused_until(Instant now, std::span<const Queued> queue) const;
-    /// By what share of its time the node is over its limit. Appointments take `booked` of it, used or not.
-    [[nodiscard]] double excess(Instant now, double booked = 0) const;
+    /// By what share of its time the node is over its limit.
+    [[nodiscard]] double excess(Instant now) const;
     /// Whether commands with little time are passing.
     [[nodiscard]] bool is_hurried(Instant now) const { return now <= hurried_until_; }
     /// That of most readings here.

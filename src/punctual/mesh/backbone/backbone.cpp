@@ -373,11 +373,7 @@ Neighbour* Backbone::take_errand(Instant now, Packet& packet) {
 }
 
 BackbonePlace Backbone::place(Instant now) {
-    BackbonePlace place{.parent = parent(),
-                        .price = prices_.light,
-                        .busy = std::popcount(calendar_.busy(0)) / double{ticks_per_cycle},
-                        .cycle = calendar_.clock().cycle(),
-                        .delay = hop_};
+    BackbonePlace place{.parent = parent(), .price = prices_.light, .cycle = calendar_.clock().cycle(), .delay = hop_};
     if (place.parent == nullptr) return place;
     const Appointments& held = link_->appointments();
     place.wait = wait_for_departure(held.size(), place.cycle);

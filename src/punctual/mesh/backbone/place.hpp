@@ -25,7 +25,6 @@ inline Moments delay_of(const Neighbour& neighbour) {
 struct BackbonePlace {
     Neighbour* parent = nullptr;
     double price = 0;
-    double busy = 0;  ///< The share of its time that appointments take.
     Duration cycle{};
     Moments wait;    ///< Until a message could first leave.
     Moments delay;   ///< From then until the controller has it.

@@ -27,6 +27,8 @@ constexpr int news_ranks = 3 * rank_per_hop;
 constexpr Duration gone_news_spread = 40ms;
 constexpr int enough_hearings = 4;
 constexpr Duration denial_gap = 500ms;
+constexpr Duration greeting_wait = 300ms;
+constexpr int greeting_tries = 4;
 
 }  // namespace
 
@@ -146,9 +148,12 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
     }
     if (packet.hello) {
         const double margin_db = signal_margin_db(reception.rssi_dbm, sensitivity_dbm_);
-        // One that has a route wants to hear only of a better one, or where there is air for that, of a sound one.
-        const int gain = margin_db > weak_margin_db && !crowded_ ? 0 : rank_per_hop;
-        const bool wanted = reception.frame.destination != broadcast || rank() + gain < packet.advert.rank;
+        // One that has a route wants to hear only of a better one.
+        const bool wanted = reception.frame.destination != broadcast || rank() + rank_per_hop < packet.advert.rank;
+        // One that is no further out and yet dearer lives on a weak link. A beacon to it would often be lost.
+        if (packet.solicits && announced_ && !is_root_ && margin_db > weak_margin_db && packet.advert.rank != no_rank &&
+            packet.advert.hops <= uplinks_.hops() && rank() + rank_per_hop / 2 <= packet.advert.rank)
+            greeting_ = {sender, now + random_.between(greeting_wait / 4, greeting_wait), greeting_tries};
         if (packet.solicits && announced_ && wanted) on_solicit(now, sender, packet, margin_db);
         if (is_root_ && announced_) deny_death(now, *packet.hello);
         const Need need = downlinks_.need_for(now, packet);
@@ -190,6 +195,7 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
 
 void Topology::on_try(Instant now, const Try& ended) {
     if (ended.load == Try::Load::offers && ended.went) offers_.on_try(now, ended.arrived);
+    if (std::exchange(greeting_.under_way, false) && ended.arrived) greeting_ = {};
     uplinks_.turnover().on_try(ended.arrived);
     if (ended.arrived) ended.to->answered_at = now;
     if (survey_.on_try(now, ended) || standby_.on_try(ended)) return;
@@ -234,7 +240,6 @@ void Topology::learn_from(Instant now, Neighbour& neighbour, const Try& ended) {
 }
 
 void Topology::on_second(Instant now, bool crowded) {
-    crowded_ = crowded;
     if (crowded && !is_root_) beacons_.put_off(crowded_beacon_delay);
     if (announced_ || is_root_) {
         attached_at_ = now;
@@ -300,7 +305,7 @@ void Topology::refresh(Instant now) {
 Instant Topology::chore_due() const {
     return std::min({uplinks_.question().due, beacons_.due(), offers_.due(), probes_.due(), survey_.due(),
                      standby_.due(), standby_.hello_due(), uplinks_.turnover().hello_due(), settle_at_,
-                     ask_for_beacon_at_});
+                     ask_for_beacon_at_, greeting_.due});
 }
 
 bool Topology::chore_is_urgent(Instant now) const {
@@ -358,6 +363,16 @@ std::optional<Chore> Topology::take_chore(Instant now, const Lifetime& lifetime,
         packet.solicits = beacons_.solicits() && !is_root_;
         packet.hello = hello(now, lifetime);
         return Chore{.channel = beacons_.take(now)};
+    }
+    if (now >= greeting_.due) {
+        Neighbour* to = announced_ ? neighbours_.find(greeting_.to) : nullptr;
+        greeting_.under_way = to != nullptr;
+        greeting_.due =
+            to != nullptr && --greeting_.tries > 0 ? now + random_.between(greeting_wait / 4, greeting_wait) : never;
+        if (to != nullptr) {
+            packet.hello = hello(now, lifetime);
+            return unicast(Chore::Kind::probe, to);
+        }
     }
     if (now >= ask_for_beacon_at_) {
         ask_for_beacon_at_ = never;

@@ -93,7 +93,13 @@ private:
     Standby standby_;
     std::vector<Channel> listening_;
     std::optional<Channel> home_;  ///< Where an orphan listened before it began to try other channels.
-    bool crowded_ = false;
+    /// A hello to one neighbour, which is tried until it is acknowledged.
+    struct Greeting {
+        Address to{};
+        Instant due = never;
+        int tries = 0;
+        bool under_way = false;
+    } greeting_;
     bool settled_ = false;  ///< The channel is final.
     Instant settle_at_ = never;
     bool announced_ = false;

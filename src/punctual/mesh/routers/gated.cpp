@@ -51,14 +51,14 @@ RouterState GatedRouter::summarise(const Outlook& outlook) {
     if (outlook.direction == Direction::down) return downward::summarise(outlook);
     RouterState state = summarise_up(outlook);
     gate_.on_news(outlook.now, outlook.gateway_died);
-    gate_.advertise(outlook.now, outlook.ways.front().next, outlook.place.busy, state);
+    gate_.advertise(outlook.now, outlook.ways.front().next, state);
     return state;
 }
 
 RouterState GatedRouter::summarise_end(Instant now, std::size_t radios) {
     gate_.set_radios(radios);
     RouterState state{};
-    gate_.advertise(now, nullptr, 0, state);
+    gate_.advertise(now, nullptr, state);
     return state;
 }
 
