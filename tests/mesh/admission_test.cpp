@@ -188,6 +188,22 @@ TEST(Gate, LateSpareReadingsShedOnlySpareFlows) {
     EXPECT_TRUE(relay.is_shed(now, flow, {step, true}));
 }
 
+TEST(Gate, ADeviceThatMostlyWaitsForTheAirShedsAlthoughNothingIsLateThere) {
+    for (const auto& [wasted, sheds] : {std::pair(step / 10, false), std::pair(step / 2, true)}) {
+        Gate device;
+        device.heed_jams();
+        Neighbour parent;
+        Instant now = start;
+        for (; now < start + 3s; now += step) {
+            device.on_sent(now, step / 5);
+            device.on_wasted(now, wasted);
+            RouterState state{};
+            device.advertise(now, &parent, state);
+        }
+        EXPECT_EQ(device.is_shed(now, sensor_flow, {step}), sheds);
+    }
+}
+
 TEST(Gate, AGatewayHoldsBackSomeValvesWhenTheirCommandsDoNotFit) {
     Gate gateway;
     Instant now = start;

@@ -141,6 +141,24 @@ TEST_F(CommandRelay, InsistsOnItsOnlyWayFromTheLastStretchOnAndOnBothChannels) {
     EXPECT_EQ(tried, (std::set{first_channel, second_channel(config.hardware.channels, first_channel)}));
 }
 
+TEST_F(CommandRelay, OfTwoRadiosThatListenOneStaysAtHomeUnlessItsOwnChannelIsWanted) {
+    NotingRadio second;
+    Radios both({&radio, &second}, config.hardware, keys_of(device_address).frame, guard, random);
+    both.listen({11, 20});
+    EXPECT_EQ(both.free_for(11), 0);
+    EXPECT_EQ(both.free_for(15), 1);
+    Packet packet;
+    both.transmit(now, 1, 15, nullptr, packet);
+    EXPECT_EQ(both.free_for(25), std::nullopt);
+}
+
+TEST(HomeChannels, DifferBetweenGatewaysWithTwoRadiosOnANarrowBand) {
+    std::set<Channel> first;
+    for (const Address gateway : {Address{0}, Address{1}, Address{2}})
+        first.insert(spread_channels({11, 15, 20, 25, 26}, 2, gateway).front());
+    EXPECT_EQ(first.size(), 3);
+}
+
 TEST(HomeChannels, AreHalfOfAWideBandUnderABackboneAndOtherwiseAllOfIt) {
     const std::vector<Channel> narrow{11, 15, 20, 25, 26};
     const std::vector<Channel> wide = Hardware().channels;

@@ -54,6 +54,7 @@ double Gate::reserve_strain(Instant now) const {
 }
 
 double Gate::jam_strain(Instant now) const {
+    if (!heeds_jams_ || now < failing_over_until_) return 0;
     return jam_weight * std::max(0.0, wasted_ms_.at(now) - least_jam - jam_share * tried_ms_.at(now));
 }
 

@@ -34,6 +34,8 @@ public:
     [[nodiscard]] bool is_busy() const { return path_level() > 0; }
     /// Whether there is recent news of a gateway's death.
     void on_news(Instant now, bool gateway_died);
+    /// For a router whose frames all contend.
+    void heed_jams() { heeds_jams_ = true; }
     /// A gateway's, whose failed tries add up.
     void set_radios(std::size_t radios) { radios_ = radios; }
 
@@ -56,6 +58,7 @@ private:
     Instant alarm_until_ = Instant::min();
     Instant advertised_at_;
     std::size_t radios_ = 1;
+    bool heeds_jams_ = false;
     bool gateway_died_ = false;
     Instant failing_over_until_ = Instant::min();
     bool crowded_ = false;

@@ -369,10 +369,7 @@ std::optional<Chore> Topology::take_chore(Instant now, const Lifetime& lifetime,
         greeting_.under_way = to != nullptr;
         greeting_.due =
             to != nullptr && --greeting_.tries > 0 ? now + random_.between(greeting_wait / 4, greeting_wait) : never;
-        if (to != nullptr) {
-            packet.hello = hello(now, lifetime);
-            return unicast(Chore::Kind::probe, to);
-        }
+        if (to != nullptr) return greeting(to);
     }
     if (now >= ask_for_beacon_at_) {
         ask_for_beacon_at_ = never;

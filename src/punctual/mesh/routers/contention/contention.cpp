@@ -95,6 +95,8 @@ double waste_ahead(const Outlook& outlook) {
 /// Every frame contends, on the whole band. Each try goes along the path that costs the least air.
 class ContentionRouter final : public GatedRouter {
 public:
+    ContentionRouter() { gate().heed_jams(); }
+
     void on_arrival(Instant now, const Message& message, bool own) override {
         GatedRouter::on_arrival(now, message, own);
         if (message.goes_down()) return commands_.add(now, 1);
