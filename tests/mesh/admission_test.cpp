@@ -188,10 +188,11 @@ TEST(Gate, LateSpareReadingsShedOnlySpareFlows) {
     EXPECT_TRUE(relay.is_shed(now, flow, {step, true}));
 }
 
-TEST(Gate, ADeviceThatMostlyWaitsForTheAirShedsAlthoughNothingIsLateThere) {
+TEST(Gate, ADeviceThatMostlyWaitsForTheAirShedsAlthoughLittleIsLateThere) {
     for (const auto& [wasted, sheds] : {std::pair(step / 10, false), std::pair(step / 2, true)}) {
         Gate device;
         device.heed_jams();
+        device.on_late({1});
         Neighbour parent;
         Instant now = start;
         for (; now < start + 3s; now += step) {

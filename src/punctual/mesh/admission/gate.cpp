@@ -21,6 +21,8 @@ constexpr double reserve_weight = 4;
 constexpr double least_jam = 0.03;
 constexpr double jam_share = 0.9;
 constexpr double jam_weight = 15;
+/// A jam that has made nothing late for this long does no harm.
+constexpr Duration lateness_memory = 5s;
 
 /// A node that has not advertised for this long had no way up, and one with so many failures running has lost it.
 constexpr Duration longest_advert_gap = 250ms;
@@ -54,7 +56,7 @@ double Gate::reserve_strain(Instant now) const {
 }
 
 double Gate::jam_strain(Instant now) const {
-    if (!heeds_jams_ || now < failing_over_until_) return 0;
+    if (!heeds_jams_ || now < failing_over_until_ || now > late_at_ + lateness_memory) return 0;
     return jam_weight * std::max(0.0, wasted_ms_.at(now) - least_jam - jam_share * tried_ms_.at(now));
 }
 
@@ -68,6 +70,7 @@ void Gate::advertise(Instant now, const Neighbour* parent, RouterState& state) {
     ahead_ = told[2];
     const bool cut_off = now - std::exchange(advertised_at_, now) > longest_advert_gap ||
                          (parent != nullptr && parent->link.failures() >= cut_off_failures);
+    if (late_.promised > 0) late_at_ = now;
     const bool loaded = is_loaded(now, parent) || (parent != nullptr && jam_strain(now) > 0);
     if (const Late late = std::exchange(late_, {}); loaded && !cut_off && now >= failing_over_until_) {
         level_.on_late(now, late.promised);

@@ -57,6 +57,7 @@ private:
     FadingRate tried_ms_{1s};
     Instant alarm_until_ = Instant::min();
     Instant advertised_at_;
+    Instant late_at_ = Instant::min();
     std::size_t radios_ = 1;
     bool heeds_jams_ = false;
     bool gateway_died_ = false;

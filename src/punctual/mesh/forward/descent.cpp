@@ -29,6 +29,8 @@ constexpr Duration longest_insistence = 400ms;
 constexpr Duration sending_lead = 1ms;
 /// With less, a command can't go two hops back and find another way.
 constexpr Duration time_for_long_detour = 60ms;
+/// Tries that fail on such a link have most likely found the neighbour busy.
+constexpr double unfading_margin_db = 10;
 
 bool answers(Instant now, const Way& way) {
     const bool only_busy = way.next->took_from_at > now - busy_memory;
@@ -49,6 +51,12 @@ const Way* sole_way(Instant now, const Ways& ways, const Way& chosen) {
     const bool sound = strongest.next->link.margin_db() >= safe_margin_db || &strongest == &chosen;
     const bool sole = sound && !strongest.detour && is_only_way(now, ways, *strongest.next);
     return sole && is_worth_insisting(strongest) ? &strongest : nullptr;
+}
+
+/// Whether a command had better stay, if the node before has no other way either.
+bool should_stay(const Ways& ways, Duration left) {
+    if (ways.empty() || ways.front().visited || !is_worth_insisting(ways.front())) return false;
+    return left < time_for_long_detour || ways.front().next->link.margin_db() >= unfading_margin_db;
 }
 
 Rank why_returned(Instant now, const Ways& ways) {
@@ -194,9 +202,7 @@ Neighbour* Descent::way_back(Instant now, const Queued& item, const Ways& ways) 
                           }));
     if (goes_on || topology_.is_root()) return nullptr;
     const Downlinks::Route* route = topology_.downlinks().find(item.message.flow);
-    const bool too_far =
-        route != nullptr && route->came_by_only_way && item.message.expires - now < time_for_long_detour;
-    if (too_far && !ways.empty() && !ways.front().visited && is_worth_insisting(ways.front())) return nullptr;
+    if (route != nullptr && route->came_by_only_way && should_stay(ways, item.message.expires - now)) return nullptr;
     const std::optional<Address> above = route != nullptr ? route->came_from : item.from;
     Neighbour* back = above ? topology_.neighbours().likeliest(now, *above) : nullptr;
     if (back != nullptr && back->link.signal_chance(now) >= least_signal_chance) return back;
