@@ -160,6 +160,14 @@ TEST_F(Neck, WhatExpiredWhileThereWasNoWayShedsNothing) {
     for (const Sender& sender : senders) EXPECT_EQ(sender.times_shed, 0);
 }
 
+TEST(Shedding, AHarmlessFlowIsBackInASecondHoweverOftenItIsShed) {
+    Shedding shedding;
+    for (Instant now{100s}; now < Instant{130s}; now += 3s) {
+        EXPECT_TRUE(shedding.is_shed(now, FlowId{1}, 10, 20, true));
+        EXPECT_FALSE(shedding.is_shed(now + 1s, FlowId{1}, 10, 0, true));
+    }
+}
+
 TEST(Shedding, AFlowThatIsShedAgainStaysOutForLonger) {
     Shedding shedding;
     Instant now = start;

@@ -9,6 +9,8 @@ constexpr std::uint8_t crowded_flag = 0x80;
 /// A shed flow hears its parent only when it reports.
 constexpr Duration word_life = 12s;
 constexpr Duration alarm_memory = 3s;
+/// Slower than any alarm.
+constexpr Duration light_pace = 75ms;
 /// The share of a node's time that failed tries take.
 constexpr double crowded_waste = 0.01;
 /// A gateway does not see the commands that fail further on. Its own failed tries show that they are too many.
@@ -89,7 +91,8 @@ void Gate::advertise(Instant now, const Neighbour* parent, RouterState& state) {
 
 bool Gate::is_shed(Instant now, const FlowSpec& flow, Offered offered) {
     if (offered.pace < flow.period * 3 / 4) alarm_until_ = now + alarm_memory;
-    return shedding_.is_shed(now, flow.id, standing_of(flow, offered.spare), path_level());
+    const bool harmless = offered.spare && offered.pace > light_pace;
+    return shedding_.is_shed(now, flow.id, standing_of(flow, offered.spare), path_level(), harmless);
 }
 
 /// Spare flows that crowd one another out pass no trial, so some must stop. That never sheds a flow with a promise.

@@ -10,7 +10,8 @@ namespace punctual::mesh {
 /// it is well below again. One that is shed again stays out for longer, so nothing chatters.
 class Shedding {
 public:
-    bool is_shed(Instant now, FlowId flow, double standing, double level);
+    /// A `harmless` flow has no promise to chatter with and takes little air, so it never stays out for longer.
+    bool is_shed(Instant now, FlowId flow, double standing, double level, bool harmless = false);
 
 private:
     struct State {
