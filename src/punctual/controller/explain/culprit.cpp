@@ -16,7 +16,7 @@ const Outage* outage_behind(const Symptom& symptom, const FlowSpec& spec, const 
                             const std::optional<Culprit>& before) {
     const Outage* own = around.outages.suffered_by(spec.device);
     if (own != nullptr && !tells(*own, around.now)) own = nullptr;
-    const bool known = own != nullptr && before && before->gateway == own->gateway;
+    const bool known = own != nullptr && before && before->gateway == own->gateway && before->found >= own->from;
     if (symptom.cause == Cause::device_silent) {
         if (own == nullptr || symptom.heard > own->until) return nullptr;
         const bool fell_with_it = symptom.heard > own->from - notice && symptom.heard < own->from + upheaval;
