@@ -82,6 +82,18 @@ TEST_F(HistoryTest, AStandbyKeepsTheMarksOfTheMomentsBeforeItTookOver) {
     EXPECT_EQ(marks.rows.back().code, number(FlowState::degraded));
 }
 
+TEST(Notes, OfTwoPrimariesThatSeeOneChangeHaveSerialsOfTheirOwn) {
+    Bench bench;
+    for (const char* name : {"A", "B"}) bench.add({level}, {.name = name, .time_of_day = UtcTime{1000h}});
+    bench.repeat(10, 1s, [&](int) { bench.sample(level); });
+    bench.run_for(4s);
+    std::map<std::uint8_t, std::set<Serial>> serials;
+    for (const FakeGateway& gateway : bench.gateways) {
+        for (const HistoryRow& row : gateway.rows) serials[row.code].insert(row.serial);
+    }
+    EXPECT_EQ(serials[number(FlowState::degraded)].size(), 2);
+}
+
 TEST(Notes, GoToAnotherGatewayAsSoonAsTheirsFallsSilent) {
     for (std::size_t dying = 0; dying < gateway_count; ++dying) {
         Bench bench;

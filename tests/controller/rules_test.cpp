@@ -128,6 +128,29 @@ TEST(Pool, FlowsWellAboveQAreLeftAloneFromTheirFortiethMessage) {
     EXPECT_LE(sensors.marks, 50) << "of some 80 misses before then";
 }
 
+TEST(Pool, FlowsInAnAlarmShareOneBalanceAndKeepQTogether) {
+    for (const double loss : {0.01, 0.04, 0.07}) {
+        Alike sensors(100, 0.95);
+        for (Ledger& ledger : sensors.ledgers) ledger.on_alarm();
+        Random random(1);
+        int first_marks = 0;
+        for (int step = 0; step < 400; ++step) {
+            if (step == 30) first_marks = sensors.marks;
+            Tally all;
+            for (std::size_t flow = 0; flow < 100; ++flow) {
+                sensors.send(flow, Instant{step * 50ms}, !random.chance(flow < 10 ? 0.07 : loss));
+                all.messages += sensors.ledgers[flow].tally().messages;
+                all.misses += sensors.ledgers[flow].tally().misses;
+                ASSERT_FALSE(sensors.ledgers[flow].beyond_chance(0));
+            }
+            ASSERT_TRUE(step < 10 || all.within(0.05)) << loss << " " << step;
+        }
+        if (loss == 0.01) {
+            EXPECT_EQ(sensors.marks, first_marks) << "the rest pay for ten unlucky ones";
+        }
+    }
+}
+
 TEST(Pool, LeavesEveryPartOfItsClassAtQThoughAnOutageShouldFollow) {
     for (const double loss : {0.01, 0.04, 0.06, 0.2}) {
         Alike sensors(100, 0.95);

@@ -396,6 +396,19 @@ TEST_F(Status, AValveDoesNotSpendTheLastOfItsBudgetInALull) {
     EXPECT_EQ(commander.state(valve), FlowState::admitted);
 }
 
+TEST_F(Status, RelapsesBeforeAnAlarmAreNotHeldAgainstAFlowInIt) {
+    admit(seat, pressure);
+    for (int mark = 0; mark < 3; ++mark) {
+        repeat(3, 1s, [&](int) { sample(pressure, std::nullopt); });
+        while (seat.state(pressure) != FlowState::admitted) run_clean(1, 1s);
+    }
+    run_clean(40, 50ms);
+    repeat(42, 50ms, [&](int) { sample(pressure, std::nullopt); });
+    ASSERT_EQ(seat.marks(pressure).size(), 4);
+    run_clean(45, 50ms);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
 TEST_F(Status, AGatewayThatComesLetsAFlowThatKeptRelapsingBackSoon) {
     gateways[2].running = false;
     admit(seat, pressure);

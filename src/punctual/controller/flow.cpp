@@ -18,6 +18,7 @@ constexpr Duration telling_pace = 300ms;
 constexpr Duration fast_pace = 125ms;
 // A message that is this much past its deadline is seldom still to be heard of.
 constexpr Duration late_news = 500ms;
+constexpr Serial note_places = 1024;
 
 }  // namespace
 
@@ -264,10 +265,10 @@ void Flow::heard(const Proof& proof) {
 void Flow::follow_pace(Instant sent, std::int64_t messages) {
     if (pace_.follow(sent, messages)) {
         // An alarm has begun or ended.
-        stretches_.clear();
-        trial_.forget();
+        pardon();
         save();
     }
+    if (pace_.in_alarm()) ledger_.on_alarm();
     warnings_.set_terms(spec_.deadline, pace_.last());
 }
 
@@ -374,10 +375,12 @@ void Flow::announce() {
     // That a valve is another controller's is no event in its history.
     if (now.state != FlowState::refused || now.cause != Cause::other_controller) {
         const UtcTime at = around_.time_of_day(now.since);
-        // History keeps one row for each serial, and both controllers may see a change in the same microsecond.
+        // History keeps one row for each serial, and any two controllers may see a change at once. So each has a place
+        // of its own in every millisecond. A primary's is never its standby's.
         const auto microsecond = static_cast<Serial>(std::max(at.time_since_epoch(), 0us).count());
         const Serial parity = around_.config.role == ControllerRole::primary ? 0 : 1;
-        last_note_ = std::max(last_note_ + 2, microsecond) / 2 * 2 + parity;
+        const Serial place = (2 * around_.config.instance + parity) % note_places;
+        last_note_ = std::max(last_note_ + note_places, microsecond) / note_places * note_places + place;
         wire::HistoryRow row{.flow = spec_.id,
                              .kind = RowKind::status,
                              .serial = last_note_,

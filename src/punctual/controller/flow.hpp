@@ -36,7 +36,7 @@ public:
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
     /// Why the last change that this controller proposed was left out.
     void set_change_refused(std::string why) { change_refused_ = std::move(why); }
-    /// The plant has changed, so the flow's relapses are not held against it.
+    /// The plant or the flow's pace has changed, so the flow's relapses are not held against it.
     void pardon();
 
     virtual void on_arrival(Address gateway, const Arrival& arrival) = 0;

@@ -7,6 +7,7 @@ namespace {
 
 // A pace counts once this many more messages have kept it than not.
 constexpr int pace_votes = 3;
+constexpr int alarm_gaps = 8;
 
 }  // namespace
 
@@ -16,8 +17,11 @@ bool Pace::follow(Instant sent, std::int64_t messages) {
     const bool fast = last_ < spec_.period * 3 / 4;
     const auto votes = static_cast<int>(std::min<std::int64_t>(messages, pace_votes));
     hurry_ = std::clamp(hurry_ + (fast ? votes : -votes), 1 - pace_votes, pace_votes);
+    fast_running_ = fast ? std::min(fast_running_ + 1, alarm_gaps) : 0;
     return declared() != before;
 }
+
+bool Pace::in_alarm() const { return fast_running_ == alarm_gaps; }
 
 void Pace::told_of_gap(Instant at, Duration gap, Instant heard) {
     // One telling may be lost.

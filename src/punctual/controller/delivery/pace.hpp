@@ -21,6 +21,8 @@ public:
     [[nodiscard]] Instant expected(std::int64_t nth) const { return last_sent_ + nth * last(); }
     /// `min_period` if it has been sending faster than its `period` lately, and otherwise that.
     [[nodiscard]] Duration declared() const { return hurry_ > 0 ? spec_.min_period : spec_.period; }
+    /// Whether it has kept a faster pace than its `period` for too long to be anything but an alarm.
+    [[nodiscard]] bool in_alarm() const;
     /// The closest that they follow each other unless an alarm begins.
     [[nodiscard]] Duration present() const { return scaled(std::min(declared(), last()), untold_gap); }
     /// The closest that its messages may follow each other: `min_period`, unless it is known to break that.
@@ -32,6 +34,7 @@ public:
 private:
     const FlowSpec& spec_;
     int hurry_ = 0;
+    int fast_running_ = 0;
     Instant last_sent_ = long_ago;
     Duration last_ = Duration::max();
     struct {

@@ -1,5 +1,7 @@
 #include "punctual/controller/promise/ledger.hpp"
 
+#include <utility>
+
 namespace punctual::control {
 namespace {
 
@@ -14,6 +16,9 @@ constexpr Duration longest_wary = 15s;
 constexpr Duration longest_retest = 5s;
 // Faults explain a few relapses, and a flow should be back within a minute of their end. So doubling stops here.
 constexpr Duration longest_trial = 32s;
+// A flow in an alarm borrows more only while all such flows together miss under this share of what they may. The rest
+// is for those that pay their way.
+constexpr double common_rate = 0.8;
 // More would let one bad flow use up what its pool has to lend.
 constexpr double most_owed = 2.5;
 // More runs than this between two marks are not all within 2 s + D of the second, or the test would have failed.
@@ -29,32 +34,52 @@ void Ledger::join(Pool& pool) {
 
 void Ledger::leave() {
     if (pool_ == nullptr) return;
-    pool_->shortfall -= posted_.shortfall;
-    pool_->debtors -= posted_.debtors;
-    posted_ = {};
+    if (alarmed_) post(pool_->alarmed = pool_->alarmed.plus(std::exchange(shared_, {}), -1), pool_->alarmed_part);
+    post({}, part_);
+}
+
+void Ledger::on_alarm() {
+    if (alarmed_) return;
+    leave();
+    alarmed_ = true;
+    post();
 }
 
 void Ledger::post() {
     if (pool_ == nullptr) return;
-    leave();
-    posted_ = {shortfall(tally_), tally_.within(allowed_) ? 0 : 1};
-    pool_->shortfall += posted_.shortfall;
-    pool_->debtors += posted_.debtors;
+    if (!alarmed_) return post(own(0), part_);
+    pool_->alarmed = member(0);
+    shared_ = own(0);
+    post(pool_->alarmed, pool_->alarmed_part);
 }
 
-double Ledger::shortfall(Tally tally) const {
+void Ledger::post(const Holding& holding, Pool::Part& part) {
+    const Pool::Part before = std::exchange(part, {shortfall(holding), holding.tally.within(allowed_) ? 0 : 1});
+    pool_->total.shortfall += part.shortfall - before.shortfall;
+    pool_->total.debtors += part.debtors - before.debtors;
+}
+
+Holding Ledger::own(std::int64_t more_misses) const {
     // Misses that are left aside earn nothing but count towards a window's worth, and a whole budget of them may come.
-    const double window = window_messages;
-    const double weight = std::min(window, static_cast<double>(tally.messages + left_aside_) + allowed_ * window);
-    const double balance = allowed_ * static_cast<double>(tally.messages) - static_cast<double>(tally.misses);
-    return std::max(0.0, Pool::limit * allowed_ * weight - balance);
+    const Tally tally = tally_.plus_misses(more_misses);
+    return {tally, static_cast<double>(tally.messages + left_aside_) + allowed_ * window_messages};
+}
+
+Holding Ledger::member(std::int64_t more_misses) const {
+    return alarmed_ ? pool_->alarmed.plus(shared_, -1).plus(own(more_misses)) : own(more_misses);
+}
+
+double Ledger::shortfall(const Holding& holding) const {
+    const double share = Pool::limit * allowed_ * std::min<double>(window_messages, holding.weight);
+    return std::max(0.0, share - holding.tally.balance(allowed_));
 }
 
 void Ledger::reset(double q) {
+    leave();
+    pool_ = nullptr;
     allowed_ = 1 - q;
     tally_ = {};
     left_aside_ = 0;
-    post();
     recent_.clear();
     overdrawn_since_.reset();
     debt_ = 0;
@@ -72,7 +97,7 @@ void Ledger::restore(Tally tally, double debt, Duration trial) {
 
 void Ledger::on_time(Instant now) {
     ++tally_.messages;
-    if (posted_.shortfall > 0) post();
+    if (alarmed_ || part_.shortfall > 0) post();
     if (overdrawn_since_ && covers(0)) overdrawn_since_.reset();
     debt_ = std::max(0.0, debt_ - allowed_);
     // Only time under a promise clears the record. A bad path may wait for a lull for as long as it likes.
@@ -95,13 +120,18 @@ void Ledger::refund(std::int64_t misses) {
 }
 
 bool Ledger::covers(std::int64_t misses) const {
-    const Tally tally = tally_.plus_misses(misses);
-    const bool pays = tally.within(allowed_);
-    if (pool_ == nullptr) return pays;
-    if (pays && (pool_->debtors == posted_.debtors || shortfall(tally) == 0)) return true;
-    const double short_by = pool_->shortfall - posted_.shortfall + shortfall(tally);
-    const double owes = static_cast<double>(tally.misses) - allowed_ * static_cast<double>(tally.messages);
-    return owes <= most_owed && short_by <= Pool::limit * allowed_ * window_messages;
+    const double owes = -tally_.plus_misses(misses).balance(allowed_);
+    if (pool_ == nullptr) return tally_.plus_misses(misses).within(allowed_);
+    const Holding holding = member(misses);
+    if (alarmed_ && owes > most_owed) {
+        const bool common_is_ample = holding.tally.within(common_rate * allowed_) && shortfall(holding) == 0;
+        return common_is_ample && owes <= Pool::limit * allowed_ * window_messages && !beyond_chance(misses + 1);
+    }
+    const Pool::Part& part = alarmed_ ? pool_->alarmed_part : part_;
+    if (holding.tally.within(allowed_) && (pool_->total.debtors == part.debtors || shortfall(holding) == 0))
+        return true;
+    const double short_by = pool_->total.shortfall - part.shortfall + shortfall(holding);
+    return -holding.tally.balance(allowed_) <= most_owed && short_by <= Pool::limit * allowed_ * window_messages;
 }
 
 bool Ledger::beyond_chance(std::int64_t misses) const { return tally_.plus_misses(misses).beyond_chance(allowed_); }

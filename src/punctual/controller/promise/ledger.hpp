@@ -26,7 +26,9 @@ public:
 
     /// Until this is called, nobody lends to it.
     void join(Pool& pool);
-    /// Starts again, for a new <D, q>.
+    /// The flow has plainly been in an alarm.
+    void on_alarm();
+    /// Starts again, for a new <D, q>, and leaves its pool.
     void reset(double q);
     /// Takes on what an earlier controller kept, where that says more.
     void restore(Tally tally, double debt, Duration trial);
@@ -83,14 +85,20 @@ private:
         std::int64_t count = 0;
     };
 
-    /// By how much a balance would be short of this flow's share of its pool.
-    [[nodiscard]] double shortfall(Tally tally) const;
+    [[nodiscard]] Holding own(std::int64_t more_misses) const;
+    /// What stands for it in its pool: its own, or that of all the flows that were in an alarm.
+    [[nodiscard]] Holding member(std::int64_t more_misses) const;
+    /// By how much that is short of its share of the pool.
+    [[nodiscard]] double shortfall(const Holding& holding) const;
     /// Brings its part in the pool up to date with the tally.
     void post();
+    void post(const Holding& holding, Pool::Part& part);
     void leave();
 
     Pool* pool_ = nullptr;
-    Pool posted_;
+    Pool::Part part_;
+    bool alarmed_ = false;
+    Holding shared_;  ///< What it has put into the balance of those in an alarm.
     std::int64_t left_aside_ = 0;
     double allowed_ = 0;
     Tally tally_;

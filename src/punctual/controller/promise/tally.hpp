@@ -11,6 +11,10 @@ struct Tally {
     std::int64_t misses = 0;
 
     [[nodiscard]] Tally plus_misses(std::int64_t more) const { return {messages + more, misses + more}; }
+    /// Each message earns `rate`, and each miss costs 1.
+    [[nodiscard]] double balance(double rate) const {
+        return rate * static_cast<double>(messages) - static_cast<double>(misses);
+    }
     [[nodiscard]] bool within(double rate) const {
         return static_cast<double>(misses) <= rate * static_cast<double>(messages);
     }
