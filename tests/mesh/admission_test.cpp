@@ -193,6 +193,7 @@ TEST(Gate, LateSpareReadingsShedOnlySpareFlows) {
     FlowSpec flow = sensor_flow;
     flow.priority = lowest_priority;
     EXPECT_FALSE(relay.is_shed(now, flow, {step, false}));
+    EXPECT_FALSE(relay.is_shed(now, flow, {100ms, true})) << "it is too light to matter";
     EXPECT_TRUE(relay.is_shed(now, flow, {step, true}));
 }
 

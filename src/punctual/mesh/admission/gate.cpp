@@ -91,8 +91,10 @@ void Gate::advertise(Instant now, const Neighbour* parent, RouterState& state) {
 
 bool Gate::is_shed(Instant now, const FlowSpec& flow, Offered offered) {
     if (offered.pace < flow.period * 3 / 4) alarm_until_ = now + alarm_memory;
+    // Stopping it would make no room worth having for other spare flows, so it gives way only to promises.
     const bool harmless = offered.spare && offered.pace > light_pace;
-    return shedding_.is_shed(now, flow.id, standing_of(flow, offered.spare), path_level(), harmless);
+    const double standing = harmless ? spare_band.to : standing_of(flow, offered.spare);
+    return shedding_.is_shed(now, flow.id, standing, path_level(), harmless);
 }
 
 /// Spare flows that crowd one another out pass no trial, so some must stop. That never sheds a flow with a promise.

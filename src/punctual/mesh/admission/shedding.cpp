@@ -19,7 +19,7 @@ constexpr Duration penalty_memory = 60s;
 bool Shedding::is_shed(Instant now, FlowId flow, double standing, double level, bool harmless) {
     State& state = flows_[flow];
     if (state.shed) {
-        state.shed = now < state.out_until || level > std::max(0.0, standing - return_margin);
+        state.shed = now < state.out_until || level > std::max(0.0, standing - (harmless ? 0 : return_margin));
     } else if (level > standing) {
         const bool again = !harmless && now < state.out_until + penalty_memory;
         state.penalty = again ? std::min(penalty_growth * state.penalty, longest_penalty) : first_penalty;

@@ -10,7 +10,7 @@ namespace punctual::mesh {
 /// it is well below again. One that is shed again stays out for longer, so nothing chatters.
 class Shedding {
 public:
-    /// A `harmless` flow has no promise to chatter with and takes little air, so it never stays out for longer.
+    /// A `harmless` flow has no promise to chatter with and takes little air, so it returns as soon as it may.
     bool is_shed(Instant now, FlowId flow, double standing, double level, bool harmless = false);
 
 private:
