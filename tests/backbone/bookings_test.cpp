@@ -125,6 +125,22 @@ TEST_F(Booked, OneWhoseChildIsGoneGoesWithinTwoSecondsAndOneThatIsNeverKeptWithi
     EXPECT_EQ(calendar.busy(0), 0);
 }
 
+TEST_F(Booked, WhatItsFramesSeldomFillIsLeftToContention) {
+    book_and_keep(child, 21);
+    int cycle = 0;
+    const auto usual_after = [&](int frames, int ticks) {
+        for (int i = 0; i < frames; ++i) {
+            const int tick = ++cycle * ticks_per_cycle + 21;
+            bookings.on_frame(at(tick + ticks), {.frame = {.source = child}, .started_at = at(tick)}, {});
+        }
+        return calendar.usually_busy(0);
+    };
+    EXPECT_EQ(usual_after(30, 2), ticks_of({21, 4}));
+    EXPECT_EQ(usual_after(10, 8), ticks_of({21, longest_appointment}));
+    EXPECT_GE(std::popcount(usual_after(1, 2)), longest_appointment - 1);
+    EXPECT_EQ(calendar.busy(0), ticks_of({21, longest_appointment}));
+}
+
 TEST_F(Booked, ARelayThatSendsInASlotFillsAllTheOthersButOneWhereverThatIs) {
     for (int slot = 0; slot < slots_per_cycle; ++slot) {
         bookings.clear();

@@ -58,7 +58,7 @@ std::optional<Appointments::Turn> Appointments::next(std::int64_t position, Tick
         if ((ticks_of(held.stretch) & receives) != 0) continue;
         const std::int64_t from = std::max({position, held.last + 1, only_owed ? held.owed : 0});
         const std::int64_t at = from + wrapped(held.stretch.start - static_cast<int>(from % ticks_per_cycle));
-        if (!first || at < first->position) first = {held.stretch.start, at};
+        if (!first || at < first->position) first = {held.stretch.start, at, held.stretch.length};
     }
     return first;
 }
@@ -113,6 +113,10 @@ void Appointments::on_contact(Instant now, Channel channel, double margin_db) {
 }
 
 bool Appointments::are_in_doubt() const { return failures() >= failures_to_doubt; }
+
+void Appointments::on_end(const Turn& turn, double position) {
+    if (Held* held = find(turn.start)) held->usual.add(position - static_cast<double>(turn.position));
+}
 
 void Appointments::on_order(std::uint8_t from, Stretch to) {
     Held* held = find(from);
@@ -171,6 +175,12 @@ void Appointments::trim(std::size_t bits) {
 Ticks Appointments::ticks() const {
     Ticks ticks = 0;
     for (const Held& held : held_) ticks |= ticks_of(held.stretch) | ticks_of(held.moves_to.value_or(Stretch{}));
+    return ticks;
+}
+
+Ticks Appointments::usual_ticks() const {
+    Ticks ticks = 0;
+    for (const Held& held : held_) ticks |= held.usual.of(held.stretch);
     return ticks;
 }
 

@@ -2,6 +2,7 @@
 
 #include "punctual/mesh/access/calendar.hpp"
 #include "punctual/mesh/access/tuning.hpp"
+#include "punctual/mesh/access/usual_length.hpp"
 
 namespace punctual::mesh {
 
@@ -14,6 +15,7 @@ public:
     struct Turn {
         std::uint8_t start = 0;
         std::int64_t position = 0;
+        std::uint8_t length = 0;
         // These are known once it has been aimed.
         Tuning::Aim aim;
         std::size_t body_bytes = 0;
@@ -36,6 +38,8 @@ public:
     void fill(Instant now, const Turn& turn, bool backlog, Upkeep& upkeep);
     /// `margin_db` is that of the acknowledgement, if one came.
     void on_try(Instant now, const Turn& turn, const Upkeep& sent, std::optional<double> margin_db);
+    /// The try in this turn was over at that position.
+    void on_end(const Turn& turn, double position);
     /// The parent wants the one that begins at `from` to be `to`, or with a length of 0, wants it back.
     void on_order(std::uint8_t from, Stretch to);
     /// Moves this one, if it is to move and `receives` no longer stand in its way.
@@ -53,6 +57,8 @@ public:
 
     [[nodiscard]] bool empty() const { return held_.empty(); }
     [[nodiscard]] Ticks ticks() const;
+    /// The part of those that frames usually fill.
+    [[nodiscard]] Ticks usual_ticks() const;
     /// The first ticks of those that are to last, where they are to be.
     [[nodiscard]] Ticks departures() const;
     /// Of those that are to last. With `proven`, only of those in which a frame has arrived.
@@ -80,6 +86,7 @@ private:
         Stretch stretch;
         Tuning tuning;
         std::optional<Stretch> moves_to;
+        UsualLength usual;
         bool ends = false;
         bool proven = false;
         std::uint8_t wait = 0;

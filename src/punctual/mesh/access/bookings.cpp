@@ -15,7 +15,7 @@ constexpr int first_life_cycles = 96;
 constexpr int patience_cycles = 72;
 constexpr Duration move_gap = 400ms;
 /// A move must save this many ticks of waiting for a full appointment's messages, or the like.
-constexpr double least_worth = 2.3;
+constexpr double least_worth = 3.5;
 /// A device keeps one run free, for its leaves, for commands and for its own chores.
 constexpr int least_free_run = 9;
 /// In ticks of waiting: what it costs to leave a gap on both sides, and the least gain that is worth a move.
@@ -49,6 +49,7 @@ Bookings::Booking* Bookings::on_frame(Instant now, const Reception& reception, c
     if (booking == bookings_.end()) return nullptr;
     const std::int64_t position = began - delay(*booking);
     booking->kept = true;
+    booking->usual.add(clock.position(now) - static_cast<double>(position) + acknowledging_ticks);
     booking->served = position;
     booking->expires = now + life_cycles * clock.cycle();
     booking->ask = upkeep.ask;
@@ -66,7 +67,7 @@ Bookings::Booking* Bookings::on_frame(Instant now, const Reception& reception, c
         return some.child == child && ((moved && some.moves_to == stretch) ||
                                        (upkeep.ends && (some.stretch == stretch || some.stretch == moves_to)));
     });
-    if (upkeep.retune || upkeep.ends || moved) write_page();
+    upkeep.retune || upkeep.ends || moved ? write_page() : write_usual();
     return upkeep.ends ? nullptr : &*std::ranges::find(bookings_, stretch, &Booking::stretch);
 }
 
@@ -244,7 +245,14 @@ void Bookings::write_page() {
         page.receives |= ticks_of(booking.stretch);
         page.on_channel.at(booking.channels.front() - first_channel) |= ticks_of(booking.stretch);
     }
+    write_usual();
     order_at_ = Instant::min();
+}
+
+void Bookings::write_usual() {
+    Calendar::Page& page = calendar_.page(radio_);
+    page.idle_receives = page.receives;
+    for (const Booking& booking : bookings_) page.idle_receives &= ~booking.usual.of(booking.stretch);
 }
 
 Instant Bookings::order_windows(Instant now, Duration lead, Radio& radio) {

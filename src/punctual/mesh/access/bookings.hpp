@@ -2,6 +2,7 @@
 
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/access/calendar.hpp"
+#include "punctual/mesh/access/usual_length.hpp"
 
 namespace punctual::mesh {
 
@@ -20,6 +21,7 @@ public:
         bool recalled = false;      ///< Its child is to give it back.
         float load = 0;             ///< In appointments that its share of its child's would fill.
         Instant in_the_way_since = never;
+        UsualLength usual;
         std::int64_t ordered = 0;  ///< The position of its last window.
         std::int64_t served = 0;   ///< The position of the last one in which a frame came.
         Upkeep::Ask ask = Upkeep::Ask::nothing;
@@ -71,6 +73,7 @@ private:
     void move(Instant now, Booking& booking, Stretch to);
     void shorten_waits(Instant now, int lead);
     void write_page();
+    void write_usual();
 
     Calendar& calendar_;
     std::size_t radio_;

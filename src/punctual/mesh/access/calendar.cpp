@@ -36,7 +36,7 @@ Instant Calendar::receives_until(Instant now) const {
 
 Calendar::Opening Calendar::opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes,
                                     Ticks waived) const {
-    Ticks own = (busy(radio) & ~waived) | (to != nullptr ? used_by_others(radio, to->channel) : 0);
+    Ticks own = (usually_busy(radio) & ~waived) | (to != nullptr ? used_by_others(radio, to->channel) : 0);
     const bool knows = to != nullptr && to->prospect.cycle == clock_.name() && now - 10s < clock_.stale_at();
     // The receiver need not be free while the sender approaches.
     const Ticks theirs = knows ? to->prospect.busy & std::rotr(to->prospect.busy, approach_ticks) : 0;

@@ -24,6 +24,9 @@ public:
         Ticks sends = 0;
         Ticks departures = 0;  ///< The first ticks of those sends that are to last.
         Ticks receives = 0;
+        /// The parts of those two that frames seldom fill. A try by contention there spoils nothing, and seldom fails.
+        Ticks idle_sends = 0;
+        Ticks idle_receives = 0;
         std::array<Ticks, channel_count> on_channel{};  ///< When each is an appointment's first channel.
         Instant done_until = Instant::min();            ///< The appointment that lasts until then is over early.
     };
@@ -34,6 +37,10 @@ public:
     [[nodiscard]] const CycleClock& clock() const { return clock_; }
     Page& page(std::size_t radio) { return pages_[radio]; }
     [[nodiscard]] Ticks busy(std::size_t radio) const { return pages_[radio].sends | pages_[radio].receives; }
+    [[nodiscard]] Ticks usually_busy(std::size_t radio) const {
+        const Page& page = pages_[radio];
+        return (page.sends & ~page.idle_sends) | (page.receives & ~page.idle_receives);
+    }
     /// When a gateway's other radios receive on this channel.
     [[nodiscard]] Ticks used_by_others(std::size_t radio, Channel channel) const;
 

@@ -20,7 +20,7 @@ constexpr double spoiling_at_sensitivity = 0.15;
 constexpr double spoiling_halving_db = 5;
 constexpr double least_spoiling = 0.01;
 /// How much more is spoilt where others contend. The scatter keeps neighbouring links from favouring one channel.
-constexpr double crowded_factor = 1.6;
+constexpr double crowded_factor = 2;
 constexpr double scatter = 0.3;
 /// By so much the best three of a band are over its mean.
 constexpr double choice_db = 3.9;

@@ -32,14 +32,14 @@ constexpr double reserve_s = 2;
 constexpr double queueing_cycles = 0.3;
 constexpr double queueing_room = 1.2;
 /// For each share of tries that fail, a link books this much more, so that a backlog clears.
-constexpr double retry_room = 2;
+constexpr double retry_room = 1.5;
 /// A gateway sends nothing on, so the same share of its time strains it less.
 constexpr double gateway_weight = 0.86;
 /// Commands need a node that is listening. So a valve counts as this much busier, and so does a relay for carrying any,
 /// and for each a second.
 constexpr double valve_utilisation = 1.6;
 constexpr double command_path_utilisation = 0.19;
-constexpr double command_utilisation = 0.034;
+constexpr double command_utilisation = 0.027;
 /// In ticks a reading: the blame for a parent that is dead, gives no appointment, or fails every time.
 constexpr double dead_blame = 30;
 constexpr double refusal_blame = 9;
@@ -47,7 +47,7 @@ constexpr double failure_blame = 14;
 /// A measured load counts for this many of its deviations less.
 constexpr double load_doubt = 0.78;
 /// A link keeps its appointment down to this share of the load that earns one.
-constexpr double keeping_share = 0.75;
+constexpr double keeping_share = 0.8;
 constexpr double scarce_utilisation = 0.72;
 /// After so many failures of each appointment, messages contend.
 constexpr int failures_to_contend = 1;
@@ -152,6 +152,8 @@ void Backbone::on_try(Instant now, const Try& ended) {
 void Backbone::write_sends(Instant now) {
     const Ticks sends = (link_ ? link_->appointments().ticks() : 0) | (leaving_ ? leaving_->appointments().ticks() : 0);
     Calendar::Page& page = calendar_.page(0);
+    page.idle_sends = sends & ~(link_ ? link_->appointments().usual_ticks() : 0) &
+                      ~(leaving_ ? leaving_->appointments().usual_ticks() : 0);
     const Ticks departures = link_ ? link_->appointments().departures() : 0;
     if (departures != 0 || sends == 0) page.departures = departures;
     if (std::exchange(page.sends, sends) != sends) children_.front().bookings().rearrange(now, lead_in_ticks());
@@ -421,7 +423,7 @@ Instant Backbone::load_ack(Instant now, std::size_t radio) {
         const double own = std::popcount(calendar_.page(radio).sends);
         ack.prospect = {
             .cycle = calendar_.clock().name(),
-            .busy = calendar_.busy(radio),
+            .busy = calendar_.usually_busy(radio),
             .heavy_price = static_cast<float>(prices_.heavy),
             .utilisation =
                 utilisations_[radio] +

@@ -7,15 +7,15 @@ namespace punctual::mesh {
 namespace {
 
 /// A link's appointments hold this many bits each, and the last of them is half empty on average.
-constexpr double unfilled_slots = 0.5;
+constexpr double unfilled_slots = 0.55;
 constexpr double appointment_bits = 844;
 /// A frame with one reading, with its assessment and acknowledgement.
 constexpr double contended_ticks = 4.5;
 /// A try by contention takes more than its own time from its receiver: it may fail, or spoil another.
 constexpr double contention_weight = 1.8;
-constexpr double strain_weight = 1.5;
-constexpr double knee = 0.77;
-constexpr double appointed_load = 1.2;
+constexpr double strain_weight = 2;
+constexpr double knee = 0.8;
+constexpr double appointed_load = 1.05;
 /// Bookings follow the planned load, which is seldom all there, and add so many of its deviations.
 constexpr double booked_share = 0.8;
 constexpr double booked_deviations = 0.43;
@@ -24,7 +24,7 @@ constexpr double channel_choice_db = 2.2;
 /// For each reading, in ticks: a hop's delay, and a link that is always faded.
 constexpr double hop_ticks = 8.8;
 constexpr double appointed_outage_ticks = 130;
-constexpr double contended_outage_ticks = 94;
+constexpr double contended_outage_ticks = 125;
 
 /// Steep from the knee on, where a node has no room left for its leaves, its retries or a surprise.
 double strain(double utilisation) {

@@ -2,6 +2,7 @@
 
 #include "punctual/mesh/access/channel_record.hpp"
 #include "punctual/mesh/backbone/costs.hpp"
+#include "punctual/mesh/backbone/place.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -21,12 +22,15 @@ constexpr std::uint8_t most_hops = 24;
 constexpr double least_hop_price = 3;
 /// From this load on, a node pays a rival's heavy price.
 constexpr double heavy_from = 0.79;
-constexpr double further_rise = 0.5;
+constexpr double further_rise = 0.3;
 /// The share by which an old price may have fallen.
 constexpr double hope = 0.096;
 /// In ticks a reading: for changing to another gateway's cycle, and for a rival that does not answer.
 constexpr double other_cycle_price = 16;
 constexpr double mute_blame = 5.2;
+/// Prices know nothing of waits. A neighbour whose measured delay is longer than this costs so much a millisecond.
+constexpr double slow_from_ms = 30;
+constexpr double slow_price = 0.7;
 /// The lowest recent price follows a rising one by this share a second.
 constexpr double price_rise_per_s = 0.068;
 /// Reviews thin out while nothing changes, until the price has risen by this factor.
@@ -112,6 +116,7 @@ double ParentChoice::cost_through(Instant now, const Neighbour& neighbour, const
         if (asked.has_bookings && known && neighbour.prospect.cycle != asked.cycle) price += other_cycle_price;
     }
     const double utilisation = utilisation_without(neighbour, present ? asked.ticks : 0);
+    price += slow_price * std::max(0.0, delay_of(neighbour).mean - slow_from_ms);
     return price + link_cost(neighbour, load, asked.utilisation, utilisation) / load + blame_of(now, neighbour);
 }
 

@@ -102,6 +102,9 @@ bool ParentLink::on_try(Instant now, const Try& ended) {
     if (failures_ == 0) failing_since_ = now;
     failures_ = ended.arrived ? 0 : failures_ + (turn_ && turn_->aim.surveys ? 0 : 1);
     if (turn_) {
+        const CycleClock& clock = calendar_.clock();
+        appointments_.on_end(*turn_, clock.position(now));
+        calendar_.page(0).done_until = clock.instant(static_cast<double>(turn_->position + turn_->length));
         appointments_.on_try(now, *turn_, sent_, ended.arrived ? std::optional(ended.margin_db) : std::nullopt);
     } else if (!ended.arrived) {
         const bool calls = calls_ && failing_for(now) < calling_time;

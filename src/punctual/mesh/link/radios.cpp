@@ -17,7 +17,7 @@ constexpr Duration busy_pause = 1000us;
 /// Senders that wait for the same opening spread out over this much of it.
 constexpr double opening_spread_ms = 4.5;
 /// An appointment goes with no more power than gives this margin.
-constexpr double appointed_margin_db = 18;
+constexpr double appointed_margin_db = 14;
 
 Try::Load load_of(const Packet& packet) {
     if (!packet.messages.empty())

@@ -31,18 +31,17 @@ constexpr std::size_t header_bits = 150;
 constexpr Moments wired_delay{3.5, 1};
 /// Holding leaves a message this quantile of the delay ahead, and a margin.
 constexpr double holding_q = 0.99;
-constexpr Duration holding_margin = 27ms;
+constexpr Duration holding_margin = 55ms;
 /// What a try by contention costs: for each tick of its way's price, each expected try, each millisecond until the
 /// neighbour is free, and a neighbour that is fully used.
 constexpr double price_weight = 0.72;
 constexpr double try_cost = 9.9;
 constexpr double wait_cost = 0.24;
 constexpr double busy_cost = 9.2;
-/// And for a neighbour that is not the parent, that is no nearer, or whose bound does not fit, and for each millisecond
-/// by which it does not.
+/// And for a neighbour that is not the parent or is no nearer, and where no bound fits, for each millisecond by which
+/// its own does not.
 constexpr double stranger_cost = 5.1;
 constexpr double detour_cost = 8.1;
-constexpr double unfit_cost = 7.9;
 constexpr double late_cost = 0.5;
 
 Duration bound(Moments delay, double q) { return gamma_bound({delay, least_share * delay.mean}, q); }
@@ -110,6 +109,7 @@ const Way* choose(const Outlook& outlook, const Queued& item) {
     const Way* best = nullptr;
     double least = std::numeric_limits<double>::max();
     bool hopeful = false;
+    bool fits = false;
     for (const Way& way : outlook.ways) {
         const Neighbour& next = *way.next;
         hopeful |= !timed || left_ms > (message.is_spare() ? 1 : hopeless_share) * delay_of(next).mean + 2;
@@ -120,12 +120,11 @@ const Way* choose(const Outlook& outlook, const Queued& item) {
                       wait_cost * to_ms(way.wait) + busy_cost * busy * busy + (is_parent ? 0 : stranger_cost) +
                       (!is_parent && (way.detour || price >= outlook.place.price) ? detour_cost : 0) +
                       (next.address == item.from ? 20 : 0);
-        if (cost >= least) continue;
-        if (timed) {
-            const double late_ms = to_ms(bound(delay_by(outlook, way), q_of(message))) - left_ms;
-            if (late_ms > 0) cost += unfit_cost + late_cost * late_ms;
-        }
-        if (cost < least) std::tie(best, least) = std::pair(&way, cost);
+        if (fits && cost >= least) continue;
+        const double late_ms = timed ? to_ms(bound(delay_by(outlook, way), q_of(message))) - left_ms : 0;
+        if (late_ms > 0) cost += late_cost * late_ms;
+        if (late_ms <= 0 ? !fits || cost < least : !fits && cost < least)
+            std::tie(best, least, fits) = std::tuple(&way, cost, late_ms <= 0);
     }
     return hopeful ? best : nullptr;
 }
@@ -144,7 +143,7 @@ PathReport forecast(const Outlook& outlook, const FlowSpec& flow) {
     Moments delay =
         parent != nullptr ? outlook.place.wait + outlook.place.delay : delay_by(outlook, outlook.ways.front());
     // The measured delay is mostly that of messages with time to wait for their appointments.
-    const bool may_spill = parent != nullptr && parent->prospect.utilisation < crowded_utilisation &&
+    const bool may_spill = parent != nullptr && parent->busy_share() < crowded_utilisation &&
                            outlook.offered.value_or(Offered{flow.period}).pace > spilling_pace;
     if (may_spill && bound(delay, flow.q) > flow.deadline)
         delay = std::ranges::min(delay, delay_by_contention(*parent), {}, [&](Moments m) { return bound(m, flow.q); });

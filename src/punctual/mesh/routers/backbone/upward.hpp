@@ -10,7 +10,8 @@ namespace punctual::mesh::upward {
 bool should_spill(const Outlook& outlook);
 /// What a message needs from when this node lets it go.
 Duration time_needed(const Outlook& outlook);
-/// The cheapest way whose bound fits, or else the likeliest. None if the message has no chance.
+/// The cheapest way whose bound fits, or if none does, the one that comes nearest for its cost. None if the message has
+/// no chance.
 const Way* choose(const Outlook& outlook, const Queued& item);
 RouterState summarise(const Outlook& outlook);
 PathReport forecast(const Outlook& outlook, const FlowSpec& flow);
