@@ -70,6 +70,15 @@ TEST(SilenceWatch, TwoMissesRunningMarkASlowFlow) {
     EXPECT_TRUE(News(bursting).on_time(59s).lost(2, 59s, 62s).on_time(62s).marked_for(62s));
 }
 
+TEST(SilenceWatch, ATotalLossMayHaveBegunLaterThanTheLastNewsBeforeIt) {
+    EXPECT_TRUE(News(bursting)
+                    .on_time(60s)
+                    .lost(2, 60s, 61300ms)
+                    .lost(2, 61300ms, 62010ms)
+                    .nothing_until(62010ms)
+                    .marked_for(61760ms));
+}
+
 TEST(SilenceWatch, ACommandAtTheVeryEndOfASliceMayBeInItOnAClockThatDrifts) {
     SilenceWatch watch;
     // Of the first 49, only 24 miss. The 50th is 980 ms after the first.

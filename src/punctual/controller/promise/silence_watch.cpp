@@ -71,7 +71,9 @@ bool SilenceWatch::may_begin_total_loss(std::size_t first) const {
     const std::size_t end = end_of_run(first);
     const Instant over = sent(first).earliest + notice - drift_over(notice);
     if (end < messages_.size()) return end - first >= total_loss && sent(end).latest > over;
-    return end - first >= total_loss || accounted_until_ < over;
+    // A lost reading may have been sent late, and then its 2 s go on beyond the news.
+    const bool may_go_on = end - first > 1 && accounted_until_ < sent(first).latest + notice - drift_over(notice);
+    return end - first >= total_loss || accounted_until_ < over || may_go_on;
 }
 
 Between SilenceWatch::sent(std::size_t index) const {
