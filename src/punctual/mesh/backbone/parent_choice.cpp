@@ -1,6 +1,5 @@
 #include "punctual/mesh/backbone/parent_choice.hpp"
 
-#include "punctual/mesh/access/channel_record.hpp"
 #include "punctual/mesh/backbone/costs.hpp"
 #include "punctual/mesh/backbone/place.hpp"
 
@@ -41,10 +40,6 @@ constexpr double upsetting_rise = 1.6;
 constexpr double gain_factor = 1.05;
 constexpr double gain_per_reading = 2;
 constexpr double gain_ticks = 0.49;
-
-/// A weaker link is surveyed before it is moved to, for this load or more.
-constexpr double unsure_db = 4;
-constexpr double load_to_survey = 0.5;
 
 double blame_of(Instant now, const Neighbour& neighbour) {
     return neighbour.blame == 0 ? 0 : neighbour.blame / (1 + to_ms(now - neighbour.blamed_at) / to_ms(blame_memory));
@@ -135,13 +130,8 @@ ParentChoice::Verdict ParentChoice::review(Instant now, const Case& asked) {
     double least = std::numeric_limits<double>::max();
     for (Neighbour& neighbour : topology_.neighbours().all()) {
         if (&neighbour == asked.parent || !is_sound(neighbour) || !is_feasible(neighbour, asked)) continue;
-        const double cost = cost_through(now, neighbour, asked);
-        const bool unsure = neighbour.advert.rank > 0 && !neighbour.link.band().is_known() &&
-                            band_margin_db_of(neighbour) < unsure_db && &neighbour != topology_.uplinks().best();
-        if (!unsure && cost < least) std::tie(rival, least) = std::pair(&neighbour, cost);
-        if (unsure && !ranked_ && asked.parent != nullptr && asked.load > load_to_survey &&
-            cost * gain_factor < cost_through(now, *asked.parent, asked))
-            topology_.survey().want(now, neighbour, false);
+        if (const double cost = cost_through(now, neighbour, asked); cost < least)
+            std::tie(rival, least) = std::pair(&neighbour, cost);
     }
     const bool gains = rival != nullptr && (asked.parent == nullptr || least * gain_factor + gain_per_reading +
                                                                                gain_ticks / std::max(asked.load, 0.02) <

@@ -8,6 +8,12 @@ constexpr double solid_db = 6.5;
 /// A weak link is surveyed if it may beat every solid way by so many ranks, and depended on if it does by so many.
 constexpr double ranks_to_survey = 20;
 constexpr double ranks_to_depend = 12;
+/// A solid way may yet be told, and would spare the survey. A lonely node is less likely to hear of one.
+constexpr Duration patience = 10s;
+constexpr Duration lonely_patience = 2s;
+/// A weak link takes time to set up when it is needed, and a change of neighbour takes a hello.
+constexpr double weak_ranks = 10;
+constexpr double change_ranks = 5;
 /// Each visit that fails makes a link less hopeful by so many ranks, for a while.
 constexpr int ranks_per_failure = 2;
 /// The ranks of another cell rise and fall, and only a rise past this need be told.
@@ -20,11 +26,16 @@ constexpr Duration wait_spread = 600ms;
 /// Time for a loss to be told all through a cluster.
 constexpr Duration hold_time = 4s;
 constexpr Duration place_time = 3s;
-/// Few hear a node that has no more solid links than this, so it tells its way again and again.
-constexpr int few_solid_links = 2;
-constexpr Duration repeat_gap = 6s;
+/// Few hear a node that has no more links than this of such a margin, so it tells its way again and again.
+constexpr int few_good_links = 2;
+constexpr double heard_db = 5.5;
+constexpr Duration first_repeat_gap = 3s;
+constexpr double repeat_growth = 1.15;
+constexpr Duration longest_repeat_gap = 60s;
+/// It also tells a neighbour whose way is worse by so much, which has probably not heard it.
+constexpr double hint_ranks = 24;
 constexpr Duration hello_gap = 700ms;
-constexpr int most_hellos = 30;
+constexpr int most_hellos = 12;
 
 /// A link that has not been tried is known by one frame, which may have been lucky by this much.
 constexpr double luck_db = 4;
@@ -71,51 +82,72 @@ WayOut Standby::way_by(Instant now, const Neighbour& neighbour) const {
 }
 
 /// Sets `way_` by the best link that is known, and has the most hopeful of the others surveyed.
-Neighbour* Standby::choose(Instant now) {
+Neighbour* Standby::choose(Instant now, bool thrifty) {
     struct Choice {
         Neighbour* next = nullptr;
         double rank = no_rank - 1;
     } best, hope, solid;
     for (Neighbour& neighbour : neighbours_.all()) {
         const int beyond = way_by(now, neighbour).rank;
-        const double rank = beyond + hoped_cost(neighbour) + (neighbour.address == told_.via ? 0 : rank_per_hop / 2);
-        const auto consider = [&](Choice& choice) { choice = rank < choice.rank ? Choice{&neighbour, rank} : choice; };
+        const auto consider = [&](Choice& choice, double link) {
+            const double rank = beyond + link + (is_solid(neighbour) ? 0 : weak_ranks) +
+                                (neighbour.address == told_.via ? 0 : change_ranks);
+            if (rank < choice.rank) choice = {&neighbour, rank};
+        };
         if (is_known(neighbour) && neighbour.link.broken()) continue;
         // Those that are no nearer than the way was have probably lost as much, and are about to say so.
         if (now < held_until_ && neighbour.address != held_via_ && beyond >= held_rank_ && !leads_out(neighbour))
             continue;
-        consider(is_known(neighbour) ? best : hope);
+        consider(is_known(neighbour) ? best : hope, hoped_cost(neighbour));
+        // A first survey may have been unlucky.
+        if (const BandSamples& band = neighbour.link.band(); band.is_known() && !band.is_sure())
+            consider(hope, band_cost(band.hoped_db()) + ranks_per_failure * neighbour.visits.failures);
         // One that is further out may lead back here.
-        if (is_solid(neighbour) && beyond < told_.rank) consider(solid);
+        if (is_solid(neighbour) && beyond < told_.rank) consider(solid, hoped_cost(neighbour));
     }
-    if (hope.rank + (solid.next != nullptr ? ranks_to_survey : rank_per_hop) >= best.rank) hope = {};
+    const double worth_a_survey = solid.next != nullptr ? ranks_to_survey : rank_per_hop;
+    if ((thrifty && best.next != nullptr) || hope.rank + worth_a_survey >= best.rank) hope = {};
+    const bool weak = hope.next != nullptr || (best.next != nullptr && !is_solid(*best.next));
+    weak_since_ = weak ? std::min(weak_since_, now) : never;
+    const bool lonely = is_lonely();
     for (Neighbour* wanted : {best.next, hope.next}) {
         if (wanted == nullptr) continue;
         wanted->way_out_until = now + place_time;
-        if (!is_solid(*wanted)) survey_.want(now, *wanted, solid.rank > best.rank + ranks_to_depend);
+        if (is_solid(*wanted)) continue;
+        if (now - weak_since_ > (lonely ? lonely_patience : patience) || wanted->link.band().count() > 0)
+            survey_.want(now, *wanted, lonely || solid.rank > best.rank + ranks_to_depend);
     }
     way_ = {};
     if (best.next == nullptr) return nullptr;
-    const double rank = best.rank + (leads_out(*best.next) ? border_ranks : 0);
+    const double rank =
+        best.rank + (leads_out(*best.next) ? border_ranks : 0) - (best.next->address == told_.via ? 0 : change_ranks);
     way_ = {way_by(now, *best.next).gateway, static_cast<Rank>(std::min(rank, no_rank - 1.0)), best.next->address};
     return best.next;
 }
 
-bool Standby::review(Instant now, const Advert& own) {
+bool Standby::review(Instant now, const Advert& own, bool crowded) {
     stale_ |= !is_same_gateway(std::exchange(own_, own).pulse.gateway, own.pulse.gateway) && told_.rank != no_rank;
-    const Neighbour* last = neighbours_.find(told_.via);
-    if (last != nullptr && !stale_ && !leads_out(*last) && way_by(now, *last).rank >= told_.rank &&
-        now >= held_until_) {
+    // While air is short, a way is changed only if it no longer holds.
+    const bool thrifty = crowded && told_.rank != no_rank && !is_lonely();
+    Neighbour* last = stale_ ? nullptr : neighbours_.find(told_.via);
+    const int beyond = last != nullptr ? way_by(now, *last).rank : no_rank;
+    if (thrifty && last != nullptr && is_solid(*last) && !last->link.broken() &&
+        beyond < told_.rank + (leads_out(*last) ? 2 * border_ranks : 0)) {
+        last->way_out_until = now + place_time;
+        due_ = never;
+        return false;
+    }
+    if (last != nullptr && !leads_out(*last) && beyond >= told_.rank && now >= held_until_) {
         held_until_ = now + hold_time;
         held_via_ = told_.via;
         held_rank_ = told_.rank - rank_per_hop;
     }
-    Neighbour* next = choose(now);
+    Neighbour* next = choose(now, thrifty);
     // What is told falls along every way, so that none is a loop.
     const bool holds = next != nullptr ? way_by(now, *next).rank < told_.rank : told_.rank == no_rank;
     const bool better = way_.rank + std::max(news_ranks, told_.rank / 4) <= told_.rank;
     const bool worse = way_.rank >= told_.rank + std::max(2 * news_ranks, told_.rank / 2);
-    if (holds && !stale_ && !better && !worse) {
+    if (holds && !stale_ && (thrifty || (!better && !worse))) {
         due_ = never;
         if (next != nullptr && std::exchange(told_.via, way_.via) != way_.via) greet(now, *next);
         return repeats(now);
@@ -124,18 +156,31 @@ bool Standby::review(Instant now, const Advert& own) {
         due_ = now + scaled(wait_per_rank, next != nullptr ? hoped_cost(*next) : 0) + random_.between(0ms, wait_spread);
     if (now < due_) return repeats(now);
     due_ = never;
-    const bool is_news = std::abs(way_.rank - told_.rank) >= news_ranks;
-    told_ = way_;
+    const bool is_news = std::abs(way_.rank - std::exchange(told_, way_).rank) >= news_ranks;
     for (Neighbour& neighbour : neighbours_.all()) greet(now, neighbour);
-    return !std::exchange(stale_, false) && is_news;
+    return !std::exchange(stale_, false) && is_news && !thrifty;
+}
+
+bool Standby::is_lonely() const {
+    const auto helps = [](const Neighbour& neighbour) {
+        return neighbour.advert.rank > 0 && (neighbour.link.margin_db() + neighbour.inward_margin_db) / 2 >= heard_db;
+    };
+    return std::ranges::count_if(neighbours_.all(), helps) <= few_good_links;
 }
 
 bool Standby::repeats(Instant now) {
     if (now < repeat_at_) return false;
-    repeat_at_ = now + random_.between(repeat_gap / 2, 3 * repeat_gap / 2);
+    repeat_gap_ = std::clamp(scaled(repeat_gap_, repeat_growth), first_repeat_gap, longest_repeat_gap);
+    repeat_at_ = now + random_.between(repeat_gap_ / 2, 3 * repeat_gap_ / 2);
     for (Neighbour& neighbour : neighbours_.all()) neighbour.visits.failures -= neighbour.visits.failures / 4;
-    const auto helps = [](const Neighbour& neighbour) { return neighbour.advert.rank > 0 && is_solid(neighbour); };
-    return std::ranges::count_if(neighbours_.all(), helps) <= few_solid_links;
+    if (!is_lonely()) return false;
+    for (Neighbour& neighbour : neighbours_.all()) {
+        const double offered =
+            way_without(neighbour.advert.pulse.gateway, own_, told_).rank + band_cost(neighbour.inward_margin_db);
+        neighbour.is_unaware = offered + hint_ranks < neighbour.way_out.rank;
+        if (neighbour.is_unaware) greet(now, neighbour);
+    }
+    return true;
 }
 
 void Standby::greet(Instant now, Neighbour& neighbour) {
@@ -158,7 +203,7 @@ Neighbour* Standby::take_hello(Instant now) {
     Neighbour* chosen = nullptr;
     for (Neighbour& neighbour : neighbours_.all()) {
         if (neighbour.advert.rank == 0 || neighbour.hellos >= most_hellos) continue;
-        if ((neighbour.address == told_.via || is_misled(neighbour)) &&
+        if ((neighbour.address == told_.via || neighbour.is_unaware || is_misled(neighbour)) &&
             (chosen == nullptr || neighbour.hellos < chosen->hellos))
             chosen = &neighbour;
     }

@@ -12,7 +12,8 @@ public:
         : self_(self), neighbours_(neighbours), survey_(survey), random_(random) {}
 
     /// Call this once a second, and when it is `due`. True if all neighbours must be told now.
-    bool review(Instant now, const Advert& own);
+    /// It is `crowded` while air is short on the way up.
+    bool review(Instant now, const Advert& own, bool crowded);
     [[nodiscard]] Instant due() const { return due_; }
     /// Until `review` is next called.
     void rest() { due_ = never; }
@@ -29,12 +30,14 @@ public:
     [[nodiscard]] bool would_gain_by(const Packet& packet, double margin_db) const;
 
 private:
-    Neighbour* choose(Instant now);
+    Neighbour* choose(Instant now, bool thrifty);
     /// Whether it is in another cell.
     [[nodiscard]] bool leads_out(const Neighbour& neighbour) const;
     [[nodiscard]] WayOut way_by(Instant now, const Neighbour& neighbour) const;
     /// Whether it counts on a better way through this node than there is.
     [[nodiscard]] bool is_misled(const Neighbour& neighbour) const;
+    /// Whether nearly all its links are weak.
+    [[nodiscard]] bool is_lonely() const;
     /// Whether it is time to tell the same again.
     bool repeats(Instant now);
     void greet(Instant now, Neighbour& neighbour);
@@ -53,6 +56,8 @@ private:
     int held_rank_ = 0;
     Instant due_ = never;
     Instant hello_at_ = never;
+    Instant weak_since_ = never;  ///< Its best hope has been a weak link.
+    Duration repeat_gap_{};
     Instant repeat_at_ = Instant::min();
     bool greeting_ = false;
 };

@@ -38,9 +38,9 @@ double band_cost(const Neighbour& neighbour) {
 
 void Survey::want(Instant now, Neighbour& neighbour, bool depends) {
     const BandSamples& band = neighbour.link.band();
-    depends = depends && !band.is_strong() && !band.is_hopeless();
-    if (neighbour.advert.rank == 0 || (band.is_known() && !depends)) return;
-    neighbour.visits.until = now + interest_time;
+    depends = depends && !band.is_strong();
+    if (neighbour.advert.rank == 0 || (band.is_known() && !depends) || (band.is_sure() && band.is_hopeless())) return;
+    neighbour.visits.until = now + (depends && band.is_sure() ? 2 * visit_gap : interest_time);
     neighbour.visits.depends = depends;
     due_ = std::min(due_, std::max(neighbour.visits.due, now + random_.between(0ms, sample_gap)));
 }
@@ -60,7 +60,7 @@ Neighbour* Survey::next_to_visit(Instant now) {
 /// Its own channel ends the visit.
 Channel Survey::channel_after(const Neighbour& neighbour) const {
     const BandSamples& band = neighbour.link.band();
-    if (kept_ && band.is_known()) return neighbour.channel;
+    if (kept_ && (neighbour.visits.depends ? band.is_sure() : band.is_known())) return neighbour.channel;
     const std::size_t place = (band.count() + (kept_ ? 1 : 0) + number(neighbour.address)) * stride;
     return band_[(place + (band_[place % band_.size()] == neighbour.channel ? 1 : 0)) % band_.size()];
 }
@@ -73,7 +73,7 @@ std::optional<Survey::Probe> Survey::take(Instant now) {
         to = next_to_visit(now);
     }
     if (to == nullptr) return std::nullopt;
-    visit_ = {channel_after(*to), to->visits.depends && to->link.band().is_known()};
+    visit_ = {channel_after(*to), to->visits.depends && to->link.band().is_known() && !to->link.band().is_hopeless()};
     const bool calls = to->visits.failures % 2 == 1 && now < to->listens_out_until;
     return Probe{to,
                  kept_   ? kept_->channel
@@ -93,7 +93,8 @@ bool Survey::on_try(Instant now, const Try& ended) {
         visits.failures = 0;
         if (visit->depends) neighbour.listens_out_until = now + listening_out_life;
         if (visit->next != neighbour.channel) meeting_ = {neighbour.address, visit->next, now};
-        const bool done = neighbour.link.band().is_known() && visit->depends == visits.depends;
+        const BandSamples& band = neighbour.link.band();
+        const bool done = visits.depends ? band.is_sure() && visit->depends : band.is_known();
         visits.due = now + (done ? visit_gap : sample_gap);
     } else if (!kept_ && ++visits.failures % 2 == 1 && now < neighbour.listens_out_until) {
         visits.due = now + until_call(now - neighbour.lifetime.began);

@@ -240,6 +240,7 @@ void Topology::learn_from(Instant now, Neighbour& neighbour, const Try& ended) {
 }
 
 void Topology::on_second(Instant now, bool crowded) {
+    crowded_ = crowded;
     if (crowded && !is_root_) beacons_.put_off(crowded_beacon_delay);
     if (announced_ || is_root_) {
         attached_at_ = now;
@@ -266,7 +267,7 @@ void Topology::on_second(Instant now, bool crowded) {
 void Topology::review_standby(Instant now) {
     const bool calm = announced_ && uplinks_.news().gone(now).empty() && !uplinks_.is_upset(now);
     if (is_root_ || !plans_ || !calm) return standby_.rest();
-    if (standby_.review(now, {.rank = rank(), .pulse = {gateway_}})) beacons_.sweep_once(now);
+    if (standby_.review(now, {.rank = rank(), .pulse = {gateway_}}, crowded_)) beacons_.sweep_once(now);
     uplinks_.turnover().plan(gateway_, standby_.told());
 }
 

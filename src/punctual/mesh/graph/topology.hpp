@@ -61,7 +61,6 @@ public:
     /// What goes with that rank.
     [[nodiscard]] Pulse pulse(Instant now, const Lifetime& lifetime) const;
     Neighbours& neighbours() { return neighbours_; }
-    Survey& survey() { return survey_; }
     Uplinks& uplinks() { return uplinks_; }
     Downlinks& downlinks() { return downlinks_; }
 
@@ -113,6 +112,7 @@ private:
     Instant ask_for_beacon_at_ = never;
     Instant may_deny_at_ = Instant::min();
     bool graph_changed_ = false;
+    bool crowded_ = false;
 };
 
 }  // namespace punctual::mesh

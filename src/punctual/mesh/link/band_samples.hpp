@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <optional>
 
@@ -22,15 +23,20 @@ public:
     /// Whether it is faded on nearly all.
     [[nodiscard]] bool is_hopeless() const { return count_ >= enough / 2 && mean_db_ < hopeless_db; }
     [[nodiscard]] bool is_known() const { return count_ >= enough || is_strong() || is_hopeless(); }
+    /// Whether more samples would tell little.
+    [[nodiscard]] bool is_sure() const { return count_ >= longest_memory || is_strong(); }
+    /// The most that the mean is likely to be.
+    [[nodiscard]] double hoped_db() const { return mean_db_ + doubt_db / std::sqrt(count_); }
 
 private:
     /// The usual margin of a frame that is too weak to be heard.
     static constexpr double lost_db = -3.5;
+    static constexpr double doubt_db = 7;
     static constexpr double strong_db = 7;
     static constexpr double hopeless_db = -2.4;
     /// These give the mean to about 1.2 dB.
     static constexpr std::uint32_t enough = 12;
-    static constexpr std::uint32_t longest_memory = 24;
+    static constexpr std::uint32_t longest_memory = 32;
 
     float mean_db_ = 0;
     std::uint32_t count_ = 0;

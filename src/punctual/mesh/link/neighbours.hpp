@@ -39,6 +39,7 @@ struct Neighbour {
     float blame = 0;  ///< What it has lately cost as a parent, on top of its price.
     WayOut way_out;
     int hellos = 0;                           ///< Sent to it alone, since this node's way out last changed.
+    bool is_unaware = false;                  ///< Of this node's way out, which is far better than its own.
     Instant way_out_until = Instant::min();   ///< It is this node's way out, or may become that.
     Instant presumed_until = Instant::min();  ///< Its gateway has died, and `advert` is made from its way out.
     Instant listens_out_until = Instant::min();
