@@ -107,7 +107,7 @@ Single steps often overshot, and constants that are shared with `contention` hur
 
 The gate asks that 95% of the pilot's flows that have another path are back 5 s after the death. It counts a flow as having one if the product carries it with that gateway never there.
 Contention carries 8 to 11 flows a run so, and the backbone 22, many over necks of 0 to 4 dB whose appointments fail 10 to 30% of the time. Each has about 21 of 25 back.
-**The backbone misses the gate.** On `crash-in-alarm`, over about 2,000 to 3,000 fresh seeds for each group of trials:
+It then missed the gate, which [planned ways out](ways-out.md) have since met. On `crash-in-alarm`, over about 2,000 to 3,000 fresh seeds for each group of trials:
 
 | change | points gained | kept |
 |---|---|---|

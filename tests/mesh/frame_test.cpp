@@ -155,7 +155,8 @@ TEST(Packets, ComeBackAsTheyWentWithNoMoreTimeLeft) {
             const Hello hello = p.hello.value_or(Hello{});
             return std::tuple(p.short_counter, p.short_counter ? p.counter % 256 : p.counter, p.clock, p.advert.rank,
                               p.has_advert ? p.advert : Advert{}, p.solicits, p.returned, p.only_way, p.asks_again,
-                              p.peers, hello.channels, hello.root_channels, hello.epoch, hello.uptime);
+                              p.peers, hello.channels, hello.root_channels, hello.epoch, hello.uptime,
+                              hello.way_out.gateway, hello.way_out.rank, hello.way_out.via);
         };
         EXPECT_EQ(fields(got), fields(sent));
         EXPECT_TRUE(std::ranges::equal(got.offers, sent.offers, [](const RouteOffer& a, const RouteOffer& b) {

@@ -52,6 +52,7 @@ inline Upkeep random_upkeep(Random& random) {
         upkeep.demand = {DemandCode::decode(random_byte(random)), DemandCode::decode(random_byte(random))};
     if (random.chance(0.3)) upkeep.request = {random.chance(0.5) ? ~Ticks{0} : random.bits(), channel()};
     if (random.chance(0.3)) upkeep.retune = {static_cast<Berth>(random.below(3)), channel()};
+    if (random.chance(0.2)) upkeep.visit = {channel(), random.chance(0.5)};
     upkeep.ends = random.chance(0.3);
     return upkeep;
 }
@@ -79,6 +80,10 @@ inline Packet random_packet(Random& random, Instant now) {
                      static_cast<std::uint8_t>(random.below(most_level_steps + 1)), random.chance(0.5)};
         packet.peers.resize(random.below(most_peers + 1));
         for (Address& peer : packet.peers) peer = static_cast<Address>(random.below(32));
+    }
+    if (packet.hello && packet.offers.empty() && random.chance(0.5)) {
+        packet.hello->way_out = {random.below(1 << 24), static_cast<Rank>(random.below(no_rank)),
+                                 static_cast<Address>(random.below(32))};
     }
     packet.only_way = random.chance(0.3);
     if (!packet.hello) packet.home = first_channel + random.below(channel_count);
