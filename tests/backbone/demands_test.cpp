@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
+#include "punctual/mesh/backbone/costs.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -36,6 +37,13 @@ TEST_F(Demanded, AFlowThatIsNotSentAsksOnlyForItsProofsOfLife) {
     EXPECT_GT(demands.total(1).planned, 0);
     EXPECT_LT(demands.total(1).planned, 0.05);
     EXPECT_EQ(demands.total(1).headroom, 0);
+}
+
+TEST_F(Demanded, AReadingThatLeavesNoRoomForAnotherAsksForAWholeAppointment) {
+    FlowSpec long_readings = flow;
+    long_readings.payload_bytes = 64;
+    demands.on_own_flow(start, long_readings, cycle);
+    EXPECT_NEAR(slots_filled(demands.total(0).planned), 1, 0.01);
 }
 
 TEST_F(Demanded, EachChildsLatestWordIsAddedAsItIs) {

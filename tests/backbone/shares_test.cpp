@@ -13,7 +13,7 @@ constexpr Address leaf{12};
 class Shared : public CalendarBench {
 protected:
     Shares shares(Address asker = broadcast) {
-        return {{slots_filled(demands.total(0).planned, true), 2}, demands, bookings, asker};
+        return {Shares::Claim{slots_filled(demands.total(0).planned, true), 2}, demands, 0, bookings, asker};
     }
 
     Demands demands{calendar.clock().cycle(), 8};
@@ -29,6 +29,16 @@ TEST_F(Shared, AllSlotsButOneGoByLoad) {
     EXPECT_EQ(shares().of(light), 1);
     EXPECT_EQ(shares().of(leaf), 0);
     EXPECT_EQ(shares(leaf).of(leaf), 0);
+}
+
+TEST_F(Shared, AGatewayGivesAllOfARadiosSlotsToThatRadiosChildren) {
+    demands.on_child(start, heavy, 0, {.planned = 20});
+    demands.on_child(start, light, 0, {.planned = 12});
+    demands.on_child(start, leaf, 1, {.planned = 30});
+    const Shares first(std::nullopt, demands, 0, bookings);
+    EXPECT_EQ(first.of(heavy), 3);
+    EXPECT_EQ(first.of(light), 2);
+    EXPECT_EQ(first.of(leaf), 0);
 }
 
 TEST_F(Shared, AChildThatCameFirstGivesWayToAHeavierOne) {

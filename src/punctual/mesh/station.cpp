@@ -242,7 +242,11 @@ void Station::advertise(Instant now, bool new_second) {
         advert.rank = topology_.rank();
     }
     if (topology_.is_root()) advert.state = forwarder_.summarise_end(now);
-    if (backbone_ && topology_.is_root()) advert.state[0] |= MeanCode::encode(backbone_->place(now).delay.mean);
+    if (backbone_ && topology_.is_root()) {
+        const BackbonePlace place = backbone_->place(now);
+        advert.state[0] |= MeanCode::encode(place.delay.mean);
+        advert.state[1] = PriceCode::encode(place.price);
+    }
     advert.pulse = topology_.pulse(now, guard_.lifetime());
     const bool changed = acknowledgements_.update(now, advert, forwarder_.queued(), random_) || new_second;
     if (backbone_)

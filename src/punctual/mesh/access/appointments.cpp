@@ -63,10 +63,10 @@ std::optional<Appointments::Turn> Appointments::next(std::int64_t position, Tick
     return first;
 }
 
-void Appointments::aim(Instant now, Turn& turn, bool can_wait) {
+void Appointments::aim(Instant now, Turn& turn, bool can_wait, bool tight) {
     Held& held = *find(turn.start);
     turn.aim = held.tuning.aim(now, record_, spare_berth(turn.position) == Berth::odd_spare,
-                               can_wait && held.failures == 0 && held.proven && !held.ends && !held.moves_to);
+                               can_wait && held.failures == 0 && held.proven && !held.ends && !held.moves_to, tight);
     turn.body_bytes = body_bytes_in(held.stretch.length, (held.long_ack ? long_ack_bytes : bare_ack_bytes) +
                                                              (turn.aim.berth == Berth::first ? 0 : spare_delay_bytes));
 }
@@ -200,6 +200,13 @@ std::size_t Appointments::largest_bits() const {
     std::size_t bits = 0;
     for (const Held& held : held_) bits = std::max(bits, bits_in(held.stretch.length));
     return bits;
+}
+
+double Appointments::carried(double message_bits) const {
+    double messages = 0;
+    for (const Held& held : held_)
+        messages += std::max(1.0, static_cast<double>(bits_in(held.stretch.length)) / message_bits - 0.5);
+    return (1 - failure_rate_) * messages;
 }
 
 double Appointments::wait() const {

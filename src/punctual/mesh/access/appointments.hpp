@@ -32,8 +32,9 @@ public:
     /// The first from this position on, but for any that overlap the node's `receives` as yet. With `only_owed`, of
     /// those that must be kept even with no message to send.
     [[nodiscard]] std::optional<Turn> next(std::int64_t position, Ticks receives, bool only_owed = false) const;
-    /// Chooses its channel. With `can_wait`, no message would be the worse for a failure.
-    void aim(Instant now, Turn& turn, bool can_wait);
+    /// Chooses its channel. With `can_wait`, no message would be the worse for a failure. With `tight`, the
+    /// parent has no more time to give.
+    void aim(Instant now, Turn& turn, bool can_wait, bool tight = false);
     /// Adds what concerns this appointment. `backlog` if every bit of it is needed.
     void fill(Instant now, const Turn& turn, bool backlog, Upkeep& upkeep);
     /// `margin_db` is that of the acknowledgement, if one came.
@@ -64,6 +65,8 @@ public:
     /// Of those that are to last. With `proven`, only of those in which a frame has arrived.
     [[nodiscard]] std::size_t capacity_bits(bool proven = false) const;
     [[nodiscard]] std::size_t largest_bits() const;
+    /// How many messages of this size they carry in a cycle, for all their failures.
+    [[nodiscard]] double carried(double message_bits) const;
     /// The mean ticks for which what it sends waits at the parent.
     [[nodiscard]] double wait() const;
     [[nodiscard]] std::size_t size() const { return held_.size(); }

@@ -59,6 +59,7 @@ public:
     /// The booking that is under way with no frame yet, or else the next, and its position.
     [[nodiscard]] std::pair<const Booking*, std::int64_t> upcoming(Instant now) const;
 
+    [[nodiscard]] std::span<const Booking> all() const { return bookings_; }
     [[nodiscard]] bool empty() const { return bookings_.empty(); }
     [[nodiscard]] int count(Address child) const;
     [[nodiscard]] Ticks reserved() const { return reserved_; }

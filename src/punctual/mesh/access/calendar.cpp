@@ -35,8 +35,9 @@ Instant Calendar::receives_until(Instant now) const {
 }
 
 Calendar::Opening Calendar::opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes,
-                                    Ticks waived) const {
-    Ticks own = (usually_busy(radio) & ~waived) | (to != nullptr ? used_by_others(radio, to->channel) : 0);
+                                    Waived waived) const {
+    const Ticks given_up = waived == Waived::none ? 0 : waived == Waived::all ? ~Ticks{0} : pages_[radio].dispensable;
+    Ticks own = (usually_busy(radio) & ~given_up) | (to != nullptr ? used_by_others(radio, to->channel) : 0);
     const bool knows = to != nullptr && to->prospect.cycle == clock_.name() && now - 10s < clock_.stale_at();
     // The receiver need not be free while the sender approaches.
     const Ticks theirs = knows ? to->prospect.busy & std::rotr(to->prospect.busy, approach_ticks) : 0;

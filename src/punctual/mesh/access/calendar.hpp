@@ -7,6 +7,9 @@
 
 namespace punctual::mesh {
 
+/// Which of its own appointments a node gives up for a frame.
+enum class Waived : std::uint8_t { none, dispensable, all };
+
 /// When a node's radios are spoken for, and so when it may contend. A node with no appointments, whose neighbours have
 /// none, always may.
 class Calendar {
@@ -27,6 +30,7 @@ public:
         /// The parts of those two that frames seldom fill. A try by contention there spoils nothing, and seldom fails.
         Ticks idle_sends = 0;
         Ticks idle_receives = 0;
+        Ticks dispensable = 0;  ///< At a gateway, those of `receives` whose loss would cost least just now.
         std::array<Ticks, channel_count> on_channel{};  ///< When each is an appointment's first channel.
         Instant done_until = Instant::min();            ///< The appointment that lasts until then is over early.
     };
@@ -51,9 +55,8 @@ public:
     [[nodiscard]] Instant receives_until(Instant now) const;
 
     /// The first from `now` on for a frame of this size. If the two have none in common, it is the sender's own.
-    /// The sender gives up its own appointments in `waived`.
     [[nodiscard]] Opening opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes,
-                                  Ticks waived = 0) const;
+                                  Waived waived = Waived::none) const;
 
 private:
     CycleClock clock_;

@@ -13,6 +13,8 @@ constexpr double hope_per_failure = 0.7;
 constexpr Duration run_memory = 400ms;
 /// A spare holds two readings less, so it must be this much safer.
 constexpr double spare_cost = 0.08;
+/// Where those would be left behind, one failure is no reason to change: the gateway may have been sending a command.
+constexpr double tight_spare_cost = 0.35;
 /// A change upsets others who have learnt to keep off this channel, so it must be for a plain gain.
 constexpr double change_factor = 1.5;
 constexpr double change_gain = 0.02;
@@ -64,12 +66,12 @@ bool Tuning::beats_first(Instant now, const ChannelRecord& record, Channel chann
            present > change_factor * loss(now, record, channel) + change_gain;
 }
 
-Tuning::Aim Tuning::aim(Instant now, const ChannelRecord& record, bool odd, bool can_wait) {
+Tuning::Aim Tuning::aim(Instant now, const ChannelRecord& record, bool odd, bool can_wait, bool tight) {
     const auto [first, first_loss] = likeliest(now, record, Berth::first);
     const auto [spare, spare_loss] = likeliest(now, record, spare_of(odd));
     const bool better = beats_first(now, record, spare);
     const bool surveys = odd && can_wait && spare == surveyed_;
-    if (!surveys && spare_loss + (better ? 0 : spare_cost) >= first_loss)
+    if (!surveys && spare_loss + (better ? 0 : tight ? tight_spare_cost : spare_cost) >= first_loss)
         return {.channel = first, .retune = retune_spare(now, record, odd, can_wait)};
     Aim aim{.channel = spare, .berth = spare_of(odd), .surveys = surveys};
     // The frame that changes the first channel goes on the new one, so that is known to work.

@@ -25,8 +25,8 @@ public:
     void set_taken(ChannelSet taken) { taken_ = taken; }
     /// The appointment has moved to another time.
     void forget_rivals() { rivalries_ = {}; }
-    /// With `can_wait`, no message would be the worse for a failure.
-    Aim aim(Instant now, const ChannelRecord& record, bool odd, bool can_wait);
+    /// With `can_wait`, no message would be the worse for a failure. With `tight`, frames are short of room.
+    Aim aim(Instant now, const ChannelRecord& record, bool odd, bool can_wait, bool tight = false);
     /// `margin_db` is that of the acknowledgement, if one came.
     void on_try(Instant now, const Aim& aim, std::optional<double> margin_db, ChannelRecord& record);
     /// Whether it has a use for a frame with no messages.

@@ -9,9 +9,8 @@ constexpr std::size_t device_children = 64;
 constexpr std::size_t gateway_children = 512;
 /// Each gateway radio keeps these ticks for commands and for newcomers, which leaves room for five full frames.
 constexpr std::uint8_t gateway_gap = 14;
-/// The share of all headroom that the backbone is sized for, if the gateway could take it.
-constexpr double planned_alarm = 0.7;
-constexpr double most_planned_fill = 0.85;
+/// With more radios, their free slots come often enough for commands.
+constexpr std::size_t most_radios_off_slots = 2;
 constexpr Duration plan_gap = 100ms;
 /// A silence that is longer than a usual fade is blamed in proportion, up to the longest.
 constexpr Duration fade_time = 400ms;
@@ -20,14 +19,15 @@ constexpr Duration longest_leaving = 2s;
 /// A merged reading leaves out its tag, priority and q, and bears a share of the merged tag.
 constexpr double merged_saving_bits = 30;
 constexpr double hop_size_gain = 0.02;
+constexpr double message_size_gain = 1.0 / 60;
+/// The time for a request, its answer, and children to make way.
+constexpr Duration longest_growth = 1500ms;
 constexpr double hop_gain = 0.04;
 /// What a fault did to the hop's time is forgotten within this, however few messages there are to measure.
 constexpr Duration hop_memory = 12s;
 constexpr Moments first_hop{4, 4};
 /// The radio's turn, and the time that an order takes to reach it on a host that is never late.
 constexpr double lead_ticks = 0.8;
-constexpr double least_reserve = 0.045;
-constexpr double reserve_s = 2;
 /// A link whose hop takes this share of a cycle books this many times its measured load.
 constexpr double queueing_cycles = 0.3;
 constexpr double queueing_room = 1.2;
@@ -51,6 +51,10 @@ constexpr double keeping_share = 0.8;
 constexpr double scarce_utilisation = 0.72;
 /// After so many failures of each appointment, messages contend.
 constexpr int failures_to_contend = 1;
+/// Nine in ten tries by contention fail at a gateway whose time is scarce, and they hold up its commands. Its own
+/// commands also explain a failure or two.
+constexpr double booked_out_chance = 0.5;
+constexpr int booked_out_failures = 3;
 
 }  // namespace
 
@@ -66,7 +70,7 @@ Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology,
       choice_(now, topology, demands_, random),
       loaded_(topology.listening().size()),
       utilisations_(loaded_.size()),
-      reserve_(planned_alarm),
+      reserve_(CellPlan::planned_alarm),
       bits_(400ms),
       commands_(3s),
       hop_(topology.is_root() ? Moments{3.5, 1} : first_hop),
@@ -74,11 +78,13 @@ Backbone::Backbone(Instant now, const StationConfig& config, Topology& topology,
       planned_at_(now) {
     const std::size_t count = loaded_.size();
     for (std::size_t radio = 0; radio < count; ++radio) {
-        // Where a radio is spare, commands need none of the listening ones, and one slot of each will do for newcomers.
-        const bool whole = topology.is_root() && radios.count() == count;
+        // Where radios are many, one slot of each will do for commands and newcomers.
+        const bool whole = topology.is_root() && radios.count() <= most_radios_off_slots;
+        const int slot = static_cast<int>(count < slots_per_cycle ? radio * slots_per_cycle / count : radio);
         const Stretch gap = whole ? Stretch{static_cast<std::uint8_t>(radio * ticks_per_cycle / count), gateway_gap}
-                                  : Stretch{start_of_slot(static_cast<int>(radio)), longest_appointment};
+                                  : Stretch{start_of_slot(slot), longest_appointment};
         children_.emplace_back(calendar_, radio, topology.is_root() ? gap : Stretch{}, whole, random);
+        if (topology.is_root() && radios.count() == count) backlogs_.emplace_back(calendar_.clock());
     }
 }
 
@@ -87,16 +93,18 @@ Duration Backbone::lead() const { return scaled(calendar_.clock().tick(), lead_t
 void Backbone::on_frame(Instant now, std::size_t radio, const Reception& reception, const Packet& packet) {
     if (radio >= children_.size() || reception.frame.destination == broadcast) return;
     const Upkeep upkeep = packet.upkeep.value_or(Upkeep{});
-    if (upkeep.demand) demands_.on_child(now, reception.frame.source, radio, *upkeep.demand);
-    const bool shared_out = upkeep.request && !topology_.is_root();
-    const int most = shared_out ? shares(reception.frame.source).of(reception.frame.source) : int{Appointments::most};
+    const Address sender = reception.frame.source;
+    if (upkeep.demand) demands_.on_child(now, sender, radio, *upkeep.demand);
+    if (radio < backlogs_.size() && children_[radio].bookings().count(sender) > 0)
+        backlogs_[radio].on_frame(now, sender, std::ranges::count_if(packet.messages, std::not_fn(&Message::is_spare)));
+    const int most = upkeep.request ? shares(radio, sender).of(sender) : 0;
     children_[radio].on_frame(now, reception, upkeep, lead(), most);
 }
 
-Shares Backbone::shares(Address asker) const {
-    return {{slots_filled(load_, is_last_hop()), link_ ? static_cast<int>(link_->appointments().size()) : 0},
-            demands_,
-            children_.front().bookings(),
+Shares Backbone::shares(std::size_t radio, Address asker) const {
+    const Shares::Claim own{slots_filled(load_, is_last_hop()),
+                            link_ ? static_cast<int>(link_->appointments().size()) : 0};
+    return {topology_.is_root() ? std::nullopt : std::optional(own), demands_, radio, children_[radio].bookings(),
             asker};
 }
 
@@ -110,10 +118,17 @@ void Backbone::on_message(Instant now, const Message& message, bool mergeable) {
     hop_size_ += hop_size_gain * (size - hop_size_);
     const bool has_room = parent() != nullptr && parent()->prospect.utilisation < scarce_utilisation;
     if ((has_room || !message.is_spare()) && message.expires - now >= calendar_.clock().cycle() / 2)
-        bits_.add(now, static_cast<double>(bits));
+        bits_.add(now, room_taken(static_cast<double>(bits)));
     if (!message.has_deadline() || (bits < largest_bits_ && now < largest_until_)) return;
     largest_bits_ = bits;
     largest_until_ = now + 2s;
+}
+
+void Backbone::on_packed(const Packet& packet) {
+    BitCounter all;
+    put_messages(all, packet, {});
+    const auto count = static_cast<double>(packet.messages.size());
+    message_bits_ += std::min(1.0, count * message_size_gain) * (static_cast<double>(all.bits) / count - message_bits_);
 }
 
 void Backbone::on_hop(Duration time) {
@@ -176,6 +191,8 @@ double Backbone::utilisation(Instant now, std::size_t radio) const {
 }
 
 void Backbone::plan(Instant now) {
+    for (std::size_t radio = 0; radio < backlogs_.size(); ++radio)
+        calendar_.page(radio).dispensable = backlogs_[radio].dispensable(now, children_[radio].bookings().all());
     if (now < plan_at_ && now < choice_.due()) return;
     plan_at_ = now + plan_gap;
     demands_.tidy(now);
@@ -191,26 +208,19 @@ void Backbone::plan(Instant now) {
     planned_at_ = now;
 }
 
-/// Sets the reserve, so that the cell plans for one alarm, and for no more than the radios can take.
 void Backbone::plan_gateway(Instant now) {
     choice_.rest();
     const Lifetime& life = guard_.lifetime();
     calendar_.clock().lead(life.began,
                            static_cast<CycleName>(1 + (number(topology_.address()) * 29U + life.epoch * 97U) % 255));
-    const Demand all = demands_.total(0);
-    if (all.headroom == 0) return;
-    const double seconds = to_seconds(now - planned_at_);
-    const double present = std::max(0.0, all.planned - reserve_ * all.headroom);
-    const double potential = present + all.headroom;
-    calm_headroom_share_ = std::max(all.headroom / potential, calm_headroom_share_ * (1 - seconds / 300));
-    const double calm_headroom = calm_headroom_share_ * potential;
-    const double alarm_to_come = planned_alarm * calm_headroom - (calm_headroom - all.headroom);
-    const double capacity = static_cast<double>(children_.size() * Appointments::bits_in(longest_appointment)) /
-                            (last_hop_size * reading_bits) *
-                            (ticks_per_cycle - std::popcount(children_.front().bookings().reserved())) /
-                            longest_appointment;
-    const double wanted = std::min(alarm_to_come, most_planned_fill * capacity - present) / all.headroom;
-    reserve_ += std::min(1.0, seconds / reserve_s) * (std::clamp(wanted, least_reserve, planned_alarm) - reserve_);
+    for (std::size_t radio = 0; radio < children_.size(); ++radio)
+        shares(radio).enforce(children_[radio].bookings(), lead_in_ticks());
+    const double slots = static_cast<double>(children_.size()) *
+                         (ticks_per_cycle - std::popcount(children_.front().bookings().reserved())) /
+                         longest_appointment;
+    cell_.follow(now - planned_at_, demands_.total(0), slots / slots_filled(1, true));
+    reserve_ = cell_.reserve();
+    prices_ = {cell_.toll(), cell_.toll()};
 }
 
 void Backbone::plan_device(Instant now) {
@@ -268,20 +278,21 @@ void Backbone::plan_device(Instant now) {
 void Backbone::plan_appointments(Instant now, const Neighbour& parent, Demand demand, double measured) {
     Appointments& appointments = link_->appointments();
     Bookings& bookings = children_.front().bookings();
-    const Shares shared = shares();
+    const Shares shared = shares(0);
     shared.enforce(bookings, lead_in_ticks());
     if (!leaving_ || !appointments.empty()) bookings.rearrange(now, lead_in_ticks());
 
     const bool appointed = load_ >= least_appointed_load() * (appointments.empty() ? 1 : keeping_share);
-    const bool scarce = is_last_hop() && parent.prospect.utilisation >= scarce_utilisation;
+    scarce_ = is_last_hop() && parent.prospect.utilisation >= scarce_utilisation;
     // Bookings count on a plan's load not all coming. Where messages queue, it has.
     const bool queues = hop_.mean > queueing_cycles * to_ms(calendar_.clock().cycle());
-    const double bits = std::max(static_cast<double>(bits_to_book(load_, scarce)),
+    const double bits = std::max(static_cast<double>(bits_to_book(load_, scarce_)),
                                  queues ? queueing_room * measured * reading_bits : 0);
     const double with_retries = hop_size_ * bits / std::max(0.5, 1 - retry_room * appointments.failure_rate());
     const std::size_t most_bits = shared.own() * Appointments::bits_in(longest_appointment);
     const std::size_t wanted = appointed ? std::min(most_bits, static_cast<std::size_t>(with_retries)) : 0;
-    link_->plan(now, demand, wanted, scarce, !bookings.empty());
+    short_since_ = wanted > appointments.capacity_bits(true) ? std::min(short_since_, now) : never;
+    link_->plan(now, demand, wanted, scarce_, !bookings.empty());
     if (std::cmp_greater(appointments.size(), shared.own())) appointments.trim(most_bits);
     if (leaving_) {
         const std::size_t needed = std::min(wanted, static_cast<std::size_t>(hop_size_ * load_ * reading_bits));
@@ -340,7 +351,7 @@ Neighbour* Backbone::due_departure(Instant now, bool has_messages) {
 Backbone::Departure Backbone::take_departure(Instant now, bool can_wait) {
     Appointments& appointments = departing_.link->appointments();
     Appointments::Turn& turn = departing_.turn;
-    appointments.aim(now, turn, can_wait);
+    appointments.aim(now, turn, can_wait, scarce_);
     return {{calendar_.clock().instant(turn.begins()), turn.aim.channel, appointments.margin_db(now, turn.aim.channel)},
             turn.body_bytes};
 }
@@ -378,6 +389,7 @@ BackbonePlace Backbone::place(Instant now) {
     BackbonePlace place{.parent = parent(), .price = prices_.light, .cycle = calendar_.clock().cycle(), .delay = hop_};
     if (place.parent == nullptr) return place;
     const Appointments& held = link_->appointments();
+    place.grows = short_since_ <= now && now < short_since_ + longest_growth && link_->refusals() < 2;
     place.wait = wait_for_departure(held.size(), place.cycle);
     place.beyond =
         delay_of(*place.parent) + (held.empty() ? wait_for_departure(place.parent->prospect.departures, place.cycle)
@@ -389,9 +401,13 @@ BackbonePlace Backbone::place(Instant now) {
         place.capacity_bits = static_cast<std::size_t>(
             static_cast<double>(std::max(appointments.capacity_bits(), link_->appointments().capacity_bits())) /
             hop_size_);
+        place.carries =
+            std::max(appointments.carried(message_bits_), held.carried(message_bits_)) / to_ms(place.cycle) +
+            spilt_.at(now);
         place.largest_bits = appointments.largest_bits();
         place.next_body_bits = byte_bits * next.turn.body_bytes;
-        place.failing = appointments.failures() >= failures_to_contend;
+        place.booked_out = scarce_ && place.parent->link.free_chance() < booked_out_chance;
+        place.failing = appointments.failures() >= (place.booked_out ? booked_out_failures : failures_to_contend);
     }
     return place;
 }

@@ -1,7 +1,10 @@
 #pragma once
 
+#include "punctual/mesh/access/backlogs.hpp"
 #include "punctual/mesh/access/host_lateness.hpp"
+#include "punctual/mesh/backbone/cell_plan.hpp"
 #include "punctual/mesh/backbone/child_links.hpp"
+#include "punctual/mesh/backbone/costs.hpp"
 #include "punctual/mesh/backbone/parent_choice.hpp"
 #include "punctual/mesh/backbone/parent_link.hpp"
 #include "punctual/mesh/backbone/place.hpp"
@@ -29,6 +32,10 @@ public:
     void on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace);
     /// A message that goes up has been queued here. If it is `mergeable`, it needs no tag of its own.
     void on_message(Instant now, const Message& message, bool mergeable);
+    /// A frame that goes up has been packed, and none of its tags parted yet.
+    void on_packed(const Packet& packet);
+    /// So many messages have gone up by contention.
+    void on_spilt(Instant now, std::size_t messages) { spilt_.add(now, static_cast<double>(messages)); }
     void on_command(Instant now) { commands_.add(now, 1); }
     /// A message has taken this long to reach the next node.
     void on_hop(Duration time);
@@ -74,7 +81,7 @@ private:
     void plan_gateway(Instant now);
     void plan_device(Instant now);
     void plan_appointments(Instant now, const Neighbour& parent, Demand demand, double measured);
-    [[nodiscard]] Shares shares(Address asker = broadcast) const;
+    [[nodiscard]] Shares shares(std::size_t radio, Address asker = broadcast) const;
     [[nodiscard]] bool is_last_hop() const { return link_ && link_->is_last_hop(); }
     void move_to(Instant now, Neighbour* parent);
     void write_sends(Instant now);
@@ -93,6 +100,7 @@ private:
     Demands demands_;
     ParentChoice choice_;
     std::vector<ChildLinks> children_;  ///< For each radio that listens.
+    std::vector<Backlogs> backlogs_;    ///< The same, at a gateway that has no radio to spare for commands.
     std::vector<Loaded> loaded_;
     Objections* objections_ = nullptr;
     std::vector<float> utilisations_;
@@ -114,9 +122,13 @@ private:
     ParentChoice::Prices prices_;
     double load_ = 0;  ///< As planned, or as measured if that is more.
     double reserve_;
-    double calm_headroom_share_ = 0;
+    CellPlan cell_;
+    Instant short_since_ = never;  ///< Since when it has had fewer appointments than it wants.
+    bool scarce_ = false;          ///< The parent is a gateway that is short of time.
     FadingRate bits_;
     double hop_size_ = 1;  ///< The share of those bits that go on the air.
+    FadingRate spilt_{500ms};
+    double message_bits_ = reading_bits;  ///< The mean on this hop.
     FadingRate commands_;
     std::size_t largest_bits_ = 0;
     Instant largest_until_ = Instant::min();

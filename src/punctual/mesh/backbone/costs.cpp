@@ -9,6 +9,8 @@ namespace {
 /// A link's appointments hold this many bits each, and the last of them is half empty on average.
 constexpr double unfilled_slots = 0.55;
 constexpr double appointment_bits = 844;
+/// Where more fit in one, others fill what they leave.
+constexpr double most_long_messages = 3;
 /// A frame with one reading, with its assessment and acknowledgement.
 constexpr double contended_ticks = 4.5;
 /// A try by contention takes more than its own time from its receiver: it may fail, or spoil another.
@@ -42,6 +44,11 @@ double added_strain(double utilisation, double ticks) {
 }  // namespace
 
 double least_appointed_load() { return appointed_load; }
+
+double room_taken(double bits) {
+    const double in_a_frame = std::floor(appointment_bits / bits);
+    return in_a_frame > most_long_messages ? bits : appointment_bits / std::max(in_a_frame, 1.0);
+}
 
 std::size_t bits_to_book(double load, bool scarce) {
     return static_cast<std::size_t>(

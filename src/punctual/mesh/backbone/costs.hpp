@@ -13,6 +13,8 @@ inline constexpr double last_hop_size = 0.72;
 
 /// From this load on, a link is worth an appointment.
 double least_appointed_load();
+/// The bits of appointment that a message of this size uses up. Long ones leave the rest of a frame empty.
+double room_taken(double bits);
 /// The bits of appointment that a load needs. Where the parent's time is `scarce`, its peaks get less room.
 std::size_t bits_to_book(double load, bool scarce);
 /// How many appointments a load would fill.

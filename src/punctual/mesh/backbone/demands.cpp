@@ -17,7 +17,7 @@ void Demands::on_own_flow(Instant now, const FlowSpec& flow, std::optional<Durat
     if (own == own_.end()) own = own_.insert(own, {flow.id});
     // Its readings could not wait for an appointment, which would only stand in their way.
     if (flow.deadline < cycle_ / 2) pace.reset();
-    const double size = (header_bits + byte_bits * flow.payload_bytes) / reading_bits;
+    const double size = room_taken(header_bits + byte_bits * flow.payload_bytes) / reading_bits;
     const auto load = [&](Duration gap) {
         return static_cast<float>(size * to_ms(cycle_) /
                                   to_ms(std::clamp(gap, flow.min_period, std::max(flow.min_period, slowest_pace))));

@@ -26,15 +26,18 @@ struct BackbonePlace {
     Neighbour* parent = nullptr;
     double price = 0;
     Duration cycle{};
-    Moments wait;    ///< Until a message could first leave.
-    Moments delay;   ///< From then until the controller has it.
-    Moments beyond;  ///< The part of that from the parent on.
+    Moments wait;        ///< Until a message could first leave.
+    Moments delay;       ///< From then until the controller has it.
+    Moments beyond;      ///< The part of that from the parent on.
+    bool grows = false;  ///< It has just asked for more appointments, and has not been refused.
     // Of its appointments, if it has any.
     Instant departure = never;
     std::size_t capacity_bits = 0;   ///< In a cycle.
     std::size_t largest_bits = 0;    ///< In one frame.
     std::size_t next_body_bits = 0;  ///< Of the next frame, with its header.
+    double carries = 0;              ///< Messages a millisecond, by appointment and beside it.
     bool failing = false;
+    bool booked_out = false;  ///< The parent is a gateway whose free time commands fill, so contending is no use.
 };
 
 }  // namespace punctual::mesh

@@ -14,12 +14,14 @@ constexpr double least_own_load = 0.3;
 
 }  // namespace
 
-Shares::Shares(Claim own, const Demands& demands, const Bookings& bookings, Address asker)
-    : links_{{.claim = {std::max(own.load, least_own_load), own.held}}} {
+Shares::Shares(std::optional<Claim> own, const Demands& demands, std::size_t radio, const Bookings& bookings,
+               Address asker)
+    : links_{{.claim = own ? Claim{std::max(own->load, least_own_load), own->held} : Claim{}}} {
     for (const Demands::Child& child : demands.children()) {
+        if (child.radio != radio) continue;
         const int held = bookings.count(child.address);
         if (held > 0 || child.address == asker || child.demand.planned >= least_appointed_load())
-            links_.push_back({child.address, {slots_filled(child.demand.planned), held}});
+            links_.push_back({child.address, {slots_filled(child.demand.planned, !own), held}});
     }
     const auto need = [](const Link& link) {
         return link.claim.load / std::max<double>(link.share, contending_room) *

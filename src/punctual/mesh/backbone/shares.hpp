@@ -5,7 +5,7 @@
 
 namespace punctual::mesh {
 
-/// How many appointments each of a relay's links may hold, up or down. They are all its slots but one, and go in turn
+/// How many appointments each of a node's links may hold, up or down. They are all its slots but one, and go in turn
 /// to the link that would be fullest without. So a child that comes late is not left short by those that came first.
 class Shares {
 public:
@@ -16,7 +16,9 @@ public:
     };
 
     /// A child counts if it has an appointment, has the load for one, or is the `asker`.
-    Shares(Claim own, const Demands& demands, const Bookings& bookings, Address asker = broadcast);
+    /// A gateway has no claim of its `own`, and shares out each `radio` by itself.
+    Shares(std::optional<Claim> own, const Demands& demands, std::size_t radio, const Bookings& bookings,
+           Address asker = broadcast);
 
     [[nodiscard]] int own() const { return std::max(1, links_.front().share); }
     [[nodiscard]] int of(Address child) const;

@@ -21,8 +21,6 @@ constexpr Duration channel_in_use_wait = 1500us;
 constexpr Duration worth_of_joining = 6ms;
 /// With less than this for each hop and one more, a command is worth the readings of an appointment.
 constexpr Duration ample_hop_time = 7ms;
-/// A gateway's appointments hold full frames, so it waits this long for its gap whatever the hurry.
-constexpr Duration gateway_patience = 8000us;
 /// A way that has failed on both its channels for this long is not merely busy or faded.
 constexpr Duration longest_insistence = 400ms;
 /// From when a radio is handed a command to its first bit.
@@ -31,6 +29,10 @@ constexpr Duration sending_lead = 1ms;
 constexpr Duration time_for_long_detour = 60ms;
 /// Tries that fail on such a link have most likely found the neighbour busy.
 constexpr double unfading_margin_db = 10;
+/// A gateway's appointments hold full frames. Whatever the hurry, it waits this long before it takes one that is
+/// dispensable, and this long before it takes any.
+constexpr Duration gateway_patience = 6ms;
+constexpr Duration longest_gateway_patience = 14ms;
 
 bool answers(Instant now, const Way& way) {
     const bool only_busy = way.next->took_from_at > now - busy_memory;
@@ -76,13 +78,13 @@ Ways Descent::ways(Instant now, FlowId flow, Address avoid) const {
 }
 
 std::optional<Radios::Chance> Descent::chance_for(Instant now, Channel channel, const Neighbour& to, const Queued& item,
-                                                  Ticks waived) const {
+                                                  Waived waived) const {
     const Instant from = router_.plans() ? std::max(now, to.relays_until) : now;
     return radios_.chance_for(from, channel, &to, bytes_for(usual_header_bits + encoded_bits(item.message)), true,
                               waived);
 }
 
-Ways Descent::timed_ways(Instant now, const Queued& item, Ticks waived) const {
+Ways Descent::timed_ways(Instant now, const Queued& item, Waived waived) const {
     Ways found = ways(now, item.message.flow, item.from);
     if (!router_.plans()) return found;
     for (Way& way : found) {
@@ -103,7 +105,7 @@ const Way* Descent::choose(Instant now, const Queued& item, const Ways& ways) {
 Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     const Queued& item = queue_.items()[place];
     const FlowId flow = item.message.flow;
-    Ticks waived = 0;
+    Waived waived = Waived::none;
     Ways found = timed_ways(now, item, waived);
     Neighbour* back = way_back(now, item, found);
     const Way* way = back == nullptr ? choose(now, item, found) : nullptr;
@@ -114,12 +116,13 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
         if (now + sole->wait > last_stretch) return {Step::Kind::held, last_stretch};
         way = sole;
     }
-    if (way != nullptr && way->wait > (topology_.is_root() ? gateway_patience : 0us) &&
-        is_pressed(now, *way, item.message)) {
-        waived = ~Ticks{0};
-        found = timed_ways(now, item, waived);
+    const auto waive = [&](Waived more, Duration patience) {
+        if (way == nullptr || way->wait <= patience || !is_pressed(now, *way, item.message)) return;
+        found = timed_ways(now, item, waived = more);
         way = choose(now, item, found);
-    }
+    };
+    if (topology_.is_root()) waive(Waived::dispensable, gateway_patience);
+    waive(Waived::all, topology_.is_root() ? longest_gateway_patience : 0us);
     if (way != nullptr && way->next->stranger && item.tries >= most_tries_to_stranger) way = nullptr;
     if (back == nullptr && way == nullptr) {
         queue_.give_up(place, found.empty() ? DropReason::no_route : DropReason::no_bound_fits);
@@ -154,12 +157,12 @@ Step Descent::insist(Instant now, std::size_t place, const Advert& advert, const
                                 : next.channel;
     const std::optional<std::uint8_t> radio = radios_.free_for(channel);
     if (!radio) return {Step::Kind::no_radio};
-    return transmit(now, place, next, channel, {*radio, {now}}, ~Ticks{0},
+    return transmit(now, place, next, channel, {*radio, {now}}, Waived::all,
                     {.advert = advert, .only_way = true, .expected_rank = way.advert.rank});
 }
 
 Step Descent::transmit(Instant now, std::size_t first, const Neighbour& to, Channel channel,
-                       const Radios::Chance& chance, Ticks waived, Packet packet) {
+                       const Radios::Chance& chance, Waived waived, Packet packet) {
     packet.short_counter = radios_.knows_counter(now, to);
     packet.home = topology_.listening().front();
     pack(now, first, to, chance, waived, packet);
@@ -168,14 +171,14 @@ Step Descent::transmit(Instant now, std::size_t first, const Neighbour& to, Chan
 }
 
 /// A command that joins a frame goes at once and saves one, which is worth a dearer way.
-bool Descent::would_join(Instant now, const Queued& item, const Neighbour& to, Ticks waived) {
+bool Descent::would_join(Instant now, const Queued& item, const Neighbour& to, Waived waived) {
     Ways found = timed_ways(now, item, waived);
     for (Way& way : found) way.wait = way.next == &to ? 0us : way.wait + worth_of_joining;
     const Way* way = choose(now, item, found);
     return way != nullptr && way->next == &to;
 }
 
-void Descent::pack(Instant now, std::size_t first, const Neighbour& to, const Radios::Chance& chance, Ticks waived,
+void Descent::pack(Instant now, std::size_t first, const Neighbour& to, const Radios::Chance& chance, Waived waived,
                    Packet& packet) {
     const std::size_t most_bits = std::min(byte_bits * chance.opening.body_bytes, max_body_bits);
     const auto take = [&](Queued& item) {

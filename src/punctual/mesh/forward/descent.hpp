@@ -27,19 +27,19 @@ public:
 
 private:
     [[nodiscard]] std::optional<Radios::Chance> chance_for(Instant now, Channel channel, const Neighbour& to,
-                                                           const Queued& item, Ticks waived) const;
-    /// With the wait for each, if this node gives up its appointments in `waived`.
-    [[nodiscard]] Ways timed_ways(Instant now, const Queued& item, Ticks waived) const;
+                                                           const Queued& item, Waived waived) const;
+    /// With the wait for each, if this node gives up the `waived` appointments.
+    [[nodiscard]] Ways timed_ways(Instant now, const Queued& item, Waived waived) const;
     [[nodiscard]] Outlook outlook(Instant now, const Ways& ways) const;
     const Way* choose(Instant now, const Queued& item, const Ways& ways);
     /// As far as this node can tell from the flows that it sends there.
     [[nodiscard]] bool keeps_vigils(const Neighbour& next) const;
     Step insist(Instant now, std::size_t place, const Advert& advert, const Way& way);
     Step transmit(Instant now, std::size_t first, const Neighbour& to, Channel channel, const Radios::Chance& chance,
-                  Ticks waived, Packet packet);
+                  Waived waived, Packet packet);
     Neighbour* way_back(Instant now, const Queued& item, const Ways& ways);
-    bool would_join(Instant now, const Queued& item, const Neighbour& to, Ticks waived);
-    void pack(Instant now, std::size_t first, const Neighbour& to, const Radios::Chance& chance, Ticks waived,
+    bool would_join(Instant now, const Queued& item, const Neighbour& to, Waived waived);
+    void pack(Instant now, std::size_t first, const Neighbour& to, const Radios::Chance& chance, Waived waived,
               Packet& packet);
 
     Topology& topology_;

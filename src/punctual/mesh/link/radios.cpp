@@ -81,7 +81,7 @@ std::optional<std::uint8_t> Radios::free_for(Channel channel) const {
 }
 
 std::optional<Radios::Chance> Radios::chance_for(Instant now, Channel channel, const Neighbour* to,
-                                                 std::size_t body_bytes, bool hurried, Ticks waived) const {
+                                                 std::size_t body_bytes, bool hurried, Waived waived) const {
     const std::optional<std::uint8_t> usual = free_for(channel);
     if (!usual) return std::nullopt;
     Chance best{*usual, calendar_.opening(now, *usual, to, body_bytes, waived)};

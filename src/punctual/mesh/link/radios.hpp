@@ -70,7 +70,7 @@ public:
     /// The earliest for a frame of this size. `hurried` is for commands, which go at the very start of an opening.
     [[nodiscard]] std::optional<Chance> chance_for(Instant now, Channel channel, const Neighbour* to,
                                                    std::size_t body_bytes, bool hurried = false,
-                                                   Ticks waived = 0) const;
+                                                   Waived waived = Waived::none) const;
     /// Whether the next frame to this neighbour may have a short counter.
     [[nodiscard]] bool knows_counter(Instant now, const Neighbour& neighbour) const {
         return guard_.follows_closely(now, neighbour.taken);
