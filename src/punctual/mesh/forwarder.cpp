@@ -88,7 +88,7 @@ bool Forwarder::is_copy(Instant now, const Message& message, Address sender, con
 }
 
 void Forwarder::enqueue(Instant now, const Message& message, Address from) {
-    queue_.push(now, message, router_->turn(now, message), from);
+    queue_.push(now, message, router_->turn(now, message), from, router_->yields(message));
     router_->on_arrival(now, message, from == broadcast);
     if (backbone_ != nullptr) {
         const Neighbour* parent = backbone_->parent();
@@ -221,6 +221,7 @@ void Forwarder::pack(Instant now, const Neighbour& to, std::size_t first, std::u
         ++item.tries;
         if (packet.messages.size() == most_messages) break;
     }
+    if (backbone_ != nullptr && !packet.messages.empty()) backbone_->on_packed(packet);
     part_tags_if_room(packet, body_bits);
     // The way up rides on every frame that has room for it, if its receiver could use it.
     packet.has_advert =
@@ -243,6 +244,8 @@ void Forwarder::on_try(Instant now, const Try& ended) {
         return queue_.finish(ended.radio, false);
     }
     if (up && backbone_ != nullptr) time_hop(now, ended);
+    if (up && backbone_ != nullptr && !ended.appointed)
+        backbone_->on_spilt(now, std::ranges::count(queue_.items(), ended.radio, &Queued::radio));
     for (const Queued& item : queue_.items()) {
         if (item.radio == ended.radio && ended.to->advert.rank == 0)
             merging_.on_taken(now, ended.to->address, item.message);
@@ -273,7 +276,7 @@ void Forwarder::time_hop(Instant now, const Try& ended) {
     const bool appointed = calendar.page(0).sends != 0;
     const Instant began = now - ended.took;
     for (const Queued& item : queue_.items()) {
-        if (item.radio != ended.radio || (appointed && !item.message.has_deadline())) continue;
+        if (item.radio != ended.radio || item.yields || (appointed && !item.message.has_deadline())) continue;
         const Instant from = appointed ? std::min(calendar.departure_after(item.arrived + ordering_time), began)
                                        : std::max(item.arrived, std::min(released_at_, began));
         backbone_->on_hop(now - from);

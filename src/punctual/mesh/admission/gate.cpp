@@ -34,14 +34,26 @@ constexpr Duration failover_time = 3s;
 /// Per millisecond: three flows in alarm.
 constexpr double loaded_rate = 0.06;
 constexpr double loaded_utilisation = 0.4;
+/// Where the capacity is known, lateness that it does not explain is mostly from fades and moves, which shedding can't
+/// cure.
+constexpr double appointed_late_weight = 0.1;
 
 }  // namespace
 
 void Gate::on_message(Instant now, const Message& message) {
     reserve_.on_message(now, message);
+    if (!message.goes_down() && !message.is_spare()) intake_.on_message(now, message);
     if (!message.has_deadline() && message.kind != Kind::spare_reading) return;
     message.is_spare() ? spare_level_.on_message(now, lowest_priority) : level_.on_message(now, message.priority);
     if (std::exchange(last_flow_, message.flow) != message.flow) rivals_.add(now, 1);
+}
+
+bool Gate::yields(const Message& message) const {
+    const double level = std::max(intake_.level(), ahead_);
+    if (level == 0 || outlet_.capacity == 0 || !message.has_deadline() || message.goes_down()) return false;
+    // One that still comes after its source has had time to hear belongs to a loop that stands higher.
+    const double standing = standing_of(message);
+    return standing < level && standing >= heeded_.value();
 }
 
 /// Shedding does nothing for a lone flow on a bad link, or for any while the way is lost.
@@ -70,13 +82,17 @@ void Gate::advertise(Instant now, const Neighbour* parent, RouterState& state) {
     const bool told_lately = parent != nullptr && parent->heard_at > now - word_life;
     const RouterState told = told_lately ? parent->advert.state : RouterState{};
     ahead_ = told[2];
+    const bool appointed = outlet_.capacity > 0;
+    // Tries by contention say nothing of a link with appointments.
     const bool cut_off = now - std::exchange(advertised_at_, now) > longest_advert_gap ||
-                         (parent != nullptr && parent->link.failures() >= cut_off_failures);
+                         (parent != nullptr && !appointed && parent->link.failures() >= cut_off_failures);
     if (late_.promised > 0) late_at_ = now;
     const bool loaded = is_loaded(now, parent) || (parent != nullptr && jam_strain(now) > 0);
-    if (const Late late = std::exchange(late_, {}); loaded && !cut_off && now >= failing_over_until_) {
-        level_.on_late(now, late.promised);
-        spare_level_.on_late(now, late.spare);
+    const bool for_load = loaded && !cut_off && now >= failing_over_until_;
+    intake_.follow(now, for_load ? outlet_ : Intake::Outlet{outlet_.capacity}, ahead_);
+    if (const Late late = std::exchange(late_, {}); for_load && !grows_) {
+        level_.on_late(now, (appointed ? appointed_late_weight : 1) * static_cast<double>(late.promised));
+        spare_level_.on_late(now, static_cast<double>(late.spare));
     }
     spare_level_.follow(now, 0, loaded);
     const double waste = wasted_ms_.at(now);
@@ -84,6 +100,8 @@ void Gate::advertise(Instant now, const Neighbour* parent, RouterState& state) {
                                        ? reserve_strain(now)
                                        : std::max(0.0, waste - most_waste_per_radio * static_cast<double>(radios_));
     level_.follow(now, commands_strain + (parent != nullptr && !cut_off ? jam_strain(now) : 0), loaded);
+    told_intake_ = grows_ ? std::min(told_intake_, intake_.level()) : intake_.level();
+    heeded_.follow(now, path_level());
     crowded_ = (told[0] & crowded_flag) != 0 || waste >= crowded_waste || now < alarm_until_ || is_busy();
     state[0] |= crowded_ ? crowded_flag : 0;
     state[2] = static_cast<std::uint8_t>(path_level());
@@ -100,7 +118,7 @@ bool Gate::is_shed(Instant now, const FlowSpec& flow, Offered offered) {
 /// Spare flows that crowd one another out pass no trial, so some must stop. That never sheds a flow with a promise.
 double Gate::path_level() const {
     const double spare_shed = std::min(1.0, spare_level_.value() / band_of(lowest_priority).to);
-    return std::max({level_.value(), spare_shed * spare_band.to, ahead_});
+    return std::max({level_.value(), told_intake_, spare_shed * spare_band.to, ahead_});
 }
 
 bool Gate::has_room(FlowId flow) const { return level_.value() <= standing_of({.id = flow}, true); }

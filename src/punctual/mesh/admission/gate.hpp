@@ -1,7 +1,9 @@
 #pragma once
 
+#include "punctual/mesh/admission/intake.hpp"
 #include "punctual/mesh/admission/level.hpp"
 #include "punctual/mesh/admission/listening_reserve.hpp"
+#include "punctual/mesh/admission/recent_low.hpp"
 #include "punctual/mesh/admission/shedding.hpp"
 #include "punctual/mesh/routers/router.hpp"
 
@@ -24,6 +26,13 @@ public:
 
     /// Takes in the parent's word, of which a gateway has none, and adds the path's to `state`.
     void advertise(Instant now, const Neighbour* parent, RouterState& state);
+    /// What the node's appointments can take, for the next `advertise`. While it `grows`, no more flows are stopped.
+    void set_outlet(Intake::Outlet outlet, bool grows) {
+        outlet_ = outlet;
+        grows_ = grows;
+    }
+    /// Whether its flow is being shed, and its source may not have heard yet.
+    [[nodiscard]] bool yields(const Message& message) const;
     bool is_shed(Instant now, const FlowSpec& flow, Offered offered);
 
     /// Whether this node itself has room for a spare message of the flow.
@@ -45,11 +54,16 @@ private:
     [[nodiscard]] bool is_loaded(Instant now, const Neighbour* parent) const;
     [[nodiscard]] double path_level() const;
 
+    Intake::Outlet outlet_;
+    Intake intake_;
     Level level_;
     Level spare_level_;  ///< Of spare readings among themselves, as if they had the lowest priority.
     Shedding shedding_;
     ListeningReserve reserve_;
     double ahead_ = 0;
+    double told_intake_ = 0;
+    RecentLow heeded_{2s};  ///< The level that every source behind this node has had time to hear of.
+    bool grows_ = false;
     Late late_;
     FlowId last_flow_{};
     FadingRate rivals_{250ms};  ///< Promised messages that follow one of another flow.

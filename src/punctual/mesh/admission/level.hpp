@@ -17,7 +17,7 @@ public:
         messages_.at(std::min(priority, lowest_priority)).add(now, 1);
     }
     /// So many have run out of time for lack of air.
-    void on_late(Instant now, std::size_t messages) { late_.add(now, static_cast<double>(messages)); }
+    void on_late(Instant now, double messages) { late_.add(now, messages); }
 
     /// Moves the level on to `now`. `other_strain` counts as that share of late messages.
     void follow(Instant now, double other_strain, bool loaded);

@@ -37,4 +37,9 @@ inline double standing_of(const FlowSpec& flow, bool spare) {
     return (spare ? spare_band : band_of(flow.priority)).at(lot_of(flow));
 }
 
+/// As a relay reckons it. A message does not name its loop, so a loop's flows may stand elsewhere in their band.
+inline double standing_of(const Message& message) {
+    return standing_of({.id = message.flow, .priority = message.priority}, message.is_spare());
+}
+
 }  // namespace punctual::mesh

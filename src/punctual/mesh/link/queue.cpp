@@ -15,23 +15,26 @@ constexpr int most_tries_without_air = 2;
 }  // namespace
 
 void Queue::insert(const Queued& item) {
-    const auto order = [](const Queued& queued) { return std::pair(queued.message.is_spare(), queued.turn); };
+    const auto order = [](const Queued& queued) {
+        return std::tuple(queued.message.is_spare(), queued.yields, queued.turn);
+    };
     // It holds one too many for a moment, which must not double its memory.
     if (items_.size() == capacity_) items_.reserve(capacity_ + 1);
     items_.insert(std::ranges::upper_bound(items_, order(item), {}, order), item);
 }
 
-void Queue::push(Instant now, const Message& message, Instant turn, Address from) {
+void Queue::push(Instant now, const Message& message, Instant turn, Address from, bool yields) {
     if (!message.has_deadline() && !message.is_spare()) turn = std::min(turn, wanted_by(message));
-    insert({.turn = turn, .arrived = now, .from = from, .message = message});
+    insert({.turn = turn, .arrived = now, .from = from, .yields = yields, .message = message});
     if (items_.size() <= capacity_) return;
     const auto least = std::ranges::max_element(items_, {}, [](const Queued& item) {
         const Message& held = item.message;
         // Losing a proof of life costs its flow far more than one miss.
         const bool ordinary = held.kind == Kind::reading;
-        return std::tuple(item.radio == Queued::waiting, held.is_spare(), ordinary, held.priority, item.turn);
+        return std::tuple(item.radio == Queued::waiting, held.is_spare(), ordinary, item.yields, held.priority,
+                          item.turn);
     });
-    if (least->message.has_deadline()) ++late_.promised;
+    if (least->message.has_deadline() && !least->yields) ++late_.promised;
     drops_.on_drop(least->message.flow, DropReason::queue_full);
     items_.erase(least);
 }
@@ -54,11 +57,12 @@ void Queue::give_up(std::size_t place, DropReason reason) {
     if (on_loss_ && item.tries > 0 && !message.is_spare()) on_loss_(message);
     // A command that was tried often says more of its way than of the load, which only its gateway can hold back.
     const bool lacked_air = !message.goes_down() || (item.from == broadcast && item.tries <= most_tries_without_air);
-    if (message.has_deadline() && lacked_air && reason != DropReason::no_route) ++late_.promised;
+    if (message.has_deadline() && lacked_air && !item.yields && reason != DropReason::no_route) ++late_.promised;
     if (message.kind == Kind::spare_reading && reason != DropReason::no_route) ++late_.spare;
     if (message.kind != Kind::proof && message.kind != Kind::late_reading) drops_.on_drop(message.flow, reason);
     if (message.kind == Kind::vital_reading) {
         message.kind = Kind::late_reading;
+        item.yields = false;
         message.expires += late_life;
         item.turn = std::min(item.turn, message.expires - late_life) + late_life / 4;
         insert(item);

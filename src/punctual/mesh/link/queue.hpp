@@ -18,7 +18,8 @@ struct Queued {
     Instant arrived;
     std::uint8_t radio = waiting;  ///< The one that is sending it now.
     std::uint16_t tries = 0;
-    Address from{};  ///< `broadcast` if it starts here.
+    Address from{};       ///< `broadcast` if it starts here.
+    bool yields = false;  ///< Its flow is being shed.
     Message message;
 };
 
@@ -38,14 +39,15 @@ public:
         : capacity_(capacity), drops_(drops), on_loss_(std::move(on_loss)) {}
 
     /// When the queue is full, the waiting message that matters least is dropped, which may be this one.
-    void push(Instant now, const Message& message, Instant turn, Address from);
+    void push(Instant now, const Message& message, Instant turn, Address from, bool yields = false);
     /// Drops waiting messages that have too little time left to cross a hop. Vital readings go on as late ones.
     void expire(Instant now);
     /// Drops the waiting message at this place, or lets it go on as a late reading.
     void give_up(std::size_t place, DropReason reason);
     /// Moves these behind all others that are not spare.
     void put_last(std::predicate<Message> auto unfit) {
-        const auto end = std::ranges::find_if(items_, [](const Queued& item) { return item.message.is_spare(); });
+        const auto end =
+            std::ranges::find_if(items_, [](const Queued& item) { return item.message.is_spare() || item.yields; });
         if (std::none_of(items_.begin(), end, [&](const Queued& item) { return unfit(item.message); })) return;
         const auto first =
             std::stable_partition(items_.begin(), end, [&](const Queued& item) { return !unfit(item.message); });

@@ -20,6 +20,16 @@ constexpr double leniency = 1.5;
 constexpr Duration telling_pace = 300ms;
 constexpr double telling_leniency = 3;
 
+Intake::Outlet outlet_of(const Outlook& outlook) {
+    Intake::Outlet outlet{.capacity = outlook.place.carries};
+    for (const Queued& item : outlook.queue) {
+        if (!item.message.has_deadline() || item.message.goes_down() || item.yields) continue;
+        const Duration left = item.message.expires - outlook.now;
+        outlet.least_left = outlet.queued++ == 0 ? left : std::min(outlet.least_left, left);
+    }
+    return outlet;
+}
+
 }  // namespace
 
 Instant GatedRouter::turn(Instant now, const Message& message) const {
@@ -51,6 +61,7 @@ RouterState GatedRouter::summarise(const Outlook& outlook) {
     if (outlook.direction == Direction::down) return downward::summarise(outlook);
     RouterState state = summarise_up(outlook);
     gate_.on_news(outlook.now, outlook.gateway_died);
+    gate_.set_outlet(outlet_of(outlook), outlook.place.grows);
     gate_.advertise(outlook.now, outlook.ways.front().next, state);
     return state;
 }

@@ -10,6 +10,7 @@ namespace punctual::mesh {
 class GatedRouter : public Router {
 public:
     [[nodiscard]] Instant turn(Instant now, const Message& message) const final;
+    [[nodiscard]] bool yields(const Message& message) const final { return gate_.yields(message); }
     void on_arrival(Instant now, const Message& message, bool own) override;
     void on_late(Late messages) final { gate_.on_late(messages); }
     void on_received(Instant now, Duration time) final { gate_.reserve().on_received(now, time); }

@@ -47,6 +47,8 @@ public:
     [[nodiscard]] virtual bool plans() const { return false; }
     /// The place in the queue of a message that has just arrived: earlier goes first.
     [[nodiscard]] virtual Instant turn(Instant now, const Message& message) const = 0;
+    /// Whether its flow is being shed, so that it may have only the room that others leave.
+    [[nodiscard]] virtual bool yields(const Message& /*message*/) const { return false; }
     /// A message has been queued: this node's own, or one to relay.
     virtual void on_arrival(Instant /*now*/, const Message& /*message*/, bool /*own*/) {}
     /// So many messages have run out of time here.

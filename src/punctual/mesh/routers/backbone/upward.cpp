@@ -68,6 +68,7 @@ Moments delay_by_contention(const Neighbour& parent) {
 bool should_spill(const Outlook& outlook) {
     const BackbonePlace& place = outlook.place;
     if (place.failing) return true;
+    if (place.booked_out) return false;
     // Where the parent has time to spare and tries succeed, a frame more harms nobody.
     const bool quiet =
         place.parent->prospect.utilisation < quiet_utilisation && place.parent->link.free_chance() > quiet_chance;
@@ -131,7 +132,8 @@ const Way* choose(const Outlook& outlook, const Queued& item) {
 
 RouterState summarise(const Outlook& outlook) {
     const BackbonePlace& place = outlook.place;
-    const std::size_t backlog = outlook.queue.size() - std::min(outlook.queue.size(), most_messages);
+    const std::size_t ahead = outlook.queue.size() - std::ranges::count_if(outlook.queue, &Queued::yields);
+    const std::size_t backlog = ahead - std::min(ahead, most_messages);
     const bool placed = place.parent != nullptr;
     const double mean = placed ? place.delay.mean : delay_by(outlook, outlook.ways.front()).mean;
     return {MeanCode::encode(mean + queue_ms_per_message * static_cast<double>(backlog)),
