@@ -20,10 +20,10 @@ constexpr double long_wait_ms = 9.5;
 constexpr double spill_q = 0.88;
 constexpr double spill_share = 0.8;
 constexpr double backlog_cycles = 1.5;
-/// A flow that sends no more often than this may contend with every message, unless its parent is as busy as this.
+/// A flow that sends no more often than this may contend with every message.
 constexpr Duration spilling_pace = 300ms;
 constexpr double crowded_utilisation = 0.5;
-/// Under such a parent, a node contends for spare readings only after this long without any such try.
+/// Under a parent as busy as that, a node contends for spare readings only after this long without any such try.
 constexpr Duration spare_spill_gap = 800ms;
 /// A frame's header, with the upkeep that it often has and its first message's form.
 constexpr std::size_t header_bits = 150;
@@ -57,8 +57,9 @@ Moments delay_by(const Outlook& outlook, const Way& way) {
 
 /// Of a message that leaves every appointment on its way. Each try may still wait for its ends to be free, and the hops
 /// further on are taken to be like the first.
-Moments delay_by_contention(const Neighbour& parent) {
-    const Moments one_try{try_ms + long_wait_ms / 2, long_wait_ms * long_wait_ms / 12};
+Moments delay_by_contention(const Neighbour& parent, Duration cycle) {
+    const double most_wait_ms = std::max(long_wait_ms, parent.busy_share() * parent.busy_share() * to_ms(cycle));
+    const Moments one_try{try_ms + most_wait_ms / 2, most_wait_ms * most_wait_ms / 12};
     const double chance = std::max(parent.link.free_chance() * (1 - parent.link.outage()), 0.02);
     return (parent.advert.hops + 1) * until_success(one_try, chance) + wired_delay;
 }
@@ -90,7 +91,8 @@ bool should_spill(const Outlook& outlook) {
         // In a crowd there is always a backlog, which contending can't clear.
         const bool left_behind = header_bits + (has_spare_room ? ahead : size) > place.next_body_bits;
         const Duration wait = first_wait + (left_behind ? place.cycle : 0us);
-        if (!(message.is_spare() ? has_spare_room : message.has_deadline()) || wait <= least_wait) continue;
+        if (!(message.is_spare() ? has_spare_room || item.tries > 0 : message.has_deadline()) || wait <= least_wait)
+            continue;
         const Duration left = message.expires - outlook.now;
         const Duration after_waiting = left - wait - from_ms(try_ms);
         if (after_waiting < from_ms(place.beyond.mean + 4 * std::sqrt(place.beyond.variance)) &&
@@ -145,10 +147,11 @@ PathReport forecast(const Outlook& outlook, const FlowSpec& flow) {
     Moments delay =
         parent != nullptr ? outlook.place.wait + outlook.place.delay : delay_by(outlook, outlook.ways.front());
     // The measured delay is mostly that of messages with time to wait for their appointments.
-    const bool may_spill = parent != nullptr && parent->busy_share() < crowded_utilisation &&
+    const bool may_spill = parent != nullptr && outlook.now >= outlook.may_spill_at &&
                            outlook.offered.value_or(Offered{flow.period}).pace > spilling_pace;
     if (may_spill && bound(delay, flow.q) > flow.deadline)
-        delay = std::ranges::min(delay, delay_by_contention(*parent), {}, [&](Moments m) { return bound(m, flow.q); });
+        delay = std::ranges::min(delay, delay_by_contention(*parent, outlook.place.cycle), {},
+                                 [&](Moments m) { return bound(m, flow.q); });
     return {.bound = bound(delay, flow.q), .chebyshev_bound = chebyshev_bound(delay, flow.q)};
 }
 
