@@ -396,6 +396,19 @@ TEST_F(Status, AValveDoesNotSpendTheLastOfItsBudgetInALull) {
     EXPECT_EQ(commander.state(valve), FlowState::admitted);
 }
 
+TEST_F(Status, ASlowFlowThatGoesOnMissingIsNotReadmittedForAFewLuckyReadings) {
+    admit(seat, pressure);
+    run_clean(100, 1s);
+    repeat(24, 1s, [&](int i) {
+        sample(pressure, i % 4 == 0 ? std::optional(10ms) : std::nullopt);
+        after(500ms, [&] { prove(pressure, PathReport{.verdict = Verdict::weak_link}); });
+    });
+    repeat(60, 1s, [&](int i) { sample(pressure, i % 6 < 3 ? std::nullopt : std::optional(10ms)); });
+    EXPECT_EQ(seat.marks(pressure).size(), 1);
+    run_clean(8, 1s);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
 TEST_F(Status, RelapsesBeforeAnAlarmAreNotHeldAgainstAFlowInIt) {
     admit(seat, pressure);
     for (int mark = 0; mark < 3; ++mark) {

@@ -1,5 +1,7 @@
 #include "punctual/controller/promise/trial.hpp"
 
+#include <utility>
+
 namespace punctual::control {
 namespace {
 
@@ -24,8 +26,15 @@ void Trial::run(Instant now) {
     if (!turn_.since) turn_.since = turn_.began = turn_.served_from = now;
 }
 
+void Trial::on_time(double q, const Ledger& ledger) {
+    turn_.earned = std::min(turn_.earned + 1 - q, ledger.stake());
+    last_on_time_ = true;
+}
+
 void Trial::missed(double q, Instant sent, std::int64_t misses, Duration pace, const Ledger& ledger) {
     lost_ += pace * std::min(misses, window_messages);
+    // Other trouble may have kept the trial from running, and so hidden how long the lull was.
+    if (std::exchange(last_on_time_, false)) longest_lull_ = std::max(longest_lull_, least_lull);
     turn_.earned -= q * static_cast<double>(misses);
     if (turn_.earned >= 0) return;
     turn_.earned = 0;
@@ -37,21 +46,33 @@ void Trial::missed(double q, Instant sent, std::int64_t misses, Duration pace, c
 }
 
 void Trial::on_first_mark(Instant now) {
+    last_on_time_ = false;
     // A promise that was short beside the trouble before it was just another lull.
     if (turn_.since && now - *turn_.since < lost_) return;
     forget();
     clear();
 }
 
-bool Trial::passed(Lookout& lookout, const Ledger& ledger, Risk risk) const {
-    if (!turn_.since) return false;
+Duration Trial::least_length(Risk risk) const {
     const Duration telling = lulls_outlasted * std::clamp(longest_lull_, least_lull, most_lull);
-    // A budget comes back by itself, so it is not worth a wait that is long beside the trouble.
-    const Duration least = risk == Risk::breaks_promise  ? telling
-                           : risk == Risk::spends_budget ? std::min(telling, lost_ / 2)
-                                                         : 0s;
-    return (turn_.earned >= ledger.stake() || lookout.passed(ledger.trial_ends(turn_.began, *turn_.since))) &&
-           (least == 0s || lookout.passed(*turn_.since + least));
+    switch (risk) {
+        case Risk::bearable:
+            return 0s;
+        case Risk::lucky_message:
+            return std::min(lulls_outlasted * std::min(longest_lull_, least_lull), lost_ / 2);
+        // A budget comes back by itself, so it is not worth a wait that is long beside the trouble.
+        case Risk::spends_budget:
+            return std::min(telling, lost_ / 2);
+        case Risk::breaks_promise:
+            break;
+    }
+    return telling;
+}
+
+bool Trial::passed(Lookout& lookout, const Ledger& ledger, Risk risk) const {
+    return turn_.since &&
+           (turn_.earned >= ledger.stake() || lookout.passed(ledger.trial_ends(turn_.began, *turn_.since))) &&
+           lookout.passed(*turn_.since + least_length(risk));
 }
 
 }  // namespace punctual::control

@@ -14,8 +14,13 @@ namespace punctual::control {
 /// another failure has to outlast those by far.
 class Trial {
 public:
-    /// What another failure would do to the flow.
-    enum class Risk : std::uint8_t { bearable, spends_budget, breaks_promise };
+    /// Of admitting the flow in a lull.
+    enum class Risk : std::uint8_t {
+        bearable,
+        lucky_message,   ///< Bearable too, but it is so slow that a short trial proves nothing.
+        spends_budget,   ///< Another outage would leave it too little to return with.
+        breaks_promise,  ///< Its allowance is used up.
+    };
 
     /// There is trouble.
     void stop(Instant now);
@@ -26,7 +31,7 @@ public:
     void run(Instant now);
 
     /// A calm that is long past must not pay for a path that is bad now, so it keeps no more than its stake.
-    void on_time(double q, const Ledger& ledger) { turn_.earned = std::min(turn_.earned + 1 - q, ledger.stake()); }
+    void on_time(double q, const Ledger& ledger);
     /// They came at this `pace`, and the last of them was `sent` then.
     void missed(double q, Instant sent, std::int64_t misses, Duration pace, const Ledger& ledger);
     /// The flow has been marked, and had no mark before that it has not lived down.
@@ -50,7 +55,10 @@ private:
         double earned = 0;
     };
 
+    [[nodiscard]] Duration least_length(Risk risk) const;
+
     Turn turn_;
+    bool last_on_time_ = false;
     Duration longest_lull_{};
     Duration lost_{};  ///< The time that its misses fill.
 };
