@@ -59,6 +59,9 @@ class Cases(ProgramTest):
                 settings.write_text(settings.read_text().replace("clock_ppm = 250", f"clock_ppm = {ppm}"))
                 self.expect(plant)
 
+    def test_devices_leave_the_channels_that_wifi_takes(self) -> None:
+        self.expect("wifi-after-start", share=0.99, valves=0.99)
+
     def test_short_power_dips_cost_no_more_than_they_lost(self) -> None:
         self.expect("two-power-dips", share=0.99)
 

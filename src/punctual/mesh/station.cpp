@@ -117,6 +117,14 @@ void Station::on_transmit_done(Instant now, std::size_t radio, const TransmitRes
 
 void Station::on_energy(Instant now, Channel channel, float dbm) {
     measuring_ = false;
+    if (std::exchange(watching_, false)) {
+        // A survey of the band also shows whether the noise has risen everywhere.
+        if (channel != topology_.listening().front()) {
+            noise_.on_energy(dbm);
+            if (radios_.set_noise(noise_.dbm())) next_survey_ = std::min(next_survey_, now + noise_gap);
+        }
+        return topology_.on_watched(now, channel, dbm);
+    }
     noise_.on_energy(dbm);
     if (topology_.to_survey()) topology_.on_energy(now, channel, dbm);
     if (topology_.to_survey()) {
@@ -129,13 +137,16 @@ void Station::on_energy(Instant now, Channel channel, float dbm) {
 void Station::run(Instant now) {
     if (!on_air_) return;
     if (backbone_ && now >= wakeup_) backbone_->lateness().on_wakeup(now - wakeup_);
-    if (now >= next_survey_ && radios_.all_idle() && chore_opening(now) <= now) {
-        next_survey_ = never;
+    if (now >= measuring_due() && !measuring_ && radios_.all_idle() && chore_opening(now) <= now) {
         measuring_ = true;
-        radios_.measure_energy(topology_.to_survey() ? *topology_.to_survey() : topology_.any_channel());
+        watching_ = now < next_survey_;
+        if (!watching_) next_survey_ = never;
+        radios_.measure_energy(watching_               ? topology_.to_watch()
+                               : topology_.to_survey() ? *topology_.to_survey()
+                                                       : topology_.any_channel());
     }
     if (measuring_ || topology_.to_survey()) {
-        wakeup_ = next_survey_;
+        wakeup_ = measuring_ ? never : next_survey_;
         return;
     }
     const bool new_second = now >= next_second_;
@@ -164,7 +175,7 @@ void Station::run(Instant now) {
     wakeup_ =
         std::min({next_second_, radios_.tune(now, vigil.on_second(now)), vigil.next_change(),
                   radios_.any_idle() ? forwarder_.held_until() : never,
-                  radios_.all_idle() ? std::max(std::min(chore_due(now), next_survey_), chore_opening(now)) : never,
+                  radios_.all_idle() ? std::max(std::min(chore_due(now), measuring_due()), chore_opening(now)) : never,
                   backbone_ ? backbone_->give_orders(now, forwarder_.has_readings()) : never});
 }
 
@@ -190,7 +201,7 @@ bool Station::send_errand(Instant now) {
 }
 
 Instant Station::chore_opening(Instant now) const {
-    if (std::min(chore_due(now), next_survey_) > now) return now;
+    if (std::min(chore_due(now), measuring_due()) > now) return now;
     const auto chance = radios_.chance_for(now, 0, nullptr, usual_chore_bytes);
     return chance ? chance->opening.at : now;
 }

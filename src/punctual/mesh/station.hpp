@@ -54,6 +54,7 @@ public:
     }
 
 private:
+    [[nodiscard]] Instant measuring_due() const { return std::min(next_survey_, topology_.watch_due()); }
     [[nodiscard]] Instant chore_due(Instant now) const;
     /// When a chore that is due could begin without crossing an appointment.
     [[nodiscard]] Instant chore_opening(Instant now) const;
@@ -89,6 +90,7 @@ private:
     Instant wakeup_;
     bool on_air_ = true;
     bool measuring_ = false;
+    bool watching_ = false;  ///< That measurement is for the topology's watch.
     NoiseFloor noise_;
 };
 

@@ -58,14 +58,27 @@ ChannelChoice::ChannelChoice(const Hardware& hardware, bool backbone, Random& ra
       busy_dbm_(hardware.sensitivity_dbm + 4),
       random_(random) {}
 
-std::optional<Channel> ChannelChoice::to_survey() const {
+std::optional<Channel> ChannelChoice::to_survey() const { return again_ ? std::nullopt : to_survey_again(); }
+
+std::optional<Channel> ChannelChoice::to_survey_again() const {
     if (channels_.size() == 1 || measured_ >= survey_rounds * channels_.size()) return std::nullopt;
     return channels_[measured_ % channels_.size()];
 }
 
+void ChannelChoice::survey_again() {
+    again_ = true;
+    measured_ = 0;
+    found_busy_ = {};
+}
+
+bool ChannelChoice::is_jammed(Channel channel) const {
+    const auto found = [&](Channel some) { return static_cast<std::size_t>(found_busy_.at(some - first_channel)); };
+    return found(channel) >= found(std::ranges::min(channels_, {}, found)) + survey_rounds / 2;
+}
+
 void ChannelChoice::on_energy(Channel channel, float dbm) {
     ++measured_;
-    if (dbm > busy_dbm_) ++found_busy_.at(channel - first_channel);
+    if (is_busy(dbm)) ++found_busy_.at(channel - first_channel);
 }
 
 Channel ChannelChoice::choose(std::span<const Neighbour> neighbours, const Neighbour* parent) {

@@ -30,6 +30,12 @@ public:
 
     /// The channel to measure next, until the survey is over.
     [[nodiscard]] std::optional<Channel> to_survey() const;
+    /// The same for a later survey, during which the device goes on with its work.
+    [[nodiscard]] std::optional<Channel> to_survey_again() const;
+    void survey_again();
+    [[nodiscard]] bool is_busy(float dbm) const { return dbm > busy_dbm_; }
+    /// Whether the last survey found some channel far quieter than this one.
+    [[nodiscard]] bool is_jammed(Channel channel) const;
     void on_energy(Channel channel, float dbm);
 
     Channel any() { return channels_[random_.below(channels_.size())]; }
@@ -44,6 +50,7 @@ private:
     double busy_dbm_;
     Random& random_;
     Channel disliked_ = 0;
+    bool again_ = false;
     std::size_t measured_ = 0;
     std::array<std::uint8_t, channel_count> found_busy_{};
 };

@@ -27,6 +27,7 @@ constexpr int news_ranks = 3 * rank_per_hop;
 constexpr Duration gone_news_spread = 40ms;
 constexpr int enough_hearings = 4;
 constexpr Duration denial_gap = 500ms;
+constexpr Duration resurvey_gap = 17ms;
 constexpr Duration greeting_wait = 300ms;
 constexpr int greeting_tries = 4;
 
@@ -52,7 +53,8 @@ Topology::Topology(Instant now, const StationConfig& config, std::size_t root_ra
                                             config.address)
                           : std::vector{choice_.choose({}, nullptr)}),
       attached_at_(now),
-      unrest_(now) {
+      unrest_(now),
+      jam_watch_(now) {
     if (plans) uplinks_.count_on_the_band();
     if (!is_root_ && !to_survey()) beacons_.search(now);
 }
@@ -75,6 +77,21 @@ void Topology::on_energy(Instant now, Channel channel, float dbm) {
     listening_ = {choice_.choose({}, nullptr)};
     beacons_.search(now);
     refresh(now);
+}
+
+Instant Topology::watch_due() const {
+    if (is_root_ || !settled_ || choice_.homes().size() == 1) return never;
+    return choice_.to_survey_again() ? watched_at_ + resurvey_gap : jam_watch_.due();
+}
+
+void Topology::on_watched(Instant now, Channel channel, float dbm) {
+    watched_at_ = now;
+    if (!choice_.to_survey_again()) {
+        if (jam_watch_.on_sample(now, choice_.is_busy(dbm))) choice_.survey_again();
+        return;
+    }
+    choice_.on_energy(channel, dbm);
+    if (!choice_.to_survey_again() && choice_.is_jammed(listening_.front())) move_channel(now);
 }
 
 void Topology::on_advert(Instant now, Address sender, const Advert& advert, bool whole) {

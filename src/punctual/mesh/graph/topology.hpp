@@ -3,6 +3,7 @@
 #include "punctual/mesh/graph/beacons.hpp"
 #include "punctual/mesh/graph/channel_choice.hpp"
 #include "punctual/mesh/graph/earshot.hpp"
+#include "punctual/mesh/graph/jam_watch.hpp"
 #include "punctual/mesh/graph/offers.hpp"
 #include "punctual/mesh/graph/pleas.hpp"
 #include "punctual/mesh/graph/probes.hpp"
@@ -45,6 +46,10 @@ public:
     void on_second(Instant now, bool crowded);
 
     [[nodiscard]] std::optional<Channel> to_survey() const { return is_root_ ? std::nullopt : choice_.to_survey(); }
+    /// Once it has started, a device keeps an eye on its own channel, and surveys again if that is jammed.
+    [[nodiscard]] Instant watch_due() const;
+    [[nodiscard]] Channel to_watch() const { return choice_.to_survey_again().value_or(listening_.front()); }
+    void on_watched(Instant now, Channel channel, float dbm);
     Channel any_channel() { return choice_.any(); }
     [[nodiscard]] Instant chore_due() const;
     /// Whether the next chore goes before messages.
@@ -107,6 +112,8 @@ private:
     Instant attached_at_;                 ///< When the node last had a route, or started.
     Instant turned_at_ = Instant::min();  ///< When the last turnover that was announced began.
     Unrest unrest_;
+    JamWatch jam_watch_;
+    Instant watched_at_;
     Pleas pleas_;
     Earshot earshot_;
     Instant ask_for_beacon_at_ = never;

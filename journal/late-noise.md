@@ -1,0 +1,18 @@
+# Noise that begins after the mesh has formed
+
+**Choice: each device samples its own channel, and surveys the band again if that is mostly busy.**
+
+A device chose its channel from a survey at its start. When Wi-Fi took half the band later, those on that half stayed there. Readings went round them, but a valve's commands
+can't: the case `wifi-after-start` had a share of 0.90, and valves 0.67. The same noise from the start cost nothing, so only the choice was stale.
+
+A device can't see what it fails to receive, so it must measure. One sample in 2 s costs it 0.02% of its time.
+
+| 6 seeds of the case | share | valves |
+|---|---|---|
+| before (one seed) | 0.90 | 0.67 |
+| with the watch | 0.997 | 1.00 |
+| the same noise from the start | 1.00 | 1.00 |
+
+The worst of 24 seeds was 0.994. Two seeds each of `hall`, `skid` and a cut of Marrowind were unchanged within their noise: a mean of 0.827 against 0.820.
+
+Gateways do not move their radios, so one with a single radio on a jammed channel stays there.
