@@ -42,10 +42,12 @@ TEST(CellPlans, AnAlarmUsesUpTheReserveAndLeavesTheTollAsItWas) {
     EXPECT_NEAR(plan.toll(), calm.toll(), 1);
 }
 
-TEST(CellPlans, TheTollEndsWhenTheDevicesHaveGone) {
+TEST(CellPlans, TheTollOutlastsSheddingAndEndsWhenTheDevicesHaveGone) {
     CellPlan plan;
     settle(plan, 20, 300);
-    settle(plan, 0, 0);
+    settle(plan, 20, 60);
+    EXPECT_GT(plan.toll(), 40);
+    for (int times = 0; times < 15; ++times) settle(plan, 0, 0);
     EXPECT_LT(plan.toll(), 1);
 }
 

@@ -41,6 +41,15 @@ TEST_F(Shared, AGatewayGivesAllOfARadiosSlotsToThatRadiosChildren) {
     EXPECT_EQ(first.of(leaf), 0);
 }
 
+TEST_F(Shared, AGatewayLeavesARelayItsLastAppointment) {
+    demands.on_child(start, light, 0, {.planned = 1.5});
+    ASSERT_GT(bookings.book(start, light, {.free = ~Ticks{0}}, 0, 1).length, 0);
+    demands.on_child(start, heavy, 0, {.planned = 60});
+    const Shares gateways(std::nullopt, demands, 0, bookings);
+    EXPECT_EQ(gateways.of(light), 1);
+    EXPECT_EQ(gateways.of(heavy), 4);
+}
+
 TEST_F(Shared, AChildThatCameFirstGivesWayToAHeavierOne) {
     demands.on_child(start, light, 0, {.planned = 4});
     std::vector<int> starts;

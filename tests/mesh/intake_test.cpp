@@ -125,5 +125,20 @@ TEST_F(AppointedNeck, FailedTriesByContentionDoNotHideAnOverload) {
     EXPECT_LE(carried(), 20);
 }
 
+TEST(Gate, AGatewaysFailedTriesShedReadingsOnlyWhereTheyContend) {
+    for (const bool contends : {false, true}) {
+        Gate gateway;
+        if (contends) gateway.heed_jams();
+        RouterState state{};
+        for (Instant now = start; now < start + 10s; now += step) {
+            for (int flow = 0; flow < 10; ++flow)
+                gateway.on_message(now, {.kind = Kind::command, .flow = static_cast<FlowId>(flow)});
+            gateway.on_wasted(now, step / 3);
+            gateway.advertise(now, nullptr, state);
+        }
+        EXPECT_EQ(state[2] > 0, contends);
+    }
+}
+
 }  // namespace
 }  // namespace punctual::mesh

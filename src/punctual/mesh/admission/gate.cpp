@@ -96,9 +96,9 @@ void Gate::advertise(Instant now, const Neighbour* parent, RouterState& state) {
     }
     spare_level_.follow(now, 0, loaded);
     const double waste = wasted_ms_.at(now);
-    const double commands_strain = parent != nullptr
-                                       ? reserve_strain(now)
-                                       : std::max(0.0, waste - most_waste_per_radio * static_cast<double>(radios_));
+    // Under a backbone, readings keep to their appointments, and shedding them would spare a gateway no failed try.
+    const double gateway_strain = heeds_jams_ ? waste - most_waste_per_radio * static_cast<double>(radios_) : 0;
+    const double commands_strain = parent != nullptr ? reserve_strain(now) : std::max(0.0, gateway_strain);
     level_.follow(now, commands_strain + (parent != nullptr && !cut_off ? jam_strain(now) : 0), loaded);
     told_intake_ = grows_ ? std::min(told_intake_, intake_.level()) : intake_.level();
     heeded_.follow(now, path_level());

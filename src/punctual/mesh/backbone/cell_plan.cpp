@@ -15,7 +15,9 @@ constexpr double calm_memory_s = 300;
 constexpr double toll_per_log = 150;
 /// A move must gain a share of the whole price, so more would freeze the tree.
 constexpr double most_toll = 80;
-constexpr double toll_s = 4;
+/// Shedding empties a cell for a while, which must not draw its neighbours' devices in.
+constexpr double toll_rise_s = 4;
+constexpr double toll_fall_s = 60;
 
 }  // namespace
 
@@ -24,7 +26,7 @@ void CellPlan::follow(Duration elapsed, Demand all, double capacity) {
     const double present = std::max(0.0, all.planned - reserve_ * all.headroom);
     const double potential = present + all.headroom;
     const double toll = toll_per_log * std::log(std::max(1.0, potential / capacity));
-    toll_ += std::min(1.0, seconds / toll_s) * (std::min(toll, most_toll) - toll_);
+    toll_ += std::min(1.0, seconds / (toll > toll_ ? toll_rise_s : toll_fall_s)) * (std::min(toll, most_toll) - toll_);
     if (all.headroom == 0) return;
     calm_headroom_share_ = std::max(all.headroom / potential, calm_headroom_share_ * (1 - seconds / calm_memory_s));
     const double calm_headroom = calm_headroom_share_ * potential;

@@ -27,7 +27,13 @@ Shares::Shares(std::optional<Claim> own, const Demands& demands, std::size_t rad
         return link.claim.load / std::max<double>(link.share, contending_room) *
                (link.share < link.claim.held ? holding_weight : 1);
     };
-    for (int slot = 1; slot < slots_per_cycle; ++slot) ++std::ranges::max_element(links_, {}, need)->share;
+    // A full gateway can't be reached by contention, so a relay that lost its last would cut its whole subtree off.
+    int given = 0;
+    for (Link& link : links_) {
+        link.share = !own && link.claim.held > 0 ? 1 : 0;
+        given += link.share;
+    }
+    for (; given < slots_per_cycle - 1; ++given) ++std::ranges::max_element(links_, {}, need)->share;
 }
 
 int Shares::of(Address child) const {
