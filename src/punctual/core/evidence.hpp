@@ -85,6 +85,10 @@ struct Proof {
     std::optional<Verdict> verdict;  ///< A heartbeat has this much of `path`.
 };
 
+/// A hop that warns fails 85% of its tries, so a flow with time for only eight of them loses a quarter. A warning alone
+/// marks such a flow.
+inline constexpr Duration eight_tries = 32ms;
+
 /// A hop that loses a message, and has not proved itself good since, warns within this time.
 inline constexpr Duration time_to_warn = 900ms;
 

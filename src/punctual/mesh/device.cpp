@@ -65,6 +65,12 @@ public:
         if (std::exchange(running_, true)) return;
         // It may throw, too.
         BOOST_SCOPE_EXIT_ALL(this) { running_ = false; };
+        const bool warned = std::exchange(warns_, station_.watch().warns_of_way_up(now));
+        if (warns_ && !warned) {
+            for (auto& [flow, slot] : sources_) {
+                if (slot.open) slot.end->on_bad_hop(now);
+            }
+        }
         wake(valves_, now);
         wake(sources_, now);
         call_roll(now);
@@ -150,6 +156,7 @@ private:
     FreshClock clock_;
     Instant started_;
     Slots<Source> sources_;
+    bool warns_ = false;
     Slots<Valve> valves_;
     Instant wakeup_;
     bool running_ = false;

@@ -238,6 +238,12 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     if (ended.to == nullptr) return queue_.finish(ended.radio, false);
     if (!up) descent_.on_try(now, ended);
     if (!ended.arrived) {
+        const auto hurried = [&](const Queued& item) {
+            return item.radio == ended.radio && item.from == broadcast && item.message.has_deadline() &&
+                   item.message.expires - item.arrived <= eight_tries;
+        };
+        if (up && ended.went && !ended.appointed && std::ranges::any_of(queue_.items(), hurried))
+            watch_.doubt_way_up(now);
         const double blame = std::min(1.0, ended.to->link.signal_chance(now) / load_signal_chance);
         if (!ended.on_second && !ended.appointed && !ended.in_turns)
             router_->on_wasted(now, scaled(ended.took + ended.rest, blame));

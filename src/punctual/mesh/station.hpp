@@ -52,6 +52,7 @@ public:
         guard_.prefetch_tables();
         prefetch_bytes(std::as_bytes(topology_.neighbours().all()));
     }
+    [[nodiscard]] const HopWatch& watch() const { return watch_; }
 
 private:
     [[nodiscard]] Instant measuring_due() const { return std::min(next_survey_, topology_.watch_due()); }

@@ -16,8 +16,6 @@ constexpr int messages_to_a_miss = 20;
 // A flow that has not missed like that for so many messages, or for so long, can bear the hop as it is.
 constexpr int messages_remembered = 40;
 constexpr Duration longest_memory = 30s;
-// A hop that warns fails 85% of its tries, so a flow with time for only eight of them loses a quarter.
-constexpr Duration eight_tries = 32ms;
 
 }  // namespace
 

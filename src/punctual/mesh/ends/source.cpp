@@ -119,6 +119,10 @@ void Source::on_grant(Instant now, const Grant& grant) {
     reporter_.answer_grant(now);
 }
 
+void Source::on_bad_hop(Instant now) {
+    if (flow_.deadline <= eight_tries && grant_.state == FlowState::admitted) reporter_.hurry(now);
+}
+
 void Source::on_wakeup(Instant now) {
     if (now >= grant_expires_) on_grant(now, {flow_.id});
     if (std::exchange(told_state_, grant_.state) != grant_.state) listener_.on_state(now, flow_.id, grant_.state);

@@ -29,6 +29,8 @@ public:
     void change(Instant now, const FlowSpec& flow);
     void send(Instant now, const Payload& payload);
     void on_grant(Instant now, const Grant& grant);
+    /// The device's own hop has begun to warn.
+    void on_bad_hop(Instant now);
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return reporter_.due(); }
     /// Whether the device should call the roll for this flow's sake.

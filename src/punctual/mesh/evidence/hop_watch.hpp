@@ -34,6 +34,12 @@ public:
     void on_tag(Instant now, bool passed);
     /// A message has run out of time here, after tries that failed.
     void on_loss(const Message& message);
+    /// A try up has gone unanswered, with one of this node's readings that has time for few.
+    void doubt_way_up(Instant now) {
+        up_.add(now, 0);
+        up_.raise();
+    }
+    [[nodiscard]] bool warns_of_way_up(Instant now) const { return up_.holds(now); }
     void forget_way_up() { up_ = {}; }
     /// Stamps a message whose journey ends here. A warning on a command goes back up on its valve's receipts and
     /// proofs.
