@@ -55,3 +55,48 @@ Two cells of a `works` site (860 devices) with 2 radios went from 0.057 and no l
 
 The first headroom for a plant with too few radios read "1 of the 2 sensors that can burst", as 504 of its 600 flows were
 not admitted even when quiet. It now says how many flows it leaves out.
+
+## Headroom while the plant runs
+
+The page could rank by load, but the engineer had to hold that against `plan`'s table by eye.
+
+| where the limit comes from | outcome |
+|---|---|
+| The gateway's own estimate, by which it sizes its reserve | Not built. It counts the radios' time alone, but with 4 radios or more the relays fail first. It would disagree with `plan`, and `contention` has none |
+| `view` simulates in the background | Not built. It takes minutes of every core beside a live plant, and the metrics would not have it |
+| `plan --save` writes the limits, and each gateway states its load | Chosen. One figure serves the plan, the page and the metrics. It costs the user a step, and goes stale |
+
+The page's old load was summed along stated first hops, which end at a repeater, so it would have overstated a gateway's room. A relay's limit is
+one figure for the plant, since the live tree differs from the simulated one. On the pilot no relay is ever pushed, and the first version gave the
+busiest "16" of headroom. It now says "or more".
+
+## Any one loss
+
+Marrowind's alarm has about 250 gateways and relays of loops. A whole run for each was stopped unfinished after 100 minutes of processor time.
+
+| step | simulated seconds for each device |
+|---|---|
+| a whole run | 60 quiet, and 38 of alarm |
+| a fork at the loss | 33 of alarm |
+| and an end once no loop is lost | 10 of alarm, or 30 for a gateway |
+
+With both, and the second runs below, it took 69 minutes. The steps were not timed apart. Of that, 131 s were serial, so the warm-up now runs
+beside the intact run. A process is forked because the simulation is a web of pointers and closures that can't be copied. Only the scratch files needed care.
+
+A loop that does not lead through the lost device must fall in a second run too. Eight relays are left with a loop that is interrupted, and none costs one for good.
+
+## Fixes under other site seeds
+
+The share of the fixed plant's alarm, under site seeds that the search never saw:
+
+| site | before | added | other seeds |
+|---|---|---|---|
+| two cells of `works`, 2 radios | 0.487 | 6 radios, 3 repeaters, 1 gateway | 0.999, 0.995 |
+| `works` layout 2, 2 radios | 0.397 | 12 radios, 9 gateways | 0.999, 0.999 |
+| the pilot, and 16 devices 130 m out | 0.643 | 8 repeaters, 12 radios | 0.997 to 1.000, of six |
+| `hall` layout 2, and 16 devices 90 m out | 0.841 | 4 radios, 1 gateway | 0.999 to 1.000, of six |
+| `rack` layout 3, and 16 devices 200 m out | 0.947 | 1 gateway | 0.990 to 1.000, of six |
+
+So the step that mends a plant for another seed is not known to have been needed by any of them. Loops are less sure than the share: `works` kept 37 and 39 of 40 under the
+other seeds. The search also buys too much. It asks for every loop in one run, and a few of 40 fall by chance, which is probably what bought the last gateways of `works`.
+Judging a loop by two runs, or taking additions away again, is the next thing to try.

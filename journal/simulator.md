@@ -82,3 +82,18 @@ which sends two to three times the frames. "Short" is the generated site's alarm
 | short | `--router mta` | 24, 24, 22 | 17, 15, 15 | 90 | 95 |
 | short | each one's default | 19, 18, 13 | 10, 10, 7.7 | 91 | 94 |
 | short, `--scale 10` | each one's default | 403, 384, 364 | 172, 157, 144 | 1,648 | 1,037 |
+
+## With the backbone
+
+Two cells of `works` take 17 s for 712,000 frames, and the profile is flat: the dearest function has 4%. `Station::run` has 37% with all that it calls, and runs about
+five times a frame. These leave the run the same, and gained nothing that could be told from the machine's noise of about 20%:
+
+| design | CPU s | beside it, unchanged |
+|---|---|---|
+| link-time optimisation, `-fno-math-errno`, `-fno-trapping-math` and `-fno-plt` | 21.1 | 20.0 |
+| no prefetching | 16.9, 19.2 | 16.7, 21.4 |
+| no prefetch for a device that has just had one | 15.9, 18.8 | the same |
+| that, and none of its tables | 22.1, 18.0 | the same |
+
+By b27bf00, two cells of Marrowind took 31 s under `perf` against 19 s, for 12% more frames, and the profile was still flat. A real gain needs a node
+that does less at each event, such as one that plans again only when something that it planned by has changed. That would change the draws.
