@@ -71,10 +71,95 @@ promised share was 0.65 with it and 0.58 without, and the valves' 0.70 and 0.68.
   has both.
 - That cold runs would show the worst. Two of the largest faults appear only after minutes.
 
+## A valve at the end of a line
+
+`refused-flow-starves-valve` and `priority-inversion` ask for 0.99 of 480 commands, which one mark spoils. The first missed that on 37 seeds of 60. The second missed it on 5, and kept its sensors only 0.014.
+Without the heavy flow no command was lost, so I read the tries of each lost one.
+
+| seen | cause | cure |
+|---|---|---|
+| a dozen tries found the relay away | a refused flow's trials had booked most of its time | a heavy spare flow books nothing where commands have under 100 ms |
+| tries on the second channel found nobody | the fade came unannounced, or the receiver was too busy to take turns | the vigil |
+| a strong link was left for ones of 0 dB, or the command went back | a busy neighbour looked faded | keep to a sole way for 400 ms |
+| a relay offered its valve to three faint gateways, and not to its parent | it knew that parent's signal from one beacon in a fade | measure every frame, and keep a place for a sound link |
+| a relay did not know its one sound parent after a minute | it had missed five beacons, and has no flow of its own to fail | it asks, and the answer is acknowledged |
+
+Three designs could reach a receiver that is booked or faded:
+
+| design | verdict |
+|---|---|
+| the command in an appointment's acknowledgement | Not built. It takes 15 of the 16 bytes, which leaves no hop tag to protect its time left |
+| a reply right after the child's appointment, on its channel | Not built. In the traces, the next hop's parent was often not the command's sender |
+| **a vigil**: the receiver predicts the command's expiry, and both ends follow its time left | Kept. It needs no bit on the air, and no common cycle |
+
+Each row adds to the one above. The backbone changed before the last.
+
+| | seeds under 0.99: refused flow | inversion | its sensors |
+|---|---|---|---|
+| before | 37 of 60 | 5 of 60 | 0.014 |
+| no bookings for the spare flow | 3 of 60 | | |
+| readings may have 45% of a relay, not 25% | | 20 of 30 | 0.27 |
+| the vigil, at 50% | 0 of 200 | 4 of 200 | 0.33 |
+| sound offers, and asking for beacons | | 3 of 300 | 0.33 |
+| a late command that is already here also stops departures; 44% | 0 of 100 | 0 of 300 | 0.26 |
+| acknowledged answers; 38% of real use, whatever is booked | 0 of 40 | 0 of 300 | 0.32 |
+
+A vigil is for quiet relays. Kept for every command, it took the valves of two `works` sites and a `yard` from 0.93 to 0.63: a command that went another way left the node on the wrong channel for the rest.
+At relays of up to 16 flows they had 0.89, and at up to 4, 0.94. Runs that share their warm-up show no effect of it there.
+
+## A narrow band
+
+On `skid` a third of the frames to a gateway found it away. It sent commands from both its radios, and asked a busy channel again at once, deaf all the while. All three gateways listened on the same two channels.
+The roofline is the gateway's sending radio: a try takes 2.7 ms, so with 73% of tries succeeding it passes 270 frames a second before any wait for the channel. `quiet` asks 160 commands a second of each, and `alarm` 240.
+
+Promised share and the valves', as the mean of `skid` 1 to 3 over 20 s of `quiet`:
+
+| change, by itself | | kept |
+|---|---|---|
+| none | 0.51/0.66 | |
+| **one radio stays at home** | 0.85/0.97 | yes |
+| 1.5 ms of listening after a busy channel | 0.76/0.93 | 1 ms |
+| the backbone | 0.68/0.84 | no: 0.65/0.75 beside the first |
+| 10 dB less power on strong links | 0.58/0.79 | no: nothing beside the first |
+| more bare acknowledgements | 0.57/0.75 | where the frames are commands |
+| a busy threshold 6 dB higher for commands | 0.53/0.75 | no: `alarm` fell from 0.54 to 0.44 |
+| no shedding for a gateway's failed tries | 0.33/0.40 | no |
+| one radio only sends, and one only listens | 0.25/0.33 | no |
+
+With those that were kept, and less power, giving each gateway its own first channel took `quiet` from 0.86/0.95 to 0.96/0.98, and `alarm` from 0.36/0.44 to 0.55/0.61.
+Letting the second radio send while four commands wait took `alarm` from 0.55/0.70 to 0.33/0.47.
+
+In `hall`'s overload, 72,000 readings expired in 25 s while 25,000 were shed. A node that only jams others saw too little lateness of its own. On `hall` 2:
+
+| a device's level also rises with | overload | `alarm` |
+|---|---|---|
+| nothing | 0.15/0.17 | 0.99 |
+| lateness at any node that wastes 2% of its time | 0.18/0.65 | 0.99 |
+| waste over half of its time on the air | 0.14/0.99 | 0.86 |
+| **waste over 0.9 of it** | 0.15/0.96 | 1.00 |
+
+The last shed a flow of priority 1 on a plant of three channels where little was late, so it now needs a late message in the last 5 s. With 1 s, `hall` 3's valves fell from 0.88 to 0.57.
+
+## Busy necks
+
+Once the backbone carried 0.96 of the readings through the necks of B and of a third `works` site, where it had carried 0.90, commands there missed 3 to 5%, and not 0.7%. Frames of readings that contend rose from 3,200 to 4,700 a second.
+Single runs miss 1 to 11%. These are factors on the geometric mean of six runs that share their warm-ups, good to about 1.2:
+
+| change | factor | kept |
+|---|---|---|
+| relays of many commands neither listen out, nor meet visitors, nor take turns | 0.62, and 0.69 later | yes, but they meet visitors, whose surveys would take their links for dead |
+| readings may have 25% of a relay of many commands | 0.67, and the readings on time 0.96 to 0.94 | no |
+| 5.4 ms for a relay to pass a command on, not 3 | 0.78 | no: within the noise |
+| readings that contend shun busy relays four times as much | 0.84, and 0.92 later | no: within the noise |
+| a second free slot at a relay of commands | 0.93 | no |
+| openings too short for the acknowledgement | 0.99 | no |
+| frames that gather more commands | 1.16 | no |
+| a toll 2.5 times as steep | 1.34 | no |
+| a busy threshold 8 dB higher | 1.53 | no |
+
 ## What is left
 
-- A cost moves one hop for each round of offers, so on quiet `works` sites 2 to 12% of commands miss from 8 to 16 s, and about 0.2% after 50 s. A valve
-  that is marked twice then is still held out at 60 s.
-- Where many valves lie behind one neck, a relay carries 100 commands a second and is away for a third of its senders' tries.
-- `skid` is short of air: a command and its receipt take about four frames, on five channels. A frame that several valves hear
-  was not built.
+- **`works` misses its target.** Far valves are 8 to 12 hops out by sound links, and a hop takes 2.7 ms at best, so 60 ms leaves about one try in two to spare. A quarter to a third of tries fail: 8% find the receiver locked on another's frame, and
+  10% find it away. Appointments succeed 97% of the time, so the next design should give a valve's way its own, timed by the flow's period and not by the cycle. I did not find which of the backbone's changes cost the most.
+- **`skid`'s alarm misses its target.** The gateway's sending radio is at its limit, with 1.3 commands a frame. A frame that several valves hear was not built.
+- A cost moves one hop for each round of offers. In a dense cluster before a weak neck, a command can wander among stale offers. Barring level steps that claim no progress gained nothing.

@@ -49,3 +49,5 @@ beside a valve with 250 ms that had never suffered from it. It now applies only 
 A heavy flow's trials cost the valve too. With full air for each, `refused-flow-starves-valve` was under 0.99 on 8 seeds of 20. With the trial of a flow that
 asks for over 15% of a radio's time held in spare room, it is on 4. A spare pause of 20 or 50 frames, in place of 8, left 4 and 8 of 40 against 8, which is luck.
 The rest is not the heavy flow's doing alone: without it, seeds 7, 9 and 26 give 0.85 to 0.88, and a third of all tries to devices find them on another channel.
+
+Those seeds were lost to fades and to busy relays, and are cured in [commands-beside-a-backbone.md](commands-beside-a-backbone.md#a-valve-at-the-end-of-a-line).

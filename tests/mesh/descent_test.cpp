@@ -17,7 +17,7 @@ constexpr FlowId valve{1};
 constexpr FlowId other_valve{2};
 
 struct NotingRadio final : Radio {
-    void listen(Channel /*channel*/) override {}
+    void listen(Channel channel) override { listens = channel; }
     void open_window(const ReceiveWindow& /*window*/) override {}
     void set_overhearing(bool /*all_frames*/) override {}
     void join_group(std::optional<Address> /*group*/) override {}
@@ -28,6 +28,7 @@ struct NotingRadio final : Radio {
     void measure_energy(Channel /*channel*/) override {}
 
     Transmission last;
+    Channel listens = 0;
 };
 
 /// A relay at the start of its cycle, on solid links.
@@ -139,6 +140,22 @@ TEST_F(CommandRelay, InsistsOnItsOnlyWayFromTheLastStretchOnAndOnBothChannels) {
         queue.finish(0, false);
     }
     EXPECT_EQ(tried, (std::set{first_channel, second_channel(config.hardware.channels, first_channel)}));
+}
+
+TEST_F(CommandRelay, StopsListeningOutOnceItCarriesManyCommands) {
+    radios.listen({12});
+    radios.on_frame(now, {.channel = 12}, {.upkeep = Upkeep{.visit = Visit{.next = 12, .depends = true}}});
+    const auto leaves_home = [&](Duration command_gap) {
+        bool left = false;
+        for (Duration time{}; time < 4s; time += 1ms, now += 1ms) {
+            if (time % command_gap == 0us) radios.on_frame(now, {.channel = 12}, {.expected_rank = 0});
+            radios.tune(now);
+            left |= time > 2s && radio.listens != 12;
+        }
+        return left;
+    };
+    EXPECT_TRUE(leaves_home(250ms));
+    EXPECT_FALSE(leaves_home(50ms));
 }
 
 TEST_F(CommandRelay, OfTwoRadiosThatListenOneStaysAtHomeUnlessItsOwnChannelIsWanted) {

@@ -132,7 +132,7 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     if (const Instant rested = std::max(radios_.paused_until(Direction::down), next.link.rests_until()); rested > now)
         return {Step::Kind::held, rested};
     const bool only_way = way != nullptr && is_only_way(now, found, next);
-    const Channel channel = radios_.channel_to(now, next, only_way);
+    const Channel channel = radios_.channel_to(now, next, only_way && keeps_vigils(next));
     const std::optional<Radios::Chance> chance = chance_for(now, channel, next, item, waived);
     if (!chance) return {Step::Kind::no_radio};
     if (chance->opening.at > now) return {Step::Kind::held, chance->opening.at};

@@ -28,6 +28,8 @@ public:
         Instant until = never;
     };
 
+    /// Whether a visitor is about to send, on the channel that it named.
+    [[nodiscard]] bool meets(Instant now) const { return now < meets_until_; }
     void on_visit(Instant now, Visit visit);
     [[nodiscard]] Tuning tuning(Instant now, std::span<const Channel> band, Duration uptime) const;
 

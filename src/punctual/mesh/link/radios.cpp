@@ -13,6 +13,9 @@ constexpr Duration longest_try = 25ms;
 /// Commands give way last: only where three tries in four fail, and then for less long.
 constexpr double failed_commands_per_success = 3;
 constexpr double command_pause_share = 0.25;
+/// A node that gets more frames of commands a second than these stays at home. Their senders would find it away.
+constexpr double most_commands_for_calls = 6;
+constexpr double most_commands_for_turns = 18;
 constexpr Duration busy_pause = 1000us;
 /// Senders that wait for the same opening spread out over this much of it.
 constexpr double opening_spread_ms = 4.5;
@@ -234,6 +237,7 @@ void Radios::on_only_way(Instant now, Try& ended) const {
 void Radios::on_frame(Instant now, const Reception& reception, const Packet& packet) {
     // A frame that waited for this one to end may no longer fit its opening.
     if (transmitters_.front().bounded) call_back();
+    if (packet.expected_rank) commands_.add(now, 1);
     // It came by appointment.
     if (now < calendar_.page(0).done_until) return;
     if (const std::optional<Visit> visit = packet.upkeep ? packet.upkeep->visit : std::nullopt) {
@@ -256,6 +260,9 @@ Instant Radios::tune(Instant now, std::optional<bool> on_second) {
     const CallEar::Tuning call = call_ear_.tuning(now, band_, now - guard_.lifetime().began);
     Channel channel =
         call.channel.value_or(turns.on_second(now) ? turns.second(now, band_, *only.listens) : *only.listens);
+    const double commands_per_s = 1000 * commands_.at(now);
+    if (commands_per_s > (call.channel ? most_commands_for_calls : most_commands_for_turns) && !call_ear_.meets(now))
+        channel = *only.listens;
     if (on_second) channel = *on_second ? second_channel(band_, *only.listens) : *only.listens;
     if (channel != tuned_) {
         // Turning would end a receive window.

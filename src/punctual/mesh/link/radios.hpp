@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/mesh/access/calendar.hpp"
+#include "punctual/mesh/forward/fading_rate.hpp"
 #include "punctual/mesh/link/backoff.hpp"
 #include "punctual/mesh/link/calls.hpp"
 #include "punctual/mesh/link/contention.hpp"
@@ -142,6 +143,7 @@ private:
     std::vector<Channel> band_;
     double sensitivity_dbm_;
     SecondEar ear_;
+    FadingRate commands_{2s};
     CallEar call_ear_;
     Calendar calendar_;
     double jitter_ = 0;  ///< How far into an opening the next frame goes. Others may wait for the same one.
