@@ -163,3 +163,4 @@ Single runs miss 1 to 11%. These are factors on the geometric mean of six runs t
   10% find it away. Appointments succeed 97% of the time, so the next design should give a valve's way its own, timed by the flow's period and not by the cycle. I did not find which of the backbone's changes cost the most.
 - **`skid`'s alarm misses its target.** The gateway's sending radio is at its limit, with 1.3 commands a frame. A frame that several valves hear was not built.
 - A cost moves one hop for each round of offers. In a dense cluster before a weak neck, a command can wander among stale offers. Barring level steps that claim no progress gained nothing.
+- On the last code, `refused-flow-starves-valve` misses 0.99 on one seed of 100. Late in seed 41 the gateway stops using its way through the first relay, and tries only a link of about 0 dB for the rest of the run. Why it is not offered again is not traced.
