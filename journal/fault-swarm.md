@@ -281,3 +281,18 @@ in the old status rules. On the new ones:
 | 1 | `stuck`: gateways that all lost their disks never learnt of replaced hardware | the swarm's fault: `apply` also rewrites their folders |
 | 1 | `stale_cause` for a flow that was closed while its controller was down | the check's fault; closed flows are left out |
 | 1 | `history_unanswered`: 160,000 rows took 7 s, and the run ended after 5 | the check's fault; a question still open gets 100 ms more for each 5,000 rows |
+
+## Late returns under the backbone
+
+With the backbone, 51 of 2,016 seeds had a late or stuck flow. I replayed 43 and traced single readings. The first guess, that spare readings never contend, was right but not all.
+
+| cause | cure |
+|---|---|
+| a spare reading never contended, and one too long for its appointment never left | it contends when its node has not lately done so. Of the 43, 18 still failed |
+| a reading waited for an appointment whose frame had no room for it | that counts as a cycle's wait more |
+| a parent just over half busy made the forecast of a 30 ms flow jump | the wait grows with the parent's load |
+| a light spare flow was shed for 16 s at a time, for a hopeless spare flow's lateness | it gives way only to promises |
+| `silent`, twice in 700 seeds: a heartbeat seemed to rule out 2 s of total loss at 500 ms, though the first loss came later than the last news | that loss's latest time counts too |
+
+**The kind is not gone.** As the mesh changed, 4 of 360, 10 of 600 and 7 of 400 seeds failed. What is left has no common cause that I found: a 30 ms flow that has a longer path after the faults, since
+the tree is chosen by price and not by deadline; valves on marginal paths; a flow beside a heavy valve's receipts; the baselines in an overloaded plant; and shedding that outlasts the faults.

@@ -51,3 +51,11 @@ asks for over 15% of a radio's time held in spare room, it is on 4. A spare paus
 The rest is not the heavy flow's doing alone: without it, seeds 7, 9 and 26 give 0.85 to 0.88, and a third of all tries to devices find them on another channel.
 
 Those seeds were lost to fades and to busy relays, and are cured in [commands-beside-a-backbone.md](commands-beside-a-backbone.md#a-valve-at-the-end-of-a-line).
+
+## Stale grants
+
+From outside, a sensor held `degraded` for over a minute in 5 of 25 runs. I did not trace those runs, and found two ways by reading. A gateway took a grant that it had sent to have arrived.
+And if another gateway had told `degraded` meanwhile, its own last word, `admitted`, still looked right.
+
+Repeating blindly would cost frames down, which contend. An answer rides up with a reading, so each grant is now answered by a report and repeated until then. That report
+also settles what an outage cost ([allowance.md](allowance.md)). Control air on four short alarms was 12% before and after.

@@ -167,7 +167,7 @@ hand-overs, 634,063 promised messages, 53,984 receipts, 1,339 outages, 297 takeo
 | A gateway exited when its log was on the disk that had failed, since `fmt::print` throws. The live test of a full disk kept its log in a pipe | a log that can't be written is passed over |
 | A device that died within 10 s of a gateway's going was marked `gateway_lost`, though it had been heard since the gateway's return | `device_silent` |
 | History's notes waited 700 ms for a dead gateway, so a controller that was killed in that time lost 10 commands' rows | they go to another gateway at once |
-| **Open.** A sensor's application still held `degraded` over a minute after both controllers had admitted its flow, in 5 of 25 runs. The library's manual said that a lost word is sent again within a minute, and no longer does | Not traced. A gateway takes a grant that it sent to have arrived, and learns otherwise only from a routine report, 45 to 60 s apart, so a second loss would do it. Any cure costs air |
+| A sensor's application still held `degraded` over a minute after both controllers had admitted its flow, in 5 of 25 runs | Grants are confirmed, and told again after any change ([grants.md](grants.md#stale-grants)) |
 
 The check was wrong in five ways. Its author changed these rules after they failed, and nobody else has judged that. The records that the last
 three had failed were judged again, not run again, but for seed 16's, where the two times were compared.

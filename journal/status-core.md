@@ -117,3 +117,4 @@ a host that is merely late can't hide that.
 On `late-gateway` seed 17, a valve on a path of 7 to 9 hops passed trials of 16 and 32 s in lulls, and lost most of its commands after each return. Its fourth mark alone broke `relapsing`,
 before any trial was tripled. Now a flow that has three marks over more than two minutes, and missed a quarter of its promised messages, waits an hour or for a change of the plant.
 Seeds 1 to 20 then break no rule. It is still no proof: `etx` on `works` 100 with two radios, settled, broke the rule before this change.
+[allowance.md](allowance.md) has the rule that replaced this one and the tripled trial.

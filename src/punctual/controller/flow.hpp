@@ -18,7 +18,7 @@
 
 namespace punctual::control {
 
-/// Decides a flow's status from its lease and three rules: the budget, the test and the ledger (docs/promises.md).
+/// Decides a flow's status from its lease and the budget, test, ledger and allowance (docs/promises.md).
 /// They are the same for readings and commands and for every router. A subclass finds out which messages were on time,
 /// and how many more might be missing unseen.
 class Flow {
