@@ -396,6 +396,21 @@ TEST_F(Status, AValveDoesNotSpendTheLastOfItsBudgetInALull) {
     EXPECT_EQ(commander.state(valve), FlowState::admitted);
 }
 
+TEST_F(Status, ASlowValveReturnsWithBudgetForTheReceiptsThatItHasInFlight) {
+    Seat& commander = add({valve}, {.name = "other"});
+    admit(commander, valve);
+    int sent = 0;
+    receipt_delay = [&] { return ++sent > 200 && sent % 105 == 0 && sent < 1790 ? std::nullopt : std::optional(30ms); };
+    repeat(1850, 250ms, [&](int) { command(commander); });
+    receipt_delay = [] { return 30ms; };
+    valve_alive = false;
+    run_for(3s);
+    valve_alive = true;
+    repeat(160, 250ms, [&](int) { command(commander); });
+    ASSERT_THAT(commander.controller.status(valve).budget_left, testing::AnyOf(4, 5));
+    EXPECT_EQ(commander.state(valve), FlowState::admitted);
+}
+
 TEST_F(Status, ASlowFlowThatGoesOnMissingIsNotReadmittedForAFewLuckyReadings) {
     admit(seat, pressure);
     run_clean(100, 1s);

@@ -207,7 +207,7 @@ Trial::Risk Flow::risk() const {
     // A fast flow's window soon moves on.
     if (!ledger_.has_marks() || pace_.declared() <= fast_pace) return Trial::Risk::bearable;
     const std::int64_t outage = (notice + longest_wait(spec_)) / pace_.declared() + 1;
-    return budget_left() - outage < reserve(budget_) ? Trial::Risk::spends_budget : Trial::Risk::lucky_message;
+    return budget_left() - outage <= reserve(budget_) ? Trial::Risk::spends_budget : Trial::Risk::lucky_message;
 }
 
 int Flow::least_allowance() const {

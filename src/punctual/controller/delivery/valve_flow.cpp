@@ -7,7 +7,9 @@ namespace {
 constexpr std::size_t max_unsettled = 1024;
 // A failover holds receipts up for a second. A run of this many commands without one is an outage.
 constexpr std::int64_t outage_run = 7;
-constexpr int least_reserve = 6;
+// With less, receipts that are merely late would soon have the valve marked again. A slow one has fewer in flight.
+constexpr int least_reserve = 4;
+constexpr int most_reserve = 6;
 // Receipts are seldom this slow, and never more than one bundle of them running.
 constexpr Duration slow_receipt = 500ms;
 // A receipt that has waited for the next ones, and then for company on its way, is seldom later than this.
@@ -309,7 +311,10 @@ bool ValveFlow::up_to_date() const {
     return at_risk() == 0 && (sent_.empty() || around().now <= sent_.front().issued + patience);
 }
 
-int ValveFlow::reserve(int budget) const { return std::clamp(budget, 2, least_reserve); }
+int ValveFlow::reserve(int budget) const {
+    const auto in_flight = static_cast<int>(bundled_receipt / pace().declared() + 1);
+    return std::clamp(budget, 2, std::clamp(in_flight, least_reserve, most_reserve));
+}
 
 Flow::Unsaved ValveFlow::unsaved() const {
     // A controller that is cut off may yet admit the valve, with the gateways on its own side.
