@@ -52,3 +52,8 @@ Stopping the doubled trial at 16 s made a flow that keeps falling silent chatter
 In the story of a relay that hardly hears, a 1 Hz valve was readmitted in the fault on about 22% of seeds, on one lucky command. Asking for four messages without a warning made that 17%.
 A trial of up to 8 s while misses follow successes made it 11%, and was kept. The rest return in the fault's first 20 s, or on a long run of luck.
 The share of flows back 5 s after a gateway's loss was 96.6% and 94.7% with it, and 96.9% and 94.5% without, on 30 seeds.
+
+## A slow valve's reserve
+
+On `two-power-dips`, two restarts cost a valve at 250 ms 15 of its 20 misses on 1 seed of 20, and it then lacked the six that a return needed. It has only four commands in flight.
+With a reserve of four, seeds 1 to 80 all have 0.995 or more.
