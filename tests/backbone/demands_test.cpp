@@ -73,5 +73,20 @@ TEST_F(Demanded, WhatIsNotHeardOfIsForgotten) {
     EXPECT_EQ(demands.total(1), Demand{});
 }
 
+TEST(LapsedChildren, AreForgottenOnlyIfTheyHaveAlsoFallenSilent) {
+    const Address dead{10};
+    const Address recalled{11};
+    const Address leaf{12};
+    Demands demands(32ms, 8);
+    const Instant begun{1h};
+    for (const Address child : {dead, recalled, leaf}) demands.on_child(begun, child, 0, {.planned = 2});
+    demands.forget_lapsed(begun, [&](const Demands::Child& child) { return child.address != leaf; });
+    demands.on_child(begun + 600ms, recalled, 0, {.planned = 2});
+    demands.forget_lapsed(begun + 800ms, [](const Demands::Child&) { return false; });
+    EXPECT_FALSE(demands.is_child(dead));
+    EXPECT_TRUE(demands.is_child(recalled));
+    EXPECT_TRUE(demands.is_child(leaf));
+}
+
 }  // namespace
 }  // namespace punctual::mesh

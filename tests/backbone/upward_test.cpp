@@ -33,6 +33,11 @@ TEST_F(Upward, AMessageGoesTheCheapestWayWhoseBoundFitsHoweverCheapAnotherIs) {
     EXPECT_EQ(chosen_with(50ms), &quick);
 }
 
+TEST_F(Upward, ANeighbourThatIsDearerThanTheNodeItselfIsNotTakenOnItsBoundAlone) {
+    outlook.place.price = 30;
+    EXPECT_EQ(chosen_with(50ms), &slow);
+}
+
 TEST_F(Upward, AMessageWithNoChanceByAnyWayIsGivenUp) { EXPECT_EQ(chosen_with(8ms), nullptr); }
 
 TEST_F(Upward, ASlowFlowFitsByContendingIfItsParentsAppointmentsAreLittleUsed) {

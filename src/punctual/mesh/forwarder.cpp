@@ -27,7 +27,7 @@ constexpr double frame_ms = 4;
 constexpr Duration waiting_margin = 45ms;
 /// A node with appointments may contend this often, with so many tries saved up. More would jam the contention of
 /// others.
-constexpr Duration spill_gap = 110ms;
+constexpr Duration spill_gap = 200ms;
 constexpr int spill_burst = 3;
 
 }  // namespace

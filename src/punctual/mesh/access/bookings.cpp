@@ -9,7 +9,7 @@ constexpr double window_ticks = 0.625;
 /// From the end of the longest frame to the end of its appointment, less the error of two clocks.
 constexpr double acknowledging_ticks = 1.4;
 /// A child comes at least every ten cycles, and to a new appointment once its own children have made way.
-constexpr int life_cycles = 48;
+constexpr int life_cycles = 24;
 constexpr int first_life_cycles = 96;
 /// One that is in the way for this long ends, whether its child has heard or not.
 constexpr int patience_cycles = 72;

@@ -47,7 +47,7 @@ constexpr double failure_blame = 14;
 /// A measured load counts for this many of its deviations less.
 constexpr double load_doubt = 0.78;
 /// A link keeps its appointment down to this share of the load that earns one.
-constexpr double keeping_share = 0.8;
+constexpr double keeping_share = 0.75;
 constexpr double scarce_utilisation = 0.72;
 /// After so many failures of each appointment, messages contend.
 constexpr int failures_to_contend = 1;
@@ -204,6 +204,8 @@ void Backbone::plan(Instant now) {
         children_[radio].bookings().expire(now);
         utilisations_[radio] = static_cast<float>(utilisation(now, radio));
     }
+    demands_.forget_lapsed(
+        now, [&](const Demands::Child& child) { return children_[child.radio].bookings().count(child.address) > 0; });
     topology_.is_root() ? plan_gateway(now) : plan_device(now);
     planned_at_ = now;
 }

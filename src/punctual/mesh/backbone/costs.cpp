@@ -17,7 +17,7 @@ constexpr double contended_ticks = 4.5;
 constexpr double contention_weight = 1.8;
 constexpr double strain_weight = 2;
 constexpr double knee = 0.8;
-constexpr double appointed_load = 1.05;
+constexpr double appointed_load = 1.2;
 /// Bookings follow the planned load, which is seldom all there, and add so many of its deviations.
 constexpr double booked_share = 0.8;
 constexpr double booked_deviations = 0.43;

@@ -1,11 +1,15 @@
 #include "punctual/mesh/backbone/demands.hpp"
 
+#include <utility>
+
 #include "punctual/mesh/backbone/costs.hpp"
 
 namespace punctual::mesh {
 namespace {
 
 constexpr Duration memory = 4s;
+/// A child with appointments tells its demand more often than this.
+constexpr Duration lapse_silence = 700ms;
 /// A slower flow sends heartbeats.
 constexpr Duration slowest_pace = 1350ms;
 constexpr double header_bits = 57;
@@ -31,13 +35,22 @@ void Demands::on_child(Instant now, Address child, std::size_t radio, Demand dem
         if (children_.size() == most_children_) return;
         known = children_.emplace(known);
     }
-    *known = {child, static_cast<std::uint8_t>(radio), demand, now};
+    *known = {child, static_cast<std::uint8_t>(radio), demand, now, known->booked};
     if (demand.planned == 0) children_.erase(known);
 }
 
 void Demands::tidy(Instant now) {
     std::erase_if(own_, [&](const Own& own) { return now - own.seen_at > 2 * memory; });
     std::erase_if(children_, [&](const Child& child) { return now - child.told_at > memory; });
+}
+
+void Demands::forget_lapsed(Instant now, const std::function<bool(const Child&)>& is_booked) {
+    for (Child& child : children_) {
+        const bool booked = is_booked(child);
+        if (std::exchange(child.booked, booked) && !booked && now - child.told_at > lapse_silence)
+            child.demand.planned = 0;
+    }
+    std::erase_if(children_, [](const Child& child) { return child.demand.planned == 0; });
 }
 
 Demand Demands::total(double reserve) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "punctual/core/flow.hpp"
@@ -15,6 +16,7 @@ public:
         std::uint8_t radio = 0;
         Demand demand;
         Instant told_at;
+        bool booked = false;  ///< It had an appointment when that was last looked at.
     };
 
     /// Past `most_children`, further ones count only once their messages come.
@@ -26,6 +28,9 @@ public:
     /// Forgets the flows and children that have not been heard of lately.
     void forget_children() { children_.clear(); }
     void tidy(Instant now);
+    /// A child whose appointments have lapsed without a word is gone. Its load may be coming back through another,
+    /// which needs its share.
+    void forget_lapsed(Instant now, const std::function<bool(const Child&)>& is_booked);
 
     /// With this share of its own flows' headroom planned for.
     [[nodiscard]] Demand total(double reserve) const;

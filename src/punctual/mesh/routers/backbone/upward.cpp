@@ -118,16 +118,17 @@ const Way* choose(const Outlook& outlook, const Queued& item) {
         hopeful |= !timed || left_ms > (message.is_spare() ? 1 : hopeless_share) * delay_of(next).mean + 2;
         const double price = price_of(way.advert);
         const bool is_parent = &next == outlook.place.parent;
+        const bool no_nearer = way.detour || price >= outlook.place.price;
         const double busy = next.prospect.utilisation * next.prospect.utilisation;
         double cost = price_weight * price + try_cost / std::max(next.link.chance(outlook.now), 0.02) +
                       wait_cost * to_ms(way.wait) + busy_cost * busy * busy + (is_parent ? 0 : stranger_cost) +
-                      (!is_parent && (way.detour || price >= outlook.place.price) ? detour_cost : 0) +
-                      (next.address == item.from ? 20 : 0);
+                      (!is_parent && no_nearer ? detour_cost : 0) + (next.address == item.from ? 20 : 0);
         if (fits && cost >= least) continue;
         const double late_ms = timed ? to_ms(bound(delay_by(outlook, way), q_of(message))) - left_ms : 0;
         if (late_ms > 0) cost += late_cost * late_ms;
-        if (late_ms <= 0 ? !fits || cost < least : !fits && cost < least)
-            std::tie(best, least, fits) = std::tuple(&way, cost, late_ms <= 0);
+        // A dearer neighbour may be a descendant with old figures, or be keeping its time for commands.
+        const bool serves = late_ms <= 0 && (is_parent || !no_nearer);
+        if (serves == fits ? cost < least : serves) std::tie(best, least, fits) = std::tuple(&way, cost, serves);
     }
     return hopeful ? best : nullptr;
 }
