@@ -79,8 +79,8 @@ TEST(LapsedChildren, AreForgottenOnlyIfTheyHaveAlsoFallenSilent) {
     const Address leaf{12};
     Demands demands(32ms, 8);
     const Instant begun{1h};
-    for (const Address child : {dead, recalled, leaf}) demands.on_child(begun, child, 0, {.planned = 2});
-    demands.forget_lapsed(begun, [&](const Demands::Child& child) { return child.address != leaf; });
+    for (const Address some : {dead, recalled, leaf}) demands.on_child(begun, some, 0, {.planned = 2});
+    demands.forget_lapsed(begun, [&](const Demands::Child& some) { return some.address != leaf; });
     demands.on_child(begun + 600ms, recalled, 0, {.planned = 2});
     demands.forget_lapsed(begun + 800ms, [](const Demands::Child&) { return false; });
     EXPECT_FALSE(demands.is_child(dead));

@@ -14,6 +14,7 @@ constexpr int first_life_cycles = 96;
 /// One that is in the way for this long ends, whether its child has heard or not.
 constexpr int patience_cycles = 72;
 constexpr Duration move_gap = 400ms;
+constexpr Duration refusal_rest = 1s;
 /// A move must save this many ticks of waiting for a full appointment's messages, or the like.
 constexpr double least_worth = 3.5;
 /// A device keeps one run free, for its leaves, for commands and for its own chores.
@@ -132,6 +133,8 @@ Stretch Bookings::book(Instant now, Address child, const Request& request, int l
     write_page();
     const std::optional<Stretch> placed =
         count(child) < most ? place(ticks_with(child), request.free, lead, 0) : std::nullopt;
+    // A child that lacks room needs the next free slot more than a shorter wait does.
+    if (!placed && count(child) < most) may_move_at_ = now + refusal_rest;
     if (!placed) return {};
     const Channel channel = taken_during(*placed)[request.channel - first_channel] ? home_ : request.channel;
     bookings_.push_back({.child = child,

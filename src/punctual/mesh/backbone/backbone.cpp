@@ -28,9 +28,8 @@ constexpr Duration hop_memory = 12s;
 constexpr Moments first_hop{4, 4};
 /// The radio's turn, and the time that an order takes to reach it on a host that is never late.
 constexpr double lead_ticks = 0.8;
-/// A link whose hop takes this share of a cycle books this many times its measured load.
+/// A link whose hop takes this share of a cycle books all of its measured load.
 constexpr double queueing_cycles = 0.3;
-constexpr double queueing_room = 1.2;
 /// For each share of tries that fail, a link books this much more, so that a backlog clears.
 constexpr double retry_room = 1.5;
 /// A gateway sends nothing on, so the same share of its time strains it less.
@@ -40,9 +39,10 @@ constexpr double gateway_weight = 0.86;
 constexpr double valve_utilisation = 1.6;
 constexpr double command_path_utilisation = 0.19;
 constexpr double command_utilisation = 0.027;
-/// In ticks a reading: the blame for a parent that is dead, gives no appointment, or fails every time.
+/// In ticks a reading: the blame for a parent that is dead, gives no appointment or too few, or fails every time.
 constexpr double dead_blame = 30;
 constexpr double refusal_blame = 9;
+constexpr double shortage_blame = 15;
 constexpr double failure_blame = 14;
 /// A measured load counts for this many of its deviations less.
 constexpr double load_doubt = 0.78;
@@ -277,7 +277,7 @@ void Backbone::plan_device(Instant now) {
     plan_appointments(now, *parent, demand, measured);
 }
 
-void Backbone::plan_appointments(Instant now, const Neighbour& parent, Demand demand, double measured) {
+void Backbone::plan_appointments(Instant now, Neighbour& parent, Demand demand, double measured) {
     Appointments& appointments = link_->appointments();
     Bookings& bookings = children_.front().bookings();
     const Shares shared = shares(0);
@@ -286,10 +286,11 @@ void Backbone::plan_appointments(Instant now, const Neighbour& parent, Demand de
 
     const bool appointed = load_ >= least_appointed_load() * (appointments.empty() ? 1 : keeping_share);
     scarce_ = is_last_hop() && parent.prospect.utilisation >= scarce_utilisation;
-    // Bookings count on a plan's load not all coming. Where messages queue, it has.
+    // Prices count on slots that can be divided. Where messages queue for want of a whole one, load must go elsewhere.
     const bool queues = hop_.mean > queueing_cycles * to_ms(calendar_.clock().cycle());
-    const double bits = std::max(static_cast<double>(bits_to_book(load_, scarce_)),
-                                 queues ? queueing_room * measured * reading_bits : 0);
+    if (queues && link_->refusals() >= 2 && !is_last_hop()) ParentChoice::blame(now, parent, shortage_blame);
+    const double bits =
+        std::max(static_cast<double>(bits_to_book(load_, scarce_)), queues ? measured * reading_bits : 0);
     const double with_retries = hop_size_ * bits / std::max(0.5, 1 - retry_room * appointments.failure_rate());
     const std::size_t most_bits = shared.own() * Appointments::bits_in(longest_appointment);
     const std::size_t wanted = appointed ? std::min(most_bits, static_cast<std::size_t>(with_retries)) : 0;

@@ -80,7 +80,7 @@ private:
 
     void plan_gateway(Instant now);
     void plan_device(Instant now);
-    void plan_appointments(Instant now, const Neighbour& parent, Demand demand, double measured);
+    void plan_appointments(Instant now, Neighbour& parent, Demand demand, double measured);
     [[nodiscard]] Shares shares(std::size_t radio, Address asker = broadcast) const;
     [[nodiscard]] bool is_last_hop() const { return link_ && link_->is_last_hop(); }
     void move_to(Instant now, Neighbour* parent);

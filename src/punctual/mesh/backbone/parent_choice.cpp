@@ -27,8 +27,10 @@ constexpr double hope = 0.096;
 /// In ticks a reading: for changing to another gateway's cycle, and for a rival that does not answer.
 constexpr double other_cycle_price = 16;
 constexpr double mute_blame = 5.2;
-/// Prices know nothing of waits. A neighbour whose measured delay is longer than this costs so much a millisecond.
+/// Prices know nothing of waits. A neighbour whose measured delay is longer than this costs so much a millisecond,
+/// for so many at most, or a passing backlog would drive a whole subtree away.
 constexpr double slow_from_ms = 30;
+constexpr double most_slow_ms = 20;
 constexpr double slow_price = 0.7;
 /// The lowest recent price follows a rising one by this share a second.
 constexpr double price_rise_per_s = 0.068;
@@ -111,7 +113,7 @@ double ParentChoice::cost_through(Instant now, const Neighbour& neighbour, const
         if (asked.has_bookings && known && neighbour.prospect.cycle != asked.cycle) price += other_cycle_price;
     }
     const double utilisation = utilisation_without(neighbour, present ? asked.ticks : 0);
-    price += slow_price * std::max(0.0, delay_of(neighbour).mean - slow_from_ms);
+    price += slow_price * std::clamp(delay_of(neighbour).mean - slow_from_ms, 0.0, most_slow_ms);
     return price + link_cost(neighbour, load, asked.utilisation, utilisation) / load + blame_of(now, neighbour);
 }
 

@@ -14,6 +14,7 @@ constexpr float slight_share = 0.2F;
 constexpr Duration relays_time_gap = 1s;
 constexpr int most_follow_ups = 2;
 constexpr Duration answer_wait = 120ms;
+constexpr Duration refusal_step = 60ms;
 constexpr Duration longest_refusal_gap = 4s;
 /// Room that is not needed is kept this long, and less if the parent is short of it.
 constexpr Duration ample_time = 5s;
@@ -160,7 +161,7 @@ bool ParentLink::on_answer(Instant now, const Answer& answer) {
 /// Each kind of request is tried once before the pauses begin.
 void ParentLink::put_off_requests(Instant now) {
     if (++refusals_ < 2) return;
-    may_ask_at_ = now + scaled(std::min(refusals_ * answer_wait * 2, longest_refusal_gap), 0.5 + random_.uniform());
+    may_ask_at_ = now + scaled(std::min(refusals_ * refusal_step, longest_refusal_gap), 0.5 + random_.uniform());
 }
 
 }  // namespace punctual::mesh
