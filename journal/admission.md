@@ -1,6 +1,6 @@
 # Admission by capacity
 
-This replaces the design in shedding.md, which priced the time wasted on failed tries.
+This replaces the design in shedding.md, which priced the time wasted on failed tries. Nodes with appointments now admit by their known capacity, and use this loop only for a tenth: see gateway-time.md.
 
 ## Problem
 

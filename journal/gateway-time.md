@@ -25,7 +25,7 @@ Marrowind's alarm got 0.82 with two radios a gateway, and 0.21 with one. I logge
 A message on the last hop takes 70 bits on A and 79 on C, of which 40 or more are payload, so a frame holds 11 or 10. **The roofline of this layout** is 110 messages a cycle with two radios, and 45 to 55 with one.
 Two radios on A are thus 70% used before failures, and 80% in its fuller cell. One radio can't pass about 0.55.
 
-Only 1.8% of A's messages were promised and lost. They caused marks that cost 13%, and shedding that cost 6%. Of the drops at the first ring, 12% followed only full frames that had all arrived. About 40% followed
+Only 1.8% of A's messages were promised and lost. They caused marks that cost 13%, and shedding that cost 6%. With admission off, of the drops at the first ring of A and B, 12% followed only full frames that had all arrived. About 40% followed
 a frame that the gateway had not listened to, mostly for its own command, and 22% bit errors.
 
 ## The rival: turns by backlog
@@ -51,7 +51,11 @@ most behind at its own next turn. So a lost frame is retried within the cycle, a
 | one failure does not send a full gateway's relay to a spare channel | A with 2; three | 36% of frames on a spare, which holds 8.3 messages for 10.7; 0.676 | 4%; 0.679 |
 | a toll on a full cell | A and B with 2; three | 0.775/0.98 | 0.806/1.00 |
 | the gateway shares its appointments by load | the same | 0.806 | 0.817 |
-| a long reading books a whole appointment | `priority0-overload`; two | 0.25 | 0.36 |
+| a long reading books a whole appointment | `priority0-overload`; six | 0.28 | 0.32 |
+| the toll falls over a minute, not 4 s, and is on | A and B with 1, and A with 2; two | 0.365 with no toll | 0.410 |
+| a gateway's failed commands shed no readings | A and B with 1, and C with 2; two | 0.252/0.65 | 0.349/0.62 |
+
+A gateway also leaves each relay its last appointment, since a recall cut the whole subtree off. That was not measured by itself.
 
 ## What lost
 
@@ -75,11 +79,37 @@ It was also blind at a gateway's relays, whose failed tries by contention made t
 | readings under the level go last at once, with the loop as it was | 0.560 to 0.536 | only with a known capacity |
 | a list of flows and paces, filled to a fixed share of the capacity | six sites: 0.568 for the loop, 0.580 at 97%, 0.558 at 105% and 0.550 at 88%. The lax one won on slight overloads and the strict one on gross ones | no |
 | the same, filled less the greater the overload | 0.456 to 0.494 on those six | yes |
-| telling the level only after it has stood for 1 to 2 s | 0.519 to 0.458 | no |
+| the list, told only after it has stood for 1 to 2 s, against the loop; 45 s alarms | 0.519 to 0.458 | no |
 | a shed flow keeps its place in the plan | 0.466 to 0.459, and 0.393 with larger bookings | no |
+
+**The list costs `priority0-overload` 0.07** (0.40 to 0.32, six seeds). Its nodes have one to three flows, and give one up on an estimate where the rest could have contended. Leaving nodes with under five
+flows to the loop gave 0.385. That is not in, since it was tried on no large site.
 
 ## Wrong guesses
 
 - **That imbalance was the bottleneck.** It was second to the gateway's own commands. At 80% a relay needs five cycles to clear one lost frame, and its far flows have slack for one.
 - **That a known capacity would gain much.** In a gross overload, a quarter to a half of what arrives is from flows that are marked and on trial, whichever rule sheds the rest. Flows of six hops or more miss at any load near the capacity.
 - **That frames had bits to spare.** A brief reading is 62 bits with 40 of payload. A coarser time left would gain 3%.
+
+## Where it stands, and what binds
+
+Whole scenarios, cold, one seed. The second column is after the changes to channels, slots and ways out (backbone.md, ways-out.md), and before those above.
+
+| scenario | at 5eb5cad | at 5a9b094 | at 855627a | target |
+|---|---|---|---|---|
+| Marrowind `alarm`, 2 radios | 0.82/0.99 | 0.70/0.93 | 0.78/1.00, and 0.84 settled | 0.90, and 0.95 |
+| the same, 1 radio | | 0.17/0.70 | 0.20/0.60 | 0.60 |
+| the same, 4 radios | | | 0.987/1.00 | 0.97 |
+| `works` 2 `alarm`, 2 radios | | 0.55/0.67 | 0.57/0.69 | 0.85 |
+| Marrowind with every sensor in alarm, 8 radios | | | 18,600 a second | 41,000 at the peak |
+| `overload` over `alarm`, in promised messages: `rack`, `yard`, `hall`, `skid` 2 | | | 1.21, 2.00, 0.98, 0.53 | 0.9 |
+
+So with two radios **the first column is still the best.** On A, 0b06ea0 cost about 0.12. It left five or six relays in a first ring where there had been seven or eight, each near its own limit. Control air also rose, from 8% to 13%.
+
+| workload | what binds |
+|---|---|
+| 2 radios | several stages in a row that are each 80 to 90% full: the gateway's radio, its relay, and that relay's children. Loads differ by 20% from the plan, a lost frame takes five cycles to clear, and paths of six to nine hops have slack for one |
+| 1 radio | the tree does not settle: about 50 moves a second on A, even before the alarm. A relay that loses its appointment can't get back in, since nine in ten tries by contention fail |
+| 8 radios | channels. The gateway's own homes bar seven of sixteen, its weak links lose 15 to 35% of their frames, and it takes 120 messages a cycle where its time allows 385 |
+
+What I would try next is to send a gateway's commands in one frame a cycle to a few relays that do nothing else. That would free about 10 ticks, for an eleventh appointment or for newcomers.
