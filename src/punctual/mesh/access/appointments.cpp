@@ -168,8 +168,8 @@ void Appointments::trim(std::size_t bits) {
         worst.ends = true;
         worst.owed = 0;
     }
-    const auto unused = std::ranges::remove_if(held_, [](const Held& held) { return held.ends && !held.proven; });
-    held_.erase(unused.begin(), unused.end());
+    const auto is_unused = [](const Held& held) { return held.ends && !held.proven; };
+    held_.erase(std::remove_if(held_.begin(), held_.end(), is_unused), held_.end());
 }
 
 Ticks Appointments::ticks() const {
