@@ -128,7 +128,7 @@ In `herd`, whether the cut-off cell counts as having a path turns on one link of
 | Marrowind, 8 radios | 6.4 | nothing in the air: 0.996 is on time, and marks take the rest |
 | Marrowind, 2 radios | 1.6, or 2.2 with merged tags | balance. Ten appointments serve a cell. Some relays get 11 readings a cycle for one of them and others 6, and moving load between them costs more than it gains |
 | Marrowind, 1 radio | 1.08 with merged tags | commands. They take a sixth of the appointments, the tree never settles, and admission sheds without finding a level that holds |
-| `works` | 6.1 | weak links in the necks. At 2 to 5 dB they lose 10 to 40% of their frames to distant senders on the same channel, and each loss costs a cycle. Nobody plans channels across links |
+| `works` | 6.1 | the slots of the first two rings: see [necks.md](necks.md) |
 | `skid` | | commands, which contend on five channels |
 
 The rooflines are the prototype's, and scaled for merged tags. What we would try next: the gateway assigns the first two rings' times, channels and subtrees, and prices do the rest; and commands ride in appointments' acknowledgements.
