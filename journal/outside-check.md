@@ -169,7 +169,7 @@ hand-overs, 634,063 promised messages, 53,984 receipts, 1,339 outages, 297 takeo
 | History's notes waited 700 ms for a dead gateway, so a controller that was killed in that time lost 10 commands' rows | they go to another gateway at once |
 | A sensor's application still held `degraded` over a minute after both controllers had admitted its flow, in 5 of 25 runs | Grants are confirmed, and told again after any change ([grants.md](grants.md#stale-grants)) |
 
-The check was wrong in five ways. Its author changed these rules after they failed, and nobody else has judged that. The records that the last
+The check was wrong in five ways. Its author changed these rules after they failed; [the next section](#the-loosened-rules-and-tests-judged-again) judges that. The records that the last
 three had failed were judged again, not run again, but for seed 16's, where the two times were compared.
 
 | the check | now |
@@ -184,5 +184,55 @@ three had failed were judged again, not run again, but for seed 16's, where the 
 each gateway, and history the same readings, receipts, commands and statuses, byte for byte, to a credential of the old release. The revoked client was turned away,
 and all 69 flows were admitted.
 
-Not run: 1,000 processes, separate machines, and draws with `apply`, split controllers or the bridges. Merged tags and appointments can't be seen from
-outside. They are checked only through delivery, and how much the pilot uses them was not measured.
+Merged tags and appointments can't be seen from outside. They are checked only through delivery, and how much the pilot uses them was not measured.
+
+## The loosened rules and tests, judged again
+
+By a reader who had written none of them, and none of the product.
+
+| change | verdict | now |
+|---|---|---|
+| `gateway_lost` for a device that went near a gateway's absence | Wider than the manual, which excludes a device that has been heard since the gateway's return | not for a sensor with a reading from over 1 s after that |
+| doubt "past retention" after a full disk | Right, and final answers must be whole all the same. But it was accepted before the disk was full too | only from then on |
+| a restarted controller starts as `pending` | Right: it has been told nothing | unchanged |
+| 20 ms for a kill | Right in kind, but too much on a quiet machine and too little on a busy one | the time that the kill took |
+| the lead with eight radios, as an expected failure | It asked for any lead at all, where the release asked for a tenth. At a gap of 2%, any change could have made it an unexpected success | a tenth, in the overload. At b29b883 that was 4,857 messages/s against `etx`'s 5,756 |
+| the sizing test's larger plants | Right: the tests need an overload, and their checks are the same | unchanged |
+| a loop's return on the page | Stricter: within 0.1 s of the record, where it was a range of 35 s | unchanged |
+| young flows are left alone only from their fortieth message | The reason holds, but the marks before that had no limit | at most 50 |
+| a successor is charged 13 until two gateways saw the first stop | Right: it errs on the promise's side, and the old limit is still asserted afterwards | unchanged |
+| the chain at 350 readings/s, not 467 | It hid a collapse. At 467, six seeds at b29b883 gave 1, 0.54, 0.97, 1, 1 and 1, and contention no less than 0.93 | 467 too: no promise broken, and a median over 0.9 |
+
+**Two doctoring tests depended on a live run's luck.** One forged an admission from the run's first microsecond. Its sensor joins after 1.5 to 2.5 s, so some runs had a second, true total loss, which the judge
+named first. Product and judge were both right. The test now forges only the stretch that it loses, and tries a mark on each side of the limit. In the other, the short schedule's power cut comes exactly 10 s after
+a lost disk's return, so the script's jitter decided whether all doubt was excused. Those now count as one after the other. The tests of the new rules doctor a kept record, which has no luck.
+Each module of `tests/live` ran eight or nine times beside the runs below, and none failed.
+
+## Splits, changes and bridges
+
+Every draw now has the three kinds of partition, `take_over`, `apply` and the bridges' faults, so a seed is not the plan that it was above. The runs have two radios a gateway, and even seeds `--full-disk`.
+They ran two or four at a time on 32 cores, at a load of up to 43 from other work. In no run with a fault of the product did the sleeping process wake over 15 ms late, so no failure is put down to the machine.
+Two runs with over 100 late wake-ups, of up to 139 ms, broke nothing. **No run lost an acknowledged reading or receipt, or broke a rule of the audit.**
+
+| commit | seeds | broken |
+|---|---|---|
+| b29b883, with the check not yet committed | 1 to 12 | 10: `wrong_cause`. 11: `not_returned`. 12: `history_status`. By the check's own faults, 1, 2, 3 and 6 |
+| 3bd46d6 | 13 to 24. 14 and 15 were of marrowind-1000's six gateways with 48 of its devices | |
+| 0b06ea0 | 25 to 30 | 27: `wrong_grant`, before grants were confirmed |
+| 8b9cbb2 | 31 to 36 | |
+| 2082035 | 1, 2, 3, 6, and 37 to 42 | 6: `history_status` |
+| 92c7296, 5c5f1d6 | 43 to 49, and 50 to 52 | |
+| 855627a | the fixed schedule, and the short one nine times with eight radios | |
+| 790d7d0 | 6, 11, 12 and 27 again | |
+
+| fault of the product | now |
+|---|---|
+| A valve that had died by itself was blamed on a gateway, since its mark's culprit carried over to that gateway's next outage | it does not (f03441f) |
+| Twice, history lost a mark. A controller and a Modbus server that takes writes are both primaries, and a lease can end for both in one microsecond, which gave their rows one serial | a serial has a part for the controller's instance (98f89da) |
+| A flow of one reading a second lost four readings in the calm, and was marked four times. It then sat out a trial of 32 s with every reading on time, and came back 10 s late | Not fixed as such, though the trials have changed since. A live run does not repeat, so that seed's later pass proves little |
+
+The check's own faults: it asked for a deadline under the least that a file may have, gave an `apply` too little time after one that was not granted, and was left by its shell while devices were paused. It also believed
+the manual twice, which is corrected. A restarted bridge is `good` after 2 s, not 4, since it takes up its predecessor's record. And an air that plays events does not follow its file, so a new device was never heard.
+One rule is looser than it was. `unfenced` orders commands by their controller's taking charge, and then by time, since the first after a `take_over` may be older than the ousted one's last.
+
+Each gateway's share was played by a process of its own once, on loopback. `marrowind-1000` was only started, with 1,038 processes, and ran for 12 s. Neither it nor separate machines have had these faults.
