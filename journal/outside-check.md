@@ -224,6 +224,7 @@ Two runs with over 100 late wake-ups, of up to 139 ms, broke nothing. **No run l
 | 92c7296, 5c5f1d6 | 43 to 49, and 50 to 52 | |
 | 855627a | the fixed schedule, and the short one nine times with eight radios | |
 | 790d7d0 | 6, 11, 12 and 27 again | |
+| f095e3c | 53 to 56 | |
 
 | fault of the product | now |
 |---|---|
