@@ -39,6 +39,22 @@ The losing designs were rough edits of one working copy, and were not committed.
 No single change below moved either scenario by more than its error of 0.03, over 360 runs with each switched at random. Those left out were: a limit on rising hop counts, more witnesses,
 a larger ration of beacons, appointments for every weak link, a price on depth, a survey before any move to a weak parent, and longer-lived answers.
 
+### The constants, over 29,000 runs
+
+Three rounds switched each of 17 to 19 constants at random, on 6,600 to 8,600 fresh seeds of `herd` and a third as many of `crash-in-alarm`. Each effect is the constant's own, good to 0.004.
+
+| change | `herd` | `crash-in-alarm` | kept |
+|---|---|---|---|
+| A link that is mostly faded costs 200 ranks a share, not 100 | +0.028 | +0.010 | yes |
+| the same, 150 for 200; 400 for 100 | +0.002; +0.003 | -0.002; +0.001 | no |
+| A lonely node's repeats slow by 5%, not 15% | +0.010, +0.005, +0.009 | +0.006, 0, +0.001 | yes |
+| The choice of a channel counted as 1 dB, not 2 | -0.018 | -0.007 | no |
+| A short cut to a nearer solid neighbour during the turnover | 0 | -0.009 | no |
+| Two dozen others: times, witnesses, what counts as solid or as news | within 0.009 | within 0.009 | no |
+
+So the cost of a weak link has a peak: too low and a hopeless one is chosen, too high and the ranks of the only good one run out.
+The second round ran a stale binary, in which seven of its switches did nothing. They read from -0.006 to +0.006, which confirms the error.
+
 ## Wrong guesses
 
 - **That the gate could not be met,** since the steady state was itself under 0.95. Refusing appointments under 3 dB would have made the cluster count as having no path, and turned the

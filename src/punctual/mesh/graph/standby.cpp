@@ -30,7 +30,7 @@ constexpr Duration place_time = 3s;
 constexpr int few_good_links = 2;
 constexpr double heard_db = 5.5;
 constexpr Duration first_repeat_gap = 3s;
-constexpr double repeat_growth = 1.15;
+constexpr double repeat_growth = 1.05;
 constexpr Duration longest_repeat_gap = 60s;
 /// It also tells a neighbour whose way is worse by so much, which has probably not heard it.
 constexpr double hint_ranks = 24;

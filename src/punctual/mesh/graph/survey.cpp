@@ -7,7 +7,7 @@ constexpr double channel_choice_db = 2;
 constexpr double settled_samples = 12;
 /// Past this outage even the best channels fail often, and each share of it costs so many ranks more.
 constexpr double bearable_outage = 0.35;
-constexpr double unbearable_ranks = 100;
+constexpr double unbearable_ranks = 200;
 /// A margin under this flatters a link that has not been surveyed by so much. A gateway's is that of its best radio.
 constexpr double flattered_db = 5;
 constexpr double flattery_db = 3;
