@@ -37,7 +37,7 @@ protected:
     void run_for(Duration time, std::optional<double> margin_db = {}) {
         for (const Instant until = now + time; now < until; now += 1ms) {
             if ((now - start) % 1s == 0s || now >= standby.due())
-                standby.review(now, {.rank = uplinks.rank(), .pulse = {own_gateway}}, false);
+                standby.review(now, {.rank = uplinks.rank(), .pulse = {own_gateway}});
             const auto probe = now >= survey.due() ? survey.take(now) : std::nullopt;
             if (!probe) continue;
             const bool away = probe->channel != home;

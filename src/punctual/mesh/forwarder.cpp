@@ -336,6 +336,7 @@ std::optional<PathReport> Forwarder::assess(Instant now, const FlowSpec& flow, s
         // A light flow may be spare only for want of an appointment.
         const bool books = report.verdict != Verdict::shed && !(own.spare && own.heavy && router_->must_listen(now));
         backbone_->on_own_flow(now, flow, books ? std::optional(own.pace) : std::nullopt);
+        if (report.verdict == Verdict::shed) backbone_->on_shed(now);
     }
     report.hops = ways.front().advert.hops + 1;
     report.via = ways.front().next->address;

@@ -55,6 +55,11 @@ constexpr int failures_to_contend = 1;
 /// commands also explain a failure or two.
 constexpr double booked_out_chance = 0.5;
 constexpr int booked_out_failures = 3;
+/// A shed node asks for its parent's level after this share of the time that it has been shed.
+constexpr double level_gap_share = 0.3;
+constexpr Duration shortest_level_gap = 700ms;
+constexpr int level_tries = 3;
+constexpr Duration shed_memory = 6s;
 
 }  // namespace
 
@@ -110,6 +115,17 @@ Shares Backbone::shares(std::size_t radio, Address asker) const {
 
 void Backbone::on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace) {
     demands_.on_own_flow(now, flow, pace);
+}
+
+void Backbone::on_shed(Instant now) {
+    if (std::exchange(shed_at_, now) < now - shed_memory) shed_since_ = now;
+    const Neighbour* parent = this->parent();
+    const Duration gap = std::max(shortest_level_gap, scaled(now - shed_since_, level_gap_share));
+    if (parent == nullptr || parent->advert.state[2] == 0 || !errands_.empty() ||
+        std::max(parent->heard_at, asked_level_at_) > now - gap)
+        return;
+    asked_level_at_ = now;
+    errands_.push_back({parent->address, parent->channel, {.ask = Upkeep::Ask::prospect}, level_tries});
 }
 
 void Backbone::on_message(Instant now, const Message& message, bool mergeable) {
@@ -392,7 +408,7 @@ BackbonePlace Backbone::place(Instant now) {
     BackbonePlace place{.parent = parent(), .price = prices_.light, .cycle = calendar_.clock().cycle(), .delay = hop_};
     if (place.parent == nullptr) return place;
     const Appointments& held = link_->appointments();
-    place.grows = short_since_ <= now && now < short_since_ + longest_growth && link_->refusals() < 2;
+    place.grows = short_since_ <= now && now < short_since_ + longest_growth;
     place.wait = wait_for_departure(held.size(), place.cycle);
     place.beyond =
         delay_of(*place.parent) + (held.empty() ? wait_for_departure(place.parent->prospect.departures, place.cycle)

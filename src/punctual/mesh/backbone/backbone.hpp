@@ -30,6 +30,8 @@ public:
     void on_frame(Instant now, std::size_t radio, const Reception& reception, const Packet& packet);
     void on_try(Instant now, const Try& ended);
     void on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace);
+    /// A flow of this node's is shed. It sends nothing, so the parent must be asked whether its level has fallen.
+    void on_shed(Instant now);
     /// A message that goes up has been queued here. If it is `mergeable`, it needs no tag of its own.
     void on_message(Instant now, const Message& message, bool mergeable);
     /// A frame that goes up has been packed, and none of its tags parted yet.
@@ -118,6 +120,9 @@ private:
     };
     Few<Errand, 2> errands_;
     bool on_errand_ = false;
+    Instant shed_since_ = Instant::min();
+    Instant shed_at_ = Instant::min();
+    Instant asked_level_at_ = Instant::min();
 
     ParentChoice::Prices prices_;
     double load_ = 0;  ///< As planned, or as measured if that is more.

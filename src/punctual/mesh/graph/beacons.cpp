@@ -12,7 +12,7 @@ constexpr Duration longest_gap = 300s;
 constexpr Duration longest_search_gap = 3s;
 constexpr Duration shortest_repeat_gap = 10s;
 /// A sweep that comes this long after the last tells of no change.
-constexpr Duration routine_gap = 40s;
+constexpr Duration routine_gap = 15s;
 constexpr Duration beacon_spacing = 12ms;
 /// An orphan is deaf while it asks, so it asks on all channels in one go, and answers wait for that long.
 constexpr Duration search_time = 40ms;

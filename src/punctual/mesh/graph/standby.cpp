@@ -82,7 +82,7 @@ WayOut Standby::way_by(Instant now, const Neighbour& neighbour) const {
 }
 
 /// Sets `way_` by the best link that is known, and has the most hopeful of the others surveyed.
-Neighbour* Standby::choose(Instant now, bool thrifty) {
+Neighbour* Standby::choose(Instant now) {
     struct Choice {
         Neighbour* next = nullptr;
         double rank = no_rank - 1;
@@ -106,7 +106,7 @@ Neighbour* Standby::choose(Instant now, bool thrifty) {
         if (is_solid(neighbour) && beyond < told_.rank) consider(solid, hoped_cost(neighbour));
     }
     const double worth_a_survey = solid.next != nullptr ? ranks_to_survey : rank_per_hop;
-    if ((thrifty && best.next != nullptr) || hope.rank + worth_a_survey >= best.rank) hope = {};
+    if (hope.rank + worth_a_survey >= best.rank) hope = {};
     const bool weak = hope.next != nullptr || (best.next != nullptr && !is_solid(*best.next));
     weak_since_ = weak ? std::min(weak_since_, now) : never;
     const bool lonely = is_lonely();
@@ -125,29 +125,21 @@ Neighbour* Standby::choose(Instant now, bool thrifty) {
     return best.next;
 }
 
-bool Standby::review(Instant now, const Advert& own, bool crowded) {
+bool Standby::review(Instant now, const Advert& own) {
     stale_ |= !is_same_gateway(std::exchange(own_, own).pulse.gateway, own.pulse.gateway) && told_.rank != no_rank;
-    // While air is short, a way is changed only if it no longer holds.
-    const bool thrifty = crowded && told_.rank != no_rank && !is_lonely();
-    Neighbour* last = stale_ ? nullptr : neighbours_.find(told_.via);
+    const Neighbour* last = stale_ ? nullptr : neighbours_.find(told_.via);
     const int beyond = last != nullptr ? way_by(now, *last).rank : no_rank;
-    if (thrifty && last != nullptr && is_solid(*last) && !last->link.broken() &&
-        beyond < told_.rank + (leads_out(*last) ? 2 * border_ranks : 0)) {
-        last->way_out_until = now + place_time;
-        due_ = never;
-        return false;
-    }
     if (last != nullptr && !leads_out(*last) && beyond >= told_.rank && now >= held_until_) {
         held_until_ = now + hold_time;
         held_via_ = told_.via;
         held_rank_ = told_.rank - rank_per_hop;
     }
-    Neighbour* next = choose(now, thrifty);
+    Neighbour* next = choose(now);
     // What is told falls along every way, so that none is a loop.
     const bool holds = next != nullptr ? way_by(now, *next).rank < told_.rank : told_.rank == no_rank;
     const bool better = way_.rank + std::max(news_ranks, told_.rank / 4) <= told_.rank;
     const bool worse = way_.rank >= told_.rank + std::max(2 * news_ranks, told_.rank / 2);
-    if (holds && !stale_ && (thrifty || (!better && !worse))) {
+    if (holds && !stale_ && !better && !worse) {
         due_ = never;
         if (next != nullptr && std::exchange(told_.via, way_.via) != way_.via) greet(now, *next);
         return repeats(now);
@@ -158,7 +150,7 @@ bool Standby::review(Instant now, const Advert& own, bool crowded) {
     due_ = never;
     const bool is_news = std::abs(way_.rank - std::exchange(told_, way_).rank) >= news_ranks;
     for (Neighbour& neighbour : neighbours_.all()) greet(now, neighbour);
-    return !std::exchange(stale_, false) && is_news && !thrifty;
+    return !std::exchange(stale_, false) && is_news;
 }
 
 bool Standby::is_lonely() const {

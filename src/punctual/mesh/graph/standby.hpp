@@ -12,8 +12,7 @@ public:
         : self_(self), neighbours_(neighbours), survey_(survey), random_(random) {}
 
     /// Call this once a second, and when it is `due`. True if all neighbours must be told now.
-    /// It is `crowded` while air is short on the way up.
-    bool review(Instant now, const Advert& own, bool crowded);
+    bool review(Instant now, const Advert& own);
     [[nodiscard]] Instant due() const { return due_; }
     /// Until `review` is next called.
     void rest() { due_ = never; }
@@ -30,7 +29,7 @@ public:
     [[nodiscard]] bool would_gain_by(const Packet& packet, double margin_db) const;
 
 private:
-    Neighbour* choose(Instant now, bool thrifty);
+    Neighbour* choose(Instant now);
     /// Whether it is in another cell.
     [[nodiscard]] bool leads_out(const Neighbour& neighbour) const;
     [[nodiscard]] WayOut way_by(Instant now, const Neighbour& neighbour) const;

@@ -282,9 +282,9 @@ void Topology::on_second(Instant now, bool crowded) {
 }
 
 void Topology::review_standby(Instant now) {
-    const bool calm = announced_ && uplinks_.news().gone(now).empty() && !uplinks_.is_upset(now);
+    const bool calm = announced_ && !crowded_ && uplinks_.news().gone(now).empty() && !uplinks_.is_upset(now);
     if (is_root_ || !plans_ || !calm) return standby_.rest();
-    if (standby_.review(now, {.rank = rank(), .pulse = {gateway_}}, crowded_)) beacons_.sweep_once(now);
+    if (standby_.review(now, {.rank = rank(), .pulse = {gateway_}})) beacons_.sweep_once(now);
     uplinks_.turnover().plan(gateway_, standby_.told());
 }
 
