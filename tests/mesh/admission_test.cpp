@@ -171,7 +171,7 @@ TEST(Shedding, AHarmlessFlowIsBackInASecondHoweverOftenItIsShed) {
 TEST(Shedding, AFlowThatIsShedAgainStaysOutForLonger) {
     Shedding shedding;
     Instant now = start;
-    for (const Duration out : {1s, 4s, 16s, 16s}) {
+    for (const Duration out : {1s, 2s, 4s, 8s, 16s, 16s}) {
         EXPECT_TRUE(shedding.is_shed(now, sensor_flow.id, 100, 101));
         EXPECT_TRUE(shedding.is_shed(now + out - 1ms, sensor_flow.id, 100, 0));
         EXPECT_TRUE(shedding.is_shed(now += out, sensor_flow.id, 100, 99));

@@ -37,7 +37,7 @@ constexpr double slight_fill = 1;
 constexpr double gross_fill = 0.86;
 /// Flows return only as far as they leave this much more free, unless all of them fit and the queue is calm.
 constexpr double return_room = 0.13;
-constexpr Duration calm_time = 1s;
+constexpr Duration calm_time = 400ms;
 
 }  // namespace
 

@@ -9,7 +9,7 @@ namespace {
 constexpr double return_margin = 3;
 /// An alarm's first seconds shed more than must stay out, so the first return is quick.
 constexpr Duration first_penalty = 1s;
-constexpr int penalty_growth = 4;
+constexpr int penalty_growth = 2;
 /// Every flow is to be back within 30 s of an overload's end, its trial included.
 constexpr Duration longest_penalty = 16s;
 constexpr Duration penalty_memory = 60s;

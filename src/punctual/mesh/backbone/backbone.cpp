@@ -20,8 +20,9 @@ constexpr Duration longest_leaving = 2s;
 constexpr double merged_saving_bits = 30;
 constexpr double hop_size_gain = 0.02;
 constexpr double message_size_gain = 1.0 / 60;
-/// The time for a request, its answer, and children to make way.
-constexpr Duration longest_growth = 1500ms;
+/// The time for a request, its answer, and children to make way. A relay's other children may have to as well.
+constexpr Duration longest_growth = 3s;
+constexpr Duration longest_last_hop_growth = 1500ms;
 constexpr double hop_gain = 0.04;
 /// What a fault did to the hop's time is forgotten within this, however few messages there are to measure.
 constexpr Duration hop_memory = 12s;
@@ -408,7 +409,8 @@ BackbonePlace Backbone::place(Instant now) {
     BackbonePlace place{.parent = parent(), .price = prices_.light, .cycle = calendar_.clock().cycle(), .delay = hop_};
     if (place.parent == nullptr) return place;
     const Appointments& held = link_->appointments();
-    place.grows = short_since_ <= now && now < short_since_ + longest_growth;
+    place.grows =
+        short_since_ <= now && now < short_since_ + (is_last_hop() ? longest_last_hop_growth : longest_growth);
     place.wait = wait_for_departure(held.size(), place.cycle);
     place.beyond =
         delay_of(*place.parent) + (held.empty() ? wait_for_departure(place.parent->prospect.departures, place.cycle)
