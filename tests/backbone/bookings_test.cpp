@@ -115,12 +115,12 @@ TEST_F(Booked, OnlyItsOwnChildsFrameAtItsStartKeepsOrChangesOne) {
     EXPECT_EQ(bookings.count(child), 0);
 }
 
-TEST_F(Booked, OneWhoseChildIsGoneGoesWithinTwoSecondsAndOneThatIsNeverKeptWithinFour) {
+TEST_F(Booked, OneWhoseChildIsGoneGoesWithinTwoSecondsAndOneThatIsNeverKeptSoonAfterThree) {
     book_and_keep(child, 20);
     bookings.book(start, Address{11}, only_at(40), lead_ticks, any_number);
     bookings.expire(start + 2s);
     EXPECT_EQ(calendar.busy(0), ticks_of({40, longest_appointment}));
-    bookings.expire(start + 4s);
+    bookings.expire(start + 3200ms);
     EXPECT_TRUE(bookings.empty());
     EXPECT_EQ(calendar.busy(0), 0);
 }
