@@ -424,6 +424,20 @@ TEST_F(Status, ASlowFlowThatGoesOnMissingIsNotReadmittedForAFewLuckyReadings) {
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
 }
 
+TEST_F(Status, ASlowFlowWaitsHalfAsLongAsItsLinkWasWeak) {
+    admit(seat, pressure);
+    run_clean(100, 1s);
+    repeat(24, 1s, [&](int i) {
+        sample(pressure, i % 6 == 0 ? std::nullopt : std::optional(10ms));
+        after(500ms, [&] { prove(pressure, PathReport{.verdict = Verdict::weak_link}); });
+    });
+    prove(pressure, PathReport{});
+    run_clean(8, 1s);
+    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+    run_clean(8, 1s);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
 TEST_F(Status, RelapsesBeforeAnAlarmAreNotHeldAgainstAFlowInIt) {
     admit(seat, pressure);
     for (int mark = 0; mark < 3; ++mark) {

@@ -194,6 +194,7 @@ Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
         trial_.run(around_.now);
     } else {
         trial_.stop(around_.now);
+        if (trouble == Cause::weak_link) trial_.on_weak_link(around_.now);
     }
     spare_ = is_spare(lookout, only_warned ? Cause::none : trouble);
     if (trouble != Cause::none) return trouble;

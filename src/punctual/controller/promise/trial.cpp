@@ -14,12 +14,19 @@ constexpr int lulls_outlasted = 4;
 // A path that has had no lull yet may have one this long, and no wait is over an hour.
 constexpr Duration least_lull = 2s;
 constexpr Duration most_lull = 900s;
+// A slow flow's warnings of a weak link come and go, with its few tries. It is to be back within 30 s of a repair.
+constexpr Duration longest_wait_for_a_link = 16s;
 
 }  // namespace
 
 void Trial::stop(Instant now) {
     if (turn_.since) longest_lull_ = std::max(longest_lull_, now - *turn_.since);
     clear();
+}
+
+void Trial::on_weak_link(Instant now) {
+    if (weak_at_ > now - least_lull) weak_for_ += now - weak_at_;
+    weak_at_ = now;
 }
 
 void Trial::run(Instant now) {
@@ -72,7 +79,8 @@ Duration Trial::least_length(Risk risk) const {
 bool Trial::passed(Lookout& lookout, const Ledger& ledger, Risk risk) const {
     return turn_.since &&
            (turn_.earned >= ledger.stake() || lookout.passed(ledger.trial_ends(turn_.began, *turn_.since))) &&
-           lookout.passed(*turn_.since + least_length(risk));
+           lookout.passed(*turn_.since + least_length(risk)) &&
+           (risk == Risk::bearable || lookout.passed(weak_at_ + std::min(weak_for_ / 2, longest_wait_for_a_link)));
 }
 
 }  // namespace punctual::control

@@ -24,10 +24,12 @@ public:
 
     /// There is trouble.
     void stop(Instant now);
+    /// The trouble is a link of its path, as yet.
+    void on_weak_link(Instant now);
     /// It is over, or has not begun. The lulls are still held against the flow.
     void clear() { turn_ = {}; }
     /// The path is not the one that had those lulls.
-    void forget() { longest_lull_ = lost_ = 0s; }
+    void forget() { longest_lull_ = lost_ = weak_for_ = 0s; }
     void run(Instant now);
 
     /// A calm that is long past must not pay for a path that is bad now, so it keeps no more than its stake.
@@ -61,6 +63,8 @@ private:
     bool last_on_time_ = false;
     Duration longest_lull_{};
     Duration lost_{};  ///< The time that its misses fill.
+    Duration weak_for_{};
+    Instant weak_at_ = long_ago;
 };
 
 }  // namespace punctual::control
