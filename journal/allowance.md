@@ -53,6 +53,17 @@ In the story of a relay that hardly hears, a 1 Hz valve was readmitted in the fa
 A trial of up to 8 s while misses follow successes made it 11%, and was kept. The rest return in the fault's first 20 s, or on a long run of luck.
 The share of flows back 5 s after a gateway's loss was 96.6% and 94.7% with it, and 96.9% and 94.5% without, on 30 seeds.
 
+On 200 later seeds that story failed 14 times, and its own seed was among the failures. Traces showed a valve that missed only one command in eight, whose hop's warnings lapsed for 11 s.
+
+| further rule | seeds that fail, of 200 |
+|---|---|
+| the trial may be as long as all the time lost, less 2 s | 12 |
+| up to 16 s, and twice the time lost beyond 3 s | 11 |
+| twice the longest lull | 14 |
+| **wait half as long as the link was weak, up to 16 s** | 6 |
+
+The first three missed because a trial does not run while a hop warns, so it sees no lulls. The cost is a later return after a real repair.
+
 ## A slow valve's reserve
 
 On `two-power-dips`, two restarts cost a valve at 250 ms 15 of its 20 misses on 1 seed of 20, and it then lacked the six that a return needed. It has only four commands in flight.

@@ -52,15 +52,30 @@ Three rounds switched each of 17 to 19 constants at random, on 6,600 to 8,600 fr
 | A short cut to a nearer solid neighbour during the turnover | 0 | -0.009 | no |
 | Two dozen others: times, witnesses, what counts as solid or as news | within 0.009 | within 0.009 | no |
 
-So the cost of a weak link has a peak: too low and a hopeless one is chosen, too high and the ranks of the only good one run out.
+So the cost of a weak link has a peak. Too low, a hopeless one is chosen. Why too high also loses was not traced.
 The second round ran a stale binary, in which seven of its switches did nothing. They read from -0.006 to +0.006, which confirms the error.
+
+### Planning in a crowd
+
+Control took 16% of the air in the regression test's alarm, whose limit is 11%. A count of frames by cause gave planning a third of that: in 15 s, 3,900 hellos, 2,500 visits and 3,100 beacons.
+Such a mesh is crowded even before its alarm. On that plant of 860 devices, ten fresh seeds, good to about 0.003 with eight radios and 0.015 with two:
+
+| rule | share, 8 radios | control | share, 2 radios | control |
+|---|---|---|---|---|
+| a crowded node changes its way only when it no longer holds | 0.978 | 15.5% | 0.644 | 21.9% |
+| **it does not plan at all** | 0.990 | 11.5% | 0.697 | 16.4% |
+| and shed flows ask for their level ([shed-flows.md](shed-flows.md)) | 0.989 | 11.5% | 0.674 | 16.9% |
+| **and it puts off its third sweep of beacons** | 0.987 | 10.2% | 0.706 | 15.1% |
+
+On the pilot, not planning in a crowd changed `herd` by +0.002 and `crash-in-alarm` by +0.013. Putting off the sweep cost `herd` 0.010, with an error of 0.006.
+Dropping one kind of frame at a time (repeats, visits, sweeps, further hellos) saved no more than 1.4 points of air each. The price is that a large, busy mesh has few planned ways.
 
 ## Wrong guesses
 
 - **That the gate could not be met,** since the steady state was itself under 0.95. Refusing appointments under 3 dB would have made the cluster count as having no path, and turned the
   gate green. It cost 0.055 of the mean share on six sites, and was dropped.
-- **That planning is cheap.** The first version cost 0.11 of the share on two radios: a fifth of Marrowind's nodes surveyed, repeated beacons or listened out during the alarm.
-  Now only a node with no solid way surveys, after 10 s, and a crowded node changes its way only when it no longer holds. Visits fell from 9,200 to 1,600 in 28 s on two cells.
+- **That planning is cheap.** Twice. The first version cost 0.11 of the share on two radios: a fifth of Marrowind's nodes surveyed, repeated beacons or listened out during the alarm.
+  Surveying only without a solid way, and thrift in a crowd, took visits from 9,200 to 1,600 in 28 s on two cells. That still cost 0.05, as above.
 - **That a parent's answer was lost on the air.** A child whose only free time was the slot just booked for it got that slot's bare acknowledgement, and never learnt of the booking.
 
 ## What binds

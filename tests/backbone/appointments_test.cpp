@@ -186,6 +186,26 @@ TEST_F(Tuned, AJammedChannelCostsAFewFramesAndNeverThreeRunning) {
     }
 }
 
+TEST(Tuning, LeavesAStrongChannelThatARivalSpoilsAndForgivesItLater) {
+    constexpr Channel strong = 15;
+    constexpr Channel weak = 20;
+    Random random(1);
+    ChannelRecord record(8, ChannelSet().set(strong - first_channel).set(weak - first_channel), {}, random);
+    Tuning tuning(strong, weak);
+    const auto aimed_at = [&](Instant now) {
+        for (const Duration ago : {300ms, 200ms, 100ms, 0ms}) {
+            record.on_success(now - ago, strong, 14);
+            record.on_success(now - ago, weak, 4);
+        }
+        return tuning.aim(now, record, false, false).channel;
+    };
+    Instant now{1s};
+    EXPECT_EQ(aimed_at(now), strong);
+    for (int i = 0; i < 10; ++i) tuning.on_try(now += 33ms, {.channel = strong}, std::nullopt, record);
+    EXPECT_EQ(aimed_at(now + 400ms), weak);
+    EXPECT_EQ(aimed_at(now + 120s), strong);
+}
+
 TEST_F(Tuned, BothEndsLeaveAJammedChannelThoughAcknowledgementsAreLost) {
     for (int round = 0; round < 50; ++round) {
         begin();
