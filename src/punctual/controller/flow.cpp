@@ -244,7 +244,8 @@ void Flow::on_marked() {
     const Ledger::Mark own = test_.failed() ? Ledger::Mark::failed_test : unproven;
     const Duration aside = notice + spec_.deadline;
     const Instant aside_from = around_.now - aside + drift_over(aside);
-    if (!ledger_.has_marks()) trial_.on_first_mark(around_.now);
+    // Trouble that still weighs on the window is not over.
+    if (!ledger_.has_marks() && 3 * budget_left() > 2 * budget_) trial_.on_first_mark(around_.now);
     trial_.stop(around_.now);
     ledger_.marked(around_.now, aside_from, plant_wide ? Ledger::Mark::nothing : own);
     plant_wide ? stretches_.clear() : stretches_.marked(around_.now, aside_from);
