@@ -220,7 +220,7 @@ private:
             if (known) (found.stranded.contains(i) ? stranded : sound).push_back(*plant.positions[i]);
         }
         // So close that a link which shadowing spoils can usually be jumped.
-        return site_repeaters(sound, stranded, scale * range_m(plant.radio, 1.5), scale * range_m(plant.radio, 2.5));
+        return site_repeaters(sound, stranded, scale * range_m(plant.radio, 1.5), scale * range_m(plant.radio, 3));
     }
 
     void add_repeaters() {

@@ -52,7 +52,7 @@ std::vector<Position> site_repeaters(std::vector<Position> sound, std::vector<Po
         const double gap_m = distance_m(from, to);
         const int hops = gap_m > reach_m ? static_cast<int>(std::ceil(gap_m / spacing_m)) : 1;
         // What is farther than this needs a gateway of its own, and would only slow the search.
-        constexpr int most_hops = 12;
+        constexpr int most_hops = 15;
         if (hops > most_hops) continue;
         for (int hop = 1; hop < hops; ++hop) {
             const double part = static_cast<double>(hop) / hops;
