@@ -164,7 +164,7 @@ TEST_F(CommandRelay, OfTwoRadiosThatListenOneStaysAtHomeUnlessItsOwnChannelIsWan
     both.listen({11, 20});
     EXPECT_EQ(both.free_for(11), 0);
     EXPECT_EQ(both.free_for(15), 1);
-    Packet packet;
+    Packet packet{.hello = Hello{}};
     both.transmit(now, 1, 15, nullptr, packet);
     EXPECT_EQ(both.free_for(25), std::nullopt);
 }
