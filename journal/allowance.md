@@ -30,6 +30,9 @@ I had guessed that the flows spent their budgets on real misses. Three things di
 
 With the first and third, 2 seeds of 40 were under 0.995, through a bug that pushed true estimates out of their list. Without it, none of seeds 21 to 44 was.
 
+One later seed had 0.9948. A flow had lived down each mark, so its lulls were forgotten, and it was let back until its budget was gone. They are now remembered while over a third of the budget is spent.
+The worst of 20 seeds is then 0.998.
+
 ## On time but unpromised
 
 The gap between the on-time and the promised share, over a 25 s alarm on two cells of `works` and two of Marrowind with two radios. Of the gap, 97% followed a mark for `missing`, and

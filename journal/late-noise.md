@@ -15,4 +15,17 @@ A device can't see what it fails to receive, so it must measure. One sample in 2
 
 The worst of 24 seeds was 0.994. Two seeds each of `hall`, `skid` and a cut of Marrowind were unchanged within their noise: a mean of 0.827 against 0.820.
 
+## A parent that moves to a bad channel
+
+A later seed had 0.985. A sensor's only good parent had moved to a channel on which their link passed 12% of tries, though its mean over the band was 8 dB. The sensor was out for most of five minutes.
+
+| design | mean | worst |
+|---|---|---|
+| as it was, 40 seeds | 0.9978 | 0.985 |
+| more beacons after a move, on the guess that the news was lost | 0.9977 | 0.981 |
+| a node that suspects noise books an appointment over a failing link | 0.9978 | 0.982 |
+| **and asks that parent to listen out,** 56 seeds | 0.9982 | 0.990 |
+
+The appointment alone did nothing, because it has to be asked for on the bad channel. Listening out was not run by itself.
+
 Gateways do not move their radios, so one with a single radio on a jammed channel stays there.

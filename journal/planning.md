@@ -46,10 +46,11 @@ eight sensors 130 m beyond its edge, the alarm had a share of 0.914. Under 30 si
 
 | margin, in deviations | repeaters | runs with 0.97 | the two worst |
 |---|---|---|---|
-| 2.5, chosen | 11 | 29 | 0.957, 0.997 |
-| 3 | 14 | 29 | 0.947, 0.973 |
+| 2.5 | 11 | 29 | 0.957, 0.997 |
+| 3, chosen | 14 | 29 | 0.947, 0.973 |
 
-The guess that a closer chain would be safer was wrong, or too small an effect to see.
+Thirty seeds could not tell them apart, and 2.5 was chosen at first. Then a test lost a loop under one of its site seeds. Over 200 others, that test's chain of 122 m lost a loop
+6 times with 8 hops (2.5 deviations), once with 10 (3) and twice with 12. So the closer chain is probably safer, for a quarter more repeaters.
 
 Two cells of a `works` site (860 devices) with 2 radios went from 0.057 and no loop to 0.987 and all 14, with 8 radios and two more gateways.
 

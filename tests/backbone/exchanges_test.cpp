@@ -122,7 +122,7 @@ TEST(Acks, NeverCallABusyTickFree) {
 
 TEST(Acks, BringBackAProspectsFiguresClosely) {
     const Prospect sent{
-        .cycle = 7, .heavy_price = 120, .utilisation = 0.63F, .reserve = 0.2F, .deviation_ms = 9, .departures = 2};
+        .cycle = 7, .departures = 2, .heavy_price = 120, .utilisation = 0.63F, .reserve = 0.2F, .deviation_ms = 9};
     const Prospect got = through_the_air({.prospect = sent}).prospect.value();
     EXPECT_EQ(std::tie(got.cycle, got.departures), std::tie(sent.cycle, sent.departures));
     EXPECT_NEAR(got.heavy_price, sent.heavy_price, 2);

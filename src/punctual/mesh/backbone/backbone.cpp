@@ -301,7 +301,10 @@ void Backbone::plan_appointments(Instant now, Neighbour& parent, Demand demand, 
     shared.enforce(bookings, lead_in_ticks());
     if (!leaving_ || !appointments.empty()) bookings.rearrange(now, lead_in_ticks());
 
-    const bool appointed = load_ >= least_appointed_load() * (appointments.empty() ? 1 : keeping_share);
+    // Noise may have driven the parent to a channel that is bad for this link, and an appointment picks its own.
+    const bool stranded =
+        topology_.suspects_noise(now) && (!appointments.empty() || parent.link.outage() > stranding_outage);
+    const bool appointed = stranded || load_ >= least_appointed_load() * (appointments.empty() ? 1 : keeping_share);
     scarce_ = is_last_hop() && parent.prospect.utilisation >= scarce_utilisation;
     // Prices count on slots that can be divided. Where messages queue for want of a whole one, load must go elsewhere.
     const bool queues = hop_.mean > queueing_cycles * to_ms(calendar_.clock().cycle());
@@ -460,15 +463,14 @@ Instant Backbone::load_ack(Instant now, std::size_t radio) {
         const double own = std::popcount(calendar_.page(radio).sends);
         ack.prospect = {
             .cycle = calendar_.clock().name(),
+            .departures = static_cast<std::uint8_t>(std::min<std::size_t>(link_ ? link_->appointments().size() : 0, 3)),
             .busy = calendar_.usually_busy(radio),
             .heavy_price = static_cast<float>(prices_.heavy),
             .utilisation =
                 utilisations_[radio] +
                 static_cast<float>((topology_.is_root() ? own : ticks_taken(load_, is_last_hop())) / ticks_per_cycle),
             .reserve = static_cast<float>(reserve_),
-            .deviation_ms = static_cast<float>(std::sqrt(place(now).delay.variance)),
-            .departures =
-                static_cast<std::uint8_t>(std::min<std::size_t>(link_ ? link_->appointments().size() : 0, 3))};
+            .deviation_ms = static_cast<float>(std::sqrt(place(now).delay.variance))};
     }
     radios_.load_ack(radio, form == bare ? AckBody() : guard_.make_ack(now, ack));
     return wanted.until;

@@ -29,7 +29,7 @@ struct BackbonePlace {
     Moments wait;        ///< Until a message could first leave.
     Moments delay;       ///< From then until the controller has it.
     Moments beyond;      ///< The part of that from the parent on.
-    bool grows = false;  ///< It has just asked for more appointments, and has not been refused.
+    bool grows = false;  ///< It has just asked for more appointments.
     // Of its appointments, if it has any.
     Instant departure = never;
     std::size_t capacity_bits = 0;   ///< In a cycle.

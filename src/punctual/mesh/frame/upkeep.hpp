@@ -92,12 +92,12 @@ struct Upkeep {
 /// What a node tells anyone of its place in the backbone.
 struct Prospect {
     CycleName cycle = 0;
-    Ticks busy = 0;  ///< On the air, in pairs of ticks.
+    std::uint8_t departures = 0;  ///< Its appointments in a cycle, up to 3.
+    Ticks busy = 0;               ///< On the air, in pairs of ticks.
     float heavy_price = 0;
     float utilisation = 0;
-    float reserve = 0;            ///< The share of headroom to plan for.
-    float deviation_ms = 0;       ///< Of its delay, which counts from when a message first could leave.
-    std::uint8_t departures = 0;  ///< Its appointments in a cycle, up to 3.
+    float reserve = 0;       ///< The share of headroom to plan for.
+    float deviation_ms = 0;  ///< Of its delay, which counts from when a message first could leave.
 
     bool operator==(const Prospect&) const = default;
 };

@@ -105,16 +105,16 @@ void Downlinks::on_offers(Instant now, Address from, const Packet& packet) {
         } else {
             add_hop(now, route,
                     {.next = from,
+                     .offered_by = from,
                      .advert = offer.advert,
                      .slack = offer.slack,
                      .level_steps = offer.level_steps,
-                     .offered_by = from,
                      .offered_at = now});
             Advert further = offer.advert;
             further.rank = static_cast<Rank>(std::min(further.rank + rank_per_hop + 1, no_rank - 1));
             for (const Address peer : packet.peers) {
                 add_hop(now, route,
-                        {.next = peer, .advert = further, .sideways = true, .offered_by = from, .offered_at = now});
+                        {.next = peer, .offered_by = from, .advert = further, .sideways = true, .offered_at = now});
             }
         }
     }

@@ -12,29 +12,30 @@ namespace punctual::mesh {
 /// the others who get it: they are ways round a fade.
 class Downlinks {
 public:
+    /// A device holds a thousand of these, so here and in `Route` small fields stand together.
     struct Hop {
         Address next{};
+        Address offered_by{};  ///< Who made the offer that named it, or else `next`.
         Advert advert;
         Rank slack = 0;
         std::uint8_t level_steps = 0;
         bool sideways = false;  ///< It made no offer, but was named in one.
-        Address offered_by{};   ///< Who made that one, or else `next`.
         bool visited = false;   ///< The last command has been there.
         Instant offered_at;
         Instant shunned_until = Instant::min();
     };
     struct Route {
         FlowId flow{};
-        bool own = false;  ///< This device is the valve.
+        bool own = false;       ///< This device is the valve.
+        Rank told = no_rank;    ///< What the parents were last offered.
+        bool changed = false;   ///< It is far from that now.
+        bool in_round = false;  ///< It belongs to the round of offers that is under way.
         Few<Hop, 8> hops;
         std::optional<Address> came_from;  ///< Who last passed a command of this flow down to here.
         Address went_to = broadcast;       ///< Who this node passed that one to.
         bool came_by_only_way = false;     ///< Its sender had no other sound link for it.
         Instant came_back_at = Instant::min();
-        Rank told = no_rank;      ///< What the parents were last offered.
         Few<Address, 8> holders;  ///< Those who were offered it, and have not been told that it has ended.
-        bool changed = false;     ///< It is far from that now.
-        bool in_round = false;    ///< It belongs to the round of offers that is under way.
     };
 
     /// Past `capacity` routes, new offers are ignored.

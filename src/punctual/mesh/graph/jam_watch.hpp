@@ -13,11 +13,14 @@ public:
     explicit JamWatch(Instant now) : due_(now + calm_gap) {}
 
     [[nodiscard]] Instant due() const { return due_; }
+    /// Whether it has lately had half the evidence. Neighbours nearer to the noise have then probably moved.
+    [[nodiscard]] bool suspects(Instant now) const { return suspected_at_ > now - longest_rest; }
 
     /// True if the channel is so often busy that the others are worth a survey. Those become ever rarer.
     bool on_sample(Instant now, bool busy) {
         evidence_ = std::max(0, evidence_ + (busy ? busy_weight : -quiet_weight));
         due_ = now + (evidence_ > 0 ? wary_gap : calm_gap);
+        if (2 * evidence_ >= enough) suspected_at_ = now;
         if (evidence_ < enough) return false;
         evidence_ = 0;
         rest_ = now > jammed_at_ + 2 * longest_rest ? first_rest : std::min(2 * rest_, longest_rest);
@@ -39,6 +42,7 @@ private:
 
     Instant due_;
     Instant jammed_at_ = Instant::min();
+    Instant suspected_at_ = Instant::min();
     Duration rest_{};
     int evidence_ = 0;
 };

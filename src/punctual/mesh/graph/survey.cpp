@@ -40,6 +40,22 @@ void Survey::want(Instant now, Neighbour& neighbour, bool depends) {
     const BandSamples& band = neighbour.link.band();
     depends = depends && !band.is_strong();
     if (neighbour.advert.rank == 0 || (band.is_known() && !depends) || (band.is_sure() && band.is_hopeless())) return;
+    visit(now, neighbour, depends);
+}
+
+void Survey::rescue(Instant now) {
+    const auto hoped = [](const Neighbour& one) {
+        const BandSamples& band = one.link.band();
+        return one.advert.rank + band_cost(band.is_known() ? band.mean_db() : one.inward_margin_db);
+    };
+    const auto best = std::ranges::min_element(neighbours_.all(), {}, hoped);
+    if (best != neighbours_.all().end() && best->advert.rank > 0 && best->advert.rank != no_rank &&
+        best->link.outage() > stranding_outage)
+        visit(now, *best, true);
+}
+
+void Survey::visit(Instant now, Neighbour& neighbour, bool depends) {
+    const BandSamples& band = neighbour.link.band();
     neighbour.visits.until = now + (depends && band.is_sure() ? 2 * visit_gap : interest_time);
     neighbour.visits.depends = depends;
     due_ = std::min(due_, std::max(neighbour.visits.due, now + random_.between(0ms, sample_gap)));

@@ -277,6 +277,7 @@ void Topology::on_second(Instant now, bool crowded) {
     downlinks_.tidy(now);
     refresh(now);
     review_standby(now);
+    if (plans_ && !is_root_ && suspects_noise(now)) survey_.rescue(now);
     offers_.check_parent(now);
     offers_.check_changes(now);
 }

@@ -66,6 +66,7 @@ public:
     /// What goes with that rank.
     [[nodiscard]] Pulse pulse(Instant now, const Lifetime& lifetime) const;
     Neighbours& neighbours() { return neighbours_; }
+    [[nodiscard]] bool suspects_noise(Instant now) const { return jam_watch_.suspects(now); }
     Uplinks& uplinks() { return uplinks_; }
     Downlinks& downlinks() { return downlinks_; }
 

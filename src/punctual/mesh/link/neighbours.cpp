@@ -73,12 +73,12 @@ bool Neighbours::greet(Instant now, Address sender, const Packet& packet, Instan
         if (packet.advert.rank == no_rank && need == Need::none) continue;
         admit(now, {.address = sender,
                     .channel = channel,
+                    .need = need,
                     .advert = packet.advert,
                     .link = LinkEstimate(now, margin_db),
                     .way_out_until = way_out ? now + newcomer_grace : Instant::min(),
                     .inward_margin_db = static_cast<float>(margin_db),
-                    .way_down_until = need == Need::none ? Instant::min() : now + newcomer_grace,
-                    .need = need});
+                    .way_down_until = need == Need::none ? Instant::min() : now + newcomer_grace});
     }
     for_each(sender, [&](Neighbour& neighbour) {
         // What was learnt while it was off says nothing of the link.

@@ -26,20 +26,24 @@ struct Neighbour {
 
     Address address{};
     Channel channel = 0;
-    Advert advert;     ///< Its way up.
-    Instant heard_at;  ///< When `advert` was.
+    Need need = Need::none;           ///< Until `way_down_until`.
+    Advert advert;                    ///< Its way up.
+    bool keeps_appointments = false;  ///< With this node, as its parent.
+    bool is_unaware = false;          ///< Of this node's way out, which is far better than its own.
+    /// Its last acknowledgement with a tag had a wrong one: it may have restarted, and be refusing our frames.
+    bool doubted = false;
+    bool stranger = false;  ///< It has no place in the table, so `link` is a guess and stays one.
+    Instant heard_at;       ///< When `advert` was.
     LinkEstimate link;
     SecondVoice voice;
     Prospect prospect{.utilisation = 0.2F};
     Instant prospected_at = Instant::min();
     Instant parent_until = Instant::min();  ///< It is this node's parent in the backbone.
-    bool keeps_appointments = false;        ///< With this node, as that parent.
     std::optional<float> band_margin_db;    ///< What appointments with it have shown.
     Instant blamed_at;
     float blame = 0;  ///< What it has lately cost as a parent, on top of its price.
     WayOut way_out;
     int hellos = 0;                           ///< Sent to it alone, since this node's way out last changed.
-    bool is_unaware = false;                  ///< Of this node's way out, which is far better than its own.
     Instant way_out_until = Instant::min();   ///< It is this node's way out, or may become that.
     Instant presumed_until = Instant::min();  ///< Its gateway has died, and `advert` is made from its way out.
     Instant listens_out_until = Instant::min();
@@ -47,8 +51,6 @@ struct Neighbour {
     Visits visits;
     Lifetime lifetime;
     ChannelSet root_channels;
-    /// Its last acknowledgement with a tag had a wrong one: it may have restarted, and be refusing our frames.
-    bool doubted = false;
     FrameGuard::Taken taken;
     std::uint32_t hello_counter = 0;          ///< Of the last frame that brought a hello.
     float inward_margin_db = 0;               ///< Of its frames to this node, which decides the way down.
@@ -58,8 +60,6 @@ struct Neighbour {
     Instant commanded_at = Instant::min();    ///< When this node last had a command from it.
     Instant child_until = Instant::min();     ///< It sends up through this node.
     Instant way_down_until = Instant::min();  ///< It is among the best ways to some valve.
-    Need need = Need::none;                   ///< Until then.
-    bool stranger = false;                    ///< It has no place in the table, so `link` is a guess and stays one.
 
     /// Of its time, what it last said that appointments take.
     [[nodiscard]] double busy_share() const { return std::popcount(prospect.busy) / double{ticks_per_cycle}; }

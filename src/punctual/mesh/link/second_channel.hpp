@@ -28,10 +28,10 @@ public:
     [[nodiscard]] Instant next_change(Instant now) const;
 
 private:
-    Channel away_ = 0;
     Instant away_at_ = Instant::min();
     Instant since_;  ///< The start of a turn on the first channel.
     Instant until_ = Instant::min();
+    Channel away_ = 0;
 };
 
 /// The receiver's half.
@@ -72,9 +72,9 @@ public:
     [[nodiscard]] bool uses_second(Instant now) const;
 
 private:
-    Turns turns_;
     Instant faint_until_ = Instant::min();  ///< The receiver measures a little differently, and may be taking turns.
     Instant declined_until_ = Instant::min();
+    [[no_unique_address]] Turns turns_;  ///< The counts fit into its padding.
     std::uint8_t failures_ = 0;
     std::uint8_t second_failures_ = 0;  ///< Since the last success there.
 };
