@@ -20,9 +20,10 @@ void expect_true_times(Cluster& cluster, const wire::HistoryReply& history, Dura
 
 TEST(History, PagesGiveEachReadingOnceAndInOrderWithoutReadingEverythingAgain) {
     Cluster cluster(3);
-    cluster.run_with_readings(1min, 4ms);
+    cluster.hear(0);
     // A second gateway hears the first reading too.
     cluster.act(1, [](WiredSide& side, Instant now) { side.on_arrival(now, {sensor, 0, {0, 0, 0, 0, 0}, now}); });
+    cluster.run_with_readings(1min, 4ms);
     const std::size_t count = cluster.heard.size();
     cluster.run_with_readings(1s, 4ms, other_sensor);
 

@@ -45,7 +45,18 @@ std::optional<BootReport> BootKeeper::on_report(Instant now, Address device, Boo
     if (ledger_.keep(now, boot)) unshared_.counts.push_back(boot);
     report.safe_count = ledger_.safe_count(boot);
     // An earlier life's last report may be overtaken by the next life's first.
-    return report.safe_count && sent_after < ledger_.known_at(device) ? std::nullopt : std::optional(report);
+    if (report.safe_count && sent_after < ledger_.known_at(device)) return std::nullopt;
+    if (report.safe_count) {
+        gone_back_[device] = ledger_.find(device).value().count;
+    } else {
+        gone_back_.erase(device);
+    }
+    return report;
+}
+
+bool BootKeeper::is_used(Address device, Serial serial) const {
+    const auto found = gone_back_.find(device);
+    return found != gone_back_.end() && serial / serial_block <= found->second;
 }
 
 void BootKeeper::tick(Instant now) {

@@ -65,9 +65,9 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
             const auto [lowest, highest] = range.value_or(std::pair{row.serial, row.serial});
             range = {std::min(lowest, row.serial), std::max(highest, row.serial)};
             if (row.serial < request.from_serial) return;
-            rows_.emplace(row.serial, wire::HistoryRow{row.flow, row.kind, row.serial, at, row.uncertainty,
-                                                       Payload(row.payload.begin(), row.payload.end()), row.code,
-                                                       std::string(row.text.begin(), row.text.end())});
+            add_once(rows_, wire::HistoryRow{row.flow, row.kind, row.serial, at, row.uncertainty,
+                                             Payload(row.payload.begin(), row.payload.end()), row.code,
+                                             std::string(row.text.begin(), row.text.end())});
             if (rows_.size() > request.limit) {
                 rows_.erase(std::prev(rows_.end()));
                 reply_.more = true;
@@ -79,13 +79,15 @@ void HistorySearch::take(const BatchLog::Extent& extent, const std::vector<wire:
 
 void HistorySearch::finish() {
     std::size_t bytes = 0;
-    for (auto& [serial, row] : rows_) {
+    for (auto& [serial, alike] : rows_) {
         if (bytes > max_page_bytes) {
             reply_.more = true;
             break;
         }
-        bytes += sizeof(row) + row.text.size();
-        reply_.rows.push_back(std::move(row));
+        for (wire::HistoryRow& row : alike) {
+            bytes += sizeof(row) + row.text.size();
+            reply_.rows.push_back(std::move(row));
+        }
     }
     if (reply_.gap.empty()) reply_.gap = standing_.gap_in(span());
     reply_.loss = standing_.loss_in(span());

@@ -6,6 +6,7 @@
 
 #include "punctual/gateway/batch_log.hpp"
 #include "punctual/gateway/standing.hpp"
+#include "punctual/wire/history_rows.hpp"
 
 namespace punctual {
 
@@ -46,7 +47,7 @@ private:
 
     std::deque<wire::HistoryRequest> requests_;
     std::vector<BatchLog::Extent> unread_;
-    std::map<Serial, wire::HistoryRow> rows_;
+    wire::HistoryRows rows_;
     wire::HistoryReply reply_;
 
     wire::HistoryRequest surveyed_;

@@ -151,6 +151,8 @@ WiredSide::~WiredSide() = default;
 void WiredSide::on_arrival(Instant now, const Arrival& arrival) {
     const FlowSpec* flow = parts_->directory.find(arrival.flow);
     if (flow == nullptr) return;
+    if (flow->direction == Direction::up && parts_->boots.is_used(flow->device, arrival.serial))
+        return parts_->ports.drops.on_drop(arrival.flow, DropReason::duplicate);
     const Duration life = flow->deadline + (flow->direction == Direction::down ? receipt_wait : 0us);
     parts_->replicator.add(now, arrival, arrival.sent_after + life);
 }

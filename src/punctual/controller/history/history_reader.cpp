@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "punctual/wire/history_rows.hpp"
+
 namespace punctual::control {
 namespace {
 
@@ -61,7 +63,7 @@ bool HistoryReader::awaits_reply(Instant now, const Job& job) const {
 
 void HistoryReader::ask(Instant now, Job job) {
     const HistoryQuery& query = job.query;
-    const std::size_t wanted = std::min(page_rows - 1, query.limit - job.answer.rows.size()) + 1;
+    const std::size_t wanted = std::min(page_rows - 1, query.limit - std::min(query.limit, job.answer.rows.size())) + 1;
     const wire::HistoryRequest request{++last_request_,
                                        query.flow,
                                        query.kind,
@@ -89,18 +91,18 @@ void HistoryReader::end_page(Instant now, Job job) {
     }
     // The merged page is whole only as far as the shortest reply that was cut off.
     std::optional<Serial> whole_until;
-    std::map<Serial, HistoryRow> merged;
+    wire::HistoryRows merged;
     for (auto& [gateway, reply] : job.replies) {
         if (reply.more && !reply.rows.empty()) {
             whole_until = std::min(reply.rows.back().serial, whole_until.value_or(reply.rows.back().serial));
         }
-        for (HistoryRow& row : reply.rows) merged.try_emplace(row.serial, std::move(row));
+        for (HistoryRow& row : reply.rows) add_once(merged, std::move(row));
     }
-    for (auto& [serial, row] : merged) {
+    for (auto& [serial, alike] : merged) {
         if (whole_until && serial > *whole_until) break;
-        answer.more = answer.rows.size() == job.query.limit;
+        answer.more = answer.rows.size() >= job.query.limit;
         if (answer.more) break;
-        answer.rows.push_back(std::move(row));
+        std::ranges::move(alike, std::back_inserter(answer.rows));
     }
     if (answer.more || !whole_until) {
         finish(std::move(job));

@@ -1,0 +1,28 @@
+#include "punctual/wire/history_rows.hpp"
+
+#include <algorithm>
+
+namespace punctual::wire {
+namespace {
+
+/// Two gateways that hear one reading both state a time that covers its sampling, give or take their clocks' errors.
+constexpr Duration most_disagreement = 1s;
+
+bool is_copy(const HistoryRow& first, const HistoryRow& second) {
+    if (first.kind != RowKind::arrival) return true;
+    const auto long_before = [](const HistoryRow& earlier, const HistoryRow& later) {
+        return earlier.at + earlier.uncertainty + most_disagreement < later.at;
+    };
+    return first.payload == second.payload && !long_before(first, second) && !long_before(second, first);
+}
+
+}  // namespace
+
+void add_once(HistoryRows& rows, HistoryRow row) {
+    std::vector<HistoryRow>& alike = rows[row.serial];
+    if (std::ranges::any_of(alike, [&](const HistoryRow& other) { return is_copy(row, other); })) return;
+    const auto place = std::ranges::upper_bound(alike, row.at, {}, &HistoryRow::at);
+    alike.insert(place, std::move(row));
+}
+
+}  // namespace punctual::wire

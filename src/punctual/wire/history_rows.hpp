@@ -1,0 +1,19 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "punctual/wire/control.hpp"
+
+namespace punctual::wire {
+
+/// Rows of one flow and kind by their serials, each once, though several disks and batches may have it.
+///
+/// A device whose boot counter has gone back uses serials again, so a serial can have several readings, oldest first.
+/// A page never ends among them.
+using HistoryRows = std::map<Serial, std::vector<HistoryRow>>;
+
+/// Does nothing if `rows` has a copy of it.
+void add_once(HistoryRows& rows, HistoryRow row);
+
+}  // namespace punctual::wire

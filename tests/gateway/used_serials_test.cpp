@@ -1,0 +1,54 @@
+#include <gmock/gmock.h>
+
+#include "gateway/cluster.hpp"
+
+// A transmitter that is replaced, or put back from a backup, without its boot counter.
+namespace punctual::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+void hear(Cluster& cluster, Serial serial, std::uint8_t value) {
+    cluster.act(0, [&](WiredSide& side, Instant now) {
+        side.on_arrival(now, {sensor, serial, {0, 0, 0, value}, now});
+    });
+    cluster.run_for(2s);
+}
+
+void report(Cluster& cluster, BootReport boot) {
+    cluster.act(0, [&](WiredSide& side, Instant now) {
+        side.on_proof(now, {.flow = sensor, .sent_after = now, .boot = boot});
+    });
+    cluster.run_for(1s);
+}
+
+std::vector<int> values_in(const wire::HistoryReply& history) {
+    std::vector<int> values;
+    for (const wire::HistoryRow& row : history.rows) values.push_back(row.payload.back());
+    return values;
+}
+
+TEST(UsedSerials, ThatCameBeforeTheNewLifesFirstReportAreInTheHistoryOnPagesOfAnySize) {
+    Cluster cluster(3);
+    hear(cluster, serial_block, 1);
+    hear(cluster, serial_block + 1, 7);
+    hear(cluster, serial_block, 2);
+    hear(cluster, serial_block + 1, 7);
+    ASSERT_EQ(cluster.handovers.size(), 4);
+    for (const std::uint32_t page : {1, 3, 100})
+        EXPECT_THAT(values_in(cluster.history(0, sensor, page)), ElementsAre(1, 2, 7, 7));
+}
+
+TEST(UsedSerials, AreNotAcknowledgedFromThatReportUntilTheCure) {
+    Cluster cluster(3);
+    report(cluster, {.count = 1, .life = 1});
+    hear(cluster, serial_block, 1);
+    report(cluster, {.count = 1, .life = 2});
+    hear(cluster, serial_block, 2);
+    EXPECT_EQ(cluster.handovers.size(), 1);
+    hear(cluster, 66 * serial_block, 3);
+    EXPECT_THAT(values_in(cluster.history(0)), ElementsAre(1, 3));
+}
+
+}  // namespace
+}  // namespace punctual::testing
