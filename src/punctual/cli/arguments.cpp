@@ -16,7 +16,6 @@ Argument Argument::between(double least, double most) {
     return Argument(*option_->check(CLI::Range(least, most).description("")));
 }
 Argument Argument::called(const std::string& value_name) { return Argument(*option_->type_name(value_name)); }
-Argument Argument::from_environment(const std::string& variable) { return Argument(*option_->envname(variable)); }
 
 namespace {
 
@@ -49,7 +48,12 @@ Argument Arguments::add(const std::string& name, Value& value, const std::string
     if constexpr (std::is_arithmetic_v<Value> || std::is_same_v<Value, std::string>) option->capture_default_str();
     if constexpr (std::is_unsigned_v<Type>) option->check(refuse_negative);
     // One value each time that the option is given, so that it does not swallow the positional arguments after it.
-    if (option->nonpositional()) option->allow_extra_args(false);
+    // With extra arguments allowed, CLI11 would also read a name such as [V1] as a list, and drop its brackets.
+    if (std::is_same_v<Type, std::vector<std::string>> && !option->nonpositional()) {
+        const int endless = CLI::detail::expected_max_vector_size;
+        option->expected(endless, endless)->take_all();
+    }
+    option->allow_extra_args(false);
     return Argument(*option);
 }
 

@@ -20,7 +20,6 @@ public:
     Argument between(double least, double most);
     /// What the help calls the value, such as "DIR".
     Argument called(const std::string& value_name);
-    Argument from_environment(const std::string& variable);
 
 private:
     CLI::Option* option_;

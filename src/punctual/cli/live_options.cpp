@@ -2,10 +2,26 @@
 
 #include <fmt/core.h>
 
+#include <cstdlib>
+
+#include "punctual/live/origin.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
 
 namespace punctual::cli {
+namespace {
+
+std::optional<live::Path> from_environment(const char* variable) {
+    const char* value = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe): nothing here changes the environment.
+    return value != nullptr && *value != '\0' ? std::optional<live::Path>(value) : std::nullopt;
+}
+
+live::StateFolder existing_state(const live::Path& folder) {
+    if (exists(folder / live::numbering_file)) return {folder};
+    throw BadInput(fmt::format("{} is not the state folder of a plant that has run", folder.string()));
+}
+
+}  // namespace
 
 void LivePlantOptions::declare(Arguments& arguments, const std::string& name, const std::string& help) {
     arguments.add(name, words_, help + ". A plant's folder may come first, to choose among running plants");
@@ -19,15 +35,15 @@ void LivePlantOptions::declare_alone(Arguments& arguments) {
 }
 
 void LivePlantOptions::declare_state(Arguments& arguments) {
-    arguments.add("--state", state_, "The plant's state folder, if `run` was given one")
-        .called("DIR")
-        .from_environment("PUNCTUAL_STATE");
+    arguments.add("--state", state_, "The plant's state folder, if `run` was given one. Default: $PUNCTUAL_STATE")
+        .called("DIR");
 }
 
 void LivePlantOptions::declare_access(Arguments& arguments) {
-    arguments.add("--access", access_, "A client's folder from `punctual credential`, for a plant on any machine")
-        .called("DIR")
-        .from_environment("PUNCTUAL_ACCESS");
+    arguments
+        .add("--access", access_,
+             "A client's folder from `punctual credential`, for a plant on any machine. Default: $PUNCTUAL_ACCESS")
+        .called("DIR");
 }
 
 bool LivePlantOptions::names_plant() const {
@@ -39,15 +55,35 @@ std::vector<std::string> LivePlantOptions::words() const {
     return {words_.begin() + (names_plant() ? 1 : 0), words_.end()};
 }
 
+std::optional<std::filesystem::path> LivePlantOptions::plant() const {
+    return names_plant() ? std::optional<std::filesystem::path>(words_.front()) : plant_;
+}
+
 live::StateFolder LivePlantOptions::state() const {
-    if (state_ && !exists(*state_ / live::numbering_file))
-        throw BadInput(fmt::format("{} is not the state folder of a plant that has run", state_->string()));
-    if (state_) return {*state_};
-    return live::find_state_folder(names_plant() ? std::optional<live::Path>(words_.front()) : plant_);
+    if (state_) return existing_state(*state_);
+    const auto usual = from_environment("PUNCTUAL_STATE");
+    const auto named = plant();
+    if (!usual) return live::find_state_folder(named);
+    live::StateFolder folder = existing_state(*usual);
+    if (!named || live::has_origin(folder, *named)) return folder;
+    throw BadInput(
+        fmt::format("PUNCTUAL_STATE is {}, which was not last run or provisioned from {}: unset it, or name the "
+                    "state folder with --state",
+                    usual->string(), named->string()));
 }
 
 client::Access LivePlantOptions::access() const {
-    return client::read_access(access_ ? *access_ : state().client(live::operator_client));
+    if (access_) return client::read_access(*access_);
+    const auto usual = from_environment("PUNCTUAL_ACCESS");
+    if (!usual) return client::read_access(state().client(live::operator_client));
+    client::Access access = client::read_access(*usual);
+    if (!state_ && !plant()) return access;
+    const live::Path named = state().root;
+    if (client::read_addresses(named / client::addresses_file).gateways == access.addresses.gateways) return access;
+    throw BadInput(
+        fmt::format("PUNCTUAL_ACCESS is {}, which leads to other gateways than those of {}: unset it, or name the "
+                    "client's folder with --access",
+                    usual->string(), named.string()));
 }
 
 void require_command_right(const client::Access& access) {

@@ -6,7 +6,8 @@
 
 namespace punctual::cli {
 
-/// [PLANT] WORDS... [--state DIR] [--access DIR]: how a command finds a live plant.
+/// [PLANT] WORDS... [--state DIR] [--access DIR]: how a command finds a live plant. PUNCTUAL_STATE and PUNCTUAL_ACCESS
+/// stand in for the options, but never lead to another plant than the command line names.
 class LivePlantOptions {
 public:
     /// `name` and `help` describe the positional arguments that follow the optional PLANT.
@@ -25,6 +26,7 @@ public:
 
 private:
     [[nodiscard]] bool names_plant() const;
+    [[nodiscard]] std::optional<std::filesystem::path> plant() const;
 
     std::optional<std::filesystem::path> plant_;
     std::vector<std::string> words_;

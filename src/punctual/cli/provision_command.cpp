@@ -2,6 +2,7 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
+#include "punctual/live/origin.hpp"
 #include "punctual/live/provision.hpp"
 
 namespace punctual::cli {
@@ -25,6 +26,7 @@ public:
         const live::StateLease lease(state_ ? live::StateFolder{*state_}
                                             : live::usual_state_folder(options_.plant.folder));
         live::provision(lease.folder(), plant, options_.router, addresses);
+        live::note_origin(lease.folder(), options_.plant.folder);
         fmt::print(
             "{}\n"
             "  air/                for `punctual air PLANT --folder`\n"

@@ -70,23 +70,24 @@ public:
         client::ControllerClient plant(loop, access);
         plant.connect();
         const FlowSpec flow = plant.spec(words[0]);
-        if (flow.direction != Direction::down)
-            throw BadInput(fmt::format("{} carries readings, not commands", shown(words[0])));
-        const Payload payload =
-            (hex_ ? hex_payload(words[1], flow.payload_bytes) : number_payload(words[1], flow.payload_bytes));
-        require_within(ranges_by_flow(plant.directory())[flow.id], payload, words[0]);
+        // So that a mistake takes the valve from nobody.
+        static_cast<void>(payload_for(plant, words[0], words[1]));
 
         plant.subscribe(*this);
         plant.open(flow.id);
         if (take_over_) plant.take_over(flow.id);
         loop.run_until([&] { return can_send(plant.status(flow.id)); }, from_seconds(wait_s_));
         const FlowStatus status = plant.status(flow.id);
-        if (promised_ && !can_send(status)) {
+        // The plant's list may have changed during the wait.
+        const Payload payload = payload_for(plant, words[0], words[1]);
+        if (plant.spec(words[0]).id != flow.id) {
+            result_ = {.outcome = CommandOutcome::not_sent, .why = "the plant's list changed meanwhile"};
+        } else if (promised_ && !can_send(status)) {
             result_ = {.outcome = CommandOutcome::not_sent, .why = "the flow was not admitted in time"};
         } else {
             plant.send(flow.id, payload);
         }
-        loop.run_until([this] { return result_.has_value(); }, flow.deadline + 10s);
+        loop.run_until([this] { return result_.has_value(); }, plant.spec(words[0]).deadline + 10s);
         plant.finish();
         print(words[0], status, result_.value());
         return result_->outcome == CommandOutcome::confirmed ? ExitStatus::ok : ExitStatus::broken;
@@ -94,6 +95,17 @@ public:
 
 private:
     void on_command_result(const CommandResult& result) override { result_ = result; }
+
+    /// Throws BadInput unless the list in force lets the flow have that value.
+    [[nodiscard]] Payload payload_for(const client::ControllerClient& plant, const std::string& name,
+                                      const std::string& value) const {
+        const FlowSpec flow = plant.spec(name);
+        if (flow.direction != Direction::down)
+            throw BadInput(fmt::format("{} carries readings, not commands", shown(name)));
+        Payload payload = hex_ ? hex_payload(value, flow.payload_bytes) : number_payload(value, flow.payload_bytes);
+        require_within(ranges_by_flow(plant.directory())[flow.id], payload, name);
+        return payload;
+    }
 
     [[nodiscard]] bool can_send(const FlowStatus& status) const {
         return status.in_charge && (status.state == FlowState::admitted || (!promised_ && status.hops > 0));

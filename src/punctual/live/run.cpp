@@ -5,6 +5,7 @@
 #include <list>
 #include <nlohmann/json.hpp>
 
+#include "punctual/live/origin.hpp"
 #include "punctual/live/parts.hpp"
 #include "punctual/live/provision.hpp"
 #include "punctual/live/supervisor.hpp"
@@ -103,6 +104,7 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
     provision(state, plant, settings.router,
               settings.addresses ? client::read_addresses(*settings.addresses)
                                  : free_addresses(state, plant.directory, ports));
+    note_origin(state, settings.plant_folder);
     fs::remove_all(state.scratch());
     net::make_private_folder(state.journals());
     if (settings.scenario_file) net::write_private_file(state.scenario_mark(), "", net::Sync::no);

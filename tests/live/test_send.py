@@ -1,0 +1,42 @@
+"""A command goes to the plant, the flow and the range that the operator means."""
+import os
+import shutil
+import subprocess
+
+from live_plant import FLOWS, ServingTest, eventually
+
+
+class Send(ServingTest):
+    def receipts(self, *names: str) -> list[tuple[str, float]]:
+        return [(row["flow"], row["value"]) for row in self.attempt("history", "--kind", "receipts", *names)]
+
+    def test_a_name_keeps_its_brackets_and_the_environment_leads_to_no_other_plant(self) -> None:
+        (self.plant / "flows.csv").write_text(FLOWS + "[PV-1.OUT],PV-1,down,250,500,0.9\n")
+        other = self.scratch / "other"
+        shutil.copytree(self.plant, other)
+        self.run_plant()
+        self.assertIn("PUNCTUAL_STATE", self.punctual("send", other, "PV-1.OUT", "1", status=2))
+        self.provision_other()
+        os.environ["PUNCTUAL_ACCESS"] = str(self.state / "clients/operator")
+        self.assertIn("PUNCTUAL_ACCESS", self.punctual("send", "--state", "other-state", "PV-1.OUT", "2", status=2))
+        self.punctual("send", self.plant, "[PV-1.OUT]", "3", "--wait", "60")
+        self.assertEqual(self.receipts(), [("[PV-1.OUT]", 3)])
+
+    def provision_other(self) -> None:
+        ports = [f'{name} = "127.0.0.1:{self.free_port()}"' for name in ("air", "GW-1", "GW-2", "GW-3")]
+        (self.scratch / "other.toml").write_text("\n".join([ports[0], "[gateways]", *ports[1:]]))
+        self.punctual("provision", "other", "--addresses", "other.toml", "--state", "other-state")
+
+    def test_a_max_that_comes_while_it_waits_holds(self) -> None:
+        self.run_plant()
+        controller = self.start_controller()
+        send = subprocess.Popen([os.environ["PUNCTUAL"], "send", "PV-1.OUT", "95", "--wait", "60"],
+                                stderr=subprocess.PIPE, text=True)
+        self.enterContext(send)
+        self.addCleanup(send.kill)
+        eventually(lambda: len(os.listdir(f"/proc/{send.pid}/fd")) > 6)
+        (self.plant / "flows.csv").write_text(FLOWS.replace(",q\n", ",q,max\n").rstrip() + ",80\n")
+        self.punctual("apply", self.plant)
+        self.finish(controller, interrupt=True)
+        self.assertIn("is over its max of 80", send.communicate(timeout=90)[1])
+        self.assertNotIn(("PV-1.OUT", 95), self.receipts())
