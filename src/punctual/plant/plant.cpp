@@ -59,7 +59,7 @@ DeviceEntry read_device(const Sheet::Row& row) {
 }
 
 Sheet::Layout device_layout(bool needs_positions) {
-    Sheet::Layout layout{{"device", "role"}, {"hardware"}, {"x_m", "y_m"}, limits::devices};
+    Sheet::Layout layout{{"device", "role"}, {"hardware"}, {"x_m", "y_m"}, limits::devices, {}, role_names};
     auto& columns = needs_positions ? layout.required : layout.optional;
     columns.insert(columns.end(), {"x_m", "y_m"});
     return layout;
@@ -185,7 +185,8 @@ Plant load_plant(const std::filesystem::path& folder, const std::vector<std::str
                        .optional = {"min_period_ms", "priority", "payload_bytes", "loop"},
                        .numeric = {"period_ms", "min_period_ms", "deadline_ms", "q", "min", "max"},
                        .most_rows = limits::flows,
-                       .short_optional = {"min", "max"}},
+                       .short_optional = {"min", "max"},
+                       .keywords = direction_names},
                       mistakes);
     read_flows(flows, devices.readable() ? &device_names.index() : nullptr, plant.directory);
     plant.load_limits = read_load_limits(folder, mistakes);

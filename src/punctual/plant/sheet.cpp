@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim_all.hpp>
 
 #include "punctual/plant/sheet_number.hpp"
@@ -18,6 +19,30 @@ std::string column_name(std::string_view heading) {
 
 bool has(const std::vector<std::string_view>& names, std::string_view name) {
     return std::ranges::find(names, name) != names.end();
+}
+
+// "Priority (0-255)" and "Loop ID" may well mean priority and loop.
+std::string stem_of(std::string_view heading) {
+    std::string name = column_name(heading.substr(0, heading.find_first_of("([")));
+    if (name.ends_with("_id")) name.resize(name.size() - 3);
+    return name;
+}
+
+bool looks_like_row(const std::vector<std::string>& cells, const Sheet::Layout& layout) {
+    return cells.size() >= layout.required.size() && std::ranges::any_of(cells, [&](const std::string& cell) {
+               return std::ranges::count(layout.keywords, folded(boost::trim_copy(cell))) > 0;
+           });
+}
+
+// A cell that begins with a quote goes on until one ends in a quote, though they be a ditto mark and an inch mark.
+bool swallows_rows(const CsvRow& row, const CsvRow& header, char separator, const Sheet::Layout& layout) {
+    return std::ranges::any_of(row.cells, [&](const std::string& cell) {
+        // A line end at its very start has been trimmed away.
+        const bool has_lines = cell.find_first_of("\r\n") != std::string::npos;
+        if (!has_lines && std::ranges::count(cell, separator) + 1 < std::ssize(header.cells)) return false;
+        std::vector<std::string> parts;
+        return looks_like_row(boost::split(parts, cell, boost::is_any_of(std::string{separator, '\r', '\n'})), layout);
+    });
 }
 
 struct Header {
@@ -78,13 +103,16 @@ void Sheet::read_header(const CsvRow& header, const Layout& layout) {
         } else if (columns_.contains(name)) {
             place.blame(fmt::format("the column {} is there twice", name));
         } else {
-            others.push_back(name);
+            others.push_back(header.cells[i]);
         }
     }
     for (const std::string_view name : layout.short_optional) std::erase(absent, name);
     // Other columns are the user's own, unless one looks like a column that we would otherwise fill with defaults.
-    for (const std::string& name : others) {
-        if (const auto meant = nearest(name, absent)) {
+    for (const std::string& heading : others) {
+        const std::string name = column_name(heading);
+        std::optional<std::string> meant(nearest(name, absent));
+        if (has(absent, stem_of(heading))) meant = stem_of(heading);
+        if (meant) {
             place.blame(fmt::format("unknown column {}; did you mean {}?", shown(name), shown(*meant)));
             std::erase(absent, *meant);
         }
@@ -96,6 +124,15 @@ void Sheet::read_header(const CsvRow& header, const Layout& layout) {
 
 void Sheet::read_rows(std::string_view text, char separator, const CsvRow& header, const Layout& layout) {
     const auto fault = split_csv(text, separator, [&](CsvRow&& row) {
+        if (swallows_rows(row, header, separator, layout)) {
+            mistakes_.add(file_, row.line,
+                          "a quote (\") opens here and takes later rows into its cell; remove it, or close it at the "
+                          "cell's end");
+        }
+        if (row.line < header.line && looks_like_row(row.cells, layout)) {
+            mistakes_.add(file_, row.line,
+                          fmt::format("this row is above the header, which is on line {}; move it below", header.line));
+        }
         // Printed and pasted lists repeat their header.
         if (row.line <= header.line || row.cells == header.cells) return true;
         if (row.cells.size() > header.cells.size()) {

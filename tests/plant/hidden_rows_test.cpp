@@ -1,0 +1,42 @@
+#include "plant/plant_folder.hpp"
+
+// Ways in which a list could lose rows or columns with no mistake shown.
+namespace punctual {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class HiddenRows : public PlantFolder {};
+
+const std::string header = "flow,device,direction,period_ms,deadline_ms,q,note\n";
+
+TEST_F(HiddenRows, AboveTheHeaderAreMistakesAndATitleIsNot) {
+    write("flows.csv", "Flows up and down\nA,PT-1,UP,100,100,0.9\n" + header + "B,PT-1,up,100,100,0.9\n");
+    EXPECT_THAT(mistakes(), ElementsAre(StartsWith("flows.csv:2: this row is above the header")));
+    write("flows.csv", clean_flows);
+    write("devices.csv", "RP-1,repeater,5,5\n" + std::string(clean_devices));
+    EXPECT_THAT(mistakes(), ElementsAre(StartsWith("devices.csv:1: this row is above the header")));
+}
+
+TEST_F(HiddenRows, BetweenTwoQuotesAreAMistake) {
+    for (const auto& [first, last] : {std::pair{"\"A\" train feed", "on the 6\""}, std::pair{"\"", "\""}}) {
+        write("flows.csv", header + "A,PT-1,up,100,100,0.9," + first + "\nB,PT-1,up,100,100,0.9," + last + "\n");
+        EXPECT_THAT(mistakes(), ElementsAre(StartsWith("flows.csv:2: a quote (\") opens here")));
+    }
+}
+
+TEST_F(HiddenRows, AreNotSeenInANoteOfSeveralLines) {
+    write("flows.csv", header + "A,PT-1,up,100,100,0.9,\"rises, and goes\ndown, slowly\"\n");
+    EXPECT_THAT(mistakes(), ElementsAre());
+}
+
+TEST_F(HiddenRows, NorIsAColumnIgnoredForARemarkInItsHeading) {
+    write("flows.csv",
+          "flow,device,direction,period_ms,deadline_ms,q,Priority (0-255),Loop ID\nA,PT-1,up,100,100,0.9,3,L\n");
+    EXPECT_THAT(mistakes(), ElementsAre(HasSubstr("did you mean \"priority\""), HasSubstr("did you mean \"loop\"")));
+}
+
+}  // namespace
+}  // namespace punctual
