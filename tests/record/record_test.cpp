@@ -107,5 +107,15 @@ TEST(RecordFolder, NeverReplacesAPlantsFlowList) {
     EXPECT_EQ(std::filesystem::file_size(folder.path() / "flows.csv"), 8U);
 }
 
+TEST(RecordFolder, NeverReplacesAFileThatNoRecordWrote) {
+    for (const char* name : {"links.csv", "gateways.csv", "sent.csv", "summary.json", "terms.json", "stored/GW.csv"}) {
+        const ScratchFolder folder;
+        std::filesystem::create_directories((folder.path() / name).parent_path());
+        write_text(folder.path() / name, "precious");
+        EXPECT_THROW(RecordWriter(folder.path(), directory), BadInput) << name;
+        EXPECT_EQ(std::filesystem::file_size(folder.path() / name), 8U);
+    }
+}
+
 }  // namespace
 }  // namespace punctual

@@ -1,5 +1,6 @@
 #include "punctual/record/record_folder.hpp"
 
+#include <algorithm>
 #include <boost/algorithm/hex.hpp>
 
 #include "punctual/record/field_reader.hpp"
@@ -8,25 +9,40 @@ namespace punctual {
 namespace {
 
 namespace fs = std::filesystem;
+using Files = std::span<const std::string_view>;
 
 constexpr std::array<std::string_view, 3> stage_files{"sent.csv", "delivered.csv", "confirmed.csv"};
+constexpr std::array<std::string_view, 5> other_files{"status.csv", "paths.csv", "gateways.csv", "terms.json",
+                                                      "stored"};
+constexpr std::array<std::string_view, 5> figure_files{"summary.json", "flows.csv", "timeline.csv", "links.csv",
+                                                       "relays.csv"};
 constexpr std::string_view message_header = "flow,t_us,payload";
 
 fs::path disk_file(const fs::path& folder, std::string_view gateway) {
     return folder / "stored" / fmt::format("{}.csv", gateway);
 }
 
+/// A file that a record would replace, and that no record wrote.
+std::optional<std::string_view> users_file_in(const fs::path& folder) {
+    const auto is_there = [&](std::string_view name) { return fs::exists(folder / name); };
+    if (std::ranges::all_of(stage_files, is_there)) return std::nullopt;
+    for (const Files files : {Files(stage_files), Files(other_files), Files(figure_files)}) {
+        for (const std::string_view name : files) {
+            if (is_there(name) && !fs::is_empty(folder / name)) return name;
+        }
+    }
+    return std::nullopt;
+}
+
 const fs::path& prepared(const fs::path& folder) {
     if (fs::exists(folder / "plant.toml")) {
         throw BadInput(fmt::format("{}: this is a plant, and a record would replace its flows.csv", folder.string()));
     }
-    if (fs::exists(folder / "flows.csv") && !fs::exists(folder / stage_files[0])) {
-        throw BadInput(fmt::format("{}: a record would replace the flows.csv that is there", folder.string()));
-    }
+    if (const auto name = users_file_in(folder))
+        throw BadInput(fmt::format("{}: a record would replace the {} that is there", folder.string(), *name));
     fs::create_directories(folder / "stored");
     // An earlier run's figures must not pass for this one's if it is cut short.
-    for (const char* name : {"summary.json", "flows.csv", "timeline.csv", "links.csv", "relays.csv"})
-        fs::remove(folder / name);
+    for (const std::string_view name : figure_files) fs::remove(folder / name);
     return folder;
 }
 
