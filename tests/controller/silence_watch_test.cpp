@@ -129,5 +129,14 @@ TEST(SilenceWatch, AFastFlowBearsALossThatCannotReachASecondSlice) {
     EXPECT_TRUE(marked_after(25));
 }
 
+// A search of every way to cut these into slices would take hours.
+TEST(SilenceWatch, JudgesTheShortOutageOfAVeryFastFlowWithoutStalling) {
+    constexpr Duration period = 500us;
+    News news({.period = period, .min_period = period, .deadline = 100ms, .q = 0.9});
+    news.on_time(60s).lost(1000, 60s, 60990ms);
+    for (Duration sent = 60990ms; sent < 63500ms; sent += period) news.on_time(sent);
+    EXPECT_FALSE(news.marked_for(63s));
+}
+
 }  // namespace
 }  // namespace punctual::control

@@ -37,6 +37,8 @@ void Controller::on_wakeup(Instant now) {
     logic_->tell();
 }
 
+void Controller::advance(Instant now) { logic_->advance(now); }
+
 Instant Controller::next_wakeup() const { return logic_->next_wakeup(); }
 
 void Controller::set_time_of_day(Instant now, UtcTime time_of_day) {

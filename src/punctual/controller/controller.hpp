@@ -37,7 +37,7 @@ struct ControllerConfig {
 /// A driver dials a link to every gateway, passes on what happens on them, and calls `on_wakeup` at `next_wakeup`,
 /// which it asks for again after every call, those of the application too. Every `now` is a fresh reading of a
 /// monotonic clock. The calls of ControlPort take place at the last `now` given: before the application makes one
-/// from outside a listener, the driver calls `on_wakeup`, which is cheap and may be called at any time.
+/// from outside a listener, the driver calls `on_wakeup` or `advance`, which are cheap and may be called at any time.
 class Controller final : public ControlPort, public WireHost {
 public:
     /// `directory` may be empty, with version 0: the gateways send theirs.
@@ -48,6 +48,8 @@ public:
     void on_link_message(Instant now, LinkId link, ByteView message) override;
     void on_link_down(Instant now, LinkId link) override;
     void on_wakeup(Instant now);
+    /// As `on_wakeup`, but calls no listener: what there is to tell makes a wake-up due.
+    void advance(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
     /// Call it now and then, to follow corrections of the time of day. It only labels readings and history.
     void set_time_of_day(Instant now, UtcTime time_of_day);

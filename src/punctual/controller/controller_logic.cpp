@@ -13,6 +13,10 @@ namespace {
 constexpr std::size_t copies = 3;
 // Keeps a message well under the wire's limit.
 constexpr std::size_t checkpoints_per_beat = 800;
+// A listener may answer each notice with a call that makes another, as a retry does. After so many rounds of that, the
+// rest wait, so that the driver reads its links, and a simulator's time moves on.
+constexpr int rounds_at_once = 4;
+constexpr Duration rest_between_rounds = 1ms;
 
 }  // namespace
 
@@ -45,8 +49,9 @@ void Controller::Logic::advance(Instant now) {
 }
 
 Instant Controller::Logic::next_wakeup() const {
-    if (!around.notices.empty()) return around.now;
-    return std::min({next_beat_, next_gateway_review_, flows.next_review()});
+    if (!being_told_.empty() || !answers_.empty()) return around.now;
+    const Instant next_round = around.notices.empty() ? never : std::max(around.now, rest_until_);
+    return std::min({next_round, next_beat_, next_gateway_review_, flows.next_review()});
 }
 
 void Controller::Logic::on_link_up(LinkId link, Address gateway) {
@@ -272,22 +277,33 @@ control::ValveFlow& Controller::Logic::valve(FlowId id) const {
 void Controller::Logic::tell() {
     if (telling_) return;
     telling_ = true;
-    // A listener that throws loses the rest of its batch, but is not left deaf.
+    // If a listener throws, the next call goes on from there.
     const std::unique_ptr<bool, void (*)(bool*)> done(&telling_, [](bool* telling) { *telling = false; });
-    for (const auto& call : history.take_finished()) call();
-    while (!around.notices.empty()) {
-        being_told_.clear();
+    for (auto& call : history.take_finished()) answers_.push_back(std::move(call));
+    while (!answers_.empty()) {
+        const std::function<void()> call = std::move(answers_.front());
+        answers_.pop_front();
+        call();
+    }
+    finish_round();
+    for (int round = 0; round < rounds_at_once && !around.notices.empty(); ++round) {
         being_told_.swap(around.notices);
-        for (control::Notice& notice : being_told_) {
-            if (auto* changed = std::get_if<FlowStatus>(&notice);
-                changed != nullptr && mirror_ && !mirror_->tells(*changed))
-                continue;
-            // NOLINTNEXTLINE(modernize-loop-convert): a listener may subscribe another.
-            for (std::size_t i = 0; i < listeners.size(); ++i) {
-                if (!tell(*listeners[i], notice)) break;
-            }
+        finish_round();
+    }
+    if (!around.notices.empty()) rest_until_ = around.now + rest_between_rounds;
+}
+
+void Controller::Logic::finish_round() {
+    for (; next_notice_ < being_told_.size(); ++next_notice_, next_listener_ = 0) {
+        control::Notice& notice = being_told_[next_notice_];
+        if (auto* changed = std::get_if<FlowStatus>(&notice);
+            next_listener_ == 0 && changed != nullptr && mirror_ && !mirror_->tells(*changed))
+            continue;
+        while (next_listener_ < listeners.size() && tell(*listeners[next_listener_++], notice)) {
         }
     }
+    being_told_.clear();
+    next_notice_ = 0;
 }
 
 void Controller::Logic::withhold(const control::DueReading& due) {

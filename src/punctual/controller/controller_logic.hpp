@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "punctual/controller/flow_table.hpp"
 #include "punctual/controller/history/history_reader.hpp"
 
@@ -50,6 +52,7 @@ private:
     void send_statuses();
     /// Returns whether there were any.
     bool send_claims();
+    void finish_round();
     /// Returns false, having called nobody, for a reading that has expired.
     bool tell(ControlListener& listener, control::Notice& notice);
     void withhold(const control::DueReading& due);
@@ -62,6 +65,10 @@ private:
     std::optional<wire::DirectoryUpdate> proposed_;
     bool telling_ = false;
     std::vector<control::Notice> being_told_;
+    std::size_t next_notice_ = 0;
+    std::size_t next_listener_ = 0;
+    std::deque<std::function<void()>> answers_;  ///< To queries of the history.
+    Instant rest_until_ = control::long_ago;
 };
 
 }  // namespace punctual

@@ -1,5 +1,7 @@
 #include "punctual/controller/promise/silence_watch.hpp"
 
+#include <vector>
+
 namespace punctual::control {
 namespace {
 
@@ -35,9 +37,12 @@ void SilenceWatch::confirm(Instant sent) {
 bool SilenceWatch::must_mark(Lookout& lookout, Duration deadline) {
     const Duration allowed = deadline + telling;
     const Duration due = notice + deadline - drift_over(notice + deadline);
+    bool cleared = true;
+    Message before{.fate = Fate::on_time};
     for (std::size_t first = 0; first < messages_.size();) {
-        bool cleared = true;
-        if (!messages_[first].on_time()) {
+        if (messages_[first].on_time()) {
+            cleared = true;
+        } else if (!messages_[first].lost_with(before)) {
             // A loss that is plain already need not wait for the messages that are still on their way.
             const std::size_t end = end_of_run(first);
             const bool plain = end == messages_.size() && end - first >= total_loss;
@@ -47,11 +52,12 @@ bool SilenceWatch::must_mark(Lookout& lookout, Duration deadline) {
             // Until this one's slices are due, a total loss that began after it may be.
             cleared = false;
             if (lookout.passed(sent(first).earliest + notice + allowed)) {
-                const std::optional<Instant> third = last_bad_start(3, first, long_ago);
+                const std::optional<Instant> third = third_bad_start(first);
                 if (third && lookout.passed(*third + allowed)) return true;
                 cleared = !third;
             }
         }
+        before = messages_[first];
         if (cleared && first == 0) {
             messages_.pop_front();
         } else {
@@ -81,22 +87,42 @@ Between SilenceWatch::sent(std::size_t index) const {
                                     : Between{std::max(accounted_until_, messages_.back().sent.earliest), never};
 }
 
-std::optional<Instant> SilenceWatch::last_bad_start(int slices, std::size_t first, Instant not_before) const {
-    const Instant start = std::max(sent(first).earliest, not_before);
-    if (first == messages_.size()) return start + shortest_slice * (slices - 1);
-    std::optional<Instant> earliest;
+void SilenceWatch::each_bad_end(std::size_t first, Instant start, auto&& visit) const {
+    if (first == messages_.size()) return visit(first);
+    const Instant over = sent(first).latest + longest_slice;
     std::int64_t lead = 0;  // Messages on time, less misses.
     for (std::size_t end = first + 1; end <= messages_.size(); ++end) {
         lead += messages_[end - 1].on_time() ? 1 : -1;
-        if (sent(end).latest < start + shortest_slice) continue;
-        const bool surely_over = sent(end).earliest >= sent(first).latest + longest_slice ||
-                                 (end < messages_.size() && messages_[end].begins_slice);
+        const Between next = sent(end);
+        if (next.latest < start + shortest_slice) continue;
+        const bool surely_over = next.earliest >= over || (end < messages_.size() && messages_[end].begins_slice);
         // A slice that may go on beyond the news may hold any number of misses.
-        if (lead <= 0 || (end == messages_.size() && !surely_over)) {
-            const auto last = slices == 1 ? start : last_bad_start(slices - 1, end, start + shortest_slice);
-            if (last) earliest = std::min(*last, earliest.value_or(never));
-        }
+        if (lead <= 0 || (end == messages_.size() && !surely_over)) visit(end);
         if (surely_over) break;
+    }
+}
+
+// Slice by slice. Of all the ways to a slice that begins with one message, the earliest allows what the others do.
+std::optional<Instant> SilenceWatch::third_bad_start(std::size_t first) const {
+    std::vector<Instant> starts(messages_.size() + 1, never);
+    starts[first] = sent(first).earliest;
+    Instant earliest = never;
+    for (int slices = 0; slices < 3; ++slices) {
+        std::vector<Instant> next(starts.size(), never);
+        earliest = never;
+        for (std::size_t i = first; i < starts.size(); ++i) {
+            if (starts[i] == never) continue;
+            if (i > first && i < messages_.size() && starts[i - 1] <= starts[i] &&
+                messages_[i].lost_with(messages_[i - 1])) {
+                continue;
+            }
+            each_bad_end(i, starts[i], [&](std::size_t end) {
+                next[end] = std::min(next[end], std::max(sent(end).earliest, starts[i] + shortest_slice));
+                earliest = std::min(earliest, starts[i]);
+            });
+        }
+        if (earliest == never) return std::nullopt;
+        starts = std::move(next);
     }
     return earliest;
 }

@@ -50,13 +50,20 @@ private:
         bool begins_slice = false;
 
         [[nodiscard]] bool on_time() const { return fate == Fate::on_time; }
+        /// Both missed, and nothing tells their times apart. Then a slice that begins with `before` is the worse.
+        [[nodiscard]] bool lost_with(const Message& before) const {
+            return !on_time() && !before.on_time() && sent.earliest == before.sent.earliest &&
+                   sent.latest == before.sent.latest;
+        }
     };
 
     /// The next message that was on time, from `first` on.
     [[nodiscard]] std::size_t end_of_run(std::size_t first) const;
     [[nodiscard]] bool may_begin_total_loss(std::size_t first) const;
-    /// If this many slices running can be bad, from message `first` on, the earliest start of the last of them.
-    [[nodiscard]] std::optional<Instant> last_bad_start(int slices, std::size_t first, Instant not_before) const;
+    /// Visits each message that can be the next after a bad slice that begins with `first`, no sooner than `start`.
+    void each_bad_end(std::size_t first, Instant start, auto&& visit) const;
+    /// If three slices running can be bad, from message `first` on, the earliest start of the third.
+    [[nodiscard]] std::optional<Instant> third_bad_start(std::size_t first) const;
     /// Past the last one that was added, the next may be sent at any time that is not accounted for.
     [[nodiscard]] Between sent(std::size_t index) const;
 

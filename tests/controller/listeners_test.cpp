@@ -1,0 +1,58 @@
+#include <gtest/gtest.h>
+
+#include "controller/bench.hpp"
+
+namespace punctual::controller_test {
+namespace {
+
+struct OnResult final : ControlListener {
+    explicit OnResult(std::function<void()> given) : action(std::move(given)) {}
+    void on_command_result(const CommandResult& /*result*/) override { action(); }
+    std::function<void()> action;
+};
+
+TEST(Listeners, ARetryFromAResultLetsTimePassAndReadingsCome) {
+    Bench bench;
+    for (FakeGateway& gateway : bench.gateways) gateway.route_cost.reset();
+    Seat& seat = bench.add({pressure, valve});
+    bench.run_for(2s);
+    constexpr std::size_t patience = 10'000;
+    OnResult retry([&] {
+        if (seat.results.size() < patience) seat.controller.send(valve, payload_of(0), bench.now);
+    });
+    seat.controller.subscribe(retry);
+
+    seat.controller.send(valve, payload_of(0), bench.now);
+    bench.sample(pressure);
+    bench.run_for(200ms);
+
+    EXPECT_EQ(seat.readings.size(), 1);
+    EXPECT_GT(seat.results.size(), 200);
+    EXPECT_LT(seat.results.size(), patience);
+    EXPECT_EQ(seat.results.back().outcome, CommandOutcome::not_sent);
+}
+
+TEST(Listeners, OneThatThrowsCostsNobodyANotice) {
+    Bench bench;
+    Seat& seat = bench.add({valve});
+    int first_told = 0;
+    int second_told = 0;
+    OnResult first([&] {
+        if (++first_told == 1) throw std::runtime_error("once");
+    });
+    OnResult second([&] { ++second_told; });
+    seat.controller.subscribe(first);
+    seat.controller.subscribe(second);
+    for (int i = 0; i < 3; ++i) seat.controller.send(valve, payload_of(0), bench.now);
+
+    EXPECT_THROW(seat.controller.on_wakeup(bench.now), std::runtime_error);
+    ASSERT_EQ(seat.controller.next_wakeup(), bench.now);
+    seat.controller.on_wakeup(bench.now);
+
+    EXPECT_EQ(seat.results.size(), 3);
+    EXPECT_EQ(first_told, 3);
+    EXPECT_EQ(second_told, 3);
+}
+
+}  // namespace
+}  // namespace punctual::controller_test
