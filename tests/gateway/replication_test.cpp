@@ -134,6 +134,16 @@ TEST(Serving, NoneWithdrawsWhenTheControllerStops) {
     }
 }
 
+TEST(Serving, NoneWithdrawsWhenTheControllerDiesWithOneGateway) {
+    Cluster cluster(3);
+    cluster.power_off(2);
+    cluster.client_stopped = true;
+    for (int step = 0; step < 50; ++step) {
+        cluster.run_for(100ms);
+        ASSERT_TRUE(cluster[0].serving && cluster[1].serving);
+    }
+}
+
 TEST(Replication, AGatewaysTrafficDoesNotGrowWithThePlant) {
     const auto traffic = [](std::size_t gateways) {
         Cluster cluster(gateways);

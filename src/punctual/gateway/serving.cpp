@@ -33,13 +33,15 @@ bool Serving::update(Instant now, bool ready, bool has_controller, const Ring& r
 }
 
 // When the controller itself has stopped, no gateway is better than another, and readings should still be stored.
-// It is more likely to be running if a peer hears it, or if a peer went out of reach at the same moment.
+// It is more likely to be running if a peer hears it, or if peers went out of reach at the same moment. That takes two:
+// one alone is not ready, so it is no better place for the devices.
 bool Serving::cut_off_from_controller(Instant now, const Ring& ring) const {
-    return std::any_of(ring.others().begin(), ring.others().end(), [&](const Ring::Member& member) {
-        if (member.answers(now)) return member.pong.has_controller;
-        return member.lost_at && controller_lost_at_ &&
+    const auto hears_it = [&](const Ring::Member& member) { return member.answers(now) && member.pong.has_controller; };
+    const auto went_with_it = [&](const Ring::Member& member) {
+        return !member.answers(now) && member.lost_at && controller_lost_at_ &&
                std::chrono::abs(*member.lost_at - *controller_lost_at_) <= same_event;
-    });
+    };
+    return std::ranges::any_of(ring.others(), hears_it) || std::ranges::count_if(ring.others(), went_with_it) >= 2;
 }
 
 }  // namespace punctual
