@@ -107,6 +107,17 @@ class Modbus(LiveTest):
         reader = self.punctual("credential", "historian").strip()
         self.assertIn("may not command", self.punctual("modbus", "--access", reader, "--allow-writes", status=2))
 
+    def test_a_value_is_stale_once_another_controller_has_had_the_valve(self) -> None:
+        flows = self.plant / "flows.csv"
+        flows.write_text(flows.read_text().replace("down,250,", "down,60000,"))
+        self.start("run", self.plant)
+        self.serve("--allow-writes")
+        valve = self.register_map()["PV-1.OUT"]
+        eventually(lambda: self.write(valve, "10") == "" and self.look(valve)[0] == 10)
+        self.assertNotEqual(self.look(valve)[1], STALE)
+        self.punctual("send", "PV-1.OUT", "90", "--take-over")
+        eventually(lambda: self.look(valve)[1] == STALE, patience_s=10)
+
     def command(self, client: socket.socket, valve: int, value: float) -> bool:
         client.sendall(write_request(valve, value))
         return self.answer(client).startswith("10")
@@ -224,6 +235,8 @@ class Modbus(LiveTest):
         client = self.connect()
         self.assertEqual(self.ask(client, "2b 0e 01 00"), "ab01")
         self.assertEqual(self.ask(client, "06 0000 0001"), "8601")
+        self.assertEqual(self.ask(client, "83 0000 0001"), "8301")
+        self.assertEqual(self.ask(client, "10 0000 007c f8" + "0000" * 124), "9003")
         self.assertEqual(self.ask(client, "03 0000 007e"), "8303")
         self.assertEqual(self.ask(client, "04 0000 0000"), "8403")
         for misfit in "04", "04 0000 00", "04 0000 0001 00", "10 0000 0002 04 4229", "10 0000 0002 04 42290000 00":

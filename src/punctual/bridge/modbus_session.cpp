@@ -20,7 +20,8 @@ constexpr std::size_t count_at = 10;
 constexpr std::size_t byte_count_at = 12;
 constexpr std::size_t values_at = 13;
 
-using Adu = std::array<std::uint8_t, MODBUS_TCP_MAX_ADU_LENGTH>;
+/// With room for a write of as many bytes as its count can name, which is too long for Modbus and is refused.
+using Adu = std::array<std::uint8_t, values_at + UINT8_MAX>;
 
 std::uint16_t word_at(const Adu& adu, std::size_t place) { return boost::endian::load_big_u16(&adu.at(place)); }
 
@@ -88,6 +89,8 @@ void ModbusSession::serve(const std::stop_token& stop) {
         request.reception.connection = number_;
         Refusal refusal = parse(adu, length, request);
         if (refusal == Refusal::none) refusal = answer_(request, stop);
+        // libmodbus adds the exception's bit, and would carry out of a function code that has it already.
+        adu[function_at] &= 0x7fU;
         const int sent = refusal == Refusal::none ? reply(context.get(), adu, length, request)
                                                   : modbus_reply_exception(context.get(), adu.data(), number(refusal));
         if (sent < 0) break;

@@ -51,6 +51,11 @@ void RegisterBank::on_command_result(const CommandResult& result) {
     if (find(result.flow) != nullptr) tags_[number(result.flow)].writes.on_unconfirmed(result.issued);
 }
 
+void RegisterBank::on_charge(FlowId flow, bool in_charge) {
+    // Another controller may move it from now on.
+    if (!in_charge && find(flow) != nullptr) tags_[number(flow)].writes.on_unconfirmed(port_.now());
+}
+
 void RegisterBank::on_status(const FlowStatus& status) {
     if (find(status.flow) != nullptr) tags_[number(status.flow)].state = status.state;
 }

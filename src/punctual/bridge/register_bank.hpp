@@ -51,6 +51,7 @@ private:
     void on_reading(const Reading& reading) override;
     void on_status(const FlowStatus& status) override;
     void on_command_result(const CommandResult& result) override;
+    void on_charge(FlowId flow, bool in_charge) override;
     void on_directory(const Directory& directory) override;
 
     void keep(FlowId flow, const Payload& payload, Instant sent_after);
