@@ -124,6 +124,7 @@ void Cluster::start(std::size_t gateway) {
     config.address = static_cast<Address>(gateway);
     config.directory = std::make_shared<const Directory>(directory);
     config.first_start = node.life == 0;
+    config.folder = node.folder;
     config.life = node.life = random_.bits();
     ++node.boots;
     node.epoch.reset();

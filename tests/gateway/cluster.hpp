@@ -60,6 +60,7 @@ public:
         std::size_t index;
         std::unique_ptr<WiredSide> side;
         std::uint64_t life = 0;
+        wire::Folder folder = wire::Folder::own;
         Duration clock_offset{};
         Duration clock_step{};
         Instant wakeup_at = never;

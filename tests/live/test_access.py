@@ -63,3 +63,14 @@ class Access(ServingTest):
         shutil.copytree(backup, self.state)
         self.run_plant()
         self.assert_revoked(client)
+
+    def test_a_state_folder_from_a_backup_keeps_a_revocation_by_hand(self) -> None:
+        run = self.run_plant()
+        client = self.commander("dcs")
+        backup = shutil.copytree(self.state, self.scratch / "backup", ignore=shutil.ignore_patterns("*.sock", "disk"))
+        (self.state / "gateways/GW-2/revoked.txt").write_text("dcs  # has left\n")
+        self.finish(run, interrupt=True)
+        shutil.rmtree(self.state)
+        shutil.copytree(backup, self.state)
+        self.run_plant()
+        self.assert_revoked(client)

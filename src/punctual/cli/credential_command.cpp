@@ -24,10 +24,10 @@ public:
         if (revoke_) {
             live::revoke_client(state, words.front());
             fmt::print(
-                "Revoked. If no gateway runs from this state folder, copy {} into one gateway's folder. It tells the "
-                "others.\n",
+                "Revoked. If the gateways run elsewhere, copy {} into their folders. One that runs tells those that it "
+                "reaches.\n",
                 (state.root / live::revoked_file).string());
-            keep_copy(state);
+            live::keep_revoked_copy(state);
         } else {
             const auto rights = command_ ? net::Rights::commander : net::Rights::reader;
             fmt::print("{}\n", live::add_client(state, words.front(), rights).string());
@@ -36,17 +36,6 @@ public:
     }
 
 private:
-    static void keep_copy(const live::StateFolder& state) {
-        const auto copy = live::revoked_copy(state);
-        if (!copy) return;
-        try {
-            net::make_private_folder(copy->parent_path());
-            live::add_revoked(*copy, live::revoked_clients(state));
-        } catch (const std::system_error& error) {
-            fmt::print(stderr, "No copy is kept outside the state folder, so back that up again: {}\n", error.what());
-        }
-    }
-
     LivePlantOptions plant_;
     bool command_ = false;
     bool revoke_ = false;

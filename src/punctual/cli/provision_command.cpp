@@ -4,6 +4,7 @@
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/live/origin.hpp"
 #include "punctual/live/provision.hpp"
+#include "punctual/live/revoked_list.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -27,6 +28,7 @@ public:
                                             : live::usual_state_folder(options_.plant.folder));
         live::provision(lease.folder(), plant, options_.router, addresses);
         live::note_origin(lease.folder(), options_.plant.folder);
+        live::keep_revoked_copy(lease.folder());
         fmt::print(
             "{}\n"
             "  air/                for `punctual air PLANT --folder`\n"

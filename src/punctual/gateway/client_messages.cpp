@@ -8,6 +8,8 @@ namespace {
 
 // Leaves room for a batch in a repair page.
 constexpr std::size_t max_notes_bytes = std::size_t{4} << 20;
+constexpr std::size_t most_held = 64;
+constexpr std::size_t most_held_bytes = 256 << 10;
 constexpr const char* revoked_text = "this client's credential has been revoked";
 
 bool is_allowed(const Peer& peer, const wire::ToGateway& message) {
@@ -36,9 +38,39 @@ bool changes_the_plant(const wire::ToGateway& message) {
 
 void WiredSide::Parts::revoke(Instant now, const std::vector<std::string>& names) {
     if (!revocations.add(names)) return;
-    ring.send_to_all(wire::Revoked{revocations.all()});
+    ring.send_to_all(revocations.all());
     clients.turn_away_if(
         now, [this](const Peer& peer) { return revocations.has(peer.name); }, revoked_text);
+}
+
+void WiredSide::Parts::on_revoked(Instant now, Address peer, const wire::Revoked& revoked) {
+    revoke(now, revoked.names);
+    revocations.on_told(peer, revoked.folder);
+    if (!revocations.settle(ring)) return;
+    ring.send_to_all(revocations.all());
+    for (const auto& [link, messages] : std::exchange(held_back, {})) {
+        for (const Buffer& message : messages) on_client_bytes(now, link, view(message));
+    }
+}
+
+bool WiredSide::Parts::on_client_bytes(Instant now, LinkId link, ByteView bytes) {
+    Clients::Client* client = clients.find(link);
+    if (client == nullptr) return true;
+    const std::optional<wire::ToGateway> message = decode_message<wire::ToGateway>(bytes);
+    if (!message) return false;
+    if (revocations.sure() || std::holds_alternative<ClockBeat>(*message)) {
+        if (!on_client_message(now, *client, *message)) ++counters.denied_requests;
+    } else if (!changes_the_plant(*message)) {
+        // A link without a place is closed within seconds, and its client then says all again.
+        std::vector<Buffer>& held = held_back[link];
+        held.emplace_back(bytes.begin(), bytes.end());
+        if (held.size() > most_held || bytes.size() > most_held_bytes) {
+            held_back.erase(link);
+            clients.remove(now, link);
+            ports.wire.close(link);
+        }
+    }
+    return true;
 }
 
 void WiredSide::Parts::on_client_link(Instant now, LinkId link, const Peer& peer) {
@@ -52,7 +84,7 @@ void WiredSide::Parts::on_client_link(Instant now, LinkId link, const Peer& peer
 }
 
 bool WiredSide::Parts::on_client_message(Instant now, Clients::Client& client, const wire::ToGateway& message) {
-    // This disk and its folder may be from a backup. It is on the air only after a peer has named the revoked clients.
+    // It is on the air only after a peer has named the clients that were revoked while it was off.
     if (!client.refusal.empty() || (!boots.on_air() && changes_the_plant(message))) return false;
     if (!is_allowed(client.peer, message)) {
         if (std::holds_alternative<wire::Hello>(message)) {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "punctual/core/directory.hpp"
+#include "punctual/wire/replication.hpp"
 
 namespace punctual {
 
@@ -28,6 +29,8 @@ struct GatewayConfig {
     std::uint64_t life = 0;
     /// Whether this gateway has never run before, so that an empty disk has lost nothing.
     bool first_start = false;
+    /// Whether its folder can be trusted to name every client that it knew to be revoked.
+    wire::Folder folder = wire::Folder::own;
     /// What the boot counter read before this start.
     std::uint64_t boot_count = 0;
     /// The most that any gateway's or controller's clock drifts.

@@ -103,6 +103,8 @@ Instant Gateway::next_wakeup() const { return std::min(logic_->root.next_wakeup(
 
 void Gateway::revoke(Instant now, const std::vector<std::string>& names) { logic_->wired.revoke(now, names); }
 
+wire::Revoked Gateway::revoked() const { return logic_->wired.revoked(); }
+
 void Gateway::close_disk(Instant now) { logic_->wired.close_disk(now, logic_->boot_counter.read()); }
 
 bool Gateway::disk_closed() const { return logic_->wired.disk_closed(); }

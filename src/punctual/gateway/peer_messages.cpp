@@ -22,7 +22,7 @@ bool makes_sense(const wire::ToPeer& message, Address sender) {
 void WiredSide::Parts::on_peer_link(Instant now, LinkId link, Address peer) {
     std::erase_if(peer_links, [&](const auto& known) { return known.second == peer; });
     peer_links[link] = peer;
-    to_peers.send(link, wire::Revoked{revocations.all()});
+    to_peers.send(link, revocations.all());
     ring.on_link_up(now, link, peer);
     to_peers.send(link, directory.stamp());
     if (ring.find(peer) == nullptr) return;
@@ -57,7 +57,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                        }
                    },
                    [&](const wire::BootCounts& news) { boots.on_counts(now, peer, news); },
-                   [&](const wire::Revoked& revoked) { revoke(now, revoked.names); },
+                   [&](const wire::Revoked& revoked) { on_revoked(now, peer, revoked); },
                    [&](const wire::DirectoryStamp& theirs) {
                        if (theirs < directory.stamp())
                            to_peers.send(link, wire::DirectoryUpdate{directory.directory()});

@@ -43,6 +43,9 @@ struct WiredSide::Parts {
 
     /// Turns these clients away from now on, and tells the peers.
     void revoke(Instant now, const std::vector<std::string>& names);
+    void on_revoked(Instant now, Address peer, const wire::Revoked& revoked);
+    /// Returns false if they are no message.
+    bool on_client_bytes(Instant now, LinkId link, ByteView bytes);
     void on_client_link(Instant now, LinkId link, const Peer& peer);
     /// Returns false if the client has no right to ask this.
     bool on_client_message(Instant now, Clients::Client& client, const wire::ToGateway& message);
@@ -73,6 +76,8 @@ struct WiredSide::Parts {
     Serving serving;
 
     std::map<LinkId, Address> peer_links;
+    /// What clients have sent while it is not sure who is revoked.
+    std::map<LinkId, std::vector<Buffer>> held_back;
     wire::SerialBlocks unshared_blocks;
     mesh::FadingRate load{3s};
     std::uint64_t arrivals_in_load = 0;

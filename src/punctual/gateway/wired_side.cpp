@@ -20,7 +20,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       log(ports.store, config.retention, counters, notes_at_start, std::bind_front(&Parts::on_synced, this)),
       scrubber(log, counters),
       directory(std::move(config.directory), notes_at_start, log),
-      revocations(notes_at_start, log),
+      revocations(config.folder, notes_at_start, log),
       serial_blocks("serials/", notes_at_start, log),
       checkpoints("checkpoints/", notes_at_start, log),
       ring(config.address, to_peers),
@@ -35,6 +35,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       share_at(now) {
     notes_at_start.clear();
     ring.set_directory(directory.directory());
+    revocations.settle(ring);
     ports.mesh.set_directory(directory.directory());
     for (const auto& blocks : serial_blocks.all()) {
         for (const wire::Checkpoint& block : blocks) ports.mesh.learn_serial(block.flow, block.next_serial);
@@ -66,7 +67,10 @@ void WiredSide::Parts::tick(Instant now) {
     checkpoints.save_some();
     if (now >= share_at) share_blocks(now);
 
-    for (const LinkId link : clients.take_expired(now)) ports.wire.close(link);
+    for (const LinkId link : clients.take_expired(now)) {
+        held_back.erase(link);
+        ports.wire.close(link);
+    }
     const std::string not_ready = obstacle(now);
     for (const Clients::Client& client : clients.all()) {
         send_pulse(now, client, not_ready);
@@ -125,7 +129,7 @@ void WiredSide::Parts::adopt(Instant now, const Directory& newer) {
     ports.mesh.set_directory(newer);
     ring.send_to_all(directory.stamp());
     // A gateway that was not listed until now has been ignored, and may have ignored this one.
-    ring.send_to_all(wire::Revoked{revocations.all()});
+    ring.send_to_all(revocations.all());
 }
 
 void WiredSide::Parts::confirm_directory() {
@@ -137,8 +141,12 @@ void WiredSide::Parts::confirm_directory() {
 }
 
 std::string WiredSide::Parts::obstacle(Instant now) const {
-    const std::string why = why_not_ready(now, log, ring);
-    return why.empty() && !boots.on_air() ? "it keeps off the air until other gateways confirm its boot counter" : why;
+    std::string why = why_not_ready(now, log, ring);
+    if (!why.empty()) return why;
+    if (!boots.on_air()) return "it keeps off the air until other gateways confirm its boot counter";
+    return revocations.sure() ? ""
+                              : "its folder is a copy or a new one, so it serves no client until a gateway with its "
+                                "own, or every gateway, has named the revoked ones";
 }
 
 bool WiredSide::Parts::has_controller(Instant now) const { return clients.has_controller(now - controller_silence); }
@@ -189,10 +197,8 @@ void WiredSide::on_link_message(Instant now, LinkId link, ByteView message) {
     if (const auto peer = parts.peer_links.find(link); peer != parts.peer_links.end()) {
         std::optional<wire::ToPeer> decoded = decode_message<wire::ToPeer>(message);
         understood = decoded && parts.on_peer_message(now, link, peer->second, *decoded);
-    } else if (Clients::Client* client = parts.clients.find(link)) {
-        const std::optional<wire::ToGateway> decoded = decode_message<wire::ToGateway>(message);
-        understood = decoded.has_value();
-        if (decoded && !parts.on_client_message(now, *client, *decoded)) ++parts.counters.denied_requests;
+    } else {
+        understood = parts.on_client_bytes(now, link, message);
     }
     // It may be a newer release's, so the link stays up.
     if (!understood) ++parts.counters.bad_messages;
@@ -203,6 +209,7 @@ void WiredSide::on_link_down(Instant now, LinkId link) {
     parts_->peer_links.erase(link);
     parts_->ring.on_link_down(now, link);
     parts_->clients.remove(now, link);
+    parts_->held_back.erase(link);
     parts_->grants.on_link_down(link);
     parts_->advance(now);
 }
@@ -222,6 +229,8 @@ void WiredSide::revoke(Instant now, const std::vector<std::string>& names) {
     parts_->revoke(now, names);
     parts_->advance(now);
 }
+
+wire::Revoked WiredSide::revoked() const { return parts_->revocations.all(); }
 
 void WiredSide::close_disk(Instant now, std::uint64_t boot_count) {
     parts_->boots.close();

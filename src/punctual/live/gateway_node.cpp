@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "punctual/host/entropy.hpp"
+#include "punctual/live/folder_mark.hpp"
 #include "punctual/live/revoked_list.hpp"
 #include "punctual/net/tls.hpp"
 #include "punctual/plant/mistakes.hpp"
@@ -32,6 +33,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
       endpoint_(settings.listen.value_or(access.addresses.gateways.at(name_))),
       supervisor_(supervisor),
       boot_counter_(host::boot_counter_path(folder_, setup.gateway.address)),
+      marked_(read_folder_mark(folder_, boot_counter_.read() > 0)),
       waker_(loop, clock,
              {[this] { return gateway_.next_wakeup(); }, [this](Instant now) { gateway_.on_wakeup(now); }}),
       wire_(waker_),
@@ -42,10 +44,13 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
           clock.now(),
           {.directory = std::make_shared<const Directory>(setup.directory),
            .life = host::random_value<std::uint64_t>(),
+           .folder = marked_.folder,
            .clock_ppm = host::drift_allowance_ppm(setup.hardware.clock_ppm),
            .retention = settings.retention},
           {{setup.gateway.address, setup.hardware, setup.router, host::random_value<std::uint64_t>()}, setup.plant_key},
           {radios_.radios(), boot_counter_, wire_, store_, *this, *this}) {
+    gateway_.revoke(clock.now(), marked_.names);
+    keep_mark();
     radios_.serve(gateway_);
     wire_.serve(gateway_);
     // Of each pair, the gateway with the earlier name dials.
@@ -84,7 +89,12 @@ bool GatewayNode::put_away(Duration patience) {
     net::Loop& loop = waker_.loop();
     const net::Ticker look_again(loop, 1ms, [] {});
     const auto closed = [this] { return closing_.wait_for(0s) == std::future_status::ready; };
-    closing_ = std::async(std::launch::async, [server = std::move(metrics_)]() mutable { server.reset(); });
+    keep_mark();
+    closing_ =
+        std::async(std::launch::async, [server = std::move(metrics_), mark = std::move(mark_written_)]() mutable {
+            server.reset();
+            if (mark.valid()) mark.wait();
+        });
     if (!loop.run_until(closed, patience)) return false;
 
     boot_counter_.let_go();
@@ -114,6 +124,7 @@ void GatewayNode::count(Tally& tally) {
     tally.host_delays = tally.gateway_delays = radios_.take_delays();
     report_disk();
     read_revocations();
+    keep_mark();
     read_limit();
     figures_.counters = gateway_.counters();
     if (figures_.counters.trouble.empty()) figures_.counters.trouble = list_trouble_;
@@ -135,6 +146,20 @@ void GatewayNode::read_revocations() {
         list_trouble_ =
             fmt::format("it turns away only the clients that it knew of, or that its peers name: {}", error.what());
     }
+}
+
+void GatewayNode::keep_mark() {
+    if (mark_written_.valid() && mark_written_.wait_for(0s) != std::future_status::ready) return;
+    if (mark_written_.valid() && !mark_written_.get()) marking_.reset();
+    if (std::exchange(marking_, gateway_.revoked()) == gateway_.revoked()) return;
+    mark_written_ = std::async(std::launch::async, [folder = folder_, revoked = gateway_.revoked()] {
+        try {
+            write_folder_mark(folder, revoked);
+            return true;
+        } catch (const std::system_error&) {
+            return false;
+        }
+    });
 }
 
 void GatewayNode::read_limit() {

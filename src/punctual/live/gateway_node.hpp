@@ -41,6 +41,7 @@ private:
     void on_drop(FlowId flow, DropReason reason) override;
     void post(SqliteStore::Answer answer);
     void read_revocations();
+    void keep_mark();
     void read_limit();
     void report_disk();
     void admit(std::unique_ptr<net::Link> link);
@@ -56,6 +57,9 @@ private:
     GatewayFigures figures_;
     std::string trouble_;
     host::BootCounterFile boot_counter_;
+    wire::Revoked marked_;                  ///< What the folder's mark said at the start.
+    std::optional<wire::Revoked> marking_;  ///< What it says now, or will once `mark_written_` is ready.
+    std::future<bool> mark_written_;
     host::Waker waker_;
     host::LinkWire wire_;
     SqliteStore store_;

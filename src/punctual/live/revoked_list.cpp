@@ -1,6 +1,7 @@
 #include "punctual/live/revoked_list.hpp"
 
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <boost/algorithm/string.hpp>
@@ -72,6 +73,9 @@ std::set<std::string> names_in(const std::string& text) {
 std::set<std::string> read_revoked(const Path& file) { return names_in(text_of(file)); }
 
 void add_revoked(const Path& file, const std::set<std::string>& names) {
+    // The file itself is replaced, so its folder is what two revocations at once can both lock.
+    const net::Descriptor folder = net::open_file(absolute(file).parent_path(), O_RDONLY | O_DIRECTORY);
+    net::require_success(flock(folder.number(), LOCK_EX) == 0, file.native());
     const std::string before = text_of(file);
     const std::set<std::string> listed = names_in(before);
     std::string lines;
@@ -91,7 +95,28 @@ std::set<std::string> revoked_clients(const StateFolder& state) {
     if (const auto copy = revoked_copy(state); copy && access(copy->parent_path().c_str(), X_OK) == 0) {
         names.merge(read_revoked(*copy));
     }
+    std::error_code none_yet;
+    for (const Path& gateway : fs::directory_iterator(state.gateways(), none_yet)) {
+        try {
+            names.merge(read_revoked(gateway / revoked_file));
+        } catch (const BadInput&) {
+            continue;  // That gateway says what is wrong with its list.
+        }
+    }
     return names;
+}
+
+void keep_revoked_copy(const StateFolder& state) {
+    const auto copy = revoked_copy(state);
+    try {
+        const std::set<std::string> names = revoked_clients(state);
+        if (!copy || names.empty()) return;
+        net::make_private_folder(copy->parent_path());
+        add_revoked(*copy, names);
+    } catch (const std::runtime_error& error) {
+        fmt::print(stderr, "No copy of the revoked names is kept outside the state folder, so back that up again: {}\n",
+                   error.what());
+    }
 }
 
 std::optional<Path> revoked_copy(const StateFolder& state) {

@@ -14,8 +14,11 @@ std::set<std::string> read_revoked(const Path& file);
 /// Adds the names that the list lacks.
 void add_revoked(const Path& file, const std::set<std::string>& names);
 
-/// The state folder's names, with those of its copy.
+/// The state folder's names, with those of its copy and of its gateways' folders.
 std::set<std::string> revoked_clients(const StateFolder& state);
+
+/// Adds them all to the copy, or says on standard error that it can't.
+void keep_revoked_copy(const StateFolder& state);
 
 /// A copy of the state folder's list outside it, which a folder from a backup therefore does not take back.
 /// Nothing for a user without a home.

@@ -8,6 +8,7 @@
 #include "punctual/live/origin.hpp"
 #include "punctual/live/parts.hpp"
 #include "punctual/live/provision.hpp"
+#include "punctual/live/revoked_list.hpp"
 #include "punctual/live/supervisor.hpp"
 #include "punctual/record/journal.hpp"
 #include "punctual/store/sqlite_disk.hpp"
@@ -105,6 +106,7 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
               settings.addresses ? client::read_addresses(*settings.addresses)
                                  : free_addresses(state, plant.directory, ports));
     note_origin(state, settings.plant_folder);
+    keep_revoked_copy(state);
     fs::remove_all(state.scratch());
     net::make_private_folder(state.journals());
     if (settings.scenario_file) net::write_private_file(state.scenario_mark(), "", net::Sync::no);
@@ -113,6 +115,7 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
 
     RunLog log;
     const RunFigures figures = run_processes(settings, state, plant, scenario, log);
+    keep_revoked_copy(state);
     if (recorder) {
         replay_journals(state.journals(), *recorder);
         for (const DropCount& drop : log.drops()) recorder->add_drops(drop.flow, drop.reason, drop.count);

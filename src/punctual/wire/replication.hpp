@@ -111,10 +111,16 @@ struct BootCounts {
     static auto fields(auto& self) { return std::tie(self.counts); }
 };
 
-/// Every client that the sender knows to be revoked. It opens each link, and is sent again when it has grown.
+/// What a gateway runs from. A new folder or a copy becomes its own once peers have told it what it may have lacked.
+enum class Folder : std::uint8_t { own, fresh, copied };
+
+/// Every client that the sender knows to be revoked. It opens each link, and is sent again when it has changed.
 struct Revoked {
     std::vector<std::string> names;
-    static auto fields(auto& self) { return std::tie(self.names); }
+    Folder folder = Folder::own;
+
+    bool operator==(const Revoked&) const = default;
+    static auto fields(auto& self) { return std::tie(self.names, self.folder); }
 };
 
 using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
@@ -124,3 +130,5 @@ using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, Serial
 
 template <>
 inline constexpr punctual::wire::DiskHealth punctual::last_value<punctual::wire::DiskHealth> = wire::DiskHealth::failed;
+template <>
+inline constexpr punctual::wire::Folder punctual::last_value<punctual::wire::Folder> = wire::Folder::copied;

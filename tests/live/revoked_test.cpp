@@ -1,0 +1,43 @@
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "punctual/live/folder_mark.hpp"
+#include "punctual/live/revoked_list.hpp"
+#include "support/scratch_folder.hpp"
+
+namespace punctual::live {
+namespace {
+
+namespace fs = std::filesystem;
+
+TEST(RevokedList, LosesNoNameThatIsAddedAtTheSameTimeAsAnother) {
+    const ScratchFolder scratch;
+    const Path file = scratch.path() / revoked_file;
+    std::vector<std::future<void>> adding;
+    adding.reserve(16);
+    for (int i = 0; i < 16; ++i)
+        adding.push_back(std::async(std::launch::async, [&file, i] { add_revoked(file, {std::to_string(i)}); }));
+    for (auto& one : adding) one.get();
+    EXPECT_EQ(read_revoked(file).size(), 16);
+}
+
+TEST(FolderMark, ShowsAFolderThatWasCopiedOrPutBackInPlace) {
+    const ScratchFolder scratch;
+    const Path folder = scratch.path() / "GW-1";
+    const Path backup = scratch.path() / "backup";
+    fs::create_directory(folder);
+    EXPECT_EQ(read_folder_mark(folder, false).folder, wire::Folder::fresh);
+    EXPECT_EQ(read_folder_mark(folder, true).folder, wire::Folder::own);
+    const wire::Revoked revoked{{"ann"}, wire::Folder::own};
+    write_folder_mark(folder, revoked);
+    EXPECT_EQ(read_folder_mark(folder, true), revoked);
+    fs::copy(folder, backup);
+    EXPECT_EQ(read_folder_mark(backup, true), (wire::Revoked{{"ann"}, wire::Folder::copied}));
+    write_folder_mark(folder, revoked);
+    fs::copy(backup, folder, fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+    EXPECT_EQ(read_folder_mark(folder, true).folder, wire::Folder::copied);
+}
+
+}  // namespace
+}  // namespace punctual::live
