@@ -263,7 +263,7 @@ TEST(Directory, TwoChangesWithOneVersionEndTheSameEverywhere) {
     for (const std::size_t gateway : {0, 2}) {
         Directory changed = cluster.directory;
         changed.version = 2;
-        changed.flows[0].name = std::to_string(gateway);
+        changed.flows[0].spec.deadline += gateway * 1ms + 1ms;
         cluster.send(gateway, wire::DirectoryUpdate{changed});
     }
     cluster.run_for(10ms);

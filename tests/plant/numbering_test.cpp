@@ -1,6 +1,7 @@
 #include "punctual/plant/numbering.hpp"
 
 #include "plant/plant_folder.hpp"
+#include "punctual/core/lineage.hpp"
 #include "punctual/plant/difference.hpp"
 #include "punctual/plant/limits.hpp"
 
@@ -26,6 +27,10 @@ public:
         for (const Difference& difference : differences(previous.directory, now)) lines.push_back(to_text(difference));
         return lines;
     }
+
+    /// As when the state folder has gone back to `backup`, and `apply` then hears of the directory in force.
+    void restore(const Numbering& backup) { write("numbering.json", to_text(catch_up(backup, now))); }
+    [[nodiscard]] Numbering back_up() const { return load_numbering(folder / "numbering.json"); }
 
     Directory now;
 };
@@ -55,7 +60,9 @@ TEST_F(RunningPlant, KeepsARangeWithItsFlow) {
 
 TEST_F(RunningPlant, ReadsANumberingFromBeforeRanges) {
     const Numbering numbering = renumber(load_plant(folder).directory, {});
-    const std::string old = boost::erase_first_copy(to_text(numbering), R"("ranges":[],)");
+    std::string old = boost::erase_first_copy(to_text(numbering), R"("ranges":[],)");
+    boost::replace_all(old, R"("count")", R"("returns")");
+    boost::replace_first(old, R"("format":3)", R"("format":2)");
     ASSERT_THAT(old, testing::Not(HasSubstr("ranges")));
     EXPECT_EQ(parse_numbering(old, "old"), numbering);
 }
@@ -82,6 +89,58 @@ TEST_F(RunningPlant, NeverBringsBackARevokedKey) {
     EXPECT_THAT(apply("A,sensor,1,1,2\n", ""), ElementsAre("~ device A: hardware 2 -> 3"));
 }
 
+TEST_F(RunningPlant, HasANewKeyWheneverTheColumnGoesUp) {
+    apply("A,sensor,1,1,11\n", "");
+    EXPECT_THAT(apply("A,sensor,1,1,1\n", ""), IsEmpty());
+    EXPECT_THAT(apply("A,sensor,1,1,2\n", ""), ElementsAre("~ device A: hardware 11 -> 12"));
+    EXPECT_THAT(apply("A,sensor,1,1,2\n", ""), IsEmpty());
+}
+
+TEST_F(RunningPlant, LearnsAllThatABackupLacksFromTheDirectory) {
+    apply("A,sensor,1,1\n", "a,A,up,100,50,0.9\n");
+    const Numbering backup = back_up();
+    apply("B,sensor,2,2,3\n", "b,B,up,100,50,0.9\n");
+    apply("A,sensor,1,1\nC,sensor,3,3\n", "c,C,up,100,50,0.9,L\n");
+    EXPECT_EQ(catch_up(backup, now), back_up());
+    EXPECT_EQ(catch_up(back_up(), now), back_up());
+}
+
+TEST_F(RunningPlant, TakesBackTheNumbersThatABackupGaveOutAgain) {
+    apply("", "");
+    const Numbering backup = back_up();
+    apply("B,sensor,2,2\n", "b,B,up,100,50,0.9\n");
+    const Directory running = now;
+    write("numbering.json", to_text(backup));
+    const std::string devices = "A,sensor,1,1\nB,sensor,2,2\n";
+    const std::string flows = "a,A,up,100,50,0.9\nb,B,up,100,50,0.9\n";
+    apply(devices, flows);
+    EXPECT_THAT(clash(running, now), HasSubstr(R"("A" has the number of "B")"));
+    now = running;
+    restore(back_up());
+    EXPECT_THAT(apply(devices, flows), ElementsAre(HasSubstr("+ device A"), HasSubstr("+ flow a")));
+    EXPECT_THAT(clash(running, now), IsEmpty());
+    EXPECT_GT(now.version, running.version);
+}
+
+TEST_F(RunningPlant, GivesOtherListsAHigherVersionThanThatInForce) {
+    apply("A,sensor,1,1\n", "a,A,up,100,50,0.9\n");
+    now.flows[0].spec.q = 0.8;
+    EXPECT_EQ(catch_up(back_up(), now).directory.version, now.version + 1);
+}
+
+TEST_F(RunningPlant, KeepsClearOfNumbersThatAControllerChose) {
+    apply("A,sensor,1,1\n", "a,A,up,100,50,0.9\n");
+    ++now.version;
+    now.flows.push_back(now.flows[0]);
+    now.flows[1].name = "own";
+    now.flows[1].spec.id = FlowId{5};
+    const Directory running = now;
+    restore(back_up());
+    apply("A,sensor,1,1\n", "a,A,up,100,50,0.9\nb,A,up,100,50,0.9\n");
+    EXPECT_EQ(now.flows[1].spec.id, FlowId{6});
+    EXPECT_THAT(clash(running, now), IsEmpty());
+}
+
 TEST_F(RunningPlant, NeverGivesAFlowAnotherSender) {
     const std::string devices = "A,sensor,1,1\nB,sensor,2,2\n";
     const auto refusal = [&](const std::string& flows) { return mistakes_of([&] { apply(devices, flows); }); };
@@ -105,8 +164,8 @@ TEST_F(RunningPlant, RefusesADamagedOrNewerNumbering) {
     const std::string text = to_text(numbering);
     const auto refusal = [&](const std::string& file) { return mistakes_of([&] { parse_numbering(file, "n"); }); };
     EXPECT_THAT(refusal(text.substr(0, text.size() / 2)), ElementsAre(HasSubstr("damaged")));
-    EXPECT_THAT(refusal(boost::replace_first_copy(text, "\"format\":2", "\"format\":3")),
-                ElementsAre(HasSubstr("has format 3")));
+    EXPECT_THAT(refusal(boost::replace_first_copy(text, "\"format\":3", "\"format\":4")),
+                ElementsAre(HasSubstr("has format 4")));
     numbering.addresses.erase("gw-2");
     EXPECT_THAT(refusal(to_text(numbering)), ElementsAre(HasSubstr("a number is missing")));
 }

@@ -4,8 +4,9 @@
 #include <fmt/format.h>
 
 #include "punctual/change/rules.hpp"
+#include "punctual/core/lineage.hpp"
+#include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/sites.hpp"
-#include "punctual/plant/numbering.hpp"
 
 namespace punctual::change {
 namespace {
@@ -35,14 +36,11 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
       trial_(loop, access_),
       loaded_(std::move(loaded)) {
     const Directory& running = trial_.directory();
-    const Numbering numbering = load_numbering(state_.root / live::numbering_file);
-    if (running.version > numbering.directory.version) {
-        throw BadInput(
-            fmt::format("the gateways have version {} of the plant, and {} knows only {}: it is an old copy, "
-                        "or something else has changed the plant",
-                        running.version, state_.root.string(), numbering.directory.version));
-    }
-    wanted_ = renumber(loaded_.directory, numbering, impossible_changes(running, loaded_.directory)).directory;
+    require_agreement(loop, access_);
+    known_ = catch_up(live::known_numbering(state_), running);
+    const Directory written = load_numbering(state_.root / live::numbering_file).directory;
+    files_outdated_ = written.version != known_.directory.version || !same_lists(written, known_.directory);
+    wanted_ = renumber(loaded_.directory, known_, impossible_changes(running, loaded_.directory)).directory;
     differences_ = punctual::differences(running, wanted_);
     for (const FlowEntry& flow : running.flows) before_[flow.spec.id] = flow.spec;
     add_moves();
@@ -55,7 +53,7 @@ void Change::add_moves() {
     for (std::size_t i = 0; i < wanted_.devices.size(); ++i) {
         const auto old = before.find(wanted_.devices[i].address);
         if (old == before.end() || old->second == loaded_.positions[i]) continue;
-        moves_ = true;
+        files_outdated_ = true;
         differences_.push_back(
             {Difference::Kind::changed, true, wanted_.devices[i].name,
              fmt::format("position {} -> {}", in_words(old->second), in_words(loaded_.positions[i]))});
@@ -121,12 +119,16 @@ void Change::keep(std::size_t row, std::string reason, Outcome& outcome) {
 }
 
 void Change::put_in_force(Outcome& outcome) {
-    // A change that was cut short may have reached the devices' files and not the gateways.
-    const bool unfinished =
-        load_numbering(state_.root / live::numbering_file).directory.version > trial_.directory().version;
-    if (!unfinished && !moves_ && punctual::differences(trial_.directory(), wanted_).empty()) return;
+    // A controller may have proposed a change during the watch.
+    known_ = catch_up(known_, trial_.directory());
+    const Numbering next = renumber(loaded_.directory, known_);
+    // The version is higher too if a change was cut short between the devices' files and the gateways.
+    if (!std::exchange(files_outdated_, false) && next.directory.version == trial_.directory().version)
+        return live::save_numbering(state_, known_ = next);
+    live::save_numbering(state_, known_);
     outcome.rollout = roll_out(loop_, state_, access_, loaded_);
-    if (!trial_.await_version(outcome.rollout->version)) {
+    known_ = next;
+    if (outcome.rollout->told.empty() || !trial_.await_version(outcome.rollout->version)) {
         throw std::runtime_error("no gateway has taken the change. Run this again when they answer");
     }
 }

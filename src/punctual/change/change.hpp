@@ -3,6 +3,7 @@
 #include "punctual/change/rollout.hpp"
 #include "punctual/change/trial.hpp"
 #include "punctual/plant/difference.hpp"
+#include "punctual/plant/numbering.hpp"
 
 namespace punctual::change {
 
@@ -42,10 +43,11 @@ private:
     client::Access access_;
     Trial trial_;
     Plant loaded_;
+    Numbering known_;
     Directory wanted_;  ///< Has the rows of `loaded_`, with the running plant's numbers.
     std::map<FlowId, FlowSpec> before_;
     std::vector<Difference> differences_;
-    bool moves_ = false;
+    bool files_outdated_ = false;  ///< The parts' folders need writing even if the gateways' lists stay.
 };
 
 }  // namespace punctual::change

@@ -1,9 +1,12 @@
 #include "punctual/change/rollout.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 
 #include "punctual/client/controller_client.hpp"
+#include "punctual/core/lineage.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/gateway_setup.hpp"
 #include "punctual/live/provision.hpp"
@@ -13,7 +16,47 @@ namespace {
 
 constexpr Duration patience = 2s;
 
+/// A client for each gateway, since one that has them all hears only of the first to have a change.
+class EachGateway {
+public:
+    EachGateway(net::Loop& loop, const client::Access& access) : loop_(loop) {
+        for (const auto& address : access.addresses.gateways) {
+            const client::Access one{{.gateways = {address}}, access.credential};
+            clients.try_emplace(address.first, loop, one, client::ControllerOptions{.role = ControllerRole::observer});
+        }
+        await([](std::uint64_t version) { return version > 0; });
+    }
+
+    void await(const std::function<bool(std::uint64_t)>& done) {
+        const auto is_done = [&](const auto& entry) {
+            return entry.second.unreachable() || done(entry.second.directory().version);
+        };
+        loop_.run_until([&] { return std::ranges::all_of(clients, is_done); }, patience);
+    }
+
+    std::map<std::string, client::ControllerClient> clients;
+
+private:
+    net::Loop& loop_;
+};
+
 }  // namespace
+
+void require_agreement(net::Loop& loop, const client::Access& access) {
+    const EachGateway gateways(loop, access);
+    Directory all;
+    std::vector<std::string> agreeing;
+    for (const auto& [name, gateway] : gateways.clients) {
+        if (const std::string words = clash(all, gateway.directory()); !words.empty()) {
+            throw BadInput(
+                fmt::format("unlike at {}, at {} {}. Stop whichever began with an empty disk, run this again, and "
+                            "start that one from its new folder, with no disk",
+                            fmt::join(agreeing, ", "), name, words));
+        }
+        inherit(all, gateway.directory());
+        if (gateway.directory().version > 0) agreeing.push_back(name);
+    }
+}
 
 Rollout roll_out(net::Loop& loop, const live::StateFolder& state, const client::Access& access, Plant loaded) {
     const auto started = host::read_setup<live::GatewaySetup>(state.gateway(access.addresses.gateways.begin()->first) /
@@ -21,30 +64,21 @@ Rollout roll_out(net::Loop& loop, const live::StateFolder& state, const client::
     loaded.radio.hardware = started.hardware;
     loaded.radio.gateway_radios = started.radios;
 
-    // A client for each gateway, since one that has them all hears only of the first to have the change.
-    std::map<std::string, client::ControllerClient> gateways;
-    for (const auto& address : access.addresses.gateways) {
-        const client::Access one{{.gateways = {address}}, access.credential};
-        gateways.try_emplace(address.first, loop, one, client::ControllerOptions{.role = ControllerRole::observer});
-    }
-    const auto await_each = [&](const auto& done) {
-        const auto is_done = [&](const auto& entry) {
-            return entry.second.unreachable() || done(entry.second.directory().version);
-        };
-        loop.run_until([&] { return std::ranges::all_of(gateways, is_done); }, patience);
-    };
     // First, so that devices and gateways change together.
-    await_each([](std::uint64_t version) { return version > 0; });
+    EachGateway gateways(loop, access);
 
     live::provision(state, loaded, started.router, access.addresses);
     Rollout rollout{loaded.directory.version};
-    for (auto& [name, gateway] : gateways) {
+    for (auto& [name, gateway] : gateways.clients) {
         if (gateway.directory().version < rollout.version) gateway.propose(loaded.directory);
     }
     // One that has not answered by now is not waited for again.
-    await_each([&](std::uint64_t version) { return version == 0 || version >= rollout.version; });
-    for (const auto& [name, gateway] : gateways) {
-        (gateway.directory().version >= rollout.version ? rollout.told : rollout.silent).push_back(name);
+    gateways.await([&](std::uint64_t version) { return version == 0 || version >= rollout.version; });
+    for (const auto& [name, gateway] : gateways.clients) {
+        const bool told = gateway.directory().version >= rollout.version;
+        if (told && !same_lists(gateway.directory(), loaded.directory))
+            throw std::runtime_error(fmt::format("{} has taken another change at the same time. Run this again", name));
+        (told ? rollout.told : rollout.silent).push_back(name);
     }
     return rollout;
 }

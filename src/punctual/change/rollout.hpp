@@ -12,8 +12,12 @@ struct Rollout {
     std::vector<std::string> silent;  ///< The others. They take it from their peers when they are back.
 };
 
+/// Throws BadInput if gateways give one number to different names, since there is no telling which of them is right.
+void require_agreement(net::Loop& loop, const client::Access& access);
+
 /// Writes every part's folder for `loaded`, which is as `load_plant` numbered it, and then offers it to each gateway.
 /// The router and the radios stay those that the plant was started with. Cut short at any point, it can be run again.
+/// Throws std::runtime_error if a gateway has put other lists in force meanwhile.
 Rollout roll_out(net::Loop& loop, const live::StateFolder& state, const client::Access& access, Plant loaded);
 
 }  // namespace punctual::change

@@ -2,6 +2,8 @@
 
 #include <nettle/ccm.h>
 
+#include <vector>
+
 namespace punctual {
 namespace {
 
@@ -40,16 +42,16 @@ Key CmacKey::digest(ByteView bytes) const {
 
 Tag CmacKey::tag(ByteView bytes) const { return first_bytes(digest(bytes)); }
 
-DeviceKeys derive_keys(const Key& plant_key, Address address, std::uint32_t hardware) {
+DeviceKeys derive_keys(const Key& plant_key, Address address, std::uint32_t hardware, std::string_view name) {
     const CmacKey parent(plant_key);
     const auto derive = [&](char purpose, std::uint64_t holder) {
         Bytes<7> label{static_cast<std::uint8_t>(purpose)};
         put_uint(label, holder, 6);
         return parent.digest(view(label));
     };
-    return {.frame = derive('f', 0),
-            .ack = derive('a', 0),
-            .device = derive('d', std::uint64_t{hardware} << 16 | number(address))};
+    Key device = derive('d', std::uint64_t{hardware} << 16 | number(address));
+    if (!name.empty()) device = CmacKey(device).digest(std::vector<std::uint8_t>(name.begin(), name.end()));
+    return {.frame = derive('f', 0), .ack = derive('a', 0), .device = device};
 }
 
 }  // namespace punctual

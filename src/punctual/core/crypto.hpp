@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <string_view>
 
 #include "punctual/core/bytes.hpp"
 #include "punctual/core/ids.hpp"
@@ -48,6 +49,7 @@ struct DeviceKeys {
     Key device{};  ///< This device's own; hides and tags its messages from end to end.
 };
 
-DeviceKeys derive_keys(const Key& plant_key, Address address, std::uint32_t hardware);
+/// Unless `name` is empty, the device's own key depends on it.
+DeviceKeys derive_keys(const Key& plant_key, Address address, std::uint32_t hardware, std::string_view name = {});
 
 }  // namespace punctual

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,51 @@ struct FlowRange {
     bool operator==(const FlowRange&) const = default;
 };
 
+/// Whose flow a name is. Serials name its history and must keep rising, which another sender's would not.
+struct FlowOwner {
+    Address device{};
+    Direction direction = Direction::up;
+
+    bool operator==(const FlowOwner&) const = default;
+};
+
+struct RemovedDevice {
+    Address address{};
+    std::string name;
+    std::uint32_t hardware = 0;  ///< Its keys up to this one are revoked.
+
+    bool operator==(const RemovedDevice&) const = default;
+};
+
+struct RemovedFlow {
+    FlowId id{};
+    std::string name;
+    std::optional<FlowOwner> owner;
+
+    bool operator==(const RemovedFlow&) const = default;
+};
+
+/// What devices.csv last said of a device whose `hardware` is another number.
+struct HardwareColumn {
+    Address address{};
+    std::uint32_t listed = 0;
+
+    bool operator==(const HardwareColumn&) const = default;
+};
+
+/// What earlier versions of the lists leave behind, so that no number or key is given out twice.
+/// Whoever changes a directory may leave it as it is.
+struct Past {
+    std::vector<RemovedDevice> devices;
+    std::vector<RemovedFlow> flows;
+    std::vector<HardwareColumn> columns;
+    /// The first address that was added to the plant later. Two copies of a state folder may give it to different
+    /// names, so from here on a device's key depends on its name too.
+    std::optional<Address> named_from;
+
+    bool operator==(const Past&) const = default;
+};
+
 /// The lists of devices and flows: all that gateways and controllers know of a plant.
 /// Addresses and flow numbers are small, but may have gaps and need not follow the order of the lists.
 struct Directory {
@@ -43,6 +89,7 @@ struct Directory {
     std::vector<DeviceEntry> devices;
     std::vector<FlowEntry> flows;
     std::vector<FlowRange> ranges;  ///< Of the flows that have a `min` or a `max`.
+    Past past;
 
     bool operator==(const Directory&) const = default;
 };

@@ -1,18 +1,22 @@
 #include "punctual/gateway/directory_keeper.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
+#include "punctual/core/lineage.hpp"
 #include "punctual/gateway/stored_messages.hpp"
 
 namespace punctual {
 namespace {
 
 constexpr const char* directory_note = "directory";
+constexpr const char* followed_note = "directory-followed";
 
 wire::DirectoryStamp stamp_of(const Directory& directory) {
     // The first version comes from each gateway's own files, and is never sent.
-    return {directory.version, directory.version > 1 ? checksum(encoded(directory)) : 0};
+    return {directory.version, directory.version > 1 ? checksum(encoded(lists_of(directory))) : 0};
 }
 
 /// What the gateways and the mesh rely on. The plant's loader checks much more, and says what is wrong.
@@ -34,23 +38,94 @@ bool makes_sense(const Directory& directory) {
            std::all_of(directory.flows.begin(), directory.flows.end(), sound_flow);
 }
 
+/// Earlier releases kept no past but the flows' names.
+std::shared_ptr<const Directory> with_past_flows(std::shared_ptr<const Directory> directory, FlowNames names) {
+    for (const FlowEntry& flow : directory->flows) names.erase(flow.spec.id);
+    for (const RemovedFlow& flow : directory->past.flows) names.erase(flow.id);
+    if (names.empty()) return directory;
+    auto whole = std::make_shared<Directory>(*directory);
+    for (auto& [id, name] : names) whole->past.flows.push_back({id, std::move(name)});
+    return whole;
+}
+
 }  // namespace
 
 DirectoryKeeper::DirectoryKeeper(std::shared_ptr<const Directory> given, const Notes& notes, BatchLog& log)
     : log_(log) {
     if (const auto names = notes.find(flow_names_note); names != notes.end()) names_ = names->second;
-    keep_names(*given);
+    followed_ = find_note<wire::DirectoryStamp>(notes, followed_note).value_or(wire::DirectoryStamp{});
     std::optional<Directory> kept = find_note<Directory>(notes, directory_note);
-    put_in_force(kept && kept->version > given->version ? std::make_shared<const Directory>(std::move(*kept))
-                                                        : std::move(given));
+    put_in_force(
+        with_past_flows(kept ? std::make_shared<const Directory>(std::move(*kept)) : given, flow_names_in(names_)));
+    if (kept) {
+        // An earlier release did not note which it had followed.
+        if (followed_.version == 0 && given->version < stamp_.version) followed_ = stamp_of(*given);
+        follow(*given);
+    } else {
+        followed_ = stamp_;
+        // Every later version descends from the first.
+        if (stamp_.version > 1) save();
+    }
     saved_ = directory_;
 }
 
 bool DirectoryKeeper::adopt(const Directory& directory) {
-    if (stamp_of(directory) <= stamp_ || !makes_sense(directory)) return false;
-    put_in_force(std::make_shared<const Directory>(directory));
-    log_.set_note(directory_note, to_note(directory));
+    if (stamp_of(directory) <= stamp_ || !makes_sense(directory) || !clash(*directory_, directory).empty())
+        return false;
+    succeed(directory);
     return true;
+}
+
+bool DirectoryKeeper::follow(const Directory& given) {
+    constexpr std::string_view cure = "run `punctual apply`, and then copy the folders of the parts again";
+    given_trouble_.clear();
+    const wire::DirectoryStamp stamp = stamp_of(given);
+    if (stamp == followed_) return false;
+    if (const std::string words = clash(*directory_, given); !words.empty()) {
+        given_trouble_ = fmt::format("it ignores the lists in its folder, where {}: {}", words, cure);
+        return false;
+    }
+    const bool same = same_lists(given, *directory_);
+    if (!same && given.version < stamp_.version) {
+        given_trouble_ = fmt::format("it ignores the lists in its folder, since they are version {} and it has {}: {}",
+                                     given.version, stamp_.version, cure);
+        return false;
+    }
+    followed_ = stamp;
+    // Even the same lists may come with more of the past.
+    Directory next = given.version < stamp_.version ? *directory_ : given;
+    next.version = std::max(next.version, stamp_.version + (same ? 0 : 1));
+    const wire::DirectoryStamp before = stamp_;
+    succeed(std::move(next));
+    return stamp_ != before;
+}
+
+bool DirectoryKeeper::finds_clash(Address peer, const Directory& theirs) {
+    const std::string words = clash(*directory_, theirs);
+    if (words.empty()) return false;
+    const auto device = std::ranges::find(directory_->devices, peer, &DeviceEntry::address);
+    const std::string trouble = fmt::format(
+        "it does not work with {}, in whose lists {}: stop whichever began with an empty disk, run `punctual apply`, "
+        "and start that one from its new folder, with no disk",
+        device != directory_->devices.end() ? device->name : "a new gateway", words);
+    return clashes_.emplace(peer, trouble).second;
+}
+
+const std::string& DirectoryKeeper::trouble() const {
+    return clashes_.empty() ? given_trouble_ : clashes_.begin()->second;
+}
+
+void DirectoryKeeper::succeed(Directory next) {
+    // That is a change of its own, which has to reach the others.
+    if (!replace_revoked_keys(next, *directory_).empty()) ++next.version;
+    inherit(next, *directory_);
+    put_in_force(std::make_shared<const Directory>(std::move(next)));
+    save();
+}
+
+void DirectoryKeeper::save() {
+    log_.set_note(directory_note, to_note(*directory_));
+    log_.set_note(followed_note, to_note(followed_));
 }
 
 bool DirectoryKeeper::note_saving() {

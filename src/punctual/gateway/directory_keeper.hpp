@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -7,15 +8,26 @@
 
 namespace punctual {
 
-/// The directory in force: the highest version that this gateway was given, has on its disk or has been sent.
+/// The directory in force: the newest that this gateway was given, has on its disk or has been sent. Whatever its
+/// version, none gives a number to a second name, or brings a revoked key back.
 class DirectoryKeeper {
 public:
     DirectoryKeeper(std::shared_ptr<const Directory> given, const Notes& notes, BatchLog& log);
 
     /// Puts it in force and on the disk, if it is newer and makes sense.
     bool adopt(const Directory& directory);
+    /// The same for the one in the gateway's own folder. If that is new and can't be put in force, there is `trouble`.
+    bool follow(const Directory& given);
     /// Returns true if `saved` has changed. Call it after each write.
     bool note_saving();
+
+    /// Returns true on first finding that this peer's numbers mean other names.
+    bool finds_clash(Address peer, const Directory& theirs);
+    /// Until its next link, nothing that such a peer says of a number can be believed.
+    [[nodiscard]] bool clashes_with(Address peer) const { return clashes_.contains(peer); }
+    void on_link_up(Address peer) { clashes_.erase(peer); }
+    /// With its cure. Empty if there is none.
+    [[nodiscard]] const std::string& trouble() const;
 
     /// The newest that a power cut can't take back. Clients hear of no other, since they take it for confirmed.
     [[nodiscard]] const Directory& saved() const { return *saved_; }
@@ -27,6 +39,8 @@ public:
     }
 
 private:
+    void succeed(Directory next);
+    void save();
     void put_in_force(std::shared_ptr<const Directory> directory);
     void keep_names(const Directory& directory);
 
@@ -35,6 +49,9 @@ private:
     std::shared_ptr<const Directory> directory_;
     std::shared_ptr<const Directory> saved_;
     wire::DirectoryStamp stamp_;
+    wire::DirectoryStamp followed_;  ///< Of the last given one that was in force. Later changes may have come by wire.
+    std::string given_trouble_;
+    std::map<Address, std::string> clashes_;
     std::vector<const FlowSpec*> specs_;  ///< By flow number, into `directory_`.
 };
 

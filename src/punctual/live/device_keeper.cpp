@@ -20,13 +20,16 @@ DeviceKeeper::DeviceKeeper(net::Loop& loop, StateFolder state, const Directory& 
       cluster_(cluster),
       director_(director),
       version_(directory.version),
+      devices_(directory.devices),
       names_(names_of(directory.devices)),
       watch_(loop, state_.air(), [this](const Sites& sites) { follow(sites); }) {
     for (const std::string& name : elsewhere) elsewhere_.insert(folded(name));
 }
 
 void DeviceKeeper::follow(const Sites& sites) {
-    if (std::exchange(version_, sites.version) == sites.version) return;
+    if (sites.version == version_ && sites.devices == devices_) return;
+    version_ = sites.version;
+    devices_ = sites.devices;
     const std::set<std::string> before = std::exchange(names_, names_of(sites.devices));
     for (std::size_t part = 0; part < cluster_.parts().size(); ++part) {
         if (cluster_.parts()[part].kind != Part::Kind::devices) continue;

@@ -21,6 +21,7 @@ private:
     Cluster& cluster_;
     Director& director_;
     std::uint64_t version_;
+    std::vector<DeviceEntry> devices_;
     std::set<std::string> names_;
     std::set<std::string> elsewhere_;  ///< Folded.
     SitesWatch watch_;

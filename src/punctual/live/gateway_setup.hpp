@@ -7,7 +7,9 @@ namespace punctual::live {
 
 /// All that one gateway is told when it is provisioned.
 struct GatewaySetup {
-    static constexpr std::string_view heading = "punctual gateway 1\n";
+    static constexpr std::string_view heading = "punctual gateway 2\n";
+    /// Its directory has no past.
+    static constexpr std::string_view older_heading = "punctual gateway 1\n";
 
     DeviceEntry gateway;
     Key plant_key{};

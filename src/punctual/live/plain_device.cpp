@@ -44,7 +44,12 @@ void PlainDevice::follow_setup() {
     } catch (const std::runtime_error&) {
         return;  // Someone is still copying it here.
     }
-    if (setup.device.hardware != device_->setup().device.hardware) return start();
+    if (setup.device.address != device_->setup().device.address) {
+        device_.reset();
+        boot_counter_.emplace(host::boot_counter_path(setup_file_.parent_path(), setup.device.address));
+        return start();
+    }
+    if (setup.keys.device != device_->setup().keys.device) return start();
     const std::vector<FlowEntry> before = device_->setup().flows;
     if (setup.flows == before) return;
     device_->set_flows(setup.flows);

@@ -5,15 +5,17 @@
 #include <set>
 
 #include "punctual/client/device_setup.hpp"
+#include "punctual/core/lineage.hpp"
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/gateway_setup.hpp"
+#include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/revoked_list.hpp"
 #include "punctual/live/sites.hpp"
 #include "punctual/plant/mistakes.hpp"
-#include "punctual/plant/numbering.hpp"
+#include "punctual/plant/words.hpp"
 
 namespace punctual::live {
 namespace {
@@ -29,6 +31,31 @@ struct PlantKey {
 /// For files that the next provisioning would write again, were they lost.
 void refresh(const Path& file, const std::string& text) {
     if (!fs::exists(file) || net::read_file(file) != text) net::write_private_file(file, text, net::Sync::no);
+}
+
+/// Users leave notes and archives among the parts' folders.
+std::vector<Path> folders_in(const Path& folder) {
+    std::vector<Path> folders{fs::directory_iterator(folder), {}};
+    std::erase_if(folders, [](const Path& entry) { return !fs::is_directory(entry); });
+    return folders;
+}
+
+/// A row may be on two disks alone.
+void check_departures(const Directory& before, const Directory& after) {
+    std::set<Address> staying;
+    for (const DeviceEntry& node : after.devices) {
+        if (node.role == Role::gateway) staying.insert(node.address);
+    }
+    std::vector<std::string> gone;
+    for (const DeviceEntry& node : before.devices) {
+        if (node.role == Role::gateway && !staying.contains(node.address)) gone.push_back(shown(node.name));
+    }
+    if (gone.size() < 2) return;
+    throw BadInput(fmt::format(
+        "devices.csv: gateways {} are removed or renamed together, which would leave behind the history that only they "
+        "have. Change one, and run the plant until no gateway has batches to repair before you change the next. Or "
+        "start afresh in a new --state folder",
+        fmt::join(gone, ", ")));
 }
 
 void check_addresses(const Directory& directory, const client::Addresses& addresses) {
@@ -63,20 +90,20 @@ Path folder_of(const StateFolder& state, const DeviceEntry& node) {
 /// A node whose name changed its letter case, or that became or ceased to be a gateway, keeps its address. So it
 /// must keep its boot counter too, and a gateway its disk.
 void follow_moves(const StateFolder& state, const Directory& directory) {
-    std::map<std::string, Path> counters;
-    std::vector<Path> folders{fs::directory_iterator(state.gateways()), {}};
-    folders.push_back(state.devices());
-    for (const Path& folder : folders) {
-        for (const Path& file : fs::directory_iterator(folder)) counters[file.filename()] = file;
-    }
+    std::multimap<std::string, Path> by_name;
+    for (const Path& folder : folders_in(state.gateways())) by_name.emplace(folded(folder.filename().native()), folder);
     for (const DeviceEntry& node : directory.devices) {
         const Path wanted = host::boot_counter_path(folder_of(state, node), node.address);
-        const auto found = counters.find(wanted.filename());
-        if (found == counters.end() || found->second == wanted || fs::exists(wanted)) continue;
+        if (fs::exists(wanted)) continue;
+        Path from = state.devices();
+        for (auto [each, end] = by_name.equal_range(folded(node.name)); each != end; ++each) {
+            if (fs::exists(each->second / wanted.filename())) from = each->second;
+        }
+        if (!fs::exists(from / wanted.filename())) continue;
         net::make_private_folder(wanted.parent_path());
-        const Path disk = found->second.parent_path() / disk_folder;
+        const Path disk = from / disk_folder;
         if (node.role == Role::gateway && fs::exists(disk)) fs::rename(disk, wanted.parent_path() / disk_folder);
-        fs::rename(found->second, wanted);
+        fs::rename(from / wanted.filename(), wanted);
     }
 }
 
@@ -86,8 +113,9 @@ void write_devices(const StateFolder& state, const Plant& plant, const std::stri
     std::set<Path> stale{fs::directory_iterator(state.devices()), {}};
     for (const DeviceEntry& device : plant.directory.devices) {
         if (device.role == Role::gateway) continue;
-        const client::DeviceSetup setup{device, derive_keys(plant_key, device.address, device.hardware),
-                                        plant.radio.hardware, router, flows[device.address]};
+        const DeviceKeys keys =
+            derive_keys(plant_key, device.address, device.hardware, name_in_key(plant.directory, device));
+        const client::DeviceSetup setup{device, keys, plant.radio.hardware, router, flows[device.address]};
         refresh(state.device(device.name), host::setup_text(setup));
         stale.erase(state.device(device.name));
     }
@@ -100,7 +128,7 @@ void write_devices(const StateFolder& state, const Plant& plant, const std::stri
 void write_revoked(const StateFolder& state, const std::set<std::string>& names) {
     if (names.empty()) return;
     add_revoked(state.root / revoked_file, names);
-    for (const Path& gateway : fs::directory_iterator(state.gateways())) {
+    for (const Path& gateway : folders_in(state.gateways())) {
         try {
             add_revoked(gateway / revoked_file, names);
         } catch (const BadInput&) {
@@ -118,6 +146,9 @@ void require_provisioned(const StateFolder& state) {
 
 void provision(const StateFolder& state, Plant& plant, const std::string& router, const client::Addresses& addresses) {
     check_addresses(plant.directory, addresses);
+    const Numbering known = known_numbering(state);
+    const Numbering numbering = renumber(plant.directory, known);
+    check_departures(known.directory, numbering.directory);
     for (const Path& folder : {state.gateways(), state.devices(), state.clients()}) net::make_private_folder(folder);
     if (!fs::exists(state.authority())) net::write_private_file(state.authority(), net::make_authority().pem);
     if (!fs::exists(state.plant_key())) {
@@ -125,8 +156,7 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
     }
     const Key plant_key = host::read_setup<PlantKey>(state.plant_key()).key;
 
-    const Numbering numbering = renumber(plant.directory, load_numbering(state.root / numbering_file));
-    net::write_private_file(state.root / numbering_file, to_text(numbering));
+    save_numbering(state, numbering);
     plant.directory = numbering.directory;
     follow_moves(state, plant.directory);
 
@@ -143,14 +173,14 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
     write_load_limits(state, plant);
     write_revoked(state, revoked_clients(state));
     write_access(state, state.client(operator_client), {std::string(operator_client), net::Rights::commander});
-    for (const Path& client : fs::directory_iterator(state.clients())) {
+    for (const Path& client : folders_in(state.clients())) {
         refresh(client / client::addresses_file, to_toml(addresses));
     }
     write_sites(state.air(), plant);
 }
 
 void write_load_limits(const StateFolder& state, const Plant& plant) {
-    for (const Path& gateway : fs::directory_iterator(state.gateways())) {
+    for (const Path& gateway : folders_in(state.gateways())) {
         const Path file = gateway / load_limits_file;
         plant.load_limits ? refresh(file, to_toml(*plant.load_limits)) : void(fs::remove(file));
     }

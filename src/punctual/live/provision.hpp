@@ -8,7 +8,8 @@ namespace punctual::live {
 
 /// Makes the keys and credentials that the state folder lacks, and writes every part's folder for the plant as it is
 /// now. Gives `plant` the numbers that its names have had since the first time. Boot counters and disks are kept.
-/// Throws BadInput unless `addresses` has the air and exactly the plant's gateways.
+/// Throws BadInput unless `addresses` has the air and exactly the plant's gateways, if keys or numbers have been lost,
+/// and if history would be.
 void provision(const StateFolder& state, Plant& plant, const std::string& router, const client::Addresses& addresses);
 /// A part of that. Gateways that run from this folder take it up within a second.
 void write_load_limits(const StateFolder& state, const Plant& plant);

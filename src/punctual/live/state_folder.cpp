@@ -67,6 +67,13 @@ std::optional<Path> state_home() {
     return std::nullopt;
 }
 
+std::optional<Path> outside_copy(const StateFolder& state, std::string_view kind, std::string_view extension) {
+    const std::optional<Path> home = state_home();
+    if (!home) return std::nullopt;
+    // The authority stays the same for as long as the credentials are good, wherever the folder is.
+    return *home / kind / fmt::format("{:016x}{}", mix(0, net::read_file(state.authority())), extension);
+}
+
 StateFolder usual_state_folder(const Path& plant_folder) {
     std::error_code error;
     const Path plant = fs::canonical(plant_folder, error);

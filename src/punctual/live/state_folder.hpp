@@ -48,6 +48,9 @@ inline constexpr std::string_view revoked_file = "revoked.txt";
 /// $XDG_STATE_HOME/punctual, or its default. Nothing for a user without a home.
 std::optional<Path> state_home();
 
+/// A file of this plant's under `state_home`, which stays as it is when the state folder is put back from a backup.
+std::optional<Path> outside_copy(const StateFolder& state, std::string_view kind, std::string_view extension);
+
 /// Where a plant's state is kept unless the user names a place: under $XDG_STATE_HOME/punctual.
 StateFolder usual_state_folder(const Path& plant_folder);
 

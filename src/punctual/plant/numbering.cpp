@@ -6,7 +6,7 @@
 #include <set>
 #include <utility>
 
-#include "punctual/plant/difference.hpp"
+#include "punctual/core/lineage.hpp"
 #include "punctual/plant/limits.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
@@ -29,6 +29,8 @@ std::uint16_t number_for(const std::string& name, std::map<std::string, std::uin
 Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes mistakes) {
     Numbering next = previous;
     next.directory = loaded;
+    std::optional<Address>& named_from = next.directory.past.named_from;
+    named_from = previous.directory.past.named_from;
 
     std::set<Address> present;
     for (const DeviceEntry& device : previous.directory.devices) present.insert(device.address);
@@ -36,10 +38,11 @@ Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes 
     for (DeviceEntry& device : next.directory.devices) {
         const Address address{number_for(device.name, next.addresses, 0)};
         const auto [entry, is_new] = next.hardware.try_emplace(folded(device.name));
-        HardwareCount& count = entry->second;
-        if (!is_new && !present.contains(address)) ++count.returns;
-        count.listed = std::max(count.listed, device.hardware);
-        device.hardware = count.listed + count.returns;
+        auto& [count, listed] = entry->second;
+        if (!is_new && (!present.contains(address) || device.hardware > listed)) ++count;
+        listed = device.hardware;
+        device.hardware = count = std::max(count, listed);
+        if (is_new && previous.directory.version > 0 && !named_from) named_from = address;
         renumbered[device.address] = address;
         device.address = address;
     }
@@ -59,9 +62,26 @@ Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes 
     }
     mistakes.throw_if_any();
     for (FlowRange& range : next.directory.ranges) range.flow = new_ids.at(range.flow);
-    const bool changed = !differences(previous.directory, next.directory).empty();
-    next.directory.version = previous.directory.version + (changed ? 1 : 0);
+    next.directory.version = previous.directory.version + (same_lists(previous.directory, next.directory) ? 0 : 1);
+    write_past(next);
     return next;
+}
+
+void write_past(Numbering& numbering) {
+    Directory ever;
+    Past& past = numbering.directory.past;
+    past = {.named_from = past.named_from};
+    for (const auto& [name, hardware] : numbering.hardware) {
+        const Address address{numbering.addresses.at(name)};
+        ever.past.devices.push_back({address, name, hardware.count});
+        if (hardware.listed != hardware.count) past.columns.push_back({address, hardware.listed});
+    }
+    for (const auto& [name, id] : numbering.flows) {
+        if (is_spare(name)) continue;
+        RemovedFlow& flow = ever.past.flows.emplace_back(RemovedFlow{FlowId{id}, name});
+        if (const auto owner = numbering.owners.find(name); owner != numbering.owners.end()) flow.owner = owner->second;
+    }
+    inherit(numbering.directory, ever);
 }
 
 }  // namespace punctual

@@ -10,21 +10,16 @@
 
 namespace punctual {
 
-/// What makes up a device's `hardware` count.
 struct HardwareCount {
-    std::uint32_t listed = 0;   ///< The highest that devices.csv has ever said.
-    std::uint32_t returns = 0;  ///< How often the name came back after its removal.
+    std::uint32_t count = 0;   ///< What the key is made from. It never goes down.
+    std::uint32_t listed = 0;  ///< What devices.csv said last.
 
     bool operator==(const HardwareCount&) const = default;
 };
 
-/// Whose flow a name is. Serials name its history and must keep rising, which another sender's would not.
-struct FlowOwner {
-    Address device{};
-    Direction direction = Direction::up;
-
-    bool operator==(const FlowOwner&) const = default;
-};
+/// A number that something else has passed over is held by a name that begins with this, which no file's can.
+inline constexpr char spare_mark = '\n';
+inline bool is_spare(std::string_view name) { return name.starts_with(spare_mark); }
 
 /// The numbers of a plant that changes while it runs. Disks, keys and register maps hold these numbers,
 /// so a name keeps its number for good, and no other name ever gets it.
@@ -43,10 +38,18 @@ struct Numbering {
 /// Gives a freshly loaded directory the numbers that its names had before, and new names new numbers.
 /// Rows keep their order, so `plant.directory = renumber(plant.directory, previous).directory` leaves positions and
 /// scenarios right. From an empty Numbering, the result is the loaded directory itself.
-/// The version goes up if `differences` finds any. A removed device that comes back gets a higher hardware count,
-/// so that its revoked key stays revoked. Throws BadInput when the numbers are used up, and for a flow whose name
-/// has ever belonged to another device or direction. Any `mistakes` of the caller's are thrown with those.
+/// The version goes up if the lists differ. A device gets a higher hardware count whenever its column goes up, and when
+/// it comes back after its removal, so that its revoked key stays revoked. Throws BadInput when the numbers are used
+/// up, and for a flow whose name has ever belonged to another device or direction. Any `mistakes` of the caller's are
+/// thrown with those.
 Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes mistakes = {});
+
+/// Takes in all that the directory in force knows. Where the two clash, `running` is right. The result's directory has
+/// the lists of `running`, or else a higher version.
+Numbering catch_up(const Numbering& own, const Directory& running);
+
+/// Makes the directory's past agree with the rest.
+void write_past(Numbering& numbering);
 
 /// JSON, with a format version.
 std::string to_text(const Numbering& numbering);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "punctual/plant/mistakes.hpp"
@@ -24,13 +25,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowEntry, name, loop, spec)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueRange, min, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowRange, flow, range)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Directory, version, devices, flows, ranges)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HardwareCount, listed, returns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HardwareCount, count, listed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowOwner, device, direction)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Numbering, directory, addresses, flows, loops, hardware, owners)
 
 namespace {
 
-constexpr int format_version = 2;
+constexpr int format_version = 3;
+
+void upgrade_from_2(nlohmann::json& json) {
+    // Files of the first release have none.
+    json.at("directory").emplace("ranges", nlohmann::json::array());
+    for (nlohmann::json& hardware : json.at("hardware"))
+        hardware["count"] = hardware.at("listed").get<std::uint32_t>() + hardware.at("returns").get<std::uint32_t>();
+    json["format"] = format_version;
+}
 
 // A gap or a repeat would make `renumber` give one number to two names.
 bool counts_up_from(std::size_t first, const std::map<std::string, std::uint16_t>& given) {
@@ -47,6 +56,7 @@ bool counts_up_from(std::size_t first, const std::map<std::string, std::uint16_t
 std::string to_text(const Numbering& numbering) {
     nlohmann::json json = numbering;
     json["format"] = format_version;
+    if (const auto first = numbering.directory.past.named_from) json["named_from"] = *first;
     return json.dump();
 }
 
@@ -54,20 +64,22 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
     Numbering numbering;
     try {
         auto json = nlohmann::json::parse(text);
-        // Files of the first release have none.
-        if (json.contains("directory")) json["directory"].emplace("ranges", nlohmann::json::array());
+        if (json.at("format") == 2) upgrade_from_2(json);
         if (json.at("format") != format_version) {
             throw BadInput(fmt::format("{}: has format {}, but this version of Punctual reads format {}", source,
                                        json.at("format").dump(), format_version));
         }
         json.get_to(numbering);
+        if (json.contains("named_from")) numbering.directory.past.named_from = json["named_from"].get<Address>();
     } catch (const nlohmann::json::exception& error) {
         throw BadInput(fmt::format("{}: the plant's numbering is damaged: {}", source, error.what()));
     }
-    if (!counts_up_from(0, numbering.addresses) || !counts_up_from(0, numbering.flows) ||
-        !counts_up_from(1, numbering.loops)) {
+    const auto has_address = [&](const auto& entry) { return numbering.addresses.contains(entry.first); };
+    if (!std::ranges::all_of(numbering.hardware, has_address) || !counts_up_from(0, numbering.addresses) ||
+        !counts_up_from(0, numbering.flows) || !counts_up_from(1, numbering.loops)) {
         throw BadInput(source + ": the plant's numbering is damaged: a number is missing or given twice");
     }
+    write_past(numbering);
     return numbering;
 }
 

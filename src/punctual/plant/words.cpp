@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/case_conv.hpp>
 #include <numeric>
 
 #include "punctual/plant/limits.hpp"
@@ -27,10 +26,6 @@ std::size_t edit_distance(std::string_view from, std::string_view to) {
 }
 
 }  // namespace
-
-std::string folded(std::string_view text) {
-    return boost::algorithm::to_lower_copy(std::string(text), std::locale::classic());
-}
 
 std::string shown(std::string_view text) {
     return fmt::format("{:?}{}", text.substr(0, limits::name_bytes), text.size() > limits::name_bytes ? "..." : "");

@@ -8,10 +8,9 @@
 #include <unordered_map>
 #include <vector>
 
-namespace punctual {
+#include "punctual/core/names.hpp"
 
-/// With ASCII letters in lower case. Names and keywords that agree in this form are the same.
-std::string folded(std::string_view text);
+namespace punctual {
 
 /// In quotes, cut short and with control characters escaped: safe to put into a message.
 std::string shown(std::string_view text);

@@ -58,15 +58,57 @@ struct Fields<FlowRange> {
     }
 };
 
+template <>
+struct Fields<FlowOwner> {
+    static auto of(auto& self) {
+        auto& [device, direction] = self;
+        return std::tie(device, direction);
+    }
+};
+
+template <>
+struct Fields<RemovedDevice> {
+    static auto of(auto& self) {
+        auto& [address, name, hardware] = self;
+        return std::tie(address, name, hardware);
+    }
+};
+
+template <>
+struct Fields<RemovedFlow> {
+    static auto of(auto& self) {
+        auto& [id, name, owner] = self;
+        return std::tie(id, name, owner);
+    }
+};
+
+template <>
+struct Fields<HardwareColumn> {
+    static auto of(auto& self) {
+        auto& [address, listed] = self;
+        return std::tie(address, listed);
+    }
+};
+
+template <>
+struct Fields<Past> {
+    static auto of(auto& self) {
+        auto& [devices, flows, columns, named_from] = self;
+        return std::tie(devices, flows, columns, named_from);
+    }
+};
+
 /// So a directory must stay the last thing in a gateway's note and setup file.
 template <>
 inline constexpr bool absent_from_old_files<std::vector<FlowRange>> = true;
+template <>
+inline constexpr bool absent_from_old_files<Past> = true;
 
 template <>
 struct Fields<Directory> {
     static auto of(auto& self) {
-        auto& [version, devices, flows, ranges] = self;
-        return std::tie(version, devices, flows, ranges);
+        auto& [version, devices, flows, ranges, past] = self;
+        return std::tie(version, devices, flows, ranges, past);
     }
 };
 

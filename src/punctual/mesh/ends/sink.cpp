@@ -1,7 +1,6 @@
 #include "punctual/mesh/ends/sink.hpp"
 
-#include <map>
-
+#include "punctual/core/lineage.hpp"
 #include "punctual/mesh/frame/receipts.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
 #include "punctual/radio/seal.hpp"
@@ -32,7 +31,11 @@ Instant sent_after(Instant now, const FlowSpec& flow, const Message& message) {
 
 void Sink::set_directory(const Directory& directory) {
     std::map<Address, std::uint32_t> hardware;
-    for (const DeviceEntry& device : directory.devices) hardware[device.address] = device.hardware;
+    for (const DeviceEntry& device : directory.devices) {
+        hardware[device.address] = device.hardware;
+        std::string name = name_in_key(directory, device);
+        if (!name.empty() || names_in_keys_.contains(device.address)) names_in_keys_[device.address] = std::move(name);
+    }
     for (std::optional<Listing>& listing : flows_) {
         if (listing) listing->retired = true;
     }
@@ -53,8 +56,12 @@ bool Sink::is_listed(FlowId flow) const {
 const Sink::Flow* Sink::find_known(FlowId flow) {
     if (number(flow) >= flows_.size() || !flows_[number(flow)]) return nullptr;
     auto& [spec, hardware, keyed, proofs, payloads, retired] = *flows_[number(flow)];
-    if (!keyed)
-        keyed = std::make_unique<Flow>(Flow{spec, MessageKey(derive_keys(plant_key_, spec.device, hardware).device)});
+    if (!keyed) {
+        const auto named = names_in_keys_.find(spec.device);
+        const std::string name = named != names_in_keys_.end() ? named->second : "";
+        keyed =
+            std::make_unique<Flow>(Flow{spec, MessageKey(derive_keys(plant_key_, spec.device, hardware, name).device)});
+    }
     return keyed.get();
 }
 

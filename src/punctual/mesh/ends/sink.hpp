@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -62,6 +63,7 @@ private:
     bool believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::optional<Serial> serial, Instant sent);
 
     Key plant_key_;
+    std::map<Address, std::string> names_in_keys_;
     RootListener& listener_;
     DropSink& drops_;
     OnHeld on_held_;

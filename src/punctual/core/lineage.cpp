@@ -1,0 +1,104 @@
+#include "punctual/core/lineage.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <unordered_map>
+#include <utility>
+
+#include "punctual/core/names.hpp"
+
+namespace punctual {
+namespace {
+
+using Names = std::unordered_map<std::uint16_t, std::string_view>;
+
+Names device_names(const Directory& directory) {
+    Names names;
+    for (const DeviceEntry& device : directory.devices) names.emplace(number(device.address), device.name);
+    for (const RemovedDevice& device : directory.past.devices) names.emplace(number(device.address), device.name);
+    return names;
+}
+
+Names flow_names(const Directory& directory) {
+    Names names;
+    for (const FlowEntry& flow : directory.flows) names.emplace(number(flow.spec.id), flow.name);
+    for (const RemovedFlow& flow : directory.past.flows) names.emplace(number(flow.id), flow.name);
+    return names;
+}
+
+std::string clash(std::string_view kind, const Names& ours, const Names& theirs) {
+    for (const auto& [given, name] : theirs) {
+        const auto own = ours.find(given);
+        if (own == ours.end() || own->second == name || folded(own->second) == folded(name)) continue;
+        return fmt::format("{} {:?} has the number of {:?}", kind, name, own->second);
+    }
+    return {};
+}
+
+/// Leaves one entry for each number that is not `listed`: the first.
+template <class Entry>
+void keep_removed(std::vector<Entry>& entries, const Names& listed, auto Entry::*given) {
+    std::erase_if(entries, [&](const Entry& entry) { return listed.contains(number(entry.*given)); });
+    std::ranges::stable_sort(entries, {}, given);
+    const auto same = [&](const Entry& one, const Entry& other) { return one.*given == other.*given; };
+    entries.erase(std::unique(entries.begin(), entries.end(), same), entries.end());
+}
+
+}  // namespace
+
+Directory lists_of(const Directory& directory) {
+    Directory lists{0, directory.devices, directory.flows, directory.ranges, {.named_from = directory.past.named_from}};
+    std::ranges::sort(lists.devices, {}, &DeviceEntry::address);
+    std::ranges::sort(lists.flows, {}, [](const FlowEntry& flow) { return flow.spec.id; });
+    std::ranges::sort(lists.ranges, {}, &FlowRange::flow);
+    return lists;
+}
+
+bool same_lists(const Directory& one, const Directory& other) {
+    return one == other || lists_of(one) == lists_of(other);
+}
+
+std::string clash(const Directory& ours, const Directory& theirs) {
+    const std::string device = clash("device", device_names(ours), device_names(theirs));
+    return device.empty() ? clash("flow", flow_names(ours), flow_names(theirs)) : device;
+}
+
+void inherit(Directory& next, const Directory& before) {
+    Past past = std::exchange(next.past, {});
+    for (const DeviceEntry& device : before.devices)
+        past.devices.push_back({device.address, device.name, device.hardware});
+    past.devices.insert(past.devices.end(), before.past.devices.begin(), before.past.devices.end());
+    std::ranges::stable_sort(past.devices, std::greater{}, &RemovedDevice::hardware);
+    keep_removed(past.devices, device_names(next), &RemovedDevice::address);
+
+    for (const auto& [name, loop, spec] : before.flows)
+        past.flows.push_back({spec.id, name, FlowOwner{spec.device, spec.direction}});
+    past.flows.insert(past.flows.end(), before.past.flows.begin(), before.past.flows.end());
+    keep_removed(past.flows, flow_names(next), &RemovedFlow::id);
+
+    if (!past.named_from) past.named_from = before.past.named_from;
+    next.past = std::move(past);
+}
+
+std::vector<std::string> replace_revoked_keys(Directory& next, const Directory& before) {
+    std::unordered_map<Address, std::uint32_t> least;
+    for (const DeviceEntry& device : before.devices) least.emplace(device.address, device.hardware);
+    for (const RemovedDevice& device : before.past.devices) least.emplace(device.address, device.hardware + 1);
+    std::vector<std::string> names;
+    for (DeviceEntry& device : next.devices) {
+        if (device.hardware >= least[device.address]) continue;
+        auto& columns = next.past.columns;
+        if (std::ranges::find(columns, device.address, &HardwareColumn::address) == columns.end())
+            columns.push_back({device.address, device.hardware});
+        device.hardware = least[device.address];
+        names.push_back(device.name);
+    }
+    return names;
+}
+
+std::string name_in_key(const Directory& directory, const DeviceEntry& device) {
+    return device.address >= directory.past.named_from.value_or(broadcast) ? folded(device.name) : "";
+}
+
+}  // namespace punctual

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "punctual/core/directory.hpp"
+
+// How two directories of one plant relate. Their versions don't say: a state folder from a backup, or a controller
+// that proposes a change, gives out a version and numbers that may be in use.
+namespace punctual {
+
+/// Without its version and its past, and in the order of the numbers.
+Directory lists_of(const Directory& directory);
+bool same_lists(const Directory& one, const Directory& other);
+
+/// A number that the two give or gave to different names, in words. Empty if there is none.
+std::string clash(const Directory& ours, const Directory& theirs);
+
+/// Adds to `next`'s past all that only `before` lists or remembers. The two must not clash.
+void inherit(Directory& next, const Directory& before);
+/// Gives a new key to each device that `next` lists with one that `before` has revoked. Returns their names.
+std::vector<std::string> replace_revoked_keys(Directory& next, const Directory& before);
+
+/// What `derive_keys` takes for this device's name.
+std::string name_in_key(const Directory& directory, const DeviceEntry& device);
+
+}  // namespace punctual

@@ -1,0 +1,88 @@
+// Lists from a state folder that was put back from a backup, or that knows nothing of a controller's changes.
+#include <gmock/gmock.h>
+
+#include "gateway/cluster.hpp"
+#include "punctual/core/lineage.hpp"
+
+namespace punctual::testing {
+namespace {
+
+constexpr Address spare{1001};
+
+Directory with_valve(Directory directory, const std::string& name, std::uint64_t version) {
+    directory.version = version;
+    directory.devices.push_back({name, spare, Role::actuator});
+    return directory;
+}
+
+class Lists : public ::testing::Test {
+protected:
+    void propose(const Directory& directory) {
+        cluster.send(0, wire::DirectoryUpdate{directory});
+        cluster.run_for(1s);
+    }
+    void restart_with(const Directory& given) {
+        cluster.directory = given;
+        for (std::size_t i = 0; i < 3; ++i) cluster.power_off(i);
+        for (std::size_t i = 0; i < 3; ++i) cluster.start(i);
+        cluster.run_for(3s);
+    }
+    const Directory& in_force() { return cluster[2].mesh_directory; }
+
+    Cluster cluster{3};
+    const Directory first = cluster.directory;
+};
+
+TEST_F(Lists, NoVersionGivesANumberToASecondName) {
+    const Directory second = with_valve(first, "PV-202", 2);
+    propose(second);
+    propose(with_valve(first, "PV-201", 3));
+    EXPECT_EQ(in_force(), second);
+    restart_with(with_valve(first, "PV-201", 9));
+    EXPECT_EQ(in_force(), second);
+}
+
+TEST_F(Lists, NorANumberWhoseNameHasGone) {
+    Directory changed = first;
+    changed.version = 2;
+    changed.flows.pop_back();
+    propose(changed);
+    changed = first;
+    changed.version = 3;
+    changed.flows.back().name = "another valve";
+    restart_with(changed);
+    EXPECT_EQ(in_force().flows.size(), 2);
+}
+
+TEST_F(Lists, ThoseThatCameByFileAreRememberedToo) {
+    const Directory second = with_valve(first, "PV-202", 2);
+    restart_with(second);
+    restart_with(with_valve(first, "PV-201", 2));
+    EXPECT_EQ(in_force(), second);
+}
+
+TEST_F(Lists, ARevokedKeyStaysSoInAHigherVersion) {
+    propose(with_valve(first, "PV-202", 2));
+    Directory without = first;
+    without.version = 3;
+    propose(without);
+    restart_with(with_valve(first, "PV-202", 4));
+    EXPECT_EQ(in_force().devices.back(), (DeviceEntry{"PV-202", spare, Role::actuator, 1}));
+    EXPECT_EQ(in_force(), cluster[0].mesh_directory);
+}
+
+TEST_F(Lists, OtherListsUnderTheVersionInForceGetAHigherOne) {
+    Directory changed = first;
+    changed.version = 2;
+    changed.flows[0].spec.q = 0.9;
+    propose(changed);
+    changed.flows[0].spec.q = 0.99;
+    restart_with(changed);
+    EXPECT_TRUE(same_lists(in_force(), changed));
+    EXPECT_EQ(in_force().version, 3);
+    restart_with(changed);
+    EXPECT_EQ(in_force().version, 3);
+}
+
+}  // namespace
+}  // namespace punctual::testing
