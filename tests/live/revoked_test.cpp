@@ -22,6 +22,16 @@ TEST(RevokedList, LosesNoNameThatIsAddedAtTheSameTimeAsAnother) {
     EXPECT_EQ(read_revoked(file).size(), 16);
 }
 
+TEST(RevokedList, HasTheNamesBeforeACommentAndNoneInIt) {
+    const ScratchFolder scratch;
+    const Path file = scratch.path() / revoked_file;
+    net::write_private_file(file, "\"a\" # stolen; x\n\"b\", c # ask \"x\", y\nd, e; f\n");
+    add_revoked(file, {"g\u00a0h,i"});
+    const std::set<std::string> names = read_revoked(file);
+    EXPECT_THAT(names, testing::IsSupersetOf({"a", "b", "c", "d", "e", "f", "g\u00a0h,i"}));
+    EXPECT_FALSE(names.contains("x") || names.contains("y"));
+}
+
 TEST(FolderMark, ShowsAFolderThatWasCopiedOrPutBackInPlace) {
     const ScratchFolder scratch;
     const Path folder = scratch.path() / "GW-1";

@@ -9,7 +9,6 @@
 
 #include "punctual/air/mixing.hpp"
 #include "punctual/gateway/revocations.hpp"
-#include "punctual/plant/csv_rows.hpp"
 #include "punctual/plant/mistakes.hpp"
 #include "punctual/plant/plant.hpp"
 
@@ -50,19 +49,33 @@ std::string text_of(const Path& file) {
     return text;
 }
 
+/// A no-break space may be the name's own, or an editor's.
+void add_name(std::set<std::string>& names, std::string name) {
+    names.insert(revoked_name(name));
+    boost::replace_all(name, "\u00a0", " ");
+    names.insert(revoked_name(name));
+}
+
 /// A name may itself hold a comma, a quote or a #, so each line counts whole as well as in its parts.
 std::set<std::string> names_in(const std::string& text) {
     std::set<std::string> names;
     std::vector<std::string> lines;
     for (std::string& line : boost::split(lines, text, boost::is_any_of("\r\n"))) {
         names.insert(revoked_name(line));
-        for (const char separator : {',', ';', '\t'}) {
-            split_csv(line.substr(0, line.starts_with('"') ? std::string::npos : line.find('#')), separator,
-                      [&](CsvRow&& row) {
-                          for (const std::string& cell : row.cells) names.insert(revoked_name(cell));
-                          return true;
-                      });
+        std::string part;
+        bool quoted = false;
+        for (std::size_t at = 0; at < line.size() && (quoted || line[at] != '#'); ++at) {
+            if (quoted && line.compare(at, 2, "\"\"") == 0) {
+                part += line[at++];
+            } else if (line[at] == '"' && (quoted || revoked_name(part).empty())) {
+                quoted = !quoted;
+            } else if (!quoted && boost::is_any_of(",;\t")(line[at])) {
+                add_name(names, std::exchange(part, {}));
+            } else {
+                part += line[at];
+            }
         }
+        add_name(names, part);
     }
     std::erase_if(names, [](const std::string& name) { return name.empty() || name.size() > limits::name_bytes; });
     return names;
