@@ -22,12 +22,26 @@ Scenario excerpt(const Scenario& whole, Duration from, Duration length, Duration
         const Duration start =
             event.at == 0s && !std::holds_alternative<event::Alarm>(event.what) ? 0s : event.at - from + settling;
         const Duration end = event.lasts ? event.at + *event.lasts - from + settling : Duration::max();
-        if (end <= 0s || start >= part.duration) continue;
-        event.at = std::max(start, 0us);
-        if (event.lasts) event.lasts = end - event.at;
+        if (end > 0s && start < part.duration) {
+            event.at = std::max(start, 0us);
+            if (event.lasts) event.lasts = end - event.at;
+        } else if (std::holds_alternative<event::Open>(event.what)) {
+            // Without it, its flows would exist throughout.
+            event.at = part.duration;
+        } else {
+            continue;
+        }
         part.events.push_back(std::move(event));
     }
     return part;
+}
+
+std::vector<Event> lasting_conditions(const Scenario& scenario) {
+    std::vector<Event> events = scenario.events;
+    std::erase_if(events, [](const Event& event) {
+        return event.at > 0s || event.lasts || std::holds_alternative<event::Alarm>(event.what);
+    });
+    return events;
 }
 
 Watched watched(const std::optional<Scenario>& scenario, const PlanOptions& options) {

@@ -11,6 +11,9 @@ Duration moment_of_interest(const Scenario& scenario);
 /// which is scored. Events keep their times relative to `from`.
 Scenario excerpt(const Scenario& whole, Duration from, Duration length, Duration settling);
 
+/// What holds from the cold start to the end, such as a wall or loss. No alarm is among it.
+std::vector<Event> lasting_conditions(const Scenario& scenario);
+
 struct Watched {
     Duration from{};  ///< In the scenario as it was given.
     Duration length{};

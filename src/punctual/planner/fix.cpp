@@ -190,9 +190,7 @@ private:
     /// In an alarm, congestion looks like bad links. So this is without it, but with walls and whatever else lasts.
     [[nodiscard]] Survey survey(const Plant& plant) const {
         Scenario lasting = scenario_;
-        std::erase_if(lasting.events, [](const Event& event) {
-            return event.at > 0s || event.lasts || std::holds_alternative<event::Alarm>(event.what);
-        });
+        lasting.events = lasting_conditions(scenario_);
         const Scenario calm = excerpt(lasting, 0s, quiet_watch, full_settling);
         std::vector<Run> runs;
         for (const std::uint64_t step : {0, 1, 2}) runs.push_back(run_of(with_site_seed(plant, step), calm));

@@ -1,11 +1,14 @@
 #include "punctual/planner/headroom.hpp"
 
 #include "punctual/air/mixing.hpp"
+#include "punctual/planner/excerpt.hpp"
 
 namespace punctual::planner {
 namespace {
 
 constexpr std::size_t most_relays = 5;
+/// Two runs of one alarm differ by a few messages.
+constexpr double same_load = 0.99;
 
 /// The sensors that can burst: the scenario's own first, and otherwise scattered over the plant. Each alarm takes
 /// the first so many, so a larger one includes a smaller.
@@ -32,7 +35,8 @@ Scenario with_alarm(const Plant& plant, Scenario quiet, std::span<const std::siz
 
 class Sizing {
 public:
-    Sizing(const Plant& plant, const Trial& quiet) : plant_(plant), quiet_(quiet), broken_(lost_loops(plant, quiet)) {}
+    Sizing(const Plant& plant, const Trial& quiet, const Trial& given)
+        : plant_(plant), quiet_(quiet), given_(given), broken_(lost_loops(plant, quiet)) {}
 
     /// Of the whole plant, or of one gateway's cell.
     [[nodiscard]] AlarmSize outcome(const Trial& trial, std::optional<std::size_t> gateway = {}) const {
@@ -50,21 +54,24 @@ public:
         return size;
     }
 
-    /// The last of the alarms that is carried before any fails, and the one that fails.
+    /// The last of the alarms that is carried before any fails, and the one that fails, which may be the scenario's.
     [[nodiscard]] std::pair<std::optional<AlarmSize>, std::optional<AlarmSize>> limit(
         const std::map<std::size_t, Trial>& alarms, std::optional<std::size_t> gateway = {}) const {
+        const AlarmSize given = outcome(given_, gateway);
+        const bool given_fails = given.sensors > 0 && !given.carried();
         std::optional<AlarmSize> largest;
         for (const auto& [sensors, trial] : alarms) {
             const AlarmSize size = outcome(trial, gateway);
             if (!size.carried()) return {largest, size};
+            if (given_fails && size.sensors >= given.sensors && size.load >= same_load * given.load)
+                return {largest, given};
             largest = size;
         }
         return {largest, std::nullopt};
     }
 
-    [[nodiscard]] GatewayRoom room(const std::map<std::size_t, Trial>& alarms, const Trial& given,
-                                   std::size_t gateway) const {
-        const AlarmSize now = outcome(given, gateway);
+    [[nodiscard]] GatewayRoom room(const std::map<std::size_t, Trial>& alarms, std::size_t gateway) const {
+        const AlarmSize now = outcome(given_, gateway);
         const auto [largest, too_large] = limit(alarms, gateway);
         GatewayRoom room{gateway, now.load, now.share, largest ? largest->load : 0};
         if (now.carried()) room.carried = std::max(room.carried, now.load);
@@ -75,6 +82,7 @@ public:
 private:
     const Plant& plant_;
     const Trial& quiet_;
+    const Trial& given_;
     std::set<std::string> broken_;
 };
 
@@ -114,19 +122,22 @@ LoadLimits::Limit limit_of(std::vector<RelayLoad> relays) {
 
 Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& given, const PlanOptions& options) {
     const FlowIndexes order = bursting_order(plant, quiet, given);
-    const Sizing sizing(plant, quiet);
-    std::map<std::size_t, Trial> alarms{{0, quiet}};
+    const Sizing sizing(plant, quiet, given);
+    Scenario calm = quiet.scenario;
+    calm.events = lasting_conditions(given.scenario);
+    std::map<std::size_t, Trial> alarms;
+    if (calm.events.empty()) alarms[0] = quiet;
     const auto try_sizes = [&](std::string_view batch, std::set<std::size_t> sizes) {
         std::erase_if(sizes, [&](std::size_t size) { return alarms.contains(size); });
         std::vector<Run> runs;
         runs.reserve(sizes.size());
         for (const std::size_t size : sizes)
-            runs.push_back({"alarm", plant, with_alarm(plant, quiet.scenario, std::span(order).first(size))});
+            runs.push_back({"alarm", plant, with_alarm(plant, calm, std::span(order).first(size))});
         auto size = sizes.begin();
         for (Trial& trial : run_trials(batch, runs, options)) alarms[*size++] = std::move(trial);
     };
     const std::size_t all = order.size();
-    try_sizes("Alarms of several sizes", {all / 8, all / 4, all / 2, all});
+    try_sizes("Alarms of several sizes", {0, all / 8, all / 4, all / 2, all});
     if (const auto [low, high] = sizing.limit(alarms); low && high) {
         const auto between = [from = low->sensors, gap = high->sensors - low->sensors](std::size_t quarters) {
             return from + gap * quarters / 4;
@@ -144,8 +155,7 @@ Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& give
     headroom.relays.resize(std::min(headroom.relays.size(), most_relays));
     std::tie(headroom.largest, headroom.too_large) = sizing.limit(alarms);
     for (std::size_t i = 0; i < plant.directory.devices.size(); ++i) {
-        if (plant.directory.devices[i].role == Role::gateway)
-            headroom.gateways.push_back(sizing.room(alarms, given, i));
+        if (plant.directory.devices[i].role == Role::gateway) headroom.gateways.push_back(sizing.room(alarms, i));
     }
     // A cell that never failed has room beyond what was tried.
     std::ranges::stable_sort(headroom.gateways, {}, [](const GatewayRoom& room) {

@@ -29,7 +29,9 @@ std::map<std::size_t, std::set<std::string>> loops_by_device(const Plant& plant,
     for (std::size_t i = 0; i < plant.directory.flows.size(); ++i) {
         const std::string& loop = plant.directory.flows[i].loop;
         if (loop.empty() || broken.contains(loop)) continue;
-        for (const std::size_t hop : std::span(intact.traffic.ways[i]).subspan(1)) loops[hop].insert(loop);
+        for (const DeviceIndexes* way : {&intact.traffic.ways[i], &intact.traffic.ways_up[i]}) {
+            for (const std::size_t hop : std::span(*way).subspan(1)) loops[hop].insert(loop);
+        }
     }
     return loops;
 }

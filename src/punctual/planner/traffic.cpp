@@ -19,14 +19,23 @@ DeviceIndexes flow_devices(const Directory& directory) {
 }
 
 TrafficMeter::TrafficMeter(const Plant& plant, const Scenario& scenario)
-    : plant_(plant), scored_(scored_span(scenario)), timing_(plant.radio), devices_(plant.directory.devices.size()) {}
+    : plant_(plant),
+      scored_(scored_span(scenario)),
+      timing_(plant.radio),
+      devices_(plant.directory.devices.size()),
+      places_(places_of(plant.directory)) {}
 
 void TrafficMeter::on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) {
     Device& device = devices_[place.device];
     const Frame& frame = transmission.frame;
     device.last_frame = timing_.on_air(mac_overhead_bytes + frame.body.size());
-    if (scored_.holds(now) && frame.destination != broadcast && transmission.message_bytes > 0) {
-        device.message_bytes_to[frame.destination] += transmission.message_bytes;
+    if (!scored_.holds(now) || !places_.contains(frame.destination) || !decode(frame, Instant{}, packet_)) return;
+    for (const mesh::Message& message : packet_.messages) {
+        if (message.goes_down()) {
+            ++devices_[places_.at(frame.destination)].commands_from[message.flow][frame.source];
+        } else {
+            ++device.up_to[frame.destination];
+        }
     }
 }
 
@@ -43,35 +52,41 @@ bool TrafficMeter::on_frame(TrueTime now, RadioPlace place, Reception& reception
 }
 
 Traffic TrafficMeter::traffic(const report::Findings& findings) const {
-    const auto places = places_of(plant_.directory);
     const DeviceIndexes owners = flow_devices(plant_.directory);
     std::vector<std::optional<Address>> stated(devices_.size());
     for (std::size_t i = 0; i < owners.size(); ++i) {
         if (findings.flows[i].via) stated[owners[i]] = findings.flows[i].via;
     }
-    // A repeater has no flow to state its first hop. That is where it sent most, other than back along the way.
-    const auto next_hop = [&](const DeviceIndexes& way) -> std::optional<std::size_t> {
+    const auto way_from = [&](std::size_t owner, std::optional<FlowId> commands) {
+        DeviceIndexes way{owner};
         const auto onwards = [&](Address hop) {
-            return places.contains(hop) && std::ranges::count(way, places.at(hop)) == 0;
+            return places_.contains(hop) && std::ranges::count(way, places_.at(hop)) == 0;
         };
-        if (const auto hop = stated[way.back()]; hop && onwards(*hop)) return places.at(*hop);
-        std::optional<std::size_t> busiest;
-        std::uint64_t most = 0;
-        for (const auto& [hop, bytes] : devices_[way.back()].message_bytes_to) {
-            if (bytes <= most || !onwards(hop)) continue;
-            most = bytes;
-            busiest = places.at(hop);
+        const auto busiest = [&](const Hops& hops) {
+            std::optional<Address> found;
+            for (const auto& [hop, messages] : hops) {
+                if (onwards(hop) && (!found || messages > hops.at(*found))) found = hop;
+            }
+            return found;
+        };
+        while (plant_.directory.devices[way.back()].role != Role::gateway) {
+            const Device& device = devices_[way.back()];
+            std::optional<Address> hop = stated[way.back()];
+            if (commands && device.commands_from.contains(*commands)) {
+                hop = busiest(device.commands_from.at(*commands));
+            } else if (!hop || !onwards(*hop)) {
+                // A repeater has no flow to state its first hop.
+                hop = busiest(device.up_to);
+            }
+            if (!hop) break;
+            way.push_back(places_.at(*hop));
         }
-        return busiest;
+        return way;
     };
     Traffic traffic;
-    for (const std::size_t owner : owners) {
-        DeviceIndexes& way = traffic.ways.emplace_back(1, owner);
-        while (plant_.directory.devices[way.back()].role != Role::gateway) {
-            const auto hop = next_hop(way);
-            if (!hop) break;
-            way.push_back(*hop);
-        }
+    for (std::size_t i = 0; i < owners.size(); ++i) {
+        traffic.ways.push_back(way_from(owners[i], plant_.directory.flows[i].spec.id));
+        traffic.ways_up.push_back(way_from(owners[i], std::nullopt));
     }
     for (const Device& device : devices_) {
         traffic.on_air.push_back(to_seconds(device.on_air) / to_seconds(scored_.length()));

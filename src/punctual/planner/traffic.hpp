@@ -5,6 +5,7 @@
 
 #include "punctual/air/span.hpp"
 #include "punctual/air/timing.hpp"
+#include "punctual/mesh/frame/packet.hpp"
 #include "punctual/report/findings.hpp"
 #include "punctual/sim/tap.hpp"
 
@@ -12,8 +13,11 @@ namespace punctual::planner {
 
 /// Where a run's messages went in its scored seconds. Devices are places in `Directory::devices`.
 struct Traffic {
-    /// For each flow: its device, each usual next hop, and a gateway. It ends early where no hop is known.
+    /// For each flow: its device, each relay that its readings or commands usually pass, and a gateway. It ends early
+    /// where no hop is known.
     std::vector<DeviceIndexes> ways;
+    /// Likewise for what its device sends. A valve's receipts may go another way than its commands.
+    std::vector<DeviceIndexes> ways_up;
     /// For each field device: the share of the time that its radio sent, or took in frames meant for it.
     std::vector<double> on_air;
 };
@@ -31,16 +35,22 @@ public:
     [[nodiscard]] Traffic traffic(const report::Findings& findings) const;
 
 private:
+    /// Messages, by the other end of a hop.
+    using Hops = std::map<Address, std::uint64_t>;
+
     struct Device {
         Duration on_air{};
         Duration last_frame{};
-        std::map<Address, std::uint64_t> message_bytes_to;
+        Hops up_to;
+        std::map<FlowId, Hops> commands_from;
     };
 
     const Plant& plant_;
     Span scored_;
     Timing timing_;
     std::vector<Device> devices_;
+    std::map<Address, std::size_t> places_;
+    mesh::Packet packet_;
 };
 
 /// The place of each flow's device.

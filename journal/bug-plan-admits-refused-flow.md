@@ -1,0 +1,11 @@
+# `plan` called a flow admitted that was refused all its life
+
+Found by the files' tester, a model.
+
+**How it showed.** A valve out of reach, opened for a while by the scenario, was "admitted", and `--fix` added nothing.
+
+**Cause.** A flow that opens and closes counted as admitted if it had never lost an admission, and ended in no mark. A refused flow never has one to lose, and ends `closed`.
+
+**Fix.** It must have had no mark at any time. No cost.
+
+**Test.** `tests/planner/test_against_sim.py`.
