@@ -4,6 +4,7 @@
 
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/flow_notes.hpp"
+#include "punctual/store/database.hpp"
 #include "punctual/store/sqlite_disk.hpp"
 #include "store/running_log.hpp"
 #include "support/scratch_folder.hpp"
@@ -43,6 +44,18 @@ TEST_F(ReleasedStore, HasAllItsRowsAndTakesMore) {
         EXPECT_EQ(running.add(30), 30);
     }
     EXPECT_THAT(rows_by_flow(), ElementsAre(64 + 30 * 200, 7253, 7242, 20));
+}
+
+// Both releases refuse any version but 1.
+TEST_F(ReleasedStore, IsOfANewVersionFromItsFirstChange) {
+    const auto version = [&] {
+        const sql::Database database(folder / "store.sqlite", sql::Database::Access::read);
+        return sql::Statement(database, "PRAGMA user_version").number();
+    };
+    DiskWriter writer(folder);
+    EXPECT_EQ(version(), 1);
+    ASSERT_FALSE(writer.write({{}, {{"any", to_note(1)}}}));
+    EXPECT_EQ(version(), 2);
 }
 
 TEST_F(ReleasedStore, HasAllItsNotes) {

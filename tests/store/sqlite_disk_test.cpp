@@ -1,5 +1,6 @@
 #include "punctual/store/sqlite_disk.hpp"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -33,11 +34,27 @@ std::vector<Serial> serials_in(const std::filesystem::path& folder) {
     return serials;
 }
 
+/// A thousand flows take turns.
+void fill_indexed(sql::Database& database, LogPosition end) {
+    // One transaction, since 16,000 syncs would take long.
+    FlowIndexWriter index(database);
+    sql::Statement append(database, "INSERT INTO entries VALUES (?, ?)");
+    database.execute("BEGIN");
+    for (LogPosition position = 0; position < end; ++position) {
+        const Buffer entry = entry_with(static_cast<FlowId>(position % 1000), position);
+        append.run(position, view(entry));
+        index.write_some();
+        index.add(position, entry);
+    }
+    database.execute("COMMIT");
+}
+
 class SqliteDisk : public ::testing::Test {
 protected:
     ScratchFolder scratch;
     std::filesystem::path folder = scratch.path() / "GW-1";
     std::filesystem::path file = folder / "store.sqlite";
+    std::filesystem::path log = folder / "store.sqlite-wal";
 };
 
 TEST_F(SqliteDisk, EntriesNotesAndTrimsSurviveReopening) {
@@ -127,21 +144,10 @@ TEST_F(SqliteDisk, ASecondGatewayAndAnotherFormatAreRefused) {
 }
 
 TEST_F(SqliteDisk, AFlowsEntriesAreFoundThroughTheIndex) {
-    const auto flow_at = [](LogPosition position) { return static_cast<FlowId>(position % 1000); };
     constexpr LogPosition end = index_block_entries + 100;
     ASSERT_EQ(DiskWriter(folder).contents().end, 0);
-    // One transaction, since 16,000 syncs would take long.
     sql::Database database(file, sql::Database::Access::write);
-    FlowIndexWriter index(database);
-    sql::Statement append(database, "INSERT INTO entries VALUES (?, ?)");
-    database.execute("BEGIN");
-    for (LogPosition position = 0; position < end; ++position) {
-        const Buffer entry = entry_with(flow_at(position), position);
-        append.run(position, view(entry));
-        index.write_some();
-        index.add(position, entry);
-    }
-    database.execute("COMMIT");
+    fill_indexed(database, end);
 
     const auto entries = DiskReader(folder).read({8, end, FlowId{7}});
     ASSERT_EQ(entries.size(), 16 + 100);
@@ -149,6 +155,83 @@ TEST_F(SqliteDisk, AFlowsEntriesAreFoundThroughTheIndex) {
 
     DiskWriter(folder).write({{}, {}, 0, index_block_entries});
     EXPECT_EQ(sql::Statement(database, "SELECT count(*) FROM flow_index").number(), 0);
+}
+
+/// The parameter is what damage does to the index.
+class DamagedIndex : public SqliteDisk, public ::testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(SqliteDisk, DamagedIndex,
+                         ::testing::Values("UPDATE flow_index SET offsets = zeroblob(length(offsets))",
+                                           "DELETE FROM flow_index WHERE key < 65536",
+                                           "UPDATE flow_index SET offsets = substr(offsets, 3) WHERE key < 65536"));
+
+TEST_P(DamagedIndex, HidesNoEntry) {
+    ASSERT_EQ(DiskWriter(folder).contents().end, 0);
+    sql::Database database(file, sql::Database::Access::write);
+    fill_indexed(database, index_block_entries + 100);
+    database.execute(GetParam());
+    const auto entries = DiskReader(folder).read({0, index_block_entries, FlowId{7}});
+    EXPECT_EQ(std::ranges::count_if(entries, [](const StoreEntry& entry) { return entry.position % 1000 == 7; }), 17);
+}
+
+TEST_F(SqliteDisk, AZeroedVersionCostsNoRow) {
+    DiskWriter(folder).write({entry_with({}, 1)});
+    sql::Database(file, sql::Database::Access::write).execute("PRAGMA user_version = 0");
+    EXPECT_THAT(serials_in(folder), ElementsAre(1));
+    EXPECT_FALSE(DiskWriter(folder).write({entry_with({}, 2)}));
+    EXPECT_THAT(serials_in(folder), ElementsAre(1, 2));
+}
+
+TEST_F(SqliteDisk, AListingThatWaitsDoesNotMakeTheLogGrow) {
+    DiskWriter writer(folder);
+    writer.write({entry_with({}, 0)});
+    writer.write({entry_with({}, 1)});
+    std::size_t listed = 0;
+    DiskReader(folder).for_each_entry([&](ByteView /*entry*/) {
+        ++listed;
+        for (int count = 0; count < 40; ++count) writer.write({Buffer(256 << 10)});
+    });
+    EXPECT_EQ(listed, 2);
+    EXPECT_LE(file_size(log), 5 << 20);
+}
+
+TEST_F(SqliteDisk, TheLogGivesBackWhatAnotherProgramsReadMadeItTake) {
+    DiskWriter writer(folder);
+    writer.write({entry_with({}, 0)});
+    sql::Statement(sql::Database(file, sql::Database::Access::read), "SELECT * FROM entries")
+        .for_each([&](const sql::Statement& /*row*/) {
+            for (int count = 0; count < 40; ++count) writer.write({Buffer(256 << 10)});
+        });
+    ASSERT_GT(file_size(log), 10 << 20);
+    for (Serial serial = 1; serial < 4; ++serial) writer.write({entry_with({}, serial)});
+    EXPECT_LE(file_size(log), 5 << 20);
+}
+
+TEST_F(SqliteDisk, AClosedStoreKeepsItsLogsOwnBlocksAndNothingInThem) {
+    std::optional<DiskWriter> writer(folder);
+    writer->write({entry_with({}, 1)});
+    copy_disk(folder, scratch.path() / "old");
+    writer->write({entry_with({}, 2)});
+    const net::Descriptor same = net::open_file(log, O_RDONLY);
+    for (int restart = 0; restart < 2; ++restart) writer.emplace(folder);
+    writer->write({entry_with({}, 3)});
+    writer.reset();
+    ASSERT_TRUE(std::filesystem::equivalent(log, "/proc/self/fd/" + std::to_string(same.number())));
+    EXPECT_EQ(file_size(log), 5 << 20);
+    // A backup is put back beside it.
+    copy_file(scratch.path() / "old/store.sqlite", file, std::filesystem::copy_options::overwrite_existing);
+    EXPECT_THAT(serials_in(folder), ElementsAre(1));
+}
+
+TEST_F(SqliteDisk, ClosingBesideAReaderLosesNothing) {
+    std::optional<DiskWriter> writer(folder);
+    writer->write({entry_with({}, 1)});
+    {
+        DiskReader reader(folder);
+        EXPECT_EQ(reader.read({0, 1}).size(), 1);
+        writer->write({entry_with({}, 2)});
+        writer.reset();
+    }
+    EXPECT_THAT(serials_in(folder), ElementsAre(1, 2));
 }
 
 TEST_F(SqliteDisk, TheThreadedStoreAnswersEachCall) {

@@ -9,7 +9,7 @@ namespace {
 bool makes_sense(const wire::ToPeer& message, Address sender) {
     return std::visit(Overloaded{
                           [&](const wire::Batch& batch) { return batch.id.stream.origin == sender; },
-                          [](const wire::Offer& offer) { return offer.batches.well_formed(); },
+                          [](const wire::Offer& offer) { return offer.well_formed(); },
                           [](const wire::Want& want) { return want.batches.well_formed(); },
                           [](const wire::BootCounts& news) { return std::ranges::all_of(news.counts, in_range); },
                           [](const auto& /*other*/) { return true; },

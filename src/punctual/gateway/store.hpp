@@ -56,6 +56,8 @@ public:
 
     /// It should not grow, and has little room left within itself, so the oldest entries have to go.
     [[nodiscard]] virtual bool short_of_room() const { return false; }
+    /// It is so far from that, that what went for room may come back.
+    [[nodiscard]] virtual bool has_room_to_spare() const { return !short_of_room(); }
 };
 
 class StoreHost {

@@ -35,7 +35,7 @@ std::optional<ByteView> open_record(ByteView record) {
     if (record.size() <= checksum_bytes) return std::nullopt;
     const ByteView sealed = record.first(record.size() - checksum_bytes);
     if (ByteReader(record.last(checksum_bytes)).take_uint(checksum_bytes) != checksum(sealed)) return std::nullopt;
-    if (sealed[0] != store_version) {
+    if (sealed[0] == 0 || sealed[0] > store_version) {
         throw std::runtime_error(
             fmt::format("the store is in format {}, and this program reads format {}: run the "
                         "release that wrote it",

@@ -9,8 +9,8 @@
 // What a gateway writes into its store's entries and notes.
 namespace punctual {
 
-/// The first byte of every entry and note.
-inline constexpr std::uint8_t store_version = 1;
+/// The first byte of every entry and note that is written. Those of earlier versions are read as they are.
+inline constexpr std::uint8_t store_version = 2;
 
 /// One row of a batch. Its views point into whatever it was made from.
 struct BatchRow {
@@ -51,7 +51,7 @@ std::uint32_t checksum(ByteView bytes);
 /// An entry or note is made by encoding its contents after `blank_record`, and then sealing it.
 Buffer blank_record(std::size_t room = 0);
 void seal_record(Buffer& record);
-/// Nothing if it is torn or damaged. Throws if it is whole and of another version, which must not be written over.
+/// Nothing if it is torn or damaged. Throws if it is whole and of a later version, which must not be written over.
 std::optional<ByteView> open_record(ByteView record);
 
 /// Returns false, having visited nothing, if the entry is torn.

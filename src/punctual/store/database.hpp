@@ -48,12 +48,19 @@ class Statement {
 public:
     Statement(const Database& database, const char* text);
 
-    /// Calls `visit` for each row of the result, which it reads with the accessors below.
-    void for_each(auto&& visit, const auto&... parameters) {
+    /// Calls `visit` for each row of the result, which it reads with the accessors below, until it returns false.
+    void for_each_while(auto&& visit, const auto&... parameters) {
         const Reset reset{*this};
         [[maybe_unused]] int place = 0;
         (bind(++place, parameters), ...);
-        while (step()) visit(*this);
+        while (step() && visit(*this)) continue;
+    }
+    void for_each(auto&& visit, const auto&... parameters) {
+        const auto visit_all = [&](const Statement& row) {
+            visit(row);
+            return true;
+        };
+        for_each_while(visit_all, parameters...);
     }
     void run(const auto&... parameters) {
         for_each([](const Statement& /*row*/) {}, parameters...);

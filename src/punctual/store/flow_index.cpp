@@ -1,5 +1,7 @@
 #include "punctual/store/flow_index.hpp"
 
+#include <algorithm>
+#include <map>
 #include <utility>
 
 #include "punctual/gateway/stored_format.hpp"
@@ -7,9 +9,10 @@
 namespace punctual {
 namespace {
 
-// A block's last row is empty, and says that all its others are there.
+// A block's last row says that all its others have been written, and has a bit for each flow that has one.
 constexpr std::uint64_t complete_mark = 1 << 16;
 constexpr std::size_t offset_bytes = 2;
+constexpr std::size_t checksum_bytes = 4;
 constexpr std::size_t bytes_per_write = 4096;
 constexpr std::size_t row_overhead_bytes = 16;
 
@@ -17,6 +20,18 @@ std::uint64_t key_of(LogPosition position, std::uint64_t row) { return position 
 
 /// Flows are written from the highest down, and keys that only rise fill their pages.
 std::uint64_t row_of(std::uint64_t flow) { return complete_mark - 1 - flow; }
+
+/// The checksum covers the key too, since damage may change either.
+Buffer sealed(std::uint64_t key, Buffer row) {
+    put_uint(row, checksum(row) ^ checksum(encoded(key)), checksum_bytes);
+    return row;
+}
+
+std::optional<Buffer> unsealed(std::uint64_t key, ByteView row) {
+    if (row.size() < checksum_bytes) return std::nullopt;
+    Buffer contents(row.begin(), row.end() - checksum_bytes);
+    return std::ranges::equal(sealed(key, contents), row) ? std::optional(std::move(contents)) : std::nullopt;
+}
 
 }  // namespace
 
@@ -40,6 +55,7 @@ void FlowIndexWriter::add(LogPosition position, ByteView entry) {
     if (offset < index_block_entries - 1) return;
     unwritten_ = std::exchange(offsets_, {});
     unwritten_block_ = position;
+    flow_bits_.assign(unwritten_.size() / 8 + 1, 0);
 }
 
 void FlowIndexWriter::write_some() {
@@ -49,13 +65,17 @@ void FlowIndexWriter::write_some() {
         if (unwritten_.back().empty()) continue;
         row.clear();
         for (const std::uint16_t offset : unwritten_.back()) put_uint(row, offset, offset_bytes);
-        insert_.run(key_of(*unwritten_block_, row_of(unwritten_.size() - 1)), view(row));
+        const std::size_t flow = unwritten_.size() - 1;
+        insert(key_of(*unwritten_block_, row_of(flow)), row);
+        flow_bits_[flow / 8] |= 1U << flow % 8;
         bytes += row.size() + row_overhead_bytes;
     }
     if (!unwritten_.empty()) return;
-    insert_.run(key_of(*unwritten_block_, complete_mark), ByteView{});
+    insert(key_of(*unwritten_block_, complete_mark), flow_bits_);
     unwritten_block_.reset();
 }
+
+void FlowIndexWriter::insert(std::uint64_t key, const Buffer& row) { insert_.run(key, ByteView(sealed(key, row))); }
 
 void FlowIndexWriter::trim(LogPosition from, LogPosition to) {
     for (LogPosition start = from - from % index_block_entries; start < to; start += index_block_entries) {
@@ -68,16 +88,23 @@ FlowIndexReader::FlowIndexReader(const sql::Database& database)
 
 std::optional<std::vector<LogPosition>> FlowIndexReader::find(LogPosition position, FlowId flow) {
     const LogPosition start = position - position % index_block_entries;
-    std::vector<LogPosition> positions;
-    bool complete = false;
+    const std::uint64_t key = key_of(start, row_of(number(flow)));
+    const std::uint64_t mark_key = key_of(start, complete_mark);
+    std::map<std::uint64_t, std::optional<Buffer>> rows;
     const auto take = [&](const sql::Statement& row) {
-        complete = complete || row.number_at(0) == key_of(start, complete_mark);
-        for (ByteReader offsets(row.bytes_at(1)); offsets.left() > 0;) {
-            positions.push_back(start + offsets.take_uint(offset_bytes));
-        }
+        rows[row.number_at(0)] = unsealed(row.number_at(0), row.bytes_at(1));
     };
-    select_.for_each(take, key_of(start, row_of(number(flow))), key_of(start, complete_mark));
-    return complete ? std::optional(std::move(positions)) : std::nullopt;
+    select_.for_each(take, key, mark_key);
+
+    const std::optional<Buffer>& flow_bits = rows[mark_key];
+    if (!flow_bits) return std::nullopt;
+    std::vector<LogPosition> positions;
+    const std::size_t place = number(flow) / 8U;
+    if (place >= flow_bits->size() || ((*flow_bits)[place] >> number(flow) % 8 & 1) == 0) return positions;
+    const std::optional<Buffer>& row = rows[key];
+    if (!row) return std::nullopt;
+    for (ByteReader offsets(*row); offsets.left() > 0;) positions.push_back(start + offsets.take_uint(offset_bytes));
+    return positions;
 }
 
 }  // namespace punctual

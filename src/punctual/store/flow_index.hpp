@@ -7,8 +7,8 @@
 #include "punctual/store/database.hpp"
 
 // Which entries hold which flow, so that a flow's history does not take a pass over everything. The log is cut into
-// blocks, and each has one row for each flow, so the index costs two bytes a reading. A block without an index (the
-// newest, or one that a restart fell into) is simply read whole.
+// blocks, and each has one row for each flow, so the index costs two bytes a reading. A block without a sound index
+// (the newest, one that a restart fell into, or one whose checksums fail) is simply read whole.
 namespace punctual {
 
 inline constexpr LogPosition index_block_entries = 16384;
@@ -27,11 +27,14 @@ public:
     void abandon() { unwritten_block_.reset(); }
 
 private:
+    void insert(std::uint64_t key, const std::vector<std::uint8_t>& row);
+
     sql::Statement insert_;
     sql::Statement remove_;
     bool from_start_ = false;
     std::vector<std::vector<std::uint16_t>> offsets_;  ///< By flow.
     std::vector<std::vector<std::uint16_t>> unwritten_;
+    std::vector<std::uint8_t> flow_bits_;  ///< The flows of that block that have been written.
     std::optional<LogPosition> unwritten_block_;
 };
 

@@ -1,8 +1,11 @@
 #include "punctual/store/room.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
 #include "punctual/net/files.hpp"
 
@@ -18,7 +21,14 @@ constexpr std::uint64_t log_bytes = 5 << 20;
 constexpr std::uint64_t least_unused_bytes = 512 << 10;
 // For the system's logs and updates, and for file systems that copy what is overwritten.
 constexpr std::uint64_t most_left_free_bytes = std::uint64_t{1} << 30;
+// Twice the shared memory that SQLite makes anew at each opening.
+constexpr std::uint64_t opening_bytes = 64 << 10;
 constexpr const char* opening_room_file = "reserve";
+// SQLite takes a log without a valid header to be empty.
+constexpr std::array<char, 32> blank_header{};
+
+fs::path log_of(fs::path file) { return file.concat("-wal"); }
+fs::path second_name(const fs::path& file) { return file.parent_path() / opening_room_file; }
 
 }  // namespace
 
@@ -30,6 +40,8 @@ Room::Room(sql::Database& database, fs::path file)
       page_bytes_(sql::Statement(database, "PRAGMA page_size").number()) {
     pages_.run();  // The first read opens the write-ahead log.
     allot_log();
+    // A long read in another program makes the log grow. This gives the room back when the read has ended.
+    database_.execute(fmt::format("PRAGMA journal_size_limit = {}", log_bytes));
 }
 
 // A shorter log only takes more checkpoints.
@@ -47,7 +59,10 @@ void Room::secure() {
     const bool fits = database_.allot(sql::Database::File::database, size, step_bytes) || file_size(file_) >= size;
     allot_log();
     const std::uint64_t allotted = file_size(file_);
-    short_ = !fits || (allotted < used + least_unused_bytes && !may_grow(allotted));
+    spare_ = fits && (allotted >= used + 4 * least_unused_bytes || may_grow(allotted));
+    short_ = !fits || (!spare_ && allotted < used + least_unused_bytes);
+    // While a reader holds up the log, deleting rows only makes that longer.
+    if (short_ && file_size(log_of(file_)) > 2 * log_bytes) short_ = false;
     if (!fits) throw std::runtime_error(fmt::format("{}: the disk is full", file_.string()));
 }
 
@@ -56,7 +71,31 @@ bool Room::may_grow(std::uint64_t size) const {
     return fs::space(file_).available >= step_bytes + std::min(size, most_left_free_bytes);
 }
 
-void keep_opening_room(const fs::path& folder) noexcept { net::keep_room(folder / opening_room_file, log_bytes); }
+KeptLog::KeptLog(fs::path file) : file_(std::move(file)) {
+    std::error_code ignored;
+    create_hard_link(log_of(file_), second_name(file_), ignored);
+}
+
+KeptLog::~KeptLog() {
+    std::error_code ignored;
+    // If the log still has its own name, a reader has it open, and it may hold commits.
+    if (hard_link_count(second_name(file_), ignored) == 1) {
+        const net::Descriptor log(open(second_name(file_).c_str(), O_WRONLY | O_CLOEXEC));
+        if (write(log.number(), blank_header.data(), blank_header.size()) > 0 && fsync(log.number()) == 0) {
+            create_hard_link(second_name(file_), log_of(file_), ignored);
+        }
+    }
+    remove(second_name(file_), ignored);
+}
+
+bool give_up_some_room(const fs::path& file) {
+    const net::Descriptor log(open(log_of(file).c_str(), O_RDWR | O_CLOEXEC));
+    auto header = blank_header;
+    if (read(log.number(), header.data(), header.size()) <= 0 || header != blank_header) return false;
+    const std::uint64_t size = file_size(log_of(file));
+    return size > opening_bytes && fs::space(file).available < opening_bytes &&
+           ftruncate(log.number(), static_cast<off_t>(size - opening_bytes)) == 0;
+}
 
 void release_opening_room(const fs::path& folder) { remove(folder / opening_room_file); }
 

@@ -17,6 +17,8 @@ public:
     void secure();
     /// Whether the file has little unused room, and the disk too little for it to grow.
     [[nodiscard]] bool is_short() const { return short_; }
+    /// Whether it can take a few segments more before it is.
+    [[nodiscard]] bool has_spare() const { return spare_; }
 
 private:
     void allot_log();
@@ -29,10 +31,25 @@ private:
     std::uint64_t page_bytes_;
     std::uint64_t log_allotted_ = 0;
     bool short_ = false;
+    bool spare_ = true;
 };
 
-/// A store that closes gives back its write-ahead log. These hold some of that room until it is opened again.
-void keep_opening_room(const std::filesystem::path& folder) noexcept;
+/// SQLite deletes its write-ahead log when the last connection closes, and another program might take the room.
+/// Close the database while this lives, and the log's blocks stay, as a log that holds nothing.
+class KeptLog {
+public:
+    explicit KeptLog(std::filesystem::path file);
+    KeptLog(const KeptLog&) = delete;
+    KeptLog& operator=(const KeptLog&) = delete;
+    ~KeptLog();
+
+private:
+    std::filesystem::path file_;
+};
+
+/// For a database that can't be opened on a full disk: cuts a little off a log that holds nothing. False if it can't.
+bool give_up_some_room(const std::filesystem::path& file);
+/// Removes what an earlier release, or a close that was cut short, has left to hold room.
 void release_opening_room(const std::filesystem::path& folder);
 
 }  // namespace punctual

@@ -18,7 +18,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint64_t schema_version = 1;
+constexpr std::size_t listing_page_bytes = 1 << 20;
 constexpr const char* file_name = "store.sqlite";
 // The log first: one that was left beside a different database would be played into it.
 constexpr std::array file_endings{"-wal", "-shm", "-journal", ""};
@@ -32,17 +32,23 @@ constexpr const char* schema = R"(
 
 fs::path file_in(const fs::path& folder, const char* ending = "") { return (folder / file_name).concat(ending); }
 
-/// False for a file that has no tables yet.
+std::uint64_t version_of(const sql::Database& database) {
+    return sql::Statement(database, "PRAGMA user_version").number();
+}
+
+/// False for a file that has no tables yet. Damage may have zeroed the version, but each record has its own.
 bool has_schema(const sql::Database& database, const fs::path& folder) {
-    const std::uint64_t version = sql::Statement(database, "PRAGMA user_version").number();
-    if (version != 0 && version != schema_version) {
+    const std::uint64_t version = version_of(database);
+    if (version > store_version) {
         throw std::runtime_error(
             fmt::format("{} is in format {}, and this program reads format {}: run the release "
                         "that wrote it",
-                        file_in(folder).string(), version, schema_version));
+                        file_in(folder).string(), version, store_version));
     }
-    return version != 0;
+    return version != 0 || sql::Statement(database, "SELECT count(*) FROM sqlite_schema").number() > 0;
 }
+
+std::string version_stamp() { return fmt::format("PRAGMA user_version = {};", store_version); }
 
 bool has_store(const fs::path& folder) {
     return exists(file_in(folder)) && has_schema({file_in(folder), sql::Database::Access::read}, folder);
@@ -55,7 +61,7 @@ sql::Database open_for_writing(const fs::path& folder) {
     // same there, and is also durable if SQLite keeps to a rollback journal, which it may do without an error.
     // Debian builds SQLite to overwrite what is deleted, which would double the cost of trimming.
     database.execute("PRAGMA journal_mode = WAL; PRAGMA synchronous = EXTRA; PRAGMA secure_delete = OFF;");
-    if (!made) database.execute(fmt::format("BEGIN; {} PRAGMA user_version = {}; COMMIT;", schema, schema_version));
+    if (!made) database.execute(fmt::format("BEGIN; {} {} COMMIT;", schema, version_stamp()));
     return database;
 }
 
@@ -101,6 +107,8 @@ struct DiskWriter::Connection {
         const LogPosition new_end = end + (write.entry.empty() ? 0 : 1);
         try {
             begin.run();
+            // With the first change, so that an earlier release never meets what it can't read.
+            if (!stamped) database.execute(version_stamp());
             if (chores != Chores::none && write.trim_from < write.trim_to && new_end > 0) {
                 // The last entry stays, since it is what tells the next start where the log ends.
                 trim.run(write.trim_from, std::min(write.trim_to, new_end - 1));
@@ -123,6 +131,7 @@ struct DiskWriter::Connection {
             const auto* of_sqlite = dynamic_cast<const sql::Error*>(&error);
             return Failure{error.what(), of_sqlite != nullptr && of_sqlite->is_damage()};
         }
+        stamped = true;
         if (!write.entry.empty()) index.add(end, write.entry);
         end = new_end;
         for (const auto& [name, bytes] : write.notes) {
@@ -145,23 +154,28 @@ struct DiskWriter::Connection {
     sql::Statement remove_note{database, "DELETE FROM notes WHERE name = ?"};
     FlowIndexWriter index{database};
     LogPosition end = sql::Statement(database, "SELECT max(position) + 1 FROM entries").number();
+    bool stamped = version_of(database) == store_version;
     Notes notes;  ///< As on the disk, for a store that has to replace this one.
 };
 
 DiskWriter::DiskWriter(const fs::path& folder) : folder_(folder), lock_(take_folder(folder)) {
     release_opening_room(folder);
-    try {
-        connection_ = std::make_unique<Connection>(folder);
-    } catch (const sql::Error& error) {
-        if (!error.is_damage()) throw;
-        set_aside_ = set_damaged_store_aside(folder);
-        connection_ = std::make_unique<Connection>(folder);
+    while (!connection_) {
+        try {
+            connection_ = std::make_unique<Connection>(folder);
+        } catch (const sql::Error& error) {
+            if (error.is_damage() && !set_aside_) {
+                set_aside_ = set_damaged_store_aside(folder);
+            } else if (!give_up_some_room(file_in(folder))) {
+                throw;
+            }
+        }
     }
 }
 
 DiskWriter::~DiskWriter() {
+    const KeptLog kept(file_in(folder_));
     connection_.reset();
-    keep_opening_room(folder_);
 }
 
 StoreContents DiskWriter::contents() { return {connection_->end, connection_->notes}; }
@@ -186,6 +200,8 @@ std::optional<std::string> DiskWriter::write(const StoreWrite& write) {
 
 bool DiskWriter::short_of_room() const { return !spoilt_ && connection_->room.is_short(); }
 
+bool DiskWriter::has_room_to_spare() const { return spoilt_ || connection_->room.has_spare(); }
+
 void DiskWriter::replace() {
     connection_.reset();
     if (!moved_) set_aside_ = set_damaged_store_aside(folder_);
@@ -207,19 +223,28 @@ void DiskWriter::replace() {
 struct DiskReader::Connection {
     explicit Connection(const fs::path& folder) : database(file_in(folder), sql::Database::Access::read) {}
 
-    /// Visits every entry of the range that can be read. False if it had to pass over damage.
-    bool scan(LogPosition from, LogPosition to, const std::function<void(LogPosition, ByteView)>& visit) {
+    /// Visits every entry of the range that can be read, until `visit` returns false. False if it had to pass over
+    /// damage.
+    bool scan(LogPosition from, LogPosition to, const std::function<bool(LogPosition, ByteView)>& visit) {
         const auto take = [&](const sql::Statement& row) {
-            visit(row.number_at(0), row.bytes_at(1));
-            from = row.number_at(0) + 1;
+            from = std::max(from, row.number_at(0)) + 1;
+            return visit(row.number_at(0), row.bytes_at(1));
         };
         for (bool whole = true;; whole = false) {
             try {
-                if (from < to) select.for_each(take, from, to);
+                if (from < to) select.for_each_while(take, from, to);
                 return whole;
             } catch (const sql::Error&) {
                 from = past_damage(from, to);
             }
+        }
+    }
+
+    [[nodiscard]] LogPosition end() const {
+        try {
+            return sql::Statement(database, "SELECT max(position) + 1 FROM entries").number();
+        } catch (const sql::Error&) {
+            return std::numeric_limits<std::int64_t>::max();
         }
     }
 
@@ -268,6 +293,7 @@ std::vector<StoreEntry> DiskReader::read(const StoreRead& read) {
     std::vector<StoreEntry> entries;
     const auto take = [&](LogPosition position, ByteView bytes) {
         entries.push_back({position, {bytes.begin(), bytes.end()}});
+        return true;
     };
     bool whole = true;
     for (LogPosition from = read.from, to = 0; from < read.to; from = to) {
@@ -280,7 +306,10 @@ std::vector<StoreEntry> DiskReader::read(const StoreRead& read) {
             continue;
         }
         for (const LogPosition position : *positions) {
-            if (position >= from && position < to) whole &= connection_->scan(position, position + 1, take);
+            if (position < from || position >= to) continue;
+            const std::size_t before = entries.size();
+            connection_->scan(position, position + 1, take);
+            whole &= entries.size() > before;
         }
     }
     // With a flow, the gateway can't tell by counting that something is missing. An entry with no bytes tells it.
@@ -288,9 +317,24 @@ std::vector<StoreEntry> DiskReader::read(const StoreRead& read) {
     return entries;
 }
 
+// No statement is open during a visit. One that was would keep the writer from using its log again.
 bool DiskReader::for_each_entry(const std::function<void(ByteView)>& visit) {
-    return connection_->scan(0, std::numeric_limits<std::int64_t>::max(),
-                             [&](LogPosition /*position*/, ByteView bytes) { visit(bytes); });
+    bool whole = true;
+    const LogPosition end = connection_->end();
+    for (LogPosition from = 0; from < end;) {
+        std::vector<Buffer> page;
+        std::size_t page_bytes = 0;
+        LogPosition next = end;
+        whole &= connection_->scan(from, end, [&](LogPosition position, ByteView bytes) {
+            page.emplace_back(bytes.begin(), bytes.end());
+            page_bytes += bytes.size();
+            if (page_bytes >= listing_page_bytes) next = position + 1;
+            return next == end;
+        });
+        for (const Buffer& entry : page) visit(entry);
+        from = next;
+    }
+    return whole;
 }
 
 std::optional<Buffer> DiskReader::note(const std::string& name) {

@@ -22,8 +22,9 @@ public:
     StoreContents contents();
     /// Durable when it returns, unless it returns an error.
     std::optional<std::string> write(const StoreWrite& write);
-    /// As `Store::short_of_room`, after the last write.
+    /// As in `Store`, after the last write.
     [[nodiscard]] bool short_of_room() const;
+    [[nodiscard]] bool has_room_to_spare() const;
 
     /// Whether damage is in the way of new entries or notes. Every write then fails until `replace` has worked.
     [[nodiscard]] bool spoilt() const { return spoilt_.has_value(); }
@@ -52,7 +53,7 @@ public:
 
     /// Leaves out what can't be read.
     std::vector<StoreEntry> read(const StoreRead& read);
-    /// False if it had to leave out something that can't be read.
+    /// The visits may take any time. False if it had to leave out something that can't be read.
     bool for_each_entry(const std::function<void(ByteView)>& visit);
     /// Nothing if it is absent or among damaged pages.
     std::optional<std::vector<std::uint8_t>> note(const std::string& name);

@@ -32,6 +32,7 @@ struct SqliteStore::Parts {
             set_aside = writer.set_aside();
         }
         short_of_room = writer.short_of_room();
+        room_to_spare = writer.has_room_to_spare();
         return error;
     }
 
@@ -53,6 +54,7 @@ struct SqliteStore::Parts {
     std::mutex news_mutex;
     std::optional<std::filesystem::path> set_aside;
     std::atomic<bool> short_of_room = false;
+    std::atomic<bool> room_to_spare = true;
     std::atomic<Duration> sync_delay{};
     // Last, so that they are joined before anything that they use goes.
     asio::thread_pool writing{1};
@@ -92,6 +94,8 @@ void SqliteStore::set_sync_delay(Duration least) {
 }
 
 bool SqliteStore::short_of_room() const { return parts_ && parts_->short_of_room; }
+
+bool SqliteStore::has_room_to_spare() const { return parts_ && parts_->room_to_spare; }
 
 std::optional<std::filesystem::path> SqliteStore::take_set_aside() {
     if (!parts_) return std::nullopt;

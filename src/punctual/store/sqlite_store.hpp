@@ -25,6 +25,7 @@ public:
     void write(StoreWrite write) override;
     void read(const StoreRead& read) override;
     [[nodiscard]] bool short_of_room() const override;
+    [[nodiscard]] bool has_room_to_spare() const override;
 
     /// Closes the store and frees its folder, on a thread of its own. Later writes and reads are never answered.
     [[nodiscard]] std::future<void> close();

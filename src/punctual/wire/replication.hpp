@@ -48,7 +48,8 @@ struct Pong {
     static auto fields(auto& self) { return std::tie(self.ping_sent_at, self.utc, self.disk, self.has_controller); }
 };
 
-/// Two gateways restarted without this span of the past, before either had been repaired.
+/// Two gateways lacked this span of the past at once, before either had been repaired. If both are the same, its
+/// copies were damaged, and another's disk was lost.
 struct PossibleLoss {
     TimeSpan span;
     Address first{};
@@ -58,13 +59,53 @@ struct PossibleLoss {
     static auto fields(auto& self) { return std::tie(self.span, self.first, self.second); }
 };
 
-/// What the sender holds that the receiver should hold too.
+/// What a disk has found damaged, and has not fetched again.
+struct Damage {
+    Holdings batches;
+    TimeSpan times;
+    static auto fields(auto& self) { return std::tie(self.batches, self.times); }
+};
+
+/// What a disk may lack because it was trimmed. Each time is that of the latest such row.
+struct Trimmed {
+    std::optional<UtcTime> for_good;
+    /// Of `batches`, which went early. It is forgotten when they are all back.
+    std::optional<UtcTime> for_now;
+    Holdings batches;
+    /// Of rows that gateways dated in what is now the future.
+    std::optional<UtcTime> ahead;
+    /// The same for a controller's rows.
+    std::optional<UtcTime> misdated;
+
+    [[nodiscard]] std::optional<UtcTime> horizon() const { return std::max(for_good, for_now); }
+    bool operator==(const Trimmed&) const = default;
+    static auto fields(auto& self) {
+        return std::tie(self.for_good, self.for_now, self.batches, self.ahead, self.misdated);
+    }
+};
+
+/// What the sender holds that the receiver should hold too, and what it knows that it lacks.
 struct Offer {
     Holdings batches;
     /// The span that the sender's disk may lack, until it has caught up with the receiver after its start.
     std::optional<TimeSpan> doubt;
     std::vector<PossibleLoss> losses;
-    static auto fields(auto& self) { return std::tie(self.batches, self.doubt, self.losses); }
+    Damage damage;
+    Trimmed trimmed;
+    /// The sender's last lives that its disk accounts for, ending with this one.
+    std::vector<std::uint64_t> lives;
+    /// The last life that the sender has known the receiver in.
+    std::optional<std::uint64_t> receivers_life;
+    /// Whether the sender's disk is whole, may be an old one that only looks whole, or is being caught up.
+    enum class Trust : std::uint8_t { whole, unconfirmed, in_doubt } trust = Trust::whole;
+
+    [[nodiscard]] bool well_formed() const {
+        return batches.well_formed() && damage.batches.well_formed() && trimmed.batches.well_formed();
+    }
+    static auto fields(auto& self) {
+        return std::tie(self.batches, self.doubt, self.losses, self.damage, self.trimmed, self.lives,
+                        self.receivers_life, self.trust);
+    }
 };
 
 /// Asks for one Page with the newest of these batches.
@@ -130,5 +171,8 @@ using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, Serial
 
 template <>
 inline constexpr punctual::wire::DiskHealth punctual::last_value<punctual::wire::DiskHealth> = wire::DiskHealth::failed;
+template <>
+inline constexpr punctual::wire::Offer::Trust punctual::last_value<punctual::wire::Offer::Trust> =
+    wire::Offer::Trust::in_doubt;
 template <>
 inline constexpr punctual::wire::Folder punctual::last_value<punctual::wire::Folder> = wire::Folder::copied;
