@@ -1,12 +1,13 @@
 #pragma once
 
-#include <cstdio>
 #include <string>
 
 namespace punctual::host {
 
-/// Writes to standard error, if it can. A log is often on the very disk whose trouble it tells of, and `fmt::print`
-/// would then throw, and end a program that must go on.
-inline void log_line(const std::string& text) { std::fputs((text + '\n').c_str(), stderr); }
+/// Writes to standard error from a thread of its own, so that a log which is full, stalled or gone neither holds up nor
+/// ends a program that must go on. Past 256 KiB of waiting text, lines are dropped, and a later one says how many.
+void log_line(const std::string& text);
+/// Gives the lines that wait up to a second to be written. `exit` does so too.
+void flush_log();
 
 }  // namespace punctual::host

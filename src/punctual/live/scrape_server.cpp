@@ -10,6 +10,8 @@
 #include <list>
 #include <thread>
 
+#include "punctual/host/log_line.hpp"
+
 namespace punctual::live {
 namespace {
 
@@ -17,11 +19,15 @@ namespace http = boost::beast::http;
 using boost::asio::ip::tcp;
 using Error = boost::system::error_code;
 
-/// One request and its answer.
+constexpr std::size_t most_request_bytes = 16384;
+
+/// One request and its answer. Only the header is read: Beast sets no limit on a body's chunk lines and trailers.
 struct Exchange {
+    explicit Exchange(tcp::socket accepted) : socket(std::move(accepted)) {}
+
     tcp::socket socket;
-    boost::beast::flat_buffer buffer;
-    http::request<http::empty_body> request;
+    boost::beast::flat_buffer buffer{most_request_bytes};
+    http::request_parser<http::empty_body> parser;
     http::response<http::string_body> response;
 };
 
@@ -39,17 +45,24 @@ public:
         accept();
         thread_ = std::jthread([this](const std::stop_token& stop) {
             const std::stop_callback on_stop(stop, [this] { context_.stop(); });
-            context_.run();
+            while (!context_.stopped()) {
+                try {
+                    context_.run();
+                } catch (const std::exception& error) {
+                    // Its handler has let go of the connection, which closes it.
+                    host::log_line(fmt::format("a request for metrics failed: {}", error.what()));
+                }
+            }
         });
     }
 
 private:
     void accept() {
         acceptor_.async_accept([this](Error error, tcp::socket socket) {
-            if (!error) serve(std::move(socket));
             // An error is most likely a lack of descriptors: don't spin.
             pause_.expires_after(std::chrono::milliseconds(error ? 100 : 0));
             pause_.async_wait([this](Error /*error*/) { accept(); });
+            if (!error) serve(std::move(socket));
         });
     }
 
@@ -61,16 +74,17 @@ private:
             open_.front().lock()->socket.close(ignored);
             open_.pop_front();
         }
-        const auto exchange = std::make_shared<Exchange>(Exchange{std::move(socket)});
+        const auto exchange = std::make_shared<Exchange>(std::move(socket));
         open_.push_back(exchange);
-        http::async_read(exchange->socket, exchange->buffer, exchange->request,
-                         [this, exchange](Error error, std::size_t /*bytes*/) {
-                             if (!error) answer(exchange);
-                         });
+        http::async_read_header(exchange->socket, exchange->buffer, exchange->parser,
+                                [this, exchange](Error error, std::size_t /*bytes*/) {
+                                    if (!error) answer(exchange);
+                                });
     }
 
     void answer(const std::shared_ptr<Exchange>& exchange) {
-        auto& [socket, buffer, request, response] = *exchange;
+        auto& [socket, buffer, parser, response] = *exchange;
+        const auto& request = parser.get();
         const bool scrapes =
             request.method() == http::verb::get && request.target().substr(0, request.target().find('?')) == "/metrics";
         response.result(scrapes ? http::status::ok : http::status::not_found);

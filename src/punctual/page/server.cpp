@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 #include <httplib.h>
+#include <poll.h>
 
 #include <future>
 
+#include "punctual/net/files.hpp"
 #include "punctual/page/documents.hpp"
 #include "punctual/page/web_files.hpp"
 
@@ -91,10 +93,53 @@ void add_routes(httplib::Server& http, const std::shared_ptr<Sources>& sources) 
     }
 }
 
+/// A connection that fails once its request has grown too long, or has taken too long.
+class BoundedStream final : public httplib::Stream {
+public:
+    explicit BoundedStream(socket_t socket) : socket_(socket) {}
+
+    [[nodiscard]] bool is_readable() const override {
+        const auto left = std::chrono::ceil<std::chrono::milliseconds>(until_ - std::chrono::steady_clock::now());
+        pollfd wanted{.fd = socket_, .events = POLLIN};
+        return room_ > 0 && left > 0ms && poll(&wanted, 1, static_cast<int>(left.count())) > 0;
+    }
+    [[nodiscard]] bool is_writable() const override { return true; }
+    ssize_t read(char* bytes, std::size_t size) override {
+        const ssize_t count = is_readable() ? recv(socket_, bytes, std::min(size, room_), 0) : -1;
+        if (count > 0) room_ -= static_cast<std::size_t>(count);
+        return count;
+    }
+    /// httplib has given the socket a time limit for this.
+    ssize_t write(const char* bytes, std::size_t size) override { return send(socket_, bytes, size, MSG_NOSIGNAL); }
+    void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+    void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+    [[nodiscard]] socket_t socket() const override { return socket_; }
+
+private:
+    socket_t socket_;
+    std::size_t room_ = 65536;
+    std::chrono::steady_clock::time_point until_ = std::chrono::steady_clock::now() + 2s;
+};
+
+/// httplib limits neither the number of header lines, nor a line that it is still reading, nor the ranges asked for.
+/// It also leaves the body of a refused request unread, and would take it for the next. So a connection has just one.
+class BoundedServer final : public httplib::Server {
+    bool process_and_close_socket(socket_t socket) override {
+        const net::Descriptor closing(socket);
+        BoundedStream stream(socket);
+        bool closed = false;
+        try {
+            return process_request(stream, true, closed, [](Request& request) { request.ranges.clear(); });
+        } catch (const std::exception&) {
+            return false;
+        }
+    }
+};
+
 }  // namespace
 
 struct Server::Parts {
-    httplib::Server http;
+    BoundedServer http;
     std::uint16_t port = 0;
     std::future<bool> serving;
 };
@@ -102,9 +147,6 @@ struct Server::Parts {
 Server::Server(Source& source, const std::string& address, std::uint16_t port) : parts_(std::make_unique<Parts>()) {
     httplib::Server& http = parts_->http;
     http.set_payload_max_length(0);
-    // httplib leaves the body of a refused or malformed request unread, and would take it for the next request.
-    http.set_keep_alive_max_count(1);
-    http.set_keep_alive_timeout(2);
     http.set_tcp_nodelay(true);
     // The default is SO_REUSEPORT, with which a second server would share the port and answer for another plant.
     http.set_socket_options([](socket_t socket) {
