@@ -15,6 +15,8 @@ public:
     static constexpr Duration probe_gap = 50ms;
     /// Beyond the shortest round trip. It outlasts TCP's 200 ms before a lost segment is sent again.
     static constexpr Duration most_lag = 250ms;
+    /// If every probe has lagged for this long, the shortest round trip is measured afresh.
+    static constexpr Duration new_route = 2s;
 
     [[nodiscard]] bool wants_probe(net::MachineTime now) const { return now >= next_probe_; }
     void on_probe(int id, net::MachineTime now);
@@ -31,6 +33,7 @@ private:
     std::deque<Probe> unanswered_;
     net::MachineTime next_probe_ = net::MachineTime::min();
     std::optional<Duration> round_trip_;
+    std::optional<net::MachineTime> late_since_;
 };
 
 }  // namespace punctual::bridge

@@ -5,7 +5,9 @@
 #include <mqtt_protocol.h>
 #include <openssl/ssl.h>
 
-#include <asio/ip/address.hpp>
+#include <asio/connect.hpp>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
 
 #include "punctual/net/machine_clock.hpp"
 #include "punctual/plant/plant.hpp"
@@ -42,6 +44,26 @@ bool is_loopback(const std::string& host) {
     return error ? host == "localhost" : address.is_loopback();
 }
 
+/// libmosquitto would give the same error for this as for a connection that ends in its handshake.
+void check_authority(const std::filesystem::path& file) {
+    const std::unique_ptr<X509_STORE, void (*)(X509_STORE*)> store(X509_STORE_new(), X509_STORE_free);
+    if (X509_STORE_load_file(store.get(), file.c_str()) != 1)
+        throw std::runtime_error(file.string() + ": no certificate in PEM form can be read from it");
+}
+
+/// Whether any of the host's addresses takes a connection soon.
+bool listens(const net::Endpoint& endpoint) {
+    asio::io_context context;
+    asio::ip::tcp::socket socket(context);
+    std::error_code error;
+    const auto addresses =
+        asio::ip::tcp::resolver(context).resolve(endpoint.host, std::to_string(endpoint.port), error);
+    bool taken = false;
+    asio::async_connect(socket, addresses, [&](std::error_code failure, const auto& /*address*/) { taken = !failure; });
+    context.run_for(patience);
+    return taken;
+}
+
 }  // namespace
 
 void check_password_is_safe(const BrokerSettings& settings) {
@@ -64,6 +86,7 @@ MqttLink::MqttLink(const BrokerSettings& settings, const MqttMessage& will,
         require(mosquitto_username_pw_set(client, settings.user->c_str(), password), "the user's name");
     }
     if (settings.authority) {
+        check_authority(*settings.authority);
         require(mosquitto_tls_set(client, settings.authority->c_str(), nullptr, nullptr, nullptr, nullptr),
                 settings.authority->string());
     }
@@ -72,20 +95,22 @@ MqttLink::MqttLink(const BrokerSettings& settings, const MqttMessage& will,
         if (std::exchange(told, *why) != *why) on_wait(*why);
     }
     mosquitto_threaded_set(client, true);
-    thread_ = std::jthread([this](const std::stop_token& stop) { keep_up(stop); });
+    thread_ = std::jthread([this, broker = settings.broker](const std::stop_token& stop) { keep_up(stop, broker); });
 }
 
 std::optional<std::string> MqttLink::connect_first(const net::Endpoint& broker) {
     int result = mosquitto_connect(client_.get(), broker.host.c_str(), broker.port, keep_alive_s);
     const net::MachineTime limit = net::machine_now() + patience;
     while (answer_ < 0 && result == MOSQ_ERR_SUCCESS && net::machine_now() < limit) {
-        result = mosquitto_loop(client_.get(), turn_ms, 1);
+        result = take_turn();
     }
     if (connected_) return std::nullopt;
-    const std::string failure = result == MOSQ_ERR_SUCCESS ? "it does not answer" : mosquitto_strerror(result);
+    const std::string failure = result == MOSQ_ERR_SUCCESS ? "it does not answer"
+                                : result == MOSQ_ERR_TLS   ? "it is not there, or does not speak TLS on that port"
+                                                           : mosquitto_strerror(result);
     const std::string name = "the broker at " + to_string(broker);
     if (const std::string why = objection(); !why.empty()) throw std::runtime_error(fmt::format("{}: {}", name, why));
-    if (result == MOSQ_ERR_TLS || result == MOSQ_ERR_PROTOCOL) require(result, name);
+    if (result == MOSQ_ERR_PROTOCOL) require(result, name);
     answer_ = -1;
     return fmt::format("{}: {}", name, failure);
 }
@@ -116,13 +141,21 @@ MqttLink::~MqttLink() {
 }
 
 // libmosquitto's own thread gives up for good after some errors, such as a failed look-up of the broker's name.
-void MqttLink::keep_up(const std::stop_token& stop) {
+void MqttLink::keep_up(const std::stop_token& stop, const net::Endpoint& broker) {
     while (!stop.stop_requested()) {
-        if (mosquitto_loop(client_.get(), turn_ms, 1) == MOSQ_ERR_SUCCESS) continue;
+        if (take_turn() == MOSQ_ERR_SUCCESS) continue;
         connected_ = false;
         std::this_thread::sleep_for(retry_delay);
-        if (!stop.stop_requested()) mosquitto_reconnect_async(client_.get());
+        // Only the blocking call tries a name's second address, and it would wait minutes for a host that is off.
+        if (!stop.stop_requested() && listens(broker)) mosquitto_reconnect(client_.get());
     }
+}
+
+int MqttLink::take_turn() {
+    const int result = mosquitto_loop(client_.get(), turn_ms, 1);
+    // After a reset in a TLS handshake it returns at once, until the keep-alive is over.
+    if (!connected_) std::this_thread::sleep_for(5ms);
+    return result;
 }
 
 void MqttLink::set_callbacks() {

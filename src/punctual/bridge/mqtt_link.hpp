@@ -65,7 +65,8 @@ private:
     std::optional<std::string> connect_first(const net::Endpoint& broker);
     [[nodiscard]] std::string objection() const;
     [[nodiscard]] bool keeps_up();
-    void keep_up(const std::stop_token& stop);
+    void keep_up(const std::stop_token& stop, const net::Endpoint& broker);
+    int take_turn();
 
     std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
     std::atomic<int> answer_ = -1;  ///< The reason code of the broker's last CONNACK.

@@ -46,11 +46,11 @@ public:
                                    [&] { plant.at_once([&](Instant /*now*/) { publisher.renew(); }); });
         const net::Ticker news(loop, 1s, [&] { tell_of_losses(link); });
         loop.stop_on_signals();
-        fmt::print(stderr, "publishing {} flows to {}; Ctrl-C stops\n", plant.directory().flows.size(),
-                   to_string(settings_.broker));
+        host::log_line(fmt::format("publishing {} flows to {}; Ctrl-C stops", plant.directory().flows.size(),
+                                   to_string(settings_.broker)));
         loop.run();
         publisher.withdraw();
-        fmt::print(stderr, "{} messages published, {} dropped\n", link.published(), link.dropped());
+        host::log_line(fmt::format("{} messages published, {} dropped", link.published(), link.dropped()));
         return ExitStatus::ok;
     }
 

@@ -1,0 +1,43 @@
+#include "punctual/bridge/broker_lag.hpp"
+
+#include <gtest/gtest.h>
+
+namespace punctual::bridge {
+namespace {
+
+class Probes : public testing::Test {
+protected:
+    /// Returns whether the broker counted as stalled just before it answered.
+    bool stalls_with(Duration round_trip) {
+        lag.on_probe(++id, now);
+        now += round_trip;
+        const bool stalled = lag.stalled(now);
+        lag.on_answer(id, now);
+        return stalled;
+    }
+
+    BrokerLag lag;
+    net::MachineTime now;
+    int id = 0;
+};
+
+TEST_F(Probes, OnARouteThatHasBecomeLongerSoonCountAsPromptAgain) {
+    EXPECT_FALSE(stalls_with(1ms));
+    EXPECT_TRUE(stalls_with(400ms));
+    for (int i = 0; i < 5; ++i) stalls_with(400ms);
+    EXPECT_FALSE(stalls_with(400ms));
+    EXPECT_TRUE(stalls_with(700ms));
+    EXPECT_FALSE(stalls_with(1ms));
+    EXPECT_TRUE(stalls_with(400ms));
+}
+
+TEST_F(Probes, OfABrokerWhoseBacklogDroppingKeepsShortNeverRaiseTheAllowance) {
+    EXPECT_FALSE(stalls_with(1ms));
+    for (int i = 0; i < 100; ++i) {
+        EXPECT_FALSE(stalls_with(240ms));
+        EXPECT_TRUE(stalls_with(270ms));
+    }
+}
+
+}  // namespace
+}  // namespace punctual::bridge

@@ -1,0 +1,66 @@
+"""The MQTT bridge with TLS, while its broker is away."""
+import os
+import shutil
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+from live_plant import ServingTest, eventually
+
+
+def processor_seconds(process: subprocess.Popen[str]) -> float:
+    fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(") ")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+class MqttReturn(ServingTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.port = self.free_port()
+        self.call("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=broker", "-addext",
+                  "subjectAltName=IP:127.0.0.1,DNS:localhost", "-keyout", "broker.key", "-out", "broker.pem")
+        self.trusted = self.scratch / "broker.pem"
+        self.run_plant()
+
+    def start_broker(self) -> subprocess.Popen[str]:
+        file = self.scratch / "mosquitto.conf"
+        file.write_text(f"listener {self.port} 127.0.0.1\nuser root\nallow_anonymous true\n"
+                        f"certfile {self.trusted}\nkeyfile {self.trusted.with_suffix('.key')}\n")
+        return self.start("-c", file, program=Path(shutil.which("mosquitto") or "/usr/sbin/mosquitto"))
+
+    def published(self) -> bytes:
+        command = ["mosquitto_sub", "-h", "127.0.0.1", "-p", str(self.port), "--cafile", str(self.trusted),
+                   "-t", "punctual/readings/#", "-C", "1", "-W", "1"]
+        return subprocess.run(command, capture_output=True).stdout
+
+    def test_it_waits_behind_a_forwarder_and_rests_while_the_broker_is_away(self) -> None:
+        self.assertIn("no certificate", self.punctual("mqtt", "--ca-file", "broker.key", status=3))
+        with socket.create_server(("127.0.0.1", self.port)) as forwarder:
+            forwarder.settimeout(30)
+            bridge = self.start("mqtt", "--broker", str(self.port), "--ca-file", self.trusted)
+            for _ in range(2):
+                with forwarder.accept()[0] as connection:
+                    connection.recv(65536)
+        broker = self.start_broker()
+        eventually(self.published)
+        broker.kill()
+        broker.wait()
+        before = processor_seconds(bridge)
+        time.sleep(3)
+        self.assertLess(processor_seconds(bridge) - before, 1)
+        self.start_broker()
+        eventually(self.published)
+
+    def test_it_finds_a_restarted_broker_at_the_second_address_of_its_name(self) -> None:
+        if subprocess.run(["unshare", "-rm", "true"]).returncode != 0:
+            self.skipTest("this user can't have mounts of its own")
+        (self.scratch / "hosts").write_text("::1 localhost\n127.0.0.1 localhost\n")
+        self.start("-rm", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', self.scratch / "hosts",
+                   os.environ["PUNCTUAL"], "mqtt", "--broker", f"localhost:{self.port}", "--ca-file", self.trusted,
+                   program=Path("unshare"))
+        for _ in range(2):
+            broker = self.start_broker()
+            eventually(self.published)
+            broker.kill()
+            broker.wait()
