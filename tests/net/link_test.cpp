@@ -53,6 +53,20 @@ TEST_F(Links, CarryMessagesOfEverySizeWholeAndInOrder) {
     EXPECT_TRUE(inbox.messages == messages);
 }
 
+TEST_F(Links, GoOnWithTheNextMessageAfterAHandlerHasThrown) {
+    const auto far = local_link(loop, std::move(ends.second));
+    const auto messages = random_messages(4, 100);
+    near->start({[&](ByteView bytes) {
+        inbox.messages.emplace_back(bytes.begin(), bytes.end());
+        if (inbox.messages.size() == 2) throw std::runtime_error("once");
+    }});
+    for (std::size_t i = 0; i < 3; ++i) far->send(view(messages[i]));
+    EXPECT_THROW(loop.run_until([] { return false; }, patience), std::runtime_error);
+    far->send(view(messages[3]));
+    ASSERT_TRUE(loop.run_until([&] { return inbox.messages.size() == messages.size(); }, patience));
+    EXPECT_TRUE(inbox.messages == messages);
+}
+
 TEST_F(Links, CloseOnAnOversizedLength) {
     near->start(inbox.handlers());
     const std::array<std::uint8_t, 4> length{0xff, 0xff, 0xff, 0x7f};

@@ -4,6 +4,7 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/refusal_news.hpp"
+#include "punctual/host/log_line.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::cli {
@@ -37,8 +38,8 @@ public:
         bridge::ModbusBridge server(loop, access, endpoint, options_);
         const RefusalNews refusals(loop, server.plant());
         loop.stop_on_signals();
-        fmt::print(stderr, "serving {} flows on {}, {}; Ctrl-C stops\n", server.plant().directory().flows.size(),
-                   to_string(endpoint), options_.allow_writes ? "with writes to valves" : "read-only");
+        host::log_line(fmt::format("serving {} flows on {}, {}; Ctrl-C stops", server.plant().directory().flows.size(),
+                                   to_string(endpoint), options_.allow_writes ? "with writes to valves" : "read-only"));
         loop.run();
         server.finish();
         return ExitStatus::ok;

@@ -58,6 +58,15 @@ struct ControllerClient::Parts {
                    : Instant{std::chrono::ceil<std::chrono::milliseconds>(next.time_since_epoch())};
     }
 
+    /// Makes one of the application's calls, from inside which no listener is called.
+    void call(const std::function<void()>& work) {
+        if (waker.inside()) return work();
+        waker.enter_quietly([&](Instant now) {
+            controller.advance(now);
+            work();
+        });
+    }
+
     bool observer;
     host::Waker waker;
     host::LinkWire wire;
@@ -119,29 +128,29 @@ std::vector<GatewayStatus> ControllerClient::gateways() const { return parts_->c
 void ControllerClient::subscribe(ControlListener& listener) { parts_->controller.subscribe(listener); }
 
 void ControllerClient::open(FlowId flow) {
-    at_once([&](Instant /*now*/) { parts_->controller.open(flow); });
+    parts_->call([&] { parts_->controller.open(flow); });
 }
 
 void ControllerClient::close(FlowId flow) {
-    at_once([&](Instant /*now*/) { parts_->controller.close(flow); });
+    parts_->call([&] { parts_->controller.close(flow); });
 }
 
 void ControllerClient::take_over(FlowId flow) {
-    at_once([&](Instant /*now*/) { parts_->controller.take_over(flow); });
+    parts_->call([&] { parts_->controller.take_over(flow); });
 }
 
 CommandId ControllerClient::send(FlowId flow, const Payload& payload, Instant issued) {
     CommandId id{};
-    at_once([&](Instant /*now*/) { id = parts_->controller.send(flow, payload, issued); });
+    parts_->call([&] { id = parts_->controller.send(flow, payload, issued); });
     return id;
 }
 
 void ControllerClient::history(const HistoryQuery& query, std::function<void(History)> done) {
-    at_once([&](Instant /*now*/) { parts_->controller.history(query, std::move(done)); });
+    parts_->call([&] { parts_->controller.history(query, std::move(done)); });
 }
 
 void ControllerClient::propose(const Directory& directory) {
-    at_once([&](Instant /*now*/) { parts_->controller.propose(directory); });
+    parts_->call([&] { parts_->controller.propose(directory); });
 }
 
 }  // namespace punctual::client

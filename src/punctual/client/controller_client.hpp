@@ -48,7 +48,8 @@ public:
     CommandId send(FlowId flow, const Payload& payload) { return send(flow, payload, now()); }
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
-    /// Makes the calls in `work` take place at one fresh reading of the clock, which it is given.
+    /// Makes the calls in `work` take place at one fresh reading of the clock, which it is given. Listeners may be
+    /// called before and after `work`.
     void at_once(const std::function<void(Instant now)>& work);
 
     [[nodiscard]] Instant now() const override;

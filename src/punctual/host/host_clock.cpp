@@ -13,11 +13,14 @@ Waker::Waker(net::Loop& loop, const HostClock& clock, Logic logic)
 void Waker::settle() {
     Instant next = logic_.next_wakeup();
     // Only once: logic that is always due must still let the loop read its sockets.
-    if (const Instant now = clock_.now(); next <= now) {
-        const Visit visit(*this);
-        logic_.on_wakeup(now);
+    if (next <= clock_.now()) {
+        visit(logic_.on_wakeup);
         next = logic_.next_wakeup();
     }
+    set_timer(next);
+}
+
+void Waker::set_timer(Instant next) {
     timer_.set(next == never ? net::MachineTime::max() : clock_.when(std::max(next, Instant{})));
 }
 

@@ -44,11 +44,15 @@ public:
 
     template <class Call>
     void enter(const Call& call) {
-        {
-            const Visit visit(*this);
-            call(clock_.now());
-        }
+        visit(call);
         if (depth_ == 0) settle();
+    }
+
+    /// The same, but a wake-up that is due waits for the loop's next turn.
+    template <class Call>
+    void enter_quietly(const Call& call) {
+        visit(call);
+        if (depth_ == 0) set_timer(logic_.next_wakeup());
     }
 
     /// Whether this is a call from inside the logic, by way of one of its listeners.
@@ -59,16 +63,21 @@ public:
     void settle();
 
 private:
-    class Visit {
-    public:
-        explicit Visit(Waker& waker) : depth_(++waker.depth_) {}
-        Visit(const Visit&) = delete;
-        Visit& operator=(const Visit&) = delete;
-        ~Visit() { --depth_; }
+    template <class Call>
+    void visit(const Call& call) {
+        ++depth_;
+        try {
+            call(clock_.now());
+        } catch (...) {
+            --depth_;
+            // The loop may be run again.
+            timer_.set_after(0us);
+            throw;
+        }
+        --depth_;
+    }
 
-    private:
-        int& depth_;
-    };
+    void set_timer(Instant next);
 
     net::Loop& loop_;
     const HostClock& clock_;

@@ -7,6 +7,7 @@
 #include "punctual/controller/status.hpp"
 #include "punctual/core/check.hpp"
 #include "punctual/core/overloaded.hpp"
+#include "punctual/host/log_line.hpp"
 
 namespace punctual::live {
 namespace {
@@ -46,7 +47,7 @@ void RunLog::take(const Tally& tally) {
 
 void RunLog::say(const std::string& text) const {
     const Duration elapsed = zero_ ? std::max(net::machine_now() - *zero_, 0us) : 0us;
-    std::fputs(fmt::format("{:5.0f} s  {}\n", to_seconds(elapsed), text).c_str(), stderr);
+    host::log_line(fmt::format("{:5.0f} s  {}", to_seconds(elapsed), text));
 }
 
 void RunLog::show_progress() {

@@ -21,6 +21,11 @@ void await_signal(asio::signal_set& signals, std::function<void()> handler) {
     });
 }
 
+bool is_ignored(int signal) {
+    struct sigaction action {};
+    return sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
+}
+
 }  // namespace
 
 struct Loop::Parts {
@@ -52,7 +57,9 @@ asio::io_context& Loop::context() { return parts_->context; }
 
 void Loop::on_signals(std::initializer_list<int> signals, std::function<void()> handler) {
     asio::signal_set& set = parts_->signals.emplace_back(parts_->context);
-    for (const int signal : signals) set.add(signal);
+    for (const int signal : signals) {
+        if (signal != SIGHUP || !is_ignored(signal)) set.add(signal);
+    }
     await_signal(set, std::move(handler));
 }
 

@@ -29,7 +29,7 @@ public:
     void stop();
     [[nodiscard]] bool stopped() const;
     void post(std::function<void()> work);
-    /// Calls `handler` each time that one of these signals arrives.
+    /// Calls `handler` each time that one of these signals arrives. A SIGHUP that is ignored, as by nohup, stays so.
     void on_signals(std::initializer_list<int> signals, std::function<void()> handler);
     /// Makes SIGINT, SIGTERM and SIGHUP stop the loop.
     void stop_on_signals();

@@ -96,20 +96,32 @@ private:
                 const std::size_t length = ByteReader(rest).take_uint(length_bytes);
                 if (length > max_message_bytes) return fail("the other end sent an oversized message");
                 if (rest.size() < length_bytes + length) break;
-                handlers_.on_message(rest.subspan(length_bytes, length));
+                const ByteView message = rest.subspan(length_bytes, length);
                 rest = rest.subspan(length_bytes + length);
+                try {
+                    handlers_.on_message(message);
+                } catch (...) {
+                    // The loop may be run again, and then this goes on with the next message.
+                    keep(rest);
+                    later([](State& state) { state.take(0); });
+                    throw;
+                }
             }
             if (error && error != asio::error::would_block) fail(error.message());
             if (closed_) return;
             const bool was_full = filled_ == incoming_.size();
-            std::memmove(incoming_.data(), rest.data(), rest.size());
-            filled_ = rest.size();
+            keep(rest);
             // Grows for a busy link up to a point, and beyond that only for one long message.
             if (was_full && (incoming_.size() < 65536 || filled_ == incoming_.size())) {
                 incoming_.resize(2 * incoming_.size());
             }
             write();
             read();
+        }
+
+        void keep(ByteView rest) {
+            std::memmove(incoming_.data(), rest.data(), rest.size());
+            filled_ = rest.size();
         }
 
         void fail(const std::string& reason) {
