@@ -32,7 +32,7 @@ TEST(BootCounterFile, NeverGoesBackAndHasOneUser) {
 TEST(BootCounterFile, SharesNoValueWithTheNextStartOnceItHasLetGo) {
     const ScratchFolder scratch;
     BootCounterFile old(scratch.path() / "1.boot");
-    old.write(7);
+    old.write(8);
     old.let_go();
     const BootCounterFile next(scratch.path() / "1.boot");
     EXPECT_EQ(next.read(), 8);
@@ -58,6 +58,27 @@ TEST(BootCounterFile, KeepsAFenceForEachValve) {
     BootCounterFile(path).write_fence(FlowId{3}, Serial{1} << 60);
     EXPECT_EQ(BootCounterFile(path).read_fence(FlowId{3}), Serial{1} << 60);
     EXPECT_EQ(BootCounterFile(path).read_fence(FlowId{4}), 0);
+}
+
+TEST(BootCounterFile, OpensTheFencesOfEarlierReleasesAndRefusesADamagedOne) {
+    const ScratchFolder scratch;
+    BootCounterFile counter(scratch.path() / "1.boot");
+    const auto fence = scratch.path() / "1.3.fence";
+    net::write_private_file(fence, "punctual fence 1: 81921\n");
+    EXPECT_EQ(counter.read_fence(FlowId{3}), 81921);
+    counter.write_fence(FlowId{3}, 90000);
+    EXPECT_EQ(counter.read_fence(FlowId{3}), 90000);
+    net::write_private_file(fence, "");
+    EXPECT_EQ(counter.read_fence(FlowId{3}), 0);
+    net::write_private_file(fence, "punctual fence 1: 819");
+    EXPECT_THROW(std::ignore = counter.read_fence(FlowId{3}), std::runtime_error);
+}
+
+TEST(BootCounterFile, SaysWhenAFenceIsNotKept) {
+    const ScratchFolder scratch;
+    BootCounterFile counter(scratch.path() / "1.boot");
+    std::filesystem::create_directory(scratch.path() / "1.3.fence");
+    EXPECT_THROW(counter.write_fence(FlowId{3}, 90000), std::system_error);
 }
 
 TEST(BootCounterFile, RefusesToGuessAtADamagedValue) {

@@ -47,10 +47,12 @@ struct Flash final : BootCounter {
     }
     [[nodiscard]] Serial read_fence(FlowId flow) const override { return fences.contains(flow) ? fences.at(flow) : 0; }
     void write_fence(FlowId flow, Serial serial) override {
+        if (before_fence) before_fence();
         ++writes;
         fences[flow] = serial;
     }
 
+    std::function<void()> before_fence;
     std::map<FlowId, Serial> fences;
     std::uint64_t value = 0;
     std::uint64_t note = 0;

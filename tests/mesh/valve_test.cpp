@@ -108,6 +108,38 @@ TEST_F(Commands, OfAFencedControllerAreRefusedAfterARestartToo) {
     EXPECT_EQ(drops.count(DropReason::fenced), 1);
 }
 
+TEST_F(Commands, OfANewControllerAreObeyedOnlyOnceTheFlashFencesTheOldOne) {
+    join();
+    const Serial successor = 5 * serial_block;
+    relay(issued(100));
+    Serial fence_when_obeyed = 0;
+    after_command = [&] { fence_when_obeyed = device_flash.read_fence(flow.id); };
+    relay(issued(successor));
+    EXPECT_GT(fence_when_obeyed, successor);
+}
+
+TEST_F(Commands, OfANewControllerAreDroppedWhileTheFlashFails) {
+    join();
+    const Serial successor = 5 * serial_block;
+    relay(issued(serial_block - 1));
+    device_flash.before_fence = [] { throw std::runtime_error("worn out"); };
+    relay(issued(serial_block));
+    relay(issued(successor));
+    device_flash.before_fence = {};
+    relay(issued(successor + 1));
+    EXPECT_THAT(commands, ElementsAre(numbered(serial_block - 1), numbered(serial_block), numbered(successor + 1)));
+}
+
+TEST_F(Commands, ASlowFlashCostsANewControllerOneCommandAndMakesNoneLate) {
+    join();
+    const Serial successor = 5 * serial_block;
+    device_flash.before_fence = [&] { now += flow.deadline + 1ms; };
+    relay(issued(successor));
+    relay(issued(successor + 1));
+    EXPECT_THAT(commands, ElementsAre(numbered(successor + 1)));
+    EXPECT_THAT(drops.reasons, ElementsAre(DropReason::late_at_handover));
+}
+
 TEST_F(Commands, AreNotHandedOverAgainAfterARestart) {
     join();
     const Message message = issued(100);

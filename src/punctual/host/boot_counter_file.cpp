@@ -16,6 +16,12 @@ constexpr std::string_view fence_heading = "punctual fence 1: ";
 
 std::string line_for(std::uint64_t value) { return fmt::format("{}{:010}\n", heading, value); }
 
+std::string fence_line(Serial serial) { return fmt::format("{}{:020}\n", fence_heading, serial); }
+
+void overwrite(const net::Descriptor& file, const std::string& line, const std::filesystem::path& path) {
+    net::require_success(pwrite(file.number(), line.data(), line.size(), 0) == std::ssize(line), path.native());
+}
+
 std::filesystem::path note_path(std::filesystem::path counter) { return counter.replace_extension(".note"); }
 
 std::filesystem::path fence_path(std::filesystem::path counter, FlowId flow) {
@@ -61,38 +67,56 @@ std::uint64_t BootCounterFile::read_note() const {
 void BootCounterFile::write_note(std::uint64_t value) {
     // This works on a full disk too.
     std::filesystem::remove(note_path(path_));
-    if (value != 0)
-        net::write_private_file(note_path(path_), fmt::format("{} {}", value, machine_start()), net::Sync::no);
+    try {
+        if (value != 0)
+            net::write_private_file(note_path(path_), fmt::format("{} {}", value, machine_start()), net::Sync::no);
+    } catch (const std::system_error&) {
+        // With no note, the next start only spends more of its budget.
+    }
 }
 
 Serial BootCounterFile::read_fence(FlowId flow) const {
-    if (!std::filesystem::exists(fence_path(path_, flow))) return 0;
-    const std::string text = net::read_file(fence_path(path_, flow));
-    // A loss of power may have left it empty.
-    if (!text.starts_with(fence_heading)) return 0;
+    const std::filesystem::path path = fence_path(path_, flow);
+    const std::string text = std::filesystem::exists(path) ? net::read_file(path) : "";
+    // A loss of power before its first sync leaves it empty, or full of zeros.
+    if (text.find_first_not_of('\0') == std::string::npos) {
+        try {
+            overwrite(net::open_file(path, O_WRONLY | O_CREAT | O_TRUNC), fence_line(0), path);
+        } catch (const std::system_error&) {
+            // The first command tries again.
+        }
+        return 0;
+    }
     Serial serial = 0;
-    std::from_chars(text.data() + fence_heading.size(), text.data() + text.size(), serial);
+    std::from_chars(text.data() + std::min(fence_heading.size(), text.size()), text.data() + text.size(), serial);
+    if (text != fence_line(serial) && text != fmt::format("{}{}\n", fence_heading, serial)) {
+        throw std::runtime_error(
+            fmt::format("{} is damaged: stop every controller but the one that is to have this valve, and delete it",
+                        path.string()));
+    }
     return serial;
 }
 
 void BootCounterFile::write_fence(FlowId flow, Serial serial) {
+    const std::filesystem::path path = fence_path(path_, flow);
     try {
-        net::write_private_file(fence_path(path_, flow), fmt::format("{}{}\n", fence_heading, serial), net::Sync::no);
+        const net::Descriptor file = net::open_file(path, O_WRONLY | O_CREAT);
+        overwrite(file, fence_line(serial), path);
+        net::require_success(fdatasync(file.number()) == 0, path.native());
+        net::sync_folder_of(path);
+        fence_failed_ = false;
     } catch (const std::system_error& error) {
-        // A full disk must not stop the valve, whose fence holds for as long as it runs.
-        log_line(fmt::format("a restart would lose this valve's fence: {}", error.what()));
+        if (!std::exchange(fence_failed_, true))
+            log_line(fmt::format("this valve can't keep its fence, so it obeys no new controller: {}", error.what()));
+        throw;
     }
 }
 
-void BootCounterFile::let_go() {
-    write(value_ + 1);
-    file_ = net::Descriptor();
-}
+void BootCounterFile::let_go() { file_ = net::Descriptor(); }
 
 void BootCounterFile::store(std::uint64_t value) {
-    const std::string line = line_for(value);
-    const bool written = pwrite(file_.number(), line.data(), line.size(), 0) == std::ssize(line);
-    net::require_success(written && fdatasync(file_.number()) == 0, path_.native());
+    overwrite(file_, line_for(value), path_);
+    net::require_success(fdatasync(file_.number()) == 0, path_.native());
     stored_ = value;
 }
 

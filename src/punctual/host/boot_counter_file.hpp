@@ -24,10 +24,11 @@ public:
     /// counts only until the machine itself restarts.
     [[nodiscard]] std::uint64_t read_note() const override;
     void write_note(std::uint64_t value) override;
-    /// Each fence is in a file beside it too. A sync would hold up a new controller's commands, so there is none.
+    /// Each fence is in a file beside it too, overwritten in place. Reading one makes its file, so that a full disk can
+    /// still take it. Throws std::runtime_error if it is damaged.
     [[nodiscard]] Serial read_fence(FlowId flow) const override;
     void write_fence(FlowId flow, Serial serial) override;
-    /// Takes one more value, and leaves the file to the next start. Writing any higher value then throws.
+    /// Leaves the file to the next start. Writing any other value then throws.
     void let_go();
 
 private:
@@ -37,6 +38,7 @@ private:
     net::Descriptor file_;
     std::uint64_t value_ = 0;
     std::uint64_t stored_ = 0;
+    bool fence_failed_ = false;
 };
 
 }  // namespace punctual::host

@@ -32,7 +32,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
       credential_(access.credential),
       endpoint_(settings.listen.value_or(access.addresses.gateways.at(name_))),
       supervisor_(supervisor),
-      boot_counter_(host::boot_counter_path(folder_, setup.gateway.address)),
+      boot_file_(host::boot_counter_path(folder_, setup.gateway.address)),
       marked_(read_folder_mark(folder_, boot_counter_.read() > 0)),
       waker_(loop, clock,
              {[this] { return gateway_.next_wakeup(); }, [this](Instant now) { gateway_.on_wakeup(now); }}),
@@ -97,7 +97,9 @@ bool GatewayNode::put_away(Duration patience) {
         });
     if (!loop.run_until(closed, patience)) return false;
 
-    boot_counter_.let_go();
+    const net::Ticker retry(loop, 1s, [this] { boot_counter_.renew(); });
+    if (!loop.run_until([this] { return boot_counter_.give_back(); }, patience)) return false;
+    boot_file_.let_go();
     waker_.enter([this](Instant now) { gateway_.close_disk(now); });
     if (!loop.run_until([this] { return gateway_.disk_closed(); }, patience)) return false;
     closing_ = store_.close();
@@ -122,6 +124,7 @@ bool GatewayNode::at_work() const {
 void GatewayNode::count(Tally& tally) {
     tally.acknowledged = gateway_.counters().acknowledged - figures_.counters.acknowledged;
     tally.host_delays = tally.gateway_delays = radios_.take_delays();
+    boot_counter_.renew();
     report_disk();
     read_revocations();
     keep_mark();

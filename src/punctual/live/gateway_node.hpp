@@ -5,6 +5,7 @@
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/link_wire.hpp"
 #include "punctual/host/remote_radios.hpp"
+#include "punctual/host/reserved_boot_counter.hpp"
 #include "punctual/live/gateway_process.hpp"
 #include "punctual/live/gateway_setup.hpp"
 #include "punctual/live/metrics.hpp"
@@ -56,7 +57,8 @@ private:
     Duration clock_step_{};
     GatewayFigures figures_;
     std::string trouble_;
-    host::BootCounterFile boot_counter_;
+    host::BootCounterFile boot_file_;
+    host::ReservedBootCounter boot_counter_{boot_file_};
     wire::Revoked marked_;                  ///< What the folder's mark said at the start.
     std::optional<wire::Revoked> marking_;  ///< What it says now, or will once `mark_written_` is ready.
     std::future<bool> mark_written_;

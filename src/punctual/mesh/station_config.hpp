@@ -24,10 +24,10 @@ public:
     virtual void write_note(std::uint64_t /*value*/) {}
 
     /// Eight more for each valve, which hold the serial that it has reached. Without them, a valve that restarts obeys
-    /// a controller that it had fenced, until it hears the later one. Give the last value written, an earlier one, or
-    /// 0.
+    /// a controller that it had fenced, until it hears the later one. Give the last value written, or 0 if none was.
     [[nodiscard]] virtual Serial read_fence(FlowId /*flow*/) const { return 0; }
-    /// Called at each takeover, and once in 16,000 commands, after the command has been handed over.
+    /// Durable when it returns, or else it throws a std::exception. Called before a new controller's first command is
+    /// handed over, which is dropped if this fails. Also called once in 16,000 commands, after the hand-over.
     virtual void write_fence(FlowId /*flow*/, Serial /*serial*/) {}
 };
 

@@ -24,7 +24,8 @@ Valve::Valve(Instant now, const FlowSpec& flow, Instant device_started, const En
       listener_(listener),
       clock_(clock),
       reporter_(now, flow, context.forwarder, context.key, context.blocks, context.random),
-      next_serial_(context.flash.read_fence(flow.id)) {
+      next_serial_(context.flash.read_fence(flow.id)),
+      fence_(next_serial_) {
     arm_watchdog(now);
 }
 
@@ -74,19 +75,35 @@ Instant Valve::release_time(const Message& command) const {
     return command.expires - std::max<Duration>(flow_.min_period, 5ms);
 }
 
+bool Valve::write_fence(Serial serial) {
+    try {
+        context_.flash.write_fence(flow_.id, serial);
+        fence_ = serial;
+        return true;
+    } catch (const std::exception&) {
+        return false;
+    }
+}
+
 void Valve::hand_over(Instant now, const Message& command) {
+    // Power may fail as soon as a new controller is obeyed, and the old one must stay fenced.
+    const bool takes_over = fence_ == 0 || command.serial >= std::max(fence_, next_serial_) + serial_block;
+    if (takes_over && now <= command.expires) {
+        if (!write_fence(command.serial + 1)) return context_.drops.on_drop(flow_.id, DropReason::fenced);
+        now = clock_.since(now);
+    }
     if (now > command.expires) {
         context_.drops.on_drop(flow_.id, DropReason::late_at_handover);
         return;
     }
     if (command.serial > next_serial_ && next_serial_ > 0) context_.forwarder.on_trouble();
-    const bool new_block = next_serial_ == 0 || command.serial / serial_block != (next_serial_ - 1) / serial_block;
+    const bool new_block = command.serial / serial_block != (std::max(fence_, next_serial_) - 1) / serial_block;
     next_serial_ = command.serial + 1;
     arm_watchdog(now);
     listener_.on_command(now, flow_.id, command.payload);
     give_receipt(now, command);
     if (command.whole_serial) repeat_receipts(now);
-    if (new_block) context_.flash.write_fence(flow_.id, next_serial_);
+    if (new_block) write_fence(next_serial_);
 }
 
 /// On a crowded and slow path a receipt waits for the next, if that should come soon. Three together take half the air.

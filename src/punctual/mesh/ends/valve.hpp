@@ -26,6 +26,7 @@ public:
 
 private:
     [[nodiscard]] Instant release_time(const Message& command) const;
+    bool write_fence(Serial serial);
     void hand_over(Instant now, const Message& command);
     void give_receipt(Instant now, const Message& command);
     void send_receipts(Instant now, bool urgent = false);
@@ -43,6 +44,7 @@ private:
     Reporter reporter_;
     KeyDoubt doubt_;
     Serial next_serial_;
+    Serial fence_;                        ///< What the flash holds.
     std::vector<Message> waiting_;        ///< In order of serial.
     Receipts receipts_;                   ///< Those that wait for the next.
     std::vector<Receipt> sent_receipts_;  ///< The last few, unless they have been repeated.
