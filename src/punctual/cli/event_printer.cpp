@@ -6,6 +6,7 @@
 
 #include "punctual/cli/time_text.hpp"
 #include "punctual/client/value.hpp"
+#include "punctual/net/files.hpp"
 #include "punctual/net/machine_clock.hpp"
 
 namespace punctual::cli {
@@ -20,7 +21,7 @@ void print(bool json, UtcTime time, const std::string& subject, const std::strin
     } else {
         fmt::print("{}  {:<14} {}\n", to_text(time), subject, words);
     }
-    std::fflush(stdout);
+    net::require_success(std::fflush(stdout) == 0, "cannot write the output");
 }
 
 std::string state_words(std::string_view state, const std::string& reason) {

@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "punctual/cli/command.hpp"
+#include "punctual/host/log_line.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
 
@@ -66,11 +67,14 @@ int main(int argc, char** argv) {
         // The end of the output is still in a buffer, and a full disk must not pass for a whole answer.
         if (std::fflush(stdout) != 0)
             throw std::system_error(errno, std::generic_category(), "cannot write the output");
+        if (std::ferror(stdout) != 0) throw std::runtime_error("cannot write the output");
         return static_cast<int>(status);
     } catch (const punctual::BadInput& error) {
+        punctual::host::flush_log();
         std::cerr << error.what() << '\n';
         return static_cast<int>(ExitStatus::bad_input);
     } catch (const std::exception& error) {
+        punctual::host::flush_log();
         std::cerr << "punctual: " << error.what() << '\n';
         return static_cast<int>(ExitStatus::failed);
     }

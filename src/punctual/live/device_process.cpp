@@ -67,7 +67,8 @@ void run_supervised_devices(const StateFolder& state, const std::vector<std::str
     for (const std::string& name : names) {
         setups.push_back(client::read_device_setup(state.device(name)));
         boot_counters.emplace_back(host::boot_counter_path(state.devices(), setups.back().device.address));
-        journals.emplace_back(state.journals(), std::to_string(number(setups.back().device.address)));
+        if (exists(state.scenario_mark()))
+            journals.emplace_back(state.journals(), std::to_string(number(setups.back().device.address)));
     }
     const Start start = supervisor.await_start().value();
     const net::Connector air = net::local_connector(loop, state.air() / air_socket_file);
@@ -79,7 +80,8 @@ void run_supervised_devices(const StateFolder& state, const std::vector<std::str
         const SimulatedCrystal& clock = clocks.emplace_back(start, names[i], setups[i].hardware.clock_ppm);
         const client::DeviceOptions options{&clock, &supervisor, &boot_counters[i]};
         if (start.duration) {
-            scripted.emplace_back(loop, start, setups[i], start.cues.at(i), air, clock.crystal(), journals[i], options);
+            scripted.emplace_back(loop, start, setups[i], start.cues.at(i), air, clock.crystal(), journals.at(i),
+                                  options);
         } else {
             plain.emplace_back(loop, state.device(names[i]), air, options, std::move(boot_counters[i]));
         }

@@ -47,10 +47,16 @@ std::string read_file(const std::filesystem::path& path) {
 void write_private_file(const std::filesystem::path& path, std::string_view text, Sync sync) {
     std::string draft = path.string() + ".XXXXXX";
     const Descriptor file(mkostemp(draft.data(), O_CLOEXEC));
-    require_success(file.number() >= 0, path.native());
-    write_all(file, text, draft);
-    if (sync == Sync::yes) require_success(fsync(file.number()) == 0, draft);
-    std::filesystem::rename(draft, path);
+    try {
+        require_success(file.number() >= 0, path.native());
+        write_all(file, text, path.native());
+        if (sync == Sync::yes) require_success(fsync(file.number()) == 0, path.native());
+        std::filesystem::rename(draft, path);
+    } catch (const std::system_error& error) {
+        if (file.number() >= 0) unlink(draft.c_str());
+        const bool full = error.code().value() == ENOSPC || error.code().value() == EDQUOT;
+        if (!full || !std::filesystem::is_regular_file(path) || read_file(path) != text) throw;
+    }
     if (sync == Sync::yes) sync_folder_of(path);
 }
 

@@ -43,7 +43,8 @@ void sync_folder_of(const std::filesystem::path& path);
 
 enum class Sync : bool { no, yes };
 
-/// Replaces the file in one step with one that only its owner can read.
+/// Replaces the file in one step with one that only its owner can read. A full disk is no failure if the file
+/// holds that text already.
 void write_private_file(const std::filesystem::path& path, std::string_view text, Sync sync = Sync::yes);
 /// Makes the file hold that much of the disk, or as much as there is. Its contents stay.
 void keep_room(const std::filesystem::path& path, std::size_t bytes) noexcept;

@@ -68,10 +68,16 @@ void write_settings(const fs::path& from, const std::vector<std::string>& overri
 }  // namespace
 
 void replace_text(const fs::path& file, std::string_view text) {
-    std::error_code ignored;
-    fs::remove(file, ignored);
-    std::ofstream out(file, std::ios::binary);
-    if (!(out << text).flush()) throw BadInput(file.string() + ": can't be written");
+    const fs::path draft = file.string() + ".new";
+    std::error_code error;
+    fs::remove(draft, error);
+    std::ofstream out(draft, std::ios::binary);
+    out << text;
+    out.close();
+    if (out) fs::rename(draft, file, error);
+    if (out && !error) return;
+    fs::remove(draft, error);
+    throw BadInput(file.string() + ": can't be written");
 }
 
 void check_copy_target(const fs::path& from, const fs::path& to) try {
