@@ -129,7 +129,11 @@ class BoundedServer final : public httplib::Server {
         BoundedStream stream(socket);
         bool closed = false;
         try {
-            return process_request(stream, true, closed, [](Request& request) { request.ranges.clear(); });
+            const bool served = process_request(stream, true, closed, [](Request& request) { request.ranges.clear(); });
+            // To close with input unread would reset the connection, and the answer could be lost.
+            shutdown(socket, SHUT_WR);
+            for (std::array<char, 4096> unread{}; stream.read(unread.data(), unread.size()) > 0;) continue;
+            return served;
         } catch (const std::exception&) {
             return false;
         }
