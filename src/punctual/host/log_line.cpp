@@ -4,13 +4,12 @@
 #include <pthread.h>
 #include <unistd.h>
 
-#include <boost/scope_exit.hpp>
 #include <condition_variable>
-#include <csignal>
 #include <deque>
 #include <mutex>
-#include <thread>
 #include <utility>
+
+#include "punctual/net/background.hpp"
 
 namespace punctual::host {
 namespace {
@@ -28,7 +27,7 @@ public:
             return;
         }
         push(text);
-        if (!writing_) start_writing();
+        if (!writing_) writing_ = net::in_background([this] { write_all(); });
     }
 
     void flush() {
@@ -38,21 +37,6 @@ public:
 
 private:
     void push(const std::string& text) { bytes_ += lines_.emplace_back(text + '\n').size(); }
-
-    /// The thread takes no signal, so one that its write raises, as SIGPIPE, only makes the write fail.
-    void start_writing() {
-        sigset_t all;
-        sigset_t before;
-        sigfillset(&all);
-        pthread_sigmask(SIG_SETMASK, &all, &before);
-        BOOST_SCOPE_EXIT_ALL(&) { pthread_sigmask(SIG_SETMASK, &before, nullptr); };
-        try {
-            std::thread([this] { write_all(); }).detach();
-            writing_ = true;
-        } catch (const std::system_error&) {
-            // The machine has no thread to spare. The next line tries again.
-        }
-    }
 
     void write_all() {
         std::unique_lock lock(mutex_);

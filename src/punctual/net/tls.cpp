@@ -7,9 +7,11 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/ssl.hpp>
+#include <asio/steady_timer.hpp>
 #include <list>
 
 #include "punctual/net/acceptor.hpp"
+#include "punctual/net/host_addresses.hpp"
 #include "punctual/net/openssl.hpp"
 #include "punctual/net/stream_link.hpp"
 
@@ -97,19 +99,18 @@ private:
 /// The steps of one attempt, which live on until the one in flight has ended.
 class Call : public std::enable_shared_from_this<Call> {
 public:
-    Call(Loop& loop, asio::ssl::context& context, Endpoint endpoint, Identity expected, OnConnect on_connect)
-        : resolver_(loop.context()),
+    Call(Loop& loop, asio::ssl::context& context, Endpoint endpoint, std::shared_ptr<HostAddresses> addresses,
+         Identity expected, OnConnect on_connect)
+        : pause_(loop.context()),
+          addresses_(std::move(addresses)),
           stream_(std::make_shared<Stream>(loop.context(), context)),
           endpoint_(std::move(endpoint)),
           expected_(std::move(expected)),
           on_connect_(std::move(on_connect)) {}
 
-    void resolve() {
-        resolver_.async_resolve(
-            endpoint_.host, std::to_string(endpoint_.port), tcp::resolver::numeric_service,
-            [self = shared_from_this()](std::error_code error, const tcp::resolver::results_type& found) {
-                if (self->goes_on(error)) self->connect(found);
-            });
+    void begin() {
+        addresses_->refresh();
+        await_addresses(0us);
     }
 
     void abandon() {
@@ -117,8 +118,17 @@ public:
     }
 
 private:
-    void connect(const tcp::resolver::results_type& found) {
-        asio::async_connect(stream_->next_layer(), found,
+    void await_addresses(Duration pause) {
+        pause_.expires_after(pause);
+        pause_.async_wait([self = shared_from_this()](std::error_code error) {
+            if (!self->goes_on(error)) return;
+            if (!self->addresses_->known().empty()) return self->connect();
+            if (self->goes_on(self->addresses_->failure())) self->await_addresses(2ms);
+        });
+    }
+
+    void connect() {
+        asio::async_connect(stream_->next_layer(), addresses_->known(),
                             [self = shared_from_this()](std::error_code error, const tcp::endpoint& /*chosen*/) {
                                 if (self->goes_on(error)) self->shake_hands();
                             });
@@ -155,7 +165,8 @@ private:
         std::exchange(on_connect_, nullptr)(nullptr, fmt::format("{}: {}", to_string(endpoint_), reason));
     }
 
-    tcp::resolver resolver_;
+    asio::steady_timer pause_;
+    std::shared_ptr<HostAddresses> addresses_;
     std::shared_ptr<Stream> stream_;
     Endpoint endpoint_;
     Identity expected_;
@@ -164,7 +175,7 @@ private:
 
 class Attempt final : public Pending {
 public:
-    explicit Attempt(std::shared_ptr<Call> call) : call_(std::move(call)) { call_->resolve(); }
+    explicit Attempt(std::shared_ptr<Call> call) : call_(std::move(call)) { call_->begin(); }
     ~Attempt() override { call_->abandon(); }
 
 private:
@@ -176,18 +187,18 @@ private:
 std::unique_ptr<Pending> listen_tls(Loop& loop, const Credential& credential, const Endpoint& endpoint,
                                     OnTlsAccept on_accept) {
     try {
-        const auto found = tcp::resolver(loop.context())
-                               .resolve(endpoint.host, std::to_string(endpoint.port), tcp::resolver::numeric_service);
-        return std::make_unique<Listener>(loop, credential, found.begin()->endpoint(), std::move(on_accept));
+        return std::make_unique<Listener>(loop, credential, HostAddresses::ask_name_server(endpoint).front(),
+                                          std::move(on_accept));
     } catch (const std::system_error& error) {
         throw std::runtime_error(fmt::format("cannot listen on {}: {}", to_string(endpoint), error.code().message()));
     }
 }
 
 Connector tls_connector(Loop& loop, const Credential& credential, const Endpoint& endpoint, const Identity& expected) {
-    return [&loop, context = make_context(credential), endpoint, expected](OnConnect on_connect) {
+    return [&loop, context = make_context(credential), endpoint, addresses = std::make_shared<HostAddresses>(endpoint),
+            expected](OnConnect on_connect) {
         return std::make_unique<Attempt>(
-            std::make_shared<Call>(loop, *context, endpoint, expected, std::move(on_connect)));
+            std::make_shared<Call>(loop, *context, endpoint, addresses, expected, std::move(on_connect)));
     };
 }
 

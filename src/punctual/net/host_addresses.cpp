@@ -1,0 +1,49 @@
+#include "punctual/net/host_addresses.hpp"
+
+#include <asio/io_context.hpp>
+
+#include "punctual/net/background.hpp"
+
+namespace punctual::net {
+
+using asio::ip::tcp;
+
+HostAddresses::List HostAddresses::ask_name_server(const Endpoint& endpoint) {
+    asio::io_context context;
+    const auto found =
+        tcp::resolver(context).resolve(endpoint.host, std::to_string(endpoint.port), tcp::resolver::numeric_service);
+    return {found.begin(), found.end()};
+}
+
+HostAddresses::HostAddresses(Endpoint endpoint, LookUp look_up)
+    : endpoint_(std::move(endpoint)), look_up_(std::move(look_up)) {
+    std::error_code is_name;
+    const asio::ip::address address = asio::ip::make_address(endpoint_.host, is_name);
+    if (is_name) return;
+    known_.emplace_back(address, endpoint_.port);
+    look_up_ = nullptr;
+}
+
+void HostAddresses::refresh() {
+    known();
+    if (!look_up_ || answer_.valid()) return;
+    failure_.clear();
+    const auto task = std::make_shared<std::packaged_task<List(const Endpoint&)>>(look_up_);
+    answer_ = task->get_future();
+    if (in_background([task, endpoint = endpoint_] { (*task)(endpoint); })) return;
+    answer_ = {};
+    failure_ = std::make_error_code(std::errc::resource_unavailable_try_again);
+}
+
+const HostAddresses::List& HostAddresses::known() {
+    if (answer_.valid() && answer_.wait_for(std::chrono::seconds{0}) == std::future_status::ready) {
+        try {
+            known_ = answer_.get();
+        } catch (const std::system_error& error) {
+            failure_ = error.code();
+        }
+    }
+    return known_;
+}
+
+}  // namespace punctual::net
