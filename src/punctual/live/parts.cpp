@@ -55,7 +55,7 @@ namespace {
 
 Part gateway_part(const RunSettings& settings, const StateFolder& state, const std::string& name, std::size_t node,
                   std::size_t rank) {
-    Part part{Part::Kind::gateway, name, {this_program(), "gateway", state.gateway(name)}, {node}};
+    Part part{Part::Kind::gateway, name, {installed_program(), "gateway", state.gateway(name)}, {node}};
     if (auto metrics = settings.metrics) {
         metrics->port += rank;
         part.command.insert(part.command.end(), {"--metrics", to_string(*metrics)});

@@ -1,6 +1,7 @@
 #include "punctual/live/process_settings.hpp"
 
 #include <sched.h>
+#include <sys/auxv.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -42,6 +43,11 @@ void prepare_for_real_time() {
     descriptors.rlim_cur = descriptors.rlim_max;
     setrlimit(RLIMIT_NOFILE, &descriptors);
     ask_for_short_turns();
+}
+
+std::filesystem::path installed_program() {
+    return std::filesystem::absolute(
+        reinterpret_cast<const char*>(getauxval(AT_EXECFN)));  // NOLINT(performance-no-int-to-ptr)
 }
 
 std::size_t usable_cores() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <filesystem>
 
 namespace punctual::live {
 
@@ -10,5 +11,8 @@ void prepare_for_real_time();
 
 /// The cores that this process may run on.
 std::size_t usable_cores();
+
+/// This program's path as it was given. /proc/self/exe stays with the old file when that or a link to it is replaced.
+std::filesystem::path installed_program();
 
 }  // namespace punctual::live

@@ -1,7 +1,6 @@
 #include "punctual/live/succession.hpp"
 
 #include <spawn.h>
-#include <sys/auxv.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -11,6 +10,7 @@
 
 #include "punctual/live/child_process.hpp"
 #include "punctual/live/orders.hpp"
+#include "punctual/live/process_settings.hpp"
 
 // NOLINTBEGIN(concurrency-mt-unsafe): the environment is changed only when no other thread runs.
 namespace punctual::live {
@@ -37,9 +37,7 @@ void end(pid_t child) {
 
 }  // namespace
 
-// The path as it was given, since /proc/self/exe stays with the old file when that or a link to it is replaced.
-Succession::Succession()
-    : program_(reinterpret_cast<const char*>(getauxval(AT_EXECFN))) {  // NOLINT(performance-no-int-to-ptr)
+Succession::Succession() : program_(installed_program()) {
     std::istringstream line(net::read_file("/proc/self/cmdline"));
     for (std::string word; std::getline(line, word, '\0');) words_.push_back(word);
 }
