@@ -7,6 +7,8 @@
 namespace punctual::testing {
 namespace {
 
+using ::testing::HasSubstr;
+
 constexpr Address spare{1001};
 
 Directory with_valve(Directory directory, const std::string& name, std::uint64_t version) {
@@ -40,6 +42,7 @@ TEST_F(Lists, NoVersionGivesANumberToASecondName) {
     EXPECT_EQ(in_force(), second);
     restart_with(with_valve(first, "PV-201", 9));
     EXPECT_EQ(in_force(), second);
+    EXPECT_THAT(cluster[2].counters().trouble, HasSubstr(R"("PV-201" has the number of "PV-202")"));
 }
 
 TEST_F(Lists, NorANumberWhoseNameHasGone) {
@@ -82,6 +85,49 @@ TEST_F(Lists, OtherListsUnderTheVersionInForceGetAHigherOne) {
     EXPECT_EQ(in_force().version, 3);
     restart_with(changed);
     EXPECT_EQ(in_force().version, 3);
+}
+
+TEST_F(Lists, NewOnesInAGatewaysFolderReachTheOthers) {
+    const Directory second = with_valve(first, "PV-202", 2);
+    cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, second); });
+    cluster.run_for(1s);
+    EXPECT_EQ(in_force(), second);
+}
+
+TEST_F(Lists, NewOnesWithALowVersionAreTroubleAndOldOnesAreNot) {
+    propose(with_valve(first, "PV-202", 3));
+    restart_with(first);
+    EXPECT_THAT(cluster[2].counters().trouble, ::testing::Not(HasSubstr("lists")));
+    Directory behind = first;
+    behind.version = 2;
+    behind.flows.pop_back();
+    restart_with(behind);
+    EXPECT_THAT(cluster[2].counters().trouble, HasSubstr("they are version 2 and it has 3"));
+    const Directory cured = in_force();
+    cluster.act(2, [&](WiredSide& side, Instant now) { side.follow(now, cured); });
+    cluster.run_for(1s);
+    EXPECT_THAT(cluster[2].counters().trouble, ::testing::Not(HasSubstr("lists")));
+}
+
+TEST_F(Lists, ANewMachineWithOtherNumbersIsKeptOutUntilItHasTheRightOnes) {
+    const Directory second = with_valve(first, "PV-202", 2);
+    propose(second);
+    const auto replace_machine = [&](const Directory& given) {
+        cluster.power_off(0);
+        cluster[0].disk = {};
+        cluster.directory = given;
+        cluster.start(0);
+        cluster.run_for(5s);
+    };
+    replace_machine(with_valve(first, "PV-201", 3));
+    EXPECT_EQ(in_force(), second);
+    EXPECT_FALSE(cluster[0].serving);
+    EXPECT_TRUE(cluster[1].serving);
+    EXPECT_THAT(cluster[0].counters().trouble, HasSubstr("it does not work with GW-1"));
+    EXPECT_THAT(cluster[1].counters().trouble, HasSubstr("it does not work with GW-0"));
+    replace_machine(second);
+    EXPECT_TRUE(cluster[0].serving);
+    EXPECT_THAT(cluster[1].counters().trouble, ::testing::Not(HasSubstr("lists")));
 }
 
 }  // namespace

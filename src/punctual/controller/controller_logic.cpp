@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "punctual/controller/delivery/reading_flow.hpp"
+#include "punctual/core/lineage.hpp"
 
 namespace punctual {
 namespace {
@@ -89,7 +90,8 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
     for (const Proof& proof : evidence.proofs) {
         if (control::Flow* found = flows.find(proof.flow)) {
             around.outages.came_by(around.now, found->spec().device, from.gateway);
-            if (proof.boot) around.roster.set_safe_boot_count(found->spec().device, proof.boot->safe_count);
+            if (proof.boot)
+                around.roster.on_boot_report(around.now, found->spec().device, *proof.boot, proof.sent_after);
             found->on_proof(proof);
             flows.review(*found);
         }
@@ -145,9 +147,25 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::StillSearching
     history.wait_longer(around.now, searching.request);
 }
 
-void Controller::Logic::handle(GatewayLink& /*from*/, const wire::DirectoryUpdate& update) {
-    if (update.directory.version <= directory.version) return;
-    directory = update.directory;
+void Controller::Logic::handle(GatewayLink& from, const wire::DirectoryUpdate& update) {
+    from.other_lists.reset();
+    if (update.directory == directory) return;
+    // The application holds numbers, and would move one valve for another.
+    if (const std::string words = clash(directory, update.directory); !words.empty()) {
+        return around.gateways.shun(
+            around.now, from,
+            fmt::format("since it started, the plant has been numbered anew, and {}: restart it", words));
+    }
+    if (update.directory.version > directory.version) return put_in_force(update.directory);
+    if (same_lists(update.directory, directory)) return;
+    from.other_lists = std::make_shared<const Directory>(update.directory);
+    from.other_lists_since = around.now;
+}
+
+void Controller::Logic::put_in_force(Directory next) {
+    inherit(next, directory);
+    directory = std::move(next);
+    around.gateways.on_directory(directory);
     if (proposed_ && proposed_->directory.version <= directory.version) proposed_.reset();
     flows.set_directory(directory);
     around.gateway_states.set_directory(around.now, directory);
@@ -159,6 +177,10 @@ void Controller::Logic::propose(Directory wanted) {
         throw std::invalid_argument(
             fmt::format("a change needs a version above {}, which is in force", directory.version));
     }
+    if (const std::string words = clash(directory, wanted); !words.empty())
+        throw std::invalid_argument(words + ", and no number is given out twice");
+    if (const auto names = replace_revoked_keys(wanted, directory); !names.empty())
+        throw std::invalid_argument(fmt::format("{}'s key has been revoked: raise its hardware number", names.front()));
     // Devices drop what misses their deadline, so the old promise stands only if they never hear of the new one.
     for (FlowEntry& entry : wanted.flows) {
         control::Flow* found = flows.find(entry.spec.id);
@@ -193,6 +215,7 @@ void Controller::Logic::beat() {
         flows.save_all();
     }
     history.poll(around.now);
+    if (const auto other = around.gateways.other_lists(around.now)) put_in_force(*other);
     if (proposed_) around.gateways.send(around.gateways.choose(around.now, 1), *proposed_);
     if (mirror_ && mirror_->lapse(around.now)) {
         for (const FlowEntry& each : directory.flows) around.notices.emplace_back(status(each.spec.id));

@@ -46,6 +46,7 @@ private:
     void handle(control::GatewayLink& from, const wire::StillSearching& searching);
     void handle(control::GatewayLink& from, const wire::DirectoryUpdate& update);
 
+    void put_in_force(Directory next);
     void review_gateways();
     void beat();
     void watch_gateways();

@@ -1,5 +1,7 @@
 #include "punctual/controller/gateway_links.hpp"
 
+#include "punctual/core/lineage.hpp"
+
 namespace punctual::control {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr Duration listening_gap = 450ms;
 constexpr Duration failover = 1250ms;
 // A client that is turned away dials again several times a second.
 constexpr Duration refusal_life = 2s;
+// A gateway that has just started has this long to learn of a change from its peers.
+constexpr Duration catch_up_time = 2s;
 
 }  // namespace
 
@@ -52,6 +56,28 @@ std::optional<Address> GatewayLinks::refuser(Instant now) const {
 void GatewayLinks::close(LinkId link) {
     remove(link);
     wire_.close(link);
+}
+
+void GatewayLinks::shun(Instant now, const GatewayLink& link, std::string why) {
+    refusals_[link.gateway] = {std::move(why), now};
+    close(link.link);
+}
+
+std::shared_ptr<const Directory> GatewayLinks::other_lists(Instant now) const {
+    std::shared_ptr<const Directory> newest;
+    for (const GatewayLink& each : links_) {
+        if (!each.answering(now)) continue;
+        if (!each.other_lists) return {};
+        if (!each.ready || now < each.other_lists_since + catch_up_time) continue;
+        if (!newest || each.other_lists->version > newest->version) newest = each.other_lists;
+    }
+    return newest;
+}
+
+void GatewayLinks::on_directory(const Directory& directory) {
+    for (GatewayLink& each : links_) {
+        if (each.other_lists && same_lists(*each.other_lists, directory)) each.other_lists.reset();
+    }
 }
 
 void GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& pulse) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,9 @@ struct GatewayLink {
     std::string trouble;
     wire::DiskReport disk;
     std::uint32_t load = 0;
+    /// Its directory, if that has other lists than the controller's and no higher version.
+    std::shared_ptr<const Directory> other_lists;
+    Instant other_lists_since;
 
     /// The link has worked both ways within the last second.
     [[nodiscard]] bool answering(Instant now) const { return clock.answered().value_or(long_ago) + 1s > now; }
@@ -41,6 +45,8 @@ public:
     void add(Instant now, LinkId link, Address gateway, const wire::Hello& hello);
     void on_link_down(Instant now, LinkId link);
     void close(LinkId link);
+    /// Closes it, with the reason that `refusal` then gives.
+    void shun(Instant now, const GatewayLink& link, std::string why);
     void on_pulse(Instant now, GatewayLink& from, const wire::Pulse& pulse);
     void beat(Instant now);
 
@@ -59,6 +65,10 @@ public:
     [[nodiscard]] std::string refusal(Instant now, Address gateway) const;
     /// A gateway that has, while none serves the controller.
     [[nodiscard]] std::optional<Address> refuser(Instant now) const;
+    /// The lists that the plant has gone back to: for some time, no gateway that answers has had the controller's.
+    [[nodiscard]] std::shared_ptr<const Directory> other_lists(Instant now) const;
+    /// Call it when the controller takes a directory.
+    void on_directory(const Directory& directory);
     /// What a gateway that is not ready says about it.
     [[nodiscard]] const GatewayLink* troubled(Instant now) const;
     /// Whether a gateway has stopped working within the time that its devices take to move.

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "punctual/core/boot_margin.hpp"
 #include "punctual/gateway/batch_log.hpp"
 #include "punctual/wire/replication.hpp"
 
@@ -16,8 +17,7 @@ inline bool in_range(const wire::BootCount& boot) { return boot.count < ~Serial{
 /// node's counter has gone back: another life of it then has a count that is no higher.
 class BootLedger {
 public:
-    /// A counter that has gone back goes on this far above the record, for starts that the record may have missed.
-    static constexpr std::uint64_t margin = 64;
+    static constexpr std::uint64_t margin = boot_margin;
 
     BootLedger(Instant now, const Notes& notes, BatchLog& log);
 

@@ -50,7 +50,7 @@ std::shared_ptr<const Directory> with_past_flows(std::shared_ptr<const Directory
 
 }  // namespace
 
-DirectoryKeeper::DirectoryKeeper(std::shared_ptr<const Directory> given, const Notes& notes, BatchLog& log)
+DirectoryKeeper::DirectoryKeeper(const std::shared_ptr<const Directory>& given, const Notes& notes, BatchLog& log)
     : log_(log) {
     if (const auto names = notes.find(flow_names_note); names != notes.end()) names_ = names->second;
     followed_ = find_note<wire::DirectoryStamp>(notes, followed_note).value_or(wire::DirectoryStamp{});

@@ -12,7 +12,7 @@ namespace punctual {
 /// version, none gives a number to a second name, or brings a revoked key back.
 class DirectoryKeeper {
 public:
-    DirectoryKeeper(std::shared_ptr<const Directory> given, const Notes& notes, BatchLog& log);
+    DirectoryKeeper(const std::shared_ptr<const Directory>& given, const Notes& notes, BatchLog& log);
 
     /// Puts it in force and on the disk, if it is newer and makes sense.
     bool adopt(const Directory& directory);

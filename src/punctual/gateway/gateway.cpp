@@ -105,6 +105,8 @@ void Gateway::revoke(Instant now, const std::vector<std::string>& names) { logic
 
 wire::Revoked Gateway::revoked() const { return logic_->wired.revoked(); }
 
+void Gateway::follow(Instant now, const Directory& given) { logic_->wired.follow(now, given); }
+
 void Gateway::close_disk(Instant now) { logic_->wired.close_disk(now, logic_->boot_counter.read()); }
 
 bool Gateway::disk_closed() const { return logic_->wired.disk_closed(); }

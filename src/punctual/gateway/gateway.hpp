@@ -48,6 +48,8 @@ public:
     /// Turns the clients of these names away for good, here and at every other gateway.
     void revoke(Instant now, const std::vector<std::string>& names);
     [[nodiscard]] wire::Revoked revoked() const;
+    /// Takes the lists that have been put in its folder, or else shows `trouble`.
+    void follow(Instant now, const Directory& given);
 
     // A planned stop takes these steps in order. It may be killed between any two, which is then an ordinary crash.
 

@@ -22,6 +22,7 @@ bool makes_sense(const wire::ToPeer& message, Address sender) {
 void WiredSide::Parts::on_peer_link(Instant now, LinkId link, Address peer) {
     std::erase_if(peer_links, [&](const auto& known) { return known.second == peer; });
     peer_links[link] = peer;
+    directory.on_link_up(peer);
     to_peers.send(link, revocations.all());
     ring.on_link_up(now, link, peer);
     to_peers.send(link, directory.stamp());
@@ -37,7 +38,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
     // A gateway that is not listed may be new, and may tell this one so. It gets nothing else.
     const bool about_directory =
         std::holds_alternative<wire::DirectoryStamp>(message) || std::holds_alternative<wire::DirectoryUpdate>(message);
-    if (ring.find(peer) == nullptr && !about_directory) return true;
+    if ((ring.find(peer) == nullptr || directory.clashes_with(peer)) && !about_directory) return true;
 
     std::visit(Overloaded{
                    [&](const wire::Batch& batch) { log.append(batch, BatchLog::Source::peer); },
@@ -63,7 +64,11 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                            to_peers.send(link, wire::DirectoryUpdate{directory.directory()});
                        if (theirs > directory.stamp()) to_peers.send(link, directory.stamp());
                    },
-                   [&](const wire::DirectoryUpdate& update) { adopt(now, update.directory); },
+                   [&](const wire::DirectoryUpdate& update) {
+                       if (directory.finds_clash(peer, update.directory))
+                           to_peers.send(link, wire::DirectoryUpdate{directory.directory()});
+                       adopt(now, update.directory);
+                   },
                },
                message);
     return true;

@@ -32,6 +32,7 @@ struct WiredSide::Parts {
     void on_synced(Instant now, const BatchId& batch, BatchLog::Source source);
     void on_safe(Instant now, const std::vector<Arrival>& arrivals, std::optional<Replicator::Writer> writer);
     void adopt(Instant now, const Directory& newer);
+    void spread_directory(Instant now);
     void confirm_directory();
     /// Why devices should not send here; empty if they may.
     [[nodiscard]] std::string obstacle(Instant now) const;

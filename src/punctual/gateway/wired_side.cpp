@@ -19,7 +19,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       to_clients(ports.wire, counters),
       log(ports.store, config.retention, counters, notes_at_start, std::bind_front(&Parts::on_synced, this)),
       scrubber(log, counters),
-      directory(std::move(config.directory), notes_at_start, log),
+      directory(std::exchange(config.directory, {}), notes_at_start, log),
       revocations(config.folder, notes_at_start, log),
       serial_blocks("serials/", notes_at_start, log),
       checkpoints("checkpoints/", notes_at_start, log),
@@ -104,6 +104,7 @@ void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
     counters.caught_up = !standing.doubt();
     counters.possible_losses = standing.losses().size();
     counters.trouble = not_ready.empty() ? standing.gap_in({UtcTime::min(), UtcTime::max()}) : not_ready;
+    if (!directory.trouble().empty()) counters.trouble = directory.trouble();
     if (counters.trouble.empty() && log.health(now) == wire::DiskHealth::slow) counters.trouble = "its disk is slow";
     if (counters.trouble.empty() && !counters.serving) counters.trouble = "it can't reach the controller";
 }
@@ -123,7 +124,11 @@ void WiredSide::Parts::on_safe(Instant now, const std::vector<Arrival>& arrivals
 }
 
 void WiredSide::Parts::adopt(Instant now, const Directory& newer) {
-    if (!directory.adopt(newer)) return;
+    if (directory.adopt(newer)) spread_directory(now);
+}
+
+void WiredSide::Parts::spread_directory(Instant now) {
+    const Directory& newer = directory.directory();
     ring.set_directory(newer);
     for (const auto& [link, peer] : peer_links) ring.on_link_up(now, link, peer);
     ports.mesh.set_directory(newer);
@@ -231,6 +236,11 @@ void WiredSide::revoke(Instant now, const std::vector<std::string>& names) {
 }
 
 wire::Revoked WiredSide::revoked() const { return parts_->revocations.all(); }
+
+void WiredSide::follow(Instant now, const Directory& given) {
+    if (parts_->directory.follow(given)) parts_->spread_directory(now);
+    parts_->advance(now);
+}
 
 void WiredSide::close_disk(Instant now, std::uint64_t boot_count) {
     parts_->boots.close();

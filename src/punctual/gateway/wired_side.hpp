@@ -57,6 +57,8 @@ public:
     /// Turns the clients of these names away for good, here and at every other gateway.
     void revoke(Instant now, const std::vector<std::string>& names);
     [[nodiscard]] wire::Revoked revoked() const;
+    /// The lists in its folder have changed.
+    void follow(Instant now, const Directory& given);
 
     /// Stops storing. A start that finds the boot counter at `boot_count` need not doubt the disk.
     void close_disk(Instant now, std::uint64_t boot_count);

@@ -2,11 +2,27 @@
 
 #include <fmt/format.h>
 
+#include "punctual/core/boot_margin.hpp"
+
 namespace punctual::control {
 
 void Roster::set_directory(const Directory& directory) {
     for (const DeviceEntry& device : directory.devices) entry(device.address).listed = device;
     gateways_ = std::ranges::count(directory.devices, Role::gateway, &DeviceEntry::role);
+}
+
+void Roster::on_boot_report(Instant now, Address device, const BootReport& report, Instant sent_after) {
+    Entry& known = entry(device);
+    const bool gone_back = report.count <= known.highest_boot.count && report.life != known.highest_boot.life;
+    // An earlier life's last report may be overtaken by the next life's first.
+    if (gone_back && !report.safe_count && sent_after < known.highest_boot_at) return;
+    known.safe_boot_count = report.safe_count;
+    if (gone_back && known.highest_boot_at != long_ago) {
+        known.safe_boot_count = std::max(report.safe_count.value_or(0), known.highest_boot.count + boot_margin);
+    } else if (report.count > known.highest_boot.count) {
+        known.highest_boot = report;
+        known.highest_boot_at = now;
+    }
 }
 
 std::string Roster::name(Address device) const {

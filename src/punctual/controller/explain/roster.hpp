@@ -6,6 +6,7 @@
 
 #include "punctual/controller/gateway_links.hpp"
 #include "punctual/core/directory.hpp"
+#include "punctual/core/evidence.hpp"
 
 namespace punctual::control {
 
@@ -15,9 +16,8 @@ public:
     void set_directory(const Directory& directory);
     void heard(Address device, Instant at) { entry(device).heard = std::max(entry(device).heard, at); }
     void set_via(Address device, Address via) { entry(device).via = via; }
-    void set_safe_boot_count(Address device, std::optional<std::uint64_t> count) {
-        entry(device).safe_boot_count = count;
-    }
+    /// The gateways' record of the counts may have gone back with the device's, so this keeps one of its own.
+    void on_boot_report(Instant now, Address device, const BootReport& report, Instant sent_after);
     [[gnu::always_inline]] void prefetch(Address device) const {
         if (number(device) < entries_.size()) __builtin_prefetch(&entries_[number(device)]);
     }
@@ -42,6 +42,8 @@ private:
         Instant heard = long_ago;
         std::optional<Address> via;
         std::optional<std::uint64_t> safe_boot_count;
+        BootReport highest_boot;
+        Instant highest_boot_at = long_ago;
         DeviceEntry listed;
     };
 

@@ -1,0 +1,88 @@
+// A controller that runs on while its plant is put back from a backup.
+#include <gmock/gmock.h>
+
+#include "controller/bench.hpp"
+
+namespace punctual::controller_test {
+namespace {
+
+using testing::HasSubstr;
+
+class RestoredPlant : public testing::Test, public Bench {
+protected:
+    RestoredPlant() {
+        changed.version = 2;
+        changed.flows.push_back(changed.flows[0]);
+        changed.flows.back().name = "PT-102.PV";
+        changed.flows.back().spec.id = FlowId{3};
+        tell(wire::DirectoryUpdate{changed});
+        run_for(1s);
+    }
+
+    void hear(std::size_t gateways_heard, const Directory& theirs) {
+        Buffer bytes;
+        for (std::uint32_t link = 0; link < gateways_heard; ++link)
+            seat.controller.on_link_message(now, LinkId{link},
+                                            encode_message<wire::ToController>(bytes, wire::DirectoryUpdate{theirs}));
+    }
+    void report_boot(std::uint64_t count, std::uint16_t life) {
+        const Proof proof{.flow = pressure, .sent_after = now, .boot = BootReport{count, life}};
+        tell(wire::Evidence{.proofs = {proof}});
+        run_for(100ms);
+    }
+
+    Seat& seat = add({pressure});
+    Directory changed = directory;
+};
+
+TEST_F(RestoredPlant, ItsOtherListsAreTakenWhateverTheirVersion) {
+    changed.flows[0].spec.q = 0.9;
+    for (const Directory& theirs : {changed, directory}) {
+        hear(gateway_count, theirs);
+        run_for(3s);
+        EXPECT_EQ(seat.controller.directory().flows, theirs.flows);
+    }
+}
+
+TEST_F(RestoredPlant, GatewaysThatAreBehindAnotherAreNotFollowed) {
+    hear(gateway_count - 1, directory);
+    run_for(10s);
+    EXPECT_EQ(seat.controller.directory().flows, changed.flows);
+}
+
+TEST_F(RestoredPlant, IsLeftAloneOnceANumberMeansAnotherName) {
+    hear(gateway_count, directory);
+    run_for(3s);
+    changed.version = 5;
+    changed.flows.back().name = "LT-104.PV";
+    hear(gateway_count, changed);
+    EXPECT_EQ(seat.closed.size(), gateway_count);
+    EXPECT_EQ(seat.controller.directory().flows, directory.flows);
+    EXPECT_THAT(seat.controller.refusal(), HasSubstr(R"("LT-104.PV" has the number of "PT-102.PV": restart it)"));
+}
+
+TEST_F(RestoredPlant, NoProposalGivesANumberOrARevokedKeyAgain) {
+    changed.version = 3;
+    ++changed.devices.back().hardware;
+    tell(wire::DirectoryUpdate{changed});
+    run_for(1s);
+    changed.version = 4;
+    Directory renamed = changed;
+    renamed.flows.back().name = "LT-104.PV";
+    EXPECT_THROW(seat.controller.propose(renamed), std::invalid_argument);
+    --changed.devices.back().hardware;
+    EXPECT_THROW(seat.controller.propose(changed), std::invalid_argument);
+}
+
+TEST_F(RestoredPlant, ABootCounterThatWentBackWithTheGatewaysRecordIsMarked) {
+    admit(seat, pressure);
+    report_boot(7, 1);
+    report_boot(8, 2);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+    report_boot(3, 3);
+    EXPECT_EQ(seat.controller.status(pressure).cause, Cause::boot_counter);
+    EXPECT_THAT(seat.controller.status(pressure).reason, HasSubstr("3.boot to 0000000072"));
+}
+
+}  // namespace
+}  // namespace punctual::controller_test
