@@ -247,6 +247,7 @@ TEST(Directory, AChangeReachesAGatewayThatWasOffAndSurvivesABlackout) {
     cluster.power_off(2);
     cluster.send(0, wire::DirectoryUpdate{changed});
     cluster.run_for(10ms);
+    changed.past.deadlines = {{sensor, 120ms}};
     EXPECT_EQ(last_from<wire::DirectoryUpdate>(cluster, 1).value().directory, changed);
 
     cluster.power_off(0);
@@ -263,7 +264,7 @@ TEST(Directory, TwoChangesWithOneVersionEndTheSameEverywhere) {
     for (const std::size_t gateway : {0, 2}) {
         Directory changed = cluster.directory;
         changed.version = 2;
-        changed.flows[0].spec.deadline += gateway * 1ms + 1ms;
+        changed.flows[0].spec.q = gateway == 0 ? 0.9 : 0.99;
         cluster.send(gateway, wire::DirectoryUpdate{changed});
     }
     cluster.run_for(10ms);

@@ -69,12 +69,21 @@ struct HardwareColumn {
     bool operator==(const HardwareColumn&) const = default;
 };
 
+/// A deadline that a sensor's flow has had. Its device seals readings with it until it is given the new one.
+struct FormerDeadline {
+    FlowId flow{};
+    Duration deadline{};
+
+    auto operator<=>(const FormerDeadline&) const = default;
+};
+
 /// What earlier versions of the lists leave behind, so that no number or key is given out twice.
 /// Whoever changes a directory may leave it as it is.
 struct Past {
     std::vector<RemovedDevice> devices;
     std::vector<RemovedFlow> flows;
     std::vector<HardwareColumn> columns;
+    std::vector<FormerDeadline> deadlines;  ///< The latest few of each flow, latest first.
     /// The first address that was added to the plant later. Two copies of a state folder may give it to different
     /// names, so from here on a device's key depends on its name too.
     std::optional<Address> named_from;

@@ -11,6 +11,9 @@
 namespace punctual {
 namespace {
 
+// A gateway tries each on a reading that fails, so each adds to the chance that a forgery passes.
+constexpr std::size_t most_former_deadlines = 3;
+
 using Names = std::unordered_map<std::uint16_t, std::string_view>;
 
 Names device_names(const Directory& directory) {
@@ -45,6 +48,23 @@ void keep_removed(std::vector<Entry>& entries, const Names& listed, auto Entry::
     entries.erase(std::unique(entries.begin(), entries.end(), same), entries.end());
 }
 
+std::vector<FormerDeadline> former_deadlines(const Directory& next, const std::vector<FormerDeadline>& candidates) {
+    std::unordered_map<FlowId, std::vector<Duration>> known;
+    for (const auto& [name, loop, spec] : next.flows) {
+        if (spec.direction == Direction::up) known[spec.id] = {spec.deadline};
+    }
+    std::vector<FormerDeadline> former;
+    for (const FormerDeadline& candidate : candidates) {
+        const auto flow = known.find(candidate.flow);
+        if (flow == known.end() || flow->second.size() > most_former_deadlines || candidate.deadline <= 0us ||
+            std::ranges::count(flow->second, candidate.deadline) > 0)
+            continue;
+        flow->second.push_back(candidate.deadline);
+        former.push_back(candidate);
+    }
+    return former;
+}
+
 }  // namespace
 
 Directory lists_of(const Directory& directory) {
@@ -76,6 +96,13 @@ void inherit(Directory& next, const Directory& before) {
         past.flows.push_back({spec.id, name, FlowOwner{spec.device, spec.direction}});
     past.flows.insert(past.flows.end(), before.past.flows.begin(), before.past.flows.end());
     keep_removed(past.flows, flow_names(next), &RemovedFlow::id);
+
+    std::vector<FormerDeadline> deadlines;
+    deadlines.reserve(before.flows.size());
+    for (const FlowEntry& flow : before.flows) deadlines.push_back({flow.spec.id, flow.spec.deadline});
+    deadlines.insert(deadlines.end(), past.deadlines.begin(), past.deadlines.end());
+    deadlines.insert(deadlines.end(), before.past.deadlines.begin(), before.past.deadlines.end());
+    past.deadlines = former_deadlines(next, deadlines);
 
     if (!past.named_from) past.named_from = before.past.named_from;
     next.past = std::move(past);

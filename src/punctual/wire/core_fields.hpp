@@ -91,10 +91,18 @@ struct Fields<HardwareColumn> {
 };
 
 template <>
+struct Fields<FormerDeadline> {
+    static auto of(auto& self) {
+        auto& [flow, deadline] = self;
+        return std::tie(flow, deadline);
+    }
+};
+
+template <>
 struct Fields<Past> {
     static auto of(auto& self) {
-        auto& [devices, flows, columns, named_from] = self;
-        return std::tie(devices, flows, columns, named_from);
+        auto& [devices, flows, columns, deadlines, named_from] = self;
+        return std::tie(devices, flows, columns, deadlines, named_from);
     }
 };
 

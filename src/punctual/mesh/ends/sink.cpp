@@ -45,6 +45,8 @@ void Sink::set_directory(const Directory& directory) {
         flows_[number(spec.id)] = {spec, hardware.at(spec.device)};
         learn_serial(spec.id, 0);
     }
+    former_deadlines_.clear();
+    for (const auto& [flow, deadline] : directory.past.deadlines) former_deadlines_.emplace(flow, deadline);
 }
 
 const Sink::Flow* Sink::find(FlowId flow) { return is_listed(flow) ? find_known(flow) : nullptr; }
@@ -91,7 +93,27 @@ bool Sink::believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::
     return true;
 }
 
+void Sink::match_deadline(Instant now, const Message& reading) {
+    const auto [first, end] = former_deadlines_.equal_range(reading.flow);
+    if (first == end || find(reading.flow) == nullptr) return;
+    Listing& listing = *flows_[number(reading.flow)];
+    const auto fits = [&](Duration deadline) {
+        FlowSpec spec = listing.spec;
+        spec.deadline = deadline;
+        const Contents contents = listing.keyed->key.open(reading, spec);
+        if (!windows_[number(reading.flow)].find(reading, contents, spec, sent_after(now, spec, reading))) return false;
+        listing.keyed->spec = spec;
+        return true;
+    };
+    if (fits(listing.spec.deadline)) {
+        former_deadlines_.erase(first, end);
+        return;
+    }
+    for (auto former = first; former != end && !fits(former->second);) ++former;
+}
+
 void Sink::on_message(Instant now, const Message& message) {
+    if (message.is_reading()) match_deadline(now, message);
     const Flow* flow = message.kind == Kind::proof ? find_known(message.flow) : find(message.flow);
     const auto take = message.kind == Kind::proof ? &Sink::take_proof : &Sink::take_payload;
     if (flow == nullptr || !(this->*take)(now, *flow, message, flow->key.open(message, flow->spec)))

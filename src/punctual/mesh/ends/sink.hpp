@@ -56,6 +56,8 @@ private:
     [[nodiscard]] bool is_listed(FlowId flow) const;
     /// Finds a retired flow too.
     const Flow* find_known(FlowId flow);
+    /// Gives the flow the deadline that this reading was sealed with, if that is one that the flow has had.
+    void match_deadline(Instant now, const Message& reading);
     void take_sibling(Instant now, const ProofBody::Sibling& sibling, const Listing& signer, Proof proof);
     bool take_proof(Instant now, const Flow& flow, const Message& message, const Contents& contents);
     bool take_payload(Instant now, const Flow& flow, const Message& message, const Contents& contents);
@@ -64,6 +66,8 @@ private:
 
     Key plant_key_;
     std::map<Address, std::string> names_in_keys_;
+    /// Those that a sensor may still have, until it is heard with the one in force.
+    std::multimap<FlowId, Duration> former_deadlines_;
     RootListener& listener_;
     DropSink& drops_;
     OnHeld on_held_;
