@@ -1,6 +1,7 @@
 #include "punctual/report/recorder.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <nlohmann/json.hpp>
 
@@ -27,9 +28,9 @@ protected:
 
     /// `delay_of` and `receipt_of` take a command's number. No delay means that it is lost.
     template <class Delay, class Receipt>
-    json finish(Delay delay_of, Receipt receipt_of) {
+    json finish(Delay delay_of, Receipt receipt_of, int messages = 1000) {
         const Payloads payloads(plant.directory.flows[0].spec, 1, scenario.duration);
-        for (int i = 0; i < 1000; ++i) {
+        for (int i = 0; i < messages; ++i) {
             const TrueTime sent{i * 100ms};
             const Payload payload = payloads.at(sent);
             recorder->add(MessageRow{Stage::sent, valve, sent, view(payload)});
@@ -51,6 +52,21 @@ protected:
     std::optional<Recorder> recorder;
     Report report;
 };
+
+TEST_F(ValveReport, JudgesALongRunInLittleMemory) {
+    constexpr int messages = 400'000;
+    const auto peak_mib = [] {
+        rusage usage{};
+        getrusage(RUSAGE_SELF, &usage);
+        return usage.ru_maxrss / 1024;
+    };
+    scenario = {.duration = messages * 100ms + 3s, .score_from = 50s, .score_until = messages * 100ms};
+    const auto before = peak_mib();
+    const json summary = finish([](int i) { return std::optional<Duration>{10ms + i % 1000 * 1us}; },
+                                [](int /*i*/) { return true; }, messages);
+    EXPECT_TRUE(report.promises_kept) << summary["breaches"];
+    EXPECT_LT(peak_mib() - before, 40);
+}
 
 TEST_F(ValveReport, DividesMissesAndNamesWhatCostTheShare) {
     recorder->add(StatusRow{valve, TrueTime{90s}, "degraded", "relay is silent", "device_silent", relay});

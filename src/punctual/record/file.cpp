@@ -37,6 +37,11 @@ void File::write(ByteView bytes) const {
     }
 }
 
+void File::write_at(std::uint64_t offset, ByteView bytes) const {
+    if (::lseek(descriptor_, static_cast<off_t>(offset), SEEK_SET) < 0) fail("write to");
+    write(bytes);
+}
+
 ByteView File::read_at(std::uint64_t offset, std::span<std::uint8_t> buffer) const {
     const ssize_t count = ::pread(descriptor_, buffer.data(), buffer.size(), static_cast<off_t>(offset));
     if (count < 0) fail("read");

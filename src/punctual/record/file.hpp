@@ -25,6 +25,7 @@ public:
     void write(std::string_view text) const {
         write({reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
     }
+    void write_at(std::uint64_t offset, ByteView bytes) const;
     /// Returns the part of `buffer` that was filled, which is short only at the file's end.
     [[nodiscard]] ByteView read_at(std::uint64_t offset, std::span<std::uint8_t> buffer) const;
     [[nodiscard]] std::string read_all() const;

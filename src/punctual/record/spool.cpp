@@ -1,5 +1,7 @@
 #include "punctual/record/spool.hpp"
 
+#include "punctual/record/paged_vector.hpp"
+
 namespace punctual {
 namespace {
 
@@ -26,14 +28,14 @@ void Spool::put(FlowId flow, ByteView row) {
 void Spool::replay(FlowId flow, RowSink& sink) const {
     if (number(flow) >= chains_.size()) return;
     const Chain& chain = chains_[number(flow)];
-    std::vector<std::vector<std::uint8_t>> newest_first;
+    PagedVector<Extent> newest_first;
     for (Extent extent = chain.last_block; extent.size > 0;) {
-        std::vector<std::uint8_t>& block = newest_first.emplace_back(file_.read(extent));
-        ByteReader link(view(block).last(link_bytes));
+        newest_first.push_back({extent.offset, extent.size - link_bytes});
+        const std::vector<std::uint8_t> bytes = file_.read({extent.offset + extent.size - link_bytes, link_bytes});
+        ByteReader link(view(bytes));
         extent = {link.take_uint(link_bytes / 2), link.take_uint(link_bytes / 2)};
-        block.erase(block.end() - link_bytes, block.end());
     }
-    for (auto block = newest_first.rbegin(); block != newest_first.rend(); ++block) decode_rows(view(*block), sink);
+    for (std::size_t i = newest_first.size(); i-- > 0;) decode_rows(view(file_.read(newest_first[i])), sink);
     decode_rows(view(chain.open_block), sink);
 }
 

@@ -15,7 +15,7 @@ struct Trace {
     bool confirmed = false;  ///< By a true receipt, within D + 1 s.
     bool prompt = false;     ///< By one within D.
 };
-using Traces = std::vector<Trace>;
+using Traces = PagedVector<Trace>;
 
 Traces trace_sending(const FlowCase& flow, Breaches& breaches) {
     const FlowRows& rows = flow.rows;
@@ -25,7 +25,7 @@ Traces trace_sending(const FlowCase& flow, Breaches& breaches) {
         sound = sound && std::ranges::is_sorted(*file, {}, &Sighting::at);
     }
     for (std::size_t i = 0; i < rows.sent.size(); ++i) {
-        if (std::exchange(traces[rows.sent[i].payload].place, i)) sound = false;
+        if (std::exchange(traces.edit(rows.sent[i].payload).place, i)) sound = false;
     }
     if (!sound)
         breaches.add(Rule::bad_record, flow.flow.name, "a payload repeats in sent.csv, or rows are out of time order");
@@ -33,13 +33,13 @@ Traces trace_sending(const FlowCase& flow, Breaches& breaches) {
 }
 
 /// Returns the payloads that were handed over, once each.
-std::vector<PayloadId> trace_handovers(const FlowCase& flow, Traces& traces, Breaches& breaches) {
+PagedVector<PayloadId> trace_handovers(const FlowCase& flow, Traces& traces, Breaches& breaches) {
     const FlowRows& rows = flow.rows;
     const std::string& name = flow.flow.name;
-    std::vector<PayloadId> seen;
+    PagedVector<PayloadId> seen;
     std::size_t newest = 0;
-    for (const auto& [at, payload] : rows.delivered) {
-        Trace& trace = traces[payload];
+    for (const auto [at, payload] : rows.delivered) {
+        Trace& trace = traces.edit(payload);
         if (!trace.place || at <= rows.sent[*trace.place].at) {
             breaches.add(Rule::altered, name, "{} at {} us had not been sent", rows.hex(payload), in_us(at));
             continue;
@@ -61,12 +61,12 @@ std::vector<PayloadId> trace_handovers(const FlowCase& flow, Traces& traces, Bre
 }
 
 /// Returns the payloads that got a receipt, once each.
-std::vector<PayloadId> trace_receipts(FlowCase& flow, Traces& traces, Breaches& breaches) {
+PagedVector<PayloadId> trace_receipts(FlowCase& flow, Traces& traces, Breaches& breaches) {
     const FlowRows& rows = flow.rows;
     const Duration deadline = flow.flow.spec.deadline;
-    std::vector<PayloadId> receipted;
-    for (const auto& [at, payload] : rows.confirmed) {
-        Trace& trace = traces[payload];
+    PagedVector<PayloadId> receipted;
+    for (const auto [at, payload] : rows.confirmed) {
+        Trace& trace = traces.edit(payload);
         if (!std::exchange(trace.receipted, true)) receipted.push_back(payload);
         if (!trace.place || !trace.timely || at < *trace.timely) {
             breaches.add(Rule::false_receipt, flow.flow.name, "{} at {} us", rows.hex(payload), in_us(at));
@@ -84,9 +84,9 @@ std::vector<PayloadId> trace_receipts(FlowCase& flow, Traces& traces, Breaches& 
 void check_dark_acknowledgements(const FlowCase& flow, const Sightings& told, Breaches& breaches) {
     const Sightings& sent = flow.rows.sent;
     for (const Span& dark : flow.blackouts.dark) {
-        std::vector<bool> unsafe(flow.rows.distinct_payloads());
+        PagedVector<bool> unsafe(flow.rows.distinct_payloads());
         for (std::size_t i = place_of(sent, dark.from + telling), end = place_of(sent, dark.until); i < end; ++i) {
-            unsafe[sent[i].payload] = true;
+            unsafe.edit(sent[i].payload) = true;
         }
         for (std::size_t i = place_of(told, dark.from), end = place_of(told, dark.until); i < end; ++i) {
             if (!unsafe[told[i].payload]) continue;
@@ -112,13 +112,13 @@ void check_delivery(FlowCase& flow, Breaches& breaches) {
     }
     check_dark_acknowledgements(flow, down ? rows.confirmed : rows.delivered, breaches);
 
-    flow.fates.reserve(rows.sent.size());
-    for (const auto& [at, payload] : rows.sent) {
-        const Trace& trace = traces[payload];
-        Fate& fate = flow.fates.emplace_back();
+    for (const auto [at, payload] : rows.sent) {
+        const Trace trace = traces[payload];
+        Fate fate;
         fate.promised = rows.states.at(at).state == State::admitted;
         fate.on_time = down ? trace.confirmed : trace.timely.has_value();
         if (trace.place && trace.timely) fate.delay = *trace.timely - rows.sent[*trace.place].at;
+        flow.fates.push_back(fate);
     }
 }
 

@@ -32,7 +32,7 @@ double binomial_tail(std::uint64_t total, std::uint64_t misses, double chance) {
 void check_probability(FlowCase& flow, Breaches& breaches) {
     const FlowSpec& spec = flow.flow.spec;
     const Sightings& sent = flow.rows.sent;
-    std::vector<std::size_t> misses;
+    PagedVector<std::size_t> misses;
     for (std::size_t i = 0; i < sent.size(); ++i) {
         if (flow.fates[i].promised) ++flow.promised;
         if (flow.fates[i].promised_miss()) misses.push_back(i);

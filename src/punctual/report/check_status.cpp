@@ -19,10 +19,17 @@ Spans clipped_union(const Spans& some, const Spans& others, const Scenario& scen
     return joined(all);
 }
 
-void check_silence(const FlowCase& flow, Breaches& breaches) {
+/// For each message, and for the end, how many before it were on time.
+using Progress = PagedVector<std::size_t>;
+
+Progress progress_of(const FlowCase& flow) {
+    Progress progress(1);
+    for (const Fate fate : flow.fates) progress.push_back(progress[progress.size() - 1] + (fate.on_time ? 1 : 0));
+    return progress;
+}
+
+void check_silence(const FlowCase& flow, const Progress& on_time_before, Breaches& breaches) {
     const Sightings& sent = flow.rows.sent;
-    std::vector<std::size_t> on_time_before{0};
-    for (const Fate& fate : flow.fates) on_time_before.push_back(on_time_before.back() + (fate.on_time ? 1 : 0));
     // The end of the slice that starts at `start`, if half or more of it missed.
     const auto bad_slice_end = [&](std::optional<std::size_t> start) -> std::optional<std::size_t> {
         if (!start || *start >= sent.size()) return std::nullopt;
@@ -43,13 +50,13 @@ void check_silence(const FlowCase& flow, Breaches& breaches) {
 }
 
 // Where nothing gets through there is no doubt to allow for: the mark is due 2 s after the first miss was.
-void check_total_loss(const FlowCase& flow, Breaches& breaches) {
+void check_total_loss(const FlowCase& flow, const Progress& on_time_before, Breaches& breaches) {
     const Sightings& sent = flow.rows.sent;
     for (std::size_t i = 0; i < sent.size(); ++i) {
         if (!flow.fates[i].promised_miss()) continue;
         const std::size_t end = place_of(sent, sent[i].at + notice + 1us, i);
         const bool lost = end - i >= fewest_in_total_loss && sent[end - 1].at - sent[i].at >= notice * 3 / 4 &&
-                          std::ranges::none_of(std::span(flow.fates).subspan(i, end - i), &Fate::on_time);
+                          on_time_before[end] == on_time_before[i];
         const TrueTime due = sent[i].at + flow.flow.spec.deadline + notice;
         if (lost && due <= TrueTime{flow.scenario.duration} && flow.rows.states.admitted_throughout(sent[i].at, due)) {
             breaches.add(Rule::silent, flow.flow.name, "nothing on time for 2 s from {} us, and still admitted",
@@ -130,8 +137,9 @@ void check_status(const FlowCase& flow, Breaches& breaches) {
     Spans lives = flow.events.lives();
     for (Span& life : lives) life = clipped(life, flow.scenario);
     const Spans cuts = clipped_union(flow.events.stops, flow.events.cut_offs, flow.scenario);
-    check_silence(flow, breaches);
-    check_total_loss(flow, breaches);
+    const Progress progress = progress_of(flow);
+    check_silence(flow, progress, breaches);
+    check_total_loss(flow, progress, breaches);
     check_noticed(flow, cuts, "its device", breaches);
     check_noticed(flow, clipped_union(flow.blackouts.dark, flow.blackouts.deaf, flow.scenario), "the gateways",
                   breaches);

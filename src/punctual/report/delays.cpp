@@ -26,16 +26,16 @@ std::size_t rank_of(double share, std::size_t count) {
     return std::clamp<std::size_t>(needed, 1, count) - 1;
 }
 
-std::optional<Quantiles> quantiles_of(std::span<const Duration> sorted) {
-    return pick(sorted.size(), [&](std::size_t rank) { return sorted[rank]; });
+std::optional<Quantiles> quantiles_of(const Frequencies<Duration>& delays) {
+    return pick(delays.total, [&](std::size_t rank) { return delays.at_rank(rank); });
 }
 
-void DelayHistogram::add(std::span<const Duration> sorted) {
-    if (sorted.empty()) return;
-    longest_ = std::max(longest_, sorted.back());
+void DelayHistogram::add(const Frequencies<Duration>& delays) {
+    if (delays.total == 0) return;
+    longest_ = std::max(longest_, delays.counts.rbegin()->first);
     bins_.resize(bin_of(longest_) + 1);
-    for (const Duration delay : sorted) ++bins_[bin_of(delay)];
-    count_ += sorted.size();
+    for (const auto& [delay, count] : delays.counts) bins_[bin_of(delay)] += count;
+    count_ += delays.total;
 }
 
 std::optional<Quantiles> DelayHistogram::quantiles() const {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "punctual/core/time.hpp"
@@ -21,7 +21,30 @@ struct Quantiles {
 /// The place, among `count` > 0 sorted values, of the smallest that at least `share` of them do not exceed.
 std::size_t rank_of(double share, std::size_t count);
 
-std::optional<Quantiles> quantiles_of(std::span<const Duration> sorted);
+/// How often each value has come. It grows with their variety, and not with their number.
+template <class Value>
+struct Frequencies {
+    void add(Value value) {
+        ++counts[value];
+        ++total;
+    }
+
+    [[nodiscard]] std::optional<Value> quantile(double share) const {
+        if (total == 0) return std::nullopt;
+        return at_rank(rank_of(share, total));
+    }
+
+    [[nodiscard]] Value at_rank(std::size_t rank) const {
+        auto entry = counts.begin();
+        for (; rank >= entry->second; ++entry) rank -= entry->second;
+        return entry->first;
+    }
+
+    std::map<Value, std::size_t> counts;
+    std::size_t total = 0;
+};
+
+std::optional<Quantiles> quantiles_of(const Frequencies<Duration>& delays);
 
 template <class Value>
 std::optional<Value> quantile_of(std::vector<Value> values, double share) {
@@ -34,7 +57,7 @@ std::optional<Value> quantile_of(std::vector<Value> values, double share) {
 /// Counts delays in steps of 0.1 ms. Quantiles round up to a step, and the maximum is exact.
 class DelayHistogram {
 public:
-    void add(std::span<const Duration> sorted);
+    void add(const Frequencies<Duration>& delays);
     [[nodiscard]] std::optional<Quantiles> quantiles() const;
 
 private:

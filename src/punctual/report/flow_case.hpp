@@ -56,7 +56,7 @@ struct FlowCase {
     FlowRows rows;
 
     // Filled in by `check_delivery`.
-    std::vector<Fate> fates;  ///< One for each of `rows.sent`.
+    PagedVector<Fate> fates;  ///< One for each of `rows.sent`.
     std::uint64_t receipts = 0;
     std::uint64_t prompt_receipts = 0;  ///< Back within D.
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/hex.hpp>
+#include <boost/range/irange.hpp>
 
 namespace punctual::report {
 
@@ -32,8 +33,9 @@ bool StateLog::admitted_throughout(TrueTime first, TrueTime last) const {
 }
 
 std::size_t place_of(const Sightings& rows, TrueTime time, std::size_t first) {
-    const auto from = rows.begin() + static_cast<std::ptrdiff_t>(first);
-    return static_cast<std::size_t>(std::ranges::lower_bound(from, rows.end(), time, {}, &Sighting::at) - rows.begin());
+    const auto before = [&](std::size_t place) { return rows[place].at < time; };
+    const auto places = boost::irange(first, rows.size());
+    return *std::partition_point(places.begin(), places.end(), before);
 }
 
 void FlowRows::add(const MessageRow& row) {
@@ -43,7 +45,7 @@ void FlowRows::add(const MessageRow& row) {
 
 void FlowRows::add(const StoredRow& row) {
     const PayloadId id = id_of(row.payload);
-    Known& known = payloads_[id];
+    Copies& known = copies_.edit(id);
     if (known.disks == 0) {
         known.first_disk = row.gateway;
         known.disks = 1;
@@ -52,14 +54,12 @@ void FlowRows::add(const StoredRow& row) {
     }
 }
 
-std::string FlowRows::hex(PayloadId payload) const {
-    return boost::algorithm::hex_lower(std::string(payloads_[payload].bytes));
-}
+std::string FlowRows::hex(PayloadId payload) const { return boost::algorithm::hex_lower(payloads_.bytes_of(payload)); }
 
 PayloadId FlowRows::id_of(ByteView payload) {
-    const auto [entry, added] = ids_.try_emplace(std::string(payload.begin(), payload.end()), payloads_.size());
-    if (added) payloads_.push_back({entry->first});
-    return entry->second;
+    const PayloadId id = payloads_.id_of(payload);
+    if (id == copies_.size()) copies_.push_back({});
+    return id;
 }
 
 }  // namespace punctual::report

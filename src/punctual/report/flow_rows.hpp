@@ -4,10 +4,10 @@
 #include <optional>
 #include <span>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "punctual/record/rows.hpp"
+#include "punctual/report/payloads.hpp"
 
 namespace punctual::report {
 
@@ -53,14 +53,11 @@ private:
     std::vector<Change> entries_{1};
 };
 
-/// Numbers a flow's distinct payloads from 0.
-using PayloadId = std::uint32_t;
-
 struct Sighting {
     TrueTime at;
     PayloadId payload = 0;
 };
-using Sightings = std::vector<Sighting>;
+using Sightings = PagedVector<Sighting>;
 
 /// The place of the first row at or after `time`, looking from `first` on.
 std::size_t place_of(const Sightings& rows, TrueTime time, std::size_t first = 0);
@@ -76,25 +73,24 @@ public:
     [[nodiscard]] std::size_t distinct_payloads() const { return payloads_.size(); }
     [[nodiscard]] std::string hex(PayloadId payload) const;
     /// Counts no further than two.
-    [[nodiscard]] int disks_with(PayloadId payload) const { return payloads_[payload].disks; }
+    [[nodiscard]] int disks_with(PayloadId payload) const { return copies_[payload].disks; }
 
     Sightings sent;
     Sightings delivered;
     Sightings confirmed;
     StateLog states;
-    std::vector<PathRow> paths;
+    PagedVector<PathRow> paths;
 
 private:
-    struct Known {
-        std::string_view bytes;  ///< The key in `ids_`.
+    struct Copies {
         Address first_disk{};
         std::uint8_t disks = 0;
     };
 
     PayloadId id_of(ByteView payload);
 
-    std::unordered_map<std::string, PayloadId> ids_;
-    std::vector<Known> payloads_;
+    Payloads payloads_;
+    PagedVector<Copies> copies_;  ///< Of each payload.
 };
 
 }  // namespace punctual::report

@@ -43,7 +43,7 @@ void Judge::hear(FlowCase& flow, const FlowDrops& drops) {
     found.held = flow.rows.states.admitted_throughout(scored_.from, scored_.until - 1us);
     found.last = flow.rows.states.at(scored_.until - 1us);
     found.drops = drops;
-    std::vector<Duration> delays;
+    Frequencies<Duration> delays;
     count_messages(flow, found, delays);
     count_runs(flow, found);
     count_marks(flow, found);
@@ -55,12 +55,12 @@ void Judge::hear(FlowCase& flow, const FlowDrops& drops) {
     if (flow.flow.spec.direction == Direction::down) findings_.promised_commands += flow.promised;
 }
 
-void Judge::count_messages(const FlowCase& flow, FlowFindings& found, std::vector<Duration>& delays) {
+void Judge::count_messages(const FlowCase& flow, FlowFindings& found, Frequencies<Duration>& delays) {
     const Sightings& sent = flow.rows.sent;
     const std::size_t first = place_of(sent, scored_.from);
     const std::size_t end = place_of(sent, scored_.until);
     for (std::size_t i = 0; i < sent.size(); ++i) {
-        const Fate& fate = flow.fates[i];
+        const Fate fate = flow.fates[i];
         const Counts one = counts_of(fate);
         const bool scored = first <= i && i < end;
         Moment& moment = moment_at(sent[i].at);
@@ -71,15 +71,14 @@ void Judge::count_messages(const FlowCase& flow, FlowFindings& found, std::vecto
         ++moment.delays;
         moment.total_delay += *fate.delay;
         moment.longest_delay = std::max(moment.longest_delay, *fate.delay);
-        if (scored) delays.push_back(*fate.delay);
+        if (scored) delays.add(*fate.delay);
     }
-    std::ranges::sort(delays);
     found.delays = quantiles_of(delays);
 }
 
 void Judge::count_runs(const FlowCase& flow, FlowFindings& found) {
     std::uint64_t run = 0;
-    for (const Fate& fate : flow.fates) {
+    for (const Fate fate : flow.fates) {
         run = fate.promised_miss() ? run + 1 : 0;
         if (run == 3) ++found.triple_misses;
         findings_.longest_miss_run = std::max(findings_.longest_miss_run, run);
@@ -126,7 +125,7 @@ void Judge::count_state_changes(const FlowCase& flow) {
     if (chatters) ++findings_.chatter;
 }
 
-void Judge::add_to_groups(const FlowCase& flow, const FlowFindings& found, std::span<const Duration> delays) {
+void Judge::add_to_groups(const FlowCase& flow, const FlowFindings& found, const Frequencies<Duration>& delays) {
     const FlowSpec& spec = flow.flow.spec;
     const FlowClass alike{spec.priority, spec.deadline, spec.q, spec.period, found.alarmed};
     for (Group* group : {&findings_.all, &findings_.by_priority[spec.priority], &findings_.by_class[alike],

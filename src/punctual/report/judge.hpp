@@ -24,11 +24,11 @@ private:
         std::uint64_t unexcused = 0;
     };
 
-    void count_messages(const FlowCase& flow, FlowFindings& found, std::vector<Duration>& delays);
+    void count_messages(const FlowCase& flow, FlowFindings& found, Frequencies<Duration>& delays);
     void count_runs(const FlowCase& flow, FlowFindings& found);
     void count_marks(const FlowCase& flow, FlowFindings& found);
     void count_state_changes(const FlowCase& flow);
-    void add_to_groups(const FlowCase& flow, const FlowFindings& found, std::span<const Duration> delays);
+    void add_to_groups(const FlowCase& flow, const FlowFindings& found, const Frequencies<Duration>& delays);
     Moment& moment_at(TrueTime time);
 
     Span scored_;

@@ -8,27 +8,28 @@ namespace {
 /// Holds each promised message against the bound that was stated last before it was sent.
 BoundCheck check_bounds(const FlowCase& flow, Span scored) {
     const Sightings& sent = flow.rows.sent;
-    const std::vector<PathRow>& paths = flow.rows.paths;
+    const PagedVector<PathRow>& paths = flow.rows.paths;
     BoundCheck check;
-    std::vector<Duration> bounds;
-    std::vector<Duration> chebyshev_bounds;
-    std::vector<Duration> delays;
+    Frequencies<Duration> bounds;
+    Frequencies<Duration> chebyshev_bounds;
+    Frequencies<Duration> delays;
     std::size_t stated = 0;
     for (std::size_t i = place_of(sent, scored.from), end = place_of(sent, scored.until); i < end; ++i) {
         while (stated < paths.size() && paths[stated].at <= sent[i].at) ++stated;
         if (stated == 0 || !flow.fates[i].promised) continue;
-        const PathRow& path = paths[stated - 1];
+        const PathRow path = paths[stated - 1];
         if (!path.bound) continue;
-        bounds.push_back(*path.bound);
-        if (path.chebyshev_bound) chebyshev_bounds.push_back(*path.chebyshev_bound);
-        delays.push_back(flow.fates[i].delay.value_or(Duration::max()));
-        if (delays.back() <= bounds.back()) ++check.covered;
+        bounds.add(*path.bound);
+        if (path.chebyshev_bound) chebyshev_bounds.add(*path.chebyshev_bound);
+        const Duration delay = flow.fates[i].delay.value_or(Duration::max());
+        delays.add(delay);
+        if (delay <= *path.bound) ++check.covered;
     }
-    check.messages = delays.size();
-    check.bound = quantile_of(std::move(bounds), 0.5);
-    check.chebyshev_bound = quantile_of(std::move(chebyshev_bounds), 0.5);
+    check.messages = delays.total;
+    check.bound = bounds.quantile(0.5);
+    check.chebyshev_bound = chebyshev_bounds.quantile(0.5);
     const double q = flow.flow.spec.q;
-    if (static_cast<double>(check.messages) * (1 - q) >= 1 - 1e-6) check.quantile = quantile_of(std::move(delays), q);
+    if (static_cast<double>(check.messages) * (1 - q) >= 1 - 1e-6) check.quantile = delays.quantile(q);
     if (check.quantile == Duration::max()) check.quantile.reset();
     return check;
 }
@@ -36,15 +37,15 @@ BoundCheck check_bounds(const FlowCase& flow, Span scored) {
 }  // namespace
 
 void describe_path(const FlowCase& flow, Span scored, FlowFindings& found) {
-    std::vector<std::uint8_t> hops;
+    Frequencies<std::uint8_t> hops;
     std::map<Address, std::size_t> first_hops;
-    for (const PathRow& path : flow.rows.paths) {
+    for (const PathRow path : flow.rows.paths) {
         if (!scored.holds(path.at)) continue;
-        if (path.hops > 0) hops.push_back(path.hops);
+        if (path.hops > 0) hops.add(path.hops);
         if (path.via) ++first_hops[*path.via];
         found.path = path;
     }
-    found.hops = quantile_of(std::move(hops), 0.5).value_or(0);
+    found.hops = hops.quantile(0.5).value_or(0);
     const auto commonest = std::ranges::max_element(first_hops, {}, [](const auto& entry) { return entry.second; });
     if (commonest != first_hops.end()) found.via = commonest->first;
     found.bounds = check_bounds(flow, scored);
