@@ -6,12 +6,15 @@
 #include "punctual/change/rules.hpp"
 #include "punctual/core/lineage.hpp"
 #include "punctual/live/plant_numbers.hpp"
+#include "punctual/live/provision.hpp"
 #include "punctual/live/sites.hpp"
 
 namespace punctual::change {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* stopped_text = "its watch was cut short";
 
 net::Descriptor lock(const live::StateFolder& state) {
     if (fs::exists(state.scenario_mark())) {
@@ -34,15 +37,15 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
       lock_(lock(state_)),
       access_{client::read_addresses(state_.root / client::addresses_file), std::move(commander)},
       trial_(loop, access_),
-      loaded_(std::move(loaded)) {
-    const Directory& running = trial_.directory();
+      loaded_(std::move(loaded)),
+      running_(trial_.directory()) {
     require_agreement(loop, access_);
-    known_ = catch_up(live::known_numbering(state_), running);
+    known_ = catch_up(live::known_numbering(state_), running_);
     const Directory written = load_numbering(state_.root / live::numbering_file).directory;
     files_outdated_ = written.version != known_.directory.version || !same_lists(written, known_.directory);
-    wanted_ = renumber(loaded_.directory, known_, impossible_changes(running, loaded_.directory)).directory;
-    differences_ = punctual::differences(running, wanted_);
-    for (const FlowEntry& flow : running.flows) before_[flow.spec.id] = flow.spec;
+    wanted_ = renumber(loaded_.directory, known_, impossible_changes(running_, loaded_.directory)).directory;
+    differences_ = punctual::differences(running_, wanted_);
+    for (const FlowEntry& flow : running_.flows) before_[flow.spec.id] = flow;
     add_moves();
 }
 
@@ -62,41 +65,19 @@ void Change::add_moves() {
 
 Outcome Change::apply(Duration watch) {
     std::vector<std::size_t> added;
-    std::vector<std::size_t> harder;
     for (std::size_t row = 0; row < wanted_.flows.size(); ++row) {
         const FlowSpec& flow = wanted_.flows[row].spec;
         const auto old = before_.find(flow.id);
-        if (old != before_.end() && is_harder(old->second, flow)) harder.push_back(row);
+        if (old != before_.end() && is_harder(old->second.spec, flow)) held_.insert(row);
         // A valve is admitted by the controller that commands it, and it has none yet.
         if (old == before_.end() && flow.direction == Direction::up) added.push_back(row);
     }
 
+    // A stolen device's removal must not wait for another row's trial.
     Outcome outcome;
-    trial_.watch(ids_of(harder), watch);
-    std::vector<std::size_t> on_trial;
-    for (const std::size_t row : harder) {
-        const FlowSpec& flow = wanted_.flows[row].spec;
-        const FlowSpec& old = before_.at(flow.id);
-        if (std::string why = is_tighter(old, flow) ? trial_.obstacle(old, flow) : ""; !why.empty()) {
-            keep(row, std::move(why), outcome);
-        } else if (trial_.status(flow.id).state == FlowState::admitted) {
-            on_trial.push_back(row);
-        }
-    }
-    trial_.forget_marks();
     put_in_force(outcome);
-
-    // What a faster pace does shows only on the air. Each flow that it costs its promise gets the old one back at once.
-    const net::MachineTime end = net::machine_now() + watch;
-    while (!on_trial.empty() && net::machine_now() < end) {
-        trial_.await_mark(ids_of(on_trial), end - net::machine_now());
-        const auto failed = std::erase_if(on_trial, [&](std::size_t row) {
-            const auto mark = trial_.marks().find(wanted_.flows[row].spec.id);
-            if (mark != trial_.marks().end()) keep(row, "it was tried, and marked: " + mark->second, outcome);
-            return mark != trial_.marks().end();
-        });
-        if (failed > 0) put_in_force(outcome);
-    }
+    live::write_load_limits(state_, loaded_);
+    try_out(screen(watch, outcome), watch, outcome);
 
     trial_.await_admission(ids_of(added), watch);
     for (const std::size_t row : added) {
@@ -111,22 +92,71 @@ Outcome Change::apply(Duration watch) {
     return outcome;
 }
 
+std::vector<std::size_t> Change::screen(Duration watch, Outcome& outcome) {
+    const std::vector<std::size_t> harder(held_.begin(), held_.end());
+    trial_.watch(ids_of(harder), watch);
+    std::vector<std::size_t> passed;
+    for (const std::size_t row : harder) {
+        const FlowSpec& flow = wanted_.flows[row].spec;
+        const FlowSpec& old = before_.at(flow.id).spec;
+        if (trial_.interrupted()) {
+            keep(row, stopped_text, outcome);
+        } else if (std::string why = is_tighter(old, flow) ? trial_.obstacle(old, flow) : ""; !why.empty()) {
+            keep(row, std::move(why), outcome);
+        } else {
+            held_.erase(row);
+            passed.push_back(row);
+        }
+    }
+    return passed;
+}
+
+// What a faster pace does shows only on the air. Each flow that it costs its promise gets the old one back at once.
+void Change::try_out(std::vector<std::size_t> rows, Duration watch, Outcome& outcome) {
+    if (rows.empty()) return;
+    trial_.forget_marks();
+    put_in_force(outcome);
+    std::erase_if(rows, [&](std::size_t row) { return trial_.is_uncommanded(wanted_.flows[row].spec.id); });
+    const auto take_back = [&](const std::function<std::string(FlowId)>& failure) {
+        const auto failed = std::erase_if(rows, [&](std::size_t row) {
+            const std::string why = failure(wanted_.flows[row].spec.id);
+            if (!why.empty()) keep(row, why, outcome);
+            return !why.empty();
+        });
+        if (failed > 0) put_in_force(outcome);
+    };
+    const net::MachineTime end = net::machine_now() + watch;
+    while (!rows.empty() && net::machine_now() < end) {
+        trial_.await_mark(ids_of(rows), end - net::machine_now());
+        take_back([&](FlowId flow) -> std::string {
+            if (trial_.marks().contains(flow)) return "it was tried, and marked: " + trial_.marks().at(flow);
+            return trial_.interrupted() ? stopped_text : "";
+        });
+    }
+    // One that was marked already may have needed the new row, and has had the whole watch to show that.
+    take_back([&](FlowId flow) {
+        const std::string state = trial_.lack(flow);
+        return state.empty() ? state : "it was tried, and is " + state;
+    });
+}
+
 void Change::keep(std::size_t row, std::string reason, Outcome& outcome) {
-    const FlowSpec& old = before_.at(wanted_.flows[row].spec.id);
-    put_back(loaded_.directory.flows[row].spec, old);
-    put_back(wanted_.flows[row].spec, old);
+    held_.insert(row);
     outcome.kept.push_back({wanted_.flows[row].name, "kept", std::move(reason)});
 }
 
 void Change::put_in_force(Outcome& outcome) {
+    Plant plant = loaded_;
+    for (const std::size_t row : held_)
+        put_back(plant.directory, row, running_, before_.at(wanted_.flows[row].spec.id));
     // A controller may have proposed a change during the watch.
     known_ = catch_up(known_, trial_.directory());
-    const Numbering next = renumber(loaded_.directory, known_);
+    const Numbering next = renumber(plant.directory, known_);
     // The version is higher too if a change was cut short between the devices' files and the gateways.
     if (!std::exchange(files_outdated_, false) && next.directory.version == trial_.directory().version)
         return live::save_numbering(state_, known_ = next);
     live::save_numbering(state_, known_);
-    outcome.rollout = roll_out(loop_, state_, access_, loaded_);
+    outcome.rollout = roll_out(loop_, state_, access_, std::move(plant));
     known_ = next;
     if (outcome.rollout->told.empty() || !trial_.await_version(outcome.rollout->version)) {
         throw std::runtime_error("no gateway has taken the change. Run this again when they answer");

@@ -33,6 +33,9 @@ public:
 
 private:
     void add_moves();
+    /// Lets go of the rows that what the flows do now does not speak against, and returns them.
+    std::vector<std::size_t> screen(Duration watch, Outcome& outcome);
+    void try_out(std::vector<std::size_t> rows, Duration watch, Outcome& outcome);
     void keep(std::size_t row, std::string reason, Outcome& outcome);
     void put_in_force(Outcome& outcome);
     [[nodiscard]] std::vector<FlowId> ids_of(const std::vector<std::size_t>& rows) const;
@@ -44,8 +47,10 @@ private:
     Trial trial_;
     Plant loaded_;
     Numbering known_;
-    Directory wanted_;  ///< Has the rows of `loaded_`, with the running plant's numbers.
-    std::map<FlowId, FlowSpec> before_;
+    Directory wanted_;   ///< Has the rows of `loaded_`, with the running plant's numbers.
+    Directory running_;  ///< Before the change.
+    std::map<FlowId, FlowEntry> before_;
+    std::set<std::size_t> held_;  ///< The rows that are put in force as they were before.
     std::vector<Difference> differences_;
     bool files_outdated_ = false;  ///< The parts' folders need writing even if the gateways' lists stay.
 };

@@ -42,11 +42,16 @@ bool is_harder(const FlowSpec& before, const FlowSpec& after) {
            after.payload_bytes > before.payload_bytes || after.priority > before.priority;
 }
 
-void put_back(FlowSpec& flow, const FlowSpec& old) {
-    const FlowSpec numbered = std::exchange(flow, old);
-    flow.id = numbered.id;
-    flow.device = numbered.device;
-    flow.loop = numbered.loop;
+void put_back(Directory& loaded, std::size_t row, const Directory& before, const FlowEntry& old) {
+    FlowEntry& flow = loaded.flows[row];
+    const FlowSpec numbered = std::exchange(flow.spec, old.spec);
+    flow.spec.id = numbered.id;
+    flow.spec.device = numbered.device;
+    flow.loop = old.loop;
+    std::erase_if(loaded.ranges, [&](const FlowRange& range) { return range.flow == numbered.id; });
+    if (const auto range = std::ranges::find(before.ranges, old.spec.id, &FlowRange::flow);
+        range != before.ranges.end())
+        loaded.ranges.push_back({numbered.id, range->range});
 }
 
 }  // namespace punctual::change

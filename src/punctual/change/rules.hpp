@@ -14,7 +14,8 @@ bool is_tighter(const FlowSpec& before, const FlowSpec& after);
 /// Whether it is tighter, sends more, or gives way sooner: whether the change could cost it its admission.
 bool is_harder(const FlowSpec& before, const FlowSpec& after);
 
-/// Gives `flow` the old promise and traffic back. Its numbers stay, so it need not be numbered as `old` is.
-void put_back(FlowSpec& flow, const FlowSpec& old);
+/// Gives a row of `loaded` the promise, traffic, loop and range that flow `old` has in `before`. The row's numbers
+/// stay, so the two need not be numbered alike.
+void put_back(Directory& loaded, std::size_t row, const Directory& before, const FlowEntry& old);
 
 }  // namespace punctual::change

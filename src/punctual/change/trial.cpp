@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <csignal>
 
 namespace punctual::change {
 
@@ -10,6 +11,7 @@ Trial::Trial(net::Loop& loop, const client::Access& access)
     : loop_(loop), plant_(loop, access, {.role = ControllerRole::observer}) {
     plant_.subscribe(*this);
     plant_.connect();
+    loop.on_signals({SIGINT, SIGTERM, SIGHUP}, [this] { interrupted_ = true; });
 }
 
 void Trial::on_status(const FlowStatus& status) {
@@ -23,7 +25,7 @@ void Trial::on_status(const FlowStatus& status) {
 // Asking after each of a large plant's events would take longer than the events do.
 void Trial::run_until(const std::function<bool()>& done, Duration longest) {
     const net::MachineTime limit = net::machine_now() + longest;
-    while (!done() && net::machine_now() < limit && !loop_.stopped()) loop_.run_until([] { return false; }, 50ms);
+    while (!done() && net::machine_now() < limit && !interrupted_) loop_.run_until([] { return false; }, 50ms);
 }
 
 void Trial::await_admission(const std::vector<FlowId>& flows, Duration longest) {
@@ -43,17 +45,24 @@ void Trial::await_mark(const std::vector<FlowId>& flows, Duration longest) {
 }
 
 bool Trial::await_version(std::uint64_t version) {
-    run_until([&] { return directory().version >= version; }, 2s);
-    return directory().version >= version;
+    return loop_.run_until([&] { return directory().version >= version; }, 2s);
+}
+
+bool Trial::is_uncommanded(FlowId flow) const {
+    const FlowStatus now = status(flow);
+    return now.state != FlowState::admitted && now.cause == Cause::other_controller;
+}
+
+std::string Trial::lack(FlowId flow) const {
+    const FlowStatus now = status(flow);
+    if (now.state == FlowState::admitted || is_uncommanded(flow)) return {};
+    return fmt::format("{}{}{}", name(now.state), now.reason.empty() ? "" : ": ", now.reason);
 }
 
 std::string Trial::obstacle(const FlowSpec& before, const FlowSpec& after) const {
+    if (const std::string state = lack(before.id); !state.empty()) return "even as it is, it is " + state;
     const FlowStatus now = status(before.id);
-    if (now.state != FlowState::admitted) {
-        // A valve that nobody commands has no promise to lose. Any other flow may have one that this can't see yet.
-        if (now.cause == Cause::other_controller) return {};
-        return fmt::format("it is {} even as it is{}{}", name(now.state), now.reason.empty() ? "" : ": ", now.reason);
-    }
+    if (now.state != FlowState::admitted) return {};
     if (before.direction == Direction::up) return plant_.obstacle(after);
     // Only its controller sees a valve's delays. It tells others no more than the bound for the q in force.
     if (after.q > before.q) return "a valve's q can be raised only while no controller commands it";

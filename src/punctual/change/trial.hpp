@@ -21,11 +21,17 @@ public:
     void watch(const std::vector<FlowId>& flows, Duration span);
     /// Why what it has seen speaks against the tighter <D, q>. Empty if nothing does.
     [[nodiscard]] std::string obstacle(const FlowSpec& before, const FlowSpec& after) const;
+    /// A valve that nobody commands has no promise to lose. Any other flow may have one that this can't see yet.
+    [[nodiscard]] bool is_uncommanded(FlowId flow) const;
+    /// Why the flow has no promise now. Empty if it has one, or is a valve that nobody commands.
+    [[nodiscard]] std::string lack(FlowId flow) const;
     /// Until one of the flows has been marked, and at most for `longest`.
     void await_mark(const std::vector<FlowId>& flows, Duration longest);
     /// The reason of each flow's first mark since `forget_marks`.
     [[nodiscard]] const std::map<FlowId, std::string>& marks() const { return marks_; }
     void forget_marks() { marks_.clear(); }
+    /// After SIGINT, SIGTERM or SIGHUP it watches no more.
+    [[nodiscard]] bool interrupted() const { return interrupted_; }
     /// Returns whether the directory has reached `version`.
     bool await_version(std::uint64_t version);
 
@@ -37,6 +43,7 @@ private:
     client::ControllerClient plant_;
     std::set<FlowId> admitted_;
     std::map<FlowId, std::string> marks_;
+    bool interrupted_ = false;
 };
 
 }  // namespace punctual::change

@@ -7,7 +7,6 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/shared_options.hpp"
-#include "punctual/live/provision.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -67,7 +66,6 @@ public:
         running_.choose_plant(folder_);
         const client::Access access = running_.access();
         require_command_right(access);
-        if (!dry_run_) live::write_load_limits(running_.state(), plant);
         net::Loop loop;
         change::Change change(loop, running_.state(), access.credential, std::move(plant));
         if (!json_) {
