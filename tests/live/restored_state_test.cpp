@@ -4,8 +4,11 @@
 #include "punctual/client/device_setup.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/setup_file.hpp"
+#include "punctual/live/boot_counts.hpp"
 #include "punctual/live/gateway_setup.hpp"
 #include "punctual/live/provision.hpp"
+#include "punctual/live/revoked_list.hpp"
+#include "punctual/live/setup_watch.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace punctual::live {
@@ -79,6 +82,55 @@ TEST_F(RestoredState, OnAnotherMachineGivesNoNameAnothersKey) {
     const client::DeviceSetup second = add_valve("PV-201");
     ASSERT_EQ(second.device.address, first.device.address);
     EXPECT_NE(second.keys.device, first.keys.device);
+}
+
+TEST_F(RestoredState, UsesNoBootCountAgain) {
+    const std::vector<DeviceEntry>& nodes = plant.directory.devices;
+    const Path counter = host::boot_counter_path(state.devices(), nodes.back().address);
+    advance_boot_counts(state, nodes);
+    host::BootCounterFile(counter).write(500);
+    note_boot_counts(state, nodes);
+    advance_boot_counts(state, nodes);
+    EXPECT_EQ(host::read_boot_count(counter), 500);
+    restore();
+    advance_boot_counts(state, nodes);
+    EXPECT_GT(host::read_boot_count(counter), 501);
+}
+
+TEST_F(RestoredState, RevokesAClientThatItHasNoFolderOf) {
+    add_client(state, "DCS-A", net::Rights::commander);
+    EXPECT_TRUE(revoke_client(state, "dcs-a"));
+    EXPECT_FALSE(revoke_client(state, "dcs-b"));
+    EXPECT_THAT(revoked_clients(state), testing::ElementsAre("dcs-a", "dcs-b"));
+}
+
+TEST_F(RestoredState, IssuesACredentialThatAFullDiskCutShort) {
+    fs::create_directory(state.client("hmi"));
+    EXPECT_TRUE(fs::exists(add_client(state, "hmi", net::Rights::reader) / client::credential_file));
+}
+
+TEST_F(RestoredState, WritesNothingIfItsRevokedNamesCannotBeRead) {
+    net::write_private_file(state.root / revoked_file, "# M\xfcller\n");
+    EXPECT_THROW(add_valve("PV-201"), BadInput);
+    EXPECT_FALSE(fs::exists(state.device("PV-201")));
+    EXPECT_EQ(net::read_file(state.root / numbering_file), net::read_file(backup / numbering_file));
+}
+
+TEST_F(RestoredState, HasItsNewListsNoticedByARunningGateway) {
+    const Path file = state.gateway("GW-3") / gateway_setup_file;
+    SetupWatch watch(file.parent_path(), host::read_setup<GatewaySetup>(file));
+    const auto look_after = [&](std::chrono::hours hours) {
+        fs::last_write_time(file, fs::file_time_type(hours));
+        return watch.look();
+    };
+    EXPECT_EQ(look_after(1h).value().version, 1);
+    EXPECT_FALSE(watch.look());
+    add_valve("PV-201");
+    EXPECT_EQ(look_after(2h).value().version, 2);
+    rename_gateway(0, "GW-NORTH");
+    again();
+    EXPECT_FALSE(look_after(3h));
+    EXPECT_THAT(watch.trouble(), HasSubstr("only at a restart"));
 }
 
 TEST_F(RestoredState, MakesNoLostKeyOrNumberingAnew) {

@@ -22,12 +22,17 @@ public:
         if (words.size() != 1) throw BadInput("give one name: punctual credential [PLANT] NAME");
         const live::StateFolder state = plant_.state();
         if (revoke_) {
-            live::revoke_client(state, words.front());
+            const bool known = live::revoke_client(state, words.front());
             fmt::print(
                 "Revoked. If the gateways run elsewhere, copy {} into their folders. One that runs tells those that it "
                 "reaches.\n",
                 (state.root / live::revoked_file).string());
             live::keep_revoked_copy(state);
+            if (!known) {
+                fmt::print(stderr, "But {} has no client of that name: check its spelling.\n",
+                           state.clients().string());
+                return ExitStatus::broken;
+            }
         } else {
             const auto rights = command_ ? net::Rights::commander : net::Rights::reader;
             fmt::print("{}\n", live::add_client(state, words.front(), rights).string());

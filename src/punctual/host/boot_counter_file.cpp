@@ -37,18 +37,24 @@ std::filesystem::path boot_counter_path(const std::filesystem::path& folder, Add
     return folder / fmt::format("{}.boot", number(address));
 }
 
+std::uint64_t read_boot_count(const std::filesystem::path& path) {
+    const std::string text = std::filesystem::exists(path) ? net::read_file(path) : "";
+    std::uint64_t value = 0;
+    std::from_chars(text.data() + std::min(heading.size(), text.size()), text.data() + text.size(), value);
+    if (!text.empty() && text != line_for(value)) {
+        throw std::runtime_error(fmt::format("{} is damaged, or is not a boot counter of this version", path.string()));
+    }
+    return value;
+}
+
 BootCounterFile::BootCounterFile(const std::filesystem::path& path)
     : path_(path), file_(net::open_file(path, O_RDWR | O_CREAT)) {
     if (!net::try_lock(file_)) {
         throw std::runtime_error(fmt::format("{} is in use: that node is running already", path.string()));
     }
-    const std::string text = net::read_file(path);
-    std::from_chars(text.data() + std::min(heading.size(), text.size()), text.data() + text.size(), value_);
-    if (!text.empty() && text != line_for(value_)) {
-        throw std::runtime_error(fmt::format("{} is damaged, or is not a boot counter of this version", path.string()));
-    }
+    value_ = read_boot_count(path);
     store(value_ + 1);
-    if (text.empty()) net::sync_folder_of(path);
+    if (value_ == 0) net::sync_folder_of(path);
 }
 
 void BootCounterFile::write(std::uint64_t value) {

@@ -10,6 +10,9 @@ namespace punctual::host {
 /// Nonces are made of the address and the counter, so the file goes by the address, whatever the node is called.
 std::filesystem::path boot_counter_path(const std::filesystem::path& folder, Address address);
 
+/// Without taking the counter. A missing file counts as 0. Throws std::runtime_error if it is damaged.
+std::uint64_t read_boot_count(const std::filesystem::path& path);
+
 /// A boot counter in a file of one short line, which lies within a sector and is overwritten in place.
 /// It stays locked, since two processes that shared a counter would share their nonces.
 class BootCounterFile final : public BootCounter {

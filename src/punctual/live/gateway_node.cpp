@@ -32,6 +32,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
       credential_(access.credential),
       endpoint_(settings.listen.value_or(access.addresses.gateways.at(name_))),
       supervisor_(supervisor),
+      setup_(folder_, setup),
       boot_file_(host::boot_counter_path(folder_, setup.gateway.address)),
       marked_(read_folder_mark(folder_, boot_counter_.read() > 0)),
       waker_(loop, clock,
@@ -129,7 +130,9 @@ void GatewayNode::count(Tally& tally) {
     read_revocations();
     keep_mark();
     read_limit();
+    if (const auto given = setup_.look()) waker_.enter([&](Instant now) { gateway_.follow(now, *given); });
     figures_.counters = gateway_.counters();
+    if (!setup_.trouble().empty()) figures_.counters.trouble = setup_.trouble();
     if (figures_.counters.trouble.empty()) figures_.counters.trouble = list_trouble_;
     if (figures_.counters.trouble.empty()) figures_.counters.trouble = limit_trouble_;
     figures_.has_radios = radios_.trouble().empty();

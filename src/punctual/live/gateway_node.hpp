@@ -9,6 +9,7 @@
 #include "punctual/live/gateway_process.hpp"
 #include "punctual/live/gateway_setup.hpp"
 #include "punctual/live/metrics.hpp"
+#include "punctual/live/setup_watch.hpp"
 #include "punctual/live/supervisor_link.hpp"
 #include "punctual/store/sqlite_store.hpp"
 
@@ -52,6 +53,7 @@ private:
     net::Credential credential_;
     net::Endpoint endpoint_;
     SupervisorLink& supervisor_;
+    SetupWatch setup_;
     std::string list_trouble_;  ///< Why its list of revoked clients can't be read.
     std::string limit_trouble_;
     Duration clock_step_{};

@@ -142,6 +142,24 @@ void require_provisioned(const StateFolder& state) {
     throw BadInput(fmt::format("{} holds no plant's keys: run or provision the plant first", state.root.string()));
 }
 
+void check_client_name(const std::string& name) {
+    Mistakes mistakes;
+    const std::string source = "the client's name";
+    const Place place{mistakes, source};
+    place.check_name("client", name);
+    place.check_file_name("client", name);
+    mistakes.throw_if_any();
+}
+
+/// In any letter case. A full disk may have left a folder without a credential.
+std::optional<Path> find_client(const StateFolder& state, const std::string& name) {
+    for (const Path& folder : folders_in(state.clients())) {
+        if (revoked_name(folder.filename()) == revoked_name(name) && fs::exists(folder / client::credential_file))
+            return folder;
+    }
+    return std::nullopt;
+}
+
 }  // namespace
 
 void provision(const StateFolder& state, Plant& plant, const std::string& router, const client::Addresses& addresses) {
@@ -155,6 +173,7 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
         net::write_private_file(state.plant_key(), host::setup_text(PlantKey{host::random_value<Key>()}));
     }
     const Key plant_key = host::read_setup<PlantKey>(state.plant_key()).key;
+    const std::set<std::string> revoked = revoked_clients(state);
 
     save_numbering(state, numbering);
     plant.directory = numbering.directory;
@@ -171,7 +190,7 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
         net::write_private_file(folder_of(state, gateway) / gateway_setup_file, host::setup_text(setup));
     }
     write_load_limits(state, plant);
-    write_revoked(state, revoked_clients(state));
+    write_revoked(state, revoked);
     write_access(state, state.client(operator_client), {std::string(operator_client), net::Rights::commander});
     for (const Path& client : folders_in(state.clients())) {
         refresh(client / client::addresses_file, to_toml(addresses));
@@ -180,40 +199,33 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
 }
 
 void write_load_limits(const StateFolder& state, const Plant& plant) {
-    for (const Path& gateway : folders_in(state.gateways())) {
-        const Path file = gateway / load_limits_file;
+    for (const DeviceEntry& gateway : plant.directory.devices) {
+        if (gateway.role != Role::gateway || !fs::exists(state.gateway(gateway.name))) continue;
+        const Path file = state.gateway(gateway.name) / load_limits_file;
         plant.load_limits ? refresh(file, to_toml(*plant.load_limits)) : void(fs::remove(file));
     }
 }
 
 Path add_client(const StateFolder& state, const std::string& name, net::Rights rights) {
     require_provisioned(state);
-    Mistakes mistakes;
-    const std::string source = "the client's name";
-    const Place place{mistakes, source};
-    place.check_name("client", name);
-    place.check_file_name("client", name);
-    mistakes.throw_if_any();
+    check_client_name(name);
     Path folder = state.client(name);
     if (revoked_clients(state).contains(revoked_name(name))) {
         throw BadInput(fmt::format("client {} was revoked, and its name stays so: choose another", shown(name)));
     }
-    for (const Path& other : fs::directory_iterator(state.clients())) {
-        if (revoked_name(other.filename()) != revoked_name(name)) continue;
-        throw BadInput(fmt::format("client {} exists already, in {}", shown(name), other.string()));
-    }
+    if (const auto other = find_client(state, name))
+        throw BadInput(fmt::format("client {} exists already, in {}", shown(name), other->string()));
     write_access(state, folder, {name, rights});
     return folder;
 }
 
-void revoke_client(const StateFolder& state, const std::string& name) {
+bool revoke_client(const StateFolder& state, const std::string& name) {
     require_provisioned(state);
-    if (Path(name).filename() != name || !fs::exists(state.client(name) / client::credential_file)) {
-        throw BadInput(fmt::format("{} has no client {}", state.clients().string(), shown(name)));
-    }
+    check_client_name(name);
     auto names = revoked_clients(state);
     names.insert(revoked_name(name));
     write_revoked(state, names);
+    return find_client(state, name).has_value();
 }
 
 }  // namespace punctual::live

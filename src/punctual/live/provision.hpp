@@ -17,7 +17,8 @@ void write_load_limits(const StateFolder& state, const Plant& plant);
 /// Writes a new client's folder within the state, and returns it. Throws BadInput if the name is or was in use.
 Path add_client(const StateFolder& state, const std::string& name, net::Rights rights);
 
-/// Puts the client on every gateway's list of those to turn away. Throws BadInput if there is no such client.
-void revoke_client(const StateFolder& state, const std::string& name);
+/// Puts the client on every gateway's list of those to turn away. Returns whether the state has its folder, which may
+/// have been moved, or be newer than a backup.
+bool revoke_client(const StateFolder& state, const std::string& name);
 
 }  // namespace punctual::live

@@ -7,7 +7,6 @@
 #include <boost/algorithm/string.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
-#include "punctual/air/mixing.hpp"
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/plant/mistakes.hpp"
 #include "punctual/plant/plant.hpp"
@@ -132,11 +131,6 @@ void keep_revoked_copy(const StateFolder& state) {
     }
 }
 
-std::optional<Path> revoked_copy(const StateFolder& state) {
-    const std::optional<Path> home = state_home();
-    if (!home) return std::nullopt;
-    // The authority stays the same for as long as the credentials are good, wherever the folder is.
-    return *home / "revoked" / fmt::format("{:016x}.txt", mix(0, net::read_file(state.authority())));
-}
+std::optional<Path> revoked_copy(const StateFolder& state) { return outside_copy(state, "revoked", ".txt"); }
 
 }  // namespace punctual::live

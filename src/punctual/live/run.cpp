@@ -5,6 +5,7 @@
 #include <list>
 #include <nlohmann/json.hpp>
 
+#include "punctual/live/boot_counts.hpp"
 #include "punctual/live/origin.hpp"
 #include "punctual/live/parts.hpp"
 #include "punctual/live/provision.hpp"
@@ -35,6 +36,16 @@ StateLease lease_for(const RunSettings& settings) {
     if (settings.state) return StateLease({*settings.state});
     if (settings.scenario_file) return StateLease::temporary(settings.plant_folder);
     return StateLease(usual_state_folder(settings.plant_folder));
+}
+
+/// None for a temporary state, of which there is no backup.
+std::vector<DeviceEntry> lasting_nodes(const RunSettings& settings, const Directory& directory) {
+    std::vector<DeviceEntry> nodes;
+    const std::vector<bool> elsewhere = started_elsewhere(settings, directory);
+    for (std::size_t node = 0; node < elsewhere.size() && (settings.state || !settings.scenario_file); ++node) {
+        if (!elsewhere[node]) nodes.push_back(directory.devices[node]);
+    }
+    return nodes;
 }
 
 void read_disks_back(const StateFolder& state, const Directory& directory, RowSink& rows) {
@@ -114,7 +125,10 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
     if (settings.scenario_file) recorder.emplace(plant, scenario, settings.record);
 
     RunLog log;
+    const std::vector<DeviceEntry> nodes = lasting_nodes(settings, plant.directory);
+    advance_boot_counts(state, nodes);
     const RunFigures figures = run_processes(settings, state, plant, scenario, log);
+    note_boot_counts(state, nodes);
     keep_revoked_copy(state);
     if (recorder) {
         replay_journals(state.journals(), *recorder);

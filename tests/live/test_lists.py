@@ -1,0 +1,79 @@
+"""A running plant whose state folder goes back, and changes that `apply` has to take back."""
+import json
+import shutil
+import signal
+
+from live_plant import DEVICES, FLOWS, GATEWAYS, ServingTest, eventually
+
+
+class Lists(ServingTest):
+    def edit(self, flows: str, devices: str = DEVICES) -> None:
+        (self.plant / "devices.csv").write_text(devices)
+        (self.plant / "flows.csv").write_text(flows)
+
+    def add_sensors(self, *names: str) -> None:
+        self.edit(FLOWS + "".join(f"{name}.PV,{name},up,200,500,0.9\n" for name in names),
+                  DEVICES + "".join(f"{name},sensor,4,4\n" for name in names))
+
+    def listed(self) -> str:
+        """The flows and ranges in force. Empty while no gateway answers."""
+        return self.start("modbus", "--map").communicate()[0]
+
+    def test_gateways_follow_their_folders_and_apply_mends_a_backup_on_another_machine(self) -> None:
+        state = self.provision()
+        backup = shutil.copytree(state, self.scratch / "backup")
+        site = self.scratch / "site"
+
+        def copy_out() -> None:
+            shutil.copytree(state, site, dirs_exist_ok=True)
+
+        def provision_again() -> None:
+            self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state")
+            copy_out()
+
+        copy_out()
+        self.start("air", self.plant, "--folder", site / "air")
+        for name in GATEWAYS:
+            self.start("gateway", site / "gateways" / name)
+        self.add_sensors("PT-5")
+        provision_again()
+        eventually(lambda: "PT-5" in self.listed())
+
+        shutil.rmtree(state)
+        shutil.rmtree(self.scratch / "home", ignore_errors=True)
+        shutil.copytree(backup, state)
+        self.add_sensors("PT-4", "PT-5")
+        provision_again()
+        self.start("devices", site / "devices", "PT-1", "PT-4")
+        eventually(lambda: self.readings("PT-1.PV"))
+        self.assertEqual(self.readings("PT-5.PV"), [])
+        self.assertNotIn("PT-4", self.listed())
+
+        apply = self.start("apply", self.plant, "--json")
+        eventually(lambda: "PT-4" in self.listed())
+        copy_out()
+        eventually(lambda: self.readings("PT-4.PV"))
+        self.assertEqual(self.readings("PT-5.PV"), [])
+        apply.send_signal(signal.SIGINT)
+        self.assertEqual(json.loads(apply.communicate()[0])["told"], list(GATEWAYS))
+
+    def test_a_removal_comes_at_once_and_a_row_that_is_not_proven_is_put_back_whole(self) -> None:
+        self.run_plant("--without", "PT-3")
+        flows = FLOWS.replace(",q\n", ",q,max\n").replace("PT-2.PV,PT-2,up,200,500,0.9\n", "")
+        self.edit(flows.replace("PT-1,up,200,500,0.9", "PT-1,up,100,500,0.9,61.5"))
+        for watch, begun in ("3600", lambda: "PT-2" not in self.listed()), ("6", lambda: "61.5" in self.listed()):
+            apply = self.start("apply", self.plant, "--watch", watch, "--json")
+            eventually(begun)
+            apply.send_signal(signal.SIGINT)
+            self.assertEqual([flow["flow"] for flow in json.loads(apply.communicate()[0])["kept"]], ["PT-1.PV"])
+            self.assertNotIn("61.5", self.listed())
+
+        self.edit(flows.replace("PT-3,up,200", "PT-3,up,100"))
+        kept = self.attempt("apply", self.plant, "--watch", "6")[0]["kept"]
+        self.assertEqual([flow["flow"] for flow in kept], ["PT-3.PV"])
+
+        limits = self.state / "gateways/GW-1/headroom.toml"
+        limits.touch()
+        self.edit(flows, DEVICES + "GW-4,gateway,9,9\n")
+        self.punctual("apply", self.plant, status=2)
+        self.assertTrue(limits.exists())
