@@ -12,4 +12,4 @@ Past the reserve there were two choices: stop, or go on. It goes on. The stored 
 
 **Cost.** A crash skips up to 64 counts of 2^24. A planned restart waits until the disk takes the write. A device still syncs on its loop, and stops if that fails: no peer can vouch for its count.
 
-**Test.** `Reserve.*`.
+**Test.** `ReservedCount.*`.

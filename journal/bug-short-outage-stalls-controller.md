@@ -10,4 +10,4 @@ Found by the library's tester, a model.
 
 **Cost.** None.
 
-**Test.** `SilenceWatch.JudgesTheShortOutageOfAVeryFastFlowWithoutStalling`.
+**Test.** `SilenceWatchDeathTest.JudgesTheShortOutageOfAVeryFastFlowWithoutStalling`.

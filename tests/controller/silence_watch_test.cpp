@@ -1,6 +1,7 @@
 #include "punctual/controller/promise/silence_watch.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 namespace punctual::control {
 namespace {
@@ -129,13 +130,19 @@ TEST(SilenceWatch, AFastFlowBearsALossThatCannotReachASecondSlice) {
     EXPECT_TRUE(marked_after(25));
 }
 
-// A search of every way to cut these into slices would take hours.
-TEST(SilenceWatch, JudgesTheShortOutageOfAVeryFastFlowWithoutStalling) {
-    constexpr Duration period = 500us;
+/// A search of every way to cut these into slices takes minutes, and is ended by the limit.
+void judge_a_short_outage() {
+    const rlimit processor_seconds{10, 10};
+    setrlimit(RLIMIT_CPU, &processor_seconds);
+    constexpr Duration period = 250us;
     News news({.period = period, .min_period = period, .deadline = 100ms, .q = 0.9});
-    news.on_time(60s).lost(1000, 60s, 60990ms);
+    news.on_time(60s).lost(2000, 60s, 60990ms);
     for (Duration sent = 60990ms; sent < 63500ms; sent += period) news.on_time(sent);
-    EXPECT_FALSE(news.marked_for(63s));
+    std::_Exit(news.marked_for(63s) ? 1 : 0);
+}
+
+TEST(SilenceWatchDeathTest, JudgesTheShortOutageOfAVeryFastFlowWithoutStalling) {
+    EXPECT_EXIT(judge_a_short_outage(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

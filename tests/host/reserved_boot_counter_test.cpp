@@ -25,7 +25,7 @@ struct Disk final : BootCounter {
     std::mutex hang;
 };
 
-class Reserve : public testing::Test {
+class ReservedCount : public testing::Test {
 protected:
     bool eventually(const std::function<bool()>& done) {
         const net::Ticker renewals(loop, 1ms, [this] { counter.renew(); });
@@ -37,13 +37,13 @@ protected:
     ReservedBootCounter counter{disk};
 };
 
-TEST_F(Reserve, IsStoredAheadOfUse) {
+TEST_F(ReservedCount, IsStoredAheadOfUse) {
     counter.write(8);
     EXPECT_TRUE(eventually([&] { return disk.value == 8 + ReservedBootCounter::reserve; }));
     EXPECT_EQ(counter.read(), 8);
 }
 
-TEST_F(Reserve, WaitsForNoDiskAndCatchesUpAfterwards) {
+TEST_F(ReservedCount, WaitsForNoDiskAndCatchesUpAfterwards) {
     {
         const std::scoped_lock hanging(disk.hang);
         for (std::uint64_t block = 8; block <= 200; ++block) counter.write(block);
@@ -52,7 +52,7 @@ TEST_F(Reserve, WaitsForNoDiskAndCatchesUpAfterwards) {
     EXPECT_TRUE(eventually([&] { return disk.value > 200; }));
 }
 
-TEST_F(Reserve, OutlivesAFailingDisk) {
+TEST_F(ReservedCount, OutlivesAFailingDisk) {
     disk.failing = true;
     counter.write(8);
     ASSERT_TRUE(eventually([&] { return disk.tries > 2; }));
@@ -61,7 +61,7 @@ TEST_F(Reserve, OutlivesAFailingDisk) {
     EXPECT_TRUE(eventually([&] { return disk.value > 9; }));
 }
 
-TEST_F(Reserve, SharesNoValueWithTheNextStartOnceItIsGivenBack) {
+TEST_F(ReservedCount, SharesNoValueWithTheNextStartOnceItIsGivenBack) {
     counter.write(8);
     disk.failing = true;
     ASSERT_TRUE(eventually([&] { return counter.give_back() || disk.tries > 3; }));
