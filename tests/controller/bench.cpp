@@ -178,6 +178,9 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
         wire::Checkpoints kept;
         for (const auto& entry : checkpoints) kept.checkpoints.push_back(entry.second);
         post(from, link, kept);
+        post(from, link, gateway.custody);
+    } else if (const auto* asked = std::get_if<wire::CheckpointsKept>(&message)) {
+        post(from, link, *asked);
     } else if (const auto* beat = std::get_if<ClockBeat>(&message)) {
         from.echoes_[link] = {beat->sent_at, now};
     } else if (const auto* sent = std::get_if<wire::Command>(&message)) {

@@ -195,7 +195,7 @@ struct ValveEstimates : testing::Test, Bench {
     }
 };
 
-TEST_F(ValveEstimates, ASplitIsChargedForAWholeOutageUntilHealingTellsTheTruth) {
+TEST_F(ValveEstimates, ASplitIsChargedForAllThatTheMinorityMissedUntilHealingTellsTheTruth) {
     first.unheard_by = first.deaf_to = {LinkId{1}, LinkId{2}};
     second.unheard_by = second.deaf_to = {LinkId{0}};
     gateways[0].loses_commands = true;
@@ -204,14 +204,14 @@ TEST_F(ValveEstimates, ASplitIsChargedForAWholeOutageUntilHealingTellsTheTruth) 
     valve_alive = true;
     both_command(30);
     ASSERT_TRUE(second.controller.status(valve).in_charge);
-    ASSERT_GE(promised_misses(), 7);
+    ASSERT_GT(promised_misses(), 2) << "more than a stop would be charged";
     EXPECT_LE(budget_left(second, valve), 20 - promised_misses());
     heal();
     EXPECT_NEAR(budget_left(in_charge(), valve), 20 - promised_misses(), 1);
     EXPECT_LE(budget_left(in_charge(), valve), 20 - promised_misses());
 }
 
-TEST_F(ValveEstimates, AControllerThatIsCutOffDuringATrialIsChargedForWhatItMayThenPromise) {
+TEST_F(ValveEstimates, AControllerThatIsCutOffDuringATrialPromisesNothingMore) {
     valve_alive = false;
     both_command(15);
     valve_alive = true;
@@ -222,7 +222,10 @@ TEST_F(ValveEstimates, AControllerThatIsCutOffDuringATrialIsChargedForWhatItMayT
     second.unheard_by = second.deaf_to = {LinkId{0}};
     both_command(40);
     ASSERT_TRUE(second.controller.status(valve).in_charge);
-    EXPECT_LE(budget_left(second, valve), before - 9);
+    EXPECT_EQ(first.marks(valve).size(), 1);
+    EXPECT_EQ(first.state(valve), FlowState::degraded);
+    EXPECT_EQ(budget_left(second, valve), 20 - promised_misses());
+    EXPECT_LE(budget_left(second, valve), before);
 }
 
 TEST_F(ValveEstimates, AControllerThatHearsButIsNotHeardRisksNoMoreThanItsSuccessorCharges) {

@@ -1,3 +1,4 @@
+#include "punctual/gateway/stored_format.hpp"
 #include "stories/story.hpp"
 
 namespace punctual {
@@ -98,7 +99,11 @@ TEST_P(Wraps, EveryClockAndCounterStartsJustBeforeItWraps) {
     trial.options.boot_count = GetParam();
     happens(400s, 1s, event::PowerOff{{0, relay, device_of(sensor), device_of(valve)}});
     sim::Simulation& simulation = begin(430s);
-    for (const std::size_t index : simulation.gateways()) simulation.gateway(index).boot_counter().write(GetParam());
+    for (const std::size_t index : simulation.gateways()) {
+        simulation.gateway(index).boot_counter().write(GetParam());
+        // A gateway that has run before and has an empty disk would have lost it.
+        simulation.gateway(index).disk().put_note("custody", to_note(wire::Custody{}));
+    }
     end();
     for (const FlowId flow : {sensor, valve}) {
         EXPECT_TRUE(held(flow, 20s, 400s));

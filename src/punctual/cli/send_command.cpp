@@ -88,6 +88,8 @@ public:
             plant.send(flow.id, payload);
         }
         loop.run_until([this] { return result_.has_value(); }, plant.spec(words[0]).deadline + 10s);
+        // A promise that is left open costs the valve's next controller the commands that may have been in flight.
+        if (plant.status(flow.id).state == FlowState::admitted) plant.close(flow.id);
         plant.finish();
         print(words[0], status, result_.value());
         return result_->outcome == CommandOutcome::confirmed ? ExitStatus::ok : ExitStatus::broken;

@@ -28,7 +28,7 @@ void Controller::on_link_message(Instant now, LinkId link, ByteView message) {
 }
 
 void Controller::on_link_down(Instant now, LinkId link) {
-    logic_->around.gateways.on_link_down(now, link);
+    logic_->on_link_down(now, link);
     on_wakeup(now);
 }
 
@@ -49,7 +49,7 @@ std::string Controller::obstacle(const FlowSpec& wanted) const { return logic_->
 
 std::string Controller::refusal() const { return logic_->around.refusal(); }
 
-bool Controller::history_kept() const { return logic_->around.notes.idle(); }
+bool Controller::history_kept() const { return logic_->around.notes.idle() && logic_->checkpoints.idle(); }
 
 Instant Controller::now() const { return logic_->around.now; }
 
@@ -85,7 +85,7 @@ CommandId Controller::send(FlowId flow, const Payload& payload, Instant issued) 
     const CommandId id{++logic_->commands};
     valve.send(id, payload, std::min(issued, now()));
     logic_->flows.review(valve);
-    if (valve.outran_checkpoint()) logic_->send_checkpoints();
+    if (valve.outran_checkpoint()) logic_->checkpoints.send();
     return id;
 }
 

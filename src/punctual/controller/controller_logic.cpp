@@ -10,10 +10,8 @@
 namespace punctual {
 namespace {
 
-// Claims and checkpoints outlast the loss of two gateways, and cost the same however many there are.
-constexpr std::size_t copies = 3;
-// Keeps a message well under the wire's limit.
-constexpr std::size_t checkpoints_per_beat = 800;
+// Claims go to a majority of the gateways, which meets that of any controller that promises, and to this many at least.
+constexpr std::size_t least_copies = 3;
 // A listener may answer each notice with a call that makes another, as a retry does. After so many rounds of that, the
 // rest wait, so that the driver reads its links, and a simulator's time moves on.
 constexpr int rounds_at_once = 4;
@@ -27,7 +25,7 @@ Controller::Logic::Logic(Instant now, const ControllerConfig& config, const Dire
                          DropSink& drops)
     : around{.config = config,
              .drops = drops,
-             .gateways = control::GatewayLinks(wire),
+             .gateways = control::GatewayLinks(wire, config.role != ControllerRole::observer),
              .now = now,
              .started = now,
              .day_offset = config.time_of_day.time_since_epoch() - now.time_since_epoch()},
@@ -47,19 +45,26 @@ void Controller::Logic::advance(Instant now) {
     flows.review_due();
     around.thawing = false;
     if (next_beat_ <= around.now) beat();
+    if (around.claim_is_new) send_claims();
+    if (checkpoints.due() <= around.now) checkpoints.send();
 }
 
 Instant Controller::Logic::next_wakeup() const {
-    if (!being_told_.empty() || !answers_.empty()) return around.now;
+    if (!being_told_.empty() || !answers_.empty() || around.claim_is_new) return around.now;
     const Instant next_round = around.notices.empty() ? never : std::max(around.now, rest_until_);
-    return std::min({next_round, next_beat_, next_gateway_review_, flows.next_review()});
+    return std::min({next_round, next_beat_, next_gateway_review_, flows.next_review(), checkpoints.due()});
 }
 
 void Controller::Logic::on_link_up(LinkId link, Address gateway) {
     around.gateways.add(around.now, link, gateway, {around.config.instance, around.config.name, around.observer()});
     around.grants.on_link_up(around.gateways, link);
-    // It may have come back without its disk.
-    flows.save_all();
+}
+
+void Controller::Logic::on_link_down(Instant now, LinkId link) {
+    const bool seemed_stopped = around.may_seem_stopped();
+    around.gateways.on_link_down(now, link);
+    advance(now);
+    if (around.may_seem_stopped() != seemed_stopped) flows.review_all();
 }
 
 void Controller::Logic::on_message(LinkId link, ByteView bytes) {
@@ -74,7 +79,7 @@ void Controller::Logic::on_message(LinkId link, ByteView bytes) {
 
 void Controller::Logic::handle(GatewayLink& from, const wire::Pulse& pulse) {
     around.gateways.on_pulse(around.now, from, pulse);
-    if (around.stops.on_word(from.gateway, pulse.stopped)) flows.review_all();
+    if (around.others.on_word(from.gateway, pulse.stopped)) flows.review_all();
     review_gateways();
 }
 
@@ -105,7 +110,7 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
 }
 
 void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Claims& claims) {
-    around.other = {claims.instance, around.now};
+    around.others.on_claims(around.now, claims.instance);
     for (const wire::Claim& claim : claims.claims) {
         if (control::ValveFlow* found = flows.find_valve(claim.flow)) {
             found->on_claim(claims.controller, claim);
@@ -127,14 +132,27 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Statuses& stat
     }
 }
 
-void Controller::Logic::handle(GatewayLink& from, const wire::Checkpoints& checkpoints) {
+void Controller::Logic::handle(GatewayLink& from, const wire::Checkpoints& saved) {
     from.gave_checkpoints = true;
-    for (const wire::Checkpoint& checkpoint : checkpoints.checkpoints) {
+    for (const wire::Checkpoint& checkpoint : saved.checkpoints) {
         if (control::Flow* found = flows.find(checkpoint.flow)) {
             found->on_checkpoint(checkpoint);
             flows.review(*found);
         }
     }
+}
+
+void Controller::Logic::handle(GatewayLink& from, const wire::CheckpointsKept& kept) {
+    checkpoints.on_kept(from.gateway, kept);
+}
+
+void Controller::Logic::handle(GatewayLink& from, const wire::Custody& custody) {
+    const bool had_read = around.gateways.has_read_past();
+    around.gateways.on_custody(from, custody);
+    flows.on_loss(custody.loss, had_read);
+    // It may have come back without its disk, or taken this controller for stopped.
+    flows.save_all();
+    if (custody.loss.count > 0 || around.gateways.has_read_past() != had_read) flows.review_all();
 }
 
 void Controller::Logic::handle(GatewayLink& /*from*/, const wire::NotesKept& kept) { around.notes.on_kept(kept); }
@@ -221,9 +239,11 @@ void Controller::Logic::beat() {
         for (const FlowEntry& each : directory.flows) around.notices.emplace_back(status(each.spec.id));
     }
     if (around.observer()) return;
-    around.keeper = send_claims() || around.config.role == ControllerRole::primary;
+    majority_since_ = around.gateways.custodians(around.now).empty() ? never : std::min(majority_since_, around.now);
+    if (around.others.review(around.now, majority_since_)) flows.review_all();
+    around.keeper = send_claims() || around.config.role == ControllerRole::primary || around.others.all_gone();
     if (around.keeper) around.notes.take_over(around.time_of_day(around.now));
-    send_checkpoints();
+    checkpoints.send();
     around.grants.flush(around.gateways);
     send_statuses();
     around.notes.flush(around.now, around.gateways);
@@ -250,6 +270,7 @@ FlowStatus Controller::Logic::status(FlowId id) const {
 }
 
 bool Controller::Logic::send_claims() {
+    around.claim_is_new = false;
     wire::Claims claims{around.config.name, {}, around.config.instance};
     for (control::ValveFlow* each : flows.valves()) {
         if (const auto claim = each->claim()) {
@@ -259,29 +280,10 @@ bool Controller::Logic::send_claims() {
             flows.review(*each);
         }
     }
-    if (claims.claims.empty()) return false;
+    // Even with no valve, they show that this controller runs.
+    const std::size_t copies = std::max(least_copies, around.gateways.majority());
     around.gateways.send(around.gateways.choose(around.now, copies), claims);
-    return true;
-}
-
-void Controller::Logic::send_checkpoints() {
-    // A valve's account is its writer's own, whoever is in charge.
-    std::vector<FlowId>& valves = around.unsaved[number(Direction::down)];
-    std::vector<FlowId>& sensors = around.unsaved[number(Direction::up)];
-    if (valves.empty() && (!around.keeper || sensors.empty())) return;
-    const std::vector<LinkId> links = around.gateways.choose(around.now, copies);
-    if (links.empty()) return;
-    wire::Checkpoints message;
-    const auto take_from = [&](std::vector<FlowId>& unsaved) {
-        auto id = unsaved.begin();
-        for (; id != unsaved.end() && message.checkpoints.size() < checkpoints_per_beat; ++id) {
-            if (auto checkpoint = flows.take_checkpoint(*id)) message.checkpoints.push_back(std::move(*checkpoint));
-        }
-        unsaved.erase(unsaved.begin(), id);
-    };
-    take_from(valves);
-    if (around.keeper) take_from(sensors);
-    if (!message.checkpoints.empty()) around.gateways.send(links, message);
+    return !claims.claims.empty();
 }
 
 control::Flow& Controller::Logic::flow(FlowId id) const {

@@ -4,6 +4,7 @@
 
 #include "punctual/controller/flow_table.hpp"
 #include "punctual/controller/history/history_reader.hpp"
+#include "punctual/controller/standby/checkpoint_writer.hpp"
 
 namespace punctual {
 
@@ -15,6 +16,7 @@ public:
     /// Moves the clock on and does all that has come due, so that old news never revives a lapsed promise.
     void advance(Instant now);
     void on_link_up(LinkId link, Address gateway);
+    void on_link_down(Instant now, LinkId link);
     void on_message(LinkId link, ByteView bytes);
     /// Calls the listeners, unless one of them is being called already.
     void tell();
@@ -26,11 +28,11 @@ public:
     /// As the application sees it.
     [[nodiscard]] FlowStatus status(FlowId id) const;
     void propose(Directory wanted);
-    void send_checkpoints();
 
     control::Surroundings around;
     Directory directory;
     control::FlowTable flows;
+    control::CheckpointWriter checkpoints{around, flows};
     control::HistoryReader history;
     std::vector<ControlListener*> listeners;
     std::uint64_t commands = 0;
@@ -40,7 +42,9 @@ private:
     void handle(control::GatewayLink& from, const wire::Evidence& evidence);
     void handle(control::GatewayLink& from, const wire::Claims& claims);
     void handle(control::GatewayLink& from, const wire::Statuses& statuses);
-    void handle(control::GatewayLink& from, const wire::Checkpoints& checkpoints);
+    void handle(control::GatewayLink& from, const wire::Checkpoints& saved);
+    void handle(control::GatewayLink& from, const wire::CheckpointsKept& kept);
+    void handle(control::GatewayLink& from, const wire::Custody& custody);
     void handle(control::GatewayLink& from, const wire::NotesKept& kept);
     void handle(control::GatewayLink& from, const wire::HistoryReply& reply);
     void handle(control::GatewayLink& from, const wire::StillSearching& searching);
@@ -61,7 +65,8 @@ private:
     Instant next_beat_;
     Instant next_culprit_review_ = control::long_ago;
     std::optional<control::Mirror> mirror_;
-    std::ptrdiff_t answering_ = 0;  ///< Gateways, at the last beat.
+    std::ptrdiff_t answering_ = 0;    ///< Gateways, at the last beat.
+    Instant majority_since_ = never;  ///< Since when one has answered at every beat.
     Instant next_gateway_review_ = never;
     std::optional<wire::DirectoryUpdate> proposed_;
     bool telling_ = false;

@@ -18,6 +18,10 @@ constexpr Duration telling_pace = 300ms;
 constexpr Duration fast_pace = 125ms;
 // A message that is this much past its deadline is seldom still to be heard of.
 constexpr Duration late_news = 500ms;
+// A flow that was ready for a promise, and then is not, is likely to be so again in a moment.
+constexpr Duration stays_ready = 500ms;
+// A checkpoint is answered at once, and a beat within two beats.
+constexpr Duration cut_off_after = 3 * beat_period;
 constexpr Serial note_places = 1024;
 
 }  // namespace
@@ -47,6 +51,8 @@ void Flow::open() {
 void Flow::close() {
     if (!open_) return;
     open_ = false;
+    ready_until_ = long_ago;
+    escrow_.lapse();
     if (admission_.admitted() && !forced_ &&
         (overdue() || ledger_.overdrawn_since() || ledger_.beyond_chance(at_risk()))) {
         // Closing must not hide an outage that has begun, or misses that no later mark could leave aside.
@@ -61,7 +67,8 @@ void Flow::close() {
 
 void Flow::pardon() {
     ledger_.pardon();
-    stretches_.clear();
+    // To a controller that has just started, the gateways and the pace are new, though nothing has changed.
+    if (admission_.has_promised() || around_.now >= around_.started + notice) stretches_.clear();
     trial_.forget();
 }
 
@@ -107,9 +114,10 @@ Instant Flow::review() {
     settle(lookout);
     if (open_ && !follow_other(lookout)) judge(lookout);
     // A successor must answer for the promises that are open, and for no others.
+    lookout.passed(ready_until_);
     const Unsaved open = unsaved();
-    if (std::min(open.if_cut_off, budget_) != saved_.if_cut_off ||
-        std::min(open.if_stopped, budget_) > saved_.if_stopped)
+    if (std::min(open.if_cut_off, budget_) != escrow_.saved().if_cut_off ||
+        std::min(open.if_stopped, budget_) > escrow_.saved().if_stopped)
         save();
     if (wanted_) change(FlowSpec(*wanted_));
     review_grant();
@@ -132,6 +140,7 @@ void Flow::judge(Lookout& lookout) {
             on_marked();
         } else if (was) {
             marked_ = false;
+            ready_until_ = long_ago;
             test_.restart();
             ledger_.admitted(around_.now, trial_.earned());
             stretches_.forgive(least_allowance());
@@ -143,11 +152,51 @@ void Flow::judge(Lookout& lookout) {
 Cause Flow::find_trouble(Lookout& lookout) {
     const bool own = around_.gateway_trouble == Cause::none;
     const Cause trouble = own ? own_trouble(lookout) : around_.gateway_trouble;
-    if (!admission_.admitted()) return run_trial(lookout, trouble);
+    if (!admission_.admitted()) {
+        const Cause on_trial = run_trial(lookout, trouble);
+        return on_trial != Cause::none ? on_trial : await_escrow(lookout);
+    }
+    if (trouble == Cause::none && outruns_escrow(lookout)) {
+        const Cause doubt = around_.gateways.doubt(around_.now);
+        return doubt != Cause::none ? doubt : Cause::no_replica;
+    }
     if (!own || trouble == Cause::none) return trouble;
     // A flow may feel the gateways' trouble before their lease ends. It is not the flow's fault.
     const Cause doubt = around_.gateways.doubt(around_.now);
     return doubt != Cause::none ? doubt : trouble;
+}
+
+Cause Flow::await_escrow(Lookout& lookout) {
+    if (around_.observer() || forced_) return Cause::none;
+    // Until its mark has lasted, it promises nothing, and so owes nothing.
+    if (!admission_.may_return(lookout)) return Cause::none;
+    if (!may_promise()) {
+        escrow_.lapse();
+        ready_until_ = around_.now + stays_ready;
+        save();
+        around_.checkpoint_awaited = true;
+    }
+    if (escrow_.room(false) > 0 && !around_.gateways.custodians(around_.now).empty()) return Cause::none;
+    ready_until_ = around_.now + stays_ready;
+    return around_.saving_since != never && lookout.passed(around_.saving_since + cut_off_after) ? Cause::no_replica
+                                                                                                 : Cause::on_trial;
+}
+
+bool Flow::outruns_escrow(Lookout& lookout) const {
+    if (around_.observer()) return false;
+    const auto room = static_cast<int>(std::clamp<std::int64_t>(escrow_.room(around_.may_seem_stopped()), 0, budget_));
+    // With all the room that it asks for, its lease and its budget end the promise in time.
+    return room < std::min(budget_left(), unsaved().if_cut_off) && may_miss_over(lookout, room) &&
+           lookout.passed(may_await_escrow_until());
+}
+
+Instant Flow::may_await_escrow_until() const {
+    return std::min(around_.gateways.majority_answered() + beat_period, around_.saving_since) + cut_off_after;
+}
+
+bool Flow::past_is_unread() const {
+    return !around_.gateways.has_read_past() && around_.gateway_trouble == Cause::none && !around_.observer() &&
+           past_.within_reach_of_unread();
 }
 
 Cause Flow::own_trouble(Lookout& lookout) {
@@ -250,6 +299,7 @@ void Flow::on_marked() {
     ledger_.marked(around_.now, aside_from, plant_wide ? Ledger::Mark::nothing : own);
     plant_wide ? stretches_.clear() : stretches_.marked(around_.now, aside_from);
     marked_ = true;
+    escrow_.lapse();
     silence_.clear();
 }
 
@@ -321,8 +371,8 @@ void Flow::refund(std::int64_t position, std::int64_t misses) {
 void Flow::add_to_window(std::int64_t messages, std::int64_t misses) {
     const int before = window_.misses();
     window_.add(messages, misses);
-    unsaved_misses_ += misses;
-    if (misses > 0 || window_.misses() != before) save();
+    escrow_.on_missed(misses);
+    if (past_.on_messages(messages) || misses > 0 || window_.misses() != before) save();
 }
 
 std::optional<Duration> Flow::bound() const {
@@ -351,6 +401,8 @@ FlowStatus Flow::status() const {
     if (spec_.direction == Direction::up) status.chebyshev_bound = delays_.chebyshev_bound(spec_.deadline, spec_.q);
     if (status.cause == Cause::weak_link) status.blame = warnings_.culprit();
     explain(status, spec_, around_, rival(), culprit_);
+    if (admission_.cause() == Cause::budget_spent && past_is_unknown())
+        explain_unknown_past(status, around_, past_.since_loss().to_come);
     return status;
 }
 
@@ -396,34 +448,50 @@ void Flow::announce() {
 }
 
 void Flow::save() {
-    const bool has_record = admission_.has_promised() || spec_.direction == Direction::down;
+    account_changed_ = true;
+    save_again();
+}
+
+void Flow::save_again() {
+    const bool has_record =
+        stamp_ > 0 || may_promise() || spec_.direction == Direction::down || (open_ && past_.since_loss().loss > 0);
     if (around_.observer() || !has_record || std::exchange(to_be_saved_, true)) return;
     around_.unsaved.at(number(spec_.direction)).push_back(spec_.id);
 }
 
-std::optional<wire::Checkpoint> Flow::take_checkpoint() {
+bool Flow::is_current(const Account& copy) const {
+    return copy.stamp == stamp_ && copy.if_cut_off == escrow_.saved().if_cut_off && !copy.gone_for;
+}
+
+std::optional<wire::Checkpoint> Flow::take_checkpoint(std::uint64_t batch) {
     to_be_saved_ = false;
-    const Unsaved open = unsaved();
+    // It would take the place of checkpoints that this controller has not seen.
+    if (!around_.gateways.has_read_past() && past_.within_reach_of_unread()) return std::nullopt;
+    const Unsaved open{std::min(unsaved().if_cut_off, budget_), std::min(unsaved().if_stopped, budget_)};
+    const bool changed = account_changed_ || open != escrow_.saved();
     SavedBudget saving{.own = {.writer = around_.config.instance,
-                               .stamp = stamp_ + 1,
-                               .miss_ages = window_.ages(),
-                               .if_cut_off = static_cast<std::uint16_t>(std::min(open.if_cut_off, budget_)),
-                               .if_stopped = static_cast<std::uint16_t>(std::min(open.if_stopped, budget_))},
+                               .stamp = stamp_ + (changed ? 1 : 0),
+                               .if_cut_off = static_cast<std::uint16_t>(open.if_cut_off),
+                               .if_stopped = static_cast<std::uint16_t>(open.if_stopped)},
                        .messages = static_cast<std::uint64_t>(ledger_.tally().messages),
                        .misses = static_cast<std::uint64_t>(ledger_.tally().misses),
                        .debt = static_cast<std::uint32_t>(std::ceil(ledger_.debt())),
-                       .trial = ledger_.standing_trial()};
+                       .trial = ledger_.standing_trial(),
+                       .since_loss = past_.since_loss()};
+    saving.own.miss_ages = window_.ages();
+    saving.stretches = stretches_.saved();
     const std::optional<Serial> serial = complete(saving);
     if (!serial) return std::nullopt;
-    ++stamp_;
-    saved_ = {saving.own.if_cut_off, saving.own.if_stopped};
-    unsaved_misses_ = 0;
+    stamp_ = saving.own.stamp;
+    account_changed_ = false;
+    escrow_.on_sent(batch, open);
     return wire::Checkpoint{spec_.id, *serial, encoded(saving)};
 }
 
 void Flow::inherit_ledger(const SavedBudget& saved) {
     ledger_.restore({static_cast<std::int64_t>(saved.messages), static_cast<std::int64_t>(saved.misses)}, saved.debt,
                     saved.trial);
+    stretches_.restore(saved.stretches);
     // That controller may have marked it just before this one started.
     admission_.hold_mark(around_.started);
 }

@@ -13,7 +13,8 @@
 #include "punctual/controller/promise/stretches.hpp"
 #include "punctual/controller/promise/trial.hpp"
 #include "punctual/controller/promise/warnings.hpp"
-#include "punctual/controller/standby/saved_budget.hpp"
+#include "punctual/controller/standby/escrow.hpp"
+#include "punctual/controller/standby/unknown_past.hpp"
 #include "punctual/controller/surroundings.hpp"
 
 namespace punctual::control {
@@ -56,10 +57,16 @@ public:
     [[nodiscard]] bool on_trial() const;
     /// Asks for a checkpoint to be written, if there is anything to keep.
     void save();
-    /// Nothing if there is nothing to keep.
-    std::optional<wire::Checkpoint> take_checkpoint();
+    /// Nothing if there is nothing to keep. It goes in this batch.
+    std::optional<wire::Checkpoint> take_checkpoint(std::uint64_t batch);
+    /// A majority of the gateways has that batch.
+    void on_kept(std::uint64_t batch) { escrow_.on_kept(batch); }
+    /// The gateways may have lost its checkpoints, which this controller may or may not have read before.
+    void on_loss(std::uint32_t loss, bool had_read) { past_.on_loss(loss, had_read); }
     /// Whether more may have missed than a successor would charge, so that a checkpoint can't wait for the next beat.
-    [[nodiscard]] bool outran_checkpoint() const { return at_risk() + unsaved_misses_ > saved_.if_stopped; }
+    [[nodiscard]] bool outran_checkpoint() const {
+        return at_risk() + escrow_.missed_since_saving() > escrow_.saved().if_stopped;
+    }
 
 protected:
     /// Messages in a row that missed.
@@ -69,12 +76,6 @@ protected:
         std::int64_t at_least = 1;
         std::int64_t promised_at_most = 0;
         Instant last_sent = sent_after;
-    };
-
-    /// The most promised misses that could go unrecorded after a checkpoint, as in `Account`.
-    struct Unsaved {
-        int if_cut_off = 0;
-        int if_stopped = 0;
     };
 
     /// Settles the messages whose time is up.
@@ -105,6 +106,8 @@ protected:
     /// What other controllers have spent, besides the misses in this one's window.
     [[nodiscard]] virtual int spent_by_others() const { return 0; }
     [[nodiscard]] virtual Unsaved unsaved() const = 0;
+    /// Until when a mark for want of room in the escrow can wait for the gateways to keep a later checkpoint.
+    [[nodiscard]] virtual Instant may_await_escrow_until() const;
     /// Adds what it keeps for other controllers, and returns where the budget stands. Nothing if that is not known.
     virtual std::optional<Serial> complete(SavedBudget& saving) = 0;
     [[nodiscard]] virtual std::string_view rival() const { return {}; }
@@ -117,8 +120,16 @@ protected:
     void count_missed(const MissRun& run);
     /// This many of the misses that were counted at `position` in the window never happened.
     void refund(std::int64_t position, std::int64_t misses);
-    /// Takes on the ledger of a controller that had the flow before.
+    /// Takes on the ledger and the stretches of a controller that had the flow before.
     void inherit_ledger(const SavedBudget& saved);
+    /// Call it for every checkpoint.
+    void learn_past(const SavedBudget& saved) { past_.on_saved(saved.since_loss); }
+    /// As `save`, for the sake of others' accounts alone.
+    void save_again();
+    /// It is admitted, or will be as soon as its checkpoint is kept.
+    [[nodiscard]] bool may_promise() const { return admission_.admitted() || around_.now < ready_until_; }
+    /// Whether another controller's copy of this one's account is as it was last saved.
+    [[nodiscard]] bool is_current(const Account& copy) const;
     void announce();
 
     [[nodiscard]] std::optional<Duration> bound() const;
@@ -140,6 +151,13 @@ private:
     void judge(Lookout& lookout);
     Cause find_trouble(Lookout& lookout);
     Cause own_trouble(Lookout& lookout);
+    /// The last thing that stands between a flow and its admission.
+    Cause await_escrow(Lookout& lookout);
+    /// Whether more could miss than a successor would charge.
+    bool outruns_escrow(Lookout& lookout) const;
+    /// A majority answers, and too few of those gateways are sure of their checkpoints.
+    [[nodiscard]] bool past_is_unread() const;
+    [[nodiscard]] bool past_is_unknown() const { return past_.since_loss().to_come > 0 || past_is_unread(); }
     /// A router's bound is a forecast. Messages on time outweigh it if they are frequent, or have done so for long.
     [[nodiscard]] bool refutes(Cause verdict) const;
     bool misses_too_often(Lookout& lookout);
@@ -156,7 +174,9 @@ private:
 
     void adopt(const FlowSpec& spec);
     void add_to_window(std::int64_t messages, std::int64_t misses);
-    [[nodiscard]] int spent() const { return window_.misses() + spent_by_others(); }
+    [[nodiscard]] int spent() const {
+        return std::max(window_.misses() + spent_by_others(), past_is_unknown() ? budget_ : 0);
+    }
 
     Surroundings& around_;
     FlowSpec spec_;
@@ -178,8 +198,10 @@ private:
     bool spare_ = false;
     Grant grant_;
     bool to_be_saved_ = false;
-    std::int64_t unsaved_misses_ = 0;
-    Unsaved saved_;
+    bool account_changed_ = false;
+    Escrow escrow_;
+    UnknownPast past_;
+    Instant ready_until_ = long_ago;
     std::uint64_t stamp_ = 0;
     std::optional<FlowSpec> wanted_;
     std::string change_waiting_;

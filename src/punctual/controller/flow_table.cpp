@@ -13,6 +13,8 @@ constexpr std::size_t reviews_at_once = 16;
 
 void FlowTable::set_directory(const Directory& directory) {
     around_.roster.set_directory(directory);
+    around_.gateways.set_listed(static_cast<std::size_t>(around_.roster.gateways()));
+    around_.others.set_gateways(static_cast<std::size_t>(around_.roster.gateways()));
     valves_.clear();
     for (Slot& slot : slots_) slot.listed = false;
     for (const FlowEntry& entry : directory.flows) list(entry.spec);
@@ -107,6 +109,12 @@ void FlowTable::review_culprits() {
 void FlowTable::save_all() {
     for (Slot& slot : slots_) {
         if (slot.flow) slot.flow->save();
+    }
+}
+
+void FlowTable::on_loss(const wire::CheckpointLoss& loss, bool had_read) {
+    for (Slot& slot : slots_) {
+        if (slot.flow && number(slot.flow->spec().id) < loss.flows) slot.flow->on_loss(loss.count, had_read);
     }
 }
 

@@ -29,9 +29,10 @@ public:
     void review_culprits();
     void save_all();
     void pardon_all();
-    std::optional<wire::Checkpoint> take_checkpoint(FlowId flow) {
-        return slots_[number(flow)].flow->take_checkpoint();
-    }
+    /// The gateways may have lost these flows' checkpoints.
+    void on_loss(const wire::CheckpointLoss& loss, bool had_read);
+    /// A flow that is listed, or has been.
+    [[nodiscard]] Flow& any(FlowId flow) const { return *slots_[number(flow)].flow; }
     [[nodiscard]] Instant next_review() const { return due_.empty() ? never : due_.top().at; }
 
 private:

@@ -11,6 +11,8 @@ constexpr Duration ready_lease = 1250ms;
 constexpr Duration listening_gap = 450ms;
 // From when a gateway is missed until the commands that went to it have had their time for a receipt.
 constexpr Duration failover = 1250ms;
+// Shorter than a takeover waits, so a controller that is left with a minority takes a valve without saving.
+constexpr Duration lately = 450ms;
 // A client that is turned away dials again several times a second.
 constexpr Duration refusal_life = 2s;
 // A gateway that has just started has this long to learn of a change from its peers.
@@ -93,6 +95,30 @@ void GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     if (now - answered_ > ready_lease) back_at_ = now;
     answered_ = std::max(answered_, answered);
     if (pulse.ready && from.gave_checkpoints) answered_ready_ = std::max(answered_ready_, answered);
+    answers_.clear();
+    for (const GatewayLink& each : links_) {
+        if (each.custody) answers_.push_back(each.clock.answered().value_or(long_ago));
+    }
+    if (answers_.size() < majority()) return;
+    const auto last_of_majority = answers_.end() - static_cast<std::ptrdiff_t>(majority());
+    std::ranges::nth_element(answers_, last_of_majority);
+    majority_answered_ = std::max(majority_answered_, *last_of_majority);
+}
+
+void GatewayLinks::on_custody(GatewayLink& from, const wire::Custody& custody) {
+    from.custody = custody;
+    const auto whole = [](const GatewayLink& each) { return each.custody && each.custody->whole; };
+    if (std::cmp_greater_equal(std::ranges::count_if(links_, whole), wire::meets_every_majority(listed_)))
+        has_read_past_ = true;
+}
+
+std::vector<LinkId> GatewayLinks::custodians(Instant now) const {
+    std::vector<LinkId> found;
+    for (const GatewayLink& each : links_) {
+        if (each.custody) found.push_back(each.link);
+    }
+    if (found.size() < majority() || now > majority_answered_ + lately) found.clear();
+    return found;
 }
 
 void GatewayLinks::beat(Instant now) {
@@ -135,9 +161,13 @@ std::vector<LinkId> GatewayLinks::choose(Instant now, std::size_t count) {
     return chosen;
 }
 
+bool GatewayLinks::serve(Instant now) const { return now < answered_ready_ + ready_lease; }
+
 Cause GatewayLinks::trouble(Lookout& lookout) const {
-    if (!lookout.passed(answered_ready_ + ready_lease)) return Cause::none;
-    return which_trouble(lookout.now());
+    if (lookout.passed(answered_ready_ + ready_lease)) return which_trouble(lookout.now());
+    if (!promises_ || !lookout.passed(majority_answered_ + ready_lease)) return Cause::none;
+    // The last answers of gateways that go together are up to a beat apart.
+    return doubt(lookout.now()) == Cause::no_gateway ? Cause::no_gateway : Cause::no_replica;
 }
 
 Cause GatewayLinks::doubt(Instant now) const {

@@ -20,6 +20,7 @@ struct GatewayLink {
     Instant pulse_at;  ///< Or when the link came up.
     bool ready = false;
     bool gave_checkpoints = false;
+    std::optional<wire::Custody> custody;  ///< Once it has given them all.
     std::string trouble;
     wire::DiskReport disk;
     std::uint32_t load = 0;
@@ -39,7 +40,10 @@ struct GatewayLink {
 /// A controller's links, and what they show of the gateways' health.
 class GatewayLinks {
 public:
-    explicit GatewayLinks(Wire& wire) : wire_(wire) {}
+    /// Only a controller that `promises` needs a majority of the gateways.
+    GatewayLinks(Wire& wire, bool promises) : wire_(wire), promises_(promises) {}
+
+    void set_listed(std::size_t gateways) { listed_ = gateways; }
 
     /// Replaces any other link to the same gateway.
     void add(Instant now, LinkId link, Address gateway, const wire::Hello& hello);
@@ -48,6 +52,7 @@ public:
     /// Closes it, with the reason that `refusal` then gives.
     void shun(Instant now, const GatewayLink& link, std::string why);
     void on_pulse(Instant now, GatewayLink& from, const wire::Pulse& pulse);
+    void on_custody(GatewayLink& from, const wire::Custody& custody);
     void beat(Instant now);
 
     [[nodiscard]] GatewayLink* find(LinkId link);
@@ -56,6 +61,18 @@ public:
     /// Up to `count` gateways that are ready and prompt, or failing those, answering. Calls take them in turn.
     std::vector<LinkId> choose(Instant now, std::size_t count);
 
+    [[nodiscard]] std::size_t majority() const { return wire::majority_of(listed_); }
+    /// The listed gateways to which there is no link.
+    [[nodiscard]] std::size_t unlinked() const { return listed_ - std::min(listed_, links_.size()); }
+    /// All that have given their checkpoints, if a majority of the listed ones has and is answering. Otherwise none.
+    [[nodiscard]] std::vector<LinkId> custodians(Instant now) const;
+    /// A majority has answered beats that were sent no earlier than this.
+    [[nodiscard]] Instant majority_answered() const { return majority_answered_; }
+    /// It has had the checkpoints of enough whole gateways to have met every one that was ever kept.
+    [[nodiscard]] bool has_read_past() const { return has_read_past_; }
+
+    /// Whether any carries messages, if not enough of them to promise.
+    [[nodiscard]] bool serve(Instant now) const;
     /// What keeps every flow from being admitted, if anything does.
     Cause trouble(Lookout& lookout) const;
     /// The same, before it has lasted long enough to count.
@@ -96,6 +113,11 @@ private:
     [[nodiscard]] Cause which_trouble(Instant now) const;
 
     Wire& wire_;
+    bool promises_;
+    std::size_t listed_ = 0;
+    bool has_read_past_ = false;
+    Instant majority_answered_ = long_ago;
+    std::vector<Instant> answers_;                                 ///< Kept only so that it need not be allocated.
     std::vector<GatewayLink> links_;                               ///< One a gateway, by address.
     std::map<Address, std::pair<std::string, Instant>> refusals_;  ///< Why, and when.
     Buffer buffer_;

@@ -11,7 +11,7 @@
 #include "punctual/controller/history/note_writer.hpp"
 #include "punctual/controller/promise/grant_writer.hpp"
 #include "punctual/controller/promise/pool.hpp"
-#include "punctual/controller/standby/stops.hpp"
+#include "punctual/controller/standby/others.hpp"
 
 namespace punctual::control {
 
@@ -45,24 +45,25 @@ struct Surroundings {
     bool thawing = false;
     /// The same for every flow, so it is worked out once.
     Cause gateway_trouble = Cause::no_gateway;
-    /// It writes the checkpoints and the history of status: a primary, or a standby in charge of a valve.
+    /// It writes the history of status: a primary, or a standby that is in charge of a valve or alone.
     bool keeper = config.role == ControllerRole::primary;
-    /// The last other controller that has claimed a valve, and so shown that it runs.
-    struct {
-        std::uint64_t instance = 0;
-        Instant heard = long_ago;
-    } other;
     Roster roster;
     GatewayWatch gateway_states;
     Outages outages;
     StatusFeed feed;
-    Stops stops;
+    Others others;
     Pools pools;
     NoteWriter notes;
     GrantWriter grants;
     std::vector<Notice> notices;
     /// The flows whose checkpoints are out of date, once each, by direction.
     std::array<std::vector<FlowId>, 2> unsaved;
+    /// A flow waits for its checkpoint, which should not wait for the next beat.
+    bool checkpoint_awaited = false;
+    /// It has just taken a valve, which others must hear of before they do the same.
+    bool claim_is_new = false;
+    /// When the oldest checkpoint was sent that no majority has answered for.
+    Instant saving_since = never;
 
     /// Only the keeper writes to the history, but this controller may be about to become it.
     void note(wire::HistoryRow row) { keeper ? notes.add(std::move(row)) : notes.set_aside(std::move(row)); }
@@ -71,6 +72,8 @@ struct Surroundings {
         const std::optional<Address> gateway = gateways.refuser(now);
         return gateway ? roster.name(*gateway) + " says that " + gateways.refusal(now, *gateway) : "";
     }
+    /// So many links have closed that the gateways may tell a successor that this controller has stopped.
+    [[nodiscard]] bool may_seem_stopped() const { return gateways.unlinked() >= others.witnesses(); }
     [[nodiscard]] bool observer() const { return config.role == ControllerRole::observer; }
     [[nodiscard]] UtcTime time_of_day(Instant at) const { return UtcTime{at.time_since_epoch() + day_offset}; }
 };

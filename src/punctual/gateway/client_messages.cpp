@@ -95,6 +95,7 @@ bool WiredSide::Parts::on_client_message(Instant now, Clients::Client& client, c
         return false;
     }
     client.heard_at = now;
+    if (client.hello && client.lacks_checkpoints) give_checkpoints(client);
     std::visit(Overloaded{
                    [&](const wire::Hello& hello) { on_hello(now, client, hello); },
                    [&](const ClockBeat& beat) {
@@ -108,7 +109,10 @@ bool WiredSide::Parts::on_client_message(Instant now, Clients::Client& client, c
                        for (const wire::Checkpoint& checkpoint : news.checkpoints) {
                            if (directory.find(checkpoint.flow) != nullptr) checkpoints.keep(checkpoint);
                        }
-                       clients.pass_on(now, news, client.link);
+                       clients.share(now, news, client.link);
+                   },
+                   [&](const wire::CheckpointsKept& kept) {
+                       if (!log.error()) to_clients.send(client.link, kept);
                    },
                    [&](const wire::Notes& notes) {
                        replicator.add(now, notes.rows, {client.link, notes.batch});
@@ -130,6 +134,11 @@ bool WiredSide::Parts::on_client_message(Instant now, Clients::Client& client, c
 void WiredSide::Parts::on_hello(Instant now, Clients::Client& client, const wire::Hello& hello) {
     if (!clients.place(now, client, hello)) return;
     to_clients.send(client.link, wire::DirectoryUpdate{directory.saved()});
+    give_checkpoints(client);
+}
+
+void WiredSide::Parts::give_checkpoints(Clients::Client& client) {
+    client.lacks_checkpoints = false;
     for (auto& list : checkpoints.all()) to_clients.send(client.link, wire::Checkpoints{std::move(list)});
     // A valve that was never admitted has no checkpoint, yet refuses any serial below those that it has had.
     for (auto& blocks : serial_blocks.all()) {
@@ -139,6 +148,7 @@ void WiredSide::Parts::on_hello(Instant now, Clients::Client& client, const wire
         });
         if (!blocks.empty()) to_clients.send(client.link, wire::Checkpoints{std::move(blocks)});
     }
+    to_clients.send(client.link, custodian.custody());
 }
 
 void WiredSide::Parts::on_command(Instant now, const wire::Command& command) {

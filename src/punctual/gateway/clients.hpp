@@ -22,9 +22,10 @@ public:
         std::optional<wire::Hello> hello;  ///< While it has a place.
         std::shared_ptr<HistorySearch> history;
         Instant heard_at;
-        Instant close_at;     ///< Never, while it has a place.
-        std::string refusal;  ///< Why it is turned away.
-        bool behind = false;  ///< It has yet to get what came while its link was down.
+        Instant close_at;                ///< Never, while it has a place.
+        std::string refusal;             ///< Why it is turned away.
+        bool lacks_checkpoints = false;  ///< Some came while it did not listen.
+        bool behind = false;             ///< It has yet to get what came while its link was down.
 
         /// A client that has stopped is sent nothing but pulses: all else would be stale when it went on.
         [[nodiscard]] bool listens(Instant now) const { return hello && now - heard_at <= 1s && clock.fresh(now); }
@@ -67,6 +68,16 @@ public:
     void pass_on(Instant now, const Message& message, LinkId from) {
         for (const Client& client : clients_) {
             if (client.link != from && client.listens(now)) outlet_.send(client.link, message);
+        }
+    }
+
+    /// The same for news of checkpoints, which the others are owed when they listen again.
+    template <class Message>
+    void share(Instant now, const Message& message, std::optional<LinkId> from = {}) {
+        for (Client& client : clients_) {
+            if (client.link == from || !client.hello) continue;
+            client.lacks_checkpoints = client.lacks_checkpoints || !client.listens(now);
+            if (!client.lacks_checkpoints) outlet_.send(client.link, message);
         }
     }
 

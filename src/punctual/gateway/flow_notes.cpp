@@ -28,6 +28,11 @@ bool FlowNotes::keep(const wire::Checkpoint& checkpoint) {
     return true;
 }
 
+bool FlowNotes::keep_if_later(const wire::Checkpoint& checkpoint) {
+    const auto& old = kept_[number(checkpoint.flow) / flows_per_note][number(checkpoint.flow) % flows_per_note];
+    return (!old || checkpoint.next_serial > old->next_serial) && keep(checkpoint);
+}
+
 void FlowNotes::save_some() {
     for (std::size_t saved = 0; saved < notes_per_save && !changed_groups_.empty(); ++saved) {
         const auto next = changed_groups_.lower_bound(next_group_);

@@ -18,6 +18,8 @@ public:
 
     /// Of equal serials, the later call counts. Returns whether anything changed.
     bool keep(const wire::Checkpoint& checkpoint);
+    /// Takes another gateway's, which may be the earlier of two with one serial. Returns whether it was news.
+    bool keep_if_later(const wire::Checkpoint& checkpoint);
     /// Writes a few of the changes, so that no sync gets much longer.
     void save_some();
     void save_all() {

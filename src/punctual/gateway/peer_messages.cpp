@@ -31,6 +31,28 @@ void WiredSide::Parts::on_peer_link(Instant now, LinkId link, Address peer) {
     for (auto& blocks : serial_blocks.all()) {
         if (!blocks.empty()) to_peers.send(link, wire::SerialBlocks{std::move(blocks)});
     }
+    share_checkpoints(peer);
+}
+
+void WiredSide::Parts::share_checkpoints(Address peer) {
+    for (auto& list : checkpoints.all()) {
+        if (!list.empty()) ring.send(peer, wire::Checkpoints{std::move(list)});
+    }
+    ring.send(peer, custodian.custody());
+}
+
+void WiredSide::Parts::on_peer_checkpoints(Instant now, wire::Checkpoints& theirs) {
+    std::erase_if(theirs.checkpoints,
+                  [this](const wire::Checkpoint& each) { return !checkpoints.keep_if_later(each); });
+    if (!theirs.checkpoints.empty()) clients.share(now, theirs);
+}
+
+void WiredSide::Parts::on_custody(Instant now, Address peer, const wire::Custody& theirs) {
+    if (!custodian.on_told(peer, theirs, directory.directory())) return;
+    // The disk must not call itself whole before it has them.
+    checkpoints.save_all();
+    for (const Ring::Member& member : ring.others()) share_checkpoints(member.address);
+    clients.share(now, custodian.custody());
 }
 
 bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, wire::ToPeer& message) {
@@ -57,7 +79,16 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                            ports.mesh.learn_serial(block.flow, block.next_serial);
                        }
                    },
-                   [&](const wire::BootCounts& news) { boots.on_counts(now, peer, news); },
+                   [&](wire::Checkpoints& theirs) { on_peer_checkpoints(now, theirs); },
+                   [&](const wire::Custody& theirs) { on_custody(now, peer, theirs); },
+                   [&](const wire::BootCounts& news) {
+                       const auto earlier = [this](const wire::BootCount& boot) {
+                           return boot.node == config.address && boot.life != config.life;
+                       };
+                       if (std::ranges::any_of(news.counts, earlier) && custodian.on_earlier_life())
+                           clients.share(now, custodian.custody());
+                       boots.on_counts(now, peer, news);
+                   },
                    [&](const wire::Revoked& revoked) { on_revoked(now, peer, revoked); },
                    [&](const wire::DirectoryStamp& theirs) {
                        if (theirs < directory.stamp())

@@ -24,6 +24,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       serial_blocks("serials/", notes_at_start, log),
       checkpoints("checkpoints/", notes_at_start, log),
       ring(config.address, to_peers),
+      custodian(config.first_start, notes_at_start, log, ring),
       boots(now, config, notes_at_start, log, ring, ports.mesh),
       clock(now, ports.wall_clock, config.clock_ppm),
       standing(config, clock.utc(now), notes_at_start, log, ring),
@@ -135,6 +136,7 @@ void WiredSide::Parts::spread_directory(Instant now) {
     ring.send_to_all(directory.stamp());
     // A gateway that was not listed until now has been ignored, and may have ignored this one.
     ring.send_to_all(revocations.all());
+    for (const Ring::Member& member : ring.others()) share_checkpoints(member.address);
 }
 
 void WiredSide::Parts::confirm_directory() {

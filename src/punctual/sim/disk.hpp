@@ -24,7 +24,8 @@ public:
     /// Gives the answers that a pause held back.
     void resume();
 
-    /// These two are for a disk without power.
+    /// These three are for a disk without power.
+    void put_note(const std::string& name, Notes::mapped_type note) { image_.notes[name] = std::move(note); }
     void wipe();
     void put_back();
     /// Each sync takes as long as the slowest of those in force.

@@ -14,7 +14,7 @@
 namespace punctual::wire {
 
 /// A controller's first message on a link. The gateway answers with its directory, then with all the
-/// checkpoints that it keeps (one message, even if there are none), and starts to send evidence.
+/// checkpoints that it keeps (one message, even if there are none) and its `Custody`, and starts to send evidence.
 struct Hello {
     std::uint64_t controller = 0;  ///< Random, and new at each start.
     std::string name;
@@ -126,13 +126,42 @@ struct Checkpoint {
     std::vector<std::uint8_t> state;  ///< Opaque to gateways; at most `max_checkpoint_bytes`.
     static auto fields(auto& self) { return std::tie(self.flow, self.next_serial, self.state); }
 };
-inline constexpr std::size_t max_checkpoint_bytes = 4096;
+inline constexpr std::size_t max_checkpoint_bytes = 12288;
 
 /// A gateway passes these to its other controllers, and keeps on disk each flow's with the highest serial
 /// (of equals, the last to come).
 struct Checkpoints {
     std::vector<Checkpoint> checkpoints;
     static auto fields(auto& self) { return std::tie(self.checkpoints); }
+};
+
+/// Follows a controller's `Checkpoints`. The gateway sends it back, unless its disk has failed.
+struct CheckpointsKept {
+    std::uint64_t batch = 0;
+    static auto fields(auto& self) { return std::tie(self.batch); }
+};
+
+/// A checkpoint counts as kept once so many of the listed gateways have it.
+constexpr std::size_t majority_of(std::size_t gateways) { return gateways / 2 + 1; }
+/// Any so many have a gateway in common with every majority.
+constexpr std::size_t meets_every_majority(std::size_t gateways) { return gateways + 1 - majority_of(gateways); }
+
+/// The last time that so many disks were lost together that checkpoints may have gone with them.
+struct CheckpointLoss {
+    std::uint32_t count = 0;  ///< Of such times.
+    std::uint32_t flows = 0;  ///< The flows that were listed then have lower numbers.
+
+    auto operator<=>(const CheckpointLoss&) const = default;
+    static auto fields(auto& self) { return std::tie(self.count, self.flows); }
+};
+
+/// Follows all the checkpoints that a gateway keeps, and is sent again when it changes.
+struct Custody {
+    bool whole = true;  ///< It lacks none that it has ever confirmed, but for those of the `loss`.
+    CheckpointLoss loss;
+
+    bool operator==(const Custody&) const = default;
+    static auto fields(auto& self) { return std::tie(self.whole, self.loss); }
 };
 
 /// A `gateway` row is a change in a gateway's state, and has the gateway's address for its flow.
@@ -210,9 +239,9 @@ struct DirectoryUpdate {
 };
 
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,
-                               Grants, Statuses>;
+                               Grants, Statuses, CheckpointsKept>;
 using ToController = std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate,
-                                  StillSearching, Statuses>;
+                                  StillSearching, Statuses, CheckpointsKept, Custody>;
 
 }  // namespace punctual::wire
 

@@ -165,7 +165,7 @@ struct Revoked {
 };
 
 using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
-                            BootCounts, Revoked>;
+                            BootCounts, Revoked, Checkpoints, Custody>;
 
 }  // namespace punctual::wire
 

@@ -12,6 +12,8 @@ constexpr int count_bits = 28;
 constexpr int random_bits = 16;
 // Six claims in a row are missing, which leaves 400 ms of the second that a takeover may take.
 constexpr Duration claim_life = 600ms;
+// Time for a new holder's first claim to be heard.
+constexpr Duration turn = 150ms;
 // A rival that is known only through the valve shows itself no more often than the valve is heard.
 constexpr Duration unheard_rival_life = 2500ms;
 
@@ -48,8 +50,15 @@ void Charge::on_valve(Instant now, Serial next_serial) {
     if (fenced || (rival_at_work && term_of(next_serial) != claimed_term_)) rival_until_ = now + unheard_rival_life;
 }
 
-bool Charge::vacant(Lookout& lookout, Instant listening_since) const {
-    return listening_since != never && lookout.passed(std::max(rival_until_, listening_since + claim_life));
+bool Charge::vacant(Lookout& lookout, Instant listening_since, const Others& others) const {
+    if (listening_since == never) return false;
+    // One that has only begun to listen goes last, and of the rest the lowest instance first.
+    const std::optional<std::uint64_t> lowest = others.lowest_heard_since(lookout.now() - 2 * turn);
+    const Instant after_rival = rival_until_ + (lowest && *lowest < instance_ ? turn : 0us);
+    const Instant after_listening = listening_since + claim_life + (lowest ? 2 * turn : 0us);
+    // Who is heard may have changed by the earliest that the valve can be free.
+    return lookout.passed(std::max(rival_until_, listening_since + claim_life)) &&
+           lookout.passed(std::max(after_rival, after_listening));
 }
 
 void Charge::take() {

@@ -14,7 +14,8 @@ constexpr int alarm_gaps = 8;
 bool Pace::follow(Instant sent, std::int64_t messages) {
     const Duration before = declared();
     last_ = (sent - std::exchange(last_sent_, sent)) / messages;
-    const bool fast = last_ < spec_.period * 3 / 4;
+    // Jitter about one limit would pass for an alarm that keeps beginning and ending.
+    const bool fast = last_ < (hurry_ > 0 ? spec_.period * 7 / 8 : spec_.period * 3 / 4);
     const auto votes = static_cast<int>(std::min<std::int64_t>(messages, pace_votes));
     hurry_ = std::clamp(hurry_ + (fast ? votes : -votes), 1 - pace_votes, pace_votes);
     fast_running_ = fast ? std::min(fast_running_ + 1, alarm_gaps) : 0;

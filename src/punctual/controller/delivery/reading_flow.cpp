@@ -30,7 +30,7 @@ bool ReadingFlow::wanted(Instant sent_after) const {
 }
 
 void ReadingFlow::on_arrival(Address gateway, const Arrival& arrival) {
-    if (!wanted(arrival.sent_after)) return;
+    if (!wanted(arrival.sent_after)) return after_closing(arrival.serial, arrival.sent_after);
     heard(arrival.sent_after);
     // A reading also travels as spare if its grant says so, and word of an admission takes a while to reach the device.
     if (arrival.fits || (admission().admitted() && arrival.sent_after > admission().admitted_from() + notice)) {
@@ -87,7 +87,7 @@ void ReadingFlow::wait_for_earlier(const Arrival& arrival) {
 }
 
 void ReadingFlow::on_proof(const Proof& proof) {
-    if (!wanted(proof.sent_after)) return;
+    if (!wanted(proof.sent_after)) return after_closing(proof.next_serial, proof.sent_after);
     heard(proof);
     if (proof.short_gap) told_of_gap(proof.sent_after, *proof.short_gap);
     if (proof.steady_from) steady_ = {*proof.steady_from, proof.next_serial};
@@ -99,15 +99,25 @@ void ReadingFlow::on_proof(const Proof& proof) {
         path().on_report(proof.sent_after, *proof.path);
         around().roster.set_via(spec().device, proof.path->via);
     }
-    if (proof.sent_after < not_before_) return;
-    if (next_ && proof.next_serial <= *next_) {
-        if (proof.next_serial == *next_) settled_until_ = std::max(settled_until_, proof.sent_after);
+    on_offered(proof.next_serial, proof.sent_after);
+}
+
+void ReadingFlow::after_closing(Serial next_serial, Instant sent_after) {
+    // It shows where the promised readings end.
+    if (settled_until_ <= admission().admitted_until() && admission().has_promised())
+        on_offered(next_serial, sent_after);
+}
+
+void ReadingFlow::on_offered(Serial next_serial, Instant sent_after) {
+    if (sent_after < not_before_) return;
+    if (next_ && next_serial <= *next_) {
+        if (next_serial == *next_) settled_until_ = std::max(settled_until_, sent_after);
         return;
     }
-    const Offered offered{proof.next_serial, proof.sent_after, around().now};
+    const Offered offered{next_serial, sent_after, around().now};
     if (!first_offered_) {
         first_offered_ = offered;
-    } else if (proof.sent_after >= last_offered_.value_or(*first_offered_).sent_after) {
+    } else if (sent_after >= last_offered_.value_or(*first_offered_).sent_after) {
         last_offered_ = offered;
     }
 }
@@ -115,14 +125,24 @@ void ReadingFlow::on_proof(const Proof& proof) {
 void ReadingFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
     const std::optional<SavedBudget> saved = saved_in(checkpoint);
     if (!saved || saved->own.writer == around().config.instance) return;
-    if (succession_.on_checkpoint(*saved, checkpoint.next_serial) && !admission().has_promised())
-        inherit_ledger(*saved);
+    learn_past(*saved);
+    const bool latest = succession_.on_checkpoint(*saved, checkpoint.next_serial);
+    if (latest && !admission().has_promised()) inherit_ledger(*saved);
+    if (stamp() == 0) return;
+    // Gateways keep one checkpoint, which has to hold every controller's last word.
+    const Account copy = copy_in(*saved, around().config.instance);
+    if (copy.stamp == stamp() && !is_current(copy)) {
+        save();
+    } else if (latest && copy.stamp != stamp() && (copy.stamp > 0 || window().misses() > 0 || may_promise())) {
+        save_again();
+    }
 }
 
 void ReadingFlow::on_replaced() {
     // The old transmitter's key is void, so the promise ends here, and all that it has not delivered is lost.
     if (next_) skip_to((*next_ / serial_block + 2) * serial_block, {around().now, around().now});
     Flow::on_replaced();
+    succession_.on_replaced();
     not_before_ = around().now;
     next_.reset();
     waiting_.clear();
@@ -166,6 +186,7 @@ void ReadingFlow::settle(Lookout& lookout) {
             }
             first_offered_ = std::exchange(last_offered_, std::nullopt);
         } else {
+            if (succession_.settle()) save_again();
             if (!admission().has_promised()) succession_.inherit(window());
             // By then, its checkpoint allows for too little.
             if (admission().admitted() && pace().declared() < usual_silence)
@@ -359,12 +380,12 @@ int ReadingFlow::reserve(int budget) const {
         std::max<std::int64_t>(2, std::min<std::int64_t>(notice / spec().min_period + 2, budget * 3 / 4)));
 }
 
-Flow::Unsaved ReadingFlow::unsaved() const {
-    if (!admission().admitted() && settled_until_ > admission().admitted_until()) return {};
+Unsaved ReadingFlow::unsaved() const {
+    if (!may_promise() && settled_until_ > admission().admitted_until()) return {};
     const std::int64_t waiting = waiting_.size() > briefly_waiting ? std::ssize(waiting_) : 0;
     // A mark ends what can still turn out to have been promised.
     const std::int64_t before_mark =
-        admission().admitted() ? window_messages : (admission().admitted_until() - settled_until_) / fastest_pace() + 2;
+        may_promise() ? window_messages : (admission().admitted_until() - settled_until_) / fastest_pace() + 2;
     const auto lost_in = [&](Duration silence) {
         return static_cast<int>(std::min({window_messages, silence / pace().declared() + 1 + waiting, before_mark}));
     };
@@ -373,8 +394,7 @@ Flow::Unsaved ReadingFlow::unsaved() const {
 }
 
 std::optional<Serial> ReadingFlow::complete(SavedBudget& saving) {
-    succession_.keep_for_other(saving, window());
-    return next_;
+    return succession_.complete(saving, next_.value_or(0));
 }
 
 }  // namespace punctual::control

@@ -78,6 +78,10 @@ private:
     /// When more than `misses` could be missing, if no more news came and readings were this far apart.
     [[nodiscard]] Instant may_exceed_at(int misses, Duration closest) const;
     [[nodiscard]] bool wanted(Instant sent_after) const;
+    /// The device had offered every reading below `next_serial`, and no other, at or after this instant.
+    void on_offered(Serial next_serial, Instant sent_after);
+    /// The same, from news that a closed flow has no other use for.
+    void after_closing(Serial next_serial, Instant sent_after);
     /// Whether this is the first reading after an outage that the loss of the flow's gateway explains.
     [[nodiscard]] bool ends_failover(std::optional<Address> last_gateway, const Arrival& arrival) const;
     [[nodiscard]] bool is_lost(Address gateway) const;

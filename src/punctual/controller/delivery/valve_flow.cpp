@@ -22,9 +22,8 @@ constexpr Duration doubtful_receipt = 700ms;
 constexpr Duration valve_memory = 1300ms;
 // A checkpoint allows for this many commands in flight. With more, it is written again.
 constexpr int usually_in_flight = 2;
-// A gateway answers a beat within two beats. After this long without an answer, no checkpoint may be getting through.
-constexpr Duration cut_off_after = 3 * beat_period;
-// So a checkpoint also allows for the commands of that time, and for this many at least.
+// It also allows for the commands of this time, in which the next one has to be kept, and for this many at least.
+constexpr Duration time_to_save = 3 * beat_period;
 constexpr int least_while_cut_off = 2;
 constexpr Duration rival_memory = 1s;
 // A primary that starts at about the same time as its standby goes first.
@@ -40,6 +39,7 @@ constexpr Duration receipt_rounding = 6ms;
 void ValveFlow::send(CommandId id, const Payload& payload, Instant issued) {
     const Instant now = around().now;
     Sent command{.id = id, .payload = payload, .issued = issued, .promised = admission().promised(issued)};
+    last_issued_ = issued;
     if (!is_open() || !charge_.held() || sent_.size() == max_unsettled) {
         if (command.promised) count_missed({issued, 1, 1});
         if (admission().admitted()) silence().add(issued, Fate::missing);
@@ -59,8 +59,7 @@ void ValveFlow::send(CommandId id, const Payload& payload, Instant issued) {
     const Instant expires = issued + spec().deadline - drift_over(spec().deadline);
     const auto route = review_route();
     if (!route) {
-        around().drops.on_drop(spec().id,
-                               around().gateway_trouble == Cause::none ? DropReason::no_route : DropReason::no_gateway);
+        around().drops.on_drop(spec().id, around().gateways.serve(now) ? DropReason::no_route : DropReason::no_gateway);
         end(sent, CommandOutcome::not_sent, "no answering gateway has a way to the valve");
     } else if (now < around().gateways.back_at() + shortest_listening) {
         // A valve that has restarted meanwhile would not know that this controller is fenced.
@@ -118,18 +117,15 @@ void ValveFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
     // A gateway's own note of the serials in use has no state.
     const std::optional<SavedBudget> saved = saved_in(checkpoint);
     if (!saved || saved->own.writer == around().config.instance) return;
-    bool news = accounts_.merge(saved->own);
-    for (const Account& account : saved->others) {
-        if (account.writer != around().config.instance) news = accounts_.merge(account) || news;
-    }
+    learn_past(*saved);
+    const bool news = accounts_.merge(*saved, around().config.instance);
     // Gateways keep only the checkpoint of the controller in charge, so that one has to hold every account.
     if (news && charge_.held()) save();
     if (charge_.held() ||
         checkpoint.next_serial < std::max(reached_, predecessor_ ? std::optional(predecessor_->first) : std::nullopt))
         return;
     predecessor_ = {checkpoint.next_serial, *saved};
-    const auto copy = std::ranges::find(saved->others, around().config.instance, &Account::writer);
-    on_own_account(copy != saved->others.end() ? *copy : Account{});
+    on_own_account(copy_in(*saved, around().config.instance));
 }
 
 void ValveFlow::on_own_account(const Account& copy) {
@@ -184,6 +180,7 @@ void ValveFlow::settle(Lookout& lookout) {
         }
     }
     silence().account_until(around().now);
+    if (accounts_.settle(around().others) && charge_.held()) save();
     review_charge(lookout);
     review_route();
 }
@@ -200,12 +197,12 @@ void ValveFlow::review_charge(Lookout& lookout) {
     if (!is_open()) {
         charge_.release();
         insisting_ = false;
-    } else if (!charge_.held() && !around().observer() && around().gateway_trouble == Cause::none) {
+    } else if (!charge_.held() && !around().observer() && around().gateways.serve(around().now)) {
         const Instant listening = around().gateways.listening_since(around().now);
         const bool may =
             around().config.role == ControllerRole::primary || lookout.passed(around().started + standby_courtesy);
         if (insisting_ ? listening != never && lookout.passed(listening + shortest_listening)
-                       : may && charge_.vacant(lookout, listening)) {
+                       : may && charge_.vacant(lookout, listening, around().others)) {
             take_charge();
         }
     }
@@ -219,19 +216,12 @@ void ValveFlow::take_charge() {
         const auto& [serial, saved] = *predecessor_;
         accounts_.age_by_writer(saved.own.writer, charge_.sent_since(serial));
         window().add(charge_.sent_since(serial), 0);
-        const auto working = [&](const GatewayLink& link) { return link.working(around().now); };
-        if (std::ranges::count_if(around().gateways.all(), working) < around().roster.gateways()) {
-            const std::int64_t while_waiting = (longest_wait(spec()) + slow_receipt) / spec().min_period + 1;
-            const std::int64_t outage =
-                std::min(std::max(MissTest(spec().q).misses_to_fail() + while_waiting, outage_run),
-                         (notice + spec().deadline) / spec().min_period + 1);
-            accounts_.charge_at_least(saved.own.writer, static_cast<int>(std::min<std::int64_t>(outage, budget())));
-        }
         inherit_ledger(saved);
         predecessor_.reset();
     }
     charge_.take();
-    insisting_ = false;
+    // One that insists is in no race.
+    if (!std::exchange(insisting_, false)) around().claim_is_new = true;
     reached_ = charge_.next_serial();
     save();
 }
@@ -258,17 +248,15 @@ bool ValveFlow::follow_other(Lookout& lookout) {
     return true;
 }
 
-bool ValveFlow::may_overdraw(Lookout& lookout) const {
+bool ValveFlow::may_overdraw(Lookout& /*lookout*/) const {
     // There must be room for the next command, which is promised before it gets here. A trial asks the same of its own.
     if (!admission().admitted()) return unanswered(budget_left()) != nullptr;
-    if (at_risk() >= budget_left()) return true;
-    // Nor may more be at risk than a successor would know of.
-    if (at_risk() < usually_in_flight + least_while_cut_off) return false;
-    Instant answered = long_ago;
-    for (const GatewayLink& link : around().gateways.all()) {
-        if (link.ready) answered = std::max(answered, link.clock.answered().value_or(long_ago));
-    }
-    return lookout.passed(answered + cut_off_after);
+    return at_risk() >= budget_left();
+}
+
+Instant ValveFlow::may_await_escrow_until() const {
+    // The mark has to come before the next command, which may be early by some jitter.
+    return std::min(last_issued_ + spec().min_period / 2, Flow::may_await_escrow_until());
 }
 
 bool ValveFlow::may_miss_over(Lookout& /*lookout*/, int misses) const { return at_risk() >= misses; }
@@ -316,17 +304,15 @@ int ValveFlow::reserve(int budget) const {
     return std::clamp(budget, 2, std::clamp(in_flight, least_reserve, most_reserve));
 }
 
-Flow::Unsaved ValveFlow::unsaved() const {
-    // A controller that is cut off may yet admit the valve, with the gateways on its own side.
-    const bool may_promise = admission().admitted() || (charge_.held() && budget_left() >= reserve(budget()));
-    if (!may_promise) return {at_risk(), at_risk()};
+Unsaved ValveFlow::unsaved() const {
+    if (!may_promise()) return {at_risk(), at_risk()};
     const int in_flight = std::max(at_risk(), usually_in_flight);
-    const auto while_cut_off = static_cast<int>(cut_off_after / pace().declared() + 1);
-    return {in_flight + std::max(least_while_cut_off, while_cut_off), admission().admitted() ? in_flight : at_risk()};
+    const auto while_cut_off = static_cast<int>(time_to_save / pace().declared() + 1);
+    return {in_flight + std::max(least_while_cut_off, while_cut_off), in_flight};
 }
 
 std::optional<Serial> ValveFlow::complete(SavedBudget& saving) {
-    saving.others = accounts_.all();
+    accounts_.pass_on(saving);
     aged_since_saving_ = 0;
     return reached_;
 }

@@ -51,8 +51,9 @@ private:
     bool presumed_lost(Lookout& lookout, std::int64_t messages) const override;
     std::int64_t doubted(Lookout& lookout) const override;
     [[nodiscard]] bool up_to_date() const override;
-    [[nodiscard]] int spent_by_others() const override { return accounts_.misses(around().stops); }
+    [[nodiscard]] int spent_by_others() const override { return accounts_.misses(); }
     [[nodiscard]] Unsaved unsaved() const override;
+    [[nodiscard]] Instant may_await_escrow_until() const override;
     std::optional<Serial> complete(SavedBudget& saving) override;
     [[nodiscard]] std::string_view rival() const override;
 
@@ -75,10 +76,11 @@ private:
     std::uint8_t hops_up_ = UINT8_MAX;  ///< That its receipts take.
     std::deque<Sent> sent_;             ///< From the oldest that has not ended, by serial.
     Serial last_confirmed_ = 0;
+    Instant last_issued_ = long_ago;
     Instant last_missed_issued_ = long_ago;
     Instant last_confirmed_issued_ = long_ago;
     std::optional<Serial> reached_;  ///< This controller's next serial, when it was last in charge.
-    Accounts accounts_;
+    Accounts accounts_{Direction::down};
     std::int64_t aged_since_saving_ = 0;  ///< By the commands of other controllers.
     /// The checkpoint of the last other controller to have been in charge, until this one is.
     std::optional<std::pair<Serial, SavedBudget>> predecessor_;

@@ -48,6 +48,12 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
             std::vector<std::string> missed;
             for (const Address gateway : around.gateway_states.without_disk(around.now, around.gateways))
                 missed.push_back(around.roster.name(gateway));
+            if (around.gateways.doubt(around.now) == Cause::none) {
+                return fmt::format("only a majority of the {} gateways can keep the budgets: {}",
+                                   around.roster.gateways(),
+                                   missed.empty() ? "check the wired network and the gateways' disks"
+                                                  : fmt::format("bring back {}", fmt::join(missed, " or ")));
+            }
             if (!missed.empty())
                 return fmt::format("no gateway can reach two disks: bring back {}", fmt::join(missed, " or "));
             const GatewayLink* link = around.gateways.troubled(around.now);
@@ -187,6 +193,25 @@ void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& aroun
         status.blame = to_blame(status, spec, around);
         status.reason = reason(status, spec, around, rival) + lost_gateway_note(status.cause, around);
     }
+}
+
+void explain_unknown_past(FlowStatus& status, const Surroundings& around, int to_come) {
+    status.cause = Cause::budget_spent;
+    status.blame.reset();
+    if (to_come > 0) {
+        status.reason = fmt::format(
+            "the record of its misses was lost with the gateways' disks, so its budget counts as spent: it returns "
+            "after {} more messages",
+            to_come);
+        return;
+    }
+    const std::vector<Address> missed = around.gateway_states.without_disk(around.now, around.gateways);
+    if (!missed.empty()) status.blame = missed.front();
+    status.reason = fmt::format(
+        "the gateways that answer may lack the record of its misses, so its budget counts as spent: {}, or wait for {} "
+        "messages",
+        status.blame ? "bring back " + around.roster.name(*status.blame) : "let the gateways reach each other",
+        window_messages);
 }
 
 }  // namespace punctual::control

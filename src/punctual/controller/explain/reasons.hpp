@@ -9,4 +9,8 @@ namespace punctual::control {
 void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& around, std::string_view rival,
              const std::optional<Culprit>& culprit);
 
+/// For a flow whose budget counts as spent because its misses are not known. If its checkpoints are lost for good, so
+/// many messages are still `to_come` before that no longer matters.
+void explain_unknown_past(FlowStatus& status, const Surroundings& around, int to_come);
+
 }  // namespace punctual::control

@@ -32,7 +32,7 @@ bool Admission::judge(Lookout& lookout, Cause trouble, Instant lapsed) {
         if (trouble == Cause::none) return false;
         hold_mark(now);
         enter(std::clamp(lapsed, since_, now), FlowState::degraded, trouble);
-    } else if (trouble == Cause::none && lookout.passed(held_until_)) {
+    } else if (trouble == Cause::none && may_return(lookout)) {
         enter(now, FlowState::admitted, Cause::none);
     } else if (state_ == FlowState::pending) {
         if (!lookout.passed(decide_by_)) return false;

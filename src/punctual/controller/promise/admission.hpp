@@ -13,6 +13,8 @@ public:
     void close(Instant now) { enter(now, FlowState::closed, Cause::none); }
     /// The flow may have been marked as late as this, here or by another controller.
     void hold_mark(Instant marked);
+    /// Whether its last mark has lasted long enough.
+    bool may_return(Lookout& lookout) const { return lookout.passed(held_until_); }
     /// Sets the state, whatever the rules say.
     void enter(Instant at, FlowState state, Cause cause);
     /// Returns true if the state or its cause changed. A mark takes effect at `lapsed`, if that is before now.

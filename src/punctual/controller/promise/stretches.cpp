@@ -58,6 +58,28 @@ void Stretches::clear() {
     allowance_ = unlimited;
 }
 
+void Stretches::restore(const std::vector<SavedStretch>& saved) {
+    clear();
+    for (const SavedStretch& each : saved) {
+        stretches_.push_back({long_ago,
+                              std::clamp<int>(each.free_marks, -1, free_marks),
+                              {static_cast<std::int64_t>(each.messages), static_cast<std::int64_t>(each.misses)}});
+    }
+    review();
+}
+
+std::vector<SavedStretch> Stretches::saved() const {
+    std::vector<SavedStretch> saved;
+    saved.reserve(stretches_.size());
+    for (const Stretch& each : stretches_) {
+        const std::int64_t misses = std::max<std::int64_t>(each.tally.misses, 0);
+        saved.push_back({static_cast<std::int8_t>(each.free_marks),
+                         static_cast<std::uint64_t>(std::max(each.tally.messages, misses)),
+                         static_cast<std::uint64_t>(misses)});
+    }
+    return saved;
+}
+
 bool Stretches::bears(const Stretch& stretch, int misses) const {
     return stretch.free_marks > 0 || !stretch.tally.plus_misses(misses).beyond_chance(allowed_);
 }

@@ -5,6 +5,7 @@
 
 #include "punctual/controller/promise/tally.hpp"
 #include "punctual/controller/promise/terms.hpp"
+#include "punctual/controller/standby/saved_budget.hpp"
 
 namespace punctual::control {
 
@@ -29,6 +30,9 @@ public:
     void forgive(int allowance);
     /// Something has changed, which ends every stretch.
     void clear();
+    /// Goes on with those of another controller.
+    void restore(const std::vector<SavedStretch>& saved);
+    [[nodiscard]] std::vector<SavedStretch> saved() const;
 
     /// How many more promised messages may miss. There is no limit while the next mark would leave them aside.
     [[nodiscard]] int allowance() const { return allowance_; }

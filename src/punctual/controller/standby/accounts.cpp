@@ -1,6 +1,5 @@
 #include "punctual/controller/standby/accounts.hpp"
 
-#include "punctual/controller/promise/miss_window.hpp"
 #include "punctual/core/flow.hpp"
 
 namespace punctual::control {
@@ -8,33 +7,93 @@ namespace {
 
 // An account with nothing in it is kept for a while, so that an old copy on some gateway can't take its place.
 constexpr std::ptrdiff_t most_empty = 8;
+constexpr std::int64_t oldest_age = window_messages - 2;
 
-int misses_in(const Account& account, int unsaved) {
-    if (account.later > window_messages - 2) return 0;
-    const auto in_window = [&](std::uint16_t age) { return age + account.later <= window_messages - 2; };
-    return static_cast<int>(std::ranges::count_if(account.miss_ages, in_window)) + unsaved;
+std::uint16_t aged(std::int64_t age, std::int64_t by) {
+    return static_cast<std::uint16_t>(std::min(age + by, window_messages));
 }
 
-bool is_empty(const Account& account) { return misses_in(account, account.if_cut_off) == 0; }
+void add_later(Account& account, std::int64_t messages) {
+    account.later = aged(account.later, messages);
+    if (account.gone_for) account.gone_for = aged(*account.gone_for, messages);
+    if (account.later > oldest_age) account.miss_ages.clear();
+}
+
+int counted_in(const Account& account) {
+    const auto in_window = [&](std::uint16_t age) { return age + account.later <= oldest_age; };
+    return static_cast<int>(std::ranges::count_if(account.miss_ages, in_window));
+}
+
+/// How many messages have followed the misses that its writer could not save.
+std::uint16_t age_of_further(const Account& account, Direction direction) {
+    return direction == Direction::down ? account.later : account.gone_for.value_or(0);
+}
+
+int further_in(const Account& account, Direction direction) {
+    return age_of_further(account, direction) <= oldest_age ? account.if_cut_off : 0;
+}
+
+std::vector<std::uint16_t> ages_in(const Account& account, Direction direction, bool with_further) {
+    std::vector<std::uint16_t> ages = MissWindow(account.miss_ages, account.later).ages();
+    if (with_further) ages.insert(ages.end(), further_in(account, direction), age_of_further(account, direction));
+    return ages;
+}
 
 }  // namespace
 
+bool Accounts::is_empty(const Account& account) const {
+    return further_in(account, direction_) == 0 && counted_in(account) == 0;
+}
+
+bool Accounts::merge(const SavedBudget& saved, std::uint64_t instance) {
+    bool news = false;
+    for (const Account& account : saved.others) news = (account.writer != instance && merge(account)) || news;
+    news = (saved.own.writer != instance && merge(saved.own)) || news;
+    if (news) settled_by_ = 0;
+    return news;
+}
+
 bool Accounts::merge(const Account& account) {
+    Account merged = account;
     const auto known = std::ranges::find(accounts_, account.writer, &Account::writer);
     if (known != accounts_.end()) {
-        if (std::pair(account.stamp, account.later) <= std::pair(known->stamp, known->later)) return false;
+        if (account.stamp < known->stamp) return false;
+        if (account.stamp == known->stamp) {
+            if (account.later <= known->later) merged = *known;
+            merged.if_cut_off = std::min(account.if_cut_off, known->if_cut_off);
+            if (!merged.gone_for && (account.gone_for || known->gone_for)) merged.gone_for = 0;
+            const auto progress = [](const Account& one) {
+                return std::tuple(one.later, one.if_cut_off, one.gone_for);
+            };
+            if (progress(merged) == progress(*known)) return false;
+        }
         accounts_.erase(known);
     }
-    accounts_.push_back(account);
-    if (std::ranges::count_if(accounts_, is_empty) > most_empty)
-        accounts_.erase(std::ranges::find_if(accounts_, is_empty));
+    accounts_.push_back(std::move(merged));
+    const auto empty = [this](const Account& each) { return is_empty(each); };
+    if (std::ranges::count_if(accounts_, empty) > most_empty) accounts_.erase(std::ranges::find_if(accounts_, empty));
     return true;
 }
 
-void Accounts::age() {
+bool Accounts::settle(const Others& others) {
+    if (std::exchange(settled_by_, others.version()) == others.version()) return false;
+    bool changed = false;
     for (Account& account : accounts_) {
-        if (account.later < window_messages && ++account.later == window_messages) account.miss_ages.clear();
+        if (further_in(account, direction_) == 0) continue;
+        if (account.if_cut_off > account.if_stopped && others.stopped(account.writer)) {
+            account.if_cut_off = account.if_stopped;
+            changed = true;
+        }
+        if (direction_ == Direction::up && !account.gone_for && others.gone(account.writer)) {
+            account.gone_for = 0;
+            changed = true;
+        }
     }
+    return changed;
+}
+
+void Accounts::age() {
+    for (Account& account : accounts_) add_later(account, 1);
 }
 
 void Accounts::age_by_writer(std::uint64_t writer, std::int64_t commands) {
@@ -42,22 +101,63 @@ void Accounts::age_by_writer(std::uint64_t writer, std::int64_t commands) {
         if (account.writer == writer) {
             account.miss_ages = MissWindow(account.miss_ages, commands).ages();
         } else {
-            account.later = static_cast<std::uint16_t>(std::min(account.later + commands, window_messages));
+            add_later(account, commands);
         }
     }
 }
 
-void Accounts::charge_at_least(std::uint64_t writer, int misses) {
-    const auto account = std::ranges::find(accounts_, writer, &Account::writer);
-    if (account == accounts_.end() || account->if_cut_off == account->if_stopped) return;
-    account->if_cut_off = std::max(account->if_cut_off, static_cast<std::uint16_t>(misses));
+void Accounts::count_to(Serial next) {
+    for (Account& account : accounts_) {
+        // Its writer may be a few readings ahead. One that is a block ahead wrote of another transmitter.
+        if (account.counted_to >= next && account.counted_to - next < serial_block) continue;
+        add_later(account, sent_between(std::exchange(account.counted_to, next), next));
+    }
 }
 
-int Accounts::misses(const Stops& stops) const {
+void Accounts::forget_serials() {
+    for (Account& account : accounts_) account.counted_to = 0;
+}
+
+int Accounts::misses() const {
     int misses = 0;
-    for (const Account& account : accounts_)
-        misses += misses_in(account, stops.seen(account.writer) ? account.if_stopped : account.if_cut_off);
+    for (const Account& account : accounts_) misses += counted_in(account) + further_in(account, direction_);
     return misses;
+}
+
+MissWindow Accounts::worst(const std::function<bool(std::uint64_t)>& charged) const {
+    MissWindow worst;
+    for (const Account& account : accounts_) worst.merge({ages_in(account, direction_, charged(account.writer)), 0});
+    return worst;
+}
+
+void Accounts::pass_on(SavedBudget& saving) {
+    saving.others = accounts_;
+    while (accounts_.size() > 1 && encoded(saving).size() > wire::max_checkpoint_bytes) {
+        fold_oldest();
+        saving.others = accounts_;
+    }
+}
+
+void Accounts::fold_oldest() {
+    const Account& first = accounts_[0];
+    const Account& second = accounts_[1];
+    std::vector<std::uint16_t> ages = ages_in(first, direction_, true);
+    const std::vector<std::uint16_t> more = ages_in(second, direction_, true);
+    if (direction_ == Direction::down) ages.insert(ages.end(), more.begin(), more.end());
+    MissWindow both(ages, 0);
+    if (direction_ == Direction::up) both.merge({more, 0});
+    ages = both.ages();
+    if (std::ssize(ages) > window_messages) ages.erase(ages.begin(), ages.end() - window_messages);
+    // It has a name of its own, so that no later word of either writer can take its place.
+    accounts_[1] = {.writer = first.writer * 31 + second.writer + first.stamp,
+                    .miss_ages = std::move(ages),
+                    .counted_to = std::max(first.counted_to, second.counted_to)};
+    accounts_.erase(accounts_.begin());
+}
+
+Account copy_in(const SavedBudget& saved, std::uint64_t instance) {
+    const auto copy = std::ranges::find(saved.others, instance, &Account::writer);
+    return copy != saved.others.end() ? *copy : Account{};
 }
 
 }  // namespace punctual::control

@@ -1,29 +1,53 @@
 #pragma once
 
+#include <functional>
+
+#include "punctual/controller/promise/miss_window.hpp"
+#include "punctual/controller/standby/others.hpp"
 #include "punctual/controller/standby/saved_budget.hpp"
-#include "punctual/controller/standby/stops.hpp"
 
 namespace punctual::control {
 
-/// What other controllers have spent of one valve's budget. Each writes only its own account and passes the rest on, so
+/// What other controllers have spent of one flow's budget. Each writes only its own account and passes the rest on, so
 /// whenever two can hear each other, each gets the other's last word, and no miss counts twice or is lost.
+///
+/// A valve's controllers send different commands, so their misses add up. A sensor's are all handed the same readings,
+/// so the worst account counts.
 class Accounts {
 public:
-    /// Returns true if that was news.
-    bool merge(const Account& account);
+    explicit Accounts(Direction direction) : direction_(direction) {}
+
+    /// Takes all of a checkpoint's accounts but this controller's. Returns true if any was news.
+    bool merge(const SavedBudget& saved, std::uint64_t instance);
+    /// Writes into the accounts what is known of their writers' ends. Returns true if any has changed.
+    bool settle(const Others& others);
     /// This controller has sent a command.
     void age();
     /// The writer went on to send this many commands without saving.
     void age_by_writer(std::uint64_t writer, std::int64_t commands);
-    /// The writer may have had gateways that this controller can't hear, and so have gone on for a whole outage.
-    void charge_at_least(std::uint64_t writer, int misses);
+    /// The sensor has sent every reading below this serial.
+    void count_to(Serial next);
+    /// The sensor's serials start afresh.
+    void forget_serials();
 
-    /// Those that the next command could share a window with, estimates included.
-    [[nodiscard]] int misses(const Stops& stops) const;
-    [[nodiscard]] const std::vector<Account>& all() const { return accounts_; }
+    /// Of a valve: those that the next command could share a window with, estimates included.
+    [[nodiscard]] int misses() const;
+    /// Of a sensor: the worst of the windows, each with its further misses if its writer is `charged`.
+    [[nodiscard]] MissWindow worst(const std::function<bool(std::uint64_t)>& charged) const;
+    /// Adds them all to a checkpoint. The oldest are made one, until it is small enough for a gateway to keep.
+    void pass_on(SavedBudget& saving);
 
 private:
+    bool merge(const Account& account);
+    [[nodiscard]] bool is_empty(const Account& account) const;
+    void fold_oldest();
+
+    Direction direction_;
     std::vector<Account> accounts_;  ///< In the order of their last news.
+    std::uint64_t settled_by_ = 0;   ///< The version of `Others`.
 };
+
+/// A checkpoint's copy of this controller's account. An empty one if it has none.
+Account copy_in(const SavedBudget& saved, std::uint64_t instance);
 
 }  // namespace punctual::control

@@ -9,43 +9,66 @@ namespace punctual::control {
 /// The promised misses of one controller, as it last saved them.
 struct Account {
     std::uint64_t writer = 0;  ///< The controller's instance.
-    std::uint64_t stamp = 0;   ///< Goes up each time that it saves.
+    std::uint64_t stamp = 0;   ///< Goes up each time that its writer changes it.
     std::vector<std::uint16_t> miss_ages;
     /// The most further misses, if the writer is cut off before it saves again.
     std::uint16_t if_cut_off = 0;
-    /// The same if it only stops, so that all that it has sent arrives.
+    /// The same if it only stops, so that all that it has sent arrives. Once that is seen, the two are equal.
     std::uint16_t if_stopped = 0;
-    /// The messages that its successors have sent since. Its ages leave these out.
+    /// The messages that have followed: a valve's successors' commands, or a sensor's readings. Its ages leave these
+    /// out.
     std::uint16_t later = 0;
+    /// For a sensor, the serial up to which `later` is counted.
+    Serial counted_to = 0;
+    /// For a sensor, the readings since its writer was found gone. Until then, the further misses don't age.
+    std::optional<std::uint16_t> gone_for;
 
     static auto fields(auto& self) {
-        return std::tie(self.writer, self.stamp, self.miss_ages, self.if_cut_off, self.if_stopped, self.later);
+        return std::tie(self.writer, self.stamp, self.miss_ages, self.if_cut_off, self.if_stopped, self.later,
+                        self.counted_to, self.gone_for);
     }
+};
+
+/// How far a flow has come since the gateways last lost checkpoints.
+struct SinceLoss {
+    std::uint32_t loss = 0;     ///< Its `CheckpointLoss::count`.
+    std::uint16_t to_come = 0;  ///< So many more messages could share a window with the misses that it hides.
+
+    static auto fields(auto& self) { return std::tie(self.loss, self.to_come); }
+};
+
+/// One of `Stretches`.
+struct SavedStretch {
+    std::int8_t free_marks = 0;
+    std::uint64_t messages = 0;
+    std::uint64_t misses = 0;
+
+    static auto fields(auto& self) { return std::tie(self.free_marks, self.messages, self.misses); }
 };
 
 /// The state in a checkpoint: what has been spent of a flow's budget, for whoever promises next.
 struct SavedBudget {
-    static constexpr std::uint8_t current_version = 4;
+    static constexpr std::uint8_t current_version = 5;
 
     std::uint8_t version = current_version;
     Account own;
-    /// For a valve, the accounts of the controllers that had it before.
+    /// The accounts of the other controllers that have promised the flow.
     std::vector<Account> others;
-    /// For a sensor, `if_cut_off` of the primary in whose place a standby writes.
-    std::uint16_t left_open = 0;
     /// These four are its `Ledger`.
     std::uint64_t messages = 0;
     std::uint64_t misses = 0;
     std::uint32_t debt = 0;
     Duration trial{};
+    SinceLoss since_loss;
+    std::vector<SavedStretch> stretches;
 
     static auto fields(auto& self) {
-        return std::tie(self.version, self.own, self.others, self.left_open, self.messages, self.misses, self.debt,
-                        self.trial);
+        return std::tie(self.version, self.own, self.others, self.messages, self.misses, self.debt, self.trial,
+                        self.since_loss, self.stretches);
     }
 };
 
-/// Reads format 3 too. Nothing if it is malformed or of another format.
+/// Reads formats 3 and 4 too. Nothing if it is malformed or of another format.
 std::optional<SavedBudget> saved_in(const wire::Checkpoint& checkpoint);
 
 /// How many messages are sure to have been sent from one serial to another. Across a restart, serials don't say.

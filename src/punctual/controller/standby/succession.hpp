@@ -1,7 +1,6 @@
 #pragma once
 
-#include "punctual/controller/promise/miss_window.hpp"
-#include "punctual/controller/standby/saved_budget.hpp"
+#include "punctual/controller/standby/accounts.hpp"
 #include "punctual/controller/surroundings.hpp"
 
 namespace punctual::control {
@@ -12,39 +11,25 @@ class Succession {
 public:
     explicit Succession(const Surroundings& around) : around_(around) {}
 
-    /// Takes another controller's checkpoint. Returns false if it has a later one.
-    bool on_checkpoint(const SavedBudget& saved, Serial saved_at);
+    /// Takes a checkpoint. Returns false if it has had a later one.
+    bool on_checkpoint(const SavedBudget& saved, Serial place);
     /// This controller has settled every reading below `next`.
     void on_settled(Serial next);
-    /// Until this controller has promised, brings its window up to date with what is known of the other's.
+    void on_replaced() { accounts_.forget_serials(); }
+    /// Returns true if an account has been settled, which should be saved.
+    bool settle();
+    /// Until this controller has promised, brings its window up to date with what is known of the others'.
     void inherit(MissWindow& window);
-    /// The other may return, so its misses stay in what this controller saves.
-    void keep_for_other(SavedBudget& saving, const MissWindow& own) const;
+    /// Adds the others' accounts. Returns a place after that of every checkpoint so far, whatever the sensor's serials
+    /// have done, since a gateway keeps the highest.
+    Serial complete(SavedBudget& saving, Serial next);
 
 private:
-    /// What is known of the readings that followed the checkpoint.
-    enum class Since : std::uint8_t {
-        unknown,
-        writer_stopped,  ///< All that its writer sent has arrived.
-        writer_ran,      ///< Its writer was still running when this controller began to see them.
-        watched,         ///< This controller has seen them all.
-    };
-
-    struct Watching {
-        Serial from = 0;
-        Instant since;
-    };
-
-    [[nodiscard]] Since since() const;
-
     const Surroundings& around_;
-    std::optional<SavedBudget> saved_;
-    Serial saved_at_ = 0;
+    Accounts accounts_{Direction::up};
+    Serial place_ = 0;
     std::optional<Serial> next_;
-    std::int64_t later_ = 0;  ///< So many readings are sure to have followed the checkpoint.
-    std::optional<Watching> watching_;
-    std::optional<Since> inherited_;  ///< On what knowledge the window was last set.
-    bool open_ = false;               ///< Nobody has been charged for the promises that the other left open.
+    std::uint64_t inherited_by_ = 0;  ///< The version of `Others`.
 };
 
 }  // namespace punctual::control

@@ -1,0 +1,71 @@
+#include "punctual/controller/standby/checkpoint_writer.hpp"
+
+namespace punctual::control {
+namespace {
+
+// Keeps a message under the wire's limit.
+constexpr std::size_t most_in_a_batch = 800;
+static_assert(most_in_a_batch * (wire::max_checkpoint_bytes + 16) < max_wire_message_bytes);
+// Flows that are ready for a promise within this time of each other share a message.
+constexpr Duration shortest_gap = 10ms;
+constexpr Duration patience = 1s;
+
+}  // namespace
+
+void CheckpointWriter::send() {
+    for (; !batches_.empty() && around_.now >= batches_.front().sent + patience; batches_.pop_front()) {
+        for (const FlowId flow : batches_.front().flows) flows_.any(flow).save();
+    }
+    note_oldest();
+    const bool hurried = std::exchange(around_.checkpoint_awaited, false);
+    if (hurried) last_hurried_ = around_.now;
+    // Without a majority, this controller may have missed another's word, and its own must not take that one's place.
+    const std::vector<LinkId> links = around_.gateways.custodians(around_.now);
+    if (links.empty()) return;
+
+    Batch batch{last_number_ + 1, around_.now};
+    wire::Checkpoints message;
+    for (const Direction direction : {Direction::down, Direction::up}) {
+        std::vector<FlowId>& unsaved = around_.unsaved.at(number(direction));
+        auto id = unsaved.begin();
+        for (; id != unsaved.end() && batch.flows.size() < most_in_a_batch; ++id) {
+            std::optional<wire::Checkpoint> checkpoint = flows_.any(*id).take_checkpoint(batch.number);
+            if (!checkpoint) continue;
+            message.checkpoints.push_back(std::move(*checkpoint));
+            batch.flows.push_back(*id);
+        }
+        unsaved.erase(unsaved.begin(), id);
+        if (hurried && !unsaved.empty()) around_.checkpoint_awaited = true;
+    }
+    if (batch.flows.empty()) return;
+    last_number_ = batch.number;
+    batches_.push_back(std::move(batch));
+    note_oldest();
+    around_.gateways.send(links, message);
+    around_.gateways.send(links, wire::CheckpointsKept{last_number_});
+}
+
+void CheckpointWriter::on_kept(Address gateway, const wire::CheckpointsKept& kept) {
+    const auto batch = std::ranges::find(batches_, kept.batch, &Batch::number);
+    if (batch == batches_.end()) return;
+    batch->kept_by.insert(gateway);
+    if (batch->kept_by.size() < around_.gateways.majority()) return;
+    const std::vector<FlowId> flows = std::move(batch->flows);
+    batches_.erase(batch);
+    note_oldest();
+    for (const FlowId id : flows) {
+        flows_.any(id).on_kept(kept.batch);
+        flows_.review(flows_.any(id));
+    }
+}
+
+Instant CheckpointWriter::due() const {
+    return around_.checkpoint_awaited ? std::max(around_.now, last_hurried_ + shortest_gap) : never;
+}
+
+bool CheckpointWriter::idle() const {
+    const bool all_sent = std::ranges::all_of(around_.unsaved, &std::vector<FlowId>::empty);
+    return (all_sent && batches_.empty()) || around_.gateways.custodians(around_.now).empty();
+}
+
+}  // namespace punctual::control

@@ -1,0 +1,74 @@
+#include "punctual/controller/standby/others.hpp"
+
+#include <algorithm>
+
+#include "punctual/wire/control.hpp"
+
+namespace punctual::control {
+namespace {
+
+// A predecessor's last claims may have lain in a gateway's socket, but then they come all at once.
+constexpr Duration shortest_company = 250ms;
+constexpr std::size_t most_remembered = 256;
+
+}  // namespace
+
+bool Others::on_word(Address gateway, const std::vector<std::uint64_t>& stopped) {
+    std::vector<std::uint64_t>& known = stopped_[gateway];
+    if (known == stopped) return false;
+    known = stopped;
+    ++version_;
+    return true;
+}
+
+void Others::on_claims(Instant now, std::uint64_t controller) {
+    // A gateway that still means it says so again in its next pulse.
+    for (auto& [gateway, stopped] : stopped_) std::erase(stopped, controller);
+    const auto [place, added] = heard_.try_emplace(controller, Heard{now, now});
+    Heard& heard = place->second;
+    const bool beside = now - heard.first >= shortest_company;
+    if (added || heard.gone || heard.beside != beside) ++version_;
+    heard = {heard.first, now, beside};
+    if (heard_.size() > most_remembered)
+        heard_.erase(std::ranges::min_element(heard_, {}, [](const auto& each) { return each.second.last; }));
+}
+
+bool Others::review(Instant now, Instant listening_since) {
+    if (listening_since == never || now < listening_since + notice) return false;
+    bool changed = !std::exchange(listened_, true);
+    for (auto& [controller, heard] : heard_) {
+        if (now >= heard.last + notice && !std::exchange(heard.gone, true)) changed = true;
+    }
+    version_ += changed ? 1 : 0;
+    return changed;
+}
+
+void Others::set_gateways(std::size_t listed) {
+    witnesses_ = std::max<std::size_t>(2, wire::meets_every_majority(listed));
+}
+
+bool Others::stopped(std::uint64_t controller) const {
+    const auto lists_it = [&](const auto& word) { return std::ranges::count(word.second, controller) > 0; };
+    return std::cmp_greater_equal(std::ranges::count_if(stopped_, lists_it), witnesses_);
+}
+
+bool Others::ran_beside(std::uint64_t controller) const {
+    const auto found = heard_.find(controller);
+    return found != heard_.end() && found->second.beside;
+}
+
+bool Others::gone(std::uint64_t controller) const {
+    const auto found = heard_.find(controller);
+    return found != heard_.end() ? found->second.gone : listened_;
+}
+
+std::optional<std::uint64_t> Others::lowest_heard_since(Instant since) const {
+    const auto found = std::ranges::find_if(heard_, [&](const auto& each) { return each.second.last >= since; });
+    return found != heard_.end() ? std::optional(found->first) : std::nullopt;
+}
+
+bool Others::all_gone() const {
+    return listened_ && std::ranges::all_of(heard_, [](const auto& each) { return each.second.gone; });
+}
+
+}  // namespace punctual::control

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "punctual/controller/promise/terms.hpp"
+#include "punctual/core/ids.hpp"
+
+namespace punctual::control {
+
+/// What is known of other controllers' lives, from their claims and from the gateways' word.
+class Others {
+public:
+    /// Takes a gateway's whole list of those whose links closed while they were still talking. Returns true if it has
+    /// changed.
+    bool on_word(Address gateway, const std::vector<std::uint64_t>& stopped);
+    void on_claims(Instant now, std::uint64_t controller);
+    /// Call it at each beat. Since `listening_since`, every running controller's claims have been getting through.
+    /// Returns true if anything has changed.
+    bool review(Instant now, Instant listening_since);
+    void set_gateways(std::size_t listed);
+
+    /// So many closed links leave a controller no majority, and are no accident of one link.
+    [[nodiscard]] std::size_t witnesses() const { return witnesses_; }
+    /// All that such a one sent has arrived, whereas one that just falls silent may be cut off, and promising still.
+    [[nodiscard]] bool stopped(std::uint64_t controller) const;
+    /// It has run at the same time as this one, which is therefore not its successor.
+    [[nodiscard]] bool ran_beside(std::uint64_t controller) const;
+    /// It has been without a majority of the gateways for so long that its promises have ended.
+    [[nodiscard]] bool gone(std::uint64_t controller) const;
+    [[nodiscard]] bool all_gone() const;
+    [[nodiscard]] std::optional<std::uint64_t> lowest_heard_since(Instant since) const;
+    /// Grows whenever an answer of this class may have changed.
+    [[nodiscard]] std::uint64_t version() const { return version_; }
+
+private:
+    struct Heard {
+        Instant first;
+        Instant last;
+        bool beside = false;
+        bool gone = false;
+    };
+
+    std::map<Address, std::vector<std::uint64_t>> stopped_;
+    std::map<std::uint64_t, Heard> heard_;
+    std::size_t witnesses_ = 2;
+    bool listened_ = false;  ///< For long enough to call those gone that it has never heard.
+    std::uint64_t version_ = 1;
+};
+
+}  // namespace punctual::control

@@ -1,0 +1,335 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "controller/bench.hpp"
+#include "punctual/controller/delivery/pace.hpp"
+
+// A flow's budget across the lives of its controllers.
+namespace punctual::controller_test {
+namespace {
+
+struct Budgets : testing::Test, Bench {
+    static int left(const Seat& seat, FlowId flow) { return seat.controller.status(flow).budget_left; }
+    void readings(int count, std::optional<Duration> delay = 10ms) {
+        repeat(count, 50ms, [&](int) { sample(pressure, delay); });
+    }
+    void commands(Seat& seat, int count, Duration period = 100ms) {
+        repeat(count, period, [&](int) { command(seat); });
+    }
+    /// The gateways list only this controller as stopped, or none.
+    void see_stop(const std::vector<std::uint64_t>& controllers) {
+        for (FakeGateway& gateway : gateways) gateway.saw_stop = controllers;
+    }
+    /// Sends at this period until the valve is marked, and returns how many commands were promised.
+    int promised_until_marked(Seat& seat, Duration period) {
+        int promised = 0;
+        for (; promised < 100 && seat.state(valve) == FlowState::admitted; ++promised) commands(seat, 1, period);
+        return promised;
+    }
+};
+
+TEST_F(Budgets, ControllersThatNeverPromisedAValveOweNothing) {
+    for (int i = 0; i < 14; ++i) {
+        Seat& sender = add({valve});
+        run_for(1500ms);
+        commands(sender, 1);
+        ASSERT_EQ(sender.results.at(0).outcome, CommandOutcome::confirmed);
+        sender.running = false;
+    }
+    Seat& seat = add({valve});
+    admit(seat, valve);
+    EXPECT_EQ(left(seat, valve), 20);
+}
+
+TEST_F(Budgets, AStopThatWasSeenStaysSettledWhenTheGatewaysForgetIt) {
+    Seat& first = add({valve});
+    admit(first, valve);
+    first.running = false;
+    see_stop({1});
+    Seat& second = add({valve});
+    admit(second, valve);
+    ASSERT_EQ(left(second, valve), 20 - 2);
+    see_stop({});
+    commands(second, 4, 250ms);
+    EXPECT_EQ(left(second, valve), 20 - 2);
+    second.controller.close(valve);
+    run_for(200ms);
+    second.running = false;
+    Seat& third = add({valve});
+    admit(third, valve);
+    EXPECT_EQ(left(third, valve), 20 - 2);
+}
+
+TEST_F(Budgets, AStandbyWithoutAValveSavesItsSensorsBudgets) {
+    const ControllerConfig standby{.role = ControllerRole::standby};
+    Seat& first = add({pressure}, standby);
+    readings(200);
+    readings(60, std::nullopt);
+    readings(200);
+    const int before = left(first, pressure);
+    ASSERT_LE(before, 62);
+    first.running = false;
+    Seat& restarted = add({pressure}, standby);
+    readings(20);
+    EXPECT_LE(left(restarted, pressure), before);
+}
+
+TEST_F(Budgets, AStandbyThatIsAloneWritesTheHistoryOfStatus) {
+    add({pressure}, {.role = ControllerRole::standby});
+    readings(200);
+    const auto has_admission = [](const FakeGateway& gateway) {
+        return std::ranges::count(gateway.rows, number(FlowState::admitted), &HistoryRow::code) > 0;
+    };
+    EXPECT_TRUE(std::ranges::any_of(gateways, has_admission));
+}
+
+TEST_F(Budgets, WhatADeadPrimaryLeftOpenIsChargedOnce) {
+    const ControllerConfig standby{.role = ControllerRole::standby};
+    Seat& primary = add({pressure});
+    add({pressure, valve}, standby);
+    readings(200);
+    primary.running = false;
+    readings(1, std::nullopt);
+    readings(100);
+    for (int life = 0; life < 3; ++life) {
+        Seat& other = add({pressure, valve}, standby);
+        readings(40);
+        other.controller.take_over(valve);
+        readings(160);
+        EXPECT_EQ(left(other, pressure), 100 - 41) << life;
+        EXPECT_EQ(other.state(pressure), FlowState::admitted) << life;
+    }
+}
+
+TEST_F(Budgets, AControllerWhoseLinksCloseRisksNoMoreThanItsSuccessorCharges) {
+    Seat& first = add({valve});
+    admit(first, valve);
+    commands(first, 400);
+    for (std::uint16_t link = 0; link < gateway_count; ++link) first.controller.on_link_down(now, LinkId{link});
+    const int missed = promised_until_marked(first, 100ms);
+    first.running = false;
+    see_stop({1});
+    Seat& second = add({valve});
+    run_for(2s);
+    EXPECT_LE(left(second, valve), 20 - missed);
+}
+
+TEST_F(Budgets, AnAlarmThatBeginsAsItsControllerIsCutOffStaysWithinTheCharge) {
+    directory.flows[number(valve)].spec.min_period = 20ms;
+    Seat& first = add({valve});
+    admit(first, valve);
+    commands(first, 400, 250ms);
+    first.unheard_by = {LinkId{0}, LinkId{1}, LinkId{2}};
+    const int missed = promised_until_marked(first, 20ms);
+    first.running = false;
+    Seat& second = add({valve});
+    run_for(2s);
+    EXPECT_LE(left(second, valve), 20 - missed);
+}
+
+TEST_F(Budgets, AControllerWithAMinorityOfTheGatewaysCommandsButPromisesNothing) {
+    gateways[1].running = gateways[2].running = false;
+    Seat& seat = add({pressure, valve});
+    repeat(200, 250ms, [&](int) {
+        sample(pressure);
+        command(seat);
+    });
+    EXPECT_EQ(seat.results.back().outcome, CommandOutcome::confirmed);
+    EXPECT_EQ(seat.readings.size(), 200);
+    for (const FlowId flow : {pressure, valve}) {
+        EXPECT_EQ(seat.state(flow), FlowState::refused);
+        EXPECT_THAT(seat.controller.status(flow).reason, testing::HasSubstr("bring back GW-2 or GW-3"));
+    }
+}
+
+TEST_F(Budgets, OneLostGatewayOfThreeKeepsNoFlowOut) {
+    gateways[2].running = false;
+    Seat& seat = add({pressure, valve});
+    admit(seat, valve);
+    admit(seat, pressure);
+    EXPECT_EQ(left(seat, valve), 20);
+    EXPECT_EQ(left(seat, pressure), 100);
+}
+
+TEST_F(Budgets, ThoseOfAReplacedTransmitterAreSavedThoughItsSerialsAreLower) {
+    next_serial[pressure] = 9 * serial_block;
+    Seat& first = add({pressure});
+    readings(200);
+    ++directory.version;
+    ++directory.devices[number(pressure_device)].hardware;
+    tell(wire::DirectoryUpdate{directory});
+    next_serial[pressure] = serial_block;
+    readings(400);
+    ASSERT_EQ(first.state(pressure), FlowState::admitted);
+    readings(60, std::nullopt);
+    readings(20);
+    const int before = left(first, pressure);
+    ASSERT_LE(before, 62);
+    first.running = false;
+    see_stop({1});
+    Seat& second = add({pressure});
+    readings(20);
+    EXPECT_LE(left(second, pressure), before);
+}
+
+TEST_F(Budgets, ClosingAndOpeningASensorCostsNoMiss) {
+    directory.flows[number(pressure)].spec.period = 50ms;
+    Seat& seat = add({pressure});
+    for (int i = 0; i < 8; ++i) {
+        readings(120);
+        ASSERT_EQ(seat.state(pressure), FlowState::admitted);
+        seat.controller.close(pressure);
+        readings(20);
+        seat.controller.open(pressure);
+    }
+    readings(20);
+    EXPECT_EQ(left(seat, pressure), 100);
+}
+
+TEST_F(Budgets, AReadingThatIsLostJustBeforeAClosingIsAMiss) {
+    directory.flows[number(pressure)].spec.period = 50ms;
+    Seat& seat = add({pressure});
+    readings(200);
+    readings(1, std::nullopt);
+    run_for(1ms);
+    seat.controller.close(pressure);
+    run_for(1ms);
+    readings(20);
+    EXPECT_EQ(left(seat, pressure), 99);
+}
+
+TEST_F(Budgets, APrimaryThatIsRestartedAtOnceLeavesTheValveToTheStandby) {
+    Seat* holder = &add({valve});
+    run_for(1s);
+    Seat* standby = &add({valve}, {.role = ControllerRole::standby});
+    for (int i = 0; i < 40; ++i) {
+        run_for(3s + 7ms * i);
+        holder->running = false;
+        Seat& restarted = add({valve});
+        for (int step = 0; step < 2000; ++step) {
+            run_for(1ms);
+            ASSERT_FALSE(restarted.controller.status(valve).in_charge) << i;
+        }
+        ASSERT_TRUE(standby->controller.status(valve).in_charge) << i;
+        holder = std::exchange(standby, &restarted);
+    }
+}
+
+TEST_F(Budgets, OfTwoStandbysOnlyOneTakesTheValve) {
+    Seat& primary = add({valve});
+    run_for(37ms);
+    Seat& first = add({valve}, {.role = ControllerRole::standby});
+    run_for(37ms);
+    Seat& second = add({valve}, {.role = ControllerRole::standby});
+    run_for(5s);
+    primary.running = false;
+    repeat(1000, 1ms, [&](int) {
+        ASSERT_FALSE(first.controller.status(valve).in_charge && second.controller.status(valve).in_charge);
+    });
+    EXPECT_TRUE(first.controller.status(valve).in_charge || second.controller.status(valve).in_charge);
+}
+
+/// A path that fails for 2.5 s whenever its flow is admitted.
+struct Relapses : Budgets {
+    /// How long the flow stayed admitted into the failure.
+    Duration fail_once(Seat& seat) {
+        for (int i = 0; i < 4000 && seat.state(pressure) != FlowState::admitted; ++i) readings(1);
+        EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+        const Instant failed = now;
+        readings(50, std::nullopt);
+        return seat.marks(pressure).back().since - failed;
+    }
+};
+
+TEST_F(Relapses, ARestartGivesNoMoreFreeMarks) {
+    directory.flows[number(pressure)].spec.period = 50ms;
+    directory.flows[number(pressure)].spec.q = 0.8;
+    Seat& first = add({pressure});
+    for (int mark = 0; mark < 3; ++mark) ASSERT_GT(fail_once(first), 1800ms);
+    readings(10);
+    first.running = false;
+    Seat& second = add({pressure});
+    EXPECT_LT(fail_once(second), 1s);
+}
+
+TEST(Pace, JitterAboutThreeQuartersOfThePeriodIsNoChange) {
+    const FlowSpec spec{.period = 200ms, .min_period = 150ms};
+    control::Pace pace(spec);
+    Instant sent{1s};
+    int changes = 0;
+    for (int i = 0; i < 400; ++i) changes += pace.follow(sent += i / 5 % 2 == 0 ? 148ms : 152ms, 1) ? 1 : 0;
+    EXPECT_EQ(changes, 1);
+    for (int i = 0; i < 5; ++i) changes += pace.follow(sent += 200ms, 1) ? 1 : 0;
+    EXPECT_EQ(changes, 2);
+}
+
+// As the last release wrote them. Controller 7 had misses 5, 9 and 300 messages ago, and up to 4 more unsaved, or 2 if
+// it stopped. It had promised 200 messages of which 3 missed.
+TEST_F(Budgets, OfFormat4StillOpen) {
+    // It wrote in the place of a primary that had left 11 open.
+    checkpoints[pressure] = {pressure, 500, {4, 7, 3, 3, 0xac, 0x02, 9, 5, 4, 2, 0, 0, 11, 0xc8, 0x01, 3, 0, 0}};
+    // Controller 8 had 2 misses and up to 6 more, 10 commands before.
+    checkpoints[valve] = {valve, Serial{1} << 44, {4, 7, 3, 3, 0xac, 0x02, 9,  5, 4,    2,    0, 1, 8,
+                                                   1, 2, 1, 0, 6,    2,    10, 0, 0xc8, 0x01, 3, 0, 0}};
+    const Seat& seat = add({pressure, valve});
+    run_for(2s);
+    EXPECT_EQ(left(seat, pressure), 100 - 3 - 11);
+    EXPECT_EQ(left(seat, valve), 20 - 3 - 4 - 2 - 6);
+    see_stop({7, 8});
+    run_for(200ms);
+    EXPECT_EQ(left(seat, valve), 20 - 3 - 2 - 2 - 2);
+}
+
+TEST_F(Budgets, KnownIssueASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHeard) {
+    Seat& seat = add({pressure});
+    readings(200);
+    int missed = 0;
+    for (; seat.state(pressure) == FlowState::admitted; ++missed) {
+        sample(pressure, std::nullopt);
+        run_for(10ms);
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 100), "missed");
+}
+
+TEST_F(Budgets, KnownIssueAControllerThatStallsTellsItsApplicationNothing) {
+    directory.flows[number(pressure)].spec.q = 0.99;
+    Seat& seat = add({pressure});
+    readings(200);
+    ASSERT_EQ(seat.statuses.back().state, FlowState::admitted);
+    const std::size_t handed_over = seat.readings.size();
+    seat.running = false;
+    readings(34);
+    ASSERT_EQ(seat.statuses.back().state, FlowState::admitted);
+    seat.running = true;
+    run_for(1ms);
+    const std::size_t missed = 34 - (seat.readings.size() - handed_over);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 20), "missed");
+}
+
+TEST_F(Budgets, KnownIssueDisksThatAllGoBackInTimeRefillABudget) {
+    Seat& first = add({pressure});
+    readings(200);
+    const auto backup = checkpoints;
+    readings(60, std::nullopt);
+    readings(200);
+    first.running = false;
+    see_stop({1});
+    checkpoints = backup;
+    Seat& second = add({pressure});
+    readings(20);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(left(second, pressure), left(first, pressure)), "second");
+}
+
+TEST_F(Budgets, KnownIssueAnAlarmThatNoControllerLivesToHearOfIsChargedAtTheUsualPace) {
+    Seat& first = add({pressure});
+    admit(first, pressure);
+    readings(18, std::nullopt);
+    ASSERT_EQ(first.state(pressure), FlowState::admitted);
+    first.running = false;
+    Seat& second = add({pressure});
+    readings(20);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(left(second, pressure), 100 - 18), "second");
+}
+
+}  // namespace
+}  // namespace punctual::controller_test

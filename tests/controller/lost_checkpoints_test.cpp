@@ -1,0 +1,111 @@
+#include <gmock/gmock.h>
+
+#include "controller/bench.hpp"
+#include "punctual/controller/standby/accounts.hpp"
+
+namespace punctual::controller_test {
+namespace {
+
+using testing::HasSubstr;
+
+struct LostCheckpoints : testing::Test, Bench {
+    void run(Seat& seat, int count) {
+        repeat(count, 100ms, [&](int) {
+            sample(pressure);
+            command(seat);
+        });
+    }
+    void lose_all() {
+        checkpoints.clear();
+        for (FakeGateway& gateway : gateways) gateway.custody.loss = {1, 2};
+        tell(gateways[0].custody);
+    }
+    static void expect_spent(const Seat& seat, const std::string& why) {
+        for (const FlowId flow : {pressure, valve}) {
+            const FlowStatus status = seat.controller.status(flow);
+            EXPECT_EQ(status.cause, Cause::budget_spent);
+            EXPECT_EQ(status.budget_left, 0);
+            EXPECT_THAT(status.reason, HasSubstr(why));
+        }
+    }
+    static void expect_admitted(const Seat& seat) {
+        for (const FlowId flow : {pressure, valve}) EXPECT_EQ(seat.state(flow), FlowState::admitted);
+    }
+};
+
+TEST_F(LostCheckpoints, SpendTheBudgetForOneWindowHoweverManyControllersItTakes) {
+    lose_all();
+    Seat& first = add({pressure, valve});
+    run(first, 1000);
+    first.running = false;
+    Seat& second = add({pressure, valve});
+    run(second, 980);
+    expect_spent(second, "was lost");
+    run(second, 300);
+    expect_admitted(second);
+    second.running = false;
+    Seat& third = add({pressure, valve});
+    run(third, 100);
+    expect_admitted(third);
+}
+
+TEST_F(LostCheckpoints, CostNothingToAFlowThatWasAddedLater) {
+    lose_all();
+    admit(add({level}), level);
+}
+
+TEST_F(LostCheckpoints, CostNothingWhileTheControllerRunsOn) {
+    Seat& first = add({pressure, valve});
+    run(first, 100);
+    lose_all();
+    run(first, 20);
+    EXPECT_TRUE(first.marks(pressure).empty());
+    EXPECT_TRUE(first.marks(valve).empty());
+    first.running = false;
+    Seat& second = add({pressure, valve});
+    run(second, 100);
+    expect_admitted(second);
+}
+
+TEST_F(LostCheckpoints, ThatMayBeOnAGatewayThatIsAwaySpendTheBudgetUntilItIsBack) {
+    gateways[0].custody.whole = false;
+    gateways[2].running = false;
+    Seat& seat = add({pressure, valve});
+    run(seat, 500);
+    expect_spent(seat, "bring back GW-3");
+    EXPECT_TRUE(checkpoints.empty()) << "they would take the place of that gateway's";
+    gateways[2].running = true;
+    seat.controller.on_link_up(now, LinkId{2}, {.gateway = Address{2}});
+    run(seat, 20);
+    expect_admitted(seat);
+    EXPECT_EQ(seat.controller.status(valve).budget_left, 20);
+}
+
+TEST_F(LostCheckpoints, ThatAreOnAGatewayThatStaysAwayAgeOut) {
+    gateways[0].custody.whole = false;
+    gateways[2].running = false;
+    Seat& seat = add({pressure, valve});
+    run(seat, 1990);
+    expect_spent(seat, "bring back GW-3");
+    run(seat, 100);
+    expect_admitted(seat);
+}
+
+TEST(Checkpoints, WithManyAccountsAreSmallEnoughToKeepAndLoseNoMiss) {
+    control::Accounts accounts(Direction::down);
+    for (std::uint64_t writer = 1; writer <= 900; ++writer) {
+        control::SavedBudget saved;
+        saved.own = {.writer = writer << 50, .stamp = 1, .if_cut_off = 2, .if_stopped = 2};
+        accounts.merge(saved, 0);
+    }
+    control::SavedBudget saving;
+    saving.own.miss_ages.assign(window_messages, 1000);
+    accounts.pass_on(saving);
+    EXPECT_LE(encoded(saving).size(), wire::max_checkpoint_bytes);
+    control::Accounts successors(Direction::down);
+    successors.merge(saving, 0);
+    EXPECT_EQ(successors.misses(), 1800);
+}
+
+}  // namespace
+}  // namespace punctual::controller_test

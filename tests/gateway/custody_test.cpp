@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+
+#include "gateway/cluster.hpp"
+
+namespace punctual::testing {
+namespace {
+
+struct Custody : ::testing::Test {
+    Cluster cluster{3};
+
+    /// What the client has had of this kind from a gateway.
+    template <class Message>
+    std::vector<Message> from(std::size_t gateway) {
+        std::vector<Message> found;
+        for (const auto& [sender, message] : cluster.received) {
+            if (sender == gateway && std::holds_alternative<Message>(message))
+                found.push_back(std::get<Message>(message));
+        }
+        return found;
+    }
+    wire::Custody custody(std::size_t gateway) {
+        const std::vector<wire::Custody> all = from<wire::Custody>(gateway);
+        return all.at(all.size() - 1);
+    }
+    bool gave(std::size_t gateway, Serial serial) {
+        return std::ranges::any_of(from<wire::Checkpoints>(gateway), [&](const wire::Checkpoints& list) {
+            return std::ranges::count(list.checkpoints, serial, &wire::Checkpoint::next_serial) > 0;
+        });
+    }
+    void lose_disks(std::initializer_list<std::size_t> gateways) {
+        for (const std::size_t gateway : gateways) cluster.power_off(gateway);
+        for (const std::size_t gateway : gateways) cluster[gateway].disk = {};
+        for (const std::size_t gateway : gateways) cluster.start(gateway);
+        cluster.run_for(500ms);
+    }
+    void restart(std::size_t gateway) {
+        cluster.power_off(gateway);
+        cluster.start(gateway);
+        cluster.run_for(500ms);
+    }
+};
+
+TEST_F(Custody, AFirstStartAndARestartAreWhole) {
+    EXPECT_EQ(custody(0), wire::Custody{});
+    cluster.power_off(1);
+    cluster.power_off(2);
+    restart(0);
+    EXPECT_EQ(custody(0), wire::Custody{});
+}
+
+TEST_F(Custody, AnEmptyDiskIsWholeOnlyWithTheCheckpointsOfEveryMajority) {
+    for (const std::size_t gateway : {0, 2}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.run_for(200ms);
+    cluster.power_off(2);
+    lose_disks({0});
+    EXPECT_FALSE(custody(0).whole);
+    restart(0);
+    EXPECT_FALSE(custody(0).whole);
+    cluster.start(2);
+    cluster.run_for(500ms);
+    EXPECT_EQ(custody(0), wire::Custody{});
+    EXPECT_TRUE(gave(0, 9));
+}
+
+TEST_F(Custody, MachinesThatAreReplacedOneAtATimeKeepTheCheckpoints) {
+    for (const std::size_t gateway : {0, 1}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.run_for(200ms);
+    cluster.received.clear();
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) {
+        lose_disks({gateway});
+        EXPECT_EQ(custody(gateway), wire::Custody{});
+        EXPECT_TRUE(gave(gateway, 9));
+    }
+}
+
+TEST_F(Custody, TheLossOfMostDisksStaysOnRecord) {
+    lose_disks({0, 1});
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
+    cluster.received.clear();
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) {
+        cluster.start(gateway);
+        cluster.run_for(500ms);
+        EXPECT_TRUE(custody(gateway).whole);
+        EXPECT_GT(custody(gateway).loss.count, 0);
+        EXPECT_EQ(custody(gateway).loss.flows, cluster.directory.flows.size());
+        cluster.power_off(gateway);
+    }
+}
+
+TEST_F(Custody, AFailedDiskConfirmsNoCheckpoint) {
+    cluster[1].disk_full = true;
+    cluster.run_with_readings(500ms, 50ms);
+    for (const std::size_t gateway : {0, 1}) cluster.send(gateway, wire::CheckpointsKept{7});
+    cluster.run_for(10ms);
+    EXPECT_EQ(from<wire::CheckpointsKept>(0).size(), 1);
+    EXPECT_TRUE(from<wire::CheckpointsKept>(1).empty());
+}
+
+TEST_F(Custody, AClientThatWasPausedGetsTheCheckpointsOfThatTime) {
+    cluster.client_stopped = true;
+    cluster.run_for(1500ms);
+    cluster.act(0, [](WiredSide& side, Instant now) {
+        const LinkId other{1001};
+        side.on_link_up(now, other, {std::nullopt, "other", true, true});
+        Buffer bytes;
+        side.on_link_message(now, other, encode_message<wire::ToGateway>(bytes, wire::Hello{2, "other"}));
+        side.on_link_message(now, other, encode_message<wire::ToGateway>(bytes, wire::Checkpoints{{{valve, 9, {1}}}}));
+    });
+    cluster.run_for(1s);
+    ASSERT_FALSE(gave(0, 9));
+    cluster.client_stopped = false;
+    cluster.run_for(200ms);
+    EXPECT_TRUE(gave(0, 9));
+}
+
+}  // namespace
+}  // namespace punctual::testing
