@@ -21,6 +21,8 @@ protected:
 TEST_P(CutOff, TheNextReadingIsDelivered) {
     two_gateways();
     const FlowId sensor = flow(1, 0, {.period = period, .deadline = 9ms, .q = 0.5});
+    // One reading decides, so no sync may take longer by chance. Each takes the mean.
+    happens(cut_at, cut + 10s, event::SlowDisk{{0, 1}, 1500us});
     sim::Simulation& simulation = begin(cut_at + cut + 10s);
     run_until(cut_at);
     while (!messages(sensor).back().arrived() && simulation.now() < TrueTime{cut_at + 1s}) simulation.run_for(100us);
