@@ -31,19 +31,32 @@ class Lists(ServingTest):
             self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state")
             copy_out()
 
+        def restore() -> None:
+            shutil.rmtree(state)
+            shutil.rmtree(self.scratch / "home", ignore_errors=True)
+            shutil.copytree(backup, state)
+
         copy_out()
         self.start("air", self.plant, "--folder", site / "air")
-        for name in GATEWAYS:
-            self.start("gateway", site / "gateways" / name)
+        gateways = [self.start("gateway", site / "gateways" / name) for name in GATEWAYS]
         self.add_sensors("PT-5")
         provision_again()
         eventually(lambda: "PT-5" in self.listed())
+        file_of_pt_5 = (state / "devices/PT-5.device").read_bytes()
 
-        shutil.rmtree(state)
-        shutil.rmtree(self.scratch / "home", ignore_errors=True)
-        shutil.copytree(backup, state)
-        self.add_sensors("PT-4", "PT-5")
+        restore()
+        self.add_sensors("PT-3b", "PT-5")
         provision_again()
+        self.assertEqual((state / "devices/PT-5.device").read_bytes(), file_of_pt_5)
+        eventually(lambda: "PT-3b" in self.listed())
+
+        restore()
+        self.add_sensors("PT-4", "PT-5")
+        for gateway in gateways:
+            gateway.send_signal(signal.SIGSTOP)
+        provision_again()
+        for gateway in gateways:
+            gateway.send_signal(signal.SIGCONT)
         self.start("devices", site / "devices", "PT-1", "PT-4")
         eventually(lambda: self.readings("PT-1.PV"))
         self.assertEqual(self.readings("PT-5.PV"), [])

@@ -67,6 +67,19 @@ TEST_F(RunningPlant, ReadsANumberingFromBeforeRanges) {
     EXPECT_EQ(parse_numbering(old, "old"), numbering);
 }
 
+TEST_F(RunningPlant, KeepsTheKeysOfANumberingOfFormat2) {
+    apply("A,sensor,1,1,5\n", "");
+    std::string old =
+        boost::replace_first_copy(to_text(back_up()), R"("count":5,"listed":5)", R"("listed":3,"returns":2)");
+    boost::replace_all(old, R"("count")", R"("returns")");
+    write("numbering.json", boost::replace_first_copy(old, R"("format":3)", R"("format":2)"));
+    const Directory before = now;
+    EXPECT_THAT(apply("A,sensor,1,1,3\n", ""), IsEmpty());
+    EXPECT_EQ(now.devices, before.devices);
+    EXPECT_EQ(now.version, before.version);
+    EXPECT_THAT(name_in_key(now, now.devices[1]), IsEmpty());
+}
+
 TEST_F(RunningPlant, NeverGivesARetiredNumberToAnotherName) {
     apply("A,sensor,1,1\nB,sensor,2,2\n", "a,A,up,100,50,0.9,L1\nb,B,up,100,50,0.9,L2\n");
     EXPECT_THAT(apply("A,sensor,1,1\n", "a,A,up,100,40,0.99,L1\n"),

@@ -39,7 +39,7 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
       trial_(loop, access_),
       loaded_(std::move(loaded)),
       running_(trial_.directory()) {
-    require_agreement(loop, access_);
+    ask_gateways(loop, access_);
     known_ = catch_up(live::known_numbering(state_), running_);
     const Directory written = load_numbering(state_.root / live::numbering_file).directory;
     files_outdated_ = written.version != known_.directory.version || !same_lists(written, known_.directory);

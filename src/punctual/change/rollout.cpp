@@ -9,6 +9,7 @@
 #include "punctual/core/lineage.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/gateway_setup.hpp"
+#include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/provision.hpp"
 
 namespace punctual::change {
@@ -42,9 +43,9 @@ private:
 
 }  // namespace
 
-void require_agreement(net::Loop& loop, const client::Access& access) {
+Directory ask_gateways(net::Loop& loop, const client::Access& access) {
     const EachGateway gateways(loop, access);
-    Directory all;
+    Directory all{.version = 0};
     std::vector<std::string> agreeing;
     for (const auto& [name, gateway] : gateways.clients) {
         if (const std::string words = clash(all, gateway.directory()); !words.empty()) {
@@ -53,9 +54,22 @@ void require_agreement(net::Loop& loop, const client::Access& access) {
                             "start that one from its new folder, with no disk",
                             fmt::join(agreeing, ", "), name, words));
         }
-        inherit(all, gateway.directory());
-        if (gateway.directory().version > 0) agreeing.push_back(name);
+        Directory other = gateway.directory();
+        if (other.version > 0) agreeing.push_back(name);
+        if (other.version > all.version) std::swap(all, other);
+        inherit(all, other);
     }
+    return all;
+}
+
+bool catch_up_with_gateways(const live::StateFolder& state, const client::Addresses& addresses) {
+    const Numbering known = live::known_numbering(state);
+    const live::Path credential = state.client(live::operator_client) / client::credential_file;
+    if (!std::filesystem::exists(credential)) return false;
+    net::Loop loop;
+    const Directory running = ask_gateways(loop, {addresses, {net::read_file(credential)}});
+    if (running.version > 0) live::save_numbering(state, catch_up(known, running));
+    return running.version > 0;
 }
 
 Rollout roll_out(net::Loop& loop, const live::StateFolder& state, const client::Access& access, Plant loaded) {

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "punctual/change/rollout.hpp"
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/live/origin.hpp"
@@ -26,6 +27,8 @@ public:
         const client::Addresses addresses = client::read_addresses(addresses_);
         const live::StateLease lease(state_ ? live::StateFolder{*state_}
                                             : live::usual_state_folder(options_.plant.folder));
+        const bool again = std::filesystem::exists(lease.folder().root / live::numbering_file);
+        const bool blind = again && !change::catch_up_with_gateways(lease.folder(), addresses);
         live::provision(lease.folder(), plant, options_.router, addresses);
         live::note_origin(lease.folder(), options_.plant.folder);
         live::keep_revoked_copy(lease.folder());
@@ -37,6 +40,11 @@ public:
             "  clients/operator/   for the --access of `watch`, `send`, `history` and `controller`\n"
             "Copy each to the machine that runs that part. The rest can make any key: keep it here.\n",
             lease.folder().root.string());
+        if (blind) {
+            fmt::print(
+                "No gateway has answered. If this state is from a backup, or a controller has changed the plant, run "
+                "`punctual apply` once they do, and copy the folders after that.\n");
+        }
         return ExitStatus::ok;
     }
 

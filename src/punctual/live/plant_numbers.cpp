@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "punctual/core/lineage.hpp"
 #include "punctual/host/log_line.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/gateway_setup.hpp"
@@ -43,7 +44,10 @@ Numbering known_numbering(const StateFolder& state) {
     std::error_code unreadable;
     if (const auto copy = numbering_copy(state); copy && fs::exists(*copy, unreadable)) {
         Numbering outside = load_numbering(*copy);
-        if (outside.directory.version > numbering.directory.version) numbering = std::move(outside);
+        // One that clashes is of another copy of the folder, and not of a later time of this one.
+        if (outside.directory.version > numbering.directory.version &&
+            clash(numbering.directory, outside.directory).empty())
+            numbering = std::move(outside);
     }
     const auto gateway = std::ranges::find(numbering.directory.devices, Role::gateway, &DeviceEntry::role);
     if (gateway == numbering.directory.devices.end()) return numbering;
