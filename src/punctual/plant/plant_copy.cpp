@@ -21,7 +21,9 @@ bool is_within(const fs::path& path, const fs::path& folder) {
 std::string devices_text(const fs::path& file, const Plant& grown, std::size_t first_new) {
     Mistakes mistakes;
     const Sheet sheet(file, {.required = {"device", "role", "x_m", "y_m"}, .most_rows = limits::devices}, mistakes);
-    std::string text = read_text(file, mistakes).value_or("");
+    // As it is, since a spreadsheet reads accents by the byte-order mark.
+    std::ifstream original(file, std::ios::binary);
+    std::string text{std::istreambuf_iterator(original), {}};
     const std::string_view line_end = text.find("\r\n") == std::string::npos ? "\n" : "\r\n";
     if (!text.ends_with('\n')) text += line_end;
     for (std::size_t i = first_new; i < grown.directory.devices.size(); ++i) {
@@ -65,6 +67,21 @@ void write_settings(const fs::path& from, const std::vector<std::string>& overri
     replace_text(to / "plant.toml", text.str());
 }
 
+/// Links are followed, so that the copy stands alone. One that leads nowhere stays a link.
+void copy_contents(const fs::path& from, const fs::path& to) {
+    fs::create_directories(to);
+    for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
+        const fs::path copy = to / entry.path().filename();
+        if (!entry.exists()) {
+            fs::copy_symlink(entry, copy);
+        } else if (entry.is_directory()) {
+            copy_contents(entry, copy);
+        } else {
+            fs::copy(entry, copy);
+        }
+    }
+}
+
 }  // namespace
 
 void replace_text(const fs::path& file, std::string_view text) {
@@ -92,14 +109,14 @@ void copy_plant(const fs::path& from, const std::vector<std::string>& overrides,
                 const fs::path& to) try {
     check_copy_target(from, to);
     const Plant given = load_plant(from, overrides);
-    fs::create_directories(to);
-    fs::copy(from, to, fs::copy_options::recursive);
+    copy_contents(from, to);
     if (const std::size_t had = given.directory.devices.size(); had < grown.directory.devices.size())
         replace_text(to / "devices.csv", devices_text(from / "devices.csv", grown, had));
     write_settings(from, overrides, given, grown, to);
     fs::remove(to / load_limits_file);
 } catch (const fs::filesystem_error& error) {
-    throw BadInput(fmt::format("{}: {}", to.string(), error.code().message()));
+    const std::string also = error.path2().empty() ? "" : " to " + error.path2().string();
+    throw BadInput(fmt::format("{}{}: {}", error.path1().string(), also, error.code().message()));
 }
 
 }  // namespace punctual
