@@ -32,7 +32,8 @@ endfunction()
 punctual_install_part(punctual_client)
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Punctual)
-write_basic_package_version_file(PunctualConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+# A program that asks for 0.1 builds against this release too.
+write_basic_package_version_file(PunctualConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(EXPORT Punctual NAMESPACE Punctual:: FILE PunctualTargets.cmake DESTINATION ${package_folder})
 install(FILES cmake/PunctualConfig.cmake ${PROJECT_BINARY_DIR}/PunctualConfigVersion.cmake DESTINATION ${package_folder})
 

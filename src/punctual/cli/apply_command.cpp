@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "punctual/air/survey.hpp"
 #include "punctual/change/change.hpp"
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
@@ -63,6 +64,7 @@ public:
 
     ExitStatus run() override {
         Plant plant = load_plant(folder_);
+        check_traces(plant);
         running_.choose_plant(folder_);
         const client::Access access = running_.access();
         require_command_right(access);

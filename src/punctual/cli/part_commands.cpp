@@ -10,6 +10,7 @@
 #include "punctual/live/controller_process.hpp"
 #include "punctual/live/device_process.hpp"
 #include "punctual/live/gateway_process.hpp"
+#include "punctual/live/running_radio.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -34,17 +35,22 @@ public:
     void declare(Arguments& arguments) override {
         declare_plant(arguments, "The air's folder, from `punctual provision`");
         arguments.add("--threads", threads_, "Threads that serve the local socket, a core each").between(0, 64);
+        arguments
+            .add(std::string(live::radio_option), radio_,
+                 "For `run`: the settings that it began with, in place of the plant's files")
+            .called("HEX");
         arguments.footer("Of a scenario, the air plays the interference, obstruct and loss events.");
     }
 
     ExitStatus run() override {
-        const Plant plant = options.plant.load();
+        const Plant plant = radio_ ? Plant{.radio = live::radio_in(*radio_)} : options.plant.load();
         live::run_air(folder, plant, options.load_scenario(plant), threads_);
         return ExitStatus::ok;
     }
 
 private:
     std::optional<std::uint64_t> threads_;
+    std::optional<std::string> radio_;
 };
 
 class PlayControllerCommand final : public PlantPart {
@@ -72,6 +78,8 @@ public:
             .called("[HOST:]PORT");
         arguments.add("--keep-days", keep_days_, "Drop history older than this").between(0.01, 36500);
         arguments.add("--keep-gib", keep_gib_, "Drop the oldest history beyond this size").between(0.001, 1e6);
+        arguments.flag(std::string(live::adopt_option), settings_.adopt_disk,
+                       "Take a store of 0.1.0, which names no plant, for this plant's");
         arguments.flag(std::string(live::check_option), settings_.only_check,
                        "Only see that this program can read its files");
         arguments.footer("`punctual restart FOLDER`, or SIGUSR2, restarts it in place with the installed program.");

@@ -92,7 +92,10 @@ void ControllerClient::connect(Duration patience) {
 
 bool ControllerClient::unreachable() const { return parts_->wire.all_dials_failed(); }
 
-std::string ControllerClient::refusal() const { return parts_->controller.refusal(); }
+std::string ControllerClient::refusal() const {
+    std::string refusal = parts_->controller.refusal();
+    return refusal.empty() && !parts_->wire.understands_some() ? parts_->wire.other_versions() : refusal;
+}
 
 void ControllerClient::finish(Duration patience) {
     parts_->waker.loop().run_until([this] { return parts_->controller.history_kept(); }, patience);

@@ -37,7 +37,8 @@ public:
     void connect(Duration patience = 5s);
     /// Whether its last try at every gateway has failed. It goes on trying.
     [[nodiscard]] bool unreachable() const;
-    /// Why the gateways turn it away: it has been revoked, or they have no place for it. Empty while any serves it.
+    /// Why the gateways turn it away: it has been revoked, they have no place for it, or they speak another version.
+    /// Empty while any serves it.
     [[nodiscard]] std::string refusal() const;
     /// Runs the loop until the gateways have kept this controller's history, or `patience` is over. For a planned exit.
     void finish(Duration patience = 2s);

@@ -50,6 +50,13 @@ std::shared_ptr<const Directory> with_past_flows(std::shared_ptr<const Directory
 
 }  // namespace
 
+Directory lists_in(const Notes& notes) {
+    const auto names = notes.find(flow_names_note);
+    return *with_past_flows(
+        std::make_shared<const Directory>(find_note<Directory>(notes, directory_note).value_or(Directory{})),
+        names != notes.end() ? flow_names_in(names->second) : FlowNames{});
+}
+
 DirectoryKeeper::DirectoryKeeper(const std::shared_ptr<const Directory>& given, const Notes& notes, BatchLog& log)
     : log_(log) {
     if (const auto names = notes.find(flow_names_note); names != notes.end()) names_ = names->second;

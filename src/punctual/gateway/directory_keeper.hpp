@@ -55,4 +55,7 @@ private:
     std::vector<const FlowSpec*> specs_;  ///< By flow number, into `directory_`.
 };
 
+/// The directory in a store's notes, if any, with every flow that they name in its past.
+Directory lists_in(const Notes& notes);
+
 }  // namespace punctual

@@ -1,5 +1,7 @@
 #include "punctual/host/link_wire.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "punctual/wire/codec.hpp"
@@ -13,6 +15,8 @@ static_assert(net::max_message_bytes == max_wire_message_bytes && net::max_backl
 constexpr std::size_t max_links = 768;
 /// The rest are kept for clients that may command.
 constexpr std::size_t max_links_for_readers = 512;
+/// A peer of another version keeps dialling, and speaks first each time.
+constexpr Duration stranger_memory = 3s;
 
 Peer peer_of(const net::Identity& identity) {
     const bool commands = identity.rights == net::Rights::commander;
@@ -40,6 +44,7 @@ struct LinkWire::Connection {
     bool held = true;
     bool announced = false;
     bool doomed = false;
+    bool understood = false;
     std::vector<Buffer> held_in;
     std::vector<Buffer> held_out;
     std::size_t held_bytes = 0;
@@ -100,6 +105,10 @@ void LinkWire::on_message(LinkId id, ByteView message) {
     Connection& connection = *connections_.at(id);
     if (connection.doomed) return;
     if (connection.held) return keep(connection, connection.held_in, message);
+    if (!message.empty()) {
+        connection.understood = message[0] == wire_version;
+        if (!connection.understood) strangers_[connection.peer.name] = {message[0], net::machine_now()};
+    }
     waker_.enter([&](Instant now) { host_->on_link_message(now, id, message); });
 }
 
@@ -153,6 +162,21 @@ bool LinkWire::all_dials_failed() const { return std::ranges::all_of(dialers_, &
 bool LinkWire::dialling() const {
     return std::ranges::any_of(dialers_,
                                [](const auto& dialer) { return dialer->link() == nullptr && !dialer->has_failed(); });
+}
+
+std::string LinkWire::other_versions() const {
+    std::vector<std::string> peers;
+    for (const auto& [name, stranger] : strangers_) {
+        if (net::machine_now() - stranger.heard_at > stranger_memory) continue;
+        peers.push_back(fmt::format("{} speaks version {}", name, stranger.version));
+    }
+    if (peers.empty()) return {};
+    return fmt::format("this program speaks version {} of the wire, and {}: run one release in the whole plant",
+                       wire_version, fmt::join(peers, ", "));
+}
+
+bool LinkWire::understands_some() const {
+    return std::ranges::any_of(connections_, [](const auto& entry) { return entry.second->understood; });
 }
 
 std::vector<std::string> LinkWire::failures() const {

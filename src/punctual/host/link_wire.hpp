@@ -30,11 +30,20 @@ public:
     /// Whether some link is still on its first try.
     [[nodiscard]] bool dialling() const;
 
+    /// The peers that have lately spoken another version of the wire, in words. Empty if there are none.
+    [[nodiscard]] std::string other_versions() const;
+    /// Whether some link that is up has carried a message of this version.
+    [[nodiscard]] bool understands_some() const;
+
     void send(LinkId id, ByteView message) override;
     void close(LinkId id) override;
 
 private:
     struct Connection;
+    struct Stranger {
+        std::uint8_t version = 0;
+        net::MachineTime heard_at;
+    };
 
     LinkId add(net::Link& link, std::function<void()> hang_up);
     void on_message(LinkId id, ByteView message);
@@ -50,6 +59,7 @@ private:
     std::map<LinkId, std::unique_ptr<Connection>> connections_;
     std::map<LinkId, std::unique_ptr<net::Link>> accepted_;
     std::list<std::unique_ptr<net::Dialer>> dialers_;
+    std::map<std::string, Stranger> strangers_;
     net::Timer closer_;
 };
 

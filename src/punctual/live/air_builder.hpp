@@ -18,10 +18,10 @@ public:
 private:
     void carry_on();
 
-    Plant plant_;
+    Plant plant_;  ///< Of the model in use.
     AirServer& server_;
     Say say_;
-    bool outdated_ = false;
+    std::optional<Sites> wanted_;
     std::future<std::unique_ptr<AirServer::Model>> building_;
     std::future<void> clearing_;
     SitesWatch watch_;

@@ -26,7 +26,7 @@ constexpr Duration parting_time = 20ms;
 
 GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const GatewaySetup& setup,
                          const client::Access& access, const host::HostClock& clock, net::Connector air,
-                         SupervisorLink& supervisor)
+                         SupervisorLink& supervisor, const SqliteStore::Opening& opening)
     : folder_(settings.folder),
       name_(setup.gateway.name),
       credential_(access.credential),
@@ -38,8 +38,9 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
       waker_(loop, clock,
              {[this] { return gateway_.next_wakeup(); }, [this](Instant now) { gateway_.on_wakeup(now); }}),
       wire_(waker_),
-      store_(settings.disk.value_or(folder_ / disk_folder),
-             [this](SqliteStore::Answer answer) { post(std::move(answer)); }),
+      store_(
+          settings.disk.value_or(folder_ / disk_folder),
+          [this](SqliteStore::Answer answer) { post(std::move(answer)); }, opening),
       radios_(waker_, std::move(air), setup.gateway.address, setup.radios, setup.hardware),
       gateway_(
           clock.now(),
@@ -135,6 +136,9 @@ void GatewayNode::count(Tally& tally) {
     if (!setup_.trouble().empty()) figures_.counters.trouble = setup_.trouble();
     if (figures_.counters.trouble.empty()) figures_.counters.trouble = list_trouble_;
     if (figures_.counters.trouble.empty()) figures_.counters.trouble = limit_trouble_;
+    if (const std::string others = wire_.other_versions(); !others.empty()) {
+        figures_.counters.trouble += (figures_.counters.trouble.empty() ? "" : "; ") + others;
+    }
     figures_.has_radios = radios_.trouble().empty();
     figures_.host_delay_p99 = tally.host_delays.quantile(0.99);
     if (metrics_) metrics_->publish(figures_);

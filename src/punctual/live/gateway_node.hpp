@@ -21,7 +21,7 @@ public:
     /// Does all that is slow. Until `begin`, and until the loop runs, it touches neither radios nor wires.
     GatewayNode(net::Loop& loop, const GatewaySettings& settings, const GatewaySetup& setup,
                 const client::Access& access, const host::HostClock& clock, net::Connector air,
-                SupervisorLink& supervisor);
+                SupervisorLink& supervisor, const SqliteStore::Opening& opening);
 
     /// Returns how it went with the place that the last start left.
     Gateway::Resumption begin();

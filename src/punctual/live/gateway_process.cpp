@@ -4,12 +4,13 @@
 #include <sys/stat.h>
 
 #include "punctual/host/setup_file.hpp"
+#include "punctual/live/disk_owner.hpp"
 #include "punctual/live/gateway_node.hpp"
+#include "punctual/live/rehearsal.hpp"
 #include "punctual/live/restart.hpp"
 #include "punctual/live/simulated_crystal.hpp"
 #include "punctual/live/succession.hpp"
 #include "punctual/net/local_socket.hpp"
-#include "punctual/store/sqlite_disk.hpp"
 
 namespace punctual::live {
 namespace {
@@ -42,6 +43,7 @@ public:
         while (!supervisor_.finishing() && !may_restart(node));
 
         if (node.put_away(supervisor_.finishing() ? stop_patience : restart_patience) && !supervisor_.finishing()) {
+            announce_succession(claim_);
             succession_.begin(loop_);
             supervisor_.disown();
             loop_.run();
@@ -79,17 +81,45 @@ private:
     std::optional<RestartOutcome> unreported_;
 };
 
+struct GatewayFiles {
+    explicit GatewayFiles(const GatewaySettings& settings)
+        : access(client::read_access(settings.folder)),
+          setup(host::read_setup<GatewaySetup>(settings.folder / gateway_setup_file)),
+          owner(settings, setup) {
+        if (!access.addresses.gateways.contains(setup.gateway.name)) {
+            throw BadInput(fmt::format("{}: {} has no address", (settings.folder / client::addresses_file).string(),
+                                       setup.gateway.name));
+        }
+        owner.check();
+    }
+
+    [[nodiscard]] const net::Endpoint& address() const { return access.addresses.gateways.at(setup.gateway.name); }
+
+    client::Access access;
+    GatewaySetup setup;
+    DiskOwner owner;
+};
+
+void check_gateway(const GatewaySettings& settings) {
+    const bool rehearsal = is_rehearsal(settings.folder);
+    try {
+        const GatewayFiles files(settings);
+        check_store(files.owner.disk());
+        if (rehearsal) check_takeover(settings, files.address(), files.access.credential);
+    } catch (const std::runtime_error& error) {
+        if (rehearsal) report_obstacle(settings.folder, error.what());
+        throw;
+    }
+}
+
 }  // namespace
 
-void run_gateway(const GatewaySettings& settings) {
-    const client::Access access = client::read_access(settings.folder);
-    const auto setup = host::read_setup<GatewaySetup>(settings.folder / gateway_setup_file);
-    if (!access.addresses.gateways.contains(setup.gateway.name)) {
-        throw BadInput(fmt::format("{}: {} has no address", (settings.folder / client::addresses_file).string(),
-                                   setup.gateway.name));
-    }
-    if (settings.only_check) return check_store(settings.disk.value_or(settings.folder / disk_folder));
+void run_gateway(const GatewaySettings& given) {
+    if (given.only_check) return check_gateway(given);
     umask(S_IRWXG | S_IRWXO);  // The store holds the plant's history.
+    const GatewayFiles files(given);
+    const auto& [access, setup, owner] = files;
+    const GatewaySettings settings = introduce_gateway(given, files.address());
     net::Loop loop;
     SupervisorLink supervisor(loop);
     const auto start = supervisor.await_start();
@@ -99,7 +129,7 @@ void run_gateway(const GatewaySettings& settings) {
     GatewayNode node(loop, settings, setup, access, crystal ? *crystal : host::machine_clock(),
                      start ? net::local_connector(loop, StateFolder{start->state}.air() / air_socket_file)
                            : client::air_connector(loop, access),
-                     supervisor);
+                     supervisor, [&](DiskWriter& writer) { return files.owner.take(writer); });
     if (start) node.suffer(start->faults);
     life.run(node);
 }

@@ -36,7 +36,10 @@ bool extend(Plant& plant, const Sites& sites) {
             plant.positions.emplace_back();
         }
         const bool moved = std::exchange(plant.positions[place->second], sites.positions.at(i)) != sites.positions[i];
-        changed = changed || added || moved;
+        // A node's crystal is drawn from its name, letter for letter.
+        const bool renamed =
+            std::exchange(plant.directory.devices[place->second].name, sites.devices[i].name) != sites.devices[i].name;
+        changed = changed || added || moved || renamed;
     }
     return changed;
 }

@@ -22,7 +22,7 @@ void write_sites(const Path& air_folder, const Plant& plant);
 /// Throws std::runtime_error.
 Sites read_sites(const Path& air_folder);
 
-/// Adds the sites that `plant` lacks after its own, and moves those that have moved. Returns whether there were any.
+/// Adds the sites that `plant` lacks after its own, and follows moves and names. Returns whether there were any.
 /// No node loses its place in the list.
 bool extend(Plant& plant, const Sites& sites);
 

@@ -5,6 +5,7 @@
 #include "punctual/live/device_keeper.hpp"
 #include "punctual/live/parts.hpp"
 #include "punctual/live/process_settings.hpp"
+#include "punctual/live/running_radio.hpp"
 
 namespace punctual::live {
 namespace {
@@ -31,6 +32,9 @@ public:
                     [this](std::size_t part, bool frozen) { on_frozen(part, frozen); },
                     [this](std::size_t part, const ChildChange& end) { on_death(part, end); }}) {
         loop_.stop_on_signals();
+        if (!settings.scenario_file) {
+            cluster_.part(air_part).command.push_back(fmt::format("{}={}", radio_option, radio_word(plant.radio)));
+        }
     }
 
     RunFigures run() {

@@ -84,6 +84,20 @@ fs::path set_damaged_store_aside(const fs::path& folder) {
     return aside;
 }
 
+Notes notes_in(const sql::Database& database) {
+    Notes notes;
+    sql::Statement(database, "SELECT name, bytes FROM notes").for_each([&](const sql::Statement& row) {
+        const ByteView name = row.bytes_at(0);
+        const ByteView bytes = row.bytes_at(1);
+        notes[{name.begin(), name.end()}].assign(bytes.begin(), bytes.end());
+    });
+    return notes;
+}
+
+LogPosition end_of(const sql::Database& database) {
+    return sql::Statement(database, "SELECT max(position) + 1 FROM entries").number();
+}
+
 struct Failure {
     std::string text;
     bool damage = false;
@@ -94,13 +108,7 @@ struct Failure {
 struct DiskWriter::Connection {
     enum class Chores : std::uint8_t { none, trim, trim_and_index };
 
-    explicit Connection(const fs::path& folder) : database(open_for_writing(folder)), room(database, file_in(folder)) {
-        sql::Statement(database, "SELECT name, bytes FROM notes").for_each([&](const sql::Statement& row) {
-            const ByteView name = row.bytes_at(0);
-            const ByteView bytes = row.bytes_at(1);
-            notes[{name.begin(), name.end()}].assign(bytes.begin(), bytes.end());
-        });
-    }
+    explicit Connection(const fs::path& folder) : database(open_for_writing(folder)), room(database, file_in(folder)) {}
 
     /// One transaction. The chores are the trim and the index, which touch old pages.
     std::optional<Failure> attempt(const StoreWrite& write, Chores chores) {
@@ -153,9 +161,9 @@ struct DiskWriter::Connection {
     sql::Statement put_note{database, "INSERT INTO notes VALUES (?1, ?2) ON CONFLICT DO UPDATE SET bytes = ?2"};
     sql::Statement remove_note{database, "DELETE FROM notes WHERE name = ?"};
     FlowIndexWriter index{database};
-    LogPosition end = sql::Statement(database, "SELECT max(position) + 1 FROM entries").number();
+    LogPosition end = end_of(database);
     bool stamped = version_of(database) == store_version;
-    Notes notes;  ///< As on the disk, for a store that has to replace this one.
+    Notes notes = notes_in(database);  ///< As on the disk, for a store that has to replace this one.
 };
 
 DiskWriter::DiskWriter(const fs::path& folder) : folder_(folder), lock_(take_folder(folder)) {
@@ -242,7 +250,7 @@ struct DiskReader::Connection {
 
     [[nodiscard]] LogPosition end() const {
         try {
-            return sql::Statement(database, "SELECT max(position) + 1 FROM entries").number();
+            return end_of(database);
         } catch (const sql::Error&) {
             return std::numeric_limits<std::int64_t>::max();
         }
@@ -355,6 +363,12 @@ void DiskReader::copy_to(const fs::path& to) {
 }
 
 void check_store(const fs::path& folder) { has_store(folder); }
+
+StoreContents read_contents(const fs::path& folder) {
+    if (!has_store(folder)) return {};
+    const sql::Database database(file_in(folder), sql::Database::Access::read);
+    return {end_of(database), notes_in(database)};
+}
 
 bool read_back(const fs::path& folder, const std::function<void(FlowId, Serial, const Payload&)>& visit) {
     if (!has_store(folder)) return true;

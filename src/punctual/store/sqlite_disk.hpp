@@ -68,6 +68,9 @@ private:
 /// Throws if the folder has a store that can't be read, or is of another format.
 void check_store(const std::filesystem::path& folder);
 
+/// What a writer would find there, without changing the store. Throws likewise.
+StoreContents read_contents(const std::filesystem::path& folder);
+
 /// Visits every reading and receipt in a store, some more than once. A folder without a store has none.
 /// False if it had to pass over damage.
 bool read_back(const std::filesystem::path& folder, const std::function<void(FlowId, Serial, const Payload&)>& visit);

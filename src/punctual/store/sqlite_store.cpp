@@ -11,15 +11,18 @@
 namespace punctual {
 
 struct SqliteStore::Parts {
-    Parts(std::filesystem::path given_folder, std::function<void(Answer)> given_post)
+    Parts(std::filesystem::path given_folder, std::function<void(Answer)> given_post, const Opening& opening)
         : folder(std::move(given_folder)),
           post(std::move(given_post)),
           writer(folder),
+          owed(opening ? opening(writer) : Notes{}),
           reader(folder),
           set_aside(writer.set_aside()) {}
 
-    std::optional<std::string> write(const StoreWrite& write) {
+    std::optional<std::string> write(StoreWrite& write) {
+        write.notes.insert(owed.begin(), owed.end());
         std::optional<std::string> error = writer.write(write);
+        if (!error) owed.clear();
         if (writer.spoilt()) {
             const std::scoped_lock lock(reader_mutex);
             try {
@@ -49,6 +52,7 @@ struct SqliteStore::Parts {
     std::filesystem::path folder;
     std::function<void(Answer)> post;
     DiskWriter writer;
+    Notes owed;
     std::mutex reader_mutex;
     std::optional<DiskReader> reader;
     std::mutex news_mutex;
@@ -61,8 +65,8 @@ struct SqliteStore::Parts {
     asio::thread_pool reading{1};
 };
 
-SqliteStore::SqliteStore(const std::filesystem::path& folder, std::function<void(Answer)> post)
-    : parts_(std::make_unique<Parts>(folder, std::move(post))) {}
+SqliteStore::SqliteStore(const std::filesystem::path& folder, std::function<void(Answer)> post, const Opening& opening)
+    : parts_(std::make_unique<Parts>(folder, std::move(post), opening)) {}
 
 SqliteStore::~SqliteStore() = default;
 
@@ -72,7 +76,7 @@ std::vector<StoreEntry> SqliteStore::read_now(const StoreRead& read) { return pa
 
 void SqliteStore::write(StoreWrite write) {
     if (!parts_) return;
-    asio::post(parts_->writing, [&parts = *parts_, write = std::move(write)] {
+    asio::post(parts_->writing, [&parts = *parts_, write = std::move(write)]() mutable {
         std::this_thread::sleep_for(parts.sync_delay.load());
         parts.post([error = parts.write(write)](Instant now, StoreHost& host) { host.on_written(now, error); });
     });

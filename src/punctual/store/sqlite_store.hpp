@@ -9,6 +9,8 @@
 
 namespace punctual {
 
+class DiskWriter;
+
 /// A live gateway's store. One thread writes and another reads, so that neither holds up the other or the gateway.
 /// See sqlite_disk.hpp for what opening may throw.
 class SqliteStore final : public Store {
@@ -16,8 +18,11 @@ public:
     /// An answer for the gateway. The driver runs it on the gateway's thread, with the time then.
     using Answer = std::function<void(Instant now, StoreHost& host)>;
 
+    /// Sees the store before all else, and may throw. Returns notes that are to go with the first write that succeeds.
+    using Opening = std::function<Notes(DiskWriter&)>;
+
     /// `post` is called on the store's own threads, until the destructor returns.
-    SqliteStore(const std::filesystem::path& folder, std::function<void(Answer)> post);
+    SqliteStore(const std::filesystem::path& folder, std::function<void(Answer)> post, const Opening& opening = {});
     ~SqliteStore() override;
 
     StoreContents contents() override;
