@@ -13,6 +13,8 @@ BUILD = Path(os.environ["PUNCTUAL_BUILD"])
 # Made by 0.1.0: a small plant, its state after 14 s with a controller and a revoked client, what `stored`, `history`
 # and `modbus --map` then printed, and that release's example. The keys in it have never served anything else.
 RELEASED = SOURCE / "tests/install/release-0.1.0.tar.xz"
+# Likewise by f5a17a5, which had the same number, after `apply` had removed a sensor.
+RELEASED_LATER = SOURCE / "tests/install/release-f5a17a5.tar.xz"
 
 
 class Installed(ProgramTest):
@@ -53,8 +55,14 @@ class Installed(ProgramTest):
         self.wait_for("confirmed", log, self.start(log, *controller))
 
     def test_the_first_releases_state_opens_whole_and_its_example_controller_works(self) -> None:
+        self.upgrade(RELEASED)
+
+    def test_the_second_releases_state_opens_whole_and_its_example_controller_works(self) -> None:
+        self.upgrade(RELEASED_LATER)
+
+    def upgrade(self, release: Path) -> None:
         prefix = self.install()
-        self.call("tar", "xf", RELEASED)
+        self.call("tar", "xf", release)
         self.build(self.scratch / "minimal_controller", prefix)
         for gateway in "GW-1", "GW-2", "GW-3":
             self.assertEqual(self.punctual("stored", f"state/gateways/{gateway}"),

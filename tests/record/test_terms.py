@@ -67,3 +67,12 @@ class Terms(ProgramTest):
                 self.assertEqual(report[key], summary[key], (name, key))
             now = self.page(self.plant, record)
             self.assertEqual((now[1]["flows"], now[1]["timeline"], now[2]), (moment["flows"], moment["timeline"], flow))
+
+    def test_a_record_of_the_second_release_opens_whole(self) -> None:
+        record = RELEASED.with_name("release-f5a17a5") / "record"  # Of the same plant and scenario.
+        summary, report = json.loads((record / "summary.json").read_text()), self.report(record)
+        for key in ("promised_share", "messages", "held", "loops", "marks", "delay_ms", "broken"):
+            self.assertEqual(report[key], summary[key], key)
+        timeline = self.page(record)[1]["timeline"]
+        self.assertEqual(sum(timeline["on_time"] + timeline["missed"]),
+                         len((record / "sent.csv").read_text().splitlines()) - 1)
