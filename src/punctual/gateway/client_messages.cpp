@@ -103,7 +103,10 @@ bool WiredSide::Parts::on_client_message(Instant now, Clients::Client& client, c
                    },
                    [&](const wire::Command& command) { on_command(now, command); },
                    [&](const wire::Grants& news) { grants.take(client.link, news.grants); },
-                   [&](const wire::Claims& claims) { clients.pass_on(now, claims, client.link); },
+                   [&](const wire::Claims& claims) {
+                       if (!claims.claims.empty()) client.claimed_at = now;
+                       clients.pass_on(now, claims, client.link);
+                   },
                    [&](const wire::Statuses& statuses) { clients.show(now, statuses); },
                    [&](const wire::Checkpoints& news) {
                        for (const wire::Checkpoint& checkpoint : news.checkpoints) {

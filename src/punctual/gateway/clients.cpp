@@ -18,6 +18,9 @@ constexpr Duration hello_time = 5s;
 // Long enough for a pulse to tell it why.
 constexpr Duration parting_time = 2 * beat_period;
 constexpr Duration stopped_after = 2s;
+constexpr Duration controller_silence = 350ms;
+// Claims go to a majority of the gateways, in turn.
+constexpr Duration claim_memory = 2s;
 
 }  // namespace
 
@@ -94,10 +97,13 @@ Clients::Client* Clients::find(LinkId link) {
     return found != clients_.end() ? &*found : nullptr;
 }
 
-bool Clients::has_controller(Instant since) const {
-    return std::any_of(clients_.begin(), clients_.end(), [&](const Client& client) {
-        return client.hello && !client.hello->observer && client.heard_at >= since;
-    });
+std::vector<wire::HeardController> Clients::controllers(Instant now) const {
+    std::vector<wire::HeardController> heard;
+    for (const Client& client : clients_) {
+        if (client.hello && !client.hello->observer && client.heard_at >= now - controller_silence)
+            heard.push_back({client.hello->controller, client.claimed_at >= now - claim_memory});
+    }
+    return heard;
 }
 
 void Clients::add(Instant now, const Proof& proof) {

@@ -6,6 +6,7 @@
 #include "punctual/core/drops.hpp"
 #include "punctual/gateway/history_search.hpp"
 #include "punctual/gateway/outlet.hpp"
+#include "punctual/wire/replication.hpp"
 
 namespace punctual {
 
@@ -22,6 +23,7 @@ public:
         std::optional<wire::Hello> hello;  ///< While it has a place.
         std::shared_ptr<HistorySearch> history;
         Instant heard_at;
+        Instant claimed_at = Instant::min();
         Instant close_at;                ///< Never, while it has a place.
         std::string refusal;             ///< Why it is turned away.
         bool lacks_checkpoints = false;  ///< Some came while it did not listen.
@@ -47,8 +49,8 @@ public:
     void remove(Instant now, LinkId link);
     [[nodiscard]] Client* find(LinkId link);
     [[nodiscard]] const std::vector<Client>& all() const { return clients_; }
-    /// Whether one that is not a mere observer has been heard since `since`.
-    [[nodiscard]] bool has_controller(Instant since) const;
+    /// Those that are not mere observers, and are being heard.
+    [[nodiscard]] std::vector<wire::HeardController> controllers(Instant now) const;
 
     /// The last few controllers whose links closed while they were still talking, and that have not come back.
     [[nodiscard]] std::vector<std::uint64_t> stopped() const;

@@ -8,6 +8,21 @@ namespace {
 constexpr Duration hiccup = 300ms;
 constexpr Duration same_event = 1s;
 
+/// Whether a peer hears a controller that has valves, and this gateway hears none that does.
+bool hears_only_standbys(Instant now, const std::vector<wire::HeardController>& heard_here, const Ring& ring) {
+    if (std::ranges::any_of(heard_here, &wire::HeardController::claims)) return false;
+    bool heard_elsewhere = false;
+    for (const Ring::Member& member : ring.others()) {
+        if (!member.answers(now)) continue;
+        for (const wire::HeardController& theirs : member.pong.controllers) {
+            if (!theirs.claims) continue;
+            if (std::ranges::count(heard_here, theirs.instance, &wire::HeardController::instance) > 0) return false;
+            heard_elsewhere = true;
+        }
+    }
+    return heard_elsewhere;
+}
+
 }  // namespace
 
 std::string why_not_ready(Instant now, const BatchLog& log, const Ring& ring) {
@@ -18,11 +33,12 @@ std::string why_not_ready(Instant now, const BatchLog& log, const Ring& ring) {
     return "it reaches no other gateway with a working disk";
 }
 
-bool Serving::update(Instant now, bool ready, bool has_controller, const Ring& ring) {
+bool Serving::update(Instant now, bool ready, const std::vector<wire::HeardController>& controllers, const Ring& ring) {
+    const bool has_controller = !controllers.empty();
     if (has_controller) controller_lost_at_.reset();
     if (std::exchange(had_controller_, has_controller) && !has_controller) controller_lost_at_ = now;
 
-    if (ready && (has_controller || !cut_off_from_controller(now, ring))) {
+    if (ready && !(has_controller ? hears_only_standbys(now, controllers, ring) : cut_off_from_controller(now, ring))) {
         useless_since_.reset();
         serving_ = true;
     } else {
@@ -36,7 +52,9 @@ bool Serving::update(Instant now, bool ready, bool has_controller, const Ring& r
 // It is more likely to be running if a peer hears it, or if peers went out of reach at the same moment. That takes two:
 // one alone is not ready, so it is no better place for the devices.
 bool Serving::cut_off_from_controller(Instant now, const Ring& ring) const {
-    const auto hears_it = [&](const Ring::Member& member) { return member.answers(now) && member.pong.has_controller; };
+    const auto hears_it = [&](const Ring::Member& member) {
+        return member.answers(now) && !member.pong.controllers.empty();
+    };
     const auto went_with_it = [&](const Ring::Member& member) {
         return !member.answers(now) && member.lost_at && controller_lost_at_ &&
                std::chrono::abs(*member.lost_at - *controller_lost_at_) <= same_event;

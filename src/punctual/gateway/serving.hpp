@@ -15,7 +15,7 @@ std::string why_not_ready(Instant now, const BatchLog& log, const Ring& ring);
 class Serving {
 public:
     /// Returns whether to serve.
-    bool update(Instant now, bool ready, bool has_controller, const Ring& ring);
+    bool update(Instant now, bool ready, const std::vector<wire::HeardController>& controllers, const Ring& ring);
     /// Starts out serving, which gives its links the time of a hiccup to come up.
     void resume() { serving_ = true; }
 

@@ -37,7 +37,6 @@ struct WiredSide::Parts {
     void confirm_directory();
     /// Why devices should not send here; empty if they may.
     [[nodiscard]] std::string obstacle(Instant now) const;
-    [[nodiscard]] bool has_controller(Instant now) const;
 
     void on_peer_link(Instant now, LinkId link, Address peer);
     /// Sends the peer all that this gateway keeps.

@@ -6,7 +6,6 @@ namespace punctual {
 namespace {
 
 constexpr Duration share_period = 500ms;
-constexpr Duration controller_silence = 350ms;
 // A receipt counts until this long after its command's deadline.
 constexpr Duration receipt_wait = 1s;
 
@@ -79,7 +78,7 @@ void WiredSide::Parts::tick(Instant now) {
         for (const auto& request : client.history->requests())
             to_clients.send(client.link, wire::StillSearching{request.request});
     }
-    const bool serve = serving.update(now, not_ready.empty(), has_controller(now), ring);
+    const bool serve = serving.update(now, not_ready.empty(), clients.controllers(now), ring);
     if (std::exchange(counters.serving, serve) != serve) ports.mesh.set_serving(now, serve);
     ports.mesh.set_wired_time(replicator.wired_time(now));
     report(now, not_ready);
@@ -155,8 +154,6 @@ std::string WiredSide::Parts::obstacle(Instant now) const {
                               : "its folder is a copy or a new one, so it serves no client until a gateway with its "
                                 "own, or every gateway, has named the revoked ones";
 }
-
-bool WiredSide::Parts::has_controller(Instant now) const { return clients.has_controller(now - controller_silence); }
 
 WiredSide::WiredSide(Instant now, GatewayConfig config, const WiredPorts& ports)
     : parts_(std::make_unique<Parts>(now, std::move(config), ports)) {}

@@ -40,12 +40,18 @@ struct Ping {
 
 enum class DiskHealth : std::uint8_t { good, slow, failed };
 
+struct HeardController {
+    std::uint64_t instance = 0;
+    bool claims = false;  ///< It has lately claimed a valve through this gateway.
+    static auto fields(auto& self) { return std::tie(self.instance, self.claims); }
+};
+
 struct Pong {
     Instant ping_sent_at;
     UtcTime utc;  ///< The sender's own time of day, uncorrected.
     DiskHealth disk = DiskHealth::good;
-    bool has_controller = false;
-    static auto fields(auto& self) { return std::tie(self.ping_sent_at, self.utc, self.disk, self.has_controller); }
+    std::vector<HeardController> controllers;
+    static auto fields(auto& self) { return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers); }
 };
 
 /// Two gateways lacked this span of the past at once, before either had been repaired. If both are the same, its
