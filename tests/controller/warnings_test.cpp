@@ -79,6 +79,18 @@ TEST_F(Warned, AFastFlowNeedsTwoMissesInTwoSecondsAndReturnsWhenTheyThinOut) {
     EXPECT_FALSE(misses_every(2250ms, 1));
 }
 
+TEST_F(Warned, AFastFlowThatHasGoneOnMissingDoesNotReturnInALullWhileTheHopWarns) {
+    warnings.set_terms(120ms, 50ms);
+    for (int i = 0; i < 20; ++i) {
+        warn_for(250ms);
+        miss();
+    }
+    warn_for(9s);
+    EXPECT_TRUE(at_bad_hop());
+    warn_for(2s);
+    EXPECT_FALSE(at_bad_hop());
+}
+
 TEST_F(Warned, AWarningIsEnoughForAFlowWithTimeForFewTries) {
     warnings.set_terms(30ms, 1s);
     warn_for(250ms);

@@ -78,6 +78,12 @@ TEST_F(Relay, PassesOnAWithdrawalAtOnce) {
     EXPECT_THAT(told_within(50ms), ElementsAre(Pair(valve, no_rank)));
 }
 
+TEST_F(Relay, PassesOnAWayThatComesBackBeforeARoundHasToldOfItsEnd) {
+    downlinks.on_command(now, valve, child, {.returned = true, .expected_rank = no_way_left}, true);
+    offer(child, valve, 8);
+    EXPECT_THAT(told_within(1s), ElementsAre(Pair(valve, 12)));
+}
+
 TEST_F(Relay, PassesOnACheaperRouteWithinASecond) {
     offer(other_child, valve, 0);
     EXPECT_THAT(told_within(1010ms), ElementsAre(Pair(valve, 4)));

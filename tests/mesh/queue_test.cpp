@@ -35,6 +35,14 @@ TEST_F(Queues, ServeByTurnThenByArrivalAndSpareMessagesLast) {
     EXPECT_THAT(flows(), ElementsAre(4, 2, 3, 1));
 }
 
+TEST_F(Queues, ServeSpareReadingsByPriority) {
+    push(1, Kind::spare_reading, 0ms, 3);
+    push(2, Kind::spare_reading, 9ms, 0);
+    push(3, Kind::spare_reading, 1ms, 3);
+    push(4, Kind::reading, 20ms, 3);
+    EXPECT_THAT(flows(), ElementsAre(4, 2, 1, 3));
+}
+
 TEST_F(Queues, WhenFullDropWhatMattersLeastAndNeverWhatIsOnTheAir) {
     push(1, Kind::reading, 0ms, 3);
     queue.items()[0].radio = 0;

@@ -89,5 +89,18 @@ TEST_F(LostCounters, ARepeaterIsUsedAgain) {
     for (const FlowId flow : flows) EXPECT_GE(arrived(flow, 90s, 145s), 0.99);
 }
 
+TEST_F(LostCounters, ARepeaterOffersAValveAgainThatHasHadNoCommandSince) {
+    two_gateways();
+    const std::size_t relay = repeater(1, 0);
+    const FlowId valve = flow(2, 0, {.direction = Direction::down, .period = 3600s, .deadline = 1s, .q = 0.9});
+    happens(20s, 1s, event::PowerOff{{relay}});
+    happens(60s, 1s, event::PowerOff{{relay}, event::PowerOff::Disk::empty});
+    sim::Simulation& simulation = begin(503s);
+    run_until(60500ms);
+    simulation.station(relay).boot_counter().write(0);
+    end();
+    EXPECT_TRUE(held(valve, 150s, 500s));
+}
+
 }  // namespace
 }  // namespace punctual

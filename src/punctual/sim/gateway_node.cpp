@@ -27,6 +27,9 @@ void GatewayNode::begin_planned_stop() {
     if (!running()) return;
     leaves_at_ = agenda().now() + stopping_time;
     call([this](Instant now) { gateway_->close_disk(now); });
+    agenda().at(leaves_at_ - parting_time, [this, planned = leaves_at_] {
+        if (leaves_at_ == planned && !paused()) Station::stop();
+    });
 }
 
 void GatewayNode::stop() {

@@ -18,6 +18,8 @@ public:
     /// Call it `stopping_time` before it loses power, which is then the end of a planned stop. Sooner is a crash.
     void begin_planned_stop();
     static constexpr Duration stopping_time = 100ms;
+    /// For the last of that time it has let go of its radios, and passes on what it has heard.
+    static constexpr Duration parting_time = 10ms;
     [[nodiscard]] Disk& disk() { return disk_; }
     [[nodiscard]] Network::Port& port() { return port_; }
     void step_time_of_day(Duration step) { time_of_day_error_ += step; }

@@ -37,6 +37,9 @@ public:
     [[nodiscard]] std::optional<Address> culprit() const { return convicted_ ? std::optional(node_) : std::nullopt; }
 
 private:
+    /// For how long after `missed_at_` the flow is taken to miss at a hop that warns.
+    [[nodiscard]] Duration memory() const;
+
     Duration deadline_ = 1s;
     Duration pace_ = 1s;
     std::deque<Instant> recent_;  ///< The last misses, no more than would count against a hop.
@@ -44,6 +47,7 @@ private:
     Instant warned_from_ = Instant::min();  ///< When this spell of warnings began.
     Instant warned_at_ = Instant::min();
     Instant missed_at_ = Instant::min();
+    int spells_ = 0;  ///< How often it has missed like that, each time before the last was forgotten.
     Instant pathless_until_ = Instant::min();
     Instant news_ = Instant::min();
     std::deque<Instant> unexplained_;

@@ -7,6 +7,11 @@ constexpr Serial tries_a_forecast = 2;
 
 }  // namespace
 
+void SerialWindow::learn(Serial serial) {
+    if (serial > latest_ + tries_a_message * serial_block) left_ = latest_;
+    latest_ = std::max(latest_, serial);
+}
+
 std::optional<Serial> SerialWindow::find(const Message& message, const Contents& contents, const FlowSpec& flow,
                                          Instant sent) const {
     const Serial span = message.serial_span();
@@ -20,6 +25,13 @@ std::optional<Serial> SerialWindow::find(const Message& message, const Contents&
         // A valve that has had no command since it started is at serial 0, however far its controller is.
         if (contents.is_of(0)) return 0;
         --tries;
+    }
+    if (message.kind == Kind::proof && flow.direction == Direction::down) {
+        for (const Serial first : {heard_ ? heard_->serial : 0, left_ - left_ % span}) {
+            const Serial behind = first + (message.serial - first) % span;
+            if (contents.is_of(behind)) return behind;
+            --tries;
+        }
     }
     if (message.brief && heard_ && sent > heard_->sent) {
         const std::array paces{flow.min_period, flow.period};

@@ -14,11 +14,12 @@ inline constexpr Serial tries_a_message = 8;
 inline constexpr Serial serial_stride = 32;
 
 /// The serials that a gateway accepts of one flow: those near the latest that it knows of, and for a brief reading
-/// those that the flow would have reached by now at either of its declared paces.
+/// those that the flow would have reached by now at either of its declared paces. A valve's latest is that of a command
+/// that may never have reached it, so its proofs may also be where it was last heard, or in the term before.
 class SerialWindow {
 public:
     [[nodiscard]] Serial latest() const { return latest_; }
-    void learn(Serial serial) { latest_ = std::max(latest_, serial); }
+    void learn(Serial serial);
     /// This gateway has itself taken a message.
     void on_heard(Serial serial, Instant sent) { heard_ = {serial, sent}; }
     void on_reading(bool taken) { astray_ = !taken; }
@@ -40,6 +41,7 @@ private:
     [[nodiscard]] Serial back_by(Serial steps) const { return latest_ - std::min(latest_, steps); }
 
     Serial latest_ = 0;
+    Serial left_ = 0;  ///< The latest, before it last leapt out of the window.
     std::optional<Heard> heard_;
     bool astray_ = false;
 };

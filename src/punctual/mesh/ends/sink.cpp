@@ -57,7 +57,7 @@ bool Sink::is_listed(FlowId flow) const {
 
 const Sink::Flow* Sink::find_known(FlowId flow) {
     if (number(flow) >= flows_.size() || !flows_[number(flow)]) return nullptr;
-    auto& [spec, hardware, keyed, proofs, payloads, retired] = *flows_[number(flow)];
+    auto& [spec, hardware, keyed, proofs, payloads, reports, retired] = *flows_[number(flow)];
     if (!keyed) {
         const auto named = names_in_keys_.find(spec.device);
         const std::string name = named != names_in_keys_.end() ? named->second : "";
@@ -133,7 +133,9 @@ bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, con
     std::optional<Serial> serial;
     if (body && !body->report) serial = windows_[number(message.flow)].find(message, contents, flow.spec, sent);
     if (body && body->report && contents.is_of(body->report->next_serial)) serial = body->report->next_serial;
-    if (!believe(flows_[number(message.flow)]->proofs, message.flow, contents, serial, sent)) return false;
+    Listing& listing = *flows_[number(message.flow)];
+    KeyDoubt& doubt = body && body->report ? listing.reports : listing.proofs;
+    if (!believe(doubt, message.flow, contents, serial, sent)) return false;
     Proof proof{.flow = message.flow, .next_serial = *serial, .sent_after = sent, .short_gap = body->short_gap};
     proof.weak_hop = message.weak_hop;
     if (body->report) {
@@ -148,7 +150,7 @@ bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, con
     if (body->siblings.empty()) return true;
     // Their serials are known only now.
     for (const ProofBody::Sibling& sibling : decode_proof(contents.payload, *serial).value_or(ProofBody{}).siblings)
-        take_sibling(now, sibling, *flows_[number(message.flow)], proof);
+        take_sibling(now, sibling, listing, proof);
     return true;
 }
 

@@ -49,6 +49,8 @@ private:
         /// Apart, since a device with an outdated deadline still sends good proofs.
         KeyDoubt proofs;
         KeyDoubt payloads;
+        /// Apart too, since heartbeats at an unknown serial look like noise until a report has told it.
+        KeyDoubt reports;
         /// No longer in the directory. Until its device knows that, its heartbeats may speak for the device's others.
         bool retired = false;
     };

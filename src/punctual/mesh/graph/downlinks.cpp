@@ -103,6 +103,8 @@ void Downlinks::on_offers(Instant now, Address from, const Packet& packet) {
             const auto hop = std::ranges::find(route.hops, from, &Hop::next);
             if (hop != route.hops.end()) hop->advert = offer.advert;
         } else {
+            // Returned commands and corrections may have told the parents of its end, before any round could.
+            if (rank_to_offer(now, route) == no_rank) route.told = no_rank;
             add_hop(now, route,
                     {.next = from,
                      .offered_by = from,

@@ -176,7 +176,9 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
         const Need need = downlinks_.need_for(now, packet);
         const Neighbour* entry = neighbours_.find(sender);
         const bool known = entry != nullptr;
-        if (known && epoch_after(packet.hello->epoch, entry->lifetime.epoch)) {
+        const bool fresh = reception.frame.destination != broadcast && !packet.is_for_senders_life();
+        const bool replaced = fresh && neighbours_.on_fresh_hello(sender, packet, opened.built_at);
+        if (replaced || (known && epoch_after(packet.hello->epoch, entry->lifetime.epoch))) {
             offers_.on_restart(now, sender);
             downlinks_.on_restart(now, sender);
         }

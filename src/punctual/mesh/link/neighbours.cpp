@@ -17,6 +17,8 @@ constexpr double inward_gain = 0.25;
 /// Frames within one fade say the same thing.
 constexpr Duration inward_gap = 2s;
 constexpr Duration newcomer_grace = 3s;
+/// Each life starts its clock at a random time, so two lives are almost always further apart than this.
+constexpr Duration most_drift = 10s;
 /// As dear as three good hops, so that any known way is likely to be preferred.
 constexpr float strangers_margin_db = 5;
 
@@ -92,6 +94,19 @@ bool Neighbours::greet(Instant now, Address sender, const Packet& packet, Instan
         if (neighbour.stranger) return;
         neighbour.inward_margin_db += static_cast<float>(inward_gain * (margin_db - neighbour.inward_margin_db));
         neighbour.link.give_another_chance();
+    });
+    return true;
+}
+
+bool Neighbours::on_fresh_hello(Address sender, const Packet& packet, Instant built_at) {
+    const Lifetime lifetime{.epoch = packet.hello->epoch, .began = built_at - packet.hello->uptime};
+    const Neighbour* known = find(sender);
+    if (known == nullptr || epoch_after(lifetime.epoch, known->lifetime.epoch)) return false;
+    if (lifetime.epoch == known->lifetime.epoch && abs(lifetime.began - known->lifetime.began) <= most_drift)
+        return false;
+    for_each(sender, [&](Neighbour& neighbour) {
+        neighbour.lifetime = lifetime;
+        neighbour.hello_counter = packet.counter - 1;
     });
     return true;
 }

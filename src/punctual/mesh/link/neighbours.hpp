@@ -90,6 +90,10 @@ public:
     bool greet(Instant now, Address sender, const Packet& packet, Instant built_at, double margin_db, Need need,
                bool way_out = false);
 
+    /// Call this before `greet` for a hello that was sealed for this node's clock, and so is no old one. True if the
+    /// sender is in another life than the known one, though its boot counter has not gone on: it is new hardware.
+    bool on_fresh_hello(Address sender, const Packet& packet, Instant built_at);
+
     /// Any other frame has come on this node's own channel.
     void on_heard(Instant now, Address sender, double margin_db);
 

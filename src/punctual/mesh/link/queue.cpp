@@ -16,7 +16,10 @@ constexpr int most_tries_without_air = 2;
 
 void Queue::insert(const Queued& item) {
     const auto order = [](const Queued& queued) {
-        return std::tuple(queued.message.is_spare(), queued.yields, queued.turn);
+        // A spare reading's turn knows no priority, and a backlog of lesser ones would outlast its deadline.
+        const Message& message = queued.message;
+        const int spare_priority = message.kind == Kind::spare_reading ? message.priority : 0;
+        return std::tuple(message.is_spare(), spare_priority, queued.yields, queued.turn);
     };
     // It holds one too many for a moment, which must not double its memory.
     if (items_.size() == capacity_) items_.reserve(capacity_ + 1);
