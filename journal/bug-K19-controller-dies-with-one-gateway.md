@@ -10,4 +10,4 @@ Found by a review of the code, by a model.
 
 **Cost.** A controller that dies with two gateways still stops the rest from serving.
 
-**Test.** `Serving.NoneWithdrawsWhenTheControllerDiesWithOneGateway`.
+**Test.** `Serving.NoneWithdrawsWhenTheControllerDiesWithOneGateway`. A `Serving.KnownIssue*` test shows what is left.

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "gateway/cluster.hpp"
@@ -23,6 +24,26 @@ TEST(Serving, AGatewayThatHearsOnlyTheStandbyWithdraws) {
     EXPECT_TRUE(cluster[1].serving && cluster[2].serving);
     run_with_a_primary_at(cluster, {});
     EXPECT_TRUE(cluster[0].serving && cluster[1].serving && cluster[2].serving);
+}
+
+TEST(Serving, KnownIssueAControllerThatDiesWithTwoGatewaysIsTakenForAPartition) {
+    Cluster cluster(5);
+    cluster.power_off(3);
+    cluster.power_off(4);
+    cluster.client_stopped = true;
+    cluster.run_for(5s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster[0].serving), "serving");
+}
+
+TEST(Serving, KnownIssueAGatewayThatHearsOnlyOneOfTwoControllersWithValvesKeepsItsDevices) {
+    Cluster cluster(3);
+    cluster.send(0, wire::Hello{2, "controller", false});
+    for (int beat = 0; beat < 30; ++beat) {
+        cluster.send(0, wire::Claims{"controller", {{valve}}, 2});
+        cluster.send(1, wire::Claims{"controller", {{valve}}, 1});
+        cluster.run_for(100ms);
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster[0].serving && cluster[1].serving), "serving");
 }
 
 }  // namespace
