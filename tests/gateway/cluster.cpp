@@ -126,7 +126,7 @@ void Cluster::start(std::size_t gateway) {
     config.first_start = node.life == 0;
     config.folder = node.folder;
     config.life = node.life = random_.bits();
-    ++node.boots;
+    config.boot_count = node.boots++;
     node.epoch.reset();
     node.clock_offset = random_.between(-1000h, 1000h);
     node.wakeup_at = never;
@@ -138,6 +138,14 @@ void Cluster::start(std::size_t gateway) {
     clocks_[gateway] = PeerClock();
     send(gateway, wire::Hello{1, client_.name, !client_.may_command});
     send(gateway, clocks_[gateway].beat(now_));
+}
+
+void Cluster::stop(std::size_t gateway) {
+    Node& node = *nodes_[gateway];
+    run_for(10ms);
+    act(gateway, [&](WiredSide& logic, Instant at) { logic.close_disk(at, node.boots); });
+    while (node.side && !node.side->disk_closed()) run_for(1ms);
+    power_off(gateway);
 }
 
 void Cluster::power_off(std::size_t gateway) {

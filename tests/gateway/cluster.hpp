@@ -50,6 +50,7 @@ public:
         std::vector<StoreEntry> read_now(const StoreRead& read) override;
         void write(StoreWrite write) override;
         void read(const StoreRead& read) override;
+        [[nodiscard]] bool short_of_room() const override { return crowded; }
         [[nodiscard]] UtcTime utc(Instant /*now*/) const override { return cluster.utc() + clock_step; }
         void on_drop(FlowId /*flow*/, DropReason reason) override { ++drops[reason]; }
 
@@ -69,6 +70,7 @@ public:
         std::optional<StoreWrite> writing;
         Duration sync_time = 1ms;
         bool disk_full = false;
+        bool crowded = false;  ///< It takes writes, but has to drop all that it can.
         std::size_t reads = 0;
 
         Directory mesh_directory;
@@ -100,6 +102,8 @@ public:
     void act(std::size_t gateway, const std::function<void(WiredSide&, Instant)>& action);
 
     void start(std::size_t gateway);
+    /// Closes its disk first, if it runs.
+    void stop(std::size_t gateway);
     /// A write under way is torn.
     void power_off(std::size_t gateway);
     /// Data between this side and the rest is held back until the next call. `client()` names the client.

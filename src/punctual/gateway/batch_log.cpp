@@ -14,6 +14,8 @@ constexpr std::size_t max_waiting_bytes = std::size_t{8} << 20;
 constexpr std::size_t usual_entry_bytes = 512;
 constexpr Duration slow_sync = 100ms;
 constexpr Duration probe_period = 1s;
+// What repair brings sooner than this goes with the live batches.
+constexpr Duration fresh = 2s;
 // More than any two clocks can differ, and little enough to calculate with.
 constexpr Duration longest_uncertainty = std::chrono::years(10'000);
 
@@ -23,7 +25,16 @@ constexpr const char* uncertainty_note = "uncertainty";
 
 std::string note_name(const Segment& segment) { return fmt::format("{}{:016x}", segment_prefix, segment.from); }
 
-BatchLog::Extent extent_of(const Segment& segment) { return {segment.from, segment.to, segment.latest()}; }
+BatchLog::Extent extent_of(const Segment& segment) { return {segment.from, segment.to, segment.date()}; }
+
+/// The late end of its readings' intervals, which no one clock can make too early. A controller's rows have no say.
+std::optional<UtcTime> date_of(const wire::Batch& batch) {
+    std::optional<UtcTime> date;
+    for_each_row(batch, [&](const BatchRow& row) {
+        if (row.kind == wire::RowKind::arrival) date = std::max(date, {row.at(batch) + row.uncertainty});
+    });
+    return date;
+}
 
 }  // namespace
 
@@ -34,11 +45,15 @@ BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& co
 BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& counters, StoreContents contents,
                    Notes& found, OnSynced on_synced)
     : store_(store),
+      most_bytes_(retention.bytes),
       counters_(counters),
       on_synced_(std::move(on_synced)),
       expiry_(retention, contents.notes, trim_.notes) {
     found = std::move(contents.notes);
-    if (auto kept = find_note<Damage>(found, damage_note); kept && kept->batches.well_formed()) damage_ = *kept;
+    flawed_ = Expiry::is_damaged(found) || is_damaged_note(found, damage_note);
+    if (is_damaged_note(found, damage_note)) set_note(damage_note, {});
+    open_.from = open_.to = std::min(expiry_.untrimmed_from(), contents.end);
+    if (auto kept = find_note<wire::Damage>(found, damage_note); kept && kept->batches.well_formed()) damage_ = *kept;
     for (const auto& [name, note] : found) {
         if (name == uncertainty_note) most_uncertainty_ = from_note<Duration>(note).value_or(most_uncertainty_);
         if (!name.starts_with(segment_prefix)) continue;
@@ -47,6 +62,7 @@ BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& co
             open_.from = open_.to = std::max(open_.to, segment->to);
             index_.add(std::move(*segment));
         } else {
+            flawed_ = true;
             set_note(name, {});
         }
     }
@@ -58,21 +74,59 @@ BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& co
 void BatchLog::load_tail(LogPosition end) {
     while (open_.to < end) {
         const LogPosition to = std::min(end, open_.to + segment_entries);
+        std::uint64_t unread = to - open_.to;
+        counters_.torn_entries += unread;
         for (const StoreEntry& entry : store_.read_now({open_.to, to})) {
             open_.bytes += entry.bytes.size();
-            const auto list = [&](const wire::Batch& batch) { open_.add(batch.id, batch.times); };
-            if (!for_each_batch(entry.bytes, list)) ++counters_.torn_entries;
+            const auto list = [&](const wire::Batch& batch) { open_.add(batch.id, batch.times, date_of(batch)); };
+            if (for_each_batch(entry.bytes, list)) {
+                --unread;
+                --counters_.torn_entries;
+            } else if (entry.position + 1 == end) {
+                --unread;
+                ended_torn_ = true;
+            }
         }
         open_.to = to;
-        if (to < end) close_segment();
+        flawed_ = flawed_ || unread > 0;
+        // Once it is closed, the next start does not meet the same damage.
+        if (to < end || unread > 0 || ended_torn_) close_segment();
     }
 }
 
 void BatchLog::append(const wire::Batch& batch, Source source) {
-    if (closed_ || next_.entry.size() > max_waiting_bytes) return;
-    if (next_.entry.empty()) next_.entry = blank_record(usual_entry_bytes);
-    encode(next_.entry, batch);
-    next_waiters_.push_back({batch.id, batch.times, source});
+    if (closed_ || next_.bytes.size() > max_waiting_bytes) return;
+    add_to(next_, batch, date_of(batch).value_or(today_.value_or(batch.times.to)), source);
+}
+
+Holdings BatchLog::take_page(const std::vector<wire::Batch>& batches, std::optional<UtcTime> page_date) {
+    Holdings declined;
+    UtcTime declined_until = UtcTime::min();
+    UtcTime taken_until = UtcTime::min();
+    std::vector<std::pair<const wire::Batch*, UtcTime>> taken;
+    for (const wire::Batch& batch : batches) {
+        const UtcTime date = date_of(batch).value_or(page_date.value_or(batch.times.to));
+        if (expiry_.is_too_old(date) || (!has_room() && is_past_retention(date))) {
+            declined.add(batch.id);
+            declined_until = std::max(declined_until, date);
+        } else {
+            taken.emplace_back(&batch, date);
+            taken_until = std::max(taken_until, date);
+        }
+    }
+    if (closed_ || waiting_bytes() > max_waiting_bytes) return {};
+    if (!declined.empty()) expiry_.forgo(declined, declined_until);
+    if (taken.empty()) return declined;
+    Entry& entry = taken_until + fresh < today_ ? old_pages_.emplace_back() : next_;
+    for (const auto& [batch, date] : taken) add_to(entry, *batch, date, Source::repair);
+    counters_.repaired_batches += taken.size();
+    return declined;
+}
+
+void BatchLog::add_to(Entry& entry, const wire::Batch& batch, UtcTime date, Source source) {
+    if (entry.bytes.empty()) entry.bytes = blank_record(usual_entry_bytes);
+    encode(entry.bytes, batch);
+    entry.waiters.push_back({batch.id, batch.times, date, source});
     for_each_row(batch, [&](const BatchRow& row) {
         if (row.uncertainty <= most_uncertainty_) return;
         most_uncertainty_ = 2 * std::min(row.uncertainty, longest_uncertainty);
@@ -81,23 +135,28 @@ void BatchLog::append(const wire::Batch& batch, Source source) {
 }
 
 void BatchLog::set_note(const std::string& name, Buffer note) {
-    if (!closed_) next_.notes[name] = std::move(note);
+    if (!closed_) next_notes_[name] = std::move(note);
 }
 
 bool BatchLog::has_saved(const std::string& name) const {
-    return !closed_ && !next_.notes.contains(name) && !(writing_since_ && writing_notes_.contains(name));
+    return !closed_ && !next_notes_.contains(name) && !(writing_since_ && writing_notes_.contains(name));
 }
 
 void BatchLog::flush(Instant now) {
     if (writing_since_) return;
     const bool trims = trim_.trim_to > trim_.trim_from;
     if (std::exchange(trim_alone_, false) && trims) return start_write(now, {});
-    const bool chores = !next_.notes.empty() || !trim_.notes.empty();
-    if (next_.entry.empty() && (!chores || error_)) return;
+    const bool chores = !next_notes_.empty() || !trim_.notes.empty();
+    if (next_.bytes.empty() && old_pages_.empty() && (!chores || error_)) return;
 
-    if (!next_.entry.empty()) seal_record(next_.entry);
-    writing_waiters_.swap(next_waiters_);
-    start_write(now, std::exchange(next_, {}));
+    writing_old_page_ = !old_pages_.empty() && (next_.bytes.empty() || !writing_old_page_);
+    if (writing_old_page_ && open_.to > open_.from) close_segment();
+    Entry& entry = writing_old_page_ ? old_pages_.front() : next_;
+    if (!entry.bytes.empty()) seal_record(entry.bytes);
+    StoreWrite write{std::exchange(entry.bytes, {}), std::exchange(next_notes_, {})};
+    writing_waiters_.swap(entry.waiters);
+    if (writing_old_page_) old_pages_.pop_front();
+    start_write(now, std::move(write));
 }
 
 void BatchLog::start_write(Instant now, StoreWrite write) {
@@ -120,11 +179,12 @@ void BatchLog::on_written(Instant now, const std::optional<std::string>& error) 
     if (error) {
         ++counters_.failed_syncs;
         const bool was_alone = writing_bytes_ == 0 && writing_notes_.empty();
-        next_.notes.merge(writing_notes_);
+        next_notes_.merge(writing_notes_);
         trim_.notes.merge(writing_trim_.notes);
         trim_.trim_from = writing_trim_.trim_from;
         trim_.trim_to = writing_trim_.trim_to;
         writing_waiters_.clear();
+        writing_old_page_ = false;
         plan_trim();
         trim_alone_ = !was_alone;
         return;
@@ -133,40 +193,59 @@ void BatchLog::on_written(Instant now, const std::optional<std::string>& error) 
     if (writing_bytes_ > 0) ++open_.to;
     open_.bytes += writing_bytes_;
     for (const Waiter& waiter : writing_waiters_) {
-        open_.add(waiter.batch, waiter.times);
+        open_.add(waiter.batch, waiter.times, waiter.date);
         holdings_.add(waiter.batch);
         on_synced_(now, waiter.batch, waiter.source);
     }
     writing_waiters_.clear();
-    if (open_.bytes >= segment_bytes || open_.to - open_.from >= segment_entries) close_segment();
+    const bool full = open_.bytes >= segment_bytes || open_.to - open_.from >= segment_entries;
+    if (full || (writing_old_page_ && writing_bytes_ > 0)) close_segment();
     plan_trim();
 }
 
 void BatchLog::close_segment() {
     // The summary is written only after its entries are safe, so it never lists what a power cut took.
     set_note(note_name(open_), to_note(open_));
-    if (!closed_) expiry_.save_age();
+    if (!closed_) expiry_.save();
     const LogPosition end = open_.to;
     index_.add(std::exchange(open_, {end, end}));
 }
 
-void BatchLog::tick(Instant now, UtcTime utc) {
+void BatchLog::tick(Instant now, UtcTime utc, std::optional<Duration> error) {
     if (closed_) return;
     // Rows that an earlier start dated ahead would hide the times of all that shared their segment.
-    if (!std::exchange(ticked_, true) && open_.latest() > utc) close_segment();
-    expiry_.tick(now, utc, index_, newest_time());
+    if (!today_ && open_.date() > utc) close_segment();
+    today_ = utc + error.value_or(0us);
+    expiry_.tick(now, utc, error, index_, newest_time());
+    expiry_.on_held(holdings_);
     if (!damage_.batches.empty()) {
         damage_.batches.remove(holdings_);
-        if (expiry_.is_past(damage_.times.to)) damage_.batches = {};
+        if (!damage_.batches.empty() && is_past_retention(damage_.times.to)) {
+            expiry_.forgo(std::exchange(damage_.batches, {}), damage_.times.to);
+        }
         if (damage_.batches.empty()) set_note(damage_note, {});
     }
     counters_.stored_bytes = index_.bytes() + open_.bytes;
     if (writing_since_) return;
     plan_trim();
     // Peers send nothing to a disk that is slow or has failed, so it has to find out by itself that it is well again.
-    if (health(now) != wire::DiskHealth::good && now - last_write_ended_ >= probe_period && next_.entry.empty()) {
-        next_.entry = blank_record();
+    if (health(now) != wire::DiskHealth::good && now - last_write_ended_ >= probe_period && next_.bytes.empty()) {
+        next_.bytes = blank_record();
     }
+}
+
+void BatchLog::inherit(const wire::Trimmed& theirs, const wire::TimeSpan& doubt) {
+    if (!closed_) expiry_.inherit(theirs, doubt);
+}
+
+bool BatchLog::has_room() const {
+    return index_.bytes() + open_.bytes + 2 * segment_bytes <= most_bytes_ && store_.has_room_to_spare();
+}
+
+std::size_t BatchLog::waiting_bytes() const {
+    std::size_t bytes = next_.bytes.size();
+    for (const Entry& page : old_pages_) bytes += page.bytes.size();
+    return bytes;
 }
 
 void BatchLog::plan_trim() {
@@ -183,7 +262,7 @@ void BatchLog::plan_trim() {
     holdings_.remove(segment.batches);
     trim_.trim_from = segment.from;
     trim_.trim_to = segment.to;
-    next_.notes.erase(note_name(segment));
+    next_notes_.erase(note_name(segment));
     trim_.notes[note_name(segment)] = {};
     expiry_.on_trimmed(segment, index_);
 }
@@ -244,7 +323,7 @@ void BatchLog::forget_unreadable(const Segment& listed, const std::vector<wire::
 
 std::optional<BatchLog::Extent> BatchLog::newest_with(const Holdings& wanted, std::optional<UtcTime> no_later) const {
     const Segment* closed = index_.newest_with(wanted, no_later.value_or(UtcTime::max()));
-    if (open_.batches.overlaps(wanted) && (closed == nullptr || open_.latest() >= closed->latest())) {
+    if (open_.batches.overlaps(wanted) && (closed == nullptr || open_.date() >= closed->date())) {
         return extent_of(open_);
     }
     return closed == nullptr ? std::nullopt : std::optional(extent_of(*closed));
@@ -252,6 +331,10 @@ std::optional<BatchLog::Extent> BatchLog::newest_with(const Holdings& wanted, st
 
 wire::TimeSpan BatchLog::widened(wire::TimeSpan span) const {
     return {std::max(span.from, UtcTime::min() + most_uncertainty_) - most_uncertainty_, span.to};
+}
+
+wire::Damage BatchLog::damage() const {
+    return {damage_.batches, {damage_.times.from, damage_.times.to + most_uncertainty_}};
 }
 
 bool BatchLog::damaged_in(const wire::TimeSpan& span) const {
@@ -273,9 +356,11 @@ std::vector<BatchLog::Extent> BatchLog::overlapping(wire::TimeSpan span) const {
 }
 
 std::optional<UtcTime> BatchLog::newest_time(UtcTime no_later) const {
-    const Segment* closed = index_.last_until(no_later);
-    const UtcTime newest = std::max(open_.latest() <= no_later ? open_.latest() : UtcTime{},
-                                    closed != nullptr ? closed->latest() : UtcTime{});
+    UtcTime newest;
+    for (const Segment* segment : {&open_, index_.last_until(no_later)}) {
+        if (segment == nullptr || segment->date() > no_later) continue;
+        newest = std::max(newest, std::min(segment->latest(), segment->date()));
+    }
     return newest == UtcTime{} ? std::nullopt : std::optional(newest);
 }
 

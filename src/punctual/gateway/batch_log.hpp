@@ -24,7 +24,7 @@ public:
     struct Extent {
         LogPosition from = 0;
         LogPosition to = 0;
-        UtcTime latest;
+        UtcTime date;
     };
 
     /// Reads the disk's index. `found` gets the notes that were there.
@@ -32,6 +32,8 @@ public:
 
     /// The batch is dropped unanswered if 8 MiB are waiting already, or if the write fails.
     void append(const wire::Batch& batch, Source source);
+    /// Appends what repair has brought, unless it would be trimmed at once. Returns those that it has declined.
+    Holdings take_page(const std::vector<wire::Batch>& batches, std::optional<UtcTime> page_date);
     /// What waits is still written. Later batches and notes are dropped unanswered.
     void close() { closed_ = true; }
     [[nodiscard]] bool closed() const { return closed_ && !writing_since_; }
@@ -43,8 +45,11 @@ public:
     [[nodiscard]] bool has_saved(const std::string& name) const;
     /// Starts a write if one is needed and none is under way. Call it at the end of each event.
     void flush(Instant now);
-    /// Trims what is past retention at the time of day `utc`, and tries a failed disk again.
-    void tick(Instant now, UtcTime utc);
+    /// Trims what is past retention at the time of day `utc`, and tries a failed disk again. The `error` of that time
+    /// is unknown until another clock has been heard.
+    void tick(Instant now, UtcTime utc, std::optional<Duration> error = Duration{});
+    /// See `Expiry::inherit`.
+    void inherit(const wire::Trimmed& theirs, const wire::TimeSpan& doubt);
 
     /// Reads are served in turn; each caller has one at a time. With a flow, batches without it may be left out.
     void read(const Extent& extent, std::optional<FlowId> flow, OnRead on_read);
@@ -61,11 +66,20 @@ public:
     /// The batches that a read has found damaged, and that have not been fetched again.
     [[nodiscard]] const Holdings& damaged() const { return damage_.batches; }
     [[nodiscard]] bool damaged_in(const wire::TimeSpan& span) const;
+    /// The same, with every time that their rows may touch.
+    [[nodiscard]] wire::Damage damage() const;
+    /// Whether the start found damage, and could not tell which batches it took.
+    [[nodiscard]] bool flawed() const { return flawed_; }
+    /// Whether it found the last entry torn, as a power cut may leave it.
+    [[nodiscard]] bool ended_torn() const { return ended_torn_; }
+    [[nodiscard]] const Expiry& expiry() const { return expiry_; }
     /// Whether rows of this time may have been trimmed.
-    [[nodiscard]] bool is_past_retention(UtcTime time) const { return expiry_.is_past(time); }
-    /// Of the segments that end no later than this.
+    [[nodiscard]] bool is_past_retention(UtcTime time) const { return expiry_.is_past(expiry_.trimmed(), time); }
+    /// Whether what went for room or size may come back.
+    [[nodiscard]] bool has_room() const;
+    /// A time that the log has surely reached, by the segments that are dated no later than this.
     [[nodiscard]] std::optional<UtcTime> newest_time(UtcTime no_later = UtcTime::max()) const;
-    [[nodiscard]] std::size_t waiting_bytes() const { return next_.entry.size(); }
+    [[nodiscard]] std::size_t waiting_bytes() const;
     [[nodiscard]] wire::DiskHealth health(Instant now) const;
     /// The mean of the last few syncs, or the age of one under way that has stalled.
     [[nodiscard]] Duration sync_time(Instant now) const;
@@ -75,7 +89,13 @@ private:
     struct Waiter {
         BatchId batch;
         wire::TimeSpan times;
+        std::optional<UtcTime> date;
         Source source = Source::own;
+    };
+    /// Batches that are to share an entry.
+    struct Entry {
+        Buffer bytes;
+        std::vector<Waiter> waiters;
     };
     struct Read {
         Extent extent;
@@ -83,16 +103,11 @@ private:
         OnRead on_read;
     };
 
-    struct Damage {
-        Holdings batches;
-        wire::TimeSpan times;
-        static auto fields(auto& self) { return std::tie(self.batches, self.times); }
-    };
-
     BatchLog(Store& store, const Retention& retention, GatewayCounters& counters, StoreContents contents, Notes& found,
              OnSynced on_synced);
 
     void load_tail(LogPosition end);
+    void add_to(Entry& entry, const wire::Batch& batch, UtcTime date, Source source);
     void close_segment();
     void plan_trim();
     void start_write(Instant now, StoreWrite write);
@@ -102,24 +117,30 @@ private:
     [[nodiscard]] wire::TimeSpan widened(wire::TimeSpan span) const;
 
     Store& store_;
+    std::uint64_t most_bytes_;
     GatewayCounters& counters_;
     OnSynced on_synced_;
 
     SegmentIndex index_;
     Segment open_;
     Holdings holdings_;
-    Damage damage_;
+    wire::Damage damage_;
+    bool flawed_ = false;
+    bool ended_torn_ = false;
     Duration most_uncertainty_ = 1s;  ///< No row's is more.
 
     /// The trim that is due and the notes that go with it. After a failure it is written alone, to make room.
     StoreWrite trim_;
     Expiry expiry_;
     bool trim_alone_ = false;
-    bool ticked_ = false;
+    std::optional<UtcTime> today_;  ///< The latest that it may have been at the last tick.
 
     bool closed_ = false;
-    StoreWrite next_;
-    std::vector<Waiter> next_waiters_;
+    Entry next_;
+    Notes next_notes_;
+    /// Each becomes a segment of its own, so that it is trimmed by its own date. They take turns with live batches.
+    std::deque<Entry> old_pages_;
+    bool writing_old_page_ = false;
     Notes writing_notes_;
     StoreWrite writing_trim_;
     std::size_t writing_bytes_ = 0;

@@ -7,42 +7,89 @@
 namespace punctual {
 namespace {
 
+constexpr const char* expiry_note = "expiry";
+// A store of version 1 has these in its place.
 constexpr const char* horizon_note = "horizon";
 constexpr const char* ahead_note = "horizon-ahead";
 constexpr const char* age_note = "age";
 // Clocks that differ by less are merely out of step.
 constexpr Duration clock_slack = 1min;
+// The list of what went early is in every offer. A longer one is given up, and only its time is kept.
+constexpr std::size_t most_runs = 1024;
+
+std::size_t runs_in(const Holdings& batches) {
+    std::size_t runs = 0;
+    for (const Holdings::Stream& stream : batches.streams()) runs += stream.numbers.runs().size();
+    return runs;
+}
+
+void raise(std::optional<UtcTime>& time, std::optional<UtcTime> least) { time = std::max(time, least); }
 
 }  // namespace
 
 Expiry::Expiry(const Retention& retention, const Notes& found, Notes& changes)
-    : retention_(retention),
-      changes_(changes),
-      age_clock_(find_note<UtcTime>(found, age_note)),
-      horizon_(find_note<UtcTime>(found, horizon_note)),
-      ahead_(find_note<UtcTime>(found, ahead_note)) {}
+    : retention_(retention), changes_(changes) {
+    if (auto kept = find_note<Kept>(found, expiry_note); kept && kept->trimmed.batches.well_formed()) {
+        kept_ = std::move(*kept);
+        return;
+    }
+    kept_.age_clock = find_note<UtcTime>(found, age_note);
+    kept_.trimmed.for_good = find_note<UtcTime>(found, horizon_note);
+    kept_.trimmed.ahead = find_note<UtcTime>(found, ahead_note);
+    if (is_damaged(found)) save();
+}
 
-void Expiry::tick(Instant now, UtcTime utc, const SegmentIndex& index, std::optional<UtcTime> newest) {
-    const UtcTime before = age_clock_.value_or(newest.value_or(utc));
-    const UtcTime oldest = index.oldest() != nullptr ? index.oldest()->latest() : before;
-    age_clock_ = std::max(before, std::min(utc, std::max(before + 2 * (now - ticked_at_.value_or(now)), oldest)));
+bool Expiry::is_damaged(const Notes& found) {
+    if (found.contains(expiry_note)) return is_damaged_note(found, expiry_note);
+    return is_damaged_note(found, horizon_note) || is_damaged_note(found, ahead_note);
+}
 
+void Expiry::tick(Instant now, UtcTime utc, std::optional<Duration> error, const SegmentIndex& index,
+                  std::optional<UtcTime> newest) {
+    aged_before_.reset();
+    if (error) {
+        const UtcTime earliest = utc - *error;
+        const UtcTime before = kept_.age_clock.value_or(std::min(newest.value_or(earliest), earliest));
+        const UtcTime oldest = index.oldest() != nullptr ? index.oldest()->date() : before;
+        const UtcTime paced = std::max(before + 2 * (now - ticked_at_.value_or(now)), oldest);
+        kept_.age_clock = std::max(before, std::min(earliest, paced));
+        aged_before_ = std::min(earliest, *kept_.age_clock) - retention_.age;
+    }
     const bool came_by_itself = ticked_at_ && utc - utc_ < clock_slack;
     ticked_at_ = now;
     utc_ = utc;
-    if (horizon_ && is_ahead(*horizon_)) set_horizons(utc, std::max(horizon_, ahead_));
-    // If the clock has leapt there, it was the clock that was behind, and those rows' times were right.
-    if (ahead_ && !is_ahead(*ahead_)) set_horizons(came_by_itself ? horizon_ : std::max(horizon_, ahead_), {});
+    follow_clock(came_by_itself);
+
+    const wire::Trimmed& gone = kept_.trimmed;
+    if (gone.for_now && (is_too_old(*gone.for_now) || runs_in(gone.batches) > most_runs)) make_final(gone.horizon());
 }
 
-void Expiry::save_age() {
-    if (age_clock_) changes_[age_note] = to_note(*age_clock_);
+void Expiry::follow_clock(bool came_by_itself) {
+    wire::Trimmed& gone = kept_.trimmed;
+    if (const std::optional<UtcTime> horizon = gone.horizon(); horizon && is_ahead(*horizon)) {
+        raise(gone.ahead, horizon);
+        make_final(utc_);
+    }
+    if (!gone.ahead || is_ahead(*gone.ahead)) return;
+    // If the clock has leapt there, it was the clock that was behind, and those rows' times were right.
+    if (!came_by_itself) raise(gone.for_good, gone.ahead);
+    gone.ahead.reset();
+    save();
 }
+
+void Expiry::make_final(std::optional<UtcTime> horizon) {
+    kept_.trimmed.for_good = horizon;
+    kept_.trimmed.for_now.reset();
+    kept_.trimmed.batches = {};
+    save();
+}
+
+void Expiry::save() { changes_[expiry_note] = to_note(kept_); }
 
 const Segment* Expiry::due(const SegmentIndex& index, std::uint64_t bytes, bool short_of_room) const {
     const Segment* oldest = index.oldest();
-    if (oldest == nullptr || !age_clock_ || !ticked_at_) return nullptr;
-    if (oldest->latest() < std::min(utc_, *age_clock_) - retention_.age) return oldest;
+    if (oldest == nullptr || !ticked_at_) return nullptr;
+    if (is_too_old(oldest->date())) return oldest;
     if (bytes <= retention_.bytes && !short_of_room) return nullptr;
     // Times that have yet to come say nothing of age, so the order of writing decides.
     const Segment* ahead = index.first_after(utc_ + clock_slack);
@@ -50,17 +97,53 @@ const Segment* Expiry::due(const SegmentIndex& index, std::uint64_t bytes, bool 
 }
 
 void Expiry::on_trimmed(const Segment& segment, const SegmentIndex& left) {
-    if (!segment.times) return;
-    if (!is_ahead(segment.latest())) return set_horizons(std::max(horizon_, {segment.latest()}), ahead_);
-    const UtcTime written_before = left.oldest() != nullptr ? std::min(left.oldest()->latest(), utc_) : utc_;
-    set_horizons(std::max(horizon_, {written_before}), std::max(ahead_, {segment.latest()}));
+    kept_.untrimmed_from = std::max(kept_.untrimmed_from, segment.to);
+    if (!segment.times) return save();
+    UtcTime date = segment.date();
+    if (is_ahead(date)) {
+        raise(kept_.trimmed.ahead, date);
+        date = left.oldest() != nullptr ? std::min(left.oldest()->date(), utc_) : utc_;
+    }
+    if (is_ahead(segment.latest())) {
+        raise(kept_.trimmed.misdated, segment.latest());
+    } else {
+        date = std::max(date, segment.latest());
+    }
+    forgo(segment.batches, date);
+}
+
+void Expiry::forgo(const Holdings& batches, UtcTime date) {
+    wire::Trimmed& gone = kept_.trimmed;
+    if (is_ahead(date)) {
+        raise(gone.ahead, date);
+    } else if (is_too_old(date)) {
+        raise(gone.for_good, date);
+    } else if (date > gone.for_good) {
+        raise(gone.for_now, date);
+        gone.batches.add(batches);
+    }
+    save();
+}
+
+void Expiry::inherit(const wire::Trimmed& theirs, const wire::TimeSpan& doubt) {
+    wire::Trimmed& gone = kept_.trimmed;
+    const wire::Trimmed before = gone;
+    raise(gone.misdated, theirs.misdated);
+    if (theirs.ahead) raise(is_ahead(*theirs.ahead) ? gone.ahead : gone.for_good, theirs.ahead);
+    if (theirs.for_good >= doubt.from) raise(gone.for_good, theirs.for_good);
+    if (theirs.for_now >= doubt.from) {
+        raise(gone.for_now, theirs.for_now);
+        gone.batches.add(theirs.batches);
+    }
+    if (gone != before) save();
+}
+
+void Expiry::on_held(const Holdings& held) {
+    wire::Trimmed& gone = kept_.trimmed;
+    gone.batches.remove(held);
+    if (gone.for_now && gone.batches.empty()) make_final(gone.for_good);
 }
 
 bool Expiry::is_ahead(UtcTime time) const { return time > utc_ + clock_slack; }
-
-void Expiry::set_horizons(std::optional<UtcTime> horizon, std::optional<UtcTime> ahead) {
-    if (std::exchange(horizon_, horizon) != horizon) changes_[horizon_note] = horizon ? to_note(*horizon) : Buffer{};
-    if (std::exchange(ahead_, ahead) != ahead) changes_[ahead_note] = ahead ? to_note(*ahead) : Buffer{};
-}
 
 }  // namespace punctual

@@ -21,6 +21,7 @@ void PlantClock::update(Instant now, const Ring& ring) {
         if (member.round_trip) peers.push_back(&member);
     }
     if (peers.empty()) return;
+    compared_ = true;
     std::ranges::sort(peers, std::greater{}, [](const Ring::Member* peer) { return peer->pong.ping_sent_at; });
     std::vector<Reckoning> samples{own_reckoning(now)};
     // After a pause or a partition nobody answers, but what they said last still holds.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <tuple>
 
 #include "punctual/gateway/config.hpp"
@@ -29,6 +30,10 @@ public:
     [[nodiscard]] UtcTime utc(Instant at) const { return UtcTime{at.time_since_epoch() + reckoning_.offset}; }
     /// More than half of the clocks are within this of `utc`, either way.
     [[nodiscard]] Duration error() const { return reckoning_.error; }
+    /// The same, or nothing until a peer's clock has been heard.
+    [[nodiscard]] std::optional<Duration> known_error() const {
+        return compared_ ? std::optional(error()) : std::nullopt;
+    }
 
 private:
     [[nodiscard]] Reckoning own_reckoning(Instant now) const;
@@ -36,6 +41,7 @@ private:
     const WallClock& own_;
     double drift_;
     Reckoning reckoning_;
+    bool compared_ = false;
 };
 
 }  // namespace punctual

@@ -22,7 +22,9 @@ void Repair::tick(Instant now) {
     for (const Ring::Member& member : ring_.others()) {
         if (member.works(now)) working.push_back(member.link.value());
     }
-    if (working != working_links_ || !offered_at_ || now - *offered_at_ >= offer_period) {
+    if (!std::exchange(had_room_, log_.has_room()) && log_.has_room()) declined_ = {};
+    const bool news = std::exchange(offered_trust_, standing_.trust()) != standing_.trust();
+    if (news || working != working_links_ || !offered_at_ || now - *offered_at_ >= offer_period) {
         working_links_ = std::move(working);
         offered_at_ = now;
         make_offers(now);
@@ -49,8 +51,9 @@ void Repair::make_offers(Instant now) {
     // An empty offer is sent too, since a peer may be waiting for one to end its doubt.
     for (const Ring::Member& member : ring_.others()) {
         if (!member.works(now)) continue;
-        const auto doubt = standing_.awaits(member.address) ? standing_.doubt() : std::nullopt;
-        ring_.send(member, wire::Offer{std::move(offers[member.address]), doubt, standing_.losses()});
+        wire::Offer offer{std::move(offers[member.address])};
+        standing_.describe(member.address, offer);
+        ring_.send(member, offer);
     }
 }
 
@@ -63,7 +66,9 @@ void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
     donor.reached.reset();
     settle(from, donor);
     // It may be far off in the ring, and neither a fetch nor an offer goes to a peer that is not watched.
-    if (offer.doubt || !donor.missing.empty()) ring_.take_interest(from, now + offer_life);
+    if (!offer.doubt && donor.missing.empty()) return;
+    const bool wants_one_offer = offer.trust == wire::Offer::Trust::unconfirmed && donor.missing.empty();
+    ring_.take_interest(from, now + (wants_one_offer ? 2 * beat_period : offer_life));
 }
 
 void Repair::settle(Address address, Donor& donor) {
@@ -120,7 +125,7 @@ void Repair::on_want(Address from, wire::Want want) {
     if (!reading_for_.insert(from).second) return;
 
     log_.read(*extent, std::nullopt,
-              [this, from, wanted = std::move(want.batches), reached = extent->latest](
+              [this, from, wanted = std::move(want.batches), reached = extent->date](
                   Instant /*now*/, const std::vector<wire::Batch>& batches) {
                   reading_for_.erase(from);
                   wire::Page page{{}, reached};
@@ -144,16 +149,14 @@ void Repair::on_page(Instant now, Address from, const wire::Page& page) {
     if (page.batches.empty()) donor.not_before = now + offer_period;
 
     std::size_t bytes = 0;
+    std::vector<wire::Batch> lacked;
     for (const wire::Batch& batch : page.batches) {
         bytes += batch.rows.size();
-        if (log_.is_past_retention(batch.times.to)) {
-            declined_.add(batch.id);
-        } else if (!log_.holdings().contains(batch.id) && !unsynced_.contains(batch.id)) {
-            ++counters_.repaired_batches;
-            unsynced_.add(batch.id);
-            log_.append(batch, BatchLog::Source::repair);
-        }
+        if (log_.holdings().contains(batch.id) || unsynced_.contains(batch.id)) continue;
+        unsynced_.add(batch.id);
+        lacked.push_back(batch);
     }
+    declined_.add(log_.take_page(lacked, page.reached));
     if (is_old(now, page.reached)) {
         const double seconds = static_cast<double>(bytes) / static_cast<double>(config_.old_repair_bytes_per_s);
         next_old_page_ = std::max(next_old_page_, now) + scaled(1s, seconds);

@@ -49,11 +49,13 @@ private:
     GatewayCounters& counters_;
 
     std::optional<Instant> offered_at_;
+    wire::Offer::Trust offered_trust_{};
     std::vector<LinkId> working_links_;
     std::set<Address> reading_for_;
 
     std::map<Address, Donor> donors_;
-    Holdings declined_;  ///< Offered, but past this gateway's retention.
+    Holdings declined_;  ///< Offered, but past this gateway's retention. They are tried again when there is room.
+    bool had_room_ = true;
     Holdings unsynced_;  ///< Fetched, and waiting for the disk.
     Instant fetch_at_ = never;
     Instant next_old_page_ = Instant::min();

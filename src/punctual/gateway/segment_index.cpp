@@ -7,14 +7,15 @@ namespace punctual {
 void SegmentIndex::add(Segment segment) {
     if (by_position_.contains(segment.from)) return;
     bytes_ += segment.bytes;
-    const std::pair key{segment.latest(), segment.from};
+    most_ahead_ = std::max(most_ahead_, segment.latest() - segment.date());
+    const std::pair key{segment.date(), segment.from};
     by_position_[key.second] = &segments_.emplace(key, std::move(segment)).first->second;
 }
 
 Segment SegmentIndex::take(const Segment& segment) {
     bytes_ -= segment.bytes;
     by_position_.erase(segment.from);
-    return std::move(segments_.extract({segment.latest(), segment.from}).mapped());
+    return std::move(segments_.extract({segment.date(), segment.from}).mapped());
 }
 
 const Segment* SegmentIndex::oldest() const { return segments_.empty() ? nullptr : &segments_.begin()->second; }
@@ -45,7 +46,8 @@ const Segment* SegmentIndex::newest_with(const Holdings& wanted, UtcTime no_late
 
 std::vector<const Segment*> SegmentIndex::overlapping(const wire::TimeSpan& span) const {
     std::vector<const Segment*> found;
-    for (auto place = segments_.lower_bound({span.from, 0}); place != segments_.end(); ++place) {
+    const UtcTime from = std::max(span.from, UtcTime::min() + most_ahead_) - most_ahead_;
+    for (auto place = segments_.lower_bound({from, 0}); place != segments_.end(); ++place) {
         const Segment& segment = place->second;
         if (segment.times && segment.times->overlaps(span)) found.push_back(&segment);
     }

@@ -16,16 +16,30 @@ struct Segment {
     std::uint64_t bytes = 0;
     std::optional<wire::TimeSpan> times;
     Holdings batches;
+    /// The latest that its newest batch can have been made, by the gateways' clocks.
+    struct Date {
+        std::optional<UtcTime> time;
+        static auto fields(auto& self) { return std::tie(self.time); }
+    } made;
 
-    void add(const BatchId& batch, const wire::TimeSpan& batch_times) {
+    void add(const BatchId& batch, const wire::TimeSpan& batch_times, std::optional<UtcTime> batch_date) {
         batches.add(batch);
         times = times ? times->joined(batch_times) : batch_times;
+        made.time = std::max(made.time, batch_date);
     }
+    /// Of its rows' own times. Those are the early ends of readings' intervals, and whatever a controller said.
     [[nodiscard]] UtcTime latest() const { return times ? times->to : UtcTime{}; }
-    static auto fields(auto& self) { return std::tie(self.from, self.to, self.bytes, self.times, self.batches); }
+    /// What it ages by.
+    [[nodiscard]] UtcTime date() const { return made.time.value_or(latest()); }
+    static auto fields(auto& self) {
+        return std::tie(self.from, self.to, self.bytes, self.times, self.batches, self.made);
+    }
 };
 
-/// The closed segments of a log in order of time, which after a repair is not the order of position.
+template <>
+inline constexpr bool absent_from_old_files<Segment::Date> = true;
+
+/// The closed segments of a log in order of date, which after a repair is not the order of position.
 class SegmentIndex {
 public:
     SegmentIndex() = default;
@@ -50,6 +64,7 @@ private:
     std::map<std::pair<UtcTime, LogPosition>, Segment> segments_;
     std::map<LogPosition, const Segment*> by_position_;
     std::uint64_t bytes_ = 0;
+    Duration most_ahead_{};  ///< No row's time is further after its segment's date.
 };
 
 }  // namespace punctual

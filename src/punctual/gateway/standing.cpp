@@ -13,6 +13,7 @@ constexpr const char* stop_note = "stopped";
 // A reading reaches its gateway some time after it is sampled, so one that is missing may be older than the newest.
 constexpr Duration longest_travel = 2s;
 constexpr Duration clock_step = 1s;
+constexpr Duration news_life = 6s;
 constexpr std::size_t max_losses = 32;
 
 std::string to_text(UtcTime time) {
@@ -37,23 +38,36 @@ Standing::Standing(const GatewayConfig& config, UtcTime started, const Notes& no
       started_(started),
       life_{started, started},
       relived_(notes, log),
+      lives_(config.life, notes, log),
       new_(config.first_start && !log.newest_time()) {
     if (auto kept = find_note<std::vector<wire::PossibleLoss>>(notes, losses_note)) losses_ = std::move(*kept);
-    // Every start raises the boot counter, so no other has come between that stop and this start.
-    if (new_ || find_note<std::uint64_t>(notes, stop_note) == config.boot_count) return;
     const std::optional<UtcTime> newest = log.newest_time();
     // Rows that are dated after the start don't show how far the disk goes.
-    doubt_ = {newest ? log.newest_time(started).value_or(started) - longest_travel : UtcTime{},
-              std::max(newest.value_or(started), started)};
+    const std::optional<UtcTime> reached = log.newest_time(started);
+    doubt_ = {reached ? *reached - longest_travel : UtcTime{}, std::max(newest.value_or(started), started)};
     // The doubt of a start that never caught up still stands.
-    if (const auto earlier = find_note<wire::TimeSpan>(notes, doubt_note)) doubt_ = doubt_->joined(*earlier);
-    log_.set_note(doubt_note, to_note(*doubt_));
+    const auto earlier = find_note<wire::TimeSpan>(notes, doubt_note);
+    if (earlier) doubt_ = doubt_.joined(*earlier);
+
+    // Every start raises the boot counter, so this folder has seen no other between that stop and this start.
+    const bool stopped = find_note<std::uint64_t>(notes, stop_note) == config.boot_count;
+    const bool losses_damaged = is_damaged_note(notes, losses_note);
+    if (losses_damaged) log_.set_note(losses_note, {});
+    if (log.flawed() || (stopped && log.ended_torn()) || losses_damaged || is_damaged_note(notes, doubt_note)) {
+        doubt_.from = UtcTime{};
+    } else if (new_ || stopped) {
+        trust_ = Trust::unconfirmed;
+        presumed_ = true;
+        one_witness_will_do_ = !new_ && !earlier && config.folder == wire::Folder::own;
+    }
+    log_.set_note(doubt_note, to_note(doubt_));
 }
 
 void Standing::tick(const wire::TimeSpan& life) {
     life_ = life;
     correct_start(life.from);
     relived_.tick(life.to, losses_);
+    if (trust_ != Trust::whole && !awaits_anyone()) end_doubt();
 }
 
 void Standing::correct_start(UtcTime started) {
@@ -63,30 +77,60 @@ void Standing::correct_start(UtcTime started) {
         record(*met_);
     }
     started_ = std::max(started_, started);
-    if (doubt_) doubt_->to = std::max(doubt_->to, started_);
+    doubt_.to = std::max(doubt_.to, started_);
 }
 
 void Standing::close(std::uint64_t boot_count) {
-    if (!doubt_) log_.set_note(stop_note, to_note(boot_count));
+    closed_ = true;
+    if (trust_ != Trust::in_doubt) log_.set_note(stop_note, to_note(boot_count));
+}
+
+void Standing::describe(Address peer, wire::Offer& offer) const {
+    if (awaits(peer)) offer.doubt = doubt_;
+    offer.trust = trust_;
+    offer.losses = losses_;
+    offer.damage = log_.damage();
+    offer.trimmed = log_.expiry().trimmed();
+    lives_.describe(peer, offer);
 }
 
 void Standing::on_offer(Address from, const wire::Offer& offer) {
-    // A machine that replaces another under the same address has a new boot counter, and a past all the same.
+    check_lives(from, offer);
+    for (const wire::PossibleLoss& loss : offer.losses) record(loss);
+    const bool in_doubt = trust_ == Trust::in_doubt;
+    heard_[from] = {life_.to, offer.damage, offer.trimmed, in_doubt && offer.trust != Trust::unconfirmed};
+    if (!in_doubt || !awaits(from)) return;
+    log_.inherit(offer.trimmed, doubt_);
+    if (offer.trust == Trust::in_doubt && offer.doubt) meet(from, *offer.doubt);
+}
+
+void Standing::check_lives(Address from, const wire::Offer& offer) {
+    lives_.on_offer(from, offer);
+    const bool unknown_life = offer.receivers_life && !lives_.accounts_for(*offer.receivers_life);
+    // A peer that has only just been upgraded knows no lives, but may hold their batches.
     const auto earlier_life = [&](const Holdings::Stream& stream) {
         return stream.id.origin == own_.origin && stream.id != own_;
     };
-    if (new_ && std::any_of(offer.batches.streams().begin(), offer.batches.streams().end(), earlier_life)) {
-        new_ = false;
-        doubt_ = {UtcTime{}, started_};
-        log_.set_note(doubt_note, to_note(*doubt_));
+    if (presumed_ && (unknown_life || (new_ && std::ranges::any_of(offer.batches.streams(), earlier_life)))) {
+        presumed_ = false;
+        trust_ = Trust::in_doubt;
+        done_with_.clear();
+        log_.set_note(doubt_note, to_note(doubt_));
     }
-    for (const wire::PossibleLoss& loss : offer.losses) record(loss);
-    if (!awaits(from) || !offer.doubt) return;
-    // Neither has had what the other holds. The times of day only say where to look: they may be wrong.
-    const wire::TimeSpan own = beside(*doubt_, *offer.doubt);
-    const wire::TimeSpan theirs = beside(*offer.doubt, *doubt_);
+    // A closed disk takes no note, so the peer has to tell the next start too.
+    if (unknown_life && !closed_) lives_.account_for(*offer.receivers_life);
+    if (trust_ != Trust::unconfirmed) return;
+    done_with_.insert(from);
+    const bool witness = offer.trust == Trust::whole && offer.receivers_life;
+    if ((witness && one_witness_will_do_) || !awaits_anyone()) end_doubt();
+}
+
+// Neither has had what the other holds. The times of day only say where to look: they may be wrong.
+void Standing::meet(Address peer, const wire::TimeSpan& doubt) {
+    const wire::TimeSpan own = beside(doubt_, doubt);
+    const wire::TimeSpan theirs = beside(doubt, doubt_);
     const wire::TimeSpan both{std::max(own.from, theirs.from), std::min(own.to, theirs.to)};
-    met_ = {own.overlaps(theirs) ? both : own.joined(theirs), std::min(own_.origin, from), std::max(own_.origin, from)};
+    met_ = {own.overlaps(theirs) ? both : own.joined(theirs), std::min(own_.origin, peer), std::max(own_.origin, peer)};
     record(*met_);
     // Rows that are dated ahead give each start the same end, and an earlier start's loss is relived by now.
     if (met_->span.from < started_ && met_->span.to > life_.to + clock_step) {
@@ -95,20 +139,33 @@ void Standing::on_offer(Address from, const wire::Offer& offer) {
 }
 
 void Standing::on_level_with(Address peer) {
-    if (!doubt_) return;
-    level_with_.insert(peer);
-    const auto awaited = [&](const Ring::Member& member) { return awaits(member.address); };
-    if (std::none_of(ring_.others().begin(), ring_.others().end(), awaited)) {
-        doubt_.reset();
-        log_.set_note(doubt_note, {});
+    if (trust_ != Trust::in_doubt || !heard_[peer].can_vouch) return;
+    done_with_.insert(peer);
+    if (!awaits_anyone()) end_doubt();
+}
+
+bool Standing::awaits_anyone() const {
+    return std::ranges::any_of(ring_.others(), [&](const Ring::Member& member) { return awaits(member.address); });
+}
+
+void Standing::end_doubt() {
+    // What is damaged on a peer, and nobody has offered, may have had its other copy here.
+    for (auto& [peer, heard] : heard_) {
+        heard.damage.batches.remove(log_.holdings());
+        if (trust_ == Trust::in_doubt && !heard.damage.batches.empty() && heard.damage.times.overlaps(doubt_)) {
+            record({heard.damage.times, peer, peer});
+        }
     }
+    trust_ = Trust::whole;
+    log_.set_note(doubt_note, {});
 }
 
 void Standing::record(const wire::PossibleLoss& loss) {
+    const auto trimmed = [&](const wire::PossibleLoss& any) { return any.span.to <= log_.expiry().trimmed().for_good; };
     const auto known = [&](const wire::PossibleLoss& old) { return relived_.covers(old.span, loss.span); };
-    if (log_.is_past_retention(loss.span.to) || std::any_of(losses_.begin(), losses_.end(), known)) return;
+    if (trimmed(loss) || std::any_of(losses_.begin(), losses_.end(), known)) return;
     std::erase_if(losses_, [&](const wire::PossibleLoss& old) {
-        return loss.span.joined(old.span) == loss.span || log_.is_past_retention(old.span.to);
+        return loss.span.joined(old.span) == loss.span || trimmed(old);
     });
     losses_.push_back(loss);
     if (losses_.size() > max_losses) {
@@ -120,11 +177,11 @@ void Standing::record(const wire::PossibleLoss& loss) {
     log_.set_note(losses_note, to_note(losses_));
 }
 
-std::string Standing::gap_in(const wire::TimeSpan& span) const {
+std::string Standing::trouble_in(const wire::TimeSpan& span) const {
     if (log_.error()) return fmt::format("{}'s disk has failed: {}", ring_.name_of(own_.origin), *log_.error());
     if (log_.damaged_in(span))
         return fmt::format("part of {}'s disk is damaged, and not yet mended", ring_.name_of(own_.origin));
-    if (!doubt_ || !doubt_->overlaps(span)) return {};
+    if (trust_ == Trust::whole || !doubt_.overlaps(span)) return {};
     // However far ahead its rows are dated, the disk lacks nothing from after this start.
     if (span.from > life_.from && span.from <= life_.to + clock_step) return {};
     std::vector<std::string> awaited;
@@ -135,18 +192,32 @@ std::string Standing::gap_in(const wire::TimeSpan& span) const {
                        fmt::join(awaited, ", "));
 }
 
+std::string Standing::gap_in(const wire::TimeSpan& span) const {
+    const std::string trouble = trouble_in(span);
+    return trouble.empty() && log_.is_past_retention(span.from) ? past_retention() : trouble;
+}
+
 std::string Standing::loss_in(const wire::TimeSpan& span) const {
     for (const wire::PossibleLoss& loss : losses_) {
         if (!loss.span.overlaps(span) || relived_.excuses(loss.span, span)) continue;
+        const std::string from = loss.span.from == UtcTime{} ? "the beginning" : to_text(loss.span.from);
+        if (loss.first == loss.second) {
+            return fmt::format("rows from {} to {} were damaged on {}'s disk, and their other copies may be lost", from,
+                               to_text(loss.span.to), ring_.name_of(loss.first));
+        }
         return fmt::format(
             "{} and {} both restarted with nothing on their disks from {} to {}: either they were "
             "off then, or both disks have lost it",
-            ring_.name_of(loss.first), ring_.name_of(loss.second),
-            loss.span.from == UtcTime{} ? "the beginning" : to_text(loss.span.from), to_text(loss.span.to));
+            ring_.name_of(loss.first), ring_.name_of(loss.second), from, to_text(loss.span.to));
     }
-    if (log_.is_past_retention(span.from))
-        return fmt::format("part of this time is past {}'s retention", ring_.name_of(own_.origin));
-    return {};
+    const auto trimmed_there = [&](const auto& peer) {
+        return abs(life_.to - peer.second.at) < news_life && log_.expiry().is_past(peer.second.trimmed, span.from);
+    };
+    return log_.is_past_retention(span.from) && std::ranges::any_of(heard_, trimmed_there) ? past_retention() : "";
+}
+
+std::string Standing::past_retention() const {
+    return fmt::format("part of this time is past {}'s retention", ring_.name_of(own_.origin));
 }
 
 }  // namespace punctual

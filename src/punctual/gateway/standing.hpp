@@ -1,10 +1,12 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "punctual/gateway/batch_log.hpp"
+#include "punctual/gateway/lives.hpp"
 #include "punctual/gateway/relived.hpp"
 #include "punctual/gateway/ring.hpp"
 
@@ -13,11 +15,15 @@ namespace punctual {
 /// How far this gateway's disk can be trusted about the past.
 ///
 /// An old disk looks like one that was only switched off, so every start doubts the time from its newest row until
-/// then. Only a disk that was closed at the end of the last life is free of that. The doubt ends when it has all that
-/// every other gateway offers. A reading is on two disks, so if two gateways each wait for the other, it may be lost,
-/// and that is kept on record.
+/// then. The doubt ends when it has all that every other gateway offers. A reading is on two disks, so if two gateways
+/// each wait for the other, it may be lost, and that is kept on record.
+///
+/// A first start, or one after a clean stop, seems to lack nothing. But so does a new machine or a backup, so it is
+/// unconfirmed until peers have said that they know of no other life. Until then it vouches for nobody.
 class Standing {
 public:
+    using Trust = wire::Offer::Trust;
+
     Standing(const GatewayConfig& config, UtcTime started, const Notes& notes, BatchLog& log, const Ring& ring);
 
     /// From the start until now, by the time of day as it is now that the peers' clocks have had their say.
@@ -26,22 +32,39 @@ public:
     /// Notes that this disk is the whole of a life that ended at `boot_count`.
     void close(std::uint64_t boot_count);
 
-    /// Takes in what a peer says of its own doubt and of earlier losses.
+    /// Fills in all of an offer but its batches.
+    void describe(Address peer, wire::Offer& offer) const;
+    /// Takes in what a peer says of this gateway's lives, of what it lacks itself, and of earlier losses.
     void on_offer(Address from, const wire::Offer& offer);
     /// This disk has all that the peer has offered since this start.
     void on_level_with(Address peer);
 
-    [[nodiscard]] const std::optional<wire::TimeSpan>& doubt() const { return doubt_; }
+    [[nodiscard]] Trust trust() const { return trust_; }
     [[nodiscard]] const std::vector<wire::PossibleLoss>& losses() const { return losses_; }
-    [[nodiscard]] bool awaits(Address peer) const { return doubt_ && !level_with_.contains(peer); }
+    [[nodiscard]] bool awaits(Address peer) const { return trust_ != Trust::whole && !done_with_.contains(peer); }
+    /// What keeps this disk from being whole for that span, but for its retention; empty if nothing.
+    [[nodiscard]] std::string trouble_in(const wire::TimeSpan& span) const;
     /// Why this disk may lack rows of that span; empty if it does not.
     [[nodiscard]] std::string gap_in(const wire::TimeSpan& span) const;
     /// Why every disk may lack them; empty if not.
     [[nodiscard]] std::string loss_in(const wire::TimeSpan& span) const;
 
 private:
+    /// What a peer's last offer said that it lacks.
+    struct Heard {
+        UtcTime at;
+        wire::Damage damage;
+        wire::Trimmed trimmed;
+        bool can_vouch = false;  ///< It knew by then whether it is in doubt, and so did this gateway.
+    };
+
     void correct_start(UtcTime started);
+    void check_lives(Address from, const wire::Offer& offer);
+    void meet(Address peer, const wire::TimeSpan& doubt);
+    void end_doubt();
     void record(const wire::PossibleLoss& loss);
+    [[nodiscard]] bool awaits_anyone() const;
+    [[nodiscard]] std::string past_retention() const;
 
     BatchLog& log_;
     const Ring& ring_;
@@ -49,11 +72,19 @@ private:
     UtcTime started_;  ///< The latest that it has ever seemed to be.
     wire::TimeSpan life_;
     Relived relived_;
+    Lives lives_;
     /// As far as it knows, this gateway has never run before.
     bool new_;
-    std::optional<wire::TimeSpan> doubt_;
+    Trust trust_ = Trust::in_doubt;
+    wire::TimeSpan doubt_;
+    /// It has been level with nobody, so a peer that tells of another life still puts it in doubt.
+    bool presumed_ = false;
+    /// Its folder shows no sign of being a copy, so one peer that is whole can confirm it.
+    bool one_witness_will_do_ = false;
+    bool closed_ = false;
     std::optional<wire::PossibleLoss> met_;  ///< The last that this start itself was part of.
-    std::set<Address> level_with_;
+    std::set<Address> done_with_;            ///< Those that have confirmed it or, in doubt, that it is level with.
+    std::map<Address, Heard> heard_;
     std::vector<wire::PossibleLoss> losses_;
 };
 

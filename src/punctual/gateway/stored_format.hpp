@@ -81,4 +81,9 @@ std::optional<T> find_note(const Notes& notes, const std::string& name) {
     return found != notes.end() ? from_note<T>(found->second) : std::nullopt;
 }
 
+inline bool is_damaged_note(const Notes& notes, const std::string& name) {
+    const auto found = notes.find(name);
+    return found != notes.end() && !open_record(found->second);
+}
+
 }  // namespace punctual

@@ -59,7 +59,7 @@ void WiredSide::Parts::tick(Instant now) {
     ring.watch(now, log.holdings());
     clock.update(now, ring);
     standing.tick({clock.utc(started_at), clock.utc(now)});
-    log.tick(now, clock.utc(now));
+    log.tick(now, clock.utc(now), clock.known_error());
     scrubber.tick(now);
     repair.tick(now);
     boots.tick(now);
@@ -101,9 +101,9 @@ void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
     counters.working_peers = std::count_if(ring.others().begin(), ring.others().end(),
                                            [&](const Ring::Member& member) { return member.works(now); });
     counters.clients = clients.all().size();
-    counters.caught_up = !standing.doubt();
+    counters.caught_up = standing.trust() == Standing::Trust::whole;
     counters.possible_losses = standing.losses().size();
-    counters.trouble = not_ready.empty() ? standing.gap_in({UtcTime::min(), UtcTime::max()}) : not_ready;
+    counters.trouble = not_ready.empty() ? standing.trouble_in({UtcTime::min(), UtcTime::max()}) : not_ready;
     if (!directory.trouble().empty()) counters.trouble = directory.trouble();
     if (counters.trouble.empty() && log.health(now) == wire::DiskHealth::slow) counters.trouble = "its disk is slow";
     if (counters.trouble.empty() && !counters.serving) counters.trouble = "it can't reach the controller";

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "punctual/gateway/batch_log.hpp"
+
+namespace punctual {
+
+/// The lives of this gateway that its disk accounts for, and the last life that it has known each peer in. A peer that
+/// has known a life that the disk does not list shows that the disk has been replaced or put back.
+class Lives {
+public:
+    Lives(std::uint64_t life, const Notes& notes, BatchLog& log);
+
+    void describe(Address peer, wire::Offer& offer) const;
+    /// A peer's earlier life is forgotten only once its disk accounts for it.
+    void on_offer(Address peer, const wire::Offer& offer);
+
+    [[nodiscard]] bool accounts_for(std::uint64_t life) const;
+    /// Call it once the doubt that covers this life is noted.
+    void account_for(std::uint64_t life);
+
+private:
+    struct PeersLife {
+        Address peer{};
+        std::uint64_t life = 0;
+        static auto fields(auto& self) { return std::tie(self.peer, self.life); }
+    };
+    struct Kept {
+        std::vector<std::uint64_t> own;  ///< This life is the last.
+        std::vector<PeersLife> peers;
+        static auto fields(auto& self) { return std::tie(self.own, self.peers); }
+    };
+
+    void save();
+
+    BatchLog& log_;
+    Kept kept_;
+};
+
+}  // namespace punctual

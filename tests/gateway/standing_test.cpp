@@ -1,0 +1,180 @@
+// Disks that look whole and are not.
+#include <gmock/gmock.h>
+
+#include "gateway/cluster.hpp"
+
+namespace punctual::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+/// All of a gateway's folder, after a clean stop.
+struct Backup {
+    DiskImage disk;
+    std::uint64_t boots = 0;
+};
+
+Backup back_up(Cluster& cluster, std::size_t gateway) {
+    cluster.stop(gateway);
+    Backup backup{cluster[gateway].disk, cluster[gateway].boots};
+    cluster.start(gateway);
+    cluster.run_for(1s);
+    return backup;
+}
+
+/// The folder shows no sign of being a copy, as when a snapshot is rolled back.
+void restore(Cluster& cluster, std::size_t gateway, const Backup& backup) {
+    cluster.power_off(gateway);
+    cluster[gateway].disk = backup.disk;
+    cluster[gateway].boots = backup.boots;
+}
+
+void replace_machine(Cluster& cluster, std::size_t gateway) {
+    restore(cluster, gateway, {});
+    cluster[gateway].life = 0;
+}
+
+/// The rule of a controller: no loss, and at most one gateway absent or with a gap.
+bool called_whole(Cluster& cluster) {
+    int unsure = 0;
+    for (std::size_t gateway = 0; gateway < cluster.client(); ++gateway) {
+        const auto reply = cluster[gateway].side ? cluster.history(gateway) : wire::HistoryReply{.gap = "absent"};
+        if (!reply.loss.empty()) return false;
+        unsure += reply.gap.empty() ? 0 : 1;
+    }
+    return unsure < 2;
+}
+
+void expect_a_loss_on_record(Cluster& cluster) {
+    for (std::size_t gateway = 0; gateway < cluster.client(); ++gateway) {
+        EXPECT_TRUE(cluster[gateway].counters().caught_up);
+        EXPECT_EQ(cluster[gateway].counters().possible_losses, 1);
+    }
+    EXPECT_FALSE(called_whole(cluster));
+}
+
+TEST(Standing, ARestoredFolderIsInDoubtUntilItHasCaughtUp) {
+    Cluster cluster(3);
+    cluster.run_with_readings(5s, 10ms);
+    const Backup backup = back_up(cluster, 0);
+    cluster.power_off(2);
+    cluster.run_with_readings(5s, 10ms);
+    cluster.run_for(10ms);
+    restore(cluster, 0, backup);
+    cluster.start(0);
+    cluster.run_for(5s);
+    EXPECT_FALSE(cluster[0].counters().caught_up);
+    EXPECT_THAT(cluster.history(0).gap, HasSubstr("caught up with GW-2"));
+}
+
+TEST(Standing, ARestoreCausesNoLossAndALaterCleanStopNoDoubt) {
+    Cluster cluster(3);
+    const Backup backup = back_up(cluster, 0);
+    cluster.run_with_readings(5s, 10ms);
+    restore(cluster, 0, backup);
+    cluster.start(0);
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.on_disk(0).size(), cluster.heard.size());
+    cluster.power_off(2);
+    back_up(cluster, 0);
+    EXPECT_TRUE(called_whole(cluster));
+}
+
+TEST(Standing, AStopOfTheWholePlantCausesNoDoubt) {
+    Cluster cluster(5);
+    cluster.run_with_readings(5s, 10ms);
+    // The first time, some are stopped again before the rest have started.
+    for (const std::size_t started : {3, 5}) {
+        for (std::size_t gateway = 0; gateway < 5; ++gateway) cluster.stop(gateway);
+        for (std::size_t gateway = 0; gateway < started; ++gateway) cluster.start(gateway);
+        cluster.run_for(500ms);
+    }
+    cluster.power_off(4);
+    EXPECT_TRUE(called_whole(cluster));
+}
+
+/// The parameters are whether the machines are new or restored, and the order in which the three start.
+class TwoFolders : public ::testing::TestWithParam<std::tuple<bool, std::array<std::size_t, 3>>> {};
+INSTANTIATE_TEST_SUITE_P(Standing, TwoFolders,
+                         ::testing::Combine(::testing::Bool(), ::testing::Values(std::array<std::size_t, 3>{0, 1, 2},
+                                                                                 std::array<std::size_t, 3>{2, 0, 1},
+                                                                                 std::array<std::size_t, 3>{1, 2, 0})));
+
+TEST_P(TwoFolders, ThatLackTheSameRowsAreNeverCalledWhole) {
+    const auto [anew, order] = GetParam();
+    Cluster cluster(3);
+    cluster.run_with_readings(5s, 10ms);
+    const std::array backups{back_up(cluster, 0), back_up(cluster, 1)};
+    cluster.stop(2);
+    cluster.run_with_readings(5s, 10ms);
+    for (const std::size_t gateway : {0, 1}) {
+        anew ? replace_machine(cluster, gateway) : restore(cluster, gateway, backups.at(gateway));
+    }
+    for (const std::size_t gateway : order) {
+        cluster.start(gateway);
+        for (int step = 0; step < 100; ++step, cluster.run_for(37ms)) ASSERT_FALSE(called_whole(cluster));
+    }
+    expect_a_loss_on_record(cluster);
+}
+
+TEST(Standing, ANewMachineIsInDoubtThoughItsPredecessorOnlyLentItsDisk) {
+    Cluster cluster(3);
+    cluster.hear(0);
+    cluster.run_for(1s);
+    cluster.power_off(1);
+    replace_machine(cluster, 2);
+    cluster.start(2);
+    cluster.run_for(5s);
+    EXPECT_FALSE(cluster[2].counters().caught_up);
+    EXPECT_FALSE(called_whole(cluster));
+}
+
+/// The parameter is how many gateways there are. With three, one has a sound copy.
+class DamageAndANewDisk : public ::testing::TestWithParam<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(Standing, DamageAndANewDisk, ::testing::Values(2, 3));
+
+TEST_P(DamageAndANewDisk, AreALossIfNoCopyIsLeft) {
+    Cluster cluster(GetParam());
+    cluster.run_with_readings(20s, 3ms);
+    cluster[0].disk.entries.at(10).at(8) ^= 1;
+    cluster.power_off(1);
+    cluster[1].disk = {};
+    cluster.start(1);
+    cluster.run_for(8s);
+    if (GetParam() == 2) return expect_a_loss_on_record(cluster);
+    EXPECT_EQ(cluster.on_disk(1).size(), cluster.heard.size());
+    EXPECT_TRUE(called_whole(cluster));
+}
+
+class DamageFoundAtTheStart : public ::testing::TestWithParam<int> {
+protected:
+    static void harm(DiskImage& disk) {
+        if (GetParam() == 0) disk.entries.erase(disk.end - 5);
+        if (GetParam() == 1) disk.entries.at(disk.end - 5).at(8) ^= 1;
+        if (GetParam() == 2) disk.entries.at(disk.end - 1).at(8) ^= 1;
+        if (GetParam() == 3) disk.notes.lower_bound("segment/")->second.at(8) ^= 1;
+    }
+};
+INSTANTIATE_TEST_SUITE_P(Standing, DamageFoundAtTheStart, ::testing::Range(0, 4));
+
+TEST_P(DamageFoundAtTheStart, IsAGapUntilItIsMended) {
+    Cluster cluster(2);
+    cluster.run_with_readings(35s, 3ms);
+    for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
+    harm(cluster[0].disk);
+    cluster.start(0);
+    cluster.run_for(1s);
+    cluster.stop(0);
+    cluster.start(0);
+    cluster.run_for(1s);
+    const UtcTime early = cluster.utc() - 30s;
+    EXPECT_NE(cluster.ask(0, {1, sensor, wire::RowKind::arrival, early, early + 1s, 0, 10}).gap, "");
+    cluster.start(1);
+    cluster.run_for(5s);
+    cluster.power_off(1);
+    EXPECT_TRUE(called_whole(cluster));
+    EXPECT_EQ(cluster.history(0).rows.size(), cluster.heard.size());
+}
+
+}  // namespace
+}  // namespace punctual::testing
