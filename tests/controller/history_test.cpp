@@ -43,6 +43,23 @@ TEST_F(HistoryTest, ItSaysSoWhenTwoDisksAreInDoubt) {
     EXPECT_EQ(ask({.flow = pressure}).incomplete, "GW-1 did not answer; GW-3: catching up");
 }
 
+TEST_F(HistoryTest, GatewaysWhoseLinksHadClosedAreAskedAgainOnTheirNewOnes) {
+    run_for(1s);
+    for (FakeGateway& gateway : gateways) gateway.running = false;
+    after(10ms, [&] {
+        for (std::uint16_t i = 0; i < gateway_count; ++i) seat.controller.on_link_down(now, LinkId{i});
+    });
+    after(400ms, [&] {
+        for (std::uint16_t i = 0; i < gateway_count; ++i) {
+            gateways[i].running = true;
+            seat.controller.on_link_up(now, LinkId{i}, {.gateway = Address{i}});
+        }
+    });
+    const History answer = ask({.flow = pressure});
+    EXPECT_EQ(answer.incomplete, "");
+    EXPECT_EQ(answer.rows.size(), rows);
+}
+
 TEST_F(HistoryTest, ALimitSaysWhetherThereIsMore) {
     EXPECT_TRUE(ask({.flow = pressure, .limit = rows - 1}).more);
     EXPECT_FALSE(ask({.flow = pressure, .limit = rows}).more);

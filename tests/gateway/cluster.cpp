@@ -57,7 +57,7 @@ void Cluster::Node::write(StoreWrite write) {
 
 void Cluster::Node::read(const StoreRead& read) {
     ++reads;
-    cluster.after(1ms, *this, [this, read](WiredSide& logic, Instant at) { logic.on_read(at, read_now(read)); });
+    cluster.after(read_time, *this, [this, read](WiredSide& logic, Instant at) { logic.on_read(at, read_now(read)); });
 }
 
 Cluster::Cluster(std::size_t gateways, GatewayConfig config, Peer client)

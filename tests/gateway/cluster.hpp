@@ -69,6 +69,7 @@ public:
         DiskImage disk;
         std::optional<StoreWrite> writing;
         Duration sync_time = 1ms;
+        Duration read_time = 1ms;
         bool disk_full = false;
         bool crowded = false;  ///< It takes writes, but has to drop all that it can.
         std::size_t reads = 0;

@@ -176,5 +176,100 @@ TEST_P(DamageFoundAtTheStart, IsAGapUntilItIsMended) {
     EXPECT_EQ(cluster.history(0).rows.size(), cluster.heard.size());
 }
 
+TEST(Standing, ADiskThatHangsSaysSoInsteadOfKeepingAQueryWaiting) {
+    Cluster cluster(3);
+    cluster.run_with_readings(1s, 10ms);
+    cluster[0].read_time = 2min;
+    for (const Duration most : {3s, 1s}) {
+        const Instant asked = cluster.now();
+        EXPECT_THAT(cluster.history(0).gap, HasSubstr("does not answer"));
+        EXPECT_LT(cluster.now() - asked, most);
+    }
+    cluster[0].read_time = 1ms;
+    cluster.run_for(2min);
+    EXPECT_EQ(cluster.history(0).gap, "");
+    EXPECT_EQ(cluster.history(0).rows.size(), cluster.heard.size());
+}
+
+class LostPasts : public ::testing::TestWithParam<int> {
+protected:
+    void harm(std::size_t gateway) {
+        Cluster::Node& node = cluster[gateway];
+        switch (random.below(9)) {
+            case 0:
+                if (!node.side) return;
+                cluster.stop(gateway);
+                backups[gateway] = {node.disk, node.boots};
+                cluster.start(gateway);
+                return;
+            case 1:
+                if (!may_forget(gateway)) return;
+                restore(cluster, gateway, backups[gateway]);
+                node.folder = wire::Folder::copied;
+                return;
+            case 2:
+                if (may_forget(gateway)) replace_machine(cluster, gateway);
+                return;
+            case 3:
+                if (node.disk.entries.size() < 2) return;
+                std::next(node.disk.entries.begin(), random.below(node.disk.entries.size() - 1))->second.assign(9, 0);
+                return;
+            case 4:
+                node.crowded = !node.crowded;
+                return;
+            case 5:
+                return node.side ? cluster.stop(gateway) : start(gateway);
+            default:
+                return node.side ? cluster.power_off(gateway) : start(gateway);
+        }
+    }
+    void start(std::size_t gateway) {
+        cluster.start(gateway);
+        cluster[gateway].folder = wire::Folder::own;
+    }
+    /// One gateway keeps its folder in each round. Nobody could tell if all were put back.
+    [[nodiscard]] bool may_forget(std::size_t gateway) const { return gateway != witness; }
+
+    void expect_whole_or_warned() {
+        const std::size_t due = cluster.handovers.size();
+        std::set<Serial> found;
+        int unsure = 0;
+        for (std::size_t gateway = 0; gateway < gateways; ++gateway) {
+            const auto reply = cluster[gateway].side ? cluster.history(gateway) : wire::HistoryReply{.gap = "absent"};
+            unsure += reply.loss.empty() ? static_cast<int>(!reply.gap.empty()) : 2;
+            for (const wire::HistoryRow& row : reply.rows) found.insert(row.serial);
+        }
+        for (std::size_t i = 0; i < due && unsure < 2; ++i) {
+            ASSERT_TRUE(found.contains(cluster.handovers[i].arrival.serial)) << cluster.handovers[i].arrival.serial;
+        }
+    }
+
+    Random random{static_cast<std::uint64_t>(GetParam())};
+    std::uint32_t gateways = 2 + random.below(4);
+    Cluster cluster{gateways};
+    std::map<std::size_t, Backup> backups;
+    std::size_t witness = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LostPasts, ::testing::Range(0, 20));
+
+// Folders are put back, machines replaced, entries damaged and disks crowded, at random.
+TEST_P(LostPasts, AreNeverCalledWhole) {
+    for (int round = 0; round < 4; ++round) {
+        witness = random.below(gateways);
+        for (int step = 0; step < 4; ++step) {
+            cluster.run_with_readings(random.between(500ms, 6s), 5ms);
+            harm(random.below(gateways));
+            cluster.run_for(random.between(0ms, 400ms));
+            ASSERT_NO_FATAL_FAILURE(expect_whole_or_warned()) << round << " " << step;
+        }
+        for (std::size_t gateway = 0; gateway < gateways; ++gateway) {
+            if (!cluster[gateway].side) start(gateway);
+        }
+        cluster.run_for(6s);
+        ASSERT_NO_FATAL_FAILURE(expect_whole_or_warned()) << round;
+        for (std::size_t gateway = 0; gateway < gateways; ++gateway) ASSERT_TRUE(cluster[gateway].counters().caught_up);
+    }
+}
+
 }  // namespace
 }  // namespace punctual::testing

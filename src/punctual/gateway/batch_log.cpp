@@ -14,6 +14,7 @@ constexpr std::size_t max_waiting_bytes = std::size_t{8} << 20;
 constexpr std::size_t usual_entry_bytes = 512;
 constexpr Duration slow_sync = 100ms;
 constexpr Duration probe_period = 1s;
+constexpr int most_ticks_in_read = 2s / beat_period;
 // What repair brings sooner than this goes with the live batches.
 constexpr Duration fresh = 2s;
 // More than any two clocks can differ, and little enough to calculate with.
@@ -212,6 +213,7 @@ void BatchLog::close_segment() {
 }
 
 void BatchLog::tick(Instant now, UtcTime utc, std::optional<Duration> error) {
+    if (reading() && !hangs()) ++ticks_in_read_;
     if (closed_) return;
     // Rows that an earlier start dated ahead would hide the times of all that shared their segment.
     if (!today_ && open_.date() > utc) close_segment();
@@ -272,6 +274,8 @@ void BatchLog::read(const Extent& extent, std::optional<FlowId> flow, OnRead on_
     if (reads_.size() == 1) start_read();
 }
 
+bool BatchLog::hangs() const { return ticks_in_read_ > most_ticks_in_read; }
+
 void BatchLog::start_read() {
     const Read& read = reads_.front();
     store_.read({read.extent.from, read.extent.to, read.flow});
@@ -280,6 +284,7 @@ void BatchLog::start_read() {
 void BatchLog::on_read(Instant now, const std::vector<StoreEntry>& entries) {
     const Read read = std::move(reads_.front());
     reads_.pop_front();
+    ticks_in_read_ = 0;
     if (!reads_.empty()) start_read();
 
     std::vector<wire::Batch> batches;

@@ -39,6 +39,8 @@ public:
     [[nodiscard]] bool closed() const { return closed_ && !writing_since_; }
     [[nodiscard]] bool writing() const { return writing_since_.has_value(); }
     [[nodiscard]] bool reading() const { return !reads_.empty(); }
+    /// A read has had no answer for seconds.
+    [[nodiscard]] bool hangs() const;
     /// Goes with the next write, and is tried again until it is written.
     void set_note(const std::string& name, Buffer note);
     /// Whether the last `set_note` of this name is known to be synced.
@@ -152,6 +154,7 @@ private:
     std::optional<std::string> error_;
 
     std::deque<Read> reads_;
+    int ticks_in_read_ = 0;  ///< Not a time, since the process may have been paused.
 };
 
 }  // namespace punctual

@@ -22,6 +22,10 @@ bool HistorySearch::ask(const wire::HistoryRequest& request) {
     return true;
 }
 
+void HistorySearch::tick() {
+    if (!requests_.empty() && log_.hangs()) finish();
+}
+
 void HistorySearch::start() {
     const wire::HistoryRequest& request = requests_.front();
     if (subject(request) != subject(surveyed_)) survey_.clear();
@@ -45,12 +49,14 @@ bool HistorySearch::worth_reading(const BatchLog::Extent& extent) {
 
 void HistorySearch::read_next() {
     while (!unread_.empty() && !worth_reading(unread_.back())) unread_.pop_back();
-    if (unread_.empty()) return finish();
+    if (unread_.empty() || log_.hangs()) return finish();
     const BatchLog::Extent extent = unread_.back();
     unread_.pop_back();
     log_.read(extent, requests_.front().flow,
-              [search = weak_from_this(), extent](Instant /*now*/, const std::vector<wire::Batch>& batches) {
-                  if (const auto alive = search.lock()) alive->take(extent, batches);
+              [search = weak_from_this(), extent, answered = answered_](Instant /*now*/,
+                                                                        const std::vector<wire::Batch>& batches) {
+                  const auto alive = search.lock();
+                  if (alive && alive->answered_ == answered) alive->take(extent, batches);
               });
 }
 
@@ -94,6 +100,7 @@ void HistorySearch::finish() {
     on_reply_(std::exchange(reply_, {}));
     rows_.clear();
     requests_.pop_front();
+    ++answered_;
     if (!requests_.empty()) start();
 }
 

@@ -24,6 +24,8 @@ public:
 
     /// Returns false if 64 are waiting already.
     bool ask(const wire::HistoryRequest& request);
+    /// While the disk hangs, answers with what it has and says so.
+    void tick();
     /// The requests that are not yet answered.
     [[nodiscard]] const std::deque<wire::HistoryRequest>& requests() const { return requests_; }
 
@@ -49,6 +51,7 @@ private:
     std::vector<BatchLog::Extent> unread_;
     wire::HistoryRows rows_;
     wire::HistoryReply reply_;
+    std::uint64_t answered_ = 0;  ///< Tells a read for an earlier request from this one's.
 
     wire::HistoryRequest surveyed_;
     std::map<LogPosition, Serials> survey_;

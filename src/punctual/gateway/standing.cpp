@@ -179,6 +179,7 @@ void Standing::record(const wire::PossibleLoss& loss) {
 
 std::string Standing::trouble_in(const wire::TimeSpan& span) const {
     if (log_.error()) return fmt::format("{}'s disk has failed: {}", ring_.name_of(own_.origin), *log_.error());
+    if (log_.hangs()) return fmt::format("{}'s disk does not answer", ring_.name_of(own_.origin));
     if (log_.damaged_in(span))
         return fmt::format("part of {}'s disk is damaged, and not yet mended", ring_.name_of(own_.origin));
     if (trust_ == Trust::whole || !doubt_.overlaps(span)) return {};

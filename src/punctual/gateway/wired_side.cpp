@@ -75,6 +75,7 @@ void WiredSide::Parts::tick(Instant now) {
     for (const Clients::Client& client : clients.all()) {
         send_pulse(now, client, not_ready);
         if (!client.history) continue;
+        client.history->tick();
         for (const auto& request : client.history->requests())
             to_clients.send(client.link, wire::StillSearching{request.request});
     }

@@ -11,14 +11,11 @@ constexpr std::size_t page_rows = 5000;
 constexpr Duration patience = 5s;
 // A gateway that has long been silent is given only this, in case it has just come back.
 constexpr Duration first_word = 300ms;
+constexpr Duration redial_time = 1s;
 
 UtcTime within_wire_range(UtcTime time) {
     const Duration most{codec::max_ticks};
     return std::clamp(time, UtcTime{-most}, UtcTime{most});
-}
-
-bool contains(const std::vector<Address>& gateways, Address gateway) {
-    return std::find(gateways.begin(), gateways.end(), gateway) != gateways.end();
 }
 
 }  // namespace
@@ -38,6 +35,8 @@ void HistoryReader::on_reply(Instant now, Address gateway, wire::HistoryReply re
     if (found == jobs_.end()) return;
     Job& job = found->second;
     job.replies[gateway] = std::move(reply);
+    job.asked.erase(gateway);
+    follow_links(now, job);
     if (!awaits_reply(now, job)) end_page(now, std::move(jobs_.extract(found).mapped()));
 }
 
@@ -48,47 +47,51 @@ void HistoryReader::wait_longer(Instant now, std::uint64_t request) {
 void HistoryReader::poll(Instant now) {
     for (auto next = jobs_.begin(); next != jobs_.end();) {
         const auto job = next++;
+        follow_links(now, job->second);
         if (job->second.give_up_at <= now || !awaits_reply(now, job->second))
             end_page(now, std::move(jobs_.extract(job).mapped()));
     }
 }
 
 bool HistoryReader::awaits_reply(Instant now, const Job& job) const {
-    return std::any_of(job.asked.begin(), job.asked.end(), [&](Address gateway) {
-        const GatewayLink* link = gateways_.find(gateway);
-        return link != nullptr && (now < job.asked_at + first_word || !link->dead(now)) &&
-               !job.replies.contains(gateway);
-    });
+    const auto may_answer = [&](const auto& asked) {
+        const GatewayLink* link = gateways_.find(asked.first);
+        return link != nullptr && (now < job.asked_at + first_word || !link->dead(now));
+    };
+    return std::ranges::any_of(job.asked, may_answer) || (now < job.redial_until && !doubt(job).empty());
+}
+
+void HistoryReader::follow_links(Instant now, Job& job) {
+    const auto closed = [&](const auto& asked) { return gateways_.find(asked.second) == nullptr; };
+    if (std::erase_if(job.asked, closed) > 0) job.redial_until = now + redial_time;
+    for (const GatewayLink& link : gateways_.all()) {
+        if (job.replies.contains(link.gateway) || job.given_up.contains(link.link)) continue;
+        if (job.asked.emplace(link.gateway, link.link).second) gateways_.send(link.link, job.request);
+    }
 }
 
 void HistoryReader::ask(Instant now, Job job) {
     const HistoryQuery& query = job.query;
     const std::size_t wanted = std::min(page_rows - 1, query.limit - std::min(query.limit, job.answer.rows.size())) + 1;
-    const wire::HistoryRequest request{++last_request_,
-                                       query.flow,
-                                       query.kind,
-                                       within_wire_range(query.from),
-                                       within_wire_range(query.to),
-                                       query.from_serial,
-                                       static_cast<std::uint32_t>(wanted)};
+    job.request = {++last_request_,
+                   query.flow,
+                   query.kind,
+                   within_wire_range(query.from),
+                   within_wire_range(query.to),
+                   query.from_serial,
+                   static_cast<std::uint32_t>(wanted)};
     job.asked.clear();
     job.asked_at = now;
     job.replies.clear();
     job.give_up_at = now + patience;
-    for (const GatewayLink& link : gateways_.all()) {
-        if (contains(job.given_up, link.gateway)) continue;
-        job.asked.push_back(link.gateway);
-        gateways_.send(link.link, request);
-    }
-    jobs_.emplace(request.request, std::move(job));
+    follow_links(now, job);
+    jobs_.emplace(last_request_, std::move(job));
 }
 
 void HistoryReader::end_page(Instant now, Job job) {
     History& answer = job.answer;
     if (answer.incomplete.empty()) answer.incomplete = doubt(job);
-    for (const Address gateway : job.asked) {
-        if (!job.replies.contains(gateway)) job.given_up.push_back(gateway);
-    }
+    for (const auto& [gateway, link] : job.asked) job.given_up.insert(link);
     // The merged page is whole only as far as the shortest reply that was cut off.
     std::optional<Serial> whole_until;
     wire::HistoryRows merged;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "punctual/controller/explain/roster.hpp"
 #include "punctual/controller/history.hpp"
@@ -29,14 +30,17 @@ private:
         HistoryQuery query;  ///< Its `from_serial` moves on with each page.
         std::function<void(History)> done;
         History answer;
+        wire::HistoryRequest request;
         Instant asked_at;
         Instant give_up_at;
-        std::vector<Address> asked;
-        std::vector<Address> given_up;  ///< Not asked again, so that a dead gateway delays one page only.
+        Instant redial_until = Instant::min();  ///< A link that was asked has closed, and may be back by then.
+        std::map<Address, LinkId> asked;        ///< Those that have yet to answer.
+        std::set<LinkId> given_up;              ///< Not asked again, so that a dead gateway delays one page only.
         std::map<Address, wire::HistoryReply> replies;
     };
 
     void ask(Instant now, Job job);
+    void follow_links(Instant now, Job& job);
     void end_page(Instant now, Job job);
     void finish(Job job);
     [[nodiscard]] bool awaits_reply(Instant now, const Job& job) const;
