@@ -1,5 +1,6 @@
 // A gateway's log on a real store, whose file is damaged or whose disk is full.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <unistd.h>
@@ -70,6 +71,11 @@ TEST_P(ZeroedPages, AreFoundUnaskedAndCostOnlyTheirOwnRows) {
     const RunningLog again(folder, batches);
     EXPECT_EQ(again.log.damaged().size(), batches - left.size());
     EXPECT_FALSE(again.log.damaged().empty());
+}
+
+TEST_P(ZeroedPages, DoNotStopABackupKnownIssue) {
+    RunningLog(folder, batches).scrub();
+    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(copy_disk(folder, scratch.path() / "copy")), "malformed");
 }
 
 TEST_F(BadDisk, AStoreThatCanTakeNoEntryIsReplacedAndItsNotesAreKept) {

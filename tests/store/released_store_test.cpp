@@ -46,6 +46,25 @@ TEST_F(ReleasedStore, HasAllItsRowsAndTakesMore) {
     EXPECT_THAT(rows_by_flow(), ElementsAre(64 + 30 * 200, 7253, 7242, 20));
 }
 
+// This one is as f5a17a5 left it after a clean stop. Twelve sensors had filled its limit of 1 MiB.
+TEST_F(ReleasedStore, ThatWasTrimmedHasAllItsRowsAndKnowsWhatWent) {
+    copy_file(PUNCTUAL_SOURCE_DIR "/tests/store/format-1-trimmed.sqlite", folder / "store.sqlite",
+              std::filesystem::copy_options::overwrite_existing);
+    for (int start = 0; start < 2; ++start) {
+        RunningLog running(folder, 0);
+        const auto horizon = find_note<UtcTime>(running.notes, "horizon");
+        ASSERT_TRUE(horizon);
+        EXPECT_TRUE(running.log.is_past_retention(*horizon));
+        EXPECT_FALSE(running.log.is_past_retention(*horizon + 1s));
+        running.scrub();
+        EXPECT_FALSE(running.log.flawed());
+        EXPECT_EQ(running.counters.torn_entries, 0);
+    }
+    std::size_t rows = 0;
+    EXPECT_TRUE(read_back(folder, [&](FlowId, Serial, const Payload&) { ++rows; }));
+    EXPECT_EQ(rows, 9329);
+}
+
 // Both releases refuse any version but 1.
 TEST_F(ReleasedStore, IsOfANewVersionFromItsFirstChange) {
     const auto version = [&] {

@@ -28,6 +28,11 @@ public:
     void put_note(const std::string& name, Notes::mapped_type note) { image_.notes[name] = std::move(note); }
     void wipe();
     void put_back();
+    /// Keeps a copy. `restore` puts the last one back, into a disk without power.
+    void back_up() { backup_ = image_; }
+    void restore() { replace(backup_); }
+    /// The entry can no longer be read, and nobody is told.
+    void damage(LogPosition position) { trim({position, position + 1}); }
     /// Each sync takes as long as the slowest of those in force.
     void add_slowness(Duration sync) { slow_syncs_.insert(sync); }
     void remove_slowness(Duration sync) { slow_syncs_.erase(slow_syncs_.find(sync)); }
@@ -75,6 +80,7 @@ private:
     Random random_;
     StoreHost* host_ = nullptr;
     Image image_;
+    Image backup_;
     std::deque<Undo> undos_;  ///< For the last `old_age`.
     std::multiset<Duration> slow_syncs_;
     int fills_ = 0;

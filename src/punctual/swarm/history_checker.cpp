@@ -1,5 +1,7 @@
 #include "punctual/swarm/history_checker.hpp"
 
+#include "punctual/gateway/stored_messages.hpp"
+
 namespace punctual::swarm {
 namespace {
 
@@ -11,6 +13,11 @@ constexpr Duration time_per_page = 100ms;
 UtcTime utc(TrueTime time) { return sim::midnight + time.time_since_epoch(); }
 
 bool steps_a_clock(const Event& event) { return std::holds_alternative<event::ClockStep>(event.what); }
+
+bool loses_a_disk(const Event& event) {
+    const auto* off = std::get_if<event::PowerOff>(&event.what);
+    return off != nullptr && off->disk != event::PowerOff::Disk::kept;
+}
 
 }  // namespace
 
@@ -45,6 +52,24 @@ void HistoryChecker::finish() {
         const TrueTime due = end + time_per_page * static_cast<int>(pages);
         if (due > simulation_.now()) simulation_.run_for(due - simulation_.now());
         if (open_.contains(id)) fail("history_unanswered", open_.at(id), "no answer by the end");
+    }
+    if (std::ranges::count_if(simulation_.scenario().events, loses_a_disk) > 0) check_copies();
+}
+
+// Losing two disks excuses only a row that is on none, of which the answers must warn. Any other has two copies again.
+void HistoryChecker::check_copies() {
+    std::map<std::pair<FlowId, std::size_t>, std::set<std::size_t>> disks;
+    for (const std::size_t gateway : simulation_.gateways()) {
+        simulation_.gateway(gateway).disk().for_each_entry([&](ByteView entry) {
+            for_each_stored_message(entry, [&](FlowId flow, Serial /*serial*/, const Payload& payload) {
+                if (const auto index = ledger_.find(flow, view(payload))) disks[{flow, *index}].insert(gateway);
+            });
+        });
+    }
+    for (const auto& [row, holders] : disks) {
+        const Ledger::Message& message = ledger_.messages(row.first)[row.second];
+        if (!message.acknowledged || holders.size() > 1) continue;
+        fail("single_copy", {row.first, {}, simulation_.now()}, "one disk has what was sent " + at_time(message.sent));
     }
 }
 

@@ -19,7 +19,7 @@ public:
 
     /// Asks for what was sent from `from` on.
     void ask(FlowId flow, TrueTime from = TrueTime::min());
-    /// Fails each question that has no answer.
+    /// Fails each question that has no answer, and each row that lost disks have left with one copy.
     void finish();
 
     [[nodiscard]] const Tally& tally() const { return tally_; }
@@ -32,6 +32,7 @@ private:
     };
 
     void check_answer(const Question& question, const History& history);
+    void check_copies();
     void check_time(const Question& question, const HistoryRow& row, TrueTime sent);
     void fail(const char* kind, const Question& question, const std::string& detail);
 
