@@ -1,5 +1,6 @@
 // Disks that look whole and are not.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "gateway/cluster.hpp"
 
@@ -174,6 +175,92 @@ TEST_P(DamageFoundAtTheStart, IsAGapUntilItIsMended) {
     cluster.power_off(1);
     EXPECT_TRUE(called_whole(cluster));
     EXPECT_EQ(cluster.history(0).rows.size(), cluster.heard.size());
+}
+
+TEST(Standing, AStandInsNewDiskIsInDoubtUntilTheHomeOfItsCopiesHasThem) {
+    Cluster cluster(6, {.old_repair_bytes_per_s = 200'000});
+    cluster.partition({0, 3, cluster.client()});
+    cluster.run_for(1s);
+    for (int count = 0; count < 30'000; ++count, cluster.run_for(3ms)) cluster.hear(0);
+    cluster.run_for(11min);
+    cluster.power_off(3);
+    cluster[3].disk = {};
+    cluster.start(3);
+    cluster.partition({});
+    const Instant healed = cluster.now();
+    do cluster.run_for(100ms);
+    while (!cluster[3].counters().caught_up && cluster.now() < healed + 1min);
+    EXPECT_TRUE(cluster[3].counters().caught_up);
+    EXPECT_EQ(cluster.under_replicated(), 0);
+}
+
+/// Both disks go back to this moment, after `meanwhile`.
+void lose_both_disks_after(Cluster& cluster, const std::function<void()>& meanwhile) {
+    cluster.run_with_readings(5s, 10ms);
+    const std::array old{cluster[0].disk, cluster[1].disk};
+    cluster.power_off(2);
+    meanwhile();
+    for (const std::size_t gateway : {0, 1}) cluster.power_off(gateway);
+    for (const std::size_t gateway : {0, 1}) cluster[gateway].disk = old.at(gateway);
+    for (const std::size_t gateway : {0, 1, 2}) cluster.start(gateway);
+    cluster.run_for(5s);
+}
+
+class MisdatedRows : public ::testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Standing, MisdatedRows, ::testing::Values(1, -1));
+
+TEST_P(MisdatedRows, OfAControllerAreWarnedOfAtTheirOwnTimes) {
+    Cluster cluster(3);
+    UtcTime at;
+    const auto write = [&] {
+        at = cluster.utc() + GetParam() * 1h;
+        cluster.send(0, wire::Notes{1, {{valve, wire::RowKind::command, 1, at}}});
+        cluster.run_with_readings(5s, 10ms);
+    };
+    write();
+    lose_both_disks_after(cluster, write);
+    const auto reply = cluster.ask(2, {1, valve, wire::RowKind::command, at - 1s, at + 1s, 0, 10});
+    EXPECT_TRUE(reply.rows.empty());
+    EXPECT_NE(reply.loss, "");
+    EXPECT_EQ(cluster.ask(2, {1, sensor, wire::RowKind::arrival, at - 1s, at + 1s, 0, 10}).loss, "");
+}
+
+TEST_P(MisdatedRows, OfClocksThatAllSteppedAreWarnedOfAtTheirOwnTimes) {
+    Cluster cluster(3);
+    const auto set_clocks = [&](Duration error) {
+        for (const std::size_t gateway : {0, 1, 2}) cluster[gateway].clock_step = error;
+    };
+    // The lost rows are dated before the last that the old disks have, which were ahead or were right.
+    const Duration first = GetParam() > 0 ? 1min : 0s;
+    set_clocks(first);
+    cluster.run_with_readings(2s, 10ms);
+    set_clocks(first - 1min);
+    cluster.run_for(1s);
+    set_clocks(first);
+    UtcTime at;
+    lose_both_disks_after(cluster, [&] {
+        set_clocks(first - 1min);
+        cluster.run_for(1s);
+        at = cluster.utc() + first - 1min;
+        cluster.run_with_readings(5s, 10ms);
+        set_clocks(0s);
+        cluster.run_for(2min);
+    });
+    EXPECT_NE(cluster.ask(2, {1, sensor, wire::RowKind::arrival, at, at + 1s, 0, 10}).loss, "");
+}
+
+TEST(Standing, ALossIsWarnedOfAtTheRowsOwnTimesThoughNoDiskSawTheirClocksStepKnownIssue) {
+    Cluster cluster(3);
+    UtcTime at;
+    lose_both_disks_after(cluster, [&] {
+        for (const std::size_t gateway : {0, 1}) cluster[gateway].clock_step = -1h;
+        cluster.run_for(1s);
+        at = cluster.utc() - 1h;
+        cluster.run_with_readings(5s, 10ms);
+        for (const std::size_t gateway : {0, 1}) cluster[gateway].clock_step = 0s;
+    });
+    const auto reply = cluster.ask(2, {1, sensor, wire::RowKind::arrival, at, at + 1s, 0, 10});
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(reply.loss, ""), "reply.loss");
 }
 
 TEST(Standing, ADiskThatHangsSaysSoInsteadOfKeepingAQueryWaiting) {

@@ -49,7 +49,8 @@ BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& co
       most_bytes_(retention.bytes),
       counters_(counters),
       on_synced_(std::move(on_synced)),
-      expiry_(retention, contents.notes, trim_.notes) {
+      expiry_(retention, contents.notes, trim_.notes),
+      misdating_(contents.notes, next_notes_) {
     found = std::move(contents.notes);
     flawed_ = Expiry::is_damaged(found) || is_damaged_note(found, damage_note);
     if (is_damaged_note(found, damage_note)) set_note(damage_note, {});
@@ -97,7 +98,9 @@ void BatchLog::load_tail(LogPosition end) {
 
 void BatchLog::append(const wire::Batch& batch, Source source) {
     if (closed_ || next_.bytes.size() > max_waiting_bytes) return;
-    add_to(next_, batch, date_of(batch).value_or(today_.value_or(batch.times.to)), source);
+    const std::optional<UtcTime> date = date_of(batch);
+    if (!date) misdating_.on_controllers_rows(batch.times);
+    add_to(next_, batch, date.value_or(today_.value_or(batch.times.to)), source);
 }
 
 Holdings BatchLog::take_page(const std::vector<wire::Batch>& batches, std::optional<UtcTime> page_date) {
@@ -220,6 +223,7 @@ void BatchLog::tick(Instant now, UtcTime utc, std::optional<Duration> error) {
     today_ = utc + error.value_or(0us);
     expiry_.tick(now, utc, error, index_, newest_time());
     expiry_.on_held(holdings_);
+    misdating_.tick(now, utc, error);
     if (!damage_.batches.empty()) {
         damage_.batches.remove(holdings_);
         if (!damage_.batches.empty() && is_past_retention(damage_.times.to)) {
@@ -234,6 +238,10 @@ void BatchLog::tick(Instant now, UtcTime utc, std::optional<Duration> error) {
     if (health(now) != wire::DiskHealth::good && now - last_write_ended_ >= probe_period && next_.bytes.empty()) {
         next_.bytes = blank_record();
     }
+}
+
+void BatchLog::learn(const wire::Misdated& news) {
+    if (!closed_) misdating_.add(news);
 }
 
 void BatchLog::inherit(const wire::Trimmed& theirs, const wire::TimeSpan& doubt) {

@@ -7,6 +7,7 @@
 #include "punctual/gateway/config.hpp"
 #include "punctual/gateway/counters.hpp"
 #include "punctual/gateway/expiry.hpp"
+#include "punctual/gateway/misdating.hpp"
 #include "punctual/gateway/segment_index.hpp"
 #include "punctual/gateway/stored_format.hpp"
 
@@ -50,6 +51,7 @@ public:
     /// Trims what is past retention at the time of day `utc`, and tries a failed disk again. The `error` of that time
     /// is unknown until another clock has been heard.
     void tick(Instant now, UtcTime utc, std::optional<Duration> error = Duration{});
+    void learn(const wire::Misdated& news);
     /// See `Expiry::inherit`.
     void inherit(const wire::Trimmed& theirs, const wire::TimeSpan& doubt);
 
@@ -75,6 +77,7 @@ public:
     /// Whether it found the last entry torn, as a power cut may leave it.
     [[nodiscard]] bool ended_torn() const { return ended_torn_; }
     [[nodiscard]] const Expiry& expiry() const { return expiry_; }
+    [[nodiscard]] const Misdating& misdating() const { return misdating_; }
     /// Whether rows of this time may have been trimmed.
     [[nodiscard]] bool is_past_retention(UtcTime time) const { return expiry_.is_past(expiry_.trimmed(), time); }
     /// Whether what went for room or size may come back.
@@ -140,6 +143,7 @@ private:
     bool closed_ = false;
     Entry next_;
     Notes next_notes_;
+    Misdating misdating_;
     /// Each becomes a segment of its own, so that it is trimmed by its own date. They take turns with live batches.
     std::deque<Entry> old_pages_;
     bool writing_old_page_ = false;

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration offer_period = 2s;
 constexpr Duration offer_life = 3 * offer_period;
 constexpr Duration settling_time = 50ms;
+constexpr Duration first_want_time = 500ms;
 constexpr Duration answer_time = 1s;
 constexpr Duration recent = 10min;
 // A page is fetched while the last is being synced, but no more pile up in front of live batches.
@@ -23,7 +24,9 @@ void Repair::tick(Instant now) {
         if (member.works(now)) working.push_back(member.link.value());
     }
     if (!std::exchange(had_room_, log_.has_room()) && log_.has_room()) declined_ = {};
-    const bool news = std::exchange(offered_trust_, standing_.trust()) != standing_.trust();
+    const bool taken = std::erase_if(takers_, [&](const auto& taker) { return now >= taker.second.until; }) > 0;
+    const bool news = std::exchange(offered_trust_, standing_.trust()) != standing_.trust() ||
+                      (taken && ring_.others().size() >= home_disks);
     if (news || working != working_links_ || !offered_at_ || now - *offered_at_ >= offer_period) {
         working_links_ = std::move(working);
         offered_at_ = now;
@@ -48,13 +51,28 @@ void Repair::make_offers(Instant now) {
     for (const Holdings::Stream& stream : log_.holdings().streams()) {
         for (const Address keeper : ring_.keepers(now, stream.id.origin, !log_.error())) offers[keeper].add(stream);
     }
+    const std::set<Address> earlier = std::exchange(keepers_, {});
+    for (const auto& [keeper, batches] : offers) {
+        keepers_.insert(keeper);
+        if (!earlier.contains(keeper)) takers_[keeper] = {UtcTime{}, now + first_want_time};
+    }
     // An empty offer is sent too, since a peer may be waiting for one to end its doubt.
     for (const Ring::Member& member : ring_.others()) {
         if (!member.works(now)) continue;
         wire::Offer offer{std::move(offers[member.address])};
         standing_.describe(member.address, offer);
+        if (offer.batches != log_.holdings()) offer.handing_out = handing_out(member.address);
         ring_.send(member, offer);
     }
+}
+
+// A stand-in that has lost its disk is not offered its copies again. So it stays in doubt until their home has them.
+std::optional<UtcTime> Repair::handing_out(Address but) const {
+    std::optional<UtcTime> earliest;
+    for (const auto& [address, taker] : takers_) {
+        if (address != but) earliest = std::min(earliest.value_or(taker.earliest), taker.earliest);
+    }
+    return earliest;
 }
 
 void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
@@ -126,7 +144,7 @@ void Repair::on_want(Address from, wire::Want want) {
 
     log_.read(*extent, std::nullopt,
               [this, from, wanted = std::move(want.batches), reached = extent->date](
-                  Instant /*now*/, const std::vector<wire::Batch>& batches) {
+                  Instant now, const std::vector<wire::Batch>& batches) {
                   reading_for_.erase(from);
                   wire::Page page{{}, reached};
                   std::size_t bytes = 0;
@@ -134,6 +152,10 @@ void Repair::on_want(Address from, wire::Want want) {
                       if (!wanted.contains(batch->id)) continue;
                       page.batches.push_back(*batch);
                       bytes += sizeof(wire::Batch) + batch->rows.size();
+                  }
+                  if (!page.batches.empty()) {
+                      const bool last = page.batches.size() == wanted.size();
+                      takers_[from] = {last ? page.batches.back().times.from : UtcTime{}, now + offer_period};
                   }
                   std::reverse(page.batches.begin(), page.batches.end());
                   ring_.send(from, page);

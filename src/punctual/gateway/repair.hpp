@@ -37,7 +37,14 @@ private:
         std::optional<Instant> answer_by;
     };
 
+    /// A peer that has lately fetched from this disk, or has just been asked to.
+    struct Taker {
+        UtcTime earliest;
+        Instant until;
+    };
+
     void make_offers(Instant now);
+    [[nodiscard]] std::optional<UtcTime> handing_out(Address but) const;
     void settle(Address address, Donor& donor);
     [[nodiscard]] bool is_old(Instant now, std::optional<UtcTime> reached) const;
 
@@ -51,6 +58,8 @@ private:
     std::optional<Instant> offered_at_;
     wire::Offer::Trust offered_trust_{};
     std::vector<LinkId> working_links_;
+    std::set<Address> keepers_;
+    std::map<Address, Taker> takers_;
     std::set<Address> reading_for_;
 
     std::map<Address, Donor> donors_;

@@ -89,16 +89,21 @@ void Standing::describe(Address peer, wire::Offer& offer) const {
     if (awaits(peer)) offer.doubt = doubt_;
     offer.trust = trust_;
     offer.losses = losses_;
+    offer.misdated = log_.misdating().known();
     offer.damage = log_.damage();
     offer.trimmed = log_.expiry().trimmed();
     lives_.describe(peer, offer);
 }
 
 void Standing::on_offer(Address from, const wire::Offer& offer) {
+    // A gateway that joins the plant may outlast those that know what has been trimmed.
+    if (new_ && trust_ == Trust::unconfirmed) log_.inherit(offer.trimmed, doubt_);
     check_lives(from, offer);
+    log_.learn(offer.misdated);
     for (const wire::PossibleLoss& loss : offer.losses) record(loss);
     const bool in_doubt = trust_ == Trust::in_doubt;
-    heard_[from] = {life_.to, offer.damage, offer.trimmed, in_doubt && offer.trust != Trust::unconfirmed};
+    const bool copied = !offer.handing_out || *offer.handing_out > doubt_.to;
+    heard_[from] = {life_.to, offer.damage, offer.trimmed, in_doubt && copied && offer.trust != Trust::unconfirmed};
     if (!in_doubt || !awaits(from)) return;
     log_.inherit(offer.trimmed, doubt_);
     if (offer.trust == Trust::in_doubt && offer.doubt) meet(from, *offer.doubt);
@@ -177,14 +182,14 @@ void Standing::record(const wire::PossibleLoss& loss) {
     log_.set_note(losses_note, to_note(losses_));
 }
 
-std::string Standing::trouble_in(const wire::TimeSpan& span) const {
+std::string Standing::trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const {
     if (log_.error()) return fmt::format("{}'s disk has failed: {}", ring_.name_of(own_.origin), *log_.error());
     if (log_.hangs()) return fmt::format("{}'s disk does not answer", ring_.name_of(own_.origin));
-    if (log_.damaged_in(span))
+    if (log_.damaged_in(dated))
         return fmt::format("part of {}'s disk is damaged, and not yet mended", ring_.name_of(own_.origin));
-    if (trust_ == Trust::whole || !doubt_.overlaps(span)) return {};
+    if (trust_ == Trust::whole || !doubt_.overlaps(stored)) return {};
     // However far ahead its rows are dated, the disk lacks nothing from after this start.
-    if (span.from > life_.from && span.from <= life_.to + clock_step) return {};
+    if (stored.from > life_.from && stored.from <= life_.to + clock_step) return {};
     std::vector<std::string> awaited;
     for (const Ring::Member& member : ring_.others()) {
         if (awaits(member.address)) awaited.push_back(member.name);
@@ -193,14 +198,15 @@ std::string Standing::trouble_in(const wire::TimeSpan& span) const {
                        fmt::join(awaited, ", "));
 }
 
-std::string Standing::gap_in(const wire::TimeSpan& span) const {
-    const std::string trouble = trouble_in(span);
+std::string Standing::gap_in(const wire::TimeSpan& span, wire::RowKind kind) const {
+    const std::string trouble = trouble_in(span, log_.misdating().stored_in(span, kind));
     return trouble.empty() && log_.is_past_retention(span.from) ? past_retention() : trouble;
 }
 
-std::string Standing::loss_in(const wire::TimeSpan& span) const {
+std::string Standing::loss_in(const wire::TimeSpan& span, wire::RowKind kind) const {
+    const wire::TimeSpan stored = log_.misdating().stored_in(span, kind);
     for (const wire::PossibleLoss& loss : losses_) {
-        if (!loss.span.overlaps(span) || relived_.excuses(loss.span, span)) continue;
+        if (!loss.span.overlaps(stored) || relived_.excuses(loss.span, {stored.from, span.to})) continue;
         const std::string from = loss.span.from == UtcTime{} ? "the beginning" : to_text(loss.span.from);
         if (loss.first == loss.second) {
             return fmt::format("rows from {} to {} were damaged on {}'s disk, and their other copies may be lost", from,

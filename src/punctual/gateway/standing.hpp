@@ -43,11 +43,11 @@ public:
     [[nodiscard]] const std::vector<wire::PossibleLoss>& losses() const { return losses_; }
     [[nodiscard]] bool awaits(Address peer) const { return trust_ != Trust::whole && !done_with_.contains(peer); }
     /// What keeps this disk from being whole for that span, but for its retention; empty if nothing.
-    [[nodiscard]] std::string trouble_in(const wire::TimeSpan& span) const;
+    [[nodiscard]] std::string trouble_in(const wire::TimeSpan& span) const { return trouble_in(span, span); }
     /// Why this disk may lack rows of that span; empty if it does not.
-    [[nodiscard]] std::string gap_in(const wire::TimeSpan& span) const;
+    [[nodiscard]] std::string gap_in(const wire::TimeSpan& span, wire::RowKind kind) const;
     /// Why every disk may lack them; empty if not.
-    [[nodiscard]] std::string loss_in(const wire::TimeSpan& span) const;
+    [[nodiscard]] std::string loss_in(const wire::TimeSpan& span, wire::RowKind kind) const;
 
 private:
     /// What a peer's last offer said that it lacks.
@@ -55,7 +55,9 @@ private:
         UtcTime at;
         wire::Damage damage;
         wire::Trimmed trimmed;
-        bool can_vouch = false;  ///< It knew by then whether it is in doubt, and so did this gateway.
+        /// Both knew by then whether they are in doubt, and it had no copies left to make of what this disk may have
+        /// held.
+        bool can_vouch = false;
     };
 
     void correct_start(UtcTime started);
@@ -63,6 +65,7 @@ private:
     void meet(Address peer, const wire::TimeSpan& doubt);
     void end_doubt();
     void record(const wire::PossibleLoss& loss);
+    [[nodiscard]] std::string trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const;
     [[nodiscard]] bool awaits_anyone() const;
     [[nodiscard]] std::string past_retention() const;
 

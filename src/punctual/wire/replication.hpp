@@ -90,6 +90,16 @@ struct Trimmed {
     }
 };
 
+/// The most that the plant's time of day has been seen to step, and a controller's to be ahead of it or behind.
+struct Misdated {
+    Duration step{};
+    Duration ahead{};
+    Duration behind{};
+
+    bool operator==(const Misdated&) const = default;
+    static auto fields(auto& self) { return std::tie(self.step, self.ahead, self.behind); }
+};
+
 /// What the sender holds that the receiver should hold too, and what it knows that it lacks.
 struct Offer {
     Holdings batches;
@@ -104,13 +114,16 @@ struct Offer {
     std::optional<std::uint64_t> receivers_life;
     /// Whether the sender's disk is whole, may be an old one that only looks whole, or is being caught up.
     enum class Trust : std::uint8_t { whole, unconfirmed, in_doubt } trust = Trust::whole;
+    Misdated misdated;
+    /// The earliest time of what others may still have to fetch from the sender, if the receiver is not offered all.
+    std::optional<UtcTime> handing_out;
 
     [[nodiscard]] bool well_formed() const {
         return batches.well_formed() && damage.batches.well_formed() && trimmed.batches.well_formed();
     }
     static auto fields(auto& self) {
         return std::tie(self.batches, self.doubt, self.losses, self.damage, self.trimmed, self.lives,
-                        self.receivers_life, self.trust);
+                        self.receivers_life, self.trust, self.misdated, self.handing_out);
     }
 };
 
