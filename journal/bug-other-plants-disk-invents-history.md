@@ -21,7 +21,7 @@ upgrade and after a whole folder is restored. Its lists must not give a number t
 **Cost.** One read of the notes at each start, and two syncs at the first. A plant with new keys can't keep its old stores; `stored` still lists them.
 
 **Still open.** Another plant's store of 0.1.0 is taken if it is already in place at the upgrade, and its lists don't clash. 904b622 kept no
-lists until an `apply`. I looked for other evidence: rows hold nothing that depends on a key, the boot file holds no life, and a
-count in the store that is above the folder's also follows a restore. Peers can't vouch, as theirs are unnamed at the same moment.
+lists until an `apply`. I looked for other evidence: rows hold nothing that depends on a key, neither the boot file nor `place` holds a life, and
+two plants' boot counts are often equal. Peers can't vouch, as theirs are unnamed at the same moment.
 
 **Tests.** `tests/live/disk_owner_test.cpp`, whose `KnownIssue` case shows what is open, and `test_takeover.py`.
