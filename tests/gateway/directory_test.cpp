@@ -125,6 +125,12 @@ TEST_F(Lists, ANewMachineWithOtherNumbersIsKeptOutUntilItHasTheRightOnes) {
     EXPECT_TRUE(cluster[1].serving);
     EXPECT_THAT(cluster[0].counters().trouble, HasSubstr("it does not work with GW-1"));
     EXPECT_THAT(cluster[1].counters().trouble, HasSubstr("it does not work with GW-0"));
+    cluster.received.clear();
+    cluster.send(0, wire::Hello{1, "controller"});
+    cluster.run_for(200ms);
+    for (const auto& [from, message] : cluster.received)
+        EXPECT_FALSE(std::holds_alternative<wire::DirectoryUpdate>(message));
+    EXPECT_THAT(cluster.pulses[0].trouble, HasSubstr("it does not work with GW-1"));
     replace_machine(second);
     EXPECT_TRUE(cluster[0].serving);
     EXPECT_THAT(cluster[1].counters().trouble, ::testing::Not(HasSubstr("lists")));

@@ -151,6 +151,10 @@ TEST_F(RestoredState, LeavesNoTwoDisksBehindAtOnce) {
     EXPECT_EQ(net::read_file(state.root / numbering_file), numbering);
     rename_gateway(1, "GW-2");
     again();
+    rename_gateway(1, "GW-EAST");
+    EXPECT_THAT([&] { again(); }, ThrowsMessage<BadInput>(HasSubstr("gateways/GW-1 elsewhere")));
+    fs::rename(state.gateway("GW-1"), scratch.path() / "GW-1");
+    again();
 }
 
 TEST_F(RestoredState, LeavesTheUsersFilesAmongItsFoldersAlone) {

@@ -135,6 +135,10 @@ bool WiredSide::Parts::on_client_message(Instant now, Clients::Client& client, c
 }
 
 void WiredSide::Parts::on_hello(Instant now, Clients::Client& client, const wire::Hello& hello) {
+    // A client keeps to the numbers that it hears first, and would then have to leave all the other gateways alone.
+    const auto clashes = [this](const auto& link) { return directory.clashes_with(link.second); };
+    if (!peer_links.empty() && std::ranges::all_of(peer_links, clashes))
+        return Clients::turn_away(now, client, directory.trouble());
     if (!clients.place(now, client, hello)) return;
     to_clients.send(client.link, wire::DirectoryUpdate{directory.saved()});
     give_checkpoints(client);

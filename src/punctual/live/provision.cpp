@@ -40,22 +40,32 @@ std::vector<Path> folders_in(const Path& folder) {
     return folders;
 }
 
-/// A row may be on two disks alone.
-void check_departures(const Directory& before, const Directory& after) {
-    std::set<Address> staying;
+/// A row may be on two disks alone. So gateways leave one at a time, and each one's copies are made again first.
+void check_departures(const StateFolder& state, const Numbering& before, const Directory& after) {
+    std::set<std::string> listed;
     for (const DeviceEntry& node : after.devices) {
-        if (node.role == Role::gateway) staying.insert(node.address);
+        if (node.role == Role::gateway) listed.insert(folded(node.name));
     }
     std::vector<std::string> gone;
-    for (const DeviceEntry& node : before.devices) {
-        if (node.role == Role::gateway && !staying.contains(node.address)) gone.push_back(shown(node.name));
+    for (const DeviceEntry& node : before.directory.devices) {
+        if (node.role == Role::gateway && listed.insert(folded(node.name)).second) gone.push_back(shown(node.name));
     }
-    if (gone.size() < 2) return;
-    throw BadInput(fmt::format(
-        "devices.csv: gateways {} are removed or renamed together, which would leave behind the history that only they "
-        "have. Change one, and run the plant until no gateway has batches to repair before you change the next. Or "
-        "start afresh in a new --state folder",
-        fmt::join(gone, ", ")));
+    if (gone.empty()) return;
+    constexpr std::string_view repair = "run the plant until every gateway has caught up and has no batches to repair";
+    if (gone.size() > 1) {
+        throw BadInput(fmt::format(
+            "devices.csv: gateways {} are removed or renamed together, which would leave behind the history that only "
+            "they have. Change one, and {} before you change the next. Or start afresh in a new --state folder",
+            fmt::join(gone, ", "), repair));
+    }
+    for (const Path& folder : folders_in(state.gateways())) {
+        const std::string name = folded(folder.filename().native());
+        if (!before.addresses.contains(name) || listed.contains(name)) continue;
+        throw BadInput(fmt::format(
+            "devices.csv: gateway {} is removed or renamed, and may have the only other copy of what {} had. Put its "
+            "row back, {}, and then move {} elsewhere to say so",
+            gone.front(), shown(folder.filename().native()), repair, folder.string()));
+    }
 }
 
 void check_addresses(const Directory& directory, const client::Addresses& addresses) {
@@ -166,8 +176,8 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
     check_addresses(plant.directory, addresses);
     const Numbering known = known_numbering(state);
     const Numbering numbering = renumber(plant.directory, known);
-    check_departures(known.directory, numbering.directory);
     for (const Path& folder : {state.gateways(), state.devices(), state.clients()}) net::make_private_folder(folder);
+    check_departures(state, known, numbering.directory);
     if (!fs::exists(state.authority())) net::write_private_file(state.authority(), net::make_authority().pem);
     if (!fs::exists(state.plant_key())) {
         net::write_private_file(state.plant_key(), host::setup_text(PlantKey{host::random_value<Key>()}));
