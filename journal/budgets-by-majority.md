@@ -28,5 +28,5 @@ Only the first column was built. The others were ruled out by the arguments give
 
 ## Left open
 - Disks that all go back in time can't be told from a power cut. To doubt them would cost 2,000 messages after every blackout (`Budgets.KnownIssueDisksThatAllGoBackInTimeRefillABudget`).
-- A sensor's escrow is at its present pace. At its fastest, each crash of a controller would cost every calm sensor 41 misses of 100. The device's word on its pace could refund
-  that, as it does after a sensor's restart, but that was not built (`Budgets.KnownIssueAnAlarmThatNoControllerLivesToHearOfIsChargedAtTheUsualPace`).
+- A sensor's escrow is at its present pace until a reading is overdue. At its fastest all the time, each restart of a controller would cost every calm sensor 11 to 41 misses until
+  its next report, up to a minute later, and keep those with q = 0.99 out until then (`Budgets.KnownIssueAnAlarmThatBeginsUnheardInAControllersLastPeriodIsUndercharged`).

@@ -101,6 +101,121 @@ TEST_F(Budgets, WhatADeadPrimaryLeftOpenIsChargedOnce) {
     }
 }
 
+TEST_F(Budgets, BesideAStandbyACleanRestartIsChargedAsAStop) {
+    Seat& primary = add({pressure});
+    Seat& standby = add({pressure, valve}, {.role = ControllerRole::standby});
+    readings(200);
+    // The standby's checkpoint is the later.
+    standby.controller.on_link_up(now, LinkId{2}, {.gateway = Address{2}});
+    readings(20);
+    primary.running = false;
+    see_stop({1});
+    readings(10);
+    Seat& restarted = add({pressure});
+    readings(20);
+    EXPECT_EQ(left(restarted, pressure), 100 - 11);
+}
+
+/// The sensor is cut off for 6 s, and its controller is stopped after the mark.
+struct StopInAnOutage : Budgets {
+    Seat& first = add({pressure});
+
+    void stop_first() {
+        ASSERT_EQ(first.state(pressure), FlowState::degraded);
+        first.running = false;
+        see_stop({1});
+    }
+    void calm(int count, std::optional<Duration> delay = 10ms) {
+        repeat(count, 1s, [&](int) { sample(pressure, delay); });
+    }
+};
+
+TEST_F(StopInAnOutage, AnAlarmThatBeganInItIsCharged) {
+    calm(10);
+    readings(80, std::nullopt);
+    stop_first();
+    Seat& second = add({pressure});
+    readings(40, std::nullopt);
+    readings(100);
+    EXPECT_LE(left(second, pressure), 100 - 20);
+}
+
+TEST_F(StopInAnOutage, NoMoreIsChargedThanTheSensorHasSent) {
+    calm(10);
+    calm(4, std::nullopt);
+    stop_first();
+    Seat& second = add({pressure});
+    calm(3, std::nullopt);
+    calm(1);
+    EXPECT_EQ(left(second, pressure), 100 - 8);
+}
+
+TEST_F(StopInAnOutage, ASensorThatKeptItsPeriodIsChargedAtThat) {
+    calm(10);
+    calm(4, std::nullopt);
+    stop_first();
+    Seat& second = add({pressure});
+    calm(60, std::nullopt);
+    calm(1);
+    tell(wire::Evidence{.proofs = {{.flow = pressure,
+                                    .next_serial = next_serial[pressure],
+                                    .sent_after = now,
+                                    .path = PathReport{},
+                                    .steady_readings = 70}}});
+    run_for(1ms);
+    EXPECT_EQ(left(second, pressure), 100 - 4);
+}
+
+TEST_F(StopInAnOutage, AStandbyThatWasStillPendingAnswersForIt) {
+    readings(200);
+    Seat& standby = add({pressure}, {.role = ControllerRole::standby});
+    readings(24);
+    readings(80, std::nullopt);
+    stop_first();
+    readings(40, std::nullopt);
+    readings(200);
+    EXPECT_LE(left(standby, pressure), 100 - 39);
+}
+
+TEST_F(StopInAnOutage, AStandbyThatStartedInItAnswersForIt) {
+    readings(200);
+    readings(20, std::nullopt);
+    Seat& standby = add({pressure}, {.role = ControllerRole::standby});
+    readings(60, std::nullopt);
+    stop_first();
+    readings(40, std::nullopt);
+    readings(200);
+    EXPECT_LE(left(standby, pressure), 100 - 39);
+}
+
+TEST_F(StopInAnOutage, AStandbyThatHadClosedTheFlowAnswersForIt) {
+    Seat& standby = add({pressure}, {.role = ControllerRole::standby});
+    readings(200);
+    standby.controller.close(pressure);
+    readings(10);
+    standby.controller.open(pressure);
+    readings(10);
+    readings(80, std::nullopt);
+    stop_first();
+    readings(40, std::nullopt);
+    readings(200);
+    EXPECT_LE(left(standby, pressure), 100 - 39);
+}
+
+TEST_F(Budgets, ASensorThatKeepsAnOlderAndShorterPeriodIsNotRefundedItsMisses) {
+    Seat& seat = add({pressure});
+    readings(200);
+    readings(60, std::nullopt);
+    readings(10);
+    tell(wire::Evidence{.proofs = {{.flow = pressure,
+                                    .next_serial = next_serial[pressure],
+                                    .sent_after = now,
+                                    .path = PathReport{},
+                                    .steady_readings = 270}}});
+    run_for(1ms);
+    EXPECT_LE(left(seat, pressure), 100 - 39);
+}
+
 TEST_F(Budgets, AControllerWhoseLinksCloseRisksNoMoreThanItsSuccessorCharges) {
     Seat& first = add({valve});
     admit(first, valve);
@@ -320,9 +435,11 @@ TEST_F(Budgets, KnownIssueDisksThatAllGoBackInTimeRefillABudget) {
     EXPECT_NONFATAL_FAILURE(EXPECT_LE(left(second, pressure), left(first, pressure)), "second");
 }
 
-TEST_F(Budgets, KnownIssueAnAlarmThatNoControllerLivesToHearOfIsChargedAtTheUsualPace) {
+TEST_F(Budgets, KnownIssueAnAlarmThatBeginsUnheardInAControllersLastPeriodIsUndercharged) {
     Seat& first = add({pressure});
     admit(first, pressure);
+    sample(pressure);
+    run_for(50ms);
     readings(18, std::nullopt);
     ASSERT_EQ(first.state(pressure), FlowState::admitted);
     first.running = false;

@@ -93,6 +93,7 @@ void ReadingFlow::on_proof(const Proof& proof) {
     if (proof.steady_from) steady_ = {*proof.steady_from, proof.next_serial};
     if (proof.steady_readings > 0) steady_run_ = {proof.next_serial - proof.steady_readings, proof.next_serial};
     if (proof.path || proof.steady_from) settle_estimates();
+    if (proof.path) succession_.on_report(proof.sent_after, [&](Serial from) { return shows_calm(proof, from); });
     path().on_sign_of_life(proof.sent_after);
     if (proof.verdict) path().on_verdict(proof.sent_after, cause_of(*proof.verdict));
     if (proof.path) {
@@ -161,8 +162,16 @@ void ReadingFlow::settle_estimates() {
     }
 }
 
+bool ReadingFlow::shows_calm(const Proof& report, Serial from) const {
+    const Serial run_from = report.next_serial - report.steady_readings;
+    const Serial life = report.next_serial / serial_block;
+    if (from / serial_block == life) return run_from <= from && from <= report.next_serial;
+    return from < run_from && run_from % serial_block == 0 && steady_ && steady_->from <= from &&
+           steady_->life / serial_block == life;
+}
+
 std::int64_t ReadingFlow::most_lost_in(const Estimate& estimate) const {
-    const std::int64_t whole_periods = estimate.promised_for / scaled(spec().period, untold_gap);
+    const std::int64_t whole_periods = estimate.promised_for / scaled(estimate.period, untold_gap);
     if (steady_run_.from <= estimate.from && estimate.until <= steady_run_.until)
         return std::min(estimate.charged, whole_periods + 1);
     const Serial life = estimate.until / serial_block;
@@ -187,10 +196,11 @@ void ReadingFlow::settle(Lookout& lookout) {
             first_offered_ = std::exchange(last_offered_, std::nullopt);
         } else {
             if (succession_.settle()) save_again();
-            if (!admission().has_promised()) succession_.inherit(window());
+            succession_.inherit(window(), admission().has_promised());
             // By then, its checkpoint allows for too little.
             if (admission().admitted() && pace().declared() < usual_silence)
                 lookout.passed(settled_until_ + usual_silence);
+            if (admission().admitted() && may_burst(spec())) lookout.passed(silent_too_long_at());
             // Only a promised miss can make a mark due.
             const Instant promised_from = admission().admitted() ? admission().admitted_from() : around().now;
             silence().account_until(std::max(settled_until_, promised_from));
@@ -276,8 +286,8 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     if (at_least > 2 && span / (at_least - 2) < spec().min_period) told_of_gap(witness.earliest, closest);
     const Instant from = std::max(settled_until_, admission().admitted_from());
     const Instant until = std::min(witness.latest, admission().admitted_until());
-    Estimate charge{*next_, serial, until - from,
-                    until < from ? 0 : std::min(at_most, most_lost(from, until, closest))};
+    Estimate charge{*next_, serial, until - from, until < from ? 0 : std::min(at_most, most_lost(from, until, closest)),
+                    std::min({spec().period, pace().declared(), scaled(pace().last(), 1 / untold_gap)})};
     if (charge.charged > 0) charge.charged = most_lost_in(charge);
     const std::int64_t promised = charge.charged;
 
@@ -285,6 +295,7 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
         return std::max(settled_until_, std::min(pace().expected(nth), witness.earliest));
     };
     const Instant last = estimate(at_most);
+    if (at_most > 0) succession_.on_lost(serial, at_most);
     if (at_least > 0) follow_pace(estimate(at_least), at_least);
     // If the gap began in the promise, what was sent after the mark already ages the promised misses.
     const std::int64_t after_mark =
@@ -304,7 +315,7 @@ void ReadingFlow::advance(Serial next, Instant sent_after) {
     handed_over_ = step < remembered_serials ? handed_over_ << step : 0;
     next_ = next;
     settled_until_ = std::max(settled_until_, sent_after);
-    succession_.on_settled(next);
+    succession_.on_settled(next, sent_after);
 }
 
 Instant ReadingFlow::budget_lasts_until() const {
@@ -380,20 +391,30 @@ int ReadingFlow::reserve(int budget) const {
         std::max<std::int64_t>(2, std::min<std::int64_t>(notice / spec().min_period + 2, budget * 3 / 4)));
 }
 
+Instant ReadingFlow::silent_too_long_at() const { return settled_until_ + pace().declared() + usual_silence; }
+
+std::int64_t ReadingFlow::many_waiting() const { return waiting_.size() > briefly_waiting ? std::ssize(waiting_) : 0; }
+
 Unsaved ReadingFlow::unsaved() const {
     if (!may_promise() && settled_until_ > admission().admitted_until()) return {};
-    const std::int64_t waiting = waiting_.size() > briefly_waiting ? std::ssize(waiting_) : 0;
+    // An alarm may have begun unheard, and may be why it was marked.
+    const bool marked = admission().state() == FlowState::degraded && !may_promise();
+    const bool unheard = marked || std::min(around().now, admission().admitted_until()) >= silent_too_long_at();
+    const Duration spacing = unheard ? spec().min_period : pace().declared();
     // A mark ends what can still turn out to have been promised.
     const std::int64_t before_mark =
         may_promise() ? window_messages : (admission().admitted_until() - settled_until_) / fastest_pace() + 2;
     const auto lost_in = [&](Duration silence) {
-        return static_cast<int>(std::min({window_messages, silence / pace().declared() + 1 + waiting, before_mark}));
+        return static_cast<int>(std::min({window_messages, silence / spacing + 1 + many_waiting(), before_mark}));
     };
     return {lost_in(notice),
             lost_in(around().now < settled_until_ + usual_silence ? usual_silence + beat_period : notice)};
 }
 
 std::optional<Serial> ReadingFlow::complete(SavedBudget& saving) {
+    // A new life's first reading may come at once.
+    saving.own.if_calm =
+        static_cast<std::uint16_t>(std::min(notice / pace().declared() + 2 + many_waiting(), window_messages));
     return succession_.complete(saving, next_.value_or(0));
 }
 

@@ -36,6 +36,8 @@ private:
         Serial until = 0;
         Duration promised_for{};
         std::int64_t charged = 0;
+        /// The device's own `period`, as far as its readings showed. Its file may be older than the directory.
+        Duration period{};
         std::int64_t position = 0;  ///< In the window.
     };
 
@@ -67,6 +69,12 @@ private:
     std::optional<Serial> complete(SavedBudget& saving) override;
 
     void settle_estimates();
+    /// Whether a report shows that the device has kept its `period` from this serial on.
+    [[nodiscard]] bool shows_calm(const Proof& report, Serial from) const;
+    /// From when a silence may hide the start of an alarm that a checkpoint has to allow for.
+    [[nodiscard]] Instant silent_too_long_at() const;
+    /// The readings that wait behind a gap, if they are enough to be worth a checkpoint.
+    [[nodiscard]] std::int64_t many_waiting() const;
     /// The estimate's charge, or less if the device's word shows that it was too high.
     [[nodiscard]] std::int64_t most_lost_in(const Estimate& estimate) const;
     /// How old a reading may be and still be expected.

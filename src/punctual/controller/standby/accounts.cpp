@@ -33,9 +33,9 @@ int further_in(const Account& account, Direction direction) {
     return age_of_further(account, direction) <= oldest_age ? account.if_cut_off : 0;
 }
 
-std::vector<std::uint16_t> ages_in(const Account& account, Direction direction, bool with_further) {
+std::vector<std::uint16_t> ages_in(const Account& account, Direction direction, int most_further = window_messages) {
     std::vector<std::uint16_t> ages = MissWindow(account.miss_ages, account.later).ages();
-    if (with_further) ages.insert(ages.end(), further_in(account, direction), age_of_further(account, direction));
+    ages.insert(ages.end(), std::min(further_in(account, direction), most_further), age_of_further(account, direction));
     return ages;
 }
 
@@ -61,6 +61,7 @@ bool Accounts::merge(const Account& account) {
         if (account.stamp == known->stamp) {
             if (account.later <= known->later) merged = *known;
             merged.if_cut_off = std::min(account.if_cut_off, known->if_cut_off);
+            merged.if_stopped = std::min(account.if_stopped, known->if_stopped);
             if (!merged.gone_for && (account.gone_for || known->gone_for)) merged.gone_for = 0;
             const auto progress = [](const Account& one) {
                 return std::tuple(one.later, one.if_cut_off, one.gone_for);
@@ -114,8 +115,21 @@ void Accounts::count_to(Serial next) {
     }
 }
 
+bool Accounts::limit(const std::function<int(const Account&)>& most) {
+    bool changed = false;
+    for (Account& account : accounts_) {
+        if (!account.gone_for || further_in(account, direction_) == 0) continue;
+        const int misses = most(account);
+        if (misses >= account.if_cut_off) continue;
+        account.if_cut_off = static_cast<std::uint16_t>(misses);
+        account.if_stopped = std::min(account.if_stopped, account.if_cut_off);
+        changed = true;
+    }
+    return changed;
+}
+
 void Accounts::forget_serials() {
-    for (Account& account : accounts_) account.counted_to = 0;
+    for (Account& account : accounts_) account.counted_to = account.open_from = 0;
 }
 
 int Accounts::misses() const {
@@ -124,9 +138,12 @@ int Accounts::misses() const {
     return misses;
 }
 
-MissWindow Accounts::worst(const std::function<bool(std::uint64_t)>& charged) const {
+MissWindow Accounts::worst(const std::function<std::optional<int>(const Account&)>& charge) const {
     MissWindow worst;
-    for (const Account& account : accounts_) worst.merge({ages_in(account, direction_, charged(account.writer)), 0});
+    for (const Account& account : accounts_) {
+        if (is_empty(account)) continue;
+        if (const std::optional<int> most = charge(account)) worst.merge({ages_in(account, direction_, *most), 0});
+    }
     return worst;
 }
 
@@ -141,8 +158,8 @@ void Accounts::pass_on(SavedBudget& saving) {
 void Accounts::fold_oldest() {
     const Account& first = accounts_[0];
     const Account& second = accounts_[1];
-    std::vector<std::uint16_t> ages = ages_in(first, direction_, true);
-    const std::vector<std::uint16_t> more = ages_in(second, direction_, true);
+    std::vector<std::uint16_t> ages = ages_in(first, direction_);
+    const std::vector<std::uint16_t> more = ages_in(second, direction_);
     if (direction_ == Direction::down) ages.insert(ages.end(), more.begin(), more.end());
     MissWindow both(ages, 0);
     if (direction_ == Direction::up) both.merge({more, 0});

@@ -27,13 +27,16 @@ public:
     void age_by_writer(std::uint64_t writer, std::int64_t commands);
     /// The sensor has sent every reading below this serial.
     void count_to(Serial next);
+    /// The writers that are gone had no more further misses than `most` says. Returns true if that was news.
+    bool limit(const std::function<int(const Account&)>& most);
     /// The sensor's serials start afresh.
     void forget_serials();
 
     /// Of a valve: those that the next command could share a window with, estimates included.
     [[nodiscard]] int misses() const;
-    /// Of a sensor: the worst of the windows, each with its further misses if its writer is `charged`.
-    [[nodiscard]] MissWindow worst(const std::function<bool(std::uint64_t)>& charged) const;
+    /// Of a sensor: the worst of the windows. Each has as many of its further misses as `charge` allows, and is left
+    /// out if that gives nothing.
+    [[nodiscard]] MissWindow worst(const std::function<std::optional<int>(const Account&)>& charge) const;
     /// Adds them all to a checkpoint. The oldest are made one, until it is small enough for a gateway to keep.
     void pass_on(SavedBudget& saving);
 

@@ -26,9 +26,8 @@ void Others::on_claims(Instant now, std::uint64_t controller) {
     for (auto& [gateway, stopped] : stopped_) std::erase(stopped, controller);
     const auto [place, added] = heard_.try_emplace(controller, Heard{now, now});
     Heard& heard = place->second;
-    const bool beside = now - heard.first >= shortest_company;
-    if (added || heard.gone || heard.beside != beside) ++version_;
-    heard = {heard.first, now, beside};
+    if (added || heard.gone) ++version_;
+    heard = {heard.first, now};
     if (heard_.size() > most_remembered)
         heard_.erase(std::ranges::min_element(heard_, {}, [](const auto& each) { return each.second.last; }));
 }
@@ -52,9 +51,9 @@ bool Others::stopped(std::uint64_t controller) const {
     return std::cmp_greater_equal(std::ranges::count_if(stopped_, lists_it), witnesses_);
 }
 
-bool Others::ran_beside(std::uint64_t controller) const {
+bool Others::ran_after(std::uint64_t controller, Instant since) const {
     const auto found = heard_.find(controller);
-    return found != heard_.end() && found->second.beside;
+    return found != heard_.end() && found->second.last >= std::max(found->second.first, since) + shortest_company;
 }
 
 bool Others::gone(std::uint64_t controller) const {

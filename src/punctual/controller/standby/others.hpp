@@ -25,8 +25,8 @@ public:
     [[nodiscard]] std::size_t witnesses() const { return witnesses_; }
     /// All that such a one sent has arrived, whereas one that just falls silent may be cut off, and promising still.
     [[nodiscard]] bool stopped(std::uint64_t controller) const;
-    /// It has run at the same time as this one, which is therefore not its successor.
-    [[nodiscard]] bool ran_beside(std::uint64_t controller) const;
+    /// It was still running after this controller had been watching for a moment from `since`.
+    [[nodiscard]] bool ran_after(std::uint64_t controller, Instant since) const;
     /// It has been without a majority of the gateways for so long that its promises have ended.
     [[nodiscard]] bool gone(std::uint64_t controller) const;
     [[nodiscard]] bool all_gone() const;
@@ -38,7 +38,6 @@ private:
     struct Heard {
         Instant first;
         Instant last;
-        bool beside = false;
         bool gone = false;
     };
 

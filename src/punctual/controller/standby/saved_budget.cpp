@@ -77,7 +77,7 @@ std::optional<SavedBudget> saved_in(const wire::Checkpoint& checkpoint) {
                       .misses = old->misses,
                       .debt = old->debt,
                       .trial = old->trial};
-    saved.own.counted_to = checkpoint.next_serial;
+    saved.own.counted_to = saved.own.open_from = checkpoint.next_serial;
     if (old->left_open > 0) {
         Account& primarys = saved.others.emplace_back(saved.own);
         primarys.writer = ~primarys.writer;

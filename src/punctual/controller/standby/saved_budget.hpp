@@ -22,10 +22,14 @@ struct Account {
     Serial counted_to = 0;
     /// For a sensor, the readings since its writer was found gone. Until then, the further misses don't age.
     std::optional<std::uint16_t> gone_for;
+    /// For a sensor, the first reading that can be among the further misses.
+    Serial open_from = 0;
+    /// For a sensor, the most that those can be if it has kept its `period` since.
+    std::uint16_t if_calm = UINT16_MAX;
 
     static auto fields(auto& self) {
         return std::tie(self.writer, self.stamp, self.miss_ages, self.if_cut_off, self.if_stopped, self.later,
-                        self.counted_to, self.gone_for);
+                        self.counted_to, self.gone_for, self.open_from, self.if_calm);
     }
 };
 

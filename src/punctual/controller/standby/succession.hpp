@@ -13,23 +13,42 @@ public:
 
     /// Takes a checkpoint. Returns false if it has had a later one.
     bool on_checkpoint(const SavedBudget& saved, Serial place);
-    /// This controller has settled every reading below `next`.
-    void on_settled(Serial next);
-    void on_replaced() { accounts_.forget_serials(); }
+    /// This controller has settled every reading below `next`, and no later one was sent before `sent_after`.
+    void on_settled(Serial next, Instant sent_after);
+    /// It was not handed this many of the readings just below `until`, whether it had promised them or not.
+    void on_lost(Serial until, std::int64_t readings);
+    /// A report of the device, which shows that it has kept its `period` since those serials for which `calm` holds.
+    void on_report(Instant sent_after, const std::function<bool(Serial)>& calm);
+    void on_replaced();
     /// Returns true if an account has been settled, which should be saved.
     bool settle();
-    /// Until this controller has promised, brings its window up to date with what is known of the others'.
-    void inherit(MissWindow& window);
+    /// Until this controller has promised, its window is the worst of the others'. After that, a standby's takes in
+    /// those of the controllers that it stands in for.
+    void inherit(MissWindow& window, bool has_promised);
     /// Adds the others' accounts. Returns a place after that of every checkpoint so far, whatever the sensor's serials
     /// have done, since a gateway keeps the highest.
     Serial complete(SavedBudget& saving, Serial next);
 
 private:
+    struct Gap {
+        Serial until = 0;
+        std::int64_t readings = 0;
+    };
+
+    /// How many of an account's further misses may have happened, for all that this controller knows.
+    [[nodiscard]] int most_unaccounted(const Account& account) const;
+
     const Surroundings& around_;
     Accounts accounts_{Direction::up};
     Serial place_ = 0;
     std::optional<Serial> next_;
-    std::uint64_t inherited_by_ = 0;  ///< The version of `Others`.
+    Instant watching_since_ = never;
+    std::vector<Gap> gaps_;  ///< Oldest first.
+    /// Every writer that is known to be gone had ended its promise by then.
+    Instant promises_ended_ = long_ago;
+    std::uint64_t others_version_ = 0;
+    bool settled_ = false;  ///< An account has been, since `settle`.
+    bool changed_ = false;  ///< Since `inherit`.
 };
 
 }  // namespace punctual::control
