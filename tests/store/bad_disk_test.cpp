@@ -170,6 +170,30 @@ TEST_F(FullDisk, AStoreGoesOnWithinItsOwnRoomAcrossRestarts) {
     EXPECT_GT(again.counters.stored_bytes, 5 * mib);
 }
 
+TEST_F(FullDisk, ALogLeavesTheLastBlocksForAnotherStoreToOpenWith) {
+    RunningLog(folder, 0).add(10);
+    fill();
+    RunningLog again(folder, 10);
+    fill();
+    const fs::path filler = scratch.path() / "filler";
+    fs::resize_file(filler, fs::file_size(filler) - 8 * page_bytes);
+    const std::uint64_t freed = fs::space(folder).available;
+    EXPECT_EQ(again.add(1), 1);
+    EXPECT_EQ(fs::space(folder).available, freed);
+}
+
+TEST_F(FullDisk, AStoreOpensAfterACrashThoughItsSharedMemoryWasTakenKnownIssue) {
+    const fs::path crashed = scratch.path() / "crashed";
+    {
+        RunningLog running(folder, 0);
+        running.add(10);
+        fs::copy(folder, crashed);
+    }
+    fs::remove(crashed / "store.sqlite-shm");
+    fill();
+    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(DiskWriter{crashed}), "disk I/O error");
+}
+
 TEST_F(FullDisk, RoomIsMadeForANoteThatDoesNotFit) {
     RunningLog running(folder, 0);
     running.add(300);

@@ -47,6 +47,9 @@ Room::Room(sql::Database& database, fs::path file)
 // A shorter log only takes more checkpoints.
 void Room::allot_log() {
     for (std::uint64_t bytes = log_bytes; bytes > log_allotted_; bytes /= 2) {
+        // The last few blocks may be those that another store on this disk needs in order to open.
+        std::error_code absent;
+        if (bytes > file_size(log_of(file_), absent) && fs::space(file_).available < 4 * opening_bytes) continue;
         if (database_.allot(sql::Database::File::write_ahead_log, bytes, static_cast<int>(page_bytes_))) {
             log_allotted_ = bytes;
         }

@@ -19,6 +19,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t listing_page_bytes = 1 << 20;
+/// Another store on the same full disk may give up room just after this one has found none.
+constexpr int most_opening_misses = 4;
 constexpr const char* file_name = "store.sqlite";
 // The log first: one that was left beside a different database would be played into it.
 constexpr std::array file_endings{"-wal", "-shm", "-journal", ""};
@@ -168,13 +170,13 @@ struct DiskWriter::Connection {
 
 DiskWriter::DiskWriter(const fs::path& folder) : folder_(folder), lock_(take_folder(folder)) {
     release_opening_room(folder);
-    while (!connection_) {
+    for (int misses = 0; !connection_;) {
         try {
             connection_ = std::make_unique<Connection>(folder);
         } catch (const sql::Error& error) {
             if (error.is_damage() && !set_aside_) {
                 set_aside_ = set_damaged_store_aside(folder);
-            } else if (!give_up_some_room(file_in(folder))) {
+            } else if (!give_up_some_room(file_in(folder)) && ++misses == most_opening_misses) {
                 throw;
             }
         }
