@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import time
 from pathlib import Path
+from unittest import mock
 
 from program import SOURCE, ProgramTest
 
@@ -18,6 +19,11 @@ RELEASED_LATER = SOURCE / "tests/install/release-f5a17a5.tar.xz"
 
 
 class Installed(ProgramTest):
+    def setUp(self) -> None:
+        super().setUp()
+        # A run notes boot counts there, by which the next would know the released state for a backup.
+        self.enterContext(mock.patch.dict(os.environ, XDG_STATE_HOME=str(self.scratch / "home")))
+
     def start(self, log: Path, *command: str | Path) -> subprocess.Popen[bytes]:
         with open(log, "wb") as stream:
             process = self.enterContext(subprocess.Popen(command, cwd=self.scratch, stdout=stream, stderr=stream))
