@@ -1,5 +1,6 @@
 // Provisioning from a state folder that has lost files, or has gone back.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "punctual/client/device_setup.hpp"
 #include "punctual/host/boot_counter_file.hpp"
@@ -82,6 +83,24 @@ TEST_F(RestoredState, OnAnotherMachineGivesNoNameAnothersKey) {
     const client::DeviceSetup second = add_valve("PV-201");
     ASSERT_EQ(second.device.address, first.device.address);
     EXPECT_NE(second.keys.device, first.keys.device);
+}
+
+TEST_F(RestoredState, KnownIssueOnAnotherMachineGivesAFlowTheNumberAndKeyOfAnotherOfItsDevice) {
+    const auto add_flow = [&](const std::string& name) {
+        plant.directory.flows.push_back(plant.directory.flows.front());
+        plant.directory.flows.back().name = name;
+        plant.directory.flows.back().spec.id = FlowId{9999};
+        again();
+        plant.directory.flows.pop_back();
+        const client::DeviceSetup setup = client::read_device_setup(state.device("PV-1003"));
+        EXPECT_EQ(setup.flows.back().name, name);
+        return std::pair(setup.flows.back().spec.id, setup.keys.device);
+    };
+    const auto first = add_flow("PV-1003.B");
+    restore();
+    fs::remove_all(state_home().value() / "numbering");
+    const auto second = add_flow("PV-1003.A");
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(second, first), "");
 }
 
 TEST_F(RestoredState, UsesNoBootCountAgain) {

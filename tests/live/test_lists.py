@@ -2,6 +2,7 @@
 import json
 import shutil
 import signal
+import unittest
 
 from live_plant import DEVICES, FLOWS, GATEWAYS, ServingTest, eventually
 
@@ -90,3 +91,13 @@ class Lists(ServingTest):
         self.edit(flows, DEVICES + "GW-4,gateway,9,9\n")
         self.punctual("apply", self.plant, status=2)
         self.assertTrue(limits.exists())
+
+    @unittest.expectedFailure
+    def test_known_issue_a_killed_trial_leaves_the_old_row(self) -> None:
+        self.run_plant()
+        self.edit(FLOWS.replace(",q\n", ",q,max\n").replace("PT-1,up,200,500,0.9", "PT-1,up,100,500,0.9,61.5"))
+        apply = self.start("apply", self.plant, "--watch", "6")
+        eventually(lambda: "61.5" in self.listed())
+        apply.kill()
+        apply.wait()
+        self.assertNotIn("61.5", self.listed())
