@@ -25,9 +25,10 @@ So Y takes X's list as its own. It is rid of it when Z supplies the batches, and
 
 1. **The boot ledger.** It knows earlier lives, but keeps only the highest count, and a restored counter overtakes that within a second.
 2. **Every peer, at every start.** Sound, but with one gateway dead, each planned restart of another would leave history in doubt until it is back.
-3. **Every peer, or one that is whole if the folder shows no sign of being a copy.** Chosen. It is wrong only if a folder is rolled back in place, the witness was cut off for all of the
+3. **Every peer, or one that is whole if the folder shows no sign of being a copy.** Chosen. It is wrong only if a folder is rolled back in place, the witness was away for all of the
    lost life, and the gateway that knows is down. It is put right when that one returns, if the gateway has not restarted since.
 
+A folder that is known to be a copy is in doubt without asking.
 Lives are random numbers. A disk lists its last 64, and a peer keeps one for each gateway until that gateway lists it.
 
 ## What went wrong
@@ -35,3 +36,10 @@ Lives are random numbers. A disk lists its last 64, and a peer keeps one for eac
 - At first an unconfirmed gateway was watched by all peers for 6 s, like one in doubt. In a plant of 60 that made four times the traffic after a start. It now gets one offer from each.
 - Each start writes more notes, which shifts the simulated disks' random draws. `CutOff.TheNextReadingIsDelivered` then failed for one parameter. The trace showed the reading on both disks, 5.1 ms
   in the air and 3.2 ms in one sync, against a deadline of 9 ms. Seeds 2 to 25 passed. Its disks now take their mean time for each sync.
+- A copied folder first only asked every peer. One of 848 runs of random faults then had a short answer called whole: its only witness had got a new machine meanwhile. So a copy is in doubt at once,
+  and a first start is not confirmed by empty disks alone. After that, 900 runs had none. Copying all of a plant's folders now puts the time that it was off on record as a possible loss.
+
+## Still open
+
+If every gateway that knew of a life is replaced by a new machine at once, the plant looks like one that has just been put up. Only controllers and devices know better, and they are not asked.
+`Standing.TwoNewMachinesThatAreThePlantsOnlyGatewaysReportTheLossKnownIssue` is expected to fail.

@@ -84,10 +84,12 @@ TEST_F(LostPast, ThatWasTrimmedIsReportedByTheMachinesThatComeAfter) {
     EXPECT_GT(play(), 0);
 }
 
-TEST_F(LostPast, IsNotMadeByOneOfTwoClocksThatStepsAMonth) {
-    stop(2, 5s, 70s);
-    happens(10s, 60s, event::ClockStep{{1}, std::chrono::days{30}});
-    EXPECT_EQ(play(), 0);
+TEST_F(Story, OneOfTwoClocksStepsAMonthAndEveryRowStays) {
+    two_gateways();
+    for (int i = 0; i < 6; ++i) flow(0.9, 0.05 * i, fast_reading);
+    happens(10s, 70s, event::ClockStep{{1}, std::chrono::days{30}});
+    begin(83s);
+    EXPECT_EQ(end().tally.at("history_answers_unsure"), 0);
 }
 
 }  // namespace

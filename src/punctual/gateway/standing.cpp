@@ -55,7 +55,7 @@ Standing::Standing(const GatewayConfig& config, UtcTime started, const Notes& no
     if (losses_damaged) log_.set_note(losses_note, {});
     if (log.flawed() || (stopped && log.ended_torn()) || losses_damaged || is_damaged_note(notes, doubt_note)) {
         doubt_.from = UtcTime{};
-    } else if (new_ || stopped) {
+    } else if (new_ || (stopped && config.folder != wire::Folder::copied)) {
         trust_ = Trust::unconfirmed;
         presumed_ = true;
         one_witness_will_do_ = !new_ && !earlier && config.folder == wire::Folder::own;
@@ -67,7 +67,7 @@ void Standing::tick(const wire::TimeSpan& life) {
     life_ = life;
     correct_start(life.from);
     relived_.tick(life.to, losses_);
-    if (trust_ != Trust::whole && !awaits_anyone()) end_doubt();
+    conclude();
 }
 
 void Standing::correct_start(UtcTime started) {
@@ -117,17 +117,30 @@ void Standing::check_lives(Address from, const wire::Offer& offer) {
         return stream.id.origin == own_.origin && stream.id != own_;
     };
     if (presumed_ && (unknown_life || (new_ && std::ranges::any_of(offer.batches.streams(), earlier_life)))) {
-        presumed_ = false;
-        trust_ = Trust::in_doubt;
-        done_with_.clear();
-        log_.set_note(doubt_note, to_note(doubt_));
+        begin_doubt();
     }
     // A closed disk takes no note, so the peer has to tell the next start too.
     if (unknown_life && !closed_) lives_.account_for(*offer.receivers_life);
     if (trust_ != Trust::unconfirmed) return;
     done_with_.insert(from);
-    const bool witness = offer.trust == Trust::whole && offer.receivers_life;
-    if ((witness && one_witness_will_do_) || !awaits_anyone()) end_doubt();
+    met_whole_ = met_whole_ || offer.trust == Trust::whole;
+    met_empty_ = met_empty_ || (offer.trust == Trust::in_doubt && offer.doubt && offer.doubt->from == UtcTime{});
+    if (offer.trust == Trust::whole && offer.receivers_life && one_witness_will_do_) end_doubt();
+    conclude();
+}
+
+void Standing::conclude() {
+    if (trust_ == Trust::whole || awaits_anyone()) return;
+    // A peer that has lost its disk may have been the only one to know of an earlier machine.
+    if (trust_ == Trust::unconfirmed && new_ && met_empty_ && !met_whole_) return begin_doubt();
+    end_doubt();
+}
+
+void Standing::begin_doubt() {
+    presumed_ = false;
+    trust_ = Trust::in_doubt;
+    done_with_.clear();
+    log_.set_note(doubt_note, to_note(doubt_));
 }
 
 // Neither has had what the other holds. The times of day only say where to look: they may be wrong.
@@ -146,7 +159,7 @@ void Standing::meet(Address peer, const wire::TimeSpan& doubt) {
 void Standing::on_level_with(Address peer) {
     if (trust_ != Trust::in_doubt || !heard_[peer].can_vouch) return;
     done_with_.insert(peer);
-    if (!awaits_anyone()) end_doubt();
+    conclude();
 }
 
 bool Standing::awaits_anyone() const {

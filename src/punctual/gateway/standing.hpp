@@ -63,6 +63,9 @@ private:
     void correct_start(UtcTime started);
     void check_lives(Address from, const wire::Offer& offer);
     void meet(Address peer, const wire::TimeSpan& doubt);
+    /// Settles its trust, if no peer is awaited any more.
+    void conclude();
+    void begin_doubt();
     void end_doubt();
     void record(const wire::PossibleLoss& loss);
     [[nodiscard]] std::string trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const;
@@ -82,8 +85,10 @@ private:
     wire::TimeSpan doubt_;
     /// It has been level with nobody, so a peer that tells of another life still puts it in doubt.
     bool presumed_ = false;
-    /// Its folder shows no sign of being a copy, so one peer that is whole can confirm it.
+    /// It was whole when it stopped, so one peer that is whole can confirm it.
     bool one_witness_will_do_ = false;
+    bool met_whole_ = false;  ///< These two are of the peers that it has heard while unconfirmed.
+    bool met_empty_ = false;
     bool closed_ = false;
     std::optional<wire::PossibleLoss> met_;  ///< The last that this start itself was part of.
     std::set<Address> done_with_;            ///< Those that have confirmed it or, in doubt, that it is level with.
