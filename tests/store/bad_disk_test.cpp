@@ -73,9 +73,20 @@ TEST_P(ZeroedPages, AreFoundUnaskedAndCostOnlyTheirOwnRows) {
     EXPECT_FALSE(again.log.damaged().empty());
 }
 
-TEST_P(ZeroedPages, DoNotStopABackupKnownIssue) {
-    RunningLog(folder, batches).scrub();
-    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(copy_disk(folder, scratch.path() / "copy")), "malformed");
+TEST_P(ZeroedPages, DoNotStopABackup) {
+    const std::set<Serial> left = readable();
+    const fs::path copy = scratch.path() / "copy";
+    copy_disk(folder, copy);
+    folder = copy;
+    EXPECT_EQ(readable(), left);
+}
+
+TEST_P(ZeroedPages, LeaveAListingWholeOnceTheirRowsAreBackKnownIssue) {
+    RunningLog running(folder, 0);
+    running.scrub();
+    running.add(batches, GetParam());
+    EXPECT_TRUE(running.log.damaged().empty());
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_back(folder, [](FlowId, Serial, const Payload&) {})), "read_back");
 }
 
 TEST_F(BadDisk, AStoreThatCanTakeNoEntryIsReplacedAndItsNotesAreKept) {

@@ -50,6 +50,13 @@ bool Database::allot(File file, std::uint64_t bytes, int step) {
 
 void Database::checkpoint() noexcept { sqlite3_wal_checkpoint(handle(), nullptr); }
 
+void Database::copy_to(Database& to) const {
+    sqlite3_backup* backup = sqlite3_backup_init(to.handle(), "main", handle(), "main");
+    if (backup == nullptr) throw Error(to.handle());
+    const int status = sqlite3_backup_step(backup, -1);
+    if (sqlite3_backup_finish(backup) != SQLITE_OK || status != SQLITE_DONE) throw Error(to.handle());
+}
+
 Statement::Statement(const Database& database, const char* text) : statement_(nullptr, sqlite3_finalize) {
     sqlite3_stmt* prepared = nullptr;
     if (sqlite3_prepare_v2(database.handle(), text, -1, &prepared, nullptr) != SQLITE_OK) {

@@ -38,6 +38,8 @@ public:
     [[nodiscard]] bool allot(File file, std::uint64_t bytes, int step);
     /// Copies the write-ahead log into the database, so that the next transaction writes it from its start.
     void checkpoint() noexcept;
+    /// Replaces all of `to` with the pages of one instant. Unlike VACUUM, it is not stopped by damage in them.
+    void copy_to(Database& to) const;
     [[nodiscard]] sqlite3* handle() const { return connection_.get(); }
 
 private:

@@ -361,7 +361,8 @@ std::optional<Buffer> DiskReader::note(const std::string& name) {
 void DiskReader::copy_to(const fs::path& to) {
     create_directories(to);
     erase_disk(to);
-    sql::Statement(connection_->database, "VACUUM INTO ?").run(absolute(file_in(to)).string());
+    sql::Database copy(file_in(to), sql::Database::Access::write);
+    connection_->database.copy_to(copy);
 }
 
 void check_store(const fs::path& folder) { has_store(folder); }
