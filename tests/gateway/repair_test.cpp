@@ -40,6 +40,16 @@ TEST(Repair, DisksLostOneAfterAnotherForGoodLeaveTwoCopies) {
     }
 }
 
+TEST(Repair, ADiskThatHangsIsNotCountedOnForASecondCopy) {
+    Cluster cluster(4);
+    cluster[2].sync_time = 1h;
+    cluster.run_with_readings(5s, 10ms);
+    lose_disk(cluster, 1);
+    cluster.run_with_readings(10s, 10ms);
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.under_replicated(), 0);
+}
+
 TEST(Repair, AnOldDiskCatchesUp) {
     Cluster cluster(4);
     cluster.run_with_readings(10s, 5ms);

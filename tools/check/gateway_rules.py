@@ -66,10 +66,12 @@ def check_doubts(record: Record, away: list[Absence], verdict: Verdict) -> None:
         if historian == HALF_BLIND:
             unfit.add(record.last_gateway)
         # A gateway whose disk was full has dropped its oldest rows, and says so.
-        if any(start <= answer.given and answer.since < end
-               and answer.doubt == f"{name}: part of this time is past {name}'s retention"
-               for name in record.gateways for start, end in record.outages(name, "full")):
+        dropped = {f"{name}: part of this time is past {name}'s retention": name
+                   for name in record.gateways for start, end in record.outages(name, "full")
+                   if start <= answer.given and answer.since < end}
+        if answer.doubt in dropped:
             return True
+        unfit.update(dropped[reason] for reason in answer.doubt.split("; ") if reason in dropped)
         known = (span for since, span in losses if since <= answer.given)
         return historian == REVOKED or len(unfit) >= 2 or overlaps(known, answer.since, answer.until)
 

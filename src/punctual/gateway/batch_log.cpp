@@ -13,6 +13,7 @@ constexpr LogPosition segment_entries = 4096;
 constexpr std::size_t max_waiting_bytes = std::size_t{8} << 20;
 constexpr std::size_t usual_entry_bytes = 512;
 constexpr Duration slow_sync = 100ms;
+constexpr Duration hung_sync = 5s;
 constexpr Duration probe_period = 1s;
 constexpr int most_ticks_in_read = 2s / beat_period;
 // What repair brings sooner than this goes with the live batches.
@@ -380,6 +381,10 @@ std::optional<UtcTime> BatchLog::newest_time(UtcTime no_later) const {
 Duration BatchLog::sync_time(Instant now) const {
     const Duration under_way = writing_since_ ? now - *writing_since_ : 0us;
     return under_way > slow_sync ? std::max(under_way, mean_write_) : mean_write_;
+}
+
+wire::DiskHealth BatchLog::health_as_keeper(Instant now) const {
+    return writing_since_ && now - *writing_since_ > hung_sync ? wire::DiskHealth::failed : health(now);
 }
 
 wire::DiskHealth BatchLog::health(Instant now) const {

@@ -86,6 +86,8 @@ public:
     [[nodiscard]] std::optional<UtcTime> newest_time(UtcTime no_later = UtcTime::max()) const;
     [[nodiscard]] std::size_t waiting_bytes() const;
     [[nodiscard]] wire::DiskHealth health(Instant now) const;
+    /// The same, but a sync that has taken seconds counts as a failure, so that the copies are made elsewhere.
+    [[nodiscard]] wire::DiskHealth health_as_keeper(Instant now) const;
     /// The mean of the last few syncs, or the age of one under way that has stalled.
     [[nodiscard]] Duration sync_time(Instant now) const;
     [[nodiscard]] const std::optional<std::string>& error() const { return error_; }

@@ -47,9 +47,10 @@ void Repair::tick(Instant now) {
 }
 
 void Repair::make_offers(Instant now) {
+    const bool own_disk_works = log_.health_as_keeper(now) != wire::DiskHealth::failed;
     std::map<Address, Holdings> offers;
     for (const Holdings::Stream& stream : log_.holdings().streams()) {
-        for (const Address keeper : ring_.keepers(now, stream.id.origin, !log_.error())) offers[keeper].add(stream);
+        for (const Address keeper : ring_.keepers(now, stream.id.origin, own_disk_works)) offers[keeper].add(stream);
     }
     const std::set<Address> earlier = std::exchange(keepers_, {});
     for (const auto& [keeper, batches] : offers) {
