@@ -11,8 +11,10 @@ namespace punctual::swarm {
 
 CheckedRun::CheckedRun(Trial trial) : trial_(std::move(trial)) {
     if (trial_.standby) {
-        standby_ = &simulation_.add_controller({.name = "standby", .role = ControllerRole::standby},
-                                               witness_.watch(Party::standby, shared_budget_.watch(standby_program)));
+        standby_ = &simulation_.add_controller(
+            {.name = "standby", .role = ControllerRole::standby},
+            witness_.watch(Party::standby, shared_budget_.watch(trial_.standby_only_reads ? reading_standby_program
+                                                                                          : standby_program)));
     }
     for (const Mishap& mishap : trial_.mishaps) schedule(mishap);
     schedule_history_queries();
@@ -81,6 +83,8 @@ void CheckedRun::schedule(const Mishap& mishap) {
         case Mishap::Kind::controller_mute:
         case Mishap::Kind::controller_deaf:
             return schedule_cut(mishap, *primary, simulation_.gateways());
+        case Mishap::Kind::standby_paused:
+            return during([this] { standby_->pause(); }, [this] { standby_->resume(); });
         default:
             return during([this] { standby_->power_off(); }, [this] { standby_->power_on(); });
     }

@@ -9,9 +9,9 @@ namespace {
 
 constexpr std::array disk_names{"kept", "empty", "old"};
 constexpr std::array<const char*, number(Mishap::Kind::count)> mishap_names{
-    "full disk",          "broken links",    "replays",        "controller off",
-    "controller paused",  "standby off",     "planned stop",   "replaced",
-    "standby apart from", "controller mute", "controller deaf"};
+    "full disk",          "broken links",    "replays",         "controller off",
+    "controller paused",  "standby off",     "planned stop",    "replaced",
+    "standby apart from", "controller mute", "controller deaf", "standby paused"};
 
 /// Devices and flows are given by their places, which end their names.
 std::string list(const auto& values) { return fmt::format("[{}]", fmt::join(values, " ")); }
@@ -58,7 +58,10 @@ std::string describe(const Trial& trial) {
         "{} plant, {:g} s, router {}, {} radios a gateway, {} channels, {} neighbours, queues of {}, boot count {}{}\n",
         name, to_seconds(trial.scenario.duration), trial.options.router, radio.gateway_radios,
         radio.hardware.channels.size(), radio.hardware.neighbours, radio.hardware.queue_messages,
-        trial.options.boot_count, trial.standby ? ", a standby" : "");
+        trial.options.boot_count,
+        !trial.standby             ? ""
+        : trial.standby_only_reads ? ", a standby that only reads"
+                                   : ", a standby");
     for (std::size_t i = 0; i < positions.size(); ++i) {
         lines +=
             fmt::format("  {} at ({:.0f}, {:.0f})\n", directory.devices[i].name, positions[i]->x_m, positions[i]->y_m);

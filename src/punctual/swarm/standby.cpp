@@ -9,9 +9,11 @@ namespace {
 
 class Standby final : public sim::ControlProgram, private ControlListener {
 public:
-    Standby(Instant now, const ApplicationSetting& setting, ControlPort& port) : setting_(setting), port_(port) {
+    Standby(Instant now, const ApplicationSetting& setting, ControlPort& port, bool commands)
+        : setting_(setting), port_(port) {
         port.subscribe(*this);
         for (const FlowEntry& flow : setting.directory.flows) {
+            if (flow.spec.direction == Direction::down && !commands) continue;
             port.open(flow.spec.id);
             if (flow.spec.direction == Direction::down) beats_.emplace(now, flow.spec);
         }
@@ -50,7 +52,12 @@ private:
 
 std::unique_ptr<sim::ControlProgram> standby_program(Instant now, const ApplicationSetting& setting,
                                                      ControlPort& port) {
-    return std::make_unique<Standby>(now, setting, port);
+    return std::make_unique<Standby>(now, setting, port, true);
+}
+
+std::unique_ptr<sim::ControlProgram> reading_standby_program(Instant now, const ApplicationSetting& setting,
+                                                             ControlPort& port) {
+    return std::make_unique<Standby>(now, setting, port, false);
 }
 
 }  // namespace punctual::swarm

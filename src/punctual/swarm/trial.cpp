@@ -57,6 +57,42 @@ public:
         }
     }
 
+    /// One of the ways in which a budget passes from one controller to the next, with outages that spend it.
+    void draw_succession() {
+        choose_time();
+        const DeviceIndexes victim{number(trial_.plant.directory.flows[dice_.one_of(flows_)].spec.device)};
+        const auto outages = [&] { again_and_again(2, 1s, 3s, [&] { add(event::Obstruct{victim, 120}); }); };
+        const auto restart = [this] { trial_.mishaps.push_back({Mishap::Kind::controller_off, at_, lasts_}); };
+        const Duration from = at_;
+        outages();
+        switch (dice_.below(4)) {
+            case 0:
+                trial_.standby = true;
+                at_ = std::min(at_, trial_.scenario.duration - closing_calm);
+                trial_.mishaps.push_back({Mishap::Kind::standby_paused, from, at_ - from});
+                again_and_again(1, 1s, 10s, restart);
+                break;
+            case 1:
+                trial_.standby = trial_.standby_only_reads = true;
+                again_and_again(1, 1s, 10s, restart);
+                break;
+            case 2:
+                // The controller goes a second or more into a blackout, and comes back after it.
+                again_and_again(3, 2s, 6s, [&] {
+                    add(event::PowerOff{gateways_});
+                    const Duration end = std::min(at_ + lasts_ + 1s, trial_.scenario.duration - closing_calm);
+                    trial_.mishaps.push_back({Mishap::Kind::controller_off, at_ + lasts_ / 2, end - at_ - lasts_ / 2});
+                });
+                break;
+            default:
+                // Commanders that live too short a time to promise.
+                for (lasts_ = 50ms; at_ + lasts_ < std::min(from + 45s, trial_.scenario.duration - closing_calm);
+                     at_ += dice_.between(1s, 3s))
+                    restart();
+        }
+        outages();
+    }
+
 private:
     /// Half the faults begin just after another begins or ends, which is where recovery is half done.
     void choose_time() {
@@ -203,6 +239,7 @@ Trial draw_trial(std::uint64_t seed) {
     faults.draw(few_faults ? 2 : size == PlantSize::small ? 48 : 16);
     for (int i = 0; i < 12; ++i) trial.history_queries.push_back(dice.between(20s, trial.scenario.duration - 65s));
     if (dice.chance(0.3)) faults.draw_planned_restarts();
+    if (dice.chance(0.2)) faults.draw_succession();
     return trial;
 }
 

@@ -27,6 +27,7 @@ struct Mishap {
         standby_apart,    ///< The standby can't reach the gateways in `devices`.
         controller_mute,  ///< What the primary sends is held back, while it still hears.
         controller_deaf,
+        standby_paused,
         count
     };
     Kind kind = Kind::full_disk;
@@ -51,6 +52,7 @@ struct Trial {
     /// Too heavy for their paths, and of the lowest priority. The others must fare as if these were not there.
     FlowIndexes heavy_flows;
     bool standby = false;  ///< A second controller opens every flow, and commands the valves that it has charge of.
+    bool standby_only_reads = false;  ///< It opens no valve.
     /// When to ask for some of the history. Every flow's whole history is asked for at the end.
     std::vector<Duration> history_queries;
     Duration linger{};  ///< Of the scenario's duration, what was added to give flows longer to return.
