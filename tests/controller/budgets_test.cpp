@@ -216,6 +216,33 @@ TEST_F(Budgets, ASensorThatKeepsAnOlderAndShorterPeriodIsNotRefundedItsMisses) {
     EXPECT_LE(left(seat, pressure), 100 - 39);
 }
 
+/// Just after a heartbeat, a reading is due, an alarm begins and the sensor restarts. Each sends a reading at once, and
+/// all are lost.
+struct TwoAtOnce : Budgets {
+    int promised_misses(double q, Duration min_period) {
+        directory.flows[number(pressure)].spec.q = q;
+        directory.flows[number(pressure)].spec.min_period = min_period;
+        Seat& seat = add({pressure});
+        repeat(100, 100ms, [&](int i) { i % 10 == 0 ? sample(pressure) : prove(pressure); });
+        EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+        prove(pressure);
+        run_for(1us);
+        int missed = 2;
+        for (; seat.state(pressure) == FlowState::admitted; run_for(min_period * 15 / 16)) ++missed;
+        return missed;
+    }
+};
+
+TEST_F(TwoAtOnce, KnownIssueOverdrawASmallBudget) {
+    const int missed = promised_misses(0.99, 50ms);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 20), "missed");
+}
+
+TEST_F(TwoAtOnce, KnownIssueOverdrawTheSmallestBudget) {
+    const int missed = promised_misses(0.999, 250ms);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 2), "missed");
+}
+
 TEST_F(Budgets, AControllerWhoseLinksCloseRisksNoMoreThanItsSuccessorCharges) {
     Seat& first = add({valve});
     admit(first, valve);
