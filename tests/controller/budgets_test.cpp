@@ -433,6 +433,22 @@ TEST_F(Budgets, KnownIssueASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHea
     EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 100), "missed");
 }
 
+TEST_F(Budgets, KnownIssueAnOlderPeriodThatShowsOnlyInAnOutageIsRefunded) {
+    Seat& seat = add({pressure});
+    admit(seat, pressure);
+    sample(pressure);
+    run_for(50ms);
+    readings(60, std::nullopt);
+    readings(1);
+    tell(wire::Evidence{.proofs = {{.flow = pressure,
+                                    .next_serial = next_serial[pressure],
+                                    .sent_after = now,
+                                    .path = PathReport{},
+                                    .steady_readings = 62}}});
+    run_for(1ms);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(left(seat, pressure), 100 - 39), "seat");
+}
+
 TEST_F(Budgets, KnownIssueAControllerThatStallsTellsItsApplicationNothing) {
     directory.flows[number(pressure)].spec.q = 0.99;
     Seat& seat = add({pressure});
