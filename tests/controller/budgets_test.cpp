@@ -394,6 +394,16 @@ TEST_F(Relapses, ARestartGivesNoMoreFreeMarks) {
     EXPECT_LT(fail_once(second), 1s);
 }
 
+// No promised reading is on time, and 13 misses running have a chance under 10^-9.
+TEST_F(Relapses, KnownIssueAPathThatFailsOnlyWhenPromisedIsReadmittedAfterEachLull) {
+    directory.flows[number(pressure)].spec.period = 50ms;
+    directory.flows[number(pressure)].spec.q = 0.8;
+    Seat& seat = add({pressure});
+    for (int mark = 0; mark < 3; ++mark) fail_once(seat);
+    const std::int64_t missed = fail_once(seat) / 50ms + fail_once(seat) / 50ms;
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(missed, 13), "missed");
+}
+
 TEST(Pace, JitterAboutThreeQuartersOfThePeriodIsNoChange) {
     const FlowSpec spec{.period = 200ms, .min_period = 150ms};
     control::Pace pace(spec);
