@@ -7,3 +7,4 @@
 **Fix:** the error is unknown until a peer's clock has been heard, and nothing ages until then.
 **Cost:** a gateway that is alone trims only for size and room.
 **Test:** `OneWrongClock.WipesNothingBeforeItHasHeardThePeers`.
+The tester's script passed once. Later it could not be tried, since the metrics of a gateway under libfaketime did not answer. With a wait of 5 s in place of the metrics, it found no row missing.
