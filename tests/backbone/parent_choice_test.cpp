@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
+#include "punctual/mesh/backbone/place.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -54,6 +55,17 @@ TEST_F(Choice, ANodeMovesOnlyForAPlainGain) {
     offers(*rival, 92);
     EXPECT_EQ(review().move_to, nullptr);
     offers(*rival, 30);
+    EXPECT_EQ(review().move_to, rival);
+}
+
+TEST_F(Choice, ANodeWhoseReadingsHaveLessThanACyclePaysForAQuickerParent) {
+    offers(*parent, 20);
+    offers(*rival, 35);
+    parent->advert.state[0] = MeanCode::encode(12);
+    rival->advert.state[0] = MeanCode::encode(4);
+    demands.on_own_flow(now, {.period = 1s, .min_period = 1s, .deadline = 120ms}, 1s);
+    EXPECT_EQ(review().move_to, nullptr);
+    demands.on_own_flow(now, {.period = 1s, .min_period = 1s, .deadline = 30ms}, 1s);
     EXPECT_EQ(review().move_to, rival);
 }
 

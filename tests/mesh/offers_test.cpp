@@ -1,6 +1,7 @@
 #include "punctual/mesh/graph/offers.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "mesh/fakes.hpp"
 
@@ -42,7 +43,7 @@ protected:
         hear(from, {.advert = {.rank = 3 * rank_per_hop}, .offers = {{flow, {.rank = rank}}}});
     }
 
-    std::vector<std::pair<FlowId, int>> told_within(Duration time) {
+    std::vector<std::pair<FlowId, int>> told_within(Duration time, bool acknowledged = true) {
         std::vector<std::pair<FlowId, int>> told;
         sent.clear();
         for (const Instant end = now + time; now < end; now += 5ms) {
@@ -50,7 +51,7 @@ protected:
             if (now < offers.round_due() || offers.fill(now, packet) == nullptr) continue;
             for (const RouteOffer& one : packet.offers) told.emplace_back(one.flow, one.advert.rank);
             sent.insert(sent.end(), packet.offers.begin(), packet.offers.end());
-            offers.on_try(now, true);
+            offers.on_try(now, acknowledged);
         }
         return told;
     }
@@ -82,6 +83,13 @@ TEST_F(Relay, PassesOnAWayThatComesBackBeforeARoundHasToldOfItsEnd) {
     downlinks.on_command(now, valve, child, {.returned = true, .expected_rank = no_way_left}, true);
     offer(child, valve, 8);
     EXPECT_THAT(told_within(1s), ElementsAre(Pair(valve, 12)));
+}
+
+TEST_F(Relay, KnownIssueNewsThatNobodyHasAcknowledgedIsNotRepeated) {
+    offer(child, valve, 20);
+    told_within(150ms, false);
+    const auto told = told_within(2s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, testing::Contains(Pair(valve, 24))), "");
 }
 
 TEST_F(Relay, PassesOnACheaperRouteWithinASecond) {

@@ -25,10 +25,6 @@ constexpr double unfit_share = 0.76;
 constexpr double frame_ms = 4;
 /// A frame may survey a channel if its messages would still have this much to spare after failing.
 constexpr Duration waiting_margin = 45ms;
-/// A node with appointments may contend this often, with so many tries saved up. More would jam the contention of
-/// others.
-constexpr Duration spill_gap = 200ms;
-constexpr int spill_burst = 3;
 
 }  // namespace
 
@@ -232,8 +228,7 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     const bool up = ended.load == Try::Load::readings;
     if (ended.rest > 0us) rests_until_ = now + ended.rest;
     if (!up && ended.load != Try::Load::commands) return;
-    if (up && ended.went && !ended.appointed && radios_.calendar().page(0).sends != 0)
-        spilt_until_ = std::max(spilt_until_, now) + spill_gap;
+    if (up && ended.went && !ended.appointed && radios_.calendar().page(0).sends != 0) spills_.on_try(now);
     if (up && ended.went) router_->on_sent(now, ended.took);
     if (ended.to == nullptr) return queue_.finish(ended.radio, false);
     if (!up) descent_.on_try(now, ended);
@@ -311,8 +306,8 @@ Outlook Forwarder::outlook(Instant now, Direction direction, const Ways& ways) {
             .queue = queue_.items(),
             .is_valve = topology_.downlinks().has_own(),
             .place = backbone_ != nullptr ? backbone_->place(now) : BackbonePlace(),
-            .may_spill_at = spilt_until_ - spill_burst * spill_gap,
-            .spills_rested_at = spilt_until_};
+            .may_spill_at = spills_.next_at(),
+            .spills_rested_at = spills_.rested_at()};
 }
 
 Advert Forwarder::summarise(Instant now, Direction direction, const Ways& ways) {

@@ -6,6 +6,7 @@
 #include "punctual/mesh/evidence/hop_watch.hpp"
 #include "punctual/mesh/forward/descent.hpp"
 #include "punctual/mesh/forward/merging.hpp"
+#include "punctual/mesh/forward/spill_ration.hpp"
 #include "punctual/mesh/forward/vigil.hpp"
 #include "punctual/mesh/graph/topology.hpp"
 #include "punctual/mesh/link/radios.hpp"
@@ -90,7 +91,7 @@ private:
     Router* router_;
     Backbone* backbone_ = nullptr;
     Instant released_at_ = never;  ///< Since when the readings have been trying to go by contention.
-    Instant spilt_until_ = Instant::min() + 1h;
+    SpillRation spills_;
     Queue queue_;
     SeenMessages seen_;
     Descent descent_;

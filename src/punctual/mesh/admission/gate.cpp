@@ -45,6 +45,7 @@ void Gate::on_message(Instant now, const Message& message) {
     if (!message.goes_down() && !message.is_spare()) intake_.on_message(now, message);
     if (!message.has_deadline() && message.kind != Kind::spare_reading) return;
     message.is_spare() ? spare_level_.on_message(now, lowest_priority) : level_.on_message(now, message.priority);
+    if (message.is_spare()) spare_.add(now, 1);
     if (std::exchange(last_flow_, message.flow) != message.flow) rivals_.add(now, 1);
 }
 
@@ -83,6 +84,8 @@ void Gate::advertise(Instant now, const Neighbour* parent, RouterState& state) {
     const RouterState told = told_lately ? parent->advert.state : RouterState{};
     ahead_ = told[2];
     const bool appointed = outlet_.capacity > 0;
+    // What was late for want of an appointment is no measure of what fits in one.
+    if (!std::exchange(appointed_, appointed) && appointed) level_.forget();
     // Tries by contention say nothing of a link with appointments.
     const bool cut_off = now - std::exchange(advertised_at_, now) > longest_advert_gap ||
                          (parent != nullptr && !appointed && parent->link.failures() >= cut_off_failures);
@@ -92,7 +95,9 @@ void Gate::advertise(Instant now, const Neighbour* parent, RouterState& state) {
     intake_.follow(now, for_load ? outlet_ : Intake::Outlet{outlet_.capacity}, ahead_);
     if (const Late late = std::exchange(late_, {}); for_load && !grows_) {
         level_.on_late(now, (appointed ? appointed_late_weight : 1) * static_cast<double>(late.promised));
-        spare_level_.on_late(now, static_cast<double>(late.spare));
+        // A few spare readings take only the room that an appointment has left, and crowd nobody out.
+        const bool few = appointed && spare_.at(now) < loaded_rate;
+        spare_level_.on_late(now, few ? 0 : static_cast<double>(late.spare));
     }
     spare_level_.follow(now, 0, loaded);
     const double waste = wasted_ms_.at(now);

@@ -77,6 +77,8 @@ private:
     bool gateway_died_ = false;
     Instant failing_over_until_ = Instant::min();
     bool crowded_ = false;
+    bool appointed_ = false;
+    FadingRate spare_{1s};
 };
 
 }  // namespace punctual::mesh

@@ -54,6 +54,11 @@ double Level::raised(Instant now, double from, double share, double total) const
     return std::min(level, highest_level);
 }
 
+void Level::forget() {
+    late_ = FadingRate(memory);
+    integral_ = value_ = 0;
+}
+
 void Level::follow(Instant now, double other_strain, bool loaded) {
     const double seconds = to_seconds(now - std::exchange(followed_at_, now));
     double total = 0;

@@ -21,6 +21,8 @@ public:
 
     /// Moves the level on to `now`. `other_strain` counts as that share of late messages.
     void follow(Instant now, double other_strain, bool loaded);
+    /// The cause of all lateness so far is gone.
+    void forget();
     [[nodiscard]] double value() const { return value_; }
 
 private:

@@ -26,7 +26,8 @@ void Demands::on_own_flow(Instant now, const FlowSpec& flow, std::optional<Durat
         return static_cast<float>(size * to_ms(cycle_) /
                                   to_ms(std::clamp(gap, flow.min_period, std::max(flow.min_period, slowest_pace))));
     };
-    *own = {flow.id, load(pace.value_or(slowest_pace)), load(pace ? flow.min_period : slowest_pace), now};
+    *own = {flow.id, load(pace.value_or(slowest_pace)), load(pace ? flow.min_period : slowest_pace), now,
+            flow.direction == Direction::up && flow.deadline < cycle_};
 }
 
 void Demands::on_child(Instant now, Address child, std::size_t radio, Demand demand) {
@@ -65,6 +66,8 @@ Demand Demands::total(double reserve) const {
     }
     return total;
 }
+
+bool Demands::is_hurried() const { return std::ranges::any_of(own_, &Own::hurried); }
 
 bool Demands::is_child(Address address) const { return std::ranges::count(children_, address, &Child::address) > 0; }
 

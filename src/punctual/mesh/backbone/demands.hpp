@@ -36,6 +36,8 @@ public:
     [[nodiscard]] Demand total(double reserve) const;
     [[nodiscard]] const std::vector<Child>& children() const { return children_; }
     [[nodiscard]] bool is_child(Address address) const;
+    /// Whether one of this device's flows has a deadline of less than a cycle.
+    [[nodiscard]] bool is_hurried() const;
 
 private:
     struct Own {
@@ -43,6 +45,7 @@ private:
         float present = 0;
         float most = 0;
         Instant seen_at;
+        bool hurried = false;
     };
 
     Duration cycle_;

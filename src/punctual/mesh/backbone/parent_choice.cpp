@@ -32,6 +32,9 @@ constexpr double mute_blame = 5.2;
 constexpr double slow_from_ms = 30;
 constexpr double most_slow_ms = 20;
 constexpr double slow_price = 0.7;
+/// For a node whose own readings have less than a cycle, every millisecond counts: a hop more costs as much as a link
+/// that is faded a fifth of the time.
+constexpr double hurried_price = 6;
 /// The lowest recent price follows a rising one by this share a second.
 constexpr double price_rise_per_s = 0.068;
 /// Reviews thin out while nothing changes, until the price has risen by this factor.
@@ -114,6 +117,7 @@ double ParentChoice::cost_through(Instant now, const Neighbour& neighbour, const
     }
     const double utilisation = utilisation_without(neighbour, present ? asked.ticks : 0);
     price += slow_price * std::clamp(delay_of(neighbour).mean - slow_from_ms, 0.0, most_slow_ms);
+    if (demands_.is_hurried()) price += hurried_price * std::min(delay_of(neighbour).mean, most_slow_ms);
     return price + link_cost(neighbour, load, asked.utilisation, utilisation) / load + blame_of(now, neighbour);
 }
 

@@ -64,15 +64,27 @@ Moments delay_by_contention(const Neighbour& parent, Duration cycle) {
     return (parent.advert.hops + 1) * until_success(one_try, chance) + wired_delay;
 }
 
+/// A try by contention goes to whichever radio of a gateway is best, though another is the parent.
+bool is_gateway(const Way& way) { return !way.detour && way.advert.rank == 0; }
+
+/// Where a neighbour has time to spare and tries succeed, a frame more harms nobody. The parent's own estimate may be
+/// long out of date.
+bool is_quiet(const Outlook& outlook) {
+    const auto quiet = [](const Neighbour& next) {
+        return next.prospect.utilisation < quiet_utilisation && next.link.free_chance() > quiet_chance;
+    };
+    const Neighbour& parent = *outlook.place.parent;
+    return quiet(parent) ||
+           std::ranges::any_of(outlook.ways, [&](const Way& way) { return is_gateway(way) && quiet(*way.next); });
+}
+
 }  // namespace
 
 bool should_spill(const Outlook& outlook) {
     const BackbonePlace& place = outlook.place;
     if (place.failing) return true;
     if (place.booked_out) return false;
-    // Where the parent has time to spare and tries succeed, a frame more harms nobody.
-    const bool quiet =
-        place.parent->prospect.utilisation < quiet_utilisation && place.parent->link.free_chance() > quiet_chance;
+    const bool quiet = is_quiet(outlook);
     if (outlook.now < outlook.may_spill_at && !quiet) return false;
     // A flow that is held out must be able to show that it could return, but only with tries that nobody else needs.
     const bool crowded = place.parent->prospect.utilisation >= crowded_utilisation;
@@ -150,9 +162,17 @@ PathReport forecast(const Outlook& outlook, const FlowSpec& flow) {
     // The measured delay is mostly that of messages with time to wait for their appointments.
     const bool may_spill = parent != nullptr && outlook.now >= outlook.may_spill_at &&
                            outlook.offered.value_or(Offered{flow.period}).pace > spilling_pace;
-    if (may_spill && bound(delay, flow.q) > flow.deadline)
-        delay = std::ranges::min(delay, delay_by_contention(*parent, outlook.place.cycle), {},
+    const auto contend_at = [&](const Neighbour& next) {
+        if (bound(delay, flow.q) <= flow.deadline) return;
+        delay = std::ranges::min(delay, delay_by_contention(next, outlook.place.cycle), {},
                                  [&](Moments m) { return bound(m, flow.q); });
+    };
+    if (may_spill) {
+        contend_at(*parent);
+        for (const Way& way : outlook.ways) {
+            if (is_gateway(way)) contend_at(*way.next);
+        }
+    }
     return {.bound = bound(delay, flow.q), .chebyshev_bound = chebyshev_bound(delay, flow.q)};
 }
 
