@@ -1,5 +1,6 @@
 // A controller that runs on while its plant is put back from a backup.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "controller/bench.hpp"
 
@@ -82,6 +83,30 @@ TEST_F(RestoredPlant, ABootCounterThatWentBackWithTheGatewaysRecordIsMarked) {
     report_boot(3, 3);
     EXPECT_EQ(seat.controller.status(pressure).cause, Cause::boot_counter);
     EXPECT_THAT(seat.controller.status(pressure).reason, HasSubstr("3.boot to 0000000072"));
+}
+
+class CommandedValve : public testing::Test, public Bench {
+protected:
+    CommandedValve() { admit(primary, valve); }
+
+    /// Returns the deadline that the gateways are given.
+    Duration propose(Seat& other, Duration deadline) {
+        repeat(40, 250ms, [&](int) { command(primary); });
+        Directory changed = directory;
+        ++changed.version;
+        changed.flows[number(valve)].spec.deadline = deadline;
+        other.controller.propose(changed);
+        run_for(200ms);
+        EXPECT_EQ(directory.version, changed.version);
+        return directory.flows[number(valve)].spec.deadline;
+    }
+
+    Seat& primary = add({valve}, {.name = "A"});
+};
+
+TEST_F(CommandedValve, KnownIssueGetsADeadlineFromAStandbyThatItsControllerCannotKeep) {
+    const Duration deadline = propose(add({valve}, {.name = "B", .role = ControllerRole::standby}), 2ms);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deadline, 60ms), "");
 }
 
 }  // namespace
