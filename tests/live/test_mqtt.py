@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import time
+import unittest
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -56,6 +57,7 @@ class Mqtt(LiveTest):
         self.assertEqual(reading["valid_until_ms"] - reading["sampled_ms"], 700)
         eventually(lambda: self.states().get(ODD_NAME) == "admitted")
         self.assertEqual(self.messages("punctual/readings/+", "--retained-only"), {})
+        eventually(lambda: not self.messages(f"punctual/status/{ODD_LEVEL}", "--retained-only"), 10)
 
         bridge.kill()
         bridge.wait()
@@ -132,6 +134,25 @@ class Mqtt(LiveTest):
         old = itertools.takewhile(lambda time_ms: time_ms < resumed_ms, sampled_ms)
         # The next message after the stall takes a probe along, so it may go a period later, and then 300 ms more.
         self.assertEqual([time_ms for time_ms in old if stopped_ms + 500 < time_ms < resumed_ms - 500], [])
+
+    @unittest.expectedFailure
+    def test_known_issue_no_reading_that_a_stalled_broker_held_says_good(self) -> None:
+        broker = self.start_broker()
+        self.start("mqtt", "--broker", self.port)
+        subscriber = self.start("-h", "127.0.0.1", "-p", self.port, "-t", "punctual/readings/+",
+                                program=Path("mosquitto_sub"))
+        assert subscriber.stdout
+        good = (reading for reading in map(json.loads, subscriber.stdout) if reading["quality"] == "good")
+        flows: set[str] = set()
+        while len(flows) < 3:
+            flows.add(next(good)["flow"])
+        stopped_ms = 1000 * time.time()
+        broker.send_signal(signal.SIGSTOP)
+        time.sleep(2)
+        resumed_ms = 1000 * time.time()
+        broker.send_signal(signal.SIGCONT)
+        held = itertools.takewhile(lambda reading: reading["sampled_ms"] < resumed_ms, good)
+        self.assertFalse([old for old in held if stopped_ms < old["sampled_ms"] < old["valid_until_ms"] < resumed_ms])
 
     def test_a_revoked_bridge_goes_offline_and_says_why(self) -> None:
         self.start_broker()

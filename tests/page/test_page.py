@@ -218,6 +218,7 @@ class Page(unittest.TestCase):
         ranking = [text.split() for text in self.texts("#loads .entry")]
         self.assertEqual([row[0] for row in ranking[:4]], ["Gateway"] * 3 + ["Relay"])
         self.assertEqual(ranking[2][1:3], ["GW-1", "0"])
+        self.assertEqual(self.texts("#loads .degraded b"), ["Gateway GW-1"])
         relays = [int(row[2]) for row in ranking[3:]]
         self.assertEqual(relays, sorted(relays, reverse=True))
         self.browser.find_element(By.CSS_SELECTOR, "#loads .entry").click()
@@ -251,6 +252,25 @@ class Page(unittest.TestCase):
         self.browser.execute_script("location.hash = 'flow=PV-1003.OUT&t=62'")
         self.wait_for_text("#clock", "At 62 s")
         self.wait_for_text("#flow-name", "PV-1003.OUT")
+
+    def test_a_link_to_no_flow_or_to_no_time_says_nothing_false(self) -> None:
+        self.browser.get(self.view(PILOT, self.folder / "record") + "#flow=PT-1070&t=1e30")
+        self.wait_for_text("#clock", "At 83 s")
+        self.assertEqual(self.texts("#flow-name"), ["The plant has no flow PT-1070"])
+        self.assertFalse(self.browser.find_element(By.ID, "trouble").is_displayed())
+
+    def test_an_event_from_before_a_zoomed_part_is_gone_to(self) -> None:
+        plant = self.folder / "plant of a long loss"
+        plant.mkdir()
+        for name, text in LONG_PLANT.items():
+            (plant / name).write_text(text)
+        scenario = LONG_SCENARIO.replace("28800", "1100").replace("28790", "1090").replace("10000", "500")
+        url = self.view(plant, self.record_of("long loss", plant, scenario.replace("for_s = 30", "for_s = 400")))
+        self.browser.get(url + "zoom/880/")
+        self.wait_for_text(".alarm", "Gateway lost: GW-1")
+        self.browser.find_element(By.ID, "events-tab").click()
+        self.browser.find_element(By.XPATH, "//*[@id='events']/button[b='Gateway GW-1: lost']").click()
+        self.wait_for_text("#clock", "At 50")
 
     def test_a_search_with_no_match_shows_no_flow(self) -> None:
         self.browser.get(self.view(PILOT, self.folder / "record"))
@@ -401,3 +421,21 @@ class Page(unittest.TestCase):
 
         self.server.terminate()
         self.wait_for(lambda: self.browser.find_element(By.ID, "trouble").is_displayed())
+
+    def test_an_open_page_follows_a_server_that_was_restarted_between_two_looks(self) -> None:
+        state = self.folder / "restarted state"
+        self.start("run", PILOT, "--state", state)
+        url = self.live_view(PILOT, state)
+        self.browser.get(url)
+        self.wait_for_text("#clock", "Now")
+        # Its requests are held until the new server is up, so that none fails.
+        self.browser.execute_script("const ask = fetch; const up = new Promise((go) => { window.go = go; });"
+                                    "window.fetch = (path) => { window.held = true; return up.then(() => ask(path)); }")
+        self.wait_for(lambda: self.browser.execute_script("return window.held"))
+        self.server.terminate()
+        self.server.wait()
+        again = self.start("view", PILOT, "--state", state, "--port", str(urlsplit(url).port))
+        assert again.stdout
+        again.stdout.readline()
+        self.browser.execute_script("go()")
+        self.wait_for(lambda: not self.browser.execute_script("return window.held"))

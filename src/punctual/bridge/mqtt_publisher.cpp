@@ -89,7 +89,11 @@ void MqttPublisher::publish_status(const FlowStatus& status, bool is_change) {
     const Json json{{"flow", tag->name}, {"state", name(status.state)},
                     {"reason", reason},  {"deadline_ms", to_ms(status.deadline)},
                     {"q", status.q},     {"valid_until_ms", unix_ms(time_of_day_() + status_life)}};
-    publish_({prefix_ + "/status/" + tag->level, text_of(json), true, status_life, is_change});
+    // A retained promise would outlive the bridge. It only takes the place of the mark before it, as briefly as a
+    // broker allows: the other way to end that is an empty message, which subscribers could not parse.
+    const bool promise = status.state == FlowState::admitted;
+    publish_({prefix_ + "/status/" + tag->level, text_of(json), is_change || !promise,
+              promise && is_change ? 1s : status_life, is_change});
 }
 
 void MqttPublisher::renew() {

@@ -10,7 +10,7 @@ namespace punctual::bridge {
 /// Turns a plant's readings and status into MQTT messages. It does no I/O.
 ///
 /// A will covers one topic only, so each flow's retained status is a lease: the broker discards it unless it is
-/// renewed.
+/// renewed. `admitted` is repeated, and not kept.
 class MqttPublisher final : private ControlListener {
 public:
     static constexpr std::chrono::seconds status_life = 4s;

@@ -47,8 +47,13 @@ void RegisterBank::on_directory(const Directory& directory) {
 void RegisterBank::on_reading(const Reading& reading) { keep(reading.flow, reading.payload, reading.sent_after); }
 
 void RegisterBank::on_command_result(const CommandResult& result) {
-    if (result.outcome == CommandOutcome::confirmed) return keep(result.flow, result.payload, result.issued);
-    if (find(result.flow) != nullptr) tags_[number(result.flow)].writes.on_unconfirmed(result.issued);
+    if (find(result.flow) == nullptr) return;
+    Tag& tag = tags_[number(result.flow)];
+    if (result.outcome != CommandOutcome::confirmed) return tag.writes.on_unconfirmed(result.issued);
+    // Receipts may overtake each other, and writes that were received together are issued at the same time.
+    if (result.id < tag.confirmed) return;
+    tag.confirmed = result.id;
+    keep(result.flow, result.payload, result.issued);
 }
 
 void RegisterBank::on_charge(FlowId flow, bool in_charge) {
@@ -63,8 +68,6 @@ void RegisterBank::on_status(const FlowStatus& status) {
 void RegisterBank::keep(FlowId flow, const Payload& payload, Instant sent_after) {
     if (find(flow) == nullptr) return;
     Tag& tag = tags_[number(flow)];
-    // Readings come in order, but receipts may not.
-    if (tag.flow->direction == Direction::down && sent_after < tag.sent_after) return;
     tag.payload = payload;
     tag.sent_after = sent_after;
 }

@@ -45,6 +45,7 @@ private:
         FlowState state = FlowState::pending;
         Payload payload;  ///< The last reading, or the last command that the valve confirmed.
         Instant sent_after = Instant::min();
+        CommandId confirmed{};
         ValveWrites writes;
     };
 

@@ -35,13 +35,23 @@ public:
         live_.choose_plant(folder_);
         client::ControllerClient observer(loop, live_.access(), {.role = ControllerRole::observer, .mirror = true});
         observer.connect();
-        page::LiveSource live(plant, observer, net::utc_now());
+        page::LiveSource live(plant, observer, net::utc_now(), [this] { return reread(); });
+        const net::Ticker running(loop, page::LiveSource::running_gap, [&] { live.note_running(); });
         const net::Ticker paths(loop, 1s, [&] { live.note_paths(); });
         const RefusalNews refusals(loop, observer);
         return serve(loop, live.source());
     }
 
 private:
+    [[nodiscard]] std::optional<Plant> reread() const {
+        try {
+            return load_plant(folder_);
+        } catch (const std::exception& error) {
+            fmt::print(stderr, "The map keeps its old places: {}\n", error.what());
+            return std::nullopt;
+        }
+    }
+
     ExitStatus serve(net::Loop& loop, page::Source& source) const {
         loop.stop_on_signals();
         const page::Server server(source, endpoint_.host, endpoint_.port);

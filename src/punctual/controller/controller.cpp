@@ -17,7 +17,10 @@ Controller::~Controller() = default;
 
 void Controller::on_link_up(Instant now, LinkId link, const Peer& peer) {
     logic_->advance(now);
-    if (peer.gateway) logic_->on_link_up(link, *peer.gateway);
+    if (peer.gateway) {
+        logic_->around.roster.introduce(*peer.gateway, peer.name);
+        logic_->on_link_up(link, *peer.gateway);
+    }
     logic_->tell();
 }
 

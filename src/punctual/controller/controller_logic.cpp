@@ -17,6 +17,14 @@ constexpr std::size_t least_copies = 3;
 constexpr int rounds_at_once = 4;
 constexpr Duration rest_between_rounds = 1ms;
 
+template <class Message>
+void send_dated(control::Surroundings& around, std::size_t copies, Message& message) {
+    for (const LinkId link : around.gateways.choose(around.now, copies)) {
+        message.sent_after = around.gateways.find(link)->clock.earliest_there(around.now);
+        around.gateways.send(link, message);
+    }
+}
+
 }  // namespace
 
 using control::GatewayLink;
@@ -110,6 +118,8 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
 }
 
 void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Claims& claims) {
+    // A controller takes even an old claim as a reason to hold back.
+    if (around.observer() && !claim_order_.is_news(around.now, claims)) return;
     around.others.on_claims(around.now, claims.instance);
     for (const wire::Claim& claim : claims.claims) {
         if (control::ValveFlow* found = flows.find_valve(claim.flow)) {
@@ -120,14 +130,16 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Claims& claims
 }
 
 void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Statuses& statuses) {
-    if (!mirror_) return;
-    mirror_->heard(around.now, statuses.keeper);
+    if (!mirror_ || !mirror_->heard(around.now, statuses)) return;
     for (const wire::StatedStatus& stated : statuses.flows) {
         const control::Flow* found = flows.find(stated.flow);
-        if (found != nullptr && found->is_open() && mirror_->take(around.now, statuses.keeper, stated)) {
+        if (found == nullptr || !mirror_->take(around.now, statuses.keeper, stated)) continue;
+        if (found->is_open()) {
             around.notices.emplace_back(found->status());
             // The next row may be this flow's too.
             tell();
+        } else {
+            mirror_->unopened().insert(stated.flow);
         }
     }
 }
@@ -235,9 +247,7 @@ void Controller::Logic::beat() {
     history.poll(around.now);
     if (const auto other = around.gateways.other_lists(around.now)) put_in_force(*other);
     if (proposed_) around.gateways.send(around.gateways.choose(around.now, 1), *proposed_);
-    if (mirror_ && mirror_->lapse(around.now)) {
-        for (const FlowEntry& each : directory.flows) around.notices.emplace_back(status(each.spec.id));
-    }
+    if (mirror_) review_mirror();
     if (around.observer()) return;
     majority_since_ = around.gateways.custodians(around.now).empty() ? never : std::min(majority_since_, around.now);
     if (around.others.review(around.now, majority_since_)) flows.review_all();
@@ -260,18 +270,37 @@ void Controller::Logic::watch_gateways() {
     flows.review_culprits();
 }
 
+void Controller::Logic::review_mirror() {
+    const auto tell_if_open = [this](FlowId id) {
+        const control::Flow* found = flows.find(id);
+        if (found == nullptr || !found->is_open()) return false;
+        around.notices.emplace_back(found->status());
+        return true;
+    };
+    std::erase_if(mirror_->unopened(), tell_if_open);
+    if (!mirror_->review(around.now, around.gateway_trouble != Cause::no_gateway)) return;
+    for (const FlowEntry& each : directory.flows) tell_if_open(each.spec.id);
+}
+
 void Controller::Logic::send_statuses() {
-    const wire::Statuses statuses{around.config.instance, around.feed.take(around.keeper)};
-    if (!statuses.flows.empty()) around.gateways.send(around.gateways.choose(around.now, 2), statuses);
+    wire::Statuses statuses{around.config.instance, around.feed.take(around.keeper)};
+    for (wire::StatedStatus& stated : statuses.flows) {
+        const control::Flow* found = flows.find(stated.flow);
+        if (found == nullptr) continue;
+        const FlowStatus now = found->status();
+        stated.budget_left = static_cast<std::uint16_t>(now.budget_left);
+        stated.in_charge = now.in_charge;
+    }
+    if (!statuses.flows.empty()) send_dated(around, 2, statuses);
 }
 
 FlowStatus Controller::Logic::status(FlowId id) const {
-    return mirror_ ? mirror_->shown(flow(id).status()) : flow(id).status();
+    return mirror_ && flow(id).is_open() ? mirror_->shown(flow(id).status()) : flow(id).status();
 }
 
 bool Controller::Logic::send_claims() {
     around.claim_is_new = false;
-    wire::Claims claims{around.config.name, {}, around.config.instance};
+    wire::Claims claims{around.config.name, {}, around.config.instance, ++claims_sent_};
     for (control::ValveFlow* each : flows.valves()) {
         if (const auto claim = each->claim()) {
             claims.claims.push_back(*claim);
@@ -282,7 +311,7 @@ bool Controller::Logic::send_claims() {
     }
     // Even with no valve, they show that this controller runs.
     const std::size_t copies = std::max(least_copies, around.gateways.majority());
-    around.gateways.send(around.gateways.choose(around.now, copies), claims);
+    send_dated(around, copies, claims);
     return !claims.claims.empty();
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "punctual/controller/explain/hearsay.hpp"
 #include "punctual/controller/flow_table.hpp"
 #include "punctual/controller/history/history_reader.hpp"
 #include "punctual/controller/standby/checkpoint_writer.hpp"
@@ -54,6 +55,7 @@ private:
     void review_gateways();
     void beat();
     void watch_gateways();
+    void review_mirror();
     void send_statuses();
     /// Returns whether there were any.
     bool send_claims();
@@ -65,6 +67,8 @@ private:
     Instant next_beat_;
     Instant next_culprit_review_ = control::long_ago;
     std::optional<control::Mirror> mirror_;
+    control::ClaimOrder claim_order_;
+    std::uint64_t claims_sent_ = 0;
     std::ptrdiff_t answering_ = 0;    ///< Gateways, at the last beat.
     Instant majority_since_ = never;  ///< Since when one has answered at every beat.
     Instant next_gateway_review_ = never;

@@ -154,7 +154,13 @@ Cause Flow::find_trouble(Lookout& lookout) {
     const Cause trouble = own ? own_trouble(lookout) : around_.gateway_trouble;
     if (!admission_.admitted()) {
         const Cause on_trial = run_trial(lookout, trouble);
-        return on_trial != Cause::none ? on_trial : await_escrow(lookout);
+        if (on_trial == Cause::none) return await_escrow(lookout);
+        // Until gateways have been heard for a while, silence and misses say only that they were not.
+        // Their first answers, too, come one after another.
+        const bool too_soon = on_trial != Cause::no_gateway && on_trial != Cause::other_controller &&
+                              admission_.cause() != Cause::none &&
+                              !lookout.passed(around_.gateways.back_at() + (own ? notice : 3 * beat_period));
+        return too_soon ? admission_.cause() : on_trial;
     }
     if (trouble == Cause::none && outruns_escrow(lookout)) {
         const Cause doubt = around_.gateways.doubt(around_.now);
@@ -411,10 +417,17 @@ std::optional<Culprit> Flow::find_culprit() const {
                                  around_, culprit_);
 }
 
+Grounds Flow::find_grounds() const {
+    return culprit_ ? Grounds{} : grounds_of(admission_.cause(), spec_.device, around_);
+}
+
 void Flow::review_culprit() {
     // A flow whose trial is going well has nothing wrong with it now, and keeps the reason that it was marked for.
     if (admission_.cause() == Cause::none || (on_trial() && !trial_.failing())) return;
-    if (const std::optional<Culprit> found = find_culprit(); found == culprit_) {
+    const bool hears =
+        around_.gateways.listening_since(around_.now) != never && around_.now >= around_.gateways.back_at() + notice;
+    if (const std::optional<Culprit> found = find_culprit();
+        found == culprit_ && (!hears || find_grounds() == grounds_)) {
         culprit_ = found;
     } else if (around_.now >= admission_.since() + shortest_mark) {
         admission_.enter(around_.now, admission_.state(), admission_.cause());
@@ -424,6 +437,7 @@ void Flow::review_culprit() {
 
 void Flow::announce() {
     culprit_ = find_culprit();
+    grounds_ = find_grounds();
     FlowStatus now = status();
     save();
     // That a valve is another controller's is no event in its history.

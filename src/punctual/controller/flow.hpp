@@ -3,6 +3,7 @@
 #include "punctual/controller/delivery/pace.hpp"
 #include "punctual/controller/explain/culprit.hpp"
 #include "punctual/controller/explain/delay_estimate.hpp"
+#include "punctual/controller/explain/grounds.hpp"
 #include "punctual/controller/promise/admission.hpp"
 #include "punctual/controller/promise/lease.hpp"
 #include "punctual/controller/promise/ledger.hpp"
@@ -171,6 +172,7 @@ private:
     bool is_spare(Lookout& lookout, Cause trouble) const;
     void review_grant();
     [[nodiscard]] std::optional<Culprit> find_culprit() const;
+    [[nodiscard]] Grounds find_grounds() const;
 
     void adopt(const FlowSpec& spec);
     void add_to_window(std::int64_t messages, std::int64_t misses);
@@ -209,6 +211,7 @@ private:
     Serial last_note_ = 0;
     Instant last_miss_ = long_ago;
     std::optional<Culprit> culprit_;  ///< As it was announced.
+    Grounds grounds_;                 ///< Likewise.
     DelayEstimate delays_;
 };
 

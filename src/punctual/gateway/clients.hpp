@@ -66,10 +66,10 @@ public:
     void deliver(Instant now, const std::vector<Arrival>& arrivals);
 
     /// To every client that listens, but the one that it came from.
-    template <class Message>
-    void pass_on(Instant now, const Message& message, LinkId from) {
+    void pass_on(Instant now, const wire::Claims& claims, LinkId from) {
+        wire::Claims dated = claims;
         for (const Client& client : clients_) {
-            if (client.link != from && client.listens(now)) outlet_.send(client.link, message);
+            if (client.link != from && client.listens(now)) send_dated(now, client, dated, claims.sent_after);
         }
     }
 
@@ -85,14 +85,22 @@ public:
 
     /// To every observer that listens.
     void show(Instant now, const wire::Statuses& statuses) {
+        wire::Statuses dated = statuses;
         for (const Client& client : clients_) {
-            if (client.listens(now) && client.hello->observer) outlet_.send(client.link, statuses);
+            if (client.listens(now) && client.hello->observer) send_dated(now, client, dated, statuses.sent_after);
         }
     }
 
     [[nodiscard]] Instant next_wakeup() const { return deliver_at_; }
 
 private:
+    /// `sent_after` is on this gateway's clock, but a client chose it.
+    template <class Message>
+    void send_dated(Instant now, const Client& client, Message& message, Instant sent_after) {
+        message.sent_after = client.clock.earliest_there(std::clamp<Instant>(sent_after, now - 60s, now));
+        outlet_.send(client.link, message);
+    }
+
     void hold(Instant now);
     void send(const Client& client, const wire::Evidence& evidence);
 

@@ -22,6 +22,7 @@ struct Mark {
     Address device{};
     const report::Change* change = nullptr;
     TrueTime since;  ///< The start of the unbroken run of marks, whose causes may differ.
+    TrueTime cause_since;
     Key key;
 };
 
@@ -31,22 +32,24 @@ std::vector<Mark> marks_at(const Board& board, Board::Step step) {
         const report::Change& now = board.state(i, step);
         if (!now.is_mark()) continue;
         TrueTime since;
-        bool marked = false;
+        TrueTime cause_since;
+        const report::Change* before = nullptr;
         for (const report::Change& change : board.changes(i)) {
-            if (change.is_mark() && !marked) since = change.at;
-            marked = change.is_mark();
+            if (before == nullptr || !before->is_mark()) since = cause_since = change.at;
+            if (before != nullptr && before->cause != change.cause) cause_since = change.at;
+            before = &change;
             if (&change == &now) break;
         }
-        marks.push_back({i, board.directory().flows[i].spec.device, &now, since, {now.cause, now.blame}});
+        marks.push_back({i, board.directory().flows[i].spec.device, &now, since, cause_since, {now.cause, now.blame}});
     }
-    std::ranges::stable_sort(marks, {}, [](const Mark& mark) { return mark.change->at; });
+    std::ranges::stable_sort(marks, {}, [](const Mark& mark) { return mark.cause_since; });
     return marks;
 }
 
 void blame_silent_relays(const Board& board, std::vector<Mark>& marks) {
     std::map<Address, TrueTime> silent;
     for (const Mark& mark : marks) {
-        if (mark.key.first == silence && mark.key.second) silent.try_emplace(*mark.key.second, mark.change->at);
+        if (mark.key.first == silence && mark.key.second) silent.try_emplace(*mark.key.second, mark.cause_since);
     }
     if (silent.empty()) return;
     std::map<Board::Step, Routes> earlier_routes;
@@ -62,7 +65,7 @@ void blame_silent_relays(const Board& board, std::vector<Mark>& marks) {
     for (Mark& mark : marks) {
         follow_way_up(mark, mark.since);
         // It may have been marked for something else already when the relay died.
-        if (mark.change->at != mark.since) follow_way_up(mark, mark.change->at);
+        if (mark.cause_since != mark.since) follow_way_up(mark, mark.cause_since);
     }
 }
 
@@ -94,6 +97,7 @@ std::vector<Alarm> gateway_alarms(const Board& board, Board::Step step, std::vec
                     .blame = gateway,
                     .reason = spell->reason,
                     .since = spell->from,
+                    .marked_since = spell->from,
                     .spell = spell};
         const auto own = std::stable_partition(marks.begin(), marks.end(),
                                                [&](const Mark& mark) { return !accounts_for(*spell, mark); });
@@ -120,13 +124,16 @@ std::vector<Alarm> alarms_at(const Board& board, Board::Step step) {
     for (const Mark& mark : marks) {
         const std::uint8_t priority = board.directory().flows[mark.flow].spec.priority;
         const auto [place, added] = places.try_emplace(mark.key, alarms.size());
-        if (added) alarms.push_back({mark.key.first, mark.key.second, mark.change->reason, mark.change->at, priority});
+        if (added)
+            alarms.push_back(
+                {mark.key.first, mark.key.second, mark.change->reason, mark.cause_since, mark.since, priority});
         Alarm& alarm = alarms[place->second];
         const bool own_cause = mark.change->cause == alarm.cause && (!alarm.blame || mark.change->blame == alarm.blame);
         if (own_cause && explained.insert(mark.key).second) {
             alarm.reason = mark.change->reason;
-            alarm.since = mark.change->at;
+            alarm.since = mark.cause_since;
         }
+        alarm.marked_since = std::min(alarm.marked_since, mark.since);
         alarm.priority = std::min(alarm.priority, priority);
         alarm.flows.push_back(mark.flow);
     }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "punctual/page/board.hpp"
+#include "punctual/scenario/flow_events.hpp"
 
 namespace punctual::page {
 
@@ -14,7 +15,8 @@ struct Alarm {
     std::optional<Address> blame;  ///< Absent if no one device is.
     std::string reason;            ///< That of its first flow to be marked for this very thing, or else of its first.
     TrueTime since;                ///< Likewise.
-    std::uint8_t priority = 0;     ///< The most important among its flows.
+    TrueTime marked_since = end_of_time;  ///< Its flows may have been marked for other causes before.
+    std::uint8_t priority = 0;            ///< The most important among its flows.
     std::vector<std::size_t> flows;
     const Spell* spell = nullptr;  ///< If it is a gateway's. It lies in the board.
 };

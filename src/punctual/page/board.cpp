@@ -12,6 +12,23 @@ Board::Board(Directory directory, Duration step, std::size_t steps)
       flows_(directory_.flows.size(), {std::vector<Slot>(steps)}),
       totals_(steps) {}
 
+void Board::set_directory(Directory directory) {
+    std::map<FlowId, Flow> before;
+    for (std::size_t i = 0; i < flows_.size(); ++i) before[directory_.flows[i].spec.id] = std::move(flows_[i]);
+    directory_ = std::move(directory);
+    flows_.clear();
+    for (const FlowEntry& entry : directory_.flows) {
+        flows_.push_back(std::move(before[entry.spec.id]));
+        flows_.back().slots.resize(totals_.size());
+    }
+    const auto unlisted = [this](const auto& kept) {
+        const auto device = std::ranges::find(directory_.devices, kept.first, &DeviceEntry::address);
+        return device == directory_.devices.end() || device->role != Role::gateway;
+    };
+    std::erase_if(spells_, unlisted);
+    std::erase_if(loads_, unlisted);
+}
+
 void Board::advance(TrueTime time) {
     const Step target = step_of(time);
     for (last_ = std::max(last_, target - std::ssize(totals_)); last_ < target;) {
@@ -58,9 +75,17 @@ void Board::add_path(std::size_t flow, const PathRow& path) {
 
 void Board::add_change(std::size_t flow, report::Change change) {
     auto& changes = flows_[flow].changes;
+    change.at = std::max(change.at, changes.back().at);
     changes.push_back(std::move(change));
-    while (changes.size() > most_changes || (changes.size() > 1 && step_of(changes[1].at) < first_step()))
-        changes.pop_front();
+    // A loop's loss may have begun with a mark of one flow that ended long ago, and gone on with another's.
+    while (directory_.flows[flow].loop.empty() && changes.size() > 2) {
+        const auto next = std::find_if_not(changes.begin() + 1, changes.end(), std::mem_fn(&report::Change::is_mark));
+        if (next == changes.end() || step_of(next->at) >= first_step()) break;
+        changes.erase(changes.begin(), next);
+    }
+    if (changes.size() <= most_changes) return;
+    if (changes[0].is_mark() && changes[1].is_mark()) changes[1].at = changes[0].at;
+    changes.pop_front();
 }
 
 void Board::add_gateway(const GatewayRow& row) {

@@ -49,12 +49,15 @@ public:
 
     Board(Directory directory, Duration step, std::size_t steps);
 
+    /// The flows and gateways that stay keep their past.
+    void set_directory(Directory directory);
     /// Makes room for everything up to `time`.
     void advance(TrueTime time);
     /// These three take what falls in a step that is held, and ignore the rest.
     void add_on_time(std::size_t flow, TrueTime sent, std::optional<Duration> delay);
     void add_misses(std::size_t flow, TrueTime sent, std::uint32_t count);
     void add_path(std::size_t flow, const PathRow& path);
+    /// Never before the last change. What a mark or a loop's loss that is still held began with is kept.
     void add_change(std::size_t flow, report::Change change);
     void add_gateway(const GatewayRow& row);
     /// What a gateway says that it hears each second. It stands until the next.

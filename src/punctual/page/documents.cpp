@@ -56,6 +56,10 @@ Json devices_json(const Source& source) {
     return devices;
 }
 
+Json started_json(const Source& source) {
+    return source.started ? Json(to_ms(source.started->time_since_epoch())) : Json();
+}
+
 Json limit_json(const std::string& name, const LoadLimits::Limit& limit) {
     return {{"name", name}, {"carried", limit.carried}, {"or_more", !limit.failed}};
 }
@@ -93,8 +97,10 @@ Recent recent_of(const Source& source, std::size_t flow, Step step) {
     found.per_second = sent / to_seconds((step - first + 1) * board.step_length());
     const FlowSpec& spec = board.directory().flows[flow].spec;
     // An observer sees no commands, but a valve that has been admitted has a controller that sends them.
-    const report::State state = board.state(flow, step).state;
-    const bool commanded = state == report::State::admitted || state == report::State::degraded;
+    const report::Change& now = board.state(flow, step);
+    const bool commanded =
+        now.state == report::State::admitted ||
+        (now.state == report::State::degraded && now.cause != "no_gateway" && now.cause != "no_controller");
     if (source.started && spec.direction == Direction::down && commanded)
         found.per_second = 1 / to_seconds(spec.period);
     return found;
@@ -165,7 +171,8 @@ Json alarms_json(const Board& board, Step step, const DevicePlaces& place_of) {
         alarms.push_back({{"title", report::cause_title(alarm.cause)},
                           {"blame", place_of(alarm.blame)},
                           {"reason", alarm.reason},
-                          {"since_s", in_seconds(alarm.since)},
+                          {"since_s", in_seconds(alarm.marked_since)},
+                          {"cause_since_s", in_seconds(alarm.since)},
                           {"until_s", until_json(alarm.spell)},
                           {"gateway", alarm.spell != nullptr ? Json(alarm.spell->state) : Json()},
                           {"priority", alarm.priority},
@@ -194,7 +201,7 @@ std::string plant_document(const Source& source) {
     for (const LinkLoad& link : source.links) links.push_back({place_of(link.from), place_of(link.to), link.frames});
     return report::json_text({{"name", source.plant.name},
                               {"version", directory.version},
-                              {"started_ms", source.started ? Json(to_ms(source.started->time_since_epoch())) : Json()},
+                              {"started_ms", started_json(source)},
                               {"step_s", to_seconds(source.board.step_length())},
                               {"summary", source.summary.empty() ? Json() : Json::parse(source.summary)},
                               {"has_gateway_states", !source.board.spells().empty()},
@@ -234,6 +241,7 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
             devices.back().update({{"state", spell->state}, {"reason", spell->reason}});
     }
     return report::json_text({{"version", directory.version},
+                              {"started_ms", started_json(source)},
                               {"step", step},
                               {"flows", flows},
                               {"devices", devices},

@@ -7,31 +7,38 @@ namespace {
 
 constexpr std::size_t most_waiting = 100'000;
 
-Board new_board(const Directory& directory) { return {directory, 1s, 300}; }
-
 }  // namespace
 
-LiveSource::LiveSource(const Plant& plant, ControlPort& port, UtcTime time_of_day)
-    : port_(port), started_(port.now()), source_(plant, new_board({})) {
+LiveSource::LiveSource(const Plant& plant, ControlPort& port, UtcTime time_of_day,
+                       std::function<std::optional<Plant>()> reread)
+    : port_(port), started_(port.now()), source_(plant, Board({}, 1s, 300)) {
     source_.started = time_of_day;
     port.subscribe(*this);
-    on_directory(port.directory());
+    LiveSource::on_directory(port.directory());
+    for (const GatewayStatus& gateway : port.gateways()) LiveSource::on_gateway(gateway);
+    reread_ = std::move(reread);
 }
 
 void LiveSource::on_directory(const Directory& directory) {
     const std::vector<FlowEntry> flows = directory.flows;
+    std::optional<Plant> plant = reread_ ? reread_() : std::nullopt;
     {
         const std::scoped_lock lock(source_.mutex);
-        source_.board = new_board(directory);
+        add_waiting();
+        source_.board.set_directory(directory);
+        if (plant) source_.plant = std::move(*plant);
     }
-    flows_.clear();
-    waiting_.clear();
+    const auto before = std::exchange(flows_, {});
     for (std::size_t i = 0; i < flows.size(); ++i) flows_[flows[i].spec.id] = {i};
-    for (const GatewayStatus& gateway : port_.gateways()) on_gateway(gateway);
     for (const FlowEntry& flow : flows) {
-        on_status(port_.status(flow.spec.id));
+        if (!before.contains(flow.spec.id)) LiveSource::on_status(port_.status(flow.spec.id));
         port_.open(flow.spec.id);
     }
+}
+
+void LiveSource::note_running() {
+    const Instant now = port_.now();
+    if (std::exchange(ran_at_, now) < now - 3 * running_gap) resumed_ = now;
 }
 
 void LiveSource::note_paths() {
@@ -46,14 +53,20 @@ void LiveSource::on_reading(const Reading& reading) {
     const auto found = flows_.find(reading.flow);
     if (found == flows_.end()) return;
     const auto last = std::exchange(found->second.last_serial, reading.serial);
+    if (ran_at_ != never) note_running();
+    const bool watched = std::exchange(found->second.last_sent, reading.sent_after) > resumed_;
     // A gap in the serials is missed readings, unless it may be the jump of a restart.
-    const bool same_run = last && *last / serial_block == reading.serial / serial_block;
+    const bool same_run = watched && last && *last / serial_block == reading.serial / serial_block;
     waiting_.push_back({found->second.place, since_start(reading.handed_over), reading.handed_over - reading.sent_after,
                         same_run ? static_cast<std::uint32_t>(reading.serial - *last - 1) : 0});
     // Waiting while a browser is answered would add to the very delays that it is shown.
     std::unique_lock lock(source_.mutex, std::try_to_lock);
     if (!lock && waiting_.size() < most_waiting) return;
     if (!lock) lock.lock();
+    add_waiting();
+}
+
+void LiveSource::add_waiting() {
     for (const Seen& seen : waiting_) {
         source_.board.advance(seen.at);
         source_.board.add_on_time(seen.flow, seen.at, seen.delay);

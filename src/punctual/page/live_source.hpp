@@ -11,16 +11,23 @@ namespace punctual::page {
 /// every flow. Make it and call it on the port's thread, once the port has its directory.
 class LiveSource final : private ControlListener {
 public:
-    LiveSource(const Plant& plant, ControlPort& port, UtcTime time_of_day);
+    static constexpr Duration running_gap = 25ms;
+
+    /// `reread` gives the plant's files as they are now, if it can, for the places of devices that were added or moved.
+    LiveSource(const Plant& plant, ControlPort& port, UtcTime time_of_day,
+               std::function<std::optional<Plant>()> reread = {});
 
     /// Call once a second.
     void note_paths();
+    /// Call at every `running_gap`. What this process misses while it is held up is not the plant's miss.
+    void note_running();
     [[nodiscard]] Source& source() { return source_; }
 
 private:
     struct Watched {
         std::size_t place = 0;
         std::optional<Serial> last_serial;
+        Instant last_sent;
     };
 
     struct Seen {
@@ -34,10 +41,15 @@ private:
     void on_status(const FlowStatus& status) override;
     void on_gateway(const GatewayStatus& status) override;
     void on_directory(const Directory& directory) override;
+    /// With the source's mutex held.
+    void add_waiting();
     [[nodiscard]] TrueTime since_start(Instant instant) const { return TrueTime{instant - started_}; }
 
     ControlPort& port_;
     Instant started_;
+    std::function<std::optional<Plant>()> reread_;
+    Instant ran_at_ = never;
+    Instant resumed_ = Instant::min();
     Source source_;
     std::unordered_map<FlowId, Watched> flows_;
     std::vector<Seen> waiting_;  ///< For the board, while another thread has it.

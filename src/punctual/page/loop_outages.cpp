@@ -9,11 +9,17 @@ std::vector<LoopOutage> loop_outages(const Board& board) {
     const auto& flows = board.directory().flows;
     for (std::size_t i = 0; i < flows.size(); ++i) {
         if (flows[i].loop.empty()) continue;
-        const auto& changes = board.changes(i);
-        for (auto change = changes.begin(); change != changes.end(); ++change) {
-            const auto next = std::next(change);
-            if (change->is_mark())
-                marks[flows[i].loop].push_back({change->at, next == changes.end() ? end_of_time : next->at});
+        Spans& spans = marks[flows[i].loop];
+        bool lost = false;
+        for (const report::Change& change : board.changes(i)) {
+            // A flow that is pending again, as under a new controller, is not back.
+            if (change.state == report::State::pending || change.is_mark() == lost) continue;
+            lost = change.is_mark();
+            if (lost) {
+                spans.push_back({change.at, end_of_time});
+            } else {
+                spans.back().until = change.at;
+            }
         }
     }
     const Span held{TrueTime{board.first_step() * board.step_length()},

@@ -78,7 +78,7 @@ struct Grants {
     static auto fields(auto& self) { return std::tie(self.grants); }
 };
 
-/// Says that a controller is in charge of a valve. The last four fields are for observers to show.
+/// Says that a controller is in charge of a valve. The fields after the serial are for observers to show.
 struct Claim {
     FlowId flow{};
     Serial next_serial = 0;
@@ -86,8 +86,11 @@ struct Claim {
     std::uint8_t cause = 0;
     std::uint16_t budget_left = 0;
     std::optional<Duration> bound;
+    Duration deadline{};  ///< The <D, q> in force.
+    double q = 0;
     static auto fields(auto& self) {
-        return std::tie(self.flow, self.next_serial, self.state, self.cause, self.budget_left, self.bound);
+        return std::tie(self.flow, self.next_serial, self.state, self.cause, self.budget_left, self.bound,
+                        self.deadline, self.q);
     }
 };
 
@@ -96,7 +99,11 @@ struct Claims {
     std::string controller;
     std::vector<Claim> claims;
     std::uint64_t instance = 0;  ///< As in its `Hello`.
-    static auto fields(auto& self) { return std::tie(self.controller, self.claims, self.instance); }
+    std::uint64_t number = 0;    ///< Counts its messages from 1.
+    Instant sent_after;
+    static auto fields(auto& self) {
+        return std::tie(self.controller, self.claims, self.instance, self.number, self.sent_after);
+    }
 };
 
 /// A flow's state as its keeper last announced it.
@@ -107,8 +114,11 @@ struct StatedStatus {
     std::uint8_t cause = 0;
     std::optional<Address> blame;
     std::string reason;
+    std::uint16_t budget_left = 0;  ///< These two are as they stand at the sending.
+    bool in_charge = false;
     static auto fields(auto& self) {
-        return std::tie(self.flow, self.serial, self.state, self.cause, self.blame, self.reason);
+        return std::tie(self.flow, self.serial, self.state, self.cause, self.blame, self.reason, self.budget_left,
+                        self.in_charge);
     }
 };
 
@@ -116,7 +126,8 @@ struct StatedStatus {
 struct Statuses {
     std::uint64_t keeper = 0;  ///< As in its `Hello`.
     std::vector<StatedStatus> flows;
-    static auto fields(auto& self) { return std::tie(self.keeper, self.flows); }
+    Instant sent_after;
+    static auto fields(auto& self) { return std::tie(self.keeper, self.flows, self.sent_after); }
 };
 
 /// A flow's miss budget, for whoever is in charge of it next.

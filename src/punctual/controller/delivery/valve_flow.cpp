@@ -1,5 +1,7 @@
 #include "punctual/controller/delivery/valve_flow.hpp"
 
+#include "punctual/controller/explain/hearsay.hpp"
+
 namespace punctual::control {
 namespace {
 
@@ -152,7 +154,9 @@ std::optional<wire::Claim> ValveFlow::claim() const {
                        number(admission().state()),
                        number(admission().cause()),
                        static_cast<std::uint16_t>(std::max(0, budget_left())),
-                       bound()};
+                       bound(),
+                       spec().deadline,
+                       spec().q};
 }
 
 FlowStatus ValveFlow::status() const {
@@ -161,6 +165,12 @@ FlowStatus ValveFlow::status() const {
     if (!rival().empty()) {
         status.budget_left = rival_claim_.budget_left;
         status.bound = rival_claim_.bound;
+        // Only that controller sees the delays that a stricter pair waits for.
+        if (around().observer() && (status.deadline != rival_claim_.deadline || status.q != rival_claim_.q)) {
+            status.deadline = rival_claim_.deadline;
+            status.q = rival_claim_.q;
+            status.change_waiting.clear();
+        }
     }
     return status;
 }
@@ -239,12 +249,7 @@ std::optional<RoutesDown::Choice> ValveFlow::review_route() {
 bool ValveFlow::follow_other(Lookout& lookout) {
     if (!around().observer() || lookout.passed(rival_heard_ + rival_memory)) return false;
     if (rival_claim_.state > number(FlowState::closed) || rival_claim_.cause >= number(Cause::count)) return false;
-    const auto state = static_cast<FlowState>(rival_claim_.state);
-    const auto cause = static_cast<Cause>(rival_claim_.cause);
-    if (state != admission().state() || cause != admission().cause()) {
-        admission().enter(around().now, state, cause);
-        announce();
-    }
+    if (follow_claim(lookout, rival_claim_, admission())) announce();
     return true;
 }
 

@@ -1,5 +1,6 @@
 #include "punctual/controller/explain/mirror.hpp"
 
+#include "punctual/controller/explain/hearsay.hpp"
 #include "punctual/wire/peer_clock.hpp"
 
 namespace punctual::control {
@@ -10,6 +11,13 @@ constexpr Duration round_time = 2s;
 constexpr Duration keeper_silence = 1s;
 // After this, another keeper is believed. A standby takes longer to take over.
 constexpr Duration keeper_pause = 400ms;
+constexpr Duration listening_time = round_time + keeper_silence;
+// After a longer gap between the observer's own beats, a keeper would seem silent, and gateways stop passing it on.
+constexpr Duration longest_stall = keeper_silence - 2 * beat_period;
+
+int authority(const wire::StatedStatus& stated) {
+    return stated.in_charge ? 2 : static_cast<int>(stated.state != number(FlowState::pending));
+}
 
 bool is_left(const wire::StatedStatus& stated) {
     return stated.state == number(FlowState::closed) || stated.cause == number(Cause::other_controller);
@@ -40,7 +48,17 @@ std::vector<wire::StatedStatus> StatusFeed::take(bool keeper) {
     return rows;
 }
 
-Mirror::Mirror(Instant now) : started_(now) {}
+Mirror::Mirror(Instant now) : reviewed_(now), deaf_since_(now), listening_until_(now + listening_time) {}
+
+bool Mirror::heard(Instant now, const wire::Statuses& statuses) {
+    if (statuses.sent_after >= now - hearsay_life) {
+        keepers_[statuses.keeper].heard = now;
+        return true;
+    }
+    if (const auto known = keepers_.find(statuses.keeper); known != keepers_.end()) known->second.heard_late = now;
+    if (listening_) listening_until_ = now + listening_time;
+    return false;
+}
 
 bool Mirror::take(Instant now, std::uint64_t keeper, const wire::StatedStatus& stated) {
     if (stated.state > number(FlowState::closed) || stated.cause >= number(Cause::count)) return false;
@@ -48,35 +66,80 @@ bool Mirror::take(Instant now, std::uint64_t keeper, const wire::StatedStatus& s
     if (known != taken_.end()) {
         Taken& taken = known->second;
         if (taken.keeper != keeper) {
-            if (keepers_.at(taken.keeper) > now - keeper_pause) return false;
-        } else if (stated.serial <= taken.stated.serial) {
+            const auto holder = keepers_.find(taken.keeper);
+            const bool speaks = holder != keepers_.end() && holder->second.heard > now - keeper_pause;
+            if (is_left(stated) || (speaks && authority(stated) <= authority(taken.stated))) return false;
+        } else if (stated.serial < taken.stated.serial) {
+            return false;
+        } else if (stated.serial == taken.stated.serial && !taken.doubted && !is_left(stated)) {
+            taken.stated = stated;
             taken.heard = now;
             return false;
         }
     }
-    if (is_left(stated)) return taken_.erase(stated.flow) > 0;
+    if (is_left(stated)) {
+        if (known != taken_.end()) released_[stated.flow] = now;
+        return taken_.erase(stated.flow) > 0;
+    }
     taken_[stated.flow] = {keeper, stated, now, now};
     return true;
 }
 
-bool Mirror::lapse(Instant now) {
-    std::erase_if(keepers_, [&](const auto& keeper) { return now - keeper.second > keeper_silence; });
-    const auto lapsed = std::erase_if(taken_, [&](const auto& flow) {
-        return !keepers_.contains(flow.second.keeper) || now - flow.second.heard > 3 * round_time;
+void Mirror::listen_afresh(Instant now, Instant deaf_since) {
+    deaf_since_ = deaf_since;
+    caught_up_ = now;
+    listening_until_ = now + listening_time;
+    keepers_.clear();
+    for (auto& [flow, taken] : taken_) taken.doubted = true;
+}
+
+bool Mirror::review(Instant now, bool hears_gateways) {
+    const Instant before = std::exchange(reviewed_, now);
+    const auto silent = [&](const auto& keeper) { return keeper.second.heard < now - keeper_silence; };
+    const auto only_late = [&](const auto& keeper) {
+        return silent(keeper) && keeper.second.heard_late > keeper.second.heard;
+    };
+    const bool stalled = now - before > longest_stall;
+    const bool behind = stalled || std::ranges::any_of(keepers_, only_late);
+    if (behind) listen_afresh(now, stalled ? before : now);
+    std::erase_if(keepers_, silent);
+
+    bool changed = behind;
+    if (std::exchange(listening_, now < listening_until_) != listening_) changed = true;
+    if (std::exchange(hears_gateways_, hears_gateways) != hears_gateways) changed = true;
+    std::erase_if(taken_, [&](const auto& each) {
+        const auto& [flow, taken] = each;
+        if (taken.doubted ? listening_ : keepers_.contains(taken.keeper) && now - taken.heard <= 3 * round_time)
+            return false;
+        released_[flow] = now;
+        return changed = true;
     });
-    const bool was_listening = std::exchange(listening_, now < started_ + round_time + keeper_silence);
-    return lapsed > 0 || was_listening != listening_;
+    return changed;
 }
 
 FlowStatus Mirror::shown(FlowStatus own) const {
+    if (own.state == FlowState::closed) return own;
     const auto found = taken_.find(own.flow);
-    if (own.state == FlowState::closed || (found == taken_.end() && !listening_)) return own;
-    const Taken& taken = found != taken_.end() ? found->second : Taken{.since = started_};
-    own.state = static_cast<FlowState>(taken.stated.state);
-    own.cause = static_cast<Cause>(taken.stated.cause);
-    own.blame = taken.stated.blame;
-    own.reason = taken.stated.reason;
-    own.since = taken.since;
+    const Taken* taken = found != taken_.end() ? &found->second : nullptr;
+    const bool marked_for_deafness = own.cause == Cause::no_gateway && own.since <= caught_up_ && hears_gateways_;
+    if (taken != nullptr && (!taken->doubted || taken->stated.cause != number(Cause::none))) {
+        own.state = static_cast<FlowState>(taken->stated.state);
+        own.cause = static_cast<Cause>(taken->stated.cause);
+        own.blame = taken->stated.blame;
+        own.reason = taken->stated.reason;
+        // A valve's comes more often, with its claims.
+        if (!taken->stated.in_charge) own.budget_left = taken->stated.budget_left;
+        own.since = taken->since;
+    } else if (listening_ || marked_for_deafness) {
+        own.state = FlowState::pending;
+        own.cause = Cause::none;
+        own.blame.reset();
+        own.reason = caught_up_ == long_ago ? "" : "this observer fell behind, and does not know the flow's state yet";
+        own.since = deaf_since_;
+    } else {
+        const auto released = released_.find(own.flow);
+        own.since = std::max({own.since, listening_until_, released != released_.end() ? released->second : long_ago});
+    }
     return own;
 }
 

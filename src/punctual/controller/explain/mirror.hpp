@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
+#include "punctual/controller/promise/terms.hpp"
 #include "punctual/controller/status.hpp"
 #include "punctual/wire/control.hpp"
 
@@ -24,15 +26,22 @@ private:
 };
 
 /// The observer's side. A flow that no keeper speaks of is left to the observer's own judgement.
+///
+/// An observer that has fallen behind knows nothing of the present, and its own marks are for its own deafness. So it
+/// listens afresh, as at its start: a keeper's marks stand until it is heard again, and other flows are pending.
 class Mirror {
 public:
     explicit Mirror(Instant now);
 
-    void heard(Instant now, std::uint64_t keeper) { keepers_[keeper] = now; }
-    /// From a keeper that was `heard`. Returns whether it is taken: of two keepers, the first keeps the flow.
+    /// Returns whether the message is recent enough for its rows to be taken.
+    bool heard(Instant now, const wire::Statuses& statuses);
+    /// From a keeper that was `heard`. Returns whether what is shown may have changed. Of two keepers, the flow goes to
+    /// the one that has its valve, or else that has decided it, or else that was first.
     bool take(Instant now, std::uint64_t keeper, const wire::StatedStatus& stated);
-    /// Call at each beat. Returns whether some flows are now the observer's to judge.
-    bool lapse(Instant now);
+    /// Call at each beat. Returns whether what is shown of any flow may have changed.
+    bool review(Instant now, bool hears_gateways);
+    /// The flows that were taken before they were opened. The caller tells of each when it is.
+    std::set<FlowId>& unopened() { return unopened_; }
 
     [[nodiscard]] FlowStatus shown(FlowStatus own) const;
     /// Turns a change of the observer's own into what is shown, and returns whether listeners have yet to hear that.
@@ -44,12 +53,25 @@ private:
         wire::StatedStatus stated;
         Instant since;
         Instant heard;
+        bool doubted = false;  ///< It was taken before the observer fell behind.
+    };
+    struct Keeper {
+        Instant heard;
+        Instant heard_late = long_ago;
     };
 
-    Instant started_;
+    void listen_afresh(Instant now, Instant deaf_since);
+
+    Instant reviewed_;
+    Instant deaf_since_;
+    Instant caught_up_ = long_ago;  ///< When it was last found to have fallen behind.
+    Instant listening_until_;
     bool listening_ = true;  ///< It is too soon to know which flows have a keeper.
-    std::map<std::uint64_t, Instant> keepers_;
+    bool hears_gateways_ = false;
+    std::map<std::uint64_t, Keeper> keepers_;
     std::map<FlowId, Taken> taken_;
+    std::map<FlowId, Instant> released_;  ///< When the observer's own judgement began to count.
+    std::set<FlowId> unopened_;
     std::map<FlowId, std::pair<FlowState, std::string>> told_;
 };
 

@@ -5,10 +5,26 @@
 #include "punctual/core/boot_margin.hpp"
 
 namespace punctual::control {
+namespace {
+
+constexpr Duration longest_heartbeat_gap = 1600ms;
+
+}  // namespace
 
 void Roster::set_directory(const Directory& directory) {
     for (const DeviceEntry& device : directory.devices) entry(device.address).listed = device;
     gateways_ = std::ranges::count(directory.devices, Role::gateway, &DeviceEntry::role);
+}
+
+void Roster::set_via(Address device, Address via) {
+    const std::optional<Address> before = std::exchange(entry(device).via, via);
+    if (before == via) return;
+    if (before) std::erase(entry(*before).children, device);
+    entry(via).children.push_back(device);
+}
+
+void Roster::introduce(Address gateway, const std::string& name) {
+    if (std::string& known = entry(gateway).listed.name; known.empty()) known = name;
 }
 
 void Roster::on_boot_report(Instant now, Address device, const BootReport& report, Instant sent_after) {
@@ -39,7 +55,6 @@ std::uint32_t Roster::hardware(Address device) const {
 Address Roster::first_silent(Instant now, Address device, const GatewayLinks& gateways) const {
     // Reported first hops may be old enough to form a loop.
     constexpr int most_hops = 32;
-    constexpr Duration longest_heartbeat_gap = 1600ms;
     for (int hop = 0; hop < most_hops; ++hop) {
         const Entry* child = find(device);
         const Entry* parent = child != nullptr && child->via ? find(*child->via) : nullptr;
@@ -48,11 +63,21 @@ Address Roster::first_silent(Instant now, Address device, const GatewayLinks& ga
             const GatewayLink* link = gateways.find(*child->via);
             return link != nullptr && link->answering(now) ? device : *child->via;
         }
-        // A repeater has no flow, so it is never heard, and its silence says nothing.
-        if (parent->heard == long_ago || now - parent->heard < longest_heartbeat_gap) break;
+        if (!is_silent(now, *parent)) break;
         device = *child->via;
     }
     return device;
+}
+
+bool Roster::is_silent(Instant now, const Entry& relay) const {
+    if (relay.heard != long_ago) return now - relay.heard >= longest_heartbeat_gap;
+    // A repeater has no flow, so it is never heard. It shows by all that it carried falling silent, two of them at
+    // once.
+    Instant last = long_ago;
+    for (const Address child : relay.children) last = std::max(last, find(child)->heard);
+    const auto fell_with_last = [&](Address child) { return find(child)->heard > last - longest_heartbeat_gap; };
+    return relay.listed.role == Role::repeater && now - last >= longest_heartbeat_gap &&
+           std::ranges::count_if(relay.children, fell_with_last) >= 2;
 }
 
 Roster::Entry& Roster::entry(Address device) {

@@ -15,7 +15,9 @@ class Roster {
 public:
     void set_directory(const Directory& directory);
     void heard(Address device, Instant at) { entry(device).heard = std::max(entry(device).heard, at); }
-    void set_via(Address device, Address via) { entry(device).via = via; }
+    void set_via(Address device, Address via);
+    /// A client that is turned away gets no directory, so it has only the name that the gateway's link gave.
+    void introduce(Address gateway, const std::string& name);
     /// The gateways' record of the counts may have gone back with the device's, so this keeps one of its own.
     void on_boot_report(Instant now, Address device, const BootReport& report, Instant sent_after);
     [[gnu::always_inline]] void prefetch(Address device) const {
@@ -41,6 +43,7 @@ private:
     struct Entry {
         Instant heard = long_ago;
         std::optional<Address> via;
+        std::vector<Address> children;  ///< Whose first hop it is.
         std::optional<std::uint64_t> safe_boot_count;
         BootReport highest_boot;
         Instant highest_boot_at = long_ago;
@@ -48,6 +51,7 @@ private:
     };
 
     Entry& entry(Address device);
+    [[nodiscard]] bool is_silent(Instant now, const Entry& relay) const;
     [[nodiscard]] const Entry* find(Address device) const;
 
     std::vector<Entry> entries_;  ///< By address.

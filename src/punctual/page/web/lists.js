@@ -59,6 +59,7 @@ export function showAlarms(plant, moment, chosen, onFilter) {
       alarm.until_s === null
         ? `since ${timeText(plant, alarm.since_s)}`
         : `from ${timeText(plant, alarm.since_s)} to ${timeText(plant, alarm.until_s)}`,
+      alarm.cause_since_s > alarm.since_s + 2 && `this cause since ${timeText(plant, alarm.cause_since_s)}`,
       flows.length && `priority ${alarm.priority}`,
       valves && counted(valves, "valve"),
       loops.length && `${counted(loops.length, "loop")}: ${loops.join(", ")}`,

@@ -15,6 +15,8 @@ const zoom = find("zoom", HTMLElement);
 /** A few minutes of a long record have a page of their own, at zoom/SECONDS/. */
 const zoomed = /\/zoom\/\d+\/$/.test(location.pathname);
 const TABS = ["alarms", "events", "loads"];
+/** The last that the server can be asked for. */
+const LAST_STEP = 1e11;
 
 /** @param {string} path */
 async function fetchJson(path) {
@@ -95,6 +97,8 @@ class Page {
      */
     this.step = null;
     this.flow = -1;
+    /** The flow that the address names, if the plant has no such flow. */
+    this.unlisted = "";
     /** @type {Filter | null} */
     this.filter = null;
     /** @type {import("./types.js").FlowSeries} */
@@ -129,6 +133,7 @@ class Page {
     const seconds = plant.started_ms === null ? parseFloat(t) : (Date.parse(t) - Math.floor(plant.started_ms)) / 1000;
     this.step = Number.isFinite(seconds) ? Math.ceil(seconds / plant.step_s) - 1 : worstStep(plant, this.moment);
     this.flow = plant.flows.findIndex((flow) => flow.name === address.get("flow"));
+    this.unlisted = this.flow < 0 ? address.get("flow") || "" : "";
     this.filter = null;
     search.value = "";
     return this.refresh();
@@ -142,10 +147,12 @@ class Page {
     try {
       while (this.outdated) {
         this.outdated = false;
-        const moment = await fetchJson(`moment/${this.step === null ? "newest" : Math.max(0, this.step)}.json`);
-        if (moment.version !== this.plant.version || !find("trouble", HTMLElement).hidden) return location.reload();
+        const step = this.step === null ? "newest" : Math.min(Math.max(0, this.step), LAST_STEP);
+        const moment = await fetchJson(`moment/${step}.json`);
+        const changed = moment.version !== this.plant.version || moment.started_ms !== this.plant.started_ms;
+        if (changed || !find("trouble", HTMLElement).hidden) return location.reload();
         this.moment = moment;
-        if (this.flow < 0) this.flow = this.flowsToShow().concat(-1)[0];
+        if (this.flow < 0 && !this.unlisted) this.flow = this.flowsToShow().concat(-1)[0];
         if (this.flow >= 0) this.series = await fetchJson(`flow/${this.flow}.json`);
         this.draw();
       }
@@ -159,6 +166,7 @@ class Page {
   /** The address keeps the choice, for a reload or a colleague. */
   remember() {
     const address = new URLSearchParams(this.flow < 0 ? {} : { flow: this.plant.flows[this.flow].name });
+    if (this.unlisted) address.set("flow", this.unlisted);
     const { started_ms, step_s } = this.plant;
     if (this.step !== null) {
       const seconds = (this.step + 1) * step_s;
@@ -177,22 +185,25 @@ class Page {
   /**
    * From a long record to the minutes around a moment, or back.
    * @param {number} seconds
+   * @param {boolean} zoomIn
    */
-  changeScale(seconds) {
+  changeScale(seconds, zoomIn = !zoomed) {
     const address = new URLSearchParams(location.hash.slice(1));
     address.set("t", String(seconds));
-    location.assign(`${zoomed ? "../../" : `zoom/${seconds}/`}#${address}`);
+    location.assign(`${zoomed ? "../../" : ""}${zoomIn ? `zoom/${seconds}/` : ""}#${address}`);
   }
 
   /** @param {number} seconds */
   showEvent(seconds) {
-    if (this.plant.step_s > 1) this.changeScale(Math.floor(seconds) + 1);
+    const outside = zoomed && seconds < this.moment.timeline.first;
+    if (this.plant.step_s > 1 || outside) this.changeScale(Math.floor(seconds) + 1, true);
     else this.goTo(Math.floor(seconds));
   }
 
   /** @param {number} flow */
   choose(flow) {
     this.flow = flow;
+    this.unlisted = "";
     this.remember();
   }
 
@@ -239,7 +250,7 @@ class Page {
     const flow = this.plant.flows[this.flow];
     find("flow-chart", HTMLElement).hidden = !flow;
     if (!flow) {
-      setText("flow-name", "No flow matches");
+      setText("flow-name", this.unlisted ? `The plant has no flow ${this.unlisted}` : "No flow matches");
       setText("flow-note", "");
       return;
     }

@@ -67,20 +67,21 @@ export function showLoads(plant, { devices }, chosen, onPick) {
     .filter(({ i, gateway }) => gateway || relaying.has(i))
     .map((row) => {
       const limit = limitOf(row);
-      return { ...row, limit, headroom: (limit ? limit.carried : 0) - row.load };
+      const out = ["lost", "not_ready"].includes(devices[row.i].state || "");
+      return { ...row, limit, out, headroom: (limit && !out ? limit.carried : 0) - row.load };
     })
     .sort((a, b) => a.headroom - b.headroom);
   const shown = [...ranked.filter((row) => row.gateway), ...ranked.filter((row) => !row.gateway).slice(0, MOST_RELAYS)];
-  const entries = shown.map(({ i, name, gateway, load, limit, headroom }) => {
+  const entries = shown.map(({ i, name, gateway, load, limit, out, headroom }) => {
     const title = element("b", `${gateway ? "Gateway" : "Relay"} ${name}`);
     const parts = limit
       ? [
           title,
-          element("b", `room for ${headroom}${limit.or_more ? " or more" : ""}`),
+          element("b", out ? "out of service" : `room for ${headroom}${limit.or_more ? " or more" : ""}`),
           element("span", `${load} messages/s, of ${limit.carried} in the plan`, "note"),
         ]
       : [title, element("span", `${load} messages/s`)];
-    const tone = limit && !limit.or_more && headroom < 0 ? " degraded" : "";
+    const tone = out || (limit && !limit.or_more && headroom < 0) ? " degraded" : "";
     return button(`device ${i}`, `entry${tone}`, chosen === `device ${i}`, () => onPick(i), parts);
   });
   const notes = planNotes(plant);

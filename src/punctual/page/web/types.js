@@ -16,15 +16,15 @@
  * @typedef {{state: string, reason: string, hops: number, bound_ms: number | null, budget_left: number | null,
  *            longest_ms: number | null, missed: number}} FlowNow
  * @typedef {{title: string, blame: number | null, reason: string, since_s: number, until_s: number | null,
- *            gateway: string | null, priority: number, flows: number[]}} Alarm
+ *            cause_since_s: number, gateway: string | null, priority: number, flows: number[]}} Alarm
  * @typedef {{gateway: number, state: string, since_s: number, until_s: number | null}} Spell
  * @typedef {{loop: string, since_s: number, until_s: number | null}} LoopOutage
  * @typedef {{first: number, on_time: number[], missed: number[], marked: number[], spells: Spell[],
  *            loops: LoopOutage[]}} Timeline
  * A device has a state and a reason only if it is a gateway, and not simply working.
  * @typedef {{via: number | null, load: number, state?: string, reason?: string}} DeviceNow
- * @typedef {{version: number, step: number, flows: FlowNow[], devices: DeviceNow[], alarms: Alarm[],
- *            timeline: Timeline}} Moment
+ * @typedef {{version: number, started_ms: number | null, step: number, flows: FlowNow[], devices: DeviceNow[],
+ *            alarms: Alarm[], timeline: Timeline}} Moment
  *
  * @typedef {{state: string, missed: number, mean_ms: number | null, longest_ms: number | null,
  *            bound_ms: number | null, budget_left: number | null}} FlowStep

@@ -1,0 +1,30 @@
+#include "punctual/controller/explain/hearsay.hpp"
+
+namespace punctual::control {
+
+bool ClaimOrder::is_news(Instant now, const wire::Claims& claims) {
+    std::erase_if(newest_, [&](const auto& each) { return each.second.heard < now - 2 * hearsay_life; });
+    if (claims.sent_after < now - hearsay_life) return false;
+    Newest& newest = newest_[claims.instance];
+    if (claims.number <= newest.number) return false;
+    newest = {claims.number, now};
+    return true;
+}
+
+bool follow_claim(Lookout& lookout, const wire::Claim& claim, Admission& admission) {
+    auto state = static_cast<FlowState>(claim.state);
+    auto cause = static_cast<Cause>(claim.cause);
+    const FlowState before = admission.state();
+    if (state == FlowState::admitted) {
+        if (before == FlowState::degraded && !lookout.passed(admission.admitted_until() + shortest_mark)) return false;
+    } else if (before != FlowState::pending) {
+        if (before != FlowState::refused) state = FlowState::degraded;
+        if (state == FlowState::pending) state = before;
+        if (cause == Cause::none) cause = Cause::on_trial;
+    }
+    if (state == before && cause == admission.cause()) return false;
+    admission.enter(lookout.now(), state, cause);
+    return true;
+}
+
+}  // namespace punctual::control

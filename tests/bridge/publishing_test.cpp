@@ -1,0 +1,80 @@
+// What the bridges make of a controller's notices.
+#include <gmock/gmock.h>
+
+#include "punctual/bridge/mqtt_publisher.hpp"
+#include "punctual/bridge/register_bank.hpp"
+#include "punctual/client/value.hpp"
+
+namespace punctual::bridge {
+namespace {
+
+constexpr FlowId valve{0};
+
+/// One valve, whose commands end when the test says so.
+class OneValve final : public ControlPort {
+public:
+    [[nodiscard]] Instant now() const override { return Instant{10s}; }
+    [[nodiscard]] const Directory& directory() const override { return listed_; }
+    [[nodiscard]] FlowStatus status(FlowId flow) const override {
+        return {.flow = flow, .state = state_, .in_charge = true};
+    }
+    [[nodiscard]] std::vector<GatewayStatus> gateways() const override { return {}; }
+    void subscribe(ControlListener& listener) override { listener_ = &listener; }
+    void open(FlowId /*flow*/) override {}
+    void close(FlowId /*flow*/) override {}
+    void take_over(FlowId /*flow*/) override {}
+    CommandId send(FlowId flow, const Payload& payload, Instant issued) override {
+        sent_.push_back({CommandId{sent_.size() + 1}, flow, payload, CommandOutcome::confirmed, {}, issued, now()});
+        return sent_.back().id;
+    }
+    void history(const HistoryQuery& /*query*/, std::function<void(History)> /*done*/) override {}
+    void propose(const Directory& /*directory*/) override {}
+
+    void confirm(std::size_t command) { listener_->on_command_result(sent_.at(command)); }
+    void enter(FlowState state) {
+        state_ = state;
+        listener_->on_status(status(valve));
+    }
+
+private:
+    Directory listed_{.flows = {{"PV-1.OUT", "", {valve, Address{1}, Direction::down, 250ms, 100ms, 60ms, 0.99}}}};
+    FlowState state_ = FlowState::pending;
+    ControlListener* listener_ = nullptr;
+    std::vector<CommandResult> sent_;
+};
+
+TEST(RegisterBank, ShowsTheLaterOfTwoWritesThatCameTogetherWhicheverIsConfirmedLast) {
+    OneValve port;
+    RegisterBank bank(port, {.allow_writes = true});
+    constexpr std::array<std::uint16_t, 2> one{0x3f80, 0};
+    constexpr std::array<std::uint16_t, 2> two{0x4000, 0};
+    for (const auto& value : {one, two})
+        ASSERT_EQ(bank.write(place_of(valve), value, {port.now(), port.now(), 1}), Refusal::none);
+    port.confirm(1);
+    port.confirm(0);
+
+    std::array<std::uint16_t, 2> shown{};
+    ASSERT_EQ(bank.read(place_of(valve), shown), Refusal::none);
+    EXPECT_EQ(shown, two);
+}
+
+TEST(MqttPublisher, LeavesNoPromiseWithTheBroker) {
+    OneValve port;
+    MqttMessage last;
+    MqttPublisher publisher(
+        port, "p", [&](const MqttMessage& message) { last = message; }, [] { return UtcTime{}; }, [] { return ""; });
+    port.enter(FlowState::degraded);
+    EXPECT_TRUE(last.retained);
+    EXPECT_EQ(last.life, MqttPublisher::status_life);
+
+    port.enter(FlowState::admitted);
+    EXPECT_TRUE(last.retained) << "the mark would stay";
+    EXPECT_EQ(last.life, 1s);
+
+    publisher.renew();
+    EXPECT_THAT(last.text, testing::HasSubstr("admitted"));
+    EXPECT_FALSE(last.retained);
+}
+
+}  // namespace
+}  // namespace punctual::bridge

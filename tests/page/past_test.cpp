@@ -1,0 +1,158 @@
+// What the page says of times gone by.
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "punctual/page/alarms.hpp"
+#include "punctual/page/documents.hpp"
+#include "punctual/page/live_source.hpp"
+#include "punctual/page/loop_outages.hpp"
+#include "punctual/sim/plant_builder.hpp"
+#include "punctual/sim/simulation.hpp"
+
+namespace punctual::page {
+namespace {
+
+using nlohmann::json;
+
+/// Flows 0 and 1 are a loop. The board holds 100 to 200 s.
+class Past : public testing::Test {
+protected:
+    Past() { board.advance(TrueTime{199s}); }
+
+    static Directory three_sensors() {
+        sim::PlantBuilder builder;
+        for (int i = 0; i < 3; ++i) builder.add_flow(builder.add_device(Role::sensor, {}), {.period = 1s});
+        for (const int i : {0, 1}) builder.plant.directory.flows[i].loop = std::string("PIC-1");
+        return builder.plant.directory;
+    }
+    void enter(std::size_t flow, Duration at, std::string_view state, std::string_view cause = "") {
+        board.add_change(flow, report::change_of({{}, TrueTime{at}, state, cause, cause}));
+    }
+
+    Board board{three_sensors(), 1s, 100};
+};
+
+TEST_F(Past, ALoopIsNotBackWhileItsValveIsPending) {
+    enter(0, 110s, "degraded", "missing");
+    enter(0, 120s, "pending");
+    ASSERT_EQ(loop_outages(board).size(), 1U);
+    EXPECT_EQ(loop_outages(board)[0].until, std::nullopt);
+    enter(0, 130s, "admitted");
+    EXPECT_EQ(loop_outages(board)[0].until, TrueTime{130s});
+}
+
+TEST_F(Past, ALossThatBeganBeforeTheBoardKeepsItsTime) {
+    enter(0, 50s, "degraded", "missing");
+    enter(0, 60s, "admitted");
+    for (const std::size_t flow : {1, 2}) {
+        enter(flow, 55s, "degraded", "missing");
+        enter(flow, 70s, "degraded", "shed");
+        enter(flow, 80s, "degraded", "shed");
+    }
+    ASSERT_EQ(loop_outages(board).size(), 1U);
+    EXPECT_EQ(loop_outages(board)[0].from, TrueTime{50s});
+    const std::vector<Alarm> alarms = alarms_at(board, 150);
+    ASSERT_EQ(alarms.size(), 1U);
+    EXPECT_EQ(alarms[0].marked_since, TrueTime{55s});
+    EXPECT_EQ(alarms[0].since, TrueTime{70s});
+    EXPECT_EQ(board.changes(2)[1].at, TrueTime{55s});
+}
+
+TEST(Load, AValveWithoutAControllerOrGatewaysIsSentNothing) {
+    sim::PlantBuilder builder;
+    builder.add_flow(builder.add_device(Role::actuator, {}), {.direction = Direction::down, .period = 250ms});
+    Source source(builder.plant, Board(builder.plant.directory, 1s, 100));
+    source.started = UtcTime{};
+    source.board.advance(TrueTime{99s});
+    Board::Step step = 0;
+    for (const auto& [cause, load] : {std::pair{"missing", 4}, {"no_gateway", 0}, {"no_controller", 0}}) {
+        source.board.add_change(0, report::change_of({{}, TrueTime{++step * 1s}, "degraded", cause, cause}));
+        EXPECT_EQ(json::parse(moment_document(source, step))["devices"][0]["load"], load) << cause;
+    }
+}
+
+class LivePast : public testing::Test {
+protected:
+    LivePast() {
+        RadioSettings& radio = builder.plant.radio;
+        radio.shadowing_db = radio.channel_spread_db = radio.fading_db = radio.receiver_spread_db = 0;
+        for (const double east : {0, -5, -10}) builder.add_device(Role::gateway, {east, 0});
+        builder.add_flow(builder.add_device(Role::sensor, {5, 0}), {.period = 50ms, .deadline = 120ms, .q = 0.95});
+        builder.plant.directory.flows[0].loop = std::string("PIC-1");
+    }
+
+    void begin(std::vector<Event> events) {
+        simulation.emplace(builder.plant, Scenario{.duration = 200s, .events = std::move(events)});
+        observer = &simulation->add_controller({.name = "page", .role = ControllerRole::observer, .mirror = true});
+        simulation->run_for(1s);
+        observer->act(
+            [&](ControlPort& port) { live.emplace(builder.plant, port, UtcTime{}, [&] { return builder.plant; }); });
+    }
+    void run_for(Duration duration) {
+        for (Duration done = 0s; done < duration; done += LiveSource::running_gap) {
+            simulation->run_for(LiveSource::running_gap);
+            observer->act([&](ControlPort&) {
+                live->note_running();
+                if (done % 1s == 0s) live->note_paths();
+            });
+        }
+    }
+    json moment(std::optional<Board::Step> step = {}) { return json::parse(moment_document(live->source(), step)); }
+
+    sim::PlantBuilder builder;
+    std::optional<sim::Simulation> simulation;
+    sim::ControllerNode* observer = nullptr;
+    std::optional<LiveSource> live;
+};
+
+TEST_F(LivePast, AChangeOfThePlantKeepsThePastAndPlacesNewDevices) {
+    begin({{50s, 10s, event::PowerOff{{2, 3}}}});
+    run_for(80s);
+    const json before = moment(55);
+    ASSERT_EQ(before["alarms"].size(), 2U);
+
+    builder.add_flow(builder.add_device(Role::sensor, {7, 9}), {.period = 1s, .deadline = 500ms, .q = 0.9});
+    ++builder.plant.directory.version;
+    simulation->controller().act([&](ControlPort& port) { port.propose(builder.plant.directory); });
+    run_for(2s);
+    const json after = moment(55);
+    ASSERT_EQ(after["flows"].size(), 2U);
+    EXPECT_EQ(after["alarms"], before["alarms"]);
+    EXPECT_EQ(after["timeline"]["loops"], before["timeline"]["loops"]);
+    EXPECT_EQ(json::parse(plant_document(live->source()))["devices"][4]["at"], json({7, 9}));
+}
+
+TEST_F(LivePast, APauseOfTheViewerIsNoOutageAndNoMiss) {
+    begin({});
+    run_for(60s);
+    const json before = moment();
+    ASSERT_EQ(before["flows"][0]["state"], "admitted");
+    observer->pause();
+    simulation->run_for(4s);
+    observer->resume();
+    run_for(5s);
+
+    const json after = moment();
+    EXPECT_EQ(after["timeline"]["loops"], json::array());
+    for (const char* field : {"state", "missed"}) EXPECT_EQ(after["flows"][0][field], before["flows"][0][field]);
+    simulation->controller().act(
+        [&](ControlPort& port) { EXPECT_EQ(after["flows"][0]["budget_left"], port.status(FlowId{0}).budget_left); });
+    EXPECT_EQ(moment(62)["flows"][0]["state"], "pending");
+}
+
+TEST_F(LivePast, AMarkStaysInThePastWhenItsControllerStops) {
+    begin({});
+    run_for(60s);
+    simulation->controller().pause();
+    run_for(4s);
+    simulation->controller().resume();
+    run_for(1s);
+    simulation->controller().power_off();
+    run_for(5s);
+    EXPECT_EQ(moment()["flows"][0]["state"], "admitted");
+    EXPECT_EQ(moment(64)["flows"][0]["state"], "degraded");
+}
+
+}  // namespace
+}  // namespace punctual::page

@@ -1,0 +1,219 @@
+// An observer's own stall, and news that is old or second-hand, are no facts about the plant.
+#include <gmock/gmock.h>
+
+#include "punctual/sim/plant_builder.hpp"
+#include "punctual/sim/simulation.hpp"
+
+namespace punctual {
+namespace {
+
+using enum FlowState;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct Told final : ControlListener {
+    void on_status(const FlowStatus& status) override { of[status.flow].push_back(status); }
+    /// Without repeats.
+    std::vector<FlowState> states(FlowId flow) {
+        std::vector<FlowState> found;
+        for (const FlowStatus& status : of[flow]) {
+            if (found.empty() || found.back() != status.state) found.push_back(status.state);
+        }
+        return found;
+    }
+    std::map<FlowId, std::vector<FlowStatus>> of;
+};
+
+class Observers : public testing::Test {
+protected:
+    static constexpr FlowId sensor{0};
+    static constexpr FlowId valve{1};
+    static constexpr std::size_t sensor_device = 3;
+    static constexpr std::size_t valve_device = 4;
+
+    Observers() {
+        RadioSettings& radio = builder.plant.radio;
+        radio.shadowing_db = radio.channel_spread_db = radio.fading_db = radio.receiver_spread_db = 0;
+        for (const double east : {0, -3, -6}) builder.add_device(Role::gateway, {east, 0});
+        builder.add_flow(builder.add_device(Role::sensor, {0, 8}), {.period = 250ms, .deadline = 200ms, .q = 0.9});
+        builder.add_flow(builder.add_device(Role::actuator, {0, -8}),
+                         {.direction = Direction::down, .period = 250ms, .deadline = 200ms, .q = 0.95});
+    }
+
+    /// Up to 50 s.
+    void begin(std::vector<Event> events = {}) {
+        simulation.emplace(builder.plant, Scenario{.duration = 200s, .events = std::move(events)});
+        simulation->run_for(50s);
+        simulation->controller().act([&](ControlPort& port) { port.subscribe(stated); });
+    }
+    /// Takes 1 s.
+    sim::ControllerNode& join(const ControllerConfig& config, Told& told) {
+        sim::ControllerNode& node = simulation->add_controller(config);
+        simulation->run_for(1s);
+        node.act([&](ControlPort& port) {
+            port.subscribe(told);
+            for (const FlowEntry& flow : port.directory().flows) port.open(flow.spec.id);
+        });
+        return node;
+    }
+    /// Takes 9 s, by when all is admitted.
+    sim::ControllerNode& observe(bool mirror) {
+        sim::ControllerNode& node = join({.name = "watch", .role = ControllerRole::observer, .mirror = mirror}, seen);
+        simulation->run_for(8s);
+        for (const FlowId flow : {sensor, valve}) EXPECT_EQ(node.controller().status(flow).state, admitted);
+        seen.of.clear();
+        return node;
+    }
+    void pause(sim::Process& process, Duration duration) {
+        process.pause();
+        simulation->run_for(duration);
+        process.resume();
+    }
+    /// A relay of this role, which is the only way for the two sensors that are added after it.
+    std::size_t add_branch(Role role) {
+        const std::size_t relay = builder.add_device(role, {30, 0});
+        for (const double north : {-12, 12})
+            builder.add_flow(builder.add_device(Role::sensor, {58, north}),
+                             {.period = 1s, .deadline = 500ms, .q = 0.9});
+        if (role == Role::sensor) builder.add_flow(relay, {.period = 1s, .deadline = 500ms, .q = 0.9});
+        return relay;
+    }
+    std::size_t blamed_for(FlowId flow) { return number(stated.of.at(flow).back().blame.value()); }
+
+    sim::PlantBuilder builder;
+    Told stated;
+    Told seen;
+    Told others;
+    std::optional<sim::Simulation> simulation;
+};
+
+TEST_F(Observers, AWatchersOwnStallIsNoMark) {
+    begin();
+    pause(observe(true), 5s);
+    simulation->run_for(15s);
+    ASSERT_THAT(stated.of, IsEmpty());
+    for (const FlowId flow : {sensor, valve}) {
+        EXPECT_THAT(seen.states(flow), ElementsAre(pending, admitted));
+        EXPECT_THAT(seen.of[flow].at(0).reason, testing::HasSubstr("fell behind"));
+    }
+}
+
+TEST_F(Observers, AWatcherThatStalledStillHearsOfARealMark) {
+    begin({{60s, {}, event::PowerOff{{sensor_device}}}});
+    pause(observe(true), 5s);
+    simulation->run_for(2300ms);
+    EXPECT_THAT(seen.states(sensor), ElementsAre(pending, degraded));
+    EXPECT_EQ(seen.of[sensor].back().reason, stated.of[sensor].back().reason);
+}
+
+TEST_F(Observers, WhatWasStatedBeforeAFlowWasOpenedIsToldAtOnce) {
+    for (int i = 0; i < 18; ++i)
+        builder.add_flow(builder.add_device(Role::sensor, {-3, 1. + i / 2.}), {.period = 1s, .deadline = 1s, .q = 0.9});
+    begin();
+    join({.name = "watch", .role = ControllerRole::observer, .mirror = true}, seen);
+    simulation->run_for(1400ms);
+    EXPECT_EQ(seen.of.size(), builder.plant.directory.flows.size());
+}
+
+TEST_F(Observers, ASecondPrimaryDoesNotHideTheMarkOfAValveThatItDoesNotHave) {
+    begin({{70s, {}, event::PowerOff{{valve_device}}}});
+    join({.name = "second"}, others);
+    std::array<Told, 4> watchers;
+    for (std::size_t i = 0; i < watchers.size(); ++i) {
+        join({.name = "watch" + std::to_string(i), .role = ControllerRole::observer, .mirror = true}, watchers.at(i));
+        simulation->run_for(130ms);
+    }
+    simulation->run_until(TrueTime{73s});
+    for (Told& watcher : watchers) EXPECT_THAT(watcher.states(valve), ElementsAre(admitted, degraded));
+}
+
+TEST_F(Observers, ClaimsThatLayInAGatewaysSocketReadmitNothing) {
+    begin({{60s, {}, event::PowerOff{{valve_device}}}});
+    observe(false);
+    pause(simulation->gateway(2), 6s);
+    simulation->run_for(5s);
+    EXPECT_THAT(seen.states(valve), ElementsAre(degraded));
+}
+
+TEST_F(Observers, ClaimsThatLayInItsOwnSocketReadmitNothing) {
+    begin({{60s, {}, event::PowerOff{{valve_device}}}});
+    pause(observe(false), 6s);
+    simulation->run_for(5s);
+    EXPECT_THAT(seen.states(valve), ElementsAre(degraded));
+}
+
+TEST_F(Observers, StatusesThatLayInAGatewaysSocketReadmitNothing) {
+    begin({{59600ms, {}, event::PowerOff{{sensor_device, valve_device}}}});
+    observe(true);
+    simulation->at(TrueTime{59600ms}, [&] { simulation->controller().pause(); });
+    pause(simulation->gateway(2), 8s);
+    simulation->run_for(5s);
+    for (const FlowId flow : {sensor, valve}) EXPECT_THAT(seen.states(flow), ElementsAre(degraded));
+}
+
+TEST_F(Observers, ATakeoverIsAMarkOfTwoSeconds) {
+    begin();
+    observe(false);
+    sim::ControllerNode& standby = join({.name = "standby", .role = ControllerRole::standby}, others);
+    simulation->run_for(3s);
+    simulation->controller().power_off();
+    for (int i = 0; i < 60; ++i) {
+        standby.act([&](ControlPort& port) {
+            Payload payload;
+            payload.resize(port.directory().flows[number(valve)].spec.payload_bytes);
+            port.send(valve, payload, port.now());
+        });
+        simulation->run_for(250ms);
+    }
+    ASSERT_THAT(seen.states(valve), ElementsAre(degraded, admitted));
+    EXPECT_NE(seen.of[valve].front().reason, "");
+    EXPECT_GE(seen.of[valve].back().since - seen.of[valve].front().since, 2s);
+}
+
+TEST_F(Observers, AValvesTermsAreThoseThatItsControllerPromises) {
+    begin();
+    const sim::ControllerNode& observer = observe(false);
+    Directory changed = builder.plant.directory;
+    ++changed.version;
+    changed.flows[number(valve)].spec.deadline = 150ms;
+    changed.flows[number(valve)].spec.q = 0.9;
+    simulation->controller().act([&](ControlPort& port) { port.propose(changed); });
+    simulation->run_for(2s);
+    ASSERT_EQ(simulation->controller().controller().status(valve).deadline, 150ms);
+    const FlowStatus shown = observer.controller().status(valve);
+    EXPECT_EQ(shown.deadline, 150ms);
+    EXPECT_EQ(shown.q, 0.9);
+    EXPECT_EQ(shown.change_waiting, "");
+}
+
+TEST_F(Observers, AControllerThatWasPausedBlamesNoDeviceOrGateway) {
+    begin();
+    pause(simulation->controller(), 5s);
+    simulation->run_for(1900ms);
+    for (const FlowId flow : {sensor, valve}) {
+        ASSERT_THAT(stated.states(flow), ElementsAre(degraded));
+        for (const FlowStatus& mark : stated.of[flow]) EXPECT_EQ(mark.cause, Cause::no_gateway) << mark.reason;
+    }
+}
+
+TEST_F(Observers, BlameMovesOnWhenARelayIsMended) {
+    const std::size_t relay = add_branch(Role::sensor);
+    begin({{60s, 20s, event::PowerOff{{relay}}}, {70s, {}, event::PowerOff{{relay + 1}}}});
+    simulation->run_until(TrueTime{75s});
+    for (const FlowId flow : {FlowId{2}, FlowId{3}}) EXPECT_EQ(blamed_for(flow), relay);
+    simulation->run_until(TrueTime{120s});
+    EXPECT_EQ(blamed_for(FlowId{2}), relay + 1);
+}
+
+TEST_F(Observers, ARepeaterIsBlamedOnlyWhenAllThatItCarriedFellSilentTogether) {
+    const std::size_t repeater = add_branch(Role::repeater);
+    begin({{60s, 10s, event::PowerOff{{repeater + 1}}}, {130s, {}, event::PowerOff{{repeater}}}});
+    simulation->run_until(TrueTime{69s});
+    EXPECT_EQ(blamed_for(FlowId{2}), repeater + 1);
+    simulation->run_until(TrueTime{145s});
+    for (const FlowId flow : {FlowId{2}, FlowId{3}}) ASSERT_EQ(number(stated.of[flow].back().parent.value()), repeater);
+    for (const FlowId flow : {FlowId{2}, FlowId{3}}) EXPECT_EQ(blamed_for(flow), repeater);
+}
+
+}  // namespace
+}  // namespace punctual
