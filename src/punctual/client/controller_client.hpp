@@ -40,7 +40,8 @@ public:
     /// Why the gateways turn it away: it has been revoked, they have no place for it, or they speak another version.
     /// Empty while any serves it.
     [[nodiscard]] std::string refusal() const;
-    /// Runs the loop until the gateways have kept this controller's history, or `patience` is over. For a planned exit.
+    /// For a planned exit: it closes its valves, and later commands are `not_sent`. Runs the loop until the gateways
+    /// have kept this controller's history, or `patience` is over. Commands in flight get half of that for a receipt.
     void finish(Duration patience = 2s);
     /// These two throw BadInput for a name that the plant lacks.
     [[nodiscard]] FlowSpec spec(std::string_view name) const;

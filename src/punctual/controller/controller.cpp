@@ -52,7 +52,18 @@ std::string Controller::obstacle(const FlowSpec& wanted) const { return logic_->
 
 std::string Controller::refusal() const { return logic_->around.refusal(); }
 
-bool Controller::history_kept() const { return logic_->around.notes.idle() && logic_->checkpoints.idle(); }
+void Controller::wind_up(Instant last_receipt) {
+    logic_->around.last_receipt = std::min(logic_->around.last_receipt, last_receipt);
+    // A promise that stayed open would count each command that is turned down from now on as a miss.
+    for (control::ValveFlow* valve : logic_->flows.valves()) {
+        if (valve->claim()) valve->close();
+    }
+    logic_->flows.review_all();
+}
+
+bool Controller::history_kept() const {
+    return logic_->around.commands_in_flight == 0 && logic_->around.notes.idle() && logic_->checkpoints.idle();
+}
 
 Instant Controller::now() const { return logic_->around.now; }
 

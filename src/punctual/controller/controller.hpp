@@ -53,7 +53,10 @@ public:
     [[nodiscard]] Instant next_wakeup() const;
     /// Call it now and then, to follow corrections of the time of day. It only labels readings and history.
     void set_time_of_day(Instant now, UtcTime time_of_day);
-    /// Whether the gateways have confirmed all history written so far. Wait for it before a planned exit.
+    /// Begins a planned exit. It closes the valves that it is in charge of, and sends no command ever again.
+    /// Commands that have no receipt by `last_receipt` end as `unknown`.
+    void wind_up(Instant last_receipt);
+    /// Whether every command has ended, and the gateways have confirmed all history. Wait for it after `wind_up`.
     [[nodiscard]] bool history_kept() const;
     /// Why the gateways turn this controller away. Empty while any serves it, and if none has done so lately.
     [[nodiscard]] std::string refusal() const;

@@ -64,6 +64,10 @@ struct Surroundings {
     bool claim_is_new = false;
     /// When the oldest checkpoint was sent that no majority has answered for.
     Instant saving_since = never;
+    /// Commands that have no outcome yet, and so no row.
+    std::size_t commands_in_flight = 0;
+    /// Set as the controller winds up: it takes no valve any more, and awaits no receipt beyond this.
+    Instant last_receipt = never;
 
     /// Only the keeper writes to the history, but this controller may be about to become it.
     void note(wire::HistoryRow row) { keeper ? notes.add(std::move(row)) : notes.set_aside(std::move(row)); }

@@ -57,6 +57,7 @@ void ValveFlow::send(CommandId id, const Payload& payload, Instant issued) {
     reached_ = charge_.next_serial();
     accounts_.age();
     Sent& sent = sent_.emplace_back(command);
+    ++around().commands_in_flight;
 
     const Instant expires = issued + spec().deadline - drift_over(spec().deadline);
     const auto route = review_route();
@@ -204,7 +205,7 @@ void ValveFlow::on_admitted() {
 }
 
 void ValveFlow::review_charge(Lookout& lookout) {
-    if (!is_open()) {
+    if (!is_open() || around().last_receipt != never) {
         charge_.release();
         insisting_ = false;
     } else if (!charge_.held() && !around().observer() && around().gateways.serve(around().now)) {
@@ -329,6 +330,7 @@ std::string_view ValveFlow::rival() const {
 
 void ValveFlow::end(Sent& command, CommandOutcome outcome, std::string_view why) {
     command.outcome = outcome;
+    --around().commands_in_flight;
     around().notes.add({.flow = spec().id,
                         .kind = RowKind::command,
                         .serial = command.serial,
@@ -346,7 +348,7 @@ void ValveFlow::report(const Sent& command, CommandOutcome outcome, std::string_
 
 Instant ValveFlow::receipt_due(const Sent& command) const {
     const Duration wait = longest_wait(spec()) + receipt_wait;
-    return command.issued + wait - drift_over(wait);
+    return std::min(command.issued + wait - drift_over(wait), around().last_receipt);
 }
 
 int ValveFlow::at_risk() const {
