@@ -6,7 +6,7 @@ namespace punctual::controller_test {
 namespace {
 
 wire::HistoryReply answer(const FakeGateway& gateway, const wire::HistoryRequest& request) {
-    wire::HistoryReply reply{.request = request.request, .gap = gateway.gap};
+    wire::HistoryReply reply{.request = request.request, .gap = gateway.gap, .departed = gateway.departed};
     for (const HistoryRow& row : gateway.rows) {
         if (row.flow != request.flow || row.kind != request.kind || row.serial < request.from_serial) continue;
         reply.more = reply.rows.size() == request.limit;

@@ -67,6 +67,7 @@ struct FakeGateway {
     std::vector<std::uint64_t> saw_stop;  ///< Controllers, numbered from 1 as they were added.
     std::vector<HistoryRow> rows;
     std::string gap;
+    std::vector<std::string> departed;
     wire::Custody custody;
 };
 

@@ -43,6 +43,14 @@ TEST_F(HistoryTest, ItSaysSoWhenTwoDisksAreInDoubt) {
     EXPECT_EQ(ask({.flow = pressure}).incomplete, "GW-1 did not answer; GW-3: catching up");
 }
 
+TEST_F(HistoryTest, AGatewayThatHasLatelyLeftCountsAsAbsent) {
+    for (FakeGateway& gateway : gateways) gateway.departed = {"GW-OLD"};
+    EXPECT_EQ(ask({.flow = pressure}).incomplete, "");
+    gateways[0].running = false;
+    EXPECT_EQ(ask({.flow = pressure}).incomplete,
+              "GW-1 did not answer; GW-OLD has left the plant, and its copies have not all been made again");
+}
+
 TEST_F(HistoryTest, GatewaysWhoseLinksHadClosedAreAskedAgainOnTheirNewOnes) {
     run_for(1s);
     for (FakeGateway& gateway : gateways) gateway.running = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "punctual/core/check.hpp"
+#include "punctual/core/lineage.hpp"
 #include "punctual/gateway/stored_messages.hpp"
 
 namespace punctual::testing {
@@ -146,6 +147,20 @@ void Cluster::stop(std::size_t gateway) {
     act(gateway, [&](WiredSide& logic, Instant at) { logic.close_disk(at, node.boots); });
     while (node.side && !node.side->disk_closed()) run_for(1ms);
     power_off(gateway);
+}
+
+void Cluster::remove(std::size_t gateway) {
+    power_off(gateway);
+    Directory next = directory;
+    std::erase_if(next.devices, [&](const DeviceEntry& node) { return number(node.address) == gateway; });
+    ++next.version;
+    inherit_departures(next, directory);
+    directory = next;
+    for (const auto& node : nodes_) act(node->index, [&](WiredSide& logic, Instant at) { logic.follow(at, directory); });
+}
+
+bool Cluster::is_listed(std::size_t gateway) const {
+    return std::ranges::count(directory.devices, static_cast<Address>(gateway), &DeviceEntry::address) > 0;
 }
 
 void Cluster::power_off(std::size_t gateway) {

@@ -107,6 +107,9 @@ public:
     void stop(std::size_t gateway);
     /// A write under way is torn.
     void power_off(std::size_t gateway);
+    /// Takes it out of the lists, as provisioning does.
+    void remove(std::size_t gateway);
+    [[nodiscard]] bool is_listed(std::size_t gateway) const;
     /// Data between this side and the rest is held back until the next call. `client()` names the client.
     void partition(std::set<std::size_t> side);
 

@@ -2,66 +2,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "gateway/cluster.hpp"
+#include "gateway/lost_disks.hpp"
 
 namespace punctual::testing {
 namespace {
 
 using ::testing::HasSubstr;
-
-/// All of a gateway's folder, after a clean stop.
-struct Backup {
-    DiskImage disk;
-    std::uint64_t boots = 0;
-};
-
-Backup back_up(Cluster& cluster, std::size_t gateway) {
-    cluster.stop(gateway);
-    Backup backup{cluster[gateway].disk, cluster[gateway].boots};
-    cluster.start(gateway);
-    cluster.run_for(1s);
-    return backup;
-}
-
-/// The folder shows no sign of being a copy, as when a snapshot is rolled back.
-void restore(Cluster& cluster, std::size_t gateway, const Backup& backup) {
-    cluster.power_off(gateway);
-    cluster[gateway].disk = backup.disk;
-    cluster[gateway].boots = backup.boots;
-}
-
-void replace_machine(Cluster& cluster, std::size_t gateway) {
-    restore(cluster, gateway, {});
-    cluster[gateway].life = 0;
-}
-
-wire::HistoryReply reply_of(Cluster& cluster, std::size_t gateway) {
-    if (!cluster[gateway].side) return {.gap = "absent"};
-    try {
-        return cluster.history(gateway);
-    } catch (const std::runtime_error&) {
-        return {.gap = "a copied folder serves no client until it knows who is revoked"};
-    }
-}
-
-/// The rule of a controller: no loss, and at most one gateway absent or with a gap.
-bool called_whole(Cluster& cluster) {
-    int unsure = 0;
-    for (std::size_t gateway = 0; gateway < cluster.client(); ++gateway) {
-        const wire::HistoryReply reply = reply_of(cluster, gateway);
-        if (!reply.loss.empty()) return false;
-        unsure += reply.gap.empty() ? 0 : 1;
-    }
-    return unsure < 2;
-}
-
-void expect_a_loss_on_record(Cluster& cluster) {
-    for (std::size_t gateway = 0; gateway < cluster.client(); ++gateway) {
-        EXPECT_TRUE(cluster[gateway].counters().caught_up);
-        EXPECT_EQ(cluster[gateway].counters().possible_losses, 1);
-    }
-    EXPECT_FALSE(called_whole(cluster));
-}
 
 TEST(Standing, ARestoredFolderIsInDoubtUntilItHasCaughtUp) {
     Cluster cluster(3);
@@ -321,6 +267,8 @@ TEST(Standing, ADiskThatHangsSaysSoInsteadOfKeepingAQueryWaiting) {
     EXPECT_EQ(cluster.history(0).rows.size(), cluster.heard.size());
 }
 
+constexpr int seeds_without_removals = 20;
+
 class LostPasts : public ::testing::TestWithParam<int> {
 protected:
     void harm(std::size_t gateway) {
@@ -354,42 +302,48 @@ protected:
         }
     }
     void start(std::size_t gateway) {
+        if (!cluster.is_listed(gateway)) return;
         cluster.start(gateway);
         cluster[gateway].folder = wire::Folder::own;
+    }
+    /// Some seeds take gateways out of the plant too, by dice of its own.
+    void maybe_remove() {
+        const std::size_t gateway = removals.below(gateways);
+        const auto listed = std::ranges::count(cluster.directory.devices, Role::gateway, &DeviceEntry::role);
+        if (GetParam() >= seeds_without_removals && listed > 2 && gateway != witness && removals.chance(0.4))
+            cluster.remove(gateway);
     }
     /// One gateway keeps its folder in each round. Nobody could tell if all were put back.
     [[nodiscard]] bool may_forget(std::size_t gateway) const { return gateway != witness; }
 
     void expect_whole_or_warned() {
         const std::size_t due = cluster.handovers.size();
-        std::set<Serial> found;
-        int unsure = 0;
-        for (std::size_t gateway = 0; gateway < gateways; ++gateway) {
-            const wire::HistoryReply reply = reply_of(cluster, gateway);
-            unsure += reply.loss.empty() ? static_cast<int>(!reply.gap.empty()) : 2;
-            for (const wire::HistoryRow& row : reply.rows) found.insert(row.serial);
-        }
-        for (std::size_t i = 0; i < due && unsure < 2; ++i) {
-            ASSERT_TRUE(found.contains(cluster.handovers[i].arrival.serial)) << cluster.handovers[i].arrival.serial;
+        const Answer answer = ask_all(cluster);
+        for (std::size_t i = 0; i < due && answer.whole; ++i) {
+            const Serial serial = cluster.handovers[i].arrival.serial;
+            ASSERT_TRUE(answer.serials.contains(serial)) << serial;
         }
     }
 
     Random random{static_cast<std::uint64_t>(GetParam())};
+    Random removals{~static_cast<std::uint64_t>(GetParam())};
     std::uint32_t gateways = 2 + random.below(4);
     Cluster cluster{gateways};
     std::map<std::size_t, Backup> backups;
     std::size_t witness = 0;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, LostPasts, ::testing::Range(0, 20));
+INSTANTIATE_TEST_SUITE_P(Seeds, LostPasts, ::testing::Range(0, 2 * seeds_without_removals));
 
 // Folders are put back, machines replaced, entries damaged and disks crowded, at random.
 TEST_P(LostPasts, AreNeverCalledWhole) {
     for (int round = 0; round < 2; ++round) {
-        witness = random.below(gateways);
+        do witness = random.below(gateways);
+        while (!cluster.is_listed(witness));
         if (gateways > 2 && random.chance(0.7)) cluster.stop(witness);
         for (int step = 0; step < 4; ++step) {
             cluster.run_with_readings(random.between(500ms, 6s), 5ms);
             for (int n = 1 + random.below(3); n > 0; --n) harm(random.below(gateways));
+            maybe_remove();
             if (random.chance(0.5)) {
                 const auto g = random.below(gateways);
                 if (!cluster[g].side) start(g);
@@ -403,7 +357,8 @@ TEST_P(LostPasts, AreNeverCalledWhole) {
         cluster.run_for(6s);
         ASSERT_NO_FATAL_FAILURE(expect_whole_or_warned()) << round;
         cluster.run_for(6s);
-        for (std::size_t gateway = 0; gateway < gateways; ++gateway) ASSERT_TRUE(cluster[gateway].counters().caught_up);
+        for (std::size_t gateway = 0; gateway < gateways; ++gateway)
+ ASSERT_TRUE(!cluster.is_listed(gateway) || cluster[gateway].counters().caught_up);
     }
 }
 

@@ -77,6 +77,15 @@ struct FormerDeadline {
     auto operator<=>(const FormerDeadline&) const = default;
 };
 
+/// A gateway has been taken out of the lists, and its disk has gone with it.
+struct Departure {
+    Address address{};
+    std::uint32_t count = 1;  ///< It may come back, and go again.
+    std::string name;
+
+    auto operator<=>(const Departure&) const = default;
+};
+
 /// What earlier versions of the lists leave behind, so that no number or key is given out twice.
 /// Whoever changes a directory may leave it as it is.
 struct Past {
@@ -87,6 +96,7 @@ struct Past {
     /// The first address that was added to the plant later. Two copies of a state folder may give it to different
     /// names, so from here on a device's key depends on its name too.
     std::optional<Address> named_from;
+    std::vector<Departure> departures;  ///< The last of each gateway.
 
     bool operator==(const Past&) const = default;
 };

@@ -65,6 +65,12 @@ std::vector<FormerDeadline> former_deadlines(const Directory& next, const std::v
     return former;
 }
 
+void add_departures(std::vector<Departure>& known, const std::vector<Departure>& more) {
+    known.insert(known.end(), more.begin(), more.end());
+    std::ranges::sort(known, std::greater{});
+    keep_removed(known, {}, &Departure::address);
+}
+
 }  // namespace
 
 Directory lists_of(const Directory& directory) {
@@ -105,7 +111,21 @@ void inherit(Directory& next, const Directory& before) {
     past.deadlines = former_deadlines(next, deadlines);
 
     if (!past.named_from) past.named_from = before.past.named_from;
+    add_departures(past.departures, before.past.departures);
     next.past = std::move(past);
+}
+
+void inherit_departures(Directory& next, const Directory& before) {
+    std::vector<Departure> gone = before.past.departures;
+    for (const DeviceEntry& node : before.devices) {
+        const auto stays = [&](const DeviceEntry& other) {
+            return other.address == node.address && other.role == Role::gateway;
+        };
+        if (node.role != Role::gateway || std::ranges::any_of(next.devices, stays)) continue;
+        const auto last = std::ranges::find(gone, node.address, &Departure::address);
+        gone.push_back({node.address, last == gone.end() ? 1 : last->count + 1, node.name});
+    }
+    add_departures(next.past.departures, gone);
 }
 
 std::vector<std::string> replace_revoked_keys(Directory& next, const Directory& before) {

@@ -17,6 +17,8 @@ std::string clash(const Directory& ours, const Directory& theirs);
 
 /// Adds to `next`'s past all that only `before` lists or remembers. The two must not clash.
 void inherit(Directory& next, const Directory& before);
+/// Counts each gateway that only `before` lists as having left, beside those that it knew to have.
+void inherit_departures(Directory& next, const Directory& before);
 /// Gives a new key to each device that `next` lists with one that `before` has revoked. Returns their names.
 std::vector<std::string> replace_revoked_keys(Directory& next, const Directory& before);
 

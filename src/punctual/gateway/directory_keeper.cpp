@@ -125,6 +125,7 @@ const std::string& DirectoryKeeper::trouble() const {
 void DirectoryKeeper::succeed(Directory next) {
     // That is a change of its own, which has to reach the others.
     if (!replace_revoked_keys(next, *directory_).empty()) ++next.version;
+    inherit_departures(next, *directory_);
     inherit(next, *directory_);
     put_in_force(std::make_shared<const Directory>(std::move(next)));
     save();

@@ -32,6 +32,7 @@ void HistorySearch::start() {
     surveyed_ = request;
     // What repair brings while the disk is being read may be missed, so a gap that closes meanwhile still counts.
     reply_ = {request.request, {}, false, standing_.gap_in(span(), requests_.front().kind)};
+    reply_.departed = standing_.departed();
     unread_ = log_.overlapping(span());
     std::reverse(unread_.begin(), unread_.end());
     read_next();
@@ -96,6 +97,7 @@ void HistorySearch::finish() {
         }
     }
     if (reply_.gap.empty()) reply_.gap = standing_.gap_in(span(), requests_.front().kind);
+    if (reply_.departed.empty()) reply_.departed = standing_.departed();
     reply_.loss = standing_.loss_in(span(), requests_.front().kind);
     on_reply_(std::exchange(reply_, {}));
     rows_.clear();

@@ -85,7 +85,7 @@ void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
     donor.reached.reset();
     settle(from, donor);
     // It may be far off in the ring, and neither a fetch nor an offer goes to a peer that is not watched.
-    if (!offer.doubt && donor.missing.empty()) return;
+    if (!offer.doubt && offer.departed.open.empty() && donor.missing.empty()) return;
     const bool wants_one_offer = offer.trust == wire::Offer::Trust::unconfirmed && donor.missing.empty();
     ring_.take_interest(from, now + (wants_one_offer ? 2 * beat_period : offer_life));
 }

@@ -15,6 +15,7 @@ constexpr Duration longest_travel = 2s;
 constexpr Duration clock_step = 1s;
 constexpr Duration news_life = 6s;
 constexpr std::size_t max_losses = 32;
+constexpr wire::TimeSpan all_time{UtcTime{}, UtcTime::max()};
 
 std::string to_text(UtcTime time) {
     const auto day = std::chrono::floor<std::chrono::days>(time);
@@ -39,6 +40,7 @@ Standing::Standing(const GatewayConfig& config, UtcTime started, const Notes& no
       life_{started, started},
       relived_(notes, log),
       lives_(config.life, notes, log),
+      departures_(notes, log, ring),
       new_(config.first_start && !log.newest_time()) {
     if (auto kept = find_note<std::vector<wire::PossibleLoss>>(notes, losses_note)) losses_ = std::move(*kept);
     const std::optional<UtcTime> newest = log.newest_time();
@@ -68,6 +70,7 @@ void Standing::tick(const wire::TimeSpan& life) {
     correct_start(life.from);
     relived_.tick(life.to, losses_);
     conclude();
+    if (trust_ == Trust::whole && departures_.repaired()) settle_departures();
 }
 
 void Standing::correct_start(UtcTime started) {
@@ -92,12 +95,15 @@ void Standing::describe(Address peer, wire::Offer& offer) const {
     offer.misdated = log_.misdating().known();
     offer.damage = log_.damage();
     offer.trimmed = log_.expiry().trimmed();
+    offer.departed = departures_.describe();
     lives_.describe(peer, offer);
 }
 
 void Standing::on_offer(Address from, const wire::Offer& offer) {
     // A gateway that joins the plant may outlast those that know what has been trimmed.
     if (new_ && trust_ == Trust::unconfirmed) log_.inherit(offer.trimmed, doubt_);
+    departures_.on_offer(from, offer);
+    if (!departures_.open().empty()) log_.inherit(offer.trimmed, all_time);
     check_lives(from, offer);
     log_.learn(offer.misdated);
     for (const wire::PossibleLoss& loss : offer.losses) record(loss);
@@ -157,6 +163,7 @@ void Standing::meet(Address peer, const wire::TimeSpan& doubt) {
 }
 
 void Standing::on_level_with(Address peer) {
+    if (trust_ == Trust::whole) departures_.on_level_with(peer);
     if (trust_ != Trust::in_doubt || !heard_[peer].can_vouch) return;
     done_with_.insert(peer);
     conclude();
@@ -167,15 +174,31 @@ bool Standing::awaits_anyone() const {
 }
 
 void Standing::end_doubt() {
-    // What is damaged on a peer, and nobody has offered, may have had its other copy here.
-    for (auto& [peer, heard] : heard_) {
-        heard.damage.batches.remove(log_.holdings());
-        if (trust_ == Trust::in_doubt && !heard.damage.batches.empty() && heard.damage.times.overlaps(doubt_)) {
-            record({heard.damage.times, peer, peer});
-        }
+    if (trust_ == Trust::in_doubt) {
+        for (const auto& [peer, heard] : heard_) record_damage(peer, heard.damage, doubt_);
+        for (const Departure& gone : departures_.open()) record({doubt_, own_.origin, gone.address});
     }
     trust_ = Trust::whole;
     log_.set_note(doubt_note, {});
+}
+
+void Standing::settle_departures() {
+    const std::vector<Departure> gone = departures_.describe().open;
+    if (gone.size() > 1) record({{UtcTime{}, life_.to}, gone.front().address, gone.back().address});
+    for (const auto& [peer, heard] : heard_) record_damage(peer, heard.damage, all_time);
+    record_damage(own_.origin, log_.damage(), all_time);
+    departures_.settle(gone);
+}
+
+std::vector<std::string> Standing::departed() const {
+    std::vector<std::string> names;
+    for (const Departure& gone : departures_.open()) names.push_back(gone.name);
+    return names;
+}
+
+void Standing::record_damage(Address gateway, wire::Damage damage, const wire::TimeSpan& lost) {
+    damage.batches.remove(log_.holdings());
+    if (!damage.batches.empty() && damage.times.overlaps(lost)) record({damage.times, gateway, gateway});
 }
 
 void Standing::record(const wire::PossibleLoss& loss) {
@@ -219,21 +242,34 @@ std::string Standing::gap_in(const wire::TimeSpan& span, wire::RowKind kind) con
 std::string Standing::loss_in(const wire::TimeSpan& span, wire::RowKind kind) const {
     const wire::TimeSpan stored = log_.misdating().stored_in(span, kind);
     for (const wire::PossibleLoss& loss : losses_) {
-        if (!loss.span.overlaps(stored) || relived_.excuses(loss.span, {stored.from, span.to})) continue;
-        const std::string from = loss.span.from == UtcTime{} ? "the beginning" : to_text(loss.span.from);
-        if (loss.first == loss.second) {
-            return fmt::format("rows from {} to {} were damaged on {}'s disk, and their other copies may be lost", from,
-                               to_text(loss.span.to), ring_.name_of(loss.first));
-        }
-        return fmt::format(
-            "{} and {} both restarted with nothing on their disks from {} to {}: either they were "
-            "off then, or both disks have lost it",
-            ring_.name_of(loss.first), ring_.name_of(loss.second), from, to_text(loss.span.to));
+        if (loss.span.overlaps(stored) && !relived_.excuses(loss.span, {stored.from, span.to})) return in_words(loss);
     }
     const auto trimmed_there = [&](const auto& peer) {
         return abs(life_.to - peer.second.at) < news_life && log_.expiry().is_past(peer.second.trimmed, span.from);
     };
     return log_.is_past_retention(span.from) && std::ranges::any_of(heard_, trimmed_there) ? past_retention() : "";
+}
+
+std::string Standing::in_words(const wire::PossibleLoss& loss) const {
+    const std::string span = fmt::format(
+        "from {} to {}", loss.span.from == UtcTime{} ? "the beginning" : to_text(loss.span.from), to_text(loss.span.to));
+    const auto has_left = [&](Address gateway) {
+        return gateway != own_.origin && ring_.find(gateway) == nullptr && !departures_.name_of(gateway).empty();
+    };
+    const auto name = [&](Address gateway) {
+        return has_left(gateway) ? departures_.name_of(gateway) : ring_.name_of(gateway);
+    };
+    if (loss.first == loss.second) {
+        return fmt::format("rows {} were damaged on {}'s disk, and their other copies may be lost", span,
+                           name(loss.first));
+    }
+    if (has_left(loss.first) || has_left(loss.second)) {
+        return fmt::format("rows {} may have been only on the disks of {} and {}, which were lost or taken out of the "
+                           "plant before other copies were made", span, name(loss.first), name(loss.second));
+    }
+    return fmt::format(
+        "{} and {} both restarted with nothing on their disks {}: either they were off then, or both disks have lost it",
+        name(loss.first), name(loss.second), span);
 }
 
 std::string Standing::past_retention() const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "punctual/gateway/batch_log.hpp"
+#include "punctual/gateway/departures.hpp"
 #include "punctual/gateway/lives.hpp"
 #include "punctual/gateway/relived.hpp"
 #include "punctual/gateway/ring.hpp"
@@ -29,6 +30,8 @@ public:
     /// From the start until now, by the time of day as it is now that the peers' clocks have had their say.
     void tick(const wire::TimeSpan& life);
 
+    void set_directory(const Directory& directory) { departures_.learn(directory.past.departures); }
+
     /// Notes that this disk is the whole of a life that ended at `boot_count`.
     void close(std::uint64_t boot_count);
 
@@ -42,6 +45,8 @@ public:
     [[nodiscard]] Trust trust() const { return trust_; }
     [[nodiscard]] const std::vector<wire::PossibleLoss>& losses() const { return losses_; }
     [[nodiscard]] bool awaits(Address peer) const { return trust_ != Trust::whole && !done_with_.contains(peer); }
+    /// The names of the gateways that have left, and whose copies may not all have been made again.
+    [[nodiscard]] std::vector<std::string> departed() const;
     /// What keeps this disk from being whole for that span, but for its retention; empty if nothing.
     [[nodiscard]] std::string trouble_in(const wire::TimeSpan& span) const { return trouble_in(span, span); }
     /// Why this disk may lack rows of that span; empty if it does not.
@@ -67,10 +72,14 @@ private:
     void conclude();
     void begin_doubt();
     void end_doubt();
+    void settle_departures();
+    /// What is damaged on that gateway's disk, and is not here, may have had its other copy on one that was lost.
+    void record_damage(Address gateway, wire::Damage damage, const wire::TimeSpan& lost);
     void record(const wire::PossibleLoss& loss);
     [[nodiscard]] std::string trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const;
     [[nodiscard]] bool awaits_anyone() const;
     [[nodiscard]] std::string past_retention() const;
+    [[nodiscard]] std::string in_words(const wire::PossibleLoss& loss) const;
 
     BatchLog& log_;
     const Ring& ring_;
@@ -79,6 +88,7 @@ private:
     wire::TimeSpan life_;
     Relived relived_;
     Lives lives_;
+    Departures departures_;
     /// As far as it knows, this gateway has never run before.
     bool new_;
     Trust trust_ = Trust::in_doubt;

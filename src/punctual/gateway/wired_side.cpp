@@ -35,6 +35,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       share_at(now) {
     notes_at_start.clear();
     ring.set_directory(directory.directory());
+    standing.set_directory(directory.directory());
     revocations.settle(ring);
     ports.mesh.set_directory(directory.directory());
     for (const auto& blocks : serial_blocks.all()) {
@@ -52,8 +53,9 @@ void WiredSide::Parts::advance(Instant now) {
 
 void WiredSide::Parts::tick(Instant now) {
     tick_at = now + beat_period;
+    const bool needs_all = serving.has_lost_controller() || !standing.departed().empty();
     for (const Ring::Member& member : ring.others()) {
-        if (serving.has_lost_controller() || standing.awaits(member.address))
+        if (needs_all || standing.awaits(member.address))
             ring.take_interest(member.address, tick_at);
     }
     ring.watch(now, log.holdings());
@@ -102,12 +104,15 @@ void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
     counters.working_peers = std::count_if(ring.others().begin(), ring.others().end(),
                                            [&](const Ring::Member& member) { return member.works(now); });
     counters.clients = clients.all().size();
-    counters.caught_up = standing.trust() == Standing::Trust::whole;
+    const std::vector<std::string> departed = standing.departed();
+    counters.caught_up = standing.trust() == Standing::Trust::whole && departed.empty();
     counters.possible_losses = standing.losses().size();
     counters.trouble = not_ready.empty() ? standing.trouble_in({UtcTime::min(), UtcTime::max()}) : not_ready;
     if (!directory.trouble().empty()) counters.trouble = directory.trouble();
     if (counters.trouble.empty() && log.health(now) == wire::DiskHealth::slow) counters.trouble = "its disk is slow";
     if (counters.trouble.empty() && !counters.serving) counters.trouble = "it can't reach the controller";
+    if (counters.trouble.empty() && !departed.empty())
+        counters.trouble = departed.front() + " has left the plant, and not every gateway has yet made its copies";
 }
 
 void WiredSide::Parts::on_synced(Instant now, const BatchId& batch, BatchLog::Source source) {
@@ -131,6 +136,7 @@ void WiredSide::Parts::adopt(Instant now, const Directory& newer) {
 void WiredSide::Parts::spread_directory(Instant now) {
     const Directory& newer = directory.directory();
     ring.set_directory(newer);
+    standing.set_directory(newer);
     for (const auto& [link, peer] : peer_links) ring.on_link_up(now, link, peer);
     ports.mesh.set_directory(newer);
     ring.send_to_all(directory.stamp());

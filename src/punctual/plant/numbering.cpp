@@ -63,6 +63,7 @@ Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes 
     mistakes.throw_if_any();
     for (FlowRange& range : next.directory.ranges) range.flow = new_ids.at(range.flow);
     next.directory.version = previous.directory.version + (same_lists(previous.directory, next.directory) ? 0 : 1);
+    inherit_departures(next.directory, previous.directory);
     write_past(next);
     return next;
 }
@@ -70,7 +71,7 @@ Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes 
 void write_past(Numbering& numbering) {
     Directory ever;
     Past& past = numbering.directory.past;
-    past = {.named_from = past.named_from};
+    past = {.named_from = past.named_from, .departures = past.departures};
     for (const auto& [name, hardware] : numbering.hardware) {
         const Address address{numbering.addresses.at(name)};
         ever.past.devices.push_back({address, name, hardware.count});

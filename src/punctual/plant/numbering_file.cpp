@@ -25,6 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowEntry, name, loop, spec)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueRange, min, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowRange, flow, range)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Directory, version, devices, flows, ranges)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Departure, address, count, name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HardwareCount, count, listed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowOwner, device, direction)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Numbering, directory, addresses, flows, loops, hardware, owners)
@@ -57,6 +58,7 @@ std::string to_text(const Numbering& numbering) {
     nlohmann::json json = numbering;
     json["format"] = format_version;
     if (const auto first = numbering.directory.past.named_from) json["named_from"] = *first;
+    if (const auto& gone = numbering.directory.past.departures; !gone.empty()) json["departures"] = gone;
     return json.dump();
 }
 
@@ -71,6 +73,7 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
         }
         json.get_to(numbering);
         if (json.contains("named_from")) numbering.directory.past.named_from = json["named_from"].get<Address>();
+        if (json.contains("departures")) json["departures"].get_to(numbering.directory.past.departures);
     } catch (const nlohmann::json::exception& error) {
         throw BadInput(fmt::format("{}: the plant's numbering is damaged: {}", source, error.what()));
     }

@@ -234,7 +234,9 @@ struct HistoryReply {
     std::string gap;
     /// Why all disks together may lack rows (past retention, or both copies lost). Empty if they lack none.
     std::string loss;
-    static auto fields(auto& self) { return std::tie(self.request, self.rows, self.more, self.gap, self.loss); }
+    /// The gateways that have left the plant, and whose copies may not all have been made again.
+    std::vector<std::string> departed;
+    static auto fields(auto& self) { return std::tie(self.request, self.rows, self.more, self.gap, self.loss, self.departed); }
 };
 
 /// Sent ten times a second until a request is answered, since the first page of a long span reads all of it.

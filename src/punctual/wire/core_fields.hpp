@@ -99,10 +99,18 @@ struct Fields<FormerDeadline> {
 };
 
 template <>
+struct Fields<Departure> {
+    static auto of(auto& self) {
+        auto& [address, count, name] = self;
+        return std::tie(address, count, name);
+    }
+};
+
+template <>
 struct Fields<Past> {
     static auto of(auto& self) {
-        auto& [devices, flows, columns, deadlines, named_from] = self;
-        return std::tie(devices, flows, columns, deadlines, named_from);
+        auto& [devices, flows, columns, deadlines, named_from, departures] = self;
+        return std::tie(devices, flows, columns, deadlines, named_from, departures);
     }
 };
 

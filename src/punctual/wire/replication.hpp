@@ -100,6 +100,14 @@ struct Misdated {
     static auto fields(auto& self) { return std::tie(self.step, self.ahead, self.behind); }
 };
 
+/// The gateways that the sender knows to have left the plant.
+struct Departed {
+    std::vector<Departure> open;     ///< Their copies may not all have been made again.
+    std::vector<Departure> settled;  ///< They have, or a loss is on record.
+    bool level = false;              ///< It has had all that every other gateway has offered since the open ones.
+    static auto fields(auto& self) { return std::tie(self.open, self.settled, self.level); }
+};
+
 /// What the sender holds that the receiver should hold too, and what it knows that it lacks.
 struct Offer {
     Holdings batches;
@@ -117,13 +125,14 @@ struct Offer {
     Misdated misdated;
     /// The earliest time of what others may still have to fetch from the sender, if the receiver is not offered all.
     std::optional<UtcTime> handing_out;
+    Departed departed;
 
     [[nodiscard]] bool well_formed() const {
         return batches.well_formed() && damage.batches.well_formed() && trimmed.batches.well_formed();
     }
     static auto fields(auto& self) {
         return std::tie(self.batches, self.doubt, self.losses, self.damage, self.trimmed, self.lives,
-                        self.receivers_life, self.trust, self.misdated, self.handing_out);
+                        self.receivers_life, self.trust, self.misdated, self.handing_out, self.departed);
     }
 };
 

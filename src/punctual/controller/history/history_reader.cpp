@@ -135,6 +135,10 @@ std::string HistoryReader::doubt(const Job& job) const {
             unsure.push_back(device.name + ": " + found->second.gap);
         }
     }
+    std::set<std::string> departed;
+    for (const auto& [gateway, reply] : job.replies) departed.insert(reply.departed.begin(), reply.departed.end());
+    for (const std::string& name : departed)
+        unsure.push_back(name + " has left the plant, and its copies have not all been made again");
     return unsure.size() < 2 ? "" : fmt::format("{}", fmt::join(unsure, "; "));
 }
 

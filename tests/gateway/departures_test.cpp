@@ -1,0 +1,92 @@
+// Gateways that are taken out of the plant, with whatever only they and one other had.
+#include <gmock/gmock.h>
+
+#include "gateway/lost_disks.hpp"
+
+namespace punctual::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+/// Only GW-0 and GW-1 have the readings, and all are stopped.
+class Departure : public ::testing::Test {
+protected:
+    Departure() {
+        for (const std::size_t gateway : {2, 3}) cluster.stop(gateway);
+        cluster.run_with_readings(5s, 10ms);
+        for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
+    }
+    void run(std::initializer_list<std::size_t> gateways) {
+        for (const std::size_t gateway : gateways) cluster.start(gateway);
+        cluster.run_for(8s);
+    }
+
+    Cluster cluster{4};
+};
+
+TEST_F(Departure, CountsAsAnAbsentGatewayUntilItsCopiesAreMadeAgain) {
+    run({2, 3});
+    cluster.remove(0);
+    cluster.run_for(5s);
+    EXPECT_FALSE(cluster[2].counters().caught_up);
+    EXPECT_FALSE(called_whole(cluster));
+
+    run({1});
+    EXPECT_TRUE(cluster[2].counters().caught_up);
+    cluster.remove(1);
+    cluster.run_for(8s);
+    cluster.power_off(2);
+    const Answer answer = ask_all(cluster);
+    EXPECT_TRUE(answer.whole);
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
+}
+
+TEST_F(Departure, OfBothHoldersIsALoss) {
+    for (const std::size_t gateway : {0, 1}) cluster.remove(gateway);
+    for (const std::size_t gateway : {2, 3}) cluster.start(gateway);
+    for (int step = 0; step < 200; ++step, cluster.run_for(37ms)) ASSERT_FALSE(called_whole(cluster));
+    expect_a_loss_on_record(cluster);
+    EXPECT_THAT(cluster.history(2).loss, HasSubstr("GW-0 and GW-1"));
+}
+
+TEST_F(Departure, OfOneWhileTheOtherIsInDoubtIsALoss) {
+    cluster[1].disk = {};
+    run({1, 2, 3});
+    cluster.remove(0);
+    for (int step = 0; step < 200; ++step, cluster.run_for(37ms)) ASSERT_FALSE(called_whole(cluster));
+    expect_a_loss_on_record(cluster);
+}
+
+TEST_F(Departure, BesideDamageIsALoss) {
+    cluster[1].disk.entries.at(10).at(8) ^= 1;
+    cluster.remove(0);
+    run({1, 2, 3});
+    EXPECT_FALSE(called_whole(cluster));
+}
+
+TEST_F(Departure, LeavesWhatTheOtherHolderHadTrimmedOnRecord) {
+    run({0, 1});
+    cluster.run_with_readings(20s, 2ms);
+    cluster[1].crowded = true;
+    cluster.run_for(2s);
+    cluster.remove(0);
+    run({2, 3});
+    const Answer answer = ask_all(cluster);
+    EXPECT_LT(answer.serials.size(), cluster.heard.size());
+    EXPECT_FALSE(answer.whole);
+}
+
+TEST_F(Departure, ThatIsLongSettledCostsANewDiskNothing) {
+    run({0, 1, 2, 3});
+    cluster.remove(0);
+    cluster.run_for(8s);
+    cluster.remove(1);
+    cluster.run_for(8s);
+    replace_machine(cluster, 2);
+    run({2});
+    EXPECT_TRUE(cluster[2].counters().caught_up);
+    EXPECT_TRUE(called_whole(cluster));
+}
+
+}  // namespace
+}  // namespace punctual::testing

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "gateway/cluster.hpp"
+
+// Ways for a gateway to lose its past, and what a controller then makes of the answers.
+namespace punctual::testing {
+
+/// All of a gateway's folder, after a clean stop.
+struct Backup {
+    DiskImage disk;
+    std::uint64_t boots = 0;
+};
+
+inline Backup back_up(Cluster& cluster, std::size_t gateway) {
+    cluster.stop(gateway);
+    Backup backup{cluster[gateway].disk, cluster[gateway].boots};
+    cluster.start(gateway);
+    cluster.run_for(1s);
+    return backup;
+}
+
+/// The folder shows no sign of being a copy, as when a snapshot is rolled back.
+inline void restore(Cluster& cluster, std::size_t gateway, const Backup& backup) {
+    cluster.power_off(gateway);
+    cluster[gateway].disk = backup.disk;
+    cluster[gateway].boots = backup.boots;
+}
+
+inline void replace_machine(Cluster& cluster, std::size_t gateway) {
+    restore(cluster, gateway, {});
+    cluster[gateway].life = 0;
+}
+
+inline wire::HistoryReply reply_of(Cluster& cluster, std::size_t gateway) {
+    if (!cluster[gateway].side) return {.gap = "absent"};
+    try {
+        return cluster.history(gateway);
+    } catch (const std::runtime_error&) {
+        return {.gap = "a copied folder serves no client until it knows who is revoked"};
+    }
+}
+
+struct Answer {
+    std::set<Serial> serials;
+    bool whole = false;
+};
+
+/// By the rule of a controller: no loss, and at most one gateway that is absent, has a gap or has lately left.
+inline Answer ask_all(Cluster& cluster) {
+    Answer answer;
+    std::size_t unsure = 0;
+    std::set<std::string> departed;
+    for (std::size_t gateway = 0; gateway < cluster.client(); ++gateway) {
+        if (!cluster.is_listed(gateway)) continue;
+        const wire::HistoryReply reply = reply_of(cluster, gateway);
+        unsure += reply.loss.empty() ? static_cast<int>(!reply.gap.empty()) : 2;
+        departed.insert(reply.departed.begin(), reply.departed.end());
+        for (const wire::HistoryRow& row : reply.rows) answer.serials.insert(row.serial);
+    }
+    answer.whole = unsure + departed.size() < 2;
+    return answer;
+}
+
+inline bool called_whole(Cluster& cluster) { return ask_all(cluster).whole; }
+
+inline void expect_a_loss_on_record(Cluster& cluster) {
+    for (std::size_t gateway = 0; gateway < cluster.client(); ++gateway) {
+        if (!cluster.is_listed(gateway)) continue;
+        EXPECT_TRUE(cluster[gateway].counters().caught_up);
+        EXPECT_EQ(cluster[gateway].counters().possible_losses, 1);
+    }
+    EXPECT_FALSE(called_whole(cluster));
+}
+
+}  // namespace punctual::testing

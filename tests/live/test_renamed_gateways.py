@@ -1,0 +1,73 @@
+"""Every gateway gets another name, and with it an empty disk."""
+import contextlib
+import os
+import subprocess
+import urllib.request
+
+from live_plant import DEVICES, GATEWAYS, LiveTest, eventually
+
+
+class RenamedGateways(LiveTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.state = self.provision()
+        self.access = self.state / "clients/operator"
+        self.names = list(GATEWAYS)
+        parts = [self.start("air", self.plant, "--folder", self.state / "air"),
+                 self.start("devices", self.state / "devices"), *self.run_gateways()]
+        eventually(lambda: self.readings("--access", self.access))
+        for part in parts[1::-1]:
+            self.finish(part, interrupt=True)
+        self.rows = set(self.history().stdout.splitlines())
+        self.assertTrue(self.rows)
+        for gateway in parts[2:]:
+            self.finish(gateway, interrupt=True)
+
+    def run_gateways(self) -> list[subprocess.Popen[str]]:
+        """Returns once each has caught up."""
+        ports = {name: self.free_port() for name in self.names}
+        gateways = [self.start("gateway", self.state / "gateways" / name, f"--metrics={port}")
+                    for name, port in ports.items()]
+        eventually(lambda: all(map(has_caught_up, ports.values())))
+        return gateways
+
+    def history(self) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([os.environ["PUNCTUAL"], "history", "--access", self.access, "--kind=readings", "--json"],
+                              capture_output=True, text=True)
+
+    def rename(self, place: int) -> None:
+        self.names[place] = f"NEW-{place}"
+        devices = DEVICES
+        for old, new in zip(GATEWAYS, self.names):
+            devices = devices.replace(old, new)
+        (self.plant / "devices.csv").write_text(devices)
+        lines = [f'air = "127.0.0.1:{self.free_port()}"', "[gateways]"]
+        lines += [f'{name} = "127.0.0.1:{self.free_port()}"' for name in self.names]
+        (self.scratch / "addresses.toml").write_text("\n".join(lines))
+        self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state")
+        (self.state / "gateways" / GATEWAYS[place]).rename(self.scratch / GATEWAYS[place])
+
+    def test_one_at_a_time_keeps_the_history_whole(self) -> None:
+        for place in range(len(GATEWAYS)):
+            self.rename(place)
+            gateways = self.run_gateways()
+            answer = self.history()
+            self.assertEqual(answer.returncode, 0, answer.stderr)
+            self.assertLessEqual(self.rows, set(answer.stdout.splitlines()))
+            for gateway in gateways:
+                self.finish(gateway, interrupt=True)
+
+    def test_folders_that_are_moved_away_before_the_repair_leave_a_loss_on_record(self) -> None:
+        for place in range(len(GATEWAYS)):
+            self.rename(place)
+        self.run_gateways()
+        answer = self.history()
+        self.assertEqual(answer.returncode, 1)
+        self.assertIn("taken out of the plant", answer.stderr)
+
+
+def has_caught_up(port: int) -> bool:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with contextlib.suppress(OSError), opener.open(f"http://127.0.0.1:{port}/metrics", timeout=5) as page:
+        return any(line.startswith(b"punctual_gateway_caught_up") and float(line.split()[-1]) == 1 for line in page)
+    return False
