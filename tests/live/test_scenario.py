@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from live_plant import GATEWAYS, LiveTest, children_of, eventually, rows, state_of
+from live_plant import FLOWS, GATEWAYS, LiveTest, children_of, eventually, rows, state_of
 
 EVERY_EVENT = """duration_s = 24
 score = [5, 21]
@@ -54,6 +54,17 @@ class Scenarios(LiveTest):
         judged = self.finish(self.start("report", self.plant, self.scenario, self.record, "--settle=4", "--json"))
         self.assertEqual(json.loads(judged)["promised_share"], ran["promised_share"])
         self.assertEqual(ran["score_s"], [4, 12])
+
+    def test_commands_that_are_in_flight_at_the_end_get_their_rows(self) -> None:
+        (self.plant / "flows.csv").write_text(FLOWS.replace("down,250,500", "down,250,20000"))
+        self.scenario.write_text('duration_s = 10\nevent = [{ type = "power_off", at_s = 6, devices = ["PV-1"] }]\n')
+        state = self.scratch / "state"
+        self.finish(self.start("run", self.plant, self.scenario, "--state", state, "--record", self.record))
+        sent = [row["payload"] for row in rows(self.record / "sent.csv") if row["flow"] == "PV-1.OUT"]
+        self.start("run", self.plant, "--state", state)
+        kept = eventually(lambda: self.attempt("history", "--state", state, "--kind=commands", "PV-1.OUT"))
+        # The first few are turned down, before it has charge of the valve.
+        self.assertEqual([row["payload"] for row in kept], sent[sent.index(kept[0]["payload"]):])
 
     def test_runs_at_the_same_time_do_not_collide(self) -> None:
         self.scenario.write_text("duration_s = 8\n")

@@ -33,6 +33,8 @@ void play_controller(const StateFolder& state, const Plant& plant, const Scenari
         supervisor.tell(census);
     };
     supervisor.serve({.count = take_census, .tally_period = 2s});
+    application.end();
+    controller.finish();
 }
 
 }  // namespace punctual::live

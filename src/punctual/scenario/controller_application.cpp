@@ -34,7 +34,12 @@ void ControllerApplication::on_wakeup(Instant now) {
         if (cue.message) port_.send(script.flow().id, *cue.message, now);
         wakeups_.emplace(script.next_wakeup(), index);
     }
-    if (now >= next_paths_) note_paths(now);
+    if (!ended_ && now >= next_paths_) note_paths(now);
+}
+
+void ControllerApplication::end() {
+    ended_ = true;
+    wakeups_ = {};
 }
 
 void ControllerApplication::note_paths(Instant now) {
@@ -47,20 +52,23 @@ void ControllerApplication::note_paths(Instant now) {
 }
 
 void ControllerApplication::on_reading(const Reading& reading) {
+    if (ended_) return;
     const TrueTime at = setting_.clock.when(reading.handed_over);
     setting_.rows.add(MessageRow{Stage::delivered, reading.flow, at, view(reading.payload)});
 }
 
 void ControllerApplication::on_status(const FlowStatus& status) {
+    if (ended_) return;
     setting_.rows.add(status_row(status, setting_.clock.when(status.since)));
 }
 
 void ControllerApplication::on_gateway(const GatewayStatus& status) {
+    if (ended_) return;
     setting_.rows.add_gateway(gateway_row(status, setting_.clock.when(status.since)));
 }
 
 void ControllerApplication::on_command_result(const CommandResult& result) {
-    if (result.outcome != CommandOutcome::confirmed) return;
+    if (ended_ || result.outcome != CommandOutcome::confirmed) return;
     const TrueTime at = setting_.clock.when(result.ended);
     setting_.rows.add(MessageRow{Stage::confirmed, result.flow, at, view(result.payload)});
 }

@@ -17,6 +17,8 @@ public:
 
     [[nodiscard]] Instant next_wakeup() const;
     void on_wakeup(Instant now);
+    /// The scenario is over: it sends no more, and writes down nothing of the stop that follows.
+    void end();
 
 private:
     using Wakeup = std::pair<Instant, std::size_t>;  ///< With the script's index.
@@ -33,6 +35,7 @@ private:
     std::priority_queue<Wakeup, std::vector<Wakeup>, std::greater<>> wakeups_;
     Instant next_paths_;
     std::size_t path_turn_ = 0;
+    bool ended_ = false;
 };
 
 }  // namespace punctual
