@@ -41,5 +41,4 @@ Lives are random numbers. A disk lists its last 64, and a peer keeps one for eac
 
 ## Still open
 
-If every gateway that knew of a life is replaced by a new machine at once, the plant looks like one that has just been put up. Only controllers and devices know better, and they are not asked.
-`Standing.TwoNewMachinesThatAreThePlantsOnlyGatewaysReportTheLossKnownIssue` is expected to fail.
+If every gateway that knew of a life is replaced at once, only [a controller that runs on](bug-every-gateway-replaced-at-once.md) can tell.

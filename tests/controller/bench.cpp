@@ -174,7 +174,8 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
             if (&seat != &from && passes_claims) post(seat, link, relayed);
         }
     };
-    if (std::holds_alternative<wire::Hello>(message)) {
+    if (const auto* hello = std::get_if<wire::Hello>(&message)) {
+        gateway.known_life = hello->known_life;
         wire::Checkpoints kept;
         for (const auto& entry : checkpoints) kept.checkpoints.push_back(entry.second);
         post(from, link, kept);
@@ -222,6 +223,7 @@ void Bench::pulse() {
             if (!gateway.running || echo == seat.echoes_.end()) continue;
             wire::Pulse word{{now, echo->second}, gateway.ready, gateway.ready ? "" : "no peer"};
             word.stopped = gateway.saw_stop;
+            word.life = gateway.life;
             post(seat, LinkId{i}, word);
             if (!whole_second || !gateway.route_cost) continue;
             post(seat, LinkId{i},

@@ -68,6 +68,8 @@ struct FakeGateway {
     std::vector<HistoryRow> rows;
     std::string gap;
     std::vector<std::string> departed;
+    std::optional<std::uint64_t> life;
+    std::optional<std::uint64_t> known_life;  ///< From the last `Hello`.
     wire::Custody custody;
 };
 

@@ -51,6 +51,17 @@ TEST_F(HistoryTest, AGatewayThatHasLatelyLeftCountsAsAbsent) {
               "GW-1 did not answer; GW-OLD has left the plant, and its copies have not all been made again");
 }
 
+TEST_F(HistoryTest, AGatewayIsToldTheLastLifeThatItNamed) {
+    gateways[1].life = 7;
+    run_for(1s);
+    gateways[1].life.reset();
+    run_for(1s);
+    seat.controller.on_link_down(now, LinkId{1});
+    seat.controller.on_link_up(now, LinkId{1}, {.gateway = Address{1}});
+    run_for(1s);
+    EXPECT_EQ(gateways[1].known_life, 7);
+}
+
 TEST_F(HistoryTest, GatewaysWhoseLinksHadClosedAreAskedAgainOnTheirNewOnes) {
     run_for(1s);
     for (FakeGateway& gateway : gateways) gateway.running = false;

@@ -137,7 +137,7 @@ void Cluster::start(std::size_t gateway) {
     }
     connect(gateway, client());
     clocks_[gateway] = PeerClock();
-    send(gateway, wire::Hello{1, client_.name, !client_.may_command});
+    send(gateway, wire::Hello{1, client_.name, !client_.may_command, known_lives[gateway]});
     send(gateway, clocks_[gateway].beat(now_));
 }
 
@@ -156,7 +156,8 @@ void Cluster::remove(std::size_t gateway) {
     ++next.version;
     inherit_departures(next, directory);
     directory = next;
-    for (const auto& node : nodes_) act(node->index, [&](WiredSide& logic, Instant at) { logic.follow(at, directory); });
+    for (const auto& node : nodes_)
+        act(node->index, [&](WiredSide& logic, Instant at) { logic.follow(at, directory); });
 }
 
 bool Cluster::is_listed(std::size_t gateway) const {
@@ -249,6 +250,7 @@ void Cluster::on_client_message(std::size_t gateway, ByteView bytes) {
     if (const auto* pulse = std::get_if<wire::Pulse>(&message)) {
         clocks_[gateway].on_beat(now_, pulse->beat);
         pulses[gateway] = *pulse;
+        if (pulse->life) known_lives[gateway] = pulse->life;
     } else if (const auto* evidence = std::get_if<wire::Evidence>(&message)) {
         for (const Arrival& arrival : evidence->arrivals) {
             handovers.push_back({arrival, now_, synced_on_[arrival.serial].size()});

@@ -137,6 +137,7 @@ public:
     std::vector<Handover> handovers;
     std::vector<Proof> proofs;
     std::map<std::size_t, wire::Pulse> pulses;
+    std::map<std::size_t, std::optional<std::uint64_t>> known_lives;
     /// Whatever else the client got, and from which gateway.
     std::vector<std::pair<std::size_t, wire::ToController>> received;
 

@@ -98,13 +98,55 @@ TEST(Standing, ANewMachineIsNotConfirmedByAnEmptyDiskAlone) {
     expect_a_loss_on_record(cluster);
 }
 
-TEST(Standing, TwoNewMachinesThatAreThePlantsOnlyGatewaysReportTheLossKnownIssue) {
-    Cluster cluster(2);
-    cluster.run_with_readings(5s, 10ms);
+/// Both gateways that there are have had readings.
+class EveryGateway : public ::testing::Test {
+protected:
+    EveryGateway() { cluster.run_with_readings(5s, 10ms); }
+    void start() {
+        for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
+        cluster.run_for(5s);
+    }
+
+    Cluster cluster{2};
+};
+
+TEST_F(EveryGateway, OnANewMachineIsReportedByAControllerThatKnewThem) {
     for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway);
-    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
+    start();
+    expect_a_loss_on_record(cluster);
+    EXPECT_THAT(cluster.history(0).loss, HasSubstr("a controller has seen"));
+}
+
+TEST_F(EveryGateway, RolledBackInPlaceIsReportedByAControllerThatKnewThem) {
+    for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
+    const std::array backups{back_up(cluster, 0), back_up(cluster, 1)};
+    cluster.run_with_readings(5s, 10ms);
+    for (const std::size_t gateway : {0, 1}) restore(cluster, gateway, backups.at(gateway));
+    start();
+    expect_a_loss_on_record(cluster);
+}
+
+TEST_F(EveryGateway, OnANewMachineIsReportedByAControllerThatComesBackLater) {
+    for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway);
+    const auto known = std::exchange(cluster.known_lives, {}).at(0);
+    start();
+    cluster.send(0, wire::Hello{2, "late", false, known});
     cluster.run_for(5s);
+    expect_a_loss_on_record(cluster);
+}
+
+TEST_F(EveryGateway, OnANewMachineIsReportedThoughTheControllerHasRestartedTooKnownIssue) {
+    for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway);
+    cluster.known_lives.clear();
+    start();
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(called_whole(cluster)), "called_whole");
+}
+
+TEST(Standing, AClientThatOnlyReadsCannotPutALossOnRecord) {
+    Cluster cluster(2, {}, {std::nullopt, "reader", true, false});
+    cluster.send(0, wire::Hello{2, "reader", true, 7});
+    cluster.run_for(5s);
+    EXPECT_TRUE(called_whole(cluster));
 }
 
 TEST(Standing, ANewMachineIsInDoubtThoughItsPredecessorOnlyLentItsDisk) {
@@ -358,7 +400,7 @@ TEST_P(LostPasts, AreNeverCalledWhole) {
         ASSERT_NO_FATAL_FAILURE(expect_whole_or_warned()) << round;
         cluster.run_for(6s);
         for (std::size_t gateway = 0; gateway < gateways; ++gateway)
- ASSERT_TRUE(!cluster.is_listed(gateway) || cluster[gateway].counters().caught_up);
+            ASSERT_TRUE(!cluster.is_listed(gateway) || cluster[gateway].counters().caught_up);
     }
 }
 

@@ -20,12 +20,13 @@ constexpr Duration catch_up_time = 2s;
 
 }  // namespace
 
-void GatewayLinks::add(Instant now, LinkId link, Address gateway, const wire::Hello& hello) {
+void GatewayLinks::add(Instant now, LinkId link, Address gateway, wire::Hello hello) {
     std::erase_if(links_, [&](const GatewayLink& old) { return old.gateway == gateway; });
     const auto place =
         std::find_if(links_.begin(), links_.end(), [&](const GatewayLink& other) { return other.gateway > gateway; });
     const auto added = links_.insert(
         place, GatewayLink{.link = link, .gateway = gateway, .clock = PeerClock(worst_clock_ppm), .pulse_at = now});
+    hello.known_life = lives_[gateway];
     send(link, hello);
     send(link, added->clock.beat(now));
 }
@@ -89,6 +90,7 @@ void GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     from.trouble = pulse.trouble;
     from.disk = pulse.disk;
     from.load = pulse.load;
+    if (pulse.life) lives_[from.gateway] = pulse.life;
     // A pulse may have lain in a socket. It is only as fresh as the beat of ours that it answers.
     const Instant answered = from.clock.answered().value_or(long_ago);
     if (now - answered_ > listening_gap) listening_since_ = now;

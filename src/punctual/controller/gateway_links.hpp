@@ -46,7 +46,7 @@ public:
     void set_listed(std::size_t gateways) { listed_ = gateways; }
 
     /// Replaces any other link to the same gateway.
-    void add(Instant now, LinkId link, Address gateway, const wire::Hello& hello);
+    void add(Instant now, LinkId link, Address gateway, wire::Hello hello);
     void on_link_down(Instant now, LinkId link);
     void close(LinkId link);
     /// Closes it, with the reason that `refusal` then gives.
@@ -120,6 +120,7 @@ private:
     std::vector<Instant> answers_;                                 ///< Kept only so that it need not be allocated.
     std::vector<GatewayLink> links_;                               ///< One a gateway, by address.
     std::map<Address, std::pair<std::string, Instant>> refusals_;  ///< Why, and when.
+    std::map<Address, std::optional<std::uint64_t>> lives_;
     Buffer buffer_;
     std::size_t turn_ = 0;
     std::ptrdiff_t working_ = 0;

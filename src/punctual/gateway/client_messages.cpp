@@ -140,6 +140,7 @@ void WiredSide::Parts::on_hello(Instant now, Clients::Client& client, const wire
     if (!peer_links.empty() && std::ranges::all_of(peer_links, clashes))
         return Clients::turn_away(now, client, directory.trouble());
     if (!clients.place(now, client, hello)) return;
+    if (hello.known_life && client.peer.may_command) standing.on_known_life(*hello.known_life);
     to_clients.send(client.link, wire::DirectoryUpdate{directory.saved()});
     give_checkpoints(client);
 }
@@ -178,7 +179,8 @@ void WiredSide::Parts::send_pulse(Instant now, const Clients::Client& client, co
     const std::string& trouble = client.refusal.empty() ? not_ready : client.refusal;
     const wire::DiskReport disk{log.sync_time(now), log.error().value_or(""), replicator.mean_wait()};
     to_clients.send(client.link, wire::Pulse{client.clock.beat(now), trouble.empty(), trouble, disk, clients.stopped(),
-                                             static_cast<std::uint32_t>(std::lround(counters.load))});
+                                             static_cast<std::uint32_t>(std::lround(counters.load)),
+                                             client.hello ? standing.life_to_tell() : std::nullopt});
 }
 
 }  // namespace punctual

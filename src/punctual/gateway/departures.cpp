@@ -16,7 +16,8 @@ void set_member(std::set<Address>& peers, Address peer, bool is_in) {
 }  // namespace
 
 Departures::Departures(const Notes& notes, BatchLog& log, const Ring& ring) : log_(log), ring_(ring) {
-    if (const auto kept = find_note<std::vector<Departure>>(notes, settled_note)) settled_ = {kept->begin(), kept->end()};
+    if (const auto kept = find_note<std::vector<Departure>>(notes, settled_note))
+        settled_ = {kept->begin(), kept->end()};
 }
 
 void Departures::learn(const std::vector<Departure>& departures) {
@@ -31,8 +32,8 @@ wire::Departed Departures::describe() const { return {listed(open_), listed(sett
 void Departures::on_offer(Address peer, const wire::Offer& offer) {
     settle(offer.departed.settled);
     learn(offer.departed.open);
-    const bool informed = !open_.empty() && offer.trust == wire::Offer::Trust::whole &&
-                          std::ranges::includes(offer.departed.open, open_);
+    const bool informed =
+        !open_.empty() && offer.trust == wire::Offer::Trust::whole && std::ranges::includes(offer.departed.open, open_);
     set_member(informed_, peer, informed);
     set_member(level_, peer, informed && offer.departed.level);
 }
@@ -61,7 +62,8 @@ std::string Departures::name_of(Address gateway) const {
 }
 
 bool Departures::is_everyone(const std::set<Address>& peers) const {
-    return std::ranges::all_of(ring_.others(), [&](const Ring::Member& member) { return peers.contains(member.address); });
+    return std::ranges::all_of(ring_.others(),
+                               [&](const Ring::Member& member) { return peers.contains(member.address); });
 }
 
 }  // namespace punctual

@@ -43,6 +43,8 @@ void Lives::account_for(std::uint64_t life) {
     save();
 }
 
+bool Lives::saved() const { return log_.has_saved(lives_note); }
+
 void Lives::save() {
     if (kept_.own.size() > most_lives) kept_.own.erase(kept_.own.begin());
     log_.set_note(lives_note, to_note(kept_));

@@ -19,6 +19,7 @@ public:
     [[nodiscard]] bool accounts_for(std::uint64_t life) const;
     /// Call it once the doubt that covers this life is noted.
     void account_for(std::uint64_t life);
+    [[nodiscard]] bool saved() const;
 
 private:
     struct PeersLife {

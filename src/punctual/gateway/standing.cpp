@@ -65,6 +65,8 @@ Standing::Standing(const GatewayConfig& config, UtcTime started, const Notes& no
     log_.set_note(doubt_note, to_note(doubt_));
 }
 
+bool Standing::has_doubt(const Notes& notes) { return notes.contains(doubt_note); }
+
 void Standing::tick(const wire::TimeSpan& life) {
     life_ = life;
     correct_start(life.from);
@@ -135,6 +137,18 @@ void Standing::check_lives(Address from, const wire::Offer& offer) {
     conclude();
 }
 
+void Standing::on_known_life(std::uint64_t life) {
+    if (!presumed_ || closed_ || lives_.accounts_for(life)) return;
+    unknown_lives_.insert(life);
+    one_witness_will_do_ = false;
+    trust_ = Trust::unconfirmed;
+    conclude();
+}
+
+std::optional<std::uint64_t> Standing::life_to_tell() const {
+    return !heard_.empty() && unknown_lives_.empty() && lives_.saved() ? std::optional(own_.life) : std::nullopt;
+}
+
 void Standing::conclude() {
     if (trust_ == Trust::whole || awaits_anyone()) return;
     // A peer that has lost its disk may have been the only one to know of an earlier machine.
@@ -177,6 +191,11 @@ void Standing::end_doubt() {
     if (trust_ == Trust::in_doubt) {
         for (const auto& [peer, heard] : heard_) record_damage(peer, heard.damage, doubt_);
         for (const Departure& gone : departures_.open()) record({doubt_, own_.origin, gone.address});
+    } else if (!unknown_lives_.empty()) {
+        record({{UtcTime{}, doubt_.to}, own_.origin, broadcast});
+    }
+    for (const std::uint64_t life : std::exchange(unknown_lives_, {})) {
+        if (!lives_.accounts_for(life)) lives_.account_for(life);
     }
     trust_ = Trust::whole;
     log_.set_note(doubt_note, {});
@@ -251,24 +270,33 @@ std::string Standing::loss_in(const wire::TimeSpan& span, wire::RowKind kind) co
 }
 
 std::string Standing::in_words(const wire::PossibleLoss& loss) const {
-    const std::string span = fmt::format(
-        "from {} to {}", loss.span.from == UtcTime{} ? "the beginning" : to_text(loss.span.from), to_text(loss.span.to));
+    const std::string span =
+        fmt::format("from {} to {}", loss.span.from == UtcTime{} ? "the beginning" : to_text(loss.span.from),
+                    to_text(loss.span.to));
     const auto has_left = [&](Address gateway) {
         return gateway != own_.origin && ring_.find(gateway) == nullptr && !departures_.name_of(gateway).empty();
     };
     const auto name = [&](Address gateway) {
         return has_left(gateway) ? departures_.name_of(gateway) : ring_.name_of(gateway);
     };
+    if (loss.second == broadcast) {
+        return fmt::format(
+            "a controller has seen {} run at a time of which no gateway's disk knows, so rows {} may be lost",
+            name(loss.first), span);
+    }
     if (loss.first == loss.second) {
         return fmt::format("rows {} were damaged on {}'s disk, and their other copies may be lost", span,
                            name(loss.first));
     }
     if (has_left(loss.first) || has_left(loss.second)) {
-        return fmt::format("rows {} may have been only on the disks of {} and {}, which were lost or taken out of the "
-                           "plant before other copies were made", span, name(loss.first), name(loss.second));
+        return fmt::format(
+            "rows {} may have been only on the disks of {} and {}, which were lost or taken out of the "
+            "plant before other copies were made",
+            span, name(loss.first), name(loss.second));
     }
     return fmt::format(
-        "{} and {} both restarted with nothing on their disks {}: either they were off then, or both disks have lost it",
+        "{} and {} both restarted with nothing on their disks {}: either they were off then, or both disks have lost "
+        "it",
         name(loss.first), name(loss.second), span);
 }
 

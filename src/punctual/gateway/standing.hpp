@@ -27,6 +27,9 @@ public:
 
     Standing(const GatewayConfig& config, UtcTime started, const Notes& notes, BatchLog& log, const Ring& ring);
 
+    /// Whether a disk with these notes has yet to catch up.
+    [[nodiscard]] static bool has_doubt(const Notes& notes);
+
     /// From the start until now, by the time of day as it is now that the peers' clocks have had their say.
     void tick(const wire::TimeSpan& life);
 
@@ -39,6 +42,10 @@ public:
     void describe(Address peer, wire::Offer& offer) const;
     /// Takes in what a peer says of this gateway's lives, of what it lacks itself, and of earlier losses.
     void on_offer(Address from, const wire::Offer& offer);
+    /// A controller has known this gateway in that life. If no gateway does, all that did have lost their disks.
+    void on_known_life(std::uint64_t life);
+    /// This life, once a controller may take it in place of the one that it knew.
+    [[nodiscard]] std::optional<std::uint64_t> life_to_tell() const;
     /// This disk has all that the peer has offered since this start.
     void on_level_with(Address peer);
 
@@ -100,6 +107,7 @@ private:
     bool met_whole_ = false;  ///< These two are of the peers that it has heard while unconfirmed.
     bool met_empty_ = false;
     bool closed_ = false;
+    std::set<std::uint64_t> unknown_lives_;  ///< That controllers have named. Every peer is asked about them.
     std::optional<wire::PossibleLoss> met_;  ///< The last that this start itself was part of.
     std::set<Address> done_with_;            ///< Those that have confirmed it or, in doubt, that it is level with.
     std::map<Address, Heard> heard_;

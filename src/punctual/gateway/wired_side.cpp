@@ -55,8 +55,7 @@ void WiredSide::Parts::tick(Instant now) {
     tick_at = now + beat_period;
     const bool needs_all = serving.has_lost_controller() || !standing.departed().empty();
     for (const Ring::Member& member : ring.others()) {
-        if (needs_all || standing.awaits(member.address))
-            ring.take_interest(member.address, tick_at);
+        if (needs_all || standing.awaits(member.address)) ring.take_interest(member.address, tick_at);
     }
     ring.watch(now, log.holdings());
     clock.update(now, ring);

@@ -18,8 +18,9 @@ namespace punctual::wire {
 struct Hello {
     std::uint64_t controller = 0;  ///< Random, and new at each start.
     std::string name;
-    bool observer = false;  ///< It sends no commands, claims, checkpoints or notes.
-    static auto fields(auto& self) { return std::tie(self.controller, self.name, self.observer); }
+    bool observer = false;                    ///< It sends no commands, claims, checkpoints or notes.
+    std::optional<std::uint64_t> known_life;  ///< The last that this gateway's pulses have named, on any link.
+    static auto fields(auto& self) { return std::tie(self.controller, self.name, self.observer, self.known_life); }
 };
 
 /// How a gateway's own disk is doing.
@@ -39,9 +40,10 @@ struct Pulse {
     DiskReport disk;
     /// The last few controllers whose links closed while they were still talking, by the number in their `Hello`.
     std::vector<std::uint64_t> stopped;
-    std::uint32_t load = 0;  ///< The readings and receipts that it has lately heard each second.
+    std::uint32_t load = 0;             ///< The readings and receipts that it has lately heard each second.
+    std::optional<std::uint64_t> life;  ///< Once its disk accounts for it, and for the one in the `Hello`.
     static auto fields(auto& self) {
-        return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load);
+        return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load, self.life);
     }
 };
 
@@ -236,7 +238,9 @@ struct HistoryReply {
     std::string loss;
     /// The gateways that have left the plant, and whose copies may not all have been made again.
     std::vector<std::string> departed;
-    static auto fields(auto& self) { return std::tie(self.request, self.rows, self.more, self.gap, self.loss, self.departed); }
+    static auto fields(auto& self) {
+        return std::tie(self.request, self.rows, self.more, self.gap, self.loss, self.departed);
+    }
 };
 
 /// Sent ten times a second until a request is answered, since the first page of a long span reads all of it.

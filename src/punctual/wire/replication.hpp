@@ -55,7 +55,8 @@ struct Pong {
 };
 
 /// Two gateways lacked this span of the past at once, before either had been repaired. If both are the same, its
-/// copies were damaged, and another's disk was lost.
+/// copies were damaged, and another's disk was lost. If the second is `broadcast`, no disk knows of a life of the
+/// first.
 struct PossibleLoss {
     TimeSpan span;
     Address first{};
