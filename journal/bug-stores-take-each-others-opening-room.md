@@ -15,8 +15,9 @@ If another had just done so, it gave up although there was room. And a store tha
 | after a kill, with four tries | 4 of 22 |
 | the same, with both changes | 1 of 66 |
 
-**Still open.** After a kill the log holds commits, so none of it can be given up. SQLite empties its shared memory before it makes it anew, and whatever writes
-in between can take those blocks. Cutting the log's unused end would need our own reader of SQLite's log, which I did not risk.
+**After a kill** the log holds commits, so none of it could be given up. SQLite empties its shared memory before it makes it anew, and whatever wrote
+in between could take those blocks. Cutting the log's unused end would need our own reader of SQLite's log. But SQLite needs no shared memory under an exclusive lock,
+so the store is opened that way once and closed, which leaves a log that holds nothing.
 
-**Tests.** `ALogLeavesTheLastBlocksForAnotherStoreToOpenWith` and the `KnownIssue` case after it, in `tests/store/bad_disk_test.cpp`. The four tries
+**Tests.** `ALogLeavesTheLastBlocksForAnotherStoreToOpenWith` and `AStoreOpensAfterACrashThoughItsSharedMemoryWasTaken`, in `tests/store/bad_disk_test.cpp`. The four tries
 are covered only by `test_full_disk.py`, which meets that race in about one run of seven.

@@ -7,4 +7,6 @@
 **Fix:** the error is unknown until a peer's clock has been heard, and nothing ages until then.
 **Cost:** a gateway that is alone trims only for size and room.
 **Test:** `OneWrongClock.WipesNothingBeforeItHasHeardThePeers`.
-The tester's script passed once. Later it could not be tried, since the metrics of a gateway under libfaketime did not answer. With a wait of 5 s in place of the metrics, it found no row missing.
+**The tester's script** can't be tried. We suspected the metrics' thread, but `strace` showed that no timer of the restarted gateway ever fired. For a timer that is due already, Asio asks for the absolute time 1 ns
+on the monotonic clock. libfaketime takes its 30 days off that too, and the kernel refuses a negative time. That is no fault of the product's.
+With a library of five lines in its place, which shifts only `CLOCK_REALTIME`, the script counts 11,918 lost readings on f5a17a5, and none with the fix.

@@ -62,6 +62,8 @@ class Disks(ServingTest):
         self.assertLess(self.stored("GW-1"), before)
         self.run_plant()
         eventually(lambda: self.stored("GW-1") > before)
+        eventually(lambda: subprocess.run([os.environ["PUNCTUAL"], "stored", file.parents[1]],
+                                          capture_output=True).returncode == 0)
 
     def test_stored_lists_the_rows_of_a_flow_that_has_been_removed(self) -> None:
         self.run_plant()

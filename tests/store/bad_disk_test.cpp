@@ -1,6 +1,5 @@
 // A gateway's log on a real store, whose file is damaged or whose disk is full.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <unistd.h>
@@ -81,12 +80,13 @@ TEST_P(ZeroedPages, DoNotStopABackup) {
     EXPECT_EQ(readable(), left);
 }
 
-TEST_P(ZeroedPages, LeaveAListingWholeOnceTheirRowsAreBackKnownIssue) {
+TEST_P(ZeroedPages, LeaveAListingWholeOnceTheirRowsAreBack) {
     RunningLog running(folder, 0);
     running.scrub();
+    EXPECT_FALSE(read_back(folder, [](FlowId, Serial, const Payload&) {}));
     running.add(batches, GetParam());
     EXPECT_TRUE(running.log.damaged().empty());
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_back(folder, [](FlowId, Serial, const Payload&) {})), "read_back");
+    EXPECT_TRUE(read_back(folder, [](FlowId, Serial, const Payload&) {}));
 }
 
 TEST_F(BadDisk, AStoreThatCanTakeNoEntryIsReplacedAndItsNotesAreKept) {
@@ -193,7 +193,7 @@ TEST_F(FullDisk, ALogLeavesTheLastBlocksForAnotherStoreToOpenWith) {
     EXPECT_EQ(fs::space(folder).available, freed);
 }
 
-TEST_F(FullDisk, AStoreOpensAfterACrashThoughItsSharedMemoryWasTakenKnownIssue) {
+TEST_F(FullDisk, AStoreOpensAfterACrashThoughItsSharedMemoryWasTaken) {
     const fs::path crashed = scratch.path() / "crashed";
     {
         RunningLog running(folder, 0);
@@ -202,7 +202,9 @@ TEST_F(FullDisk, AStoreOpensAfterACrashThoughItsSharedMemoryWasTakenKnownIssue) 
     }
     fs::remove(crashed / "store.sqlite-shm");
     fill();
-    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(DiskWriter{crashed}), "disk I/O error");
+    RunningLog again(crashed, 10);
+    EXPECT_EQ(again.log.holdings().size(), 10);
+    EXPECT_EQ(again.add(10), 10);
 }
 
 TEST_F(FullDisk, RoomIsMadeForANoteThatDoesNotFit) {

@@ -100,6 +100,17 @@ bool give_up_some_room(const fs::path& file) {
            ftruncate(log.number(), static_cast<off_t>(size - opening_bytes)) == 0;
 }
 
+void empty_log(const fs::path& file) {
+    const KeptLog kept(file);
+    try {
+        // With an exclusive lock SQLite needs no shared memory, and the last connection checkpoints as it closes.
+        sql::Database(file, sql::Database::Access::write)
+            .execute("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = EXTRA; PRAGMA schema_version");
+    } catch (const std::runtime_error&) {
+        return;  // The next try to open it says what is wrong.
+    }
+}
+
 void release_opening_room(const fs::path& folder) { remove(folder / opening_room_file); }
 
 }  // namespace punctual

@@ -49,6 +49,8 @@ private:
 
 /// For a database that can't be opened on a full disk: cuts a little off a log that holds nothing. False if it can't.
 bool give_up_some_room(const std::filesystem::path& file);
+/// For the same after a crash: moves the log's commits into the database, if no other program has that open.
+void empty_log(const std::filesystem::path& file);
 /// Removes what an earlier release, or a close that was cut short, has left to hold room.
 void release_opening_room(const std::filesystem::path& folder);
 

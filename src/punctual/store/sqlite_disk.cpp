@@ -11,6 +11,7 @@
 #include "punctual/gateway/stored_format.hpp"
 #include "punctual/gateway/stored_messages.hpp"
 #include "punctual/store/flow_index.hpp"
+#include "punctual/store/mended.hpp"
 #include "punctual/store/room.hpp"
 
 namespace punctual {
@@ -176,8 +177,9 @@ DiskWriter::DiskWriter(const fs::path& folder) : folder_(folder), lock_(take_fol
         } catch (const sql::Error& error) {
             if (error.is_damage() && !set_aside_) {
                 set_aside_ = set_damaged_store_aside(folder);
-            } else if (!give_up_some_room(file_in(folder)) && ++misses == most_opening_misses) {
-                throw;
+            } else if (!give_up_some_room(file_in(folder))) {
+                if (++misses == most_opening_misses) throw;
+                empty_log(file_in(folder));
             }
         }
     }
@@ -378,7 +380,7 @@ bool read_back(const fs::path& folder, const std::function<void(FlowId, Serial, 
     bool sound = true;
     const bool readable =
         DiskReader(folder).for_each_entry([&](ByteView entry) { sound &= for_each_stored_message(entry, visit); });
-    return readable && sound;
+    return (readable && sound) || is_mended(folder);
 }
 
 FlowNames stored_flow_names(const fs::path& folder) {

@@ -72,7 +72,7 @@ void check_store(const std::filesystem::path& folder);
 StoreContents read_contents(const std::filesystem::path& folder);
 
 /// Visits every reading and receipt in a store, some more than once. A folder without a store has none.
-/// False if it had to pass over damage.
+/// False if it had to pass over damage that has not been mended.
 bool read_back(const std::filesystem::path& folder, const std::function<void(FlowId, Serial, const Payload&)>& visit);
 
 /// The names of the flows that its gateway has ever known, as far as the store has them.
