@@ -6,7 +6,10 @@ Found by the library's tester, a model.
 
 **Cause.** A proposer checked only flows that it had admitted itself, and gateways cut each command's life to the deadline in force.
 
-**Still open.** The plan is for a proposer to check a valve that another controller commands against that controller's bound, as `apply` does. It was drafted, and never built.
+**Fix.** A proposer checks a valve that another controller has admitted against that controller's bound, by the same function as `apply`. One that has only just connected has heard no claims,
+so a proposal that tightens a valve waits until it has listened for 250 ms. An observer does not check, since `apply` does so itself, and has to be able to go back to a tighter pair.
 Letting gateways give the old life was rejected: a valve with the new deadline works a command's age out from it, and could then carry one out again after a restart.
 
-**Test.** `CommandedValve.KnownIssue*`.
+**Cost.** Only the controller in charge can raise the q of an admitted valve.
+
+**Test.** `CommandedValve.*`.

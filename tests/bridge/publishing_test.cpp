@@ -16,12 +16,12 @@ public:
     [[nodiscard]] Instant now() const override { return Instant{10s}; }
     [[nodiscard]] const Directory& directory() const override { return listed_; }
     [[nodiscard]] FlowStatus status(FlowId flow) const override {
-        return {.flow = flow, .state = state_, .in_charge = true};
+        return {.flow = flow, .state = state_, .in_charge = opened && !rival_, .vacant = !opened && !rival_};
     }
     [[nodiscard]] std::vector<GatewayStatus> gateways() const override { return {}; }
     void subscribe(ControlListener& listener) override { listener_ = &listener; }
-    void open(FlowId /*flow*/) override {}
-    void close(FlowId /*flow*/) override {}
+    void open(FlowId /*flow*/) override { opened = true; }
+    void close(FlowId /*flow*/) override { opened = false; }
     void take_over(FlowId /*flow*/) override {}
     CommandId send(FlowId flow, const Payload& payload, Instant issued) override {
         sent_.push_back({CommandId{sent_.size() + 1}, flow, payload, CommandOutcome::confirmed, {}, issued, now()});
@@ -31,12 +31,23 @@ public:
     void propose(const Directory& /*directory*/) override {}
 
     void confirm(std::size_t command) { listener_->on_command_result(sent_.at(command)); }
+    void fail_to_send(std::size_t command) {
+        sent_.at(command).outcome = CommandOutcome::not_sent;
+        listener_->on_command_result(sent_.at(command));
+    }
+    void lose_to_rival() {
+        rival_ = true;
+        if (opened) listener_->on_charge(valve, false);
+    }
     void enter(FlowState state) {
         state_ = state;
         listener_->on_status(status(valve));
     }
 
+    bool opened = false;
+
 private:
+    bool rival_ = false;
     Directory listed_{.flows = {{"PV-1.OUT", "", {valve, Address{1}, Direction::down, 250ms, 100ms, 60ms, 0.99}}}};
     FlowState state_ = FlowState::pending;
     ControlListener* listener_ = nullptr;
@@ -56,6 +67,37 @@ TEST(RegisterBank, ShowsTheLaterOfTwoWritesThatCameTogetherWhicheverIsConfirmedL
     std::array<std::uint16_t, 2> shown{};
     ASSERT_EQ(bank.read(place_of(valve), shown), Refusal::none);
     EXPECT_EQ(shown, two);
+}
+
+struct Writes : testing::Test {
+    Refusal write() { return bank.write(place_of(valve), std::array<std::uint16_t, 2>{}, {port.now(), port.now(), 1}); }
+
+    OneValve port;
+    RegisterBank bank{port, {.allow_writes = true}};
+};
+
+TEST_F(Writes, OneThatIsRefusedForAnotherControllerDoesNotWaitForTheValve) {
+    port.lose_to_rival();
+    EXPECT_EQ(write(), Refusal::path_unavailable);
+    EXPECT_FALSE(port.opened);
+}
+
+TEST_F(Writes, AValveThatWasTakenOverIsNotWaitedFor) {
+    ASSERT_EQ(write(), Refusal::none);
+    port.lose_to_rival();
+    EXPECT_FALSE(port.opened);
+}
+
+TEST_F(Writes, OnlyOneThatWasSentHoldsTheValve) {
+    write();
+    port.fail_to_send(0);
+    bank.release_idle_valves();
+    EXPECT_FALSE(port.opened);
+    write();
+    write();
+    port.fail_to_send(2);
+    bank.release_idle_valves();
+    EXPECT_TRUE(port.opened);
 }
 
 TEST(MqttPublisher, LeavesNoPromiseWithTheBroker) {

@@ -43,6 +43,34 @@ TEST_F(Delivery, AReadingThatExpiresWhileAListenerBlocksIsWithheldAndCountsAsAMi
     EXPECT_EQ(seat.controller.status(pressure).budget_left, seat.controller.status(pressure).budget - 1);
 }
 
+class Withheld : public Delivery, public testing::WithParamInterface<int> {};
+
+TEST_P(Withheld, ReadingsMarkTheirFlowInTimeAndUntilTheyAreHandedOverAgain) {
+    directory.flows[number(level)].spec.period = directory.flows[number(level)].spec.min_period = 1s;
+    Seat& slow_seat = add({pressure, level});
+    SlowListener slow(now, 0ms);
+    slow_seat.controller.subscribe(slow);
+    const auto both = [&](int seconds, Duration blocking) {
+        repeat(seconds, 1s, [&](int) {
+            slow.blocks_for = blocking;
+            tell(wire::Evidence{.arrivals = {{level, next_serial[level]++, payload_of(0), now},
+                                             {pressure, next_serial[pressure]++, payload_of(0), now}}});
+        });
+    };
+    both(300, 0ms);
+    const Instant first_miss = now;
+    slow_seat.statuses.clear();
+    both(30, std::chrono::milliseconds(GetParam()));
+    std::erase_if(slow_seat.statuses, [](const FlowStatus& status) { return status.flow != pressure; });
+    ASSERT_FALSE(slow_seat.statuses.empty());
+    EXPECT_LE(slow_seat.statuses.front().since - first_miss, 2s + std::max(370ms, 1ms * GetParam()));
+    EXPECT_THAT(slow_seat.statuses, testing::Each(testing::Field(&FlowStatus::state, FlowState::degraded)));
+    both(30, 0ms);
+    EXPECT_EQ(slow_seat.state(pressure), FlowState::admitted);
+}
+
+INSTANTIATE_TEST_SUITE_P(BehindAListenerOfMs, Withheld, testing::Values(130, 500));
+
 TEST_F(Delivery, AReadingWaitsNoLongerThanTheLostOnesDeadline) {
     repeat(3, 50ms, [&](int i) { sample(pressure, i == 1 ? std::nullopt : std::optional(10ms)); });
     run_for(1s);

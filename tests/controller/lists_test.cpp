@@ -1,6 +1,5 @@
 // A controller that runs on while its plant is put back from a backup.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "controller/bench.hpp"
 
@@ -87,7 +86,10 @@ TEST_F(RestoredPlant, ABootCounterThatWentBackWithTheGatewaysRecordIsMarked) {
 
 class CommandedValve : public testing::Test, public Bench {
 protected:
-    CommandedValve() { admit(primary, valve); }
+    CommandedValve() {
+        command_delay = 20ms;
+        admit(primary, valve);
+    }
 
     /// Returns the deadline that the gateways are given.
     Duration propose(Seat& other, Duration deadline) {
@@ -104,9 +106,21 @@ protected:
     Seat& primary = add({valve}, {.name = "A"});
 };
 
-TEST_F(CommandedValve, KnownIssueGetsADeadlineFromAStandbyThatItsControllerCannotKeep) {
-    const Duration deadline = propose(add({valve}, {.name = "B", .role = ControllerRole::standby}), 2ms);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deadline, 60ms), "");
+TEST_F(CommandedValve, GetsNoDeadlineFromAStandbyThatItsControllerCannotKeep) {
+    Seat& standby = add({valve}, {.name = "B", .role = ControllerRole::standby});
+    EXPECT_EQ(propose(standby, 2ms), 60ms);
+    EXPECT_THAT(standby.controller.status(valve).change_waiting, HasSubstr("bound"));
+    EXPECT_EQ(propose(standby, 50ms), 50ms);
+}
+
+TEST_F(CommandedValve, GetsNoneFromAToolThatHasOnlyJustConnected) {
+    Directory changed = directory;
+    ++changed.version;
+    changed.flows[number(valve)].spec.q = 0.999;
+    add({}).controller.propose(changed);
+    run_for(1s);
+    EXPECT_EQ(directory.version, changed.version);
+    EXPECT_EQ(directory.flows[number(valve)].spec.q, 0.99);
 }
 
 }  // namespace

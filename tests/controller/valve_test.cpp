@@ -322,6 +322,43 @@ TEST_F(Valve, AnOperatorCanTakeAValveAndGiveItBack) {
     EXPECT_TRUE(in_charge(primary));
 }
 
+TEST_F(Valve, ATakeoverThatCouldNotBeMadeIsNotMadeLater) {
+    Seat& other = add({valve});
+    both_command(other, 8);
+    other.deaf_to = {LinkId{0}, LinkId{1}, LinkId{2}};
+    both_command(other, 8);
+    other.controller.take_over(valve);
+    both_command(other, 40);
+    other.deaf_to.clear();
+    both_command(other, 12);
+    EXPECT_TRUE(in_charge(primary));
+    EXPECT_FALSE(in_charge(other));
+}
+
+TEST_F(Valve, AControllerThatHasYetToHearThatItWasReplacedCanTakeOver) {
+    Seat& other = add({valve});
+    primary.running = false;
+    run_for(3s);
+    ASSERT_TRUE(in_charge(other));
+    primary.controller.on_wakeup(now);
+    primary.controller.take_over(valve);
+    primary.running = true;
+    both_command(other, 8);
+    EXPECT_TRUE(in_charge(primary));
+    EXPECT_FALSE(in_charge(other));
+}
+
+TEST_F(Valve, IsVacantOnlyWhileOpeningItWouldTakeCharge) {
+    Seat& other = add({});
+    run_for(2s);
+    EXPECT_FALSE(other.controller.status(valve).vacant);
+    primary.controller.close(valve);
+    run_for(1s);
+    ASSERT_TRUE(other.controller.status(valve).vacant);
+    other.controller.open(valve);
+    EXPECT_TRUE(in_charge(other));
+}
+
 TEST_F(Valve, AnObserverShowsTheStateAndNeverTakesCharge) {
     Seat& observer = add({valve}, {.role = ControllerRole::observer});
     both_command(observer, 8);

@@ -29,5 +29,24 @@ TEST(ControllerClient, CallsNoListenerFromInsideSend) {
     EXPECT_TRUE(loop.run_until([&] { return results.ids == sent; }, 30s));
 }
 
+TEST(ControllerClient, StatusAllowsForTheTimeInWhichTheProcessDidNotRun) {
+    struct JumpingClock final : host::HostClock {
+        [[nodiscard]] Instant at(net::MachineTime time) const override { return HostClock::at(time) + ahead; }
+        [[nodiscard]] net::MachineTime when(Instant instant) const override { return HostClock::when(instant - ahead); }
+        Duration ahead{};
+    } clock;
+    constexpr FlowId sensor{0};
+    const Directory directory{.devices = {{"PT-1", Address{4}}},
+                              .flows = {{"PT-1.PV", "", {sensor, Address{4}, Direction::up, 1s, 1s, 60ms, 0.9}}}};
+    const Access access{.credential = net::issue(net::make_authority(), {"controller", net::Rights::commander})};
+    net::Loop loop;
+    ControllerClient plant(loop, access, {.directory = directory, .clock = &clock});
+    plant.open(sensor);
+
+    clock.ahead = 60s;
+
+    EXPECT_EQ(plant.status(sensor).state, FlowState::refused);
+}
+
 }  // namespace
 }  // namespace punctual::client

@@ -80,6 +80,12 @@ TEST_F(Grants, OneThatTheGatewayNoLongerHoldsIsWithdrawn) {
     EXPECT_FALSE(next_reading_is_spare());
 }
 
+TEST_F(Grants, OneLapsesWhileTheRadioGivesNoWord) {
+    grant(admitted);
+    for (const Instant end = now + grant_life + 2s; now < end; now += 100ms) device->on_wakeup(now);
+    EXPECT_THAT(states, ElementsAre(admitted, pending));
+}
+
 TEST_F(Grants, ASensorThatRestartsIsToldAgainAtOnce) {
     grant(admitted);
     run_for(10s);

@@ -364,5 +364,17 @@ TEST_F(Watchdog, FollowsAChangeOfPeriod) {
     EXPECT_THAT(watchdogs, ElementsAre(due));
 }
 
+TEST_F(Watchdog, IsNotPutOffByAChangeAfterTheLastCommand) {
+    flow.period = 5s;
+    join();
+    relay(issued(100));
+    const Instant last = now;
+    run_for(12s);
+    flow.deadline += 100ms;
+    open(flow);
+    run_for(30s);
+    EXPECT_THAT(watchdogs, ElementsAre(last + patience()));
+}
+
 }  // namespace
 }  // namespace punctual::mesh

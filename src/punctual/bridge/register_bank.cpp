@@ -49,6 +49,10 @@ void RegisterBank::on_reading(const Reading& reading) { keep(reading.flow, readi
 void RegisterBank::on_command_result(const CommandResult& result) {
     if (find(result.flow) == nullptr) return;
     Tag& tag = tags_[number(result.flow)];
+    // Its write is refused, and so keeps the valve from nobody.
+    if (const auto held = holds_.find(result.flow);
+        result.outcome == CommandOutcome::not_sent && held != holds_.end() && held->second.command == result.id)
+        held->second.until = held->second.until_before;
     if (result.outcome != CommandOutcome::confirmed) return tag.writes.on_unconfirmed(result.issued);
     // Receipts may overtake each other, and writes that were received together are issued at the same time.
     if (result.id < tag.confirmed) return;
@@ -57,8 +61,10 @@ void RegisterBank::on_command_result(const CommandResult& result) {
 }
 
 void RegisterBank::on_charge(FlowId flow, bool in_charge) {
-    // Another controller may move it from now on.
-    if (!in_charge && find(flow) != nullptr) tags_[number(flow)].writes.on_unconfirmed(port_.now());
+    if (in_charge || find(flow) == nullptr) return;
+    // Another controller may move it from now on, and only another write may take it back.
+    tags_[number(flow)].writes.on_unconfirmed(port_.now());
+    if (!port_.status(flow).in_charge && holds_.erase(flow) > 0) port_.close(flow);
 }
 
 void RegisterBank::on_status(const FlowStatus& status) {
@@ -121,18 +127,22 @@ Refusal RegisterBank::write(RegisterPlace first, std::span<const std::uint16_t> 
     if (!tag->range.contains(value) || std::fpclassify(value) == FP_SUBNORMAL) return Refusal::device_failure;
     if (!tag->writes.may_send(reception, flow, port_.now())) return Refusal::path_unavailable;
 
-    release_at_[flow.id] = port_.now() + 3 * flow.period + flow.deadline + release_delay;
+    // An open valve would be taken as soon as its controller had gone, with nothing to send.
+    if (const FlowStatus status = port_.status(flow.id); !status.in_charge && !status.vacant)
+        return Refusal::path_unavailable;
+
     port_.open(flow.id);
-    if (!port_.status(flow.id).in_charge) return Refusal::path_unavailable;
     tags_[number(flow.id)].writes.on_sent(reception, flow);
-    port_.send(flow.id, client::value_payload(value, flow.payload_bytes), reception.earliest);
+    Hold& hold = holds_[flow.id];
+    hold.until_before = std::exchange(hold.until, port_.now() + 3 * flow.period + flow.deadline + release_delay);
+    hold.command = port_.send(flow.id, client::value_payload(value, flow.payload_bytes), reception.earliest);
     return Refusal::none;
 }
 
 void RegisterBank::release_idle_valves() {
-    std::erase_if(release_at_, [this](const auto& valve) {
-        const auto& [flow, due] = valve;
-        if (port_.now() < due) return false;
+    std::erase_if(holds_, [this](const auto& valve) {
+        const auto& [flow, hold] = valve;
+        if (port_.now() < hold.until) return false;
         if (find(flow) != nullptr) port_.close(flow);
         return true;
     });

@@ -49,6 +49,12 @@ private:
         ValveWrites writes;
     };
 
+    struct Hold {
+        Instant until = Instant::min();
+        CommandId command{};  ///< The last, which extended it.
+        Instant until_before = Instant::min();
+    };
+
     void on_reading(const Reading& reading) override;
     void on_status(const FlowStatus& status) override;
     void on_command_result(const CommandResult& result) override;
@@ -61,8 +67,8 @@ private:
 
     ControlPort& port_;
     ModbusOptions options_;
-    std::vector<Tag> tags_;  ///< By flow number.
-    std::map<FlowId, Instant> release_at_;
+    std::vector<Tag> tags_;         ///< By flow number.
+    std::map<FlowId, Hold> holds_;  ///< The valves that are open.
 };
 
 }  // namespace punctual::bridge

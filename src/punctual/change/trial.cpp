@@ -63,11 +63,7 @@ std::string Trial::obstacle(const FlowSpec& before, const FlowSpec& after) const
     if (const std::string state = lack(before.id); !state.empty()) return "even as it is, it is " + state;
     const FlowStatus now = status(before.id);
     if (now.state != FlowState::admitted) return {};
-    if (before.direction == Direction::up) return plant_.obstacle(after);
-    // Only its controller sees a valve's delays. It tells others no more than the bound for the q in force.
-    if (after.q > before.q) return "a valve's q can be raised only while no controller commands it";
-    if (now.bound && *now.bound <= after.deadline) return {};
-    return fmt::format("its controller's bound is {:g} ms", to_ms(now.bound.value_or(before.deadline)));
+    return before.direction == Direction::up ? plant_.obstacle(after) : obstacle_to_commanded(now, after);
 }
 
 }  // namespace punctual::change

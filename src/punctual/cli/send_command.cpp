@@ -75,7 +75,12 @@ public:
 
         plant.subscribe(*this);
         plant.open(flow.id);
-        if (take_over_) plant.take_over(flow.id);
+        // A takeover lapses while no gateway serves.
+        const auto insist = [&] {
+            if (take_over_) plant.take_over(flow.id);
+        };
+        insist();
+        const net::Ticker again(loop, 1s, insist);
         loop.run_until([&] { return can_send(plant.status(flow.id)); }, from_seconds(wait_s_));
         const FlowStatus status = plant.status(flow.id);
         // The plant's list may have changed during the wait.
@@ -97,6 +102,7 @@ public:
 
 private:
     void on_command_result(const CommandResult& result) override { result_ = result; }
+    void on_charge(FlowId /*flow*/, bool /*in_charge*/) override { take_over_ = false; }
 
     /// Throws BadInput unless the list in force lets the flow have that value.
     [[nodiscard]] Payload payload_for(const client::ControllerClient& plant, const std::string& name,

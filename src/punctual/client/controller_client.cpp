@@ -126,7 +126,12 @@ Instant ControllerClient::now() const {
 }
 
 const Directory& ControllerClient::directory() const { return parts_->controller.directory(); }
-FlowStatus ControllerClient::status(FlowId flow) const { return parts_->controller.status(flow); }
+
+FlowStatus ControllerClient::status(FlowId flow) const {
+    // The process may have been held up, and a mark that has fallen due comes first.
+    if (parts_->next_wakeup() <= now()) parts_->call([] {});
+    return parts_->controller.status(flow);
+}
 
 std::vector<GatewayStatus> ControllerClient::gateways() const { return parts_->controller.gateways(); }
 void ControllerClient::subscribe(ControlListener& listener) { parts_->controller.subscribe(listener); }

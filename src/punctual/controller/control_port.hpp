@@ -71,6 +71,7 @@ public:
     virtual void open(FlowId flow) = 0;
     virtual void close(FlowId flow) = 0;
     /// Takes charge of an open valve's flow at once, and fences the controller that has it.
+    /// If no gateway serves within 2 s, it lapses.
     virtual void take_over(FlowId flow) = 0;
     /// The deadline counts from `issued`, which is `now()` or a little earlier.
     virtual CommandId send(FlowId flow, const Payload& payload, Instant issued) = 0;

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <span>
 #include <stdexcept>
 
-#include "punctual/controller/delivery/reading_flow.hpp"
 #include "punctual/core/lineage.hpp"
 
 namespace punctual {
@@ -16,6 +16,8 @@ constexpr std::size_t least_copies = 3;
 // rest wait, so that the driver reads its links, and a simulator's time moves on.
 constexpr int rounds_at_once = 4;
 constexpr Duration rest_between_rounds = 1ms;
+// After a listener has taken this long, it is worth looking through all the notices that wait.
+constexpr Duration blocking = 1ms;
 
 template <class Message>
 void send_dated(control::Surroundings& around, std::size_t copies, Message& message) {
@@ -23,6 +25,13 @@ void send_dated(control::Surroundings& around, std::size_t copies, Message& mess
         message.sent_after = around.gateways.find(link)->clock.earliest_there(around.now);
         around.gateways.send(link, message);
     }
+}
+
+void keep_old_pair(control::Flow& flow, FlowSpec& wanted, std::string obstacle) {
+    if (obstacle.empty()) return;
+    wanted.deadline = flow.spec().deadline;
+    wanted.q = flow.spec().q;
+    flow.set_change_refused(std::move(obstacle));
 }
 
 }  // namespace
@@ -215,14 +224,29 @@ void Controller::Logic::propose(Directory wanted) {
     for (FlowEntry& entry : wanted.flows) {
         control::Flow* found = flows.find(entry.spec.id);
         if (found == nullptr) continue;
-        std::string obstacle = found->obstacle(entry.spec);
-        if (!obstacle.empty()) {
-            entry.spec.deadline = found->spec().deadline;
-            entry.spec.q = found->spec().q;
-        }
-        found->set_change_refused(std::move(obstacle));
+        found->set_change_refused({});
+        keep_old_pair(*found, entry.spec, found->obstacle(entry.spec));
     }
     proposed_ = wire::DirectoryUpdate{std::move(wanted)};
+    proposal_checked_ = check_others_valves(proposed_->directory);
+}
+
+bool Controller::Logic::check_others_valves(Directory& wanted) {
+    bool known = true;
+    for (FlowEntry& entry : wanted.flows) {
+        control::ValveFlow* found = flows.find_valve(entry.spec.id);
+        if (found == nullptr) continue;
+        const std::optional<std::string> obstacle = found->rivals_obstacle(entry.spec);
+        known = known && obstacle;
+        keep_old_pair(*found, entry.spec, obstacle.value_or(""));
+    }
+    return known;
+}
+
+void Controller::Logic::send_proposal() {
+    if (!proposed_) return;
+    proposal_checked_ = proposal_checked_ || check_others_valves(proposed_->directory);
+    if (proposal_checked_) around.gateways.send(around.gateways.choose(around.now, 1), *proposed_);
 }
 
 void Controller::Logic::review_gateways() {
@@ -246,7 +270,7 @@ void Controller::Logic::beat() {
     }
     history.poll(around.now);
     if (const auto other = around.gateways.other_lists(around.now)) put_in_force(*other);
-    if (proposed_) around.gateways.send(around.gateways.choose(around.now, 1), *proposed_);
+    send_proposal();
     if (mirror_) review_mirror();
     if (around.observer()) return;
     majority_since_ = around.gateways.custodians(around.now).empty() ? never : std::min(majority_since_, around.now);
@@ -360,23 +384,38 @@ void Controller::Logic::finish_round() {
     next_notice_ = 0;
 }
 
-void Controller::Logic::withhold(const control::DueReading& due) {
-    if (auto* found = dynamic_cast<control::ReadingFlow*>(flows.find(due.reading.flow))) {
-        found->on_withheld(due);
-        flows.review(*found);
+control::ReadingFlow* Controller::Logic::withhold(control::Notice& notice, Instant now) {
+    auto* due = std::get_if<control::DueReading>(&notice);
+    if (due == nullptr || now <= due->expires || std::exchange(due->withheld, true)) return nullptr;
+    auto* found = dynamic_cast<control::ReadingFlow*>(flows.find(due->reading.flow));
+    if (found != nullptr) found->on_withheld(*due);
+    return found;
+}
+
+void Controller::Logic::catch_up(Instant now) {
+    // No rule may be applied while readings that have expired still count as on time.
+    std::vector<control::Flow*> missed;
+    if (now > around.now + blocking) {
+        for (const auto untold : {std::span(being_told_).subspan(next_notice_), std::span(around.notices)}) {
+            for (control::Notice& notice : untold) {
+                if (control::Flow* found = withhold(notice, now)) missed.push_back(found);
+            }
+        }
     }
+    advance(now);
+    for (control::Flow* each : missed) flows.review(*each);
 }
 
 bool Controller::Logic::tell(ControlListener& listener, control::Notice& notice) {
     const FreshClock& clock = around.config.clock;
     // The listener before may have blocked, and this one may send a command.
-    if (const Instant fresh = clock.since(around.now); fresh > around.now) advance(fresh);
+    if (const Instant fresh = clock.since(around.now); fresh > around.now) catch_up(fresh);
     if (auto* due = std::get_if<control::DueReading>(&notice)) {
         due->reading.handed_over = clock.since(around.now);
-        if (due->reading.handed_over > due->expires) {
-            withhold(*due);
-            return false;
-        }
+        if (control::Flow* missed = withhold(notice, due->reading.handed_over)) flows.review(*missed);
+        if (due->withheld) return false;
+        if (next_listener_ == listeners.size() && !around.withholding.empty())
+            around.withholding.erase(due->reading.flow);
         listener.on_reading(due->reading);
     } else if (const auto* result = std::get_if<CommandResult>(&notice)) {
         listener.on_command_result(*result);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "punctual/controller/delivery/reading_flow.hpp"
 #include "punctual/controller/explain/hearsay.hpp"
 #include "punctual/controller/flow_table.hpp"
 #include "punctual/controller/history/history_reader.hpp"
@@ -52,6 +53,9 @@ private:
     void handle(control::GatewayLink& from, const wire::DirectoryUpdate& update);
 
     void put_in_force(Directory next);
+    /// Leaves out the pairs that other controllers could not keep. Returns false if it is too soon to tell of some.
+    bool check_others_valves(Directory& wanted);
+    void send_proposal();
     void review_gateways();
     void beat();
     void watch_gateways();
@@ -62,7 +66,10 @@ private:
     void finish_round();
     /// Returns false, having called nobody, for a reading that has expired.
     bool tell(ControlListener& listener, control::Notice& notice);
-    void withhold(const control::DueReading& due);
+    /// Counts a reading that has expired as a miss, once, and then returns its flow.
+    control::ReadingFlow* withhold(control::Notice& notice, Instant now);
+    /// As `advance`, between two calls of listeners.
+    void catch_up(Instant now);
 
     Instant next_beat_;
     Instant next_culprit_review_ = control::long_ago;
@@ -73,6 +80,7 @@ private:
     Instant majority_since_ = never;  ///< Since when one has answered at every beat.
     Instant next_gateway_review_ = never;
     std::optional<wire::DirectoryUpdate> proposed_;
+    bool proposal_checked_ = false;  ///< Then it may have been sent, and must stay as it is.
     bool telling_ = false;
     std::vector<control::Notice> being_told_;
     std::size_t next_notice_ = 0;

@@ -368,6 +368,17 @@ void Flow::count_missed(const MissRun& run) {
     delays_.add(around_.now, spec_, std::nullopt);
 }
 
+void Flow::take_back(Instant sent, bool promised) {
+    if (admission_.promised(sent)) {
+        ledger_.take_back();
+        stretches_.take_back(sent);
+    }
+    path_.missed(1);
+    // It has earned 1 - q, so it costs a whole miss.
+    if (!admission_.admitted()) trial_.missed(1, sent, 1, pace_.declared(), ledger_);
+    count_missed({sent, 0, promised ? 1 : 0, sent});
+}
+
 void Flow::refund(std::int64_t position, std::int64_t misses) {
     window_.refund(position, misses);
     ledger_.refund(misses);

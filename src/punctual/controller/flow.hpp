@@ -119,6 +119,8 @@ protected:
     void follow_pace(Instant sent, std::int64_t messages);
     void count_on_time(Instant sent, Duration delay);
     void count_missed(const MissRun& run);
+    /// A message that was counted as on time has missed after all.
+    void take_back(Instant sent, bool promised);
     /// This many of the misses that were counted at `position` in the window never happened.
     void refund(std::int64_t position, std::int64_t misses);
     /// Takes on the ledger and the stretches of a controller that had the flow before.

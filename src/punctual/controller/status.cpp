@@ -1,5 +1,7 @@
 #include "punctual/controller/status.hpp"
 
+#include <fmt/format.h>
+
 #include <array>
 
 namespace punctual {
@@ -21,6 +23,13 @@ std::string_view name(Cause cause) {
 std::string_view name(CommandOutcome outcome) {
     constexpr std::array names{"confirmed", "not_sent", "unknown"};
     return names.at(number(outcome));
+}
+
+std::string obstacle_to_commanded(const FlowStatus& valve, const FlowSpec& wanted) {
+    // Only its controller sees a valve's delays. It tells others no more than the bound for the q in force.
+    if (wanted.q > valve.q) return "a valve's q can be raised only while no controller commands it";
+    if (valve.bound && *valve.bound <= wanted.deadline) return {};
+    return fmt::format("its controller's bound is {:g} ms", to_ms(valve.bound.value_or(valve.deadline)));
 }
 
 }  // namespace punctual

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 #include <variant>
 #include <vector>
 
@@ -11,6 +12,7 @@
 #include "punctual/controller/history/note_writer.hpp"
 #include "punctual/controller/promise/grant_writer.hpp"
 #include "punctual/controller/promise/pool.hpp"
+#include "punctual/controller/promise/silence_watch.hpp"
 #include "punctual/controller/standby/others.hpp"
 
 namespace punctual::control {
@@ -26,7 +28,9 @@ struct DirectoryChange {};
 struct DueReading {
     Reading reading;
     Instant expires;
+    Between sent;
     bool promised = false;
+    bool withheld = false;
 };
 
 /// Waits until the controller's state is whole again, since a listener may call back.
@@ -56,6 +60,8 @@ struct Surroundings {
     NoteWriter notes;
     GrantWriter grants;
     std::vector<Notice> notices;
+    /// The flows whose last reading did not reach every listener.
+    std::set<FlowId> withholding;
     /// The flows whose checkpoints are out of date, once each, by direction.
     std::array<std::vector<FlowId>, 2> unsaved;
     /// A flow waits for its checkpoint, which should not wait for the next beat.

@@ -29,6 +29,7 @@ public:
                    bursts_,
                    random_,
                    drops,
+                   last_heard_,
                    config.station.hardware.clock_ppm},
           listener_(listener),
           clock_(config.clock),
@@ -83,6 +84,7 @@ public:
         if (!sources_.empty()) prefetch_object(*sources_.begin());
     }
 
+    void on_heard(Instant now) { last_heard_ = now; }
     Station& station() { return station_; }
     [[nodiscard]] Instant next_wakeup() const { return wakeup_; }
 
@@ -151,6 +153,7 @@ private:
     Station station_;
     MessageKey key_;
     Random random_;
+    Instant last_heard_ = Instant::min();
     EndContext context_;
     DeviceListener& listener_;
     FreshClock clock_;
@@ -184,11 +187,13 @@ void Device::send(Instant now, FlowId flow, const Payload& payload) {
 }
 
 void Device::on_frame(Instant now, std::size_t radio, const Reception& reception) {
+    logic_->on_heard(now);
     logic_->station().on_frame(now, radio, reception);
     logic_->run(now);
 }
 
 void Device::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
+    if (result.outcome == TransmitResult::Outcome::acknowledged) logic_->on_heard(now);
     logic_->station().on_transmit_done(now, radio, result);
     logic_->run(now);
 }

@@ -252,12 +252,15 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     around().notices.emplace_back(DueReading{{arrival.flow, arrival.serial, arrival.payload, now, arrival.sent_after,
                                               arrival.uncertainty, around().time_of_day(arrival.sent_after)},
                                              expires,
+                                             sent,
                                              promised});
 }
 
 void ReadingFlow::on_withheld(const DueReading& due) {
     around().drops.on_drop(spec().id, DropReason::late_at_handover);
-    count_missed({due.reading.sent_after, 0, due.promised ? 1 : 0, due.reading.sent_after});
+    around().withholding.insert(spec().id);
+    take_back(due.sent.earliest, due.promised);
+    if (admission().admitted() && due.promised) silence().take_back(due.sent);
 }
 
 void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
@@ -377,6 +380,8 @@ std::int64_t ReadingFlow::doubted(Lookout& lookout) const {
 }
 
 bool ReadingFlow::up_to_date() const {
+    // A reading counts as on time before the listeners have it. So a later one must show that they keep up.
+    if (around().withholding.contains(spec().id) && around().now <= pace().expected(2) + spec().deadline) return false;
     return settled_until_ > admission().admitted_until() && (!overdue() || around().now <= settled_until_ + patience());
 }
 

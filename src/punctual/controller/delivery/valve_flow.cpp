@@ -32,6 +32,8 @@ constexpr Duration rival_memory = 1s;
 constexpr Duration standby_courtesy = 2s;
 // Long enough to hear another controller's claims.
 constexpr Duration shortest_listening = 250ms;
+// A takeover that can't be made in this time lapses. Later, it would oust whoever has the valve by then.
+constexpr Duration insistence = 2s;
 // A hop rounds a receipt's age up by 4 ms on average and 8 ms at most. The average would hide half of the slow
 // commands.
 constexpr Duration receipt_rounding = 6ms;
@@ -163,6 +165,8 @@ std::optional<wire::Claim> ValveFlow::claim() const {
 FlowStatus ValveFlow::status() const {
     FlowStatus status = Flow::status();
     status.in_charge = charge_.held();
+    Lookout lookout(around().now);
+    status.vacant = may_take(lookout);
     if (!rival().empty()) {
         status.budget_left = rival_claim_.budget_left;
         status.bound = rival_claim_.bound;
@@ -174,6 +178,17 @@ FlowStatus ValveFlow::status() const {
         }
     }
     return status;
+}
+
+std::optional<std::string> ValveFlow::rivals_obstacle(const FlowSpec& wanted) const {
+    if (around().observer() || charge_.held() || (wanted.deadline >= spec().deadline && wanted.q <= spec().q))
+        return "";
+    if (rival().empty()) {
+        Lookout lookout(around().now);
+        return has_listened(lookout) ? std::optional<std::string>("") : std::nullopt;
+    }
+    if (rival_claim_.state != number(FlowState::admitted)) return "";
+    return obstacle_to_commanded(status(), wanted);
 }
 
 void ValveFlow::settle(Lookout& lookout) {
@@ -204,18 +219,33 @@ void ValveFlow::on_admitted() {
     }
 }
 
+void ValveFlow::take_over() { insisting_until_ = around().now + insistence; }
+
+bool ValveFlow::has_listened(Lookout& lookout) const {
+    const Instant listening = around().gateways.listening_since(around().now);
+    return listening != never && lookout.passed(listening + shortest_listening);
+}
+
+bool ValveFlow::may_take(Lookout& lookout) const {
+    if (charge_.held() || around().observer() || around().last_receipt != never ||
+        !around().gateways.serve(around().now))
+        return false;
+    const bool may =
+        around().config.role == ControllerRole::primary || lookout.passed(around().started + standby_courtesy);
+    return insisting()
+               ? has_listened(lookout)
+               : may && charge_.vacant(lookout, around().gateways.listening_since(around().now), around().others);
+}
+
 void ValveFlow::review_charge(Lookout& lookout) {
     if (!is_open() || around().last_receipt != never) {
         charge_.release();
-        insisting_ = false;
-    } else if (!charge_.held() && !around().observer() && around().gateways.serve(around().now)) {
-        const Instant listening = around().gateways.listening_since(around().now);
-        const bool may =
-            around().config.role == ControllerRole::primary || lookout.passed(around().started + standby_courtesy);
-        if (insisting_ ? listening != never && lookout.passed(listening + shortest_listening)
-                       : may && charge_.vacant(lookout, listening, around().others)) {
-            take_charge();
-        }
+        insisting_until_ = long_ago;
+    } else if (may_take(lookout)) {
+        take_charge();
+    } else if (insisting() && charge_.held() && has_listened(lookout)) {
+        // Until then, it might only have believed that it had the valve.
+        insisting_until_ = long_ago;
     }
     if (std::exchange(told_in_charge_, charge_.held()) != charge_.held()) {
         around().notices.emplace_back(ChargeChange{spec().id, charge_.held()});
@@ -232,7 +262,8 @@ void ValveFlow::take_charge() {
     }
     charge_.take();
     // One that insists is in no race.
-    if (!std::exchange(insisting_, false)) around().claim_is_new = true;
+    if (!insisting()) around().claim_is_new = true;
+    insisting_until_ = long_ago;
     reached_ = charge_.next_serial();
     save();
 }

@@ -16,7 +16,7 @@ public:
     ValveFlow(Surroundings& around, const FlowSpec& spec) : Flow(around, spec), charge_(around.config.instance) {}
 
     void send(CommandId id, const Payload& payload, Instant issued);
-    void take_over() { insisting_ = !charge_.held(); }
+    void take_over();
 
     void on_arrival(Address gateway, const Arrival& receipt) override;
     void on_proof(const Proof& proof) override;
@@ -27,6 +27,9 @@ public:
     /// Nothing unless this controller is in charge.
     [[nodiscard]] std::optional<wire::Claim> claim() const;
     [[nodiscard]] FlowStatus status() const override;
+    /// Why the controller that has admitted it can't have this <D, q>, if that is another one. Nothing if it is too
+    /// soon to tell.
+    [[nodiscard]] std::optional<std::string> rivals_obstacle(const FlowSpec& wanted) const;
 
 private:
     struct Sent {
@@ -57,6 +60,10 @@ private:
     std::optional<Serial> complete(SavedBudget& saving) override;
     [[nodiscard]] std::string_view rival() const override;
 
+    [[nodiscard]] bool insisting() const { return around().now < insisting_until_; }
+    /// Whether it would have heard another controller's claims by now.
+    bool has_listened(Lookout& lookout) const;
+    bool may_take(Lookout& lookout) const;
     void review_charge(Lookout& lookout);
     void take_charge();
     /// Another controller has passed this one's own account on.
@@ -71,7 +78,7 @@ private:
 
     Charge charge_;
     bool told_in_charge_ = false;
-    bool insisting_ = false;
+    Instant insisting_until_ = long_ago;
     RoutesDown routes_;
     std::uint8_t hops_up_ = UINT8_MAX;  ///< That its receipts take.
     std::deque<Sent> sent_;             ///< From the oldest that has not ended, by serial.

@@ -104,6 +104,11 @@ void Ledger::on_time(Instant now) {
     if (debt_ == 0 && admitted_at_ >= marked_at_ && now >= admitted_at_ + chatter_span) marks_ = 0;
 }
 
+void Ledger::take_back() {
+    tally_.take_back();
+    post();
+}
+
 void Ledger::missed(Instant sent, std::int64_t misses) {
     missed_before_mark(misses);
     tally_ = tally_.plus_misses(misses);

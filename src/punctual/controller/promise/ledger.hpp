@@ -34,6 +34,8 @@ public:
     void restore(Tally tally, double debt, Duration trial);
 
     void on_time(Instant now);
+    /// Undoes what a message earned by that.
+    void take_back();
     /// This many promised messages missed, none of them sent before `sent`.
     void missed(Instant sent, std::int64_t misses);
     /// The same for misses that come to light after their mark.

@@ -34,6 +34,16 @@ void SilenceWatch::confirm(Instant sent) {
     if (found != messages_.rend()) found->fate = Fate::on_time;
 }
 
+void SilenceWatch::take_back(Between sent) {
+    auto place = std::ranges::find_if(messages_, [&](const Message& message) {
+        return message.sent.earliest > sent.earliest || (message.sent.earliest == sent.earliest && message.on_time());
+    });
+    // It was not kept, unless there was a miss before it.
+    if (place != messages_.end() && place->sent.earliest == sent.earliest) place = messages_.erase(place);
+    if (place != messages_.end()) place->begins_slice = false;
+    messages_.insert(place, {sent});
+}
+
 bool SilenceWatch::must_mark(Lookout& lookout, Duration deadline) {
     const Duration allowed = deadline + telling;
     const Duration due = notice + deadline - drift_over(notice + deadline);

@@ -39,6 +39,8 @@ public:
     void account_until(Instant until) { accounted_until_ = until; }
     [[nodiscard]] Instant accounted_until() const { return accounted_until_; }
     void confirm(Instant sent);
+    /// A reading that was added as on time has missed.
+    void take_back(Between sent);
     void clear() { messages_.clear(); }
     bool must_mark(Lookout& lookout, Duration deadline);
 

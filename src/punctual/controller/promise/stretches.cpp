@@ -17,6 +17,12 @@ void Stretches::on_time(Instant sent) {
     if (allowance_ < most_ && all_bear(allowance_ + 1)) ++allowance_;
 }
 
+void Stretches::take_back(Instant sent) {
+    for (Stretch& stretch : stretches_) {
+        if (sent >= stretch.from) stretch.tally.take_back();
+    }
+}
+
 void Stretches::missed(Instant sent, std::int64_t misses) {
     stretches_.push_back({sent, free_marks, {}});
     for (Stretch& stretch : stretches_) stretch.tally = stretch.tally.plus_misses(misses);

@@ -20,6 +20,8 @@ public:
 
     /// A promised message was on time.
     void on_time(Instant sent);
+    /// Undoes that, before the message is entered as a miss.
+    void take_back(Instant sent);
     /// This many promised messages missed, none of them sent before `sent`.
     void missed(Instant sent, std::int64_t misses);
     /// The same for misses that come to light after their mark.

@@ -11,6 +11,8 @@ struct Tally {
     std::int64_t misses = 0;
 
     [[nodiscard]] Tally plus_misses(std::int64_t more) const { return {messages + more, misses + more}; }
+    /// Forgets a message that was on time.
+    void take_back() { messages -= messages > misses ? 1 : 0; }
     /// Each message earns `rate`, and each miss costs 1.
     [[nodiscard]] double balance(double rate) const {
         return rate * static_cast<double>(messages) - static_cast<double>(misses);

@@ -56,7 +56,8 @@ std::optional<PathReport> Source::assess(Instant now) {
     assess_at_ = now + assess_gap;
     path_ = context_.forwarder.assess(now, flow_, Offered{std::max(gap_, now - offered_at_), is_spare(), is_heavy()});
     if (!path_) return path_;
-    grant_expires_ = now + grant_life;
+    // Without a radio no frame fails, so a way stays on the router's list.
+    if (now < context_.last_heard + grant_life) grant_expires_ = context_.last_heard + grant_life;
     const Verdict before = std::exchange(verdict_, forecast_.follow(now, path_->verdict));
     if (verdict_ != Verdict::fits) context_.forwarder.on_trouble();
     if (now < over_rate_until_) verdict_ = Verdict::over_rate;

@@ -17,6 +17,7 @@ struct EndContext {
     BurstNote& bursts;
     Random& random;
     DropSink& drops;
+    const Instant& last_heard;  ///< When the device last had a frame or an acknowledgement.
     double clock_ppm = 0;
 };
 

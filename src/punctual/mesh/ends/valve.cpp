@@ -32,7 +32,12 @@ Valve::Valve(Instant now, const FlowSpec& flow, Instant device_started, const En
 void Valve::change(Instant now, const FlowSpec& flow) {
     const bool new_times = flow.period != flow_.period || flow.deadline != flow_.deadline;
     flow_ = flow;
-    if (std::exchange(closed_, false) || (new_times && watchdog_at_ != never)) arm_watchdog(now);
+    if (std::exchange(closed_, false)) {
+        arm_watchdog(now);
+    } else if (new_times && watchdog_at_ != never) {
+        // A controller gets the time to take up a shorter period, but no more than the old one gave it.
+        watchdog_at_ = std::max(armed_at_ + patience(), std::min(watchdog_at_, now + patience()));
+    }
     reporter_.change(flow);
     reporter_.hurry(now);
 }
@@ -45,7 +50,12 @@ void Valve::close(Instant now) {
     closed_ = true;
 }
 
-void Valve::arm_watchdog(Instant now) { watchdog_at_ = now + periods_to_watchdog * flow_.period + flow_.deadline; }
+Duration Valve::patience() const { return periods_to_watchdog * flow_.period + flow_.deadline; }
+
+void Valve::arm_watchdog(Instant now) {
+    armed_at_ = now;
+    watchdog_at_ = now + patience();
+}
 
 void Valve::on_command(Instant now, Message command) {
     if (!command.whole_serial && next_serial_ > 0) command.serial += (next_serial_ - 1) / serial_block * serial_block;

@@ -34,6 +34,7 @@ private:
     [[nodiscard]] Instant receipts_due() const;
     std::optional<PathReport> way_up(Instant now);
     void report(Instant now);
+    [[nodiscard]] Duration patience() const;
     void arm_watchdog(Instant now);
 
     FlowSpec flow_;
@@ -49,6 +50,7 @@ private:
     Receipts receipts_;                   ///< Those that wait for the next.
     std::vector<Receipt> sent_receipts_;  ///< The last few, unless they have been repeated.
     Instant last_expiry_;                 ///< Of the last command.
+    Instant armed_at_;
     Instant watchdog_at_ = never;
     bool closed_ = false;
 };
