@@ -1,4 +1,6 @@
 // `watch` and `controller`, which differ only in whether they take charge of the valves.
+#include <csignal>
+
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/event_printer.hpp"
 #include "punctual/cli/flow_choice.hpp"
@@ -47,7 +49,14 @@ protected:
         if (seconds_) end.set_after(from_seconds(*seconds_));
         const RefusalNews refusals(loop, plant);
         loop.stop_on_signals();
-        loop.run();
+        // Its commands must get their rows even if nobody reads its output any more.
+        if (commands) static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+        try {
+            loop.run();
+        } catch (const std::exception&) {
+            plant.finish();
+            throw;
+        }
         plant.finish();
         return ExitStatus::ok;
     }

@@ -99,7 +99,7 @@ std::string ControllerClient::refusal() const {
 
 void ControllerClient::finish(Duration patience) {
     parts_->call([&] { parts_->controller.wind_up(now() + patience / 2); });
-    parts_->waker.loop().run_until([this] { return parts_->controller.history_kept(); }, patience);
+    parts_->waker.loop().see_through([this] { return parts_->controller.history_kept(); }, patience);
 }
 
 FlowSpec ControllerClient::spec(std::string_view name) const {

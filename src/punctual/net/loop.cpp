@@ -49,6 +49,23 @@ bool Loop::run_until(const std::function<bool()>& done, Duration patience) {
     return done();
 }
 
+void Loop::see_through(const std::function<bool()>& done, Duration patience) {
+    const MachineTime limit = machine_now() + patience;
+    bool told_to_stop = false;
+    std::exception_ptr thrown;
+    while (!done() && machine_now() < limit) {
+        told_to_stop = told_to_stop || stopped();
+        parts_->context.restart();
+        try {
+            run_until(done, limit - machine_now());
+        } catch (...) {
+            if (!thrown) thrown = std::current_exception();
+        }
+    }
+    if (told_to_stop) stop();
+    if (thrown) std::rethrow_exception(thrown);
+}
+
 void Loop::poll() { parts_->context.poll(); }
 void Loop::stop() { parts_->context.stop(); }
 bool Loop::stopped() const { return parts_->context.stopped(); }

@@ -24,6 +24,9 @@ public:
     void run();
     /// Runs until `done` holds, which it returns, or `patience` is over, or `stop`.
     bool run_until(const std::function<bool()>& done, Duration patience);
+    /// The same, but for a last duty: a `stop`, earlier or meanwhile, waits until it returns, and so does the first
+    /// exception from a handler.
+    void see_through(const std::function<bool()>& done, Duration patience);
     /// Runs what is ready, without waiting.
     void poll();
     void stop();
