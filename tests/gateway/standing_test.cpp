@@ -280,6 +280,42 @@ TEST_P(MisdatedRows, OfClocksThatAllSteppedAreWarnedOfAtTheirOwnTimes) {
     EXPECT_NE(cluster.ask(2, {1, sensor, wire::RowKind::arrival, at, at + 1s, 0, 10}).loss, "");
 }
 
+/// Has a row stored that has waited for a gateway, and gives the question for its time.
+wire::HistoryRequest write_late_row(Cluster& cluster, Duration waited) {
+    const UtcTime at = cluster.utc() - waited;
+    cluster.send(0, wire::Notes{1, {{valve, wire::RowKind::command, 1, at}}});
+    cluster.run_with_readings(5s, 10ms);
+    return {1, valve, wire::RowKind::command, at - 1s, at + 1s, 0, 10};
+}
+
+TEST(Standing, ALossIsWarnedOfAtTheTimesOfRowsThatHadWaitedForAGateway) {
+    Cluster cluster(3);
+    wire::HistoryRequest request;
+    lose_both_disks_after(cluster, [&] { request = write_late_row(cluster, 50s); });
+    EXPECT_NE(cluster.ask(2, request).loss, "");
+}
+
+TEST(Standing, ALossIsWarnedOfAtTheTimesOfRowsThatHadWaitedForMinutesKnownIssue) {
+    Cluster cluster(3);
+    wire::HistoryRequest request;
+    lose_both_disks_after(cluster, [&] { request = write_late_row(cluster, 5min); });
+    const wire::HistoryReply reply = cluster.ask(2, request);
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(reply.loss, ""), "reply.loss");
+}
+
+TEST(Standing, AnOldDiskDoubtsRowsThatHadWaitedForAnyTime) {
+    Cluster cluster(3);
+    cluster.run_with_readings(5s, 10ms);
+    const DiskImage old = cluster[1].disk;
+    cluster.stop(2);
+    const wire::HistoryRequest request = write_late_row(cluster, 1h);
+    for (const std::size_t gateway : {0, 1}) cluster.power_off(gateway);
+    cluster[1].disk = old;
+    for (const std::size_t gateway : {1, 2}) cluster.start(gateway);
+    cluster.run_for(5s);
+    EXPECT_NE(cluster.ask(1, request).gap, "");
+}
+
 TEST(Standing, ALossIsWarnedOfAtTheRowsOwnTimesThoughNoDiskSawTheirClocksStepKnownIssue) {
     Cluster cluster(3);
     UtcTime at;

@@ -44,7 +44,8 @@ void Misdating::add(const wire::Misdated& news) {
 
 wire::TimeSpan Misdating::stored_in(const wire::TimeSpan& asked, wire::RowKind kind) const {
     if (kind == wire::RowKind::arrival) return {asked.from, asked.to + known_.step};
-    return {asked.from - known_.ahead, asked.to + known_.step + known_.behind};
+    const Duration unnoted = least_lag + (last_ ? last_->error : 0us);
+    return {asked.from - known_.ahead, asked.to + known_.step + std::max(known_.behind, unnoted)};
 }
 
 }  // namespace punctual

@@ -254,7 +254,10 @@ std::string Standing::trouble_in(const wire::TimeSpan& dated, const wire::TimeSp
 }
 
 std::string Standing::gap_in(const wire::TimeSpan& span, wire::RowKind kind) const {
-    const std::string trouble = trouble_in(span, log_.misdating().stored_in(span, kind));
+    wire::TimeSpan stored = log_.misdating().stored_in(span, kind);
+    // A controller's rows may have waited for any time, and only the part of the disk that is in doubt may have known.
+    if (kind != wire::RowKind::arrival) stored.to = UtcTime::max();
+    const std::string trouble = trouble_in(span, stored);
     return trouble.empty() && log_.is_past_retention(span.from) ? past_retention() : trouble;
 }
 
