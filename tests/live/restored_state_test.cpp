@@ -176,6 +176,16 @@ TEST_F(RestoredState, LeavesNoTwoDisksBehindAtOnce) {
     again();
 }
 
+TEST_F(RestoredState, TakesAnotherLetterCaseForANewName) {
+    rename_gateway(0, "gw-1");
+    rename_gateway(1, "gw-2");
+    EXPECT_THAT([&] { again(); }, ThrowsMessage<BadInput>(HasSubstr(R"("GW-1", "GW-2" are removed or renamed)")));
+    rename_gateway(1, "GW-2");
+    again();
+    rename_gateway(1, "gw-2");
+    EXPECT_THAT([&] { again(); }, ThrowsMessage<BadInput>(HasSubstr("gateways/GW-1 elsewhere")));
+}
+
 TEST_F(RestoredState, LeavesTheUsersFilesAmongItsFoldersAlone) {
     const Path kept = state.gateways() / "GW-1.backup";
     fs::create_directories(kept / disk_folder);

@@ -1,10 +1,11 @@
 """Every gateway gets another name, and with it an empty disk."""
 import contextlib
 import os
+import shutil
 import subprocess
 import urllib.request
 
-from live_plant import DEVICES, GATEWAYS, LiveTest, eventually
+from live_plant import GATEWAYS, LiveTest, eventually
 
 
 class RenamedGateways(LiveTest):
@@ -37,13 +38,8 @@ class RenamedGateways(LiveTest):
 
     def rename(self, place: int) -> None:
         self.names[place] = f"NEW-{place}"
-        devices = DEVICES
-        for old, new in zip(GATEWAYS, self.names):
-            devices = devices.replace(old, new)
-        (self.plant / "devices.csv").write_text(devices)
-        lines = [f'air = "127.0.0.1:{self.free_port()}"', "[gateways]"]
-        lines += [f'{name} = "127.0.0.1:{self.free_port()}"' for name in self.names]
-        (self.scratch / "addresses.toml").write_text("\n".join(lines))
+        for file in self.scratch / "addresses.toml", self.plant / "devices.csv":
+            file.write_text(file.read_text().replace(GATEWAYS[place], self.names[place]))
         self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state")
         (self.state / "gateways" / GATEWAYS[place]).rename(self.scratch / GATEWAYS[place])
 
@@ -64,6 +60,23 @@ class RenamedGateways(LiveTest):
         answer = self.history()
         self.assertEqual(answer.returncode, 1)
         self.assertIn("taken out of the plant", answer.stderr)
+
+    def test_a_backup_that_is_older_than_another_gateway_catches_up_with_it(self) -> None:
+        folder = self.state / "gateways/GW-2"
+        shutil.copytree(folder, self.scratch / "backup")
+        self.rename(0)
+        for gateway in self.run_gateways():
+            self.finish(gateway, interrupt=True)
+        shutil.rmtree(folder)
+        (self.scratch / "backup").rename(folder)
+        self.run_gateways()
+
+    def test_a_running_gateway_mends_a_mark_that_was_copied_over_its_own(self) -> None:
+        self.run_gateways()
+        mark = self.state / "gateways/GW-1/folder.mark"
+        foreign = (self.state / "gateways/GW-2/folder.mark").read_bytes()
+        mark.write_bytes(foreign)
+        eventually(lambda: mark.read_bytes() != foreign)
 
 
 def has_caught_up(port: int) -> bool:

@@ -22,6 +22,15 @@ constexpr std::size_t place_bytes = 1 << 20;
 /// The longest that it waits for its commands to go, and then for its readings to reach two disks.
 constexpr Duration parting_time = 20ms;
 
+/// Of each pair, the lower dials: the one that joined the plant later, since a backup of the other may lack its
+/// address. Otherwise the one with the earlier name.
+std::pair<int, std::string> dialling_order(const Directory& directory, const std::string& name) {
+    const auto node = std::ranges::find(directory.devices, name, &DeviceEntry::name);
+    const bool added =
+        node != directory.devices.end() && node->address >= directory.past.named_from.value_or(broadcast);
+    return {added ? -number(node->address) : 0, name};
+}
+
 }  // namespace
 
 GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const GatewaySetup& setup,
@@ -55,9 +64,9 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
     keep_mark();
     radios_.serve(gateway_);
     wire_.serve(gateway_);
-    // Of each pair, the gateway with the earlier name dials.
     for (const auto& [name, endpoint] : access.addresses.gateways) {
-        if (name_ < name) wire_.dial(client::gateway_connector(loop, access, name));
+        if (dialling_order(setup.directory, name_) < dialling_order(setup.directory, name))
+            wire_.dial(client::gateway_connector(loop, access, name));
     }
     if (settings.metrics) metrics_ = std::make_unique<MetricsServer>(*settings.metrics, name_);
     report_disk();
@@ -161,6 +170,10 @@ void GatewayNode::read_revocations() {
 void GatewayNode::keep_mark() {
     if (mark_written_.valid() && mark_written_.wait_for(0s) != std::future_status::ready) return;
     if (mark_written_.valid() && !mark_written_.get()) marking_.reset();
+    // New files that are copied over the folder may bring another's mark along.
+    if (marking_ && marking_->folder == wire::Folder::own &&
+        read_folder_mark(folder_, true).folder == wire::Folder::copied)
+        marking_.reset();
     if (std::exchange(marking_, gateway_.revoked()) == gateway_.revoked()) return;
     mark_written_ = std::async(std::launch::async, [folder = folder_, revoked = gateway_.revoked()] {
         try {

@@ -41,14 +41,15 @@ std::vector<Path> folders_in(const Path& folder) {
 }
 
 /// A row may be on two disks alone. So gateways leave one at a time, and each one's copies are made again first.
+/// Another letter case counts too: on the gateway's own machine, its new folder has no disk.
 void check_departures(const StateFolder& state, const Numbering& before, const Directory& after) {
     std::set<std::string> listed;
     for (const DeviceEntry& node : after.devices) {
-        if (node.role == Role::gateway) listed.insert(folded(node.name));
+        if (node.role == Role::gateway) listed.insert(node.name);
     }
     std::vector<std::string> gone;
     for (const DeviceEntry& node : before.directory.devices) {
-        if (node.role == Role::gateway && listed.insert(folded(node.name)).second) gone.push_back(shown(node.name));
+        if (node.role == Role::gateway && listed.insert(node.name).second) gone.push_back(shown(node.name));
     }
     if (gone.empty()) return;
     constexpr std::string_view repair = "run the plant until every gateway has caught up and has no batches to repair";
@@ -59,8 +60,8 @@ void check_departures(const StateFolder& state, const Numbering& before, const D
             fmt::join(gone, ", "), repair));
     }
     for (const Path& folder : folders_in(state.gateways())) {
-        const std::string name = folded(folder.filename().native());
-        if (!before.addresses.contains(name) || listed.contains(name)) continue;
+        const std::string name = folder.filename();
+        if (!before.addresses.contains(folded(name)) || listed.contains(name)) continue;
         throw BadInput(fmt::format(
             "devices.csv: gateway {} is removed or renamed, and may have the only other copy of what {} had. Put its "
             "row back, {}, and then move {} elsewhere to say so",
