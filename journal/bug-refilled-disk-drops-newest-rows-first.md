@@ -7,6 +7,6 @@
 **Fix:** a page of old batches is an entry and a segment of its own. Such pages take turns with live batches. See [the design](trusting-a-disk.md).
 **Cost:** during a refill a live batch may wait one more sync on that disk, and there are up to twice as many segments. Segments that an earlier release mixed stay mixed until they go.
 **Test:** `Retention.ARefilledDiskDropsItsOldestRowsFirst`.
-**What is left:** rows go a segment at a time, and segments overlap when a batch reaches a disk late. The tester's script allows 5 s for that, where a segment spans 6 to 8 s.
-On a busy machine it counted 0, 34, 0 and 247 rows in four runs, against 7,683 and 12,777 before. In the last run they were all at the oldest edge, 100 to 110 s old, the segments were in order, and the answer warned.
-That late batches made the overlap is inferred, and was not traced.
+**The tester's script** still counts some hundred rows in about half of its runs on a busy machine, against 7,683 and 12,777 before. We guessed that late batches made segments overlap, and that was wrong.
+`history` reads one flow after another, and the gateways go on trimming. In each of 4 such runs of 10, the flows that were read first began at one time, and all others exactly one segment later (6 to 9 s, where the script allows 5).
+The script takes the oldest row of any flow for what is kept. In the other 6 runs, no missing row was more than 0.5 s younger than one that was kept, which is how far readings overtake each other. The answers warned of the retention.

@@ -1,6 +1,6 @@
 # Taking a gateway out of the plant could lose rows in silence
 
-**Found by** the developers, models, by reading, after [renamed-gateways-lose-history](bug-renamed-gateways-lose-history.md).
+**Found by** the developers, models, by reading, after [renamed-gateways-lose-history](bug-renamed-gateways-lose-history.md). The operator's tester, a model, then showed the second way on real processes: 73 of 85 readings were gone with no warning.
 
 **Showed:** history exited 0 without acknowledged rows in three ways. A removed gateway's folder was moved away before repair, and the next one was removed. A dead gateway was removed while another
 waited for it in doubt, which ended the doubt. Or one was removed, and the holder of the other copies was absent before repair, which the reader tolerates.
