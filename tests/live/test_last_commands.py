@@ -3,7 +3,7 @@ import os
 import signal
 import time
 
-from live_plant import FLOWS, ServingTest, children_of, eventually
+from live_plant import FLOWS, ServingTest, children_of
 
 
 class LastCommands(ServingTest):
