@@ -9,6 +9,6 @@ And one flow that had spent its budget was spare, lost seven readings, and was s
 
 **Result.** Of crashes of each of the chain's eight relays, 4 of 120 were under 0.99 before, and 6 of 280 after. The worst went from 0.79 to 0.95.
 
-**Open.** A relay can still be 3 s without an appointment. In the crash of R3b on seed 1, it first took its full sibling as its parent, and asked that for a slot for 1.4 s. Four flows spent their budgets meanwhile.
+**Left then.** A relay could still be 3 s without an appointment, which [moves that got stuck](bug-moves-that-got-stuck.md) mostly explain. In the crash of R3b on seed 1, it first took its full sibling as its parent, and asked that for a slot for 1.4 s. Four flows spent their budgets meanwhile.
 
 **Test.** `Rebooking.*`.

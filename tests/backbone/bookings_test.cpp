@@ -175,6 +175,31 @@ TEST_F(Booked, OneWhoseChildWillNotMakeWayEndsWithinThreeSeconds) {
     EXPECT_EQ(calendar.page(0).receives & calendar.page(0).sends, 0);
 }
 
+TEST_F(Booked, OneInTheWayThatHasNowhereToGoIsSoonRecalled) {
+    book_and_keep(child, 21);
+    calendar.page(0).sends = ~Ticks{0};
+    bookings.rearrange(start, 0);
+    EXPECT_FALSE(frame(bookings, child, ticks_per_cycle + 21)->recalled);
+    bookings.rearrange(at(10 * ticks_per_cycle), 0);
+    EXPECT_TRUE(frame(bookings, child, 10 * ticks_per_cycle + 21)->recalled);
+}
+
+TEST_F(Booked, ThePlaceToWhichOneWasToMoveIsFreedSoonAfterThatHasLapsed) {
+    book_and_keep(child, 21);
+    send_at(21);
+    for (Instant now = start; now < start + 2s; now += 100ms) bookings.rearrange(now, 0);
+    EXPECT_EQ(calendar.page(0).receives, 0);
+}
+
+TEST_F(Booked, AChildWithSeveralIsNotMovedMerelyToShortenItsWait) {
+    send_at(53);
+    book_and_keep(child, 0);
+    book_and_keep(child, 21);
+    bookings.allow(child, 1.8, 2, 0);
+    bookings.rearrange(at(ticks_per_cycle), 0);
+    EXPECT_EQ(std::popcount(calendar.page(0).receives), 2 * longest_appointment);
+}
+
 TEST_F(Booked, AHeavyChildAndALightOneChangePlacesSoThatTheHeavyOneWaitsLeast) {
     const Address light{11};
     send_at(43);

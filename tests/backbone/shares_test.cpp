@@ -31,6 +31,11 @@ TEST_F(Shared, AllSlotsButOneGoByLoad) {
     EXPECT_EQ(shares(leaf).of(leaf), 0);
 }
 
+TEST_F(Shared, AnIdleRelayGivesOneToTheLightestChildThatAsks) {
+    demands.on_child(start, leaf, 0, {.planned = 0.05F});
+    EXPECT_GE(Shares(Shares::Claim{}, demands, 0, bookings, leaf).of(leaf), 1);
+}
+
 TEST_F(Shared, AGatewayGivesAllOfARadiosSlotsToThatRadiosChildren) {
     demands.on_child(start, heavy, 0, {.planned = 20});
     demands.on_child(start, light, 0, {.planned = 12});

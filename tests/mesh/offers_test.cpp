@@ -1,7 +1,6 @@
 #include "punctual/mesh/graph/offers.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "mesh/fakes.hpp"
 
@@ -85,11 +84,10 @@ TEST_F(Relay, PassesOnAWayThatComesBackBeforeARoundHasToldOfItsEnd) {
     EXPECT_THAT(told_within(1s), ElementsAre(Pair(valve, 12)));
 }
 
-TEST_F(Relay, KnownIssueNewsThatNobodyHasAcknowledgedIsNotRepeated) {
+TEST_F(Relay, RepeatsNewsThatNobodyHasAcknowledged) {
     offer(child, valve, 20);
     told_within(150ms, false);
-    const auto told = told_within(2s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, testing::Contains(Pair(valve, 24))), "");
+    EXPECT_THAT(told_within(2s), testing::Contains(Pair(valve, 24)));
 }
 
 TEST_F(Relay, PassesOnACheaperRouteWithinASecond) {

@@ -13,6 +13,8 @@ constexpr int life_cycles = 24;
 constexpr int first_life_cycles = 96;
 /// One that is in the way for this long ends, whether its child has heard or not.
 constexpr int patience_cycles = 72;
+/// One that has nowhere to go for this long is recalled. Its child can then ask for the time that this node leaves.
+constexpr int recall_cycles = 8;
 constexpr Duration move_gap = 400ms;
 constexpr Duration refusal_rest = 1s;
 /// A move must save this many ticks of waiting for a full appointment's messages, or the like.
@@ -186,6 +188,7 @@ void Bookings::rearrange(Instant now, int lead) {
         if (booking.in_the_way_since == never || booking.moves_to || !booking.kept || booking.recalled) continue;
         // The send that it makes way for may take the place of another, which leaves room for contention again.
         if (const auto to = place_anew(booking, lead, ~Ticks{0})) return move(now, booking, *to);
+        booking.recalled = booking.in_the_way_since < now - recall_cycles * calendar_.clock().cycle();
     }
     if (settled && now >= may_move_at_) shorten_waits(now, lead);
 }
@@ -199,6 +202,8 @@ void Bookings::shorten_waits(Instant now, int lead) {
     for (Booking& booking : bookings_) {
         const std::optional<Stretch> to = place_anew(booking, lead, ticks_of(booking.stretch));
         if (!to || to->length < booking.stretch.length) continue;
+        // A child with several has hardly a slot free, so its whole subtree would have to make way under load.
+        if (count(booking.child) > 1) continue;
         const int wait = wait_after(booking.stretch, lead);
         const int gain = wait - wait_after(*to, lead);
         double worth = gain >= least_gain ? gain * booking.load : 0;
@@ -231,6 +236,9 @@ void Bookings::expire(Instant now) {
     for (Booking& booking : bookings_) {
         if (booking.moves_to && std::ranges::count(bookings_, *booking.moves_to, &Booking::stretch) == 0)
             booking.moves_to.reset();
+        // Its child can no longer be ordered here, and comes at once or not at all.
+        if (booking.ordered_here && std::ranges::count(bookings_, booking.stretch, &Booking::moves_to) == 0)
+            booking.expires = std::min(booking.expires, now + life_cycles * calendar_.clock().cycle());
     }
     write_page();
 }

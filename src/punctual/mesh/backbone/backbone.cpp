@@ -175,6 +175,7 @@ void Backbone::on_try(Instant now, const Try& ended) {
             const double silence = to_seconds(std::min(link->failing_for(now), longest_silence));
             ParentChoice::blame(now, *ended.to, dead_blame * std::max(1.0, silence / to_seconds(fade_time)));
             choice_.hurry(now);
+            if (!had_appointments) topology_.on_parent_silent(now, *ended.to);
         }
         if (lost || ended.answer || !ended.arrived) plan_at_ = now;
     }
@@ -301,9 +302,7 @@ void Backbone::plan_appointments(Instant now, Neighbour& parent, Demand demand, 
     shared.enforce(bookings, lead_in_ticks());
     if (!leaving_ || !appointments.empty()) bookings.rearrange(now, lead_in_ticks());
 
-    // Noise may have driven the parent to a channel that is bad for this link, and an appointment picks its own.
-    const bool stranded =
-        topology_.suspects_noise(now) && (!appointments.empty() || parent.link.outage() > stranding_outage);
+    const bool stranded = topology_.is_stranded(now, parent, !appointments.empty());
     const bool appointed = stranded || load_ >= least_appointed_load() * (appointments.empty() ? 1 : keeping_share);
     scarce_ = is_last_hop() && parent.prospect.utilisation >= scarce_utilisation;
     // Prices count on slots that can be divided. Where messages queue for want of a whole one, load must go elsewhere.

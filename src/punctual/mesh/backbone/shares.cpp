@@ -20,8 +20,10 @@ Shares::Shares(std::optional<Claim> own, const Demands& demands, std::size_t rad
     for (const Demands::Child& child : demands.children()) {
         if (child.radio != radio) continue;
         const int held = bookings.count(child.address);
+        // A light child asks only if it is stranded. By its load, it would get nothing even from an idle relay.
+        const double load = std::max<double>(child.demand.planned, least_appointed_load());
         if (held > 0 || child.address == asker || child.demand.planned >= least_appointed_load())
-            links_.push_back({child.address, {slots_filled(child.demand.planned, !own), held}});
+            links_.push_back({child.address, {slots_filled(load, !own), held}});
     }
     const auto need = [](const Link& link) {
         return link.claim.load / std::max<double>(link.share, contending_room) *

@@ -210,6 +210,7 @@ void Offers::begin_round(Instant now) {
     downlinks_.begin_round(now, !only_news_);
     target_ = 0;
     from_flow_ = 0;
+    tried_ = heard_ = false;
     if (only_news_) return;
     choose_targets(now);
     add_former_targets();
@@ -224,6 +225,8 @@ void Offers::next_target(Instant now) {
     ended_ = now;
     const bool more_news = std::ranges::any_of(downlinks_.routes(), &Downlinks::Route::changed);
     news_due_ = more_news ? now + shortest_news_gap + weariness() : never;
+    // Its routes count as told, and nobody has them.
+    if (std::exchange(tried_, false) && !heard_) repeat(now);
     if (only_news_) return;
     const Duration gap = std::max(repeats_ ? shortest_gap : gap_, weariness());
     due_ = now + random_.between(gap * 3 / 4, gap);
@@ -271,6 +274,8 @@ Neighbour* Offers::fill(Instant now, Packet& packet) {
 
 void Offers::on_try(Instant now, bool acknowledged) {
     frames_.add(now, 1);
+    tried_ = true;
+    heard_ |= acknowledged;
     rests_until_ = now + random_.between(frame_spacing / 2, frame_spacing);
     if (!acknowledged && ++failures_ < most_tries) return;
     for (const FlowId flow : std::exchange(ending_, {})) downlinks_.set_holder(flow, targets_[target_].address, false);

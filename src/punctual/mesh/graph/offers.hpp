@@ -83,6 +83,8 @@ private:
     Instant rests_until_ = Instant::min();
     FadingRate frames_{frame_memory};  ///< Those that it has tried.
     bool only_news_ = false;
+    bool tried_ = false;  ///< A frame of this round.
+    bool heard_ = false;  ///< One has been acknowledged.
     Duration gap_{};
     Instant began_ = Instant::min();
     bool repeats_ = false;

@@ -43,14 +43,14 @@ void Survey::want(Instant now, Neighbour& neighbour, bool depends) {
     visit(now, neighbour, depends);
 }
 
-void Survey::rescue(Instant now) {
+void Survey::rescue(Instant now, double outage) {
     const auto hoped = [](const Neighbour& one) {
         const BandSamples& band = one.link.band();
         return one.advert.rank + band_cost(band.is_known() ? band.mean_db() : one.inward_margin_db);
     };
     const auto best = std::ranges::min_element(neighbours_.all(), {}, hoped);
     if (best != neighbours_.all().end() && best->advert.rank > 0 && best->advert.rank != no_rank &&
-        best->link.outage() > stranding_outage)
+        best->link.outage() > outage)
         visit(now, *best, true);
 }
 

@@ -5,9 +5,6 @@
 
 namespace punctual::mesh {
 
-/// A link that fails this often on its receiver's own channel needs another.
-inline constexpr double stranding_outage = 0.3;
-
 /// The slow cost of a link with this mean over the band, in ranks, if appointments have their pick of its channels.
 double band_cost(double margin_db);
 /// The same for the link to this neighbour. Until a weak one has been surveyed, it is taken to be weaker still.
@@ -30,8 +27,8 @@ public:
     /// The node would use this link if it were sound. If it `depends` on it, the neighbour is also kept listening out.
     /// Call this each second while that is so.
     void want(Instant now, Neighbour& neighbour, bool depends);
-    /// Noise may have driven the best parent to a channel that is bad for this link. If so, it is asked to listen out.
-    void rescue(Instant now);
+    /// The best parent is asked to listen out if the link is faded on its own channel for over this share of the time.
+    void rescue(Instant now, double outage);
     [[nodiscard]] Instant due() const { return meeting_ ? meeting_->from : due_; }
     /// Whether a neighbour is waiting.
     [[nodiscard]] bool is_urgent() const { return meeting_.has_value(); }

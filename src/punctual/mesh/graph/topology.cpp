@@ -30,6 +30,10 @@ constexpr Duration denial_gap = 500ms;
 constexpr Duration resurvey_gap = 17ms;
 constexpr Duration greeting_wait = 300ms;
 constexpr int greeting_tries = 4;
+/// A link that fails this often on its receiver's own channel needs another, if noise may have driven the receiver
+/// there. Once a node is known to be stranded, less will do.
+constexpr double stranding_outage = 0.3;
+constexpr double rescuing_outage = 0.05;
 
 }  // namespace
 
@@ -92,6 +96,16 @@ void Topology::on_watched(Instant now, Channel channel, float dbm) {
     }
     choice_.on_energy(channel, dbm);
     if (!choice_.to_survey_again() && choice_.is_jammed(listening_.front())) move_channel(now);
+}
+
+bool Topology::is_stranded(Instant now, const Neighbour& parent, bool appointed) const {
+    return (jam_watch_.suspects(now) && (appointed || parent.link.outage() > stranding_outage)) ||
+           (stranding_.holds(now) && (appointed || parent.link.margin_db() < Stranding::weak_db));
+}
+
+void Topology::on_parent_silent(Instant now, const Neighbour& parent) {
+    // A crowd explains a silence, and so does a gateway's death. Neither leaves slots to spare.
+    if (!crowded_ && uplinks_.news().gone(now).empty()) stranding_.on_silence(now, parent.link.margin_db());
 }
 
 void Topology::on_advert(Instant now, Address sender, const Advert& advert, bool whole) {
@@ -279,7 +293,8 @@ void Topology::on_second(Instant now, bool crowded) {
     downlinks_.tidy(now);
     refresh(now);
     review_standby(now);
-    if (plans_ && !is_root_ && suspects_noise(now)) survey_.rescue(now);
+    if (plans_ && !is_root_ && (stranding_.holds(now) || jam_watch_.suspects(now)))
+        survey_.rescue(now, stranding_.holds(now) ? rescuing_outage : stranding_outage);
     offers_.check_parent(now);
     offers_.check_changes(now);
 }

@@ -8,6 +8,7 @@
 #include "punctual/mesh/graph/pleas.hpp"
 #include "punctual/mesh/graph/probes.hpp"
 #include "punctual/mesh/graph/standby.hpp"
+#include "punctual/mesh/graph/stranding.hpp"
 #include "punctual/mesh/graph/unrest.hpp"
 #include "punctual/mesh/link/radios.hpp"
 
@@ -66,7 +67,11 @@ public:
     /// What goes with that rank.
     [[nodiscard]] Pulse pulse(Instant now, const Lifetime& lifetime) const;
     Neighbours& neighbours() { return neighbours_; }
-    [[nodiscard]] bool suspects_noise(Instant now) const { return jam_watch_.suspects(now); }
+    /// Whether the parent's own channel is bad for this link, so that even a light load needs an appointment, which
+    /// picks its own. `appointed` if it has one.
+    [[nodiscard]] bool is_stranded(Instant now, const Neighbour& parent, bool appointed) const;
+    /// The parent in the backbone has long answered no try by contention.
+    void on_parent_silent(Instant now, const Neighbour& parent);
     Uplinks& uplinks() { return uplinks_; }
     Downlinks& downlinks() { return downlinks_; }
 
@@ -114,6 +119,7 @@ private:
     Instant turned_at_ = Instant::min();  ///< When the last turnover that was announced began.
     Unrest unrest_;
     JamWatch jam_watch_;
+    Stranding stranding_;
     Instant watched_at_;
     Pleas pleas_;
     Earshot earshot_;
