@@ -149,6 +149,7 @@ void Rig::finish(ToyRadio& radio) {
     }
     for (const ToyRadio& other : radios_) {
         if (other.address == radio.address || other.tuned_at(result.started_at) != job.channel) continue;
+        if (other.address == device_address && job.channel == dead_channel) continue;
         if (to == other.address) {
             result.outcome = acknowledged;
             result.ack_body = other.ack;

@@ -36,6 +36,7 @@ public:
     /// Hands the device a command directly, as a relay would that had it this late.
     void relay(const Message& message);
     [[nodiscard]] Lifetime lifetime(Address node) const { return node == device_address ? device_life_ : root_life_; }
+    [[nodiscard]] Channel device_channel() const { return radios_.back().listens; }
 
     Instant now = start;
     Flash device_flash;
@@ -58,6 +59,7 @@ public:
     /// Of the frames that were ordered for an exact time, and those of them that were acknowledged.
     int timed_frames = 0;
     int timed_frames_taken = 0;
+    Channel dead_channel = 0;  ///< No frame on it reaches the device.
     /// Decides what comes of a frame for any other address.
     std::function<void(const Transmission&, TransmitResult&)> answer_for_others;
 

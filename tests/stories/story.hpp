@@ -23,6 +23,7 @@ protected:
     std::size_t repeater(double x, double y) { return builder_.add_device(Role::repeater, at_steps(x, y)); }
     /// A new device with one flow.
     FlowId flow(double x, double y, const FlowSpec& spec);
+    Hardware& hardware() { return builder_.plant.radio.hardware; }
     /// Two gateways at (0, 0).
     void two_gateways();
     /// A gateway at each of three corners, and a flow at every other point, of which each fifth is a valve's.

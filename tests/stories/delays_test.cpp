@@ -1,0 +1,68 @@
+#include <gtest/gtest-spi.h>
+
+#include "stories/story.hpp"
+
+namespace punctual {
+namespace {
+
+/// Someone without the key holds up each frame that is addressed to one node.
+class HeldFrames : public Story {
+protected:
+    bool on_frame(TrueTime now, RadioPlace place, Reception& reception) override {
+        if (held_for == 0us || reception.frame.destination == broadcast) return true;
+        run().simulation().at(now + held_for, [this, place, frame = reception, by = held_for]() mutable {
+            frame.started_at += by;
+            run().simulation().station(place.device).on_frame(place.radio, frame);
+        });
+        return false;
+    }
+
+    [[nodiscard]] Duration slowest(FlowId flow) const {
+        Duration worst{};
+        for (const auto& message : messages(flow)) {
+            if (message.handed_over[0]) worst = std::max(worst, *message.handed_over[0] - message.sent);
+        }
+        return worst;
+    }
+
+    Duration held_for{};
+};
+
+TEST_F(HeldFrames, OnEachOfEightHopsMakeNoReadingLate) {
+    two_gateways();
+    for (int i = 1; i < 8; ++i) repeater(i, 0);
+    const FlowId sensor = flow(8, 0, {.period = 1s, .deadline = 80ms, .q = 0.9});
+    begin(93s);
+    run_until(40s);
+    ASSERT_GT(arrived(sensor, 20s, 39s), 0.5);
+    held_for = 9ms;
+    run_until(90s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(slowest(sensor), 80ms), "slowest");
+}
+
+/// The sensor's host gets nothing on the channel that it has settled on.
+class DeadChannel : public Story {
+protected:
+    bool on_frame(TrueTime now, RadioPlace place, Reception& reception) override {
+        if (place.device != deaf || now < TrueTime{10s}) return true;
+        if (dead == 0) dead = reception.channel;
+        return reception.channel != dead;
+    }
+
+    std::size_t deaf = 0;
+    Channel dead = 0;
+};
+
+TEST_F(DeadChannel, DoesNotLetASensorsClockDriftUntilItsReadingsAreLate) {
+    hardware().clock_ppm = 1000;
+    two_gateways();
+    const FlowId sensor = flow(1, 0, {.period = 1s, .deadline = 100ms, .q = 0.9});
+    deaf = device_of(sensor);
+    begin(603s);
+    run_until(600s);
+    ASSERT_NE(dead, 0);
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(arrived(sensor, 300s, 599s), 0.95), "arrived");
+}
+
+}  // namespace
+}  // namespace punctual
