@@ -79,6 +79,12 @@ TEST_F(HistoryTest, GatewaysWhoseLinksHadClosedAreAskedAgainOnTheirNewOnes) {
     EXPECT_EQ(answer.rows.size(), rows);
 }
 
+TEST_F(HistoryTest, AReceiptThatCameAgainAfterAClockStepIsOneRow) {
+    gateways[0].rows.push_back({.flow = valve, .serial = 7, .at = UtcTime{1000h}});
+    gateways[1].rows.push_back({.flow = valve, .serial = 7, .at = UtcTime{1001h}});
+    EXPECT_EQ(ask({.flow = valve}).rows.size(), 1);
+}
+
 TEST_F(HistoryTest, ALimitSaysWhetherThereIsMore) {
     EXPECT_TRUE(ask({.flow = pressure, .limit = rows - 1}).more);
     EXPECT_FALSE(ask({.flow = pressure, .limit = rows}).more);

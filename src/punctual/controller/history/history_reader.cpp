@@ -101,7 +101,11 @@ void HistoryReader::end_page(Instant now, Job job) {
         }
         for (HistoryRow& row : reply.rows) add_once(merged, std::move(row));
     }
+    const std::size_t flow = number(job.query.flow);
+    const bool is_valve = flow < directory_.flows.size() && directory_.flows[flow].spec.direction == Direction::down;
     for (auto& [serial, alike] : merged) {
+        // No command's serial is used twice. A valve repeats receipts, and a clock may have stepped in between.
+        if (is_valve) alike.resize(1);
         if (whole_until && serial > *whole_until) break;
         answer.more = answer.rows.size() >= job.query.limit;
         if (answer.more) break;
