@@ -1,0 +1,57 @@
+"""Flows that are refused, or of the lowest priority, should leave the other flows' share as it was."""
+import json
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from statistics import mean
+
+import lesser_flows
+from lesser_flows import Plant, draw, own_share
+from program import ProgramTest
+
+JOBS = 5  # CMakeLists.txt tells ctest so.
+# Any added frame draws a run anew, and one fade can cost a flow a tenth of its share. So runs are compared in sums.
+CHANCE = 0.04
+
+
+class LesserFlows(ProgramTest):
+    def share(self, plant: Plant, seed: int, with_lesser: bool) -> float:
+        folder = plant.write(self.scratch / f"{seed}-{with_lesser}", with_lesser)
+        report = json.loads(self.punctual("sim", folder, folder / "scenarios/s.toml", f"--seed={seed}", "--json"))
+        self.assertEqual(report["broken"], {}, f"seed {seed}")
+        return own_share(report)
+
+    def expect_no_cost(self, plants: list[Plant]) -> None:
+        def cost(seed: int) -> float:
+            return self.share(plants[seed - 1], seed, False) - self.share(plants[seed - 1], seed, True)
+
+        with ThreadPoolExecutor(JOBS) as pool:
+            costs = list(pool.map(cost, range(1, len(plants) + 1)))
+        self.assertLess(mean(costs), CHANCE, [round(one, 2) for one in costs])
+
+    @unittest.expectedFailure
+    def test_known_issue_refused_flows_on_drawn_plants(self) -> None:
+        self.expect_no_cost([draw(seed, refused=True) for seed in range(1, 41)])
+
+    @unittest.expectedFailure
+    def test_known_issue_flows_of_priority_3_on_drawn_plants(self) -> None:
+        self.expect_no_cost([draw(seed, refused=False) for seed in range(1, 41)])
+
+    @unittest.expectedFailure
+    def test_known_issue_ten_refused_valves(self) -> None:
+        self.expect_no_cost([lesser_flows.REFUSED_VALVES] * 10)
+
+    @unittest.expectedFailure
+    def test_known_issue_a_refused_sensor_on_a_narrow_band(self) -> None:
+        self.expect_no_cost([lesser_flows.REFUSED_SENSOR] * 30)
+
+    @unittest.expectedFailure
+    def test_known_issue_valves_that_have_lost_power(self) -> None:
+        self.expect_no_cost([lesser_flows.DEAD_VALVES] * 10)
+
+    @unittest.expectedFailure
+    def test_known_issue_heavy_valves_on_trial_at_the_same_priority(self) -> None:
+        self.expect_no_cost([lesser_flows.HEAVY_VALVES_ON_TRIAL] * 10)
+
+    @unittest.expectedFailure
+    def test_known_issue_many_sensors_on_trial_at_the_same_priority(self) -> None:
+        self.expect_no_cost([lesser_flows.MANY_SENSORS_ON_TRIAL] * 30)
