@@ -21,17 +21,11 @@ protected:
         if (meanwhile) chores_.emplace_back(index, at + lasts / 2, std::move(meanwhile));
     }
     void back_up(std::size_t index, Duration at) {
-        stop(index, at, 1s, [this, index](sim::GatewayNode& node) {
-            node.disk().back_up();
-            boot_counts_[index] = node.boot_counter().read();
-        });
+        stop(index, at, 1s, &sim::GatewayNode::back_up);
     }
     /// With no backup, that is a new machine.
     void restore(std::size_t index, Duration at) {
-        stop(index, at, 4s, [this, index](sim::GatewayNode& node) {
-            node.disk().restore();
-            node.boot_counter().write(boot_counts_[index]);
-        });
+        stop(index, at, 4s, [](sim::GatewayNode& node) { node.restore(false); });
     }
 
     /// Gives how many answers warned. The audit's count of copies is not asked, since rows are lost or trimmed.
@@ -47,7 +41,6 @@ protected:
 
 private:
     std::vector<std::tuple<std::size_t, Duration, std::function<void(sim::GatewayNode&)>>> chores_;
-    std::map<std::size_t, std::uint64_t> boot_counts_;
 };
 
 TEST_F(LostPast, OneFolderAfterAnotherIsPutBackAndEveryAnswerIsWhole) {

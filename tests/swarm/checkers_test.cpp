@@ -101,11 +101,11 @@ TEST(LimitsOfPromises, ExcuseLostCopiesOnlyWithoutTenCalmSecondsBetweenTwoLostDi
     events.push_back({30s, 3s, event::PowerOff{{0}, event::PowerOff::Disk::empty}});
     events.push_back({35s, 1s, event::PowerOff{{0}, event::PowerOff::Disk::old}});
     events.push_back({46s, 3s, event::PowerOff{{1}, event::PowerOff::Disk::empty}});
-    EXPECT_TRUE(applies(report::Rule::unreplicated, trial));
+    EXPECT_FALSE(loses_two_disks(trial));
     events.push_back({40s, 1s, event::Pause{{3}}});
-    EXPECT_TRUE(applies(report::Rule::unreplicated, trial));
+    EXPECT_FALSE(loses_two_disks(trial));
     events.push_back({40s, 1s, event::Pause{{2}}});
-    EXPECT_FALSE(applies(report::Rule::unreplicated, trial));
+    EXPECT_TRUE(loses_two_disks(trial));
     EXPECT_TRUE(applies(report::Rule::late, trial));
 }
 

@@ -14,6 +14,7 @@ GatewayNode::GatewayNode(World& world, std::size_t index)
 void GatewayNode::start() {
     GatewayConfig config = world().options.gateway;
     config.directory = world().directory;
+    config.folder = folder_;
     config.life = random().bits();
     config.clock_ppm = world().plant.radio.hardware.clock_ppm;
     const GatewayPorts ports{start_radios(), boot_counter(), port_, disk_, *this, world().drops};
@@ -21,6 +22,25 @@ void GatewayNode::start() {
     disk_.attach(*gateway_);
     port_.open(*gateway_);
     if (!place_.empty() && gateway_->resume(now(), place_).obstacle.empty()) world().network.dial_soon();
+}
+
+void GatewayNode::back_up() {
+    disk_.back_up();
+    backed_up_boots_ = boot_counter().read();
+}
+
+void GatewayNode::restore(bool copy) {
+    disk_.restore();
+    boot_counter().write(backed_up_boots_);
+    place_.clear();
+    if (copy) folder_ = wire::Folder::copied;
+}
+
+void GatewayNode::replace_machine() {
+    disk_.wipe();
+    boot_counter().write(0);
+    place_.clear();
+    folder_ = wire::Folder::fresh;
 }
 
 void GatewayNode::begin_planned_stop() {
@@ -38,6 +58,7 @@ void GatewayNode::stop() {
     if (planned) place_ = gateway_->leave(now());
     port_.shut(planned);
     disk_.lose_power();
+    folder_ = gateway_->revoked().folder;
     gateway_.reset();
 }
 

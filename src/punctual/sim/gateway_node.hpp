@@ -21,6 +21,11 @@ public:
     /// For the last of that time it has let go of its radios, and passes on what it has heard.
     static constexpr Duration parting_time = 10ms;
     [[nodiscard]] Disk& disk() { return disk_; }
+    /// Copies its whole folder: the disk and the boot counter.
+    void back_up();
+    /// These two are for a gateway without power. A folder that is not a `copy` shows no sign of having been put back.
+    void restore(bool copy = true);
+    void replace_machine();
     [[nodiscard]] Network::Port& port() { return port_; }
     void step_time_of_day(Duration step) { time_of_day_error_ += step; }
 
@@ -35,6 +40,8 @@ private:
 
     Disk disk_;
     Network::Port& port_;
+    wire::Folder folder_ = wire::Folder::own;
+    std::uint64_t backed_up_boots_ = 0;
     Duration time_of_day_error_{};
     TrueTime leaves_at_ = end_of_time;
     Buffer place_;  ///< What the last planned stop left. Like a file, it stays.

@@ -4,6 +4,7 @@
 #include "punctual/report/flow_case.hpp"
 #include "punctual/scenario/flow_events.hpp"
 #include "punctual/swarm/limits_of_promises.hpp"
+#include "punctual/swarm/lost_pasts.hpp"
 #include "punctual/swarm/recovery_checker.hpp"
 #include "punctual/swarm/standby.hpp"
 
@@ -17,6 +18,8 @@ CheckedRun::CheckedRun(Trial trial) : trial_(std::move(trial)) {
                                                                                           : standby_program)));
     }
     for (const Mishap& mishap : trial_.mishaps) schedule(mishap);
+    for (const FolderFault& fault : trial_.folder_faults)
+        simulation_.at(TrueTime{fault.at}, [&fault, &node = simulation_.gateway(fault.gateway)] { inflict(fault, node); });
     schedule_history_queries();
 }
 
@@ -115,15 +118,18 @@ Outcome CheckedRun::finish() {
         failures_.add("crash", fmt::format("{}: {}", at_time(simulation_.now()), error.what()));
         return {failures_};
     }
-    history_.finish();
+    history_.finish(trial_);
     shared_budget_.check(trial_.plant.directory, ledger_, states_, failures_);
     RecoveryChecker recovery(trial_, ledger_, states_, failures_);
     recovery.check();
+    // The history's checker has then judged each row that is not on two disks.
+    const bool may_lack_rows = loses_two_disks(trial_) || trial_.options.gateway.retention.age < trial_.scenario.duration;
     const report::Findings& findings = *outcome.report.findings;
     for (std::uint8_t rule = 0; rule < number(report::Rule::count); ++rule) {
         const report::Breach& breach = findings.breaches.of(report::Rule{rule});
         for (const std::string& subject : breach.subjects) {
             if (!applies(report::Rule{rule}, trial_)) continue;
+            if (report::Rule{rule} == report::Rule::unreplicated && may_lack_rows && history_.found_short(subject)) continue;
             if (report::Rule{rule} == report::Rule::window &&
                 overdrawn_only_by_its_excess(trial_, subject, ledger_, states_)) {
                 ++outcome.tally["windows_overdrawn_by_excess"];
@@ -146,11 +152,12 @@ Outcome CheckedRun::finish() {
                           {"flows_still_shed", recovery.still_shed()},
                           {"frames", nonces_.nonces()},
                           {"frames_replayed", replayer_.played()},
-                          {"torn_writes", ledger_.torn_entries()},
+                          {"folder_faults", trial_.folder_faults.size()},
+{"torn_writes", ledger_.torn_entries()},
                           {"history_answers", history_.tally().answers},
                           {"history_answers_unsure", history_.tally().unsure},
                           {"history_rows", history_.tally().rows},
-                          {"trials_losing_two_disks", applies(report::Rule::unreplicated, trial_) ? 0 : 1}});
+                          {"trials_losing_two_disks", loses_two_disks(trial_) ? 1 : 0}});
     return outcome;
 }
 

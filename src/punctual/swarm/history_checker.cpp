@@ -1,6 +1,7 @@
 #include "punctual/swarm/history_checker.hpp"
 
 #include "punctual/gateway/stored_messages.hpp"
+#include "punctual/swarm/limits_of_promises.hpp"
 
 namespace punctual::swarm {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 constexpr Duration range_edge = 1s;
 constexpr std::size_t page_rows = 5000;
 constexpr Duration time_per_page = 100ms;
+constexpr Duration longest_answer = 10s;
 
 UtcTime utc(TrueTime time) { return sim::midnight + time.time_since_epoch(); }
 
@@ -28,11 +30,12 @@ HistoryChecker::HistoryChecker(sim::Simulation& simulation, const Ledger& ledger
       observer_(simulation.add_controller({.name = "historian", .role = ControllerRole::observer})),
       clocks_step_(std::ranges::any_of(simulation.scenario().events, steps_a_clock)) {}
 
-void HistoryChecker::ask(FlowId flow, TrueTime from) {
+void HistoryChecker::ask(FlowId flow, TrueTime from, TrueTime to) {
     // A gateway whose time of day is wrong labels its rows wrongly, so then no range says which rows are due.
-    const Question question{flow, clocks_step_ ? TrueTime::min() : from, simulation_.now()};
+    const Question question{flow, clocks_step_ ? TrueTime::min() : from, simulation_.now(), clocks_step_ ? TrueTime::max() : to};
     HistoryQuery query{.flow = flow};
     if (question.from != TrueTime::min()) query.from = utc(from);
+    if (question.to != TrueTime::max()) query.to = utc(to);
     const std::uint64_t id = questions_++;
     open_.emplace(id, question);
     observer_.act([&](ControlPort& port) {
@@ -43,7 +46,7 @@ void HistoryChecker::ask(FlowId flow, TrueTime from) {
     });
 }
 
-void HistoryChecker::finish() {
+void HistoryChecker::finish(const Trial& trial) {
     // An answer is read page by page, so a long one may outlast the run. Each has the time for its own pages only.
     std::multimap<std::size_t, std::uint64_t> by_pages;
     for (const auto& [id, question] : open_) by_pages.emplace(ledger_.messages(question.flow).size() / page_rows, id);
@@ -53,11 +56,14 @@ void HistoryChecker::finish() {
         if (due > simulation_.now()) simulation_.run_for(due - simulation_.now());
         if (open_.contains(id)) fail("history_unanswered", open_.at(id), "no answer by the end");
     }
-    if (std::ranges::count_if(simulation_.scenario().events, loses_a_disk) > 0) check_copies();
+    const bool trims = trial.options.gateway.retention.age < end.time_since_epoch();
+    if (trims || !trial.folder_faults.empty() || std::ranges::any_of(trial.scenario.events, loses_a_disk))
+        check_copies(trial, simulation_.now());
 }
 
-// Losing two disks excuses only a row that is on none, of which the answers must warn. Any other has two copies again.
-void HistoryChecker::check_copies() {
+// A row has two copies again, unless it is old enough to be trimmed, or two disks were lost and it has none.
+// Of one that has none, an answer for its very time must warn.
+void HistoryChecker::check_copies(const Trial& trial, TrueTime end) {
     std::map<std::pair<FlowId, std::size_t>, std::set<std::size_t>> disks;
     for (const std::size_t gateway : simulation_.gateways()) {
         simulation_.gateway(gateway).disk().for_each_entry([&](ByteView entry) {
@@ -66,11 +72,30 @@ void HistoryChecker::check_copies() {
             });
         });
     }
-    for (const auto& [row, holders] : disks) {
-        const Ledger::Message& message = ledger_.messages(row.first)[row.second];
-        if (!message.acknowledged || holders.size() > 1) continue;
-        fail("single_copy", {row.first, {}, simulation_.now()}, "one disk has what was sent " + at_time(message.sent));
+    const bool may_lose = loses_two_disks(trial);
+    const TrueTime kept_from = end - trial.options.gateway.retention.age + range_edge;
+    std::map<std::int64_t, std::pair<FlowId, std::size_t>> gone;  // One for each second.
+    for (const auto& [name, loop, spec] : trial.plant.directory.flows) {
+        const auto& messages = ledger_.messages(spec.id);
+        for (std::size_t i = 0; i < messages.size(); ++i) {
+            const std::size_t copies = disks[{spec.id, i}].size();
+            if (!messages[i].acknowledged || copies > 1) continue;
+            short_flows_.insert(name);
+            if (copies == 0) gone[messages[i].sent.time_since_epoch() / 1s] = {spec.id, i};
+            if (messages[i].sent < kept_from || (copies == 0 && may_lose)) continue;
+            fail(copies == 0 ? "no_copy" : "single_copy", {spec.id, {}, end},
+                 fmt::format("{} of the disks have what was sent {}", copies, at_time(messages[i].sent)));
+        }
     }
+    for (const auto& [second, row] : gone) ask_about(row.first, ledger_.messages(row.first)[row.second]);
+}
+
+void HistoryChecker::ask_about(FlowId flow, const Ledger::Message& message) {
+    const std::uint64_t id = questions_;
+    ask(flow, message.sent - range_edge - 1us, message.acknowledged.value() + range_edge + 1us);
+    const TrueTime due = simulation_.now() + longest_answer;
+    while (open_.contains(id) && simulation_.now() < due) simulation_.run_for(1ms);
+    if (open_.contains(id)) fail("history_unanswered", open_.at(id), "no answer about a row that is on no disk");
 }
 
 void HistoryChecker::check_answer(const Question& question, const History& history) {
@@ -95,7 +120,7 @@ void HistoryChecker::check_answer(const Question& question, const History& histo
     for (std::size_t i = 0; i < messages.size(); ++i) {
         const auto& acknowledged = messages[i].acknowledged;
         const bool due =
-            acknowledged && *acknowledged < question.asked && messages[i].sent - range_edge > question.from;
+            acknowledged && *acknowledged < question.asked && messages[i].sent - range_edge > question.from && *acknowledged + range_edge < question.to;
         if (due && !returned[i]) fail("history_gap", question, "it lacks what was sent " + at_time(messages[i].sent));
     }
 }

@@ -2,6 +2,7 @@
 
 #include "punctual/sim/simulation.hpp"
 #include "punctual/swarm/ledger.hpp"
+#include "punctual/swarm/trial.hpp"
 
 namespace punctual::swarm {
 
@@ -17,10 +18,12 @@ public:
 
     HistoryChecker(sim::Simulation& simulation, const Ledger& ledger, Failures& failures);
 
-    /// Asks for what was sent from `from` on.
-    void ask(FlowId flow, TrueTime from = TrueTime::min());
-    /// Fails each question that has no answer, and each row that lost disks have left with one copy.
-    void finish();
+    /// Asks for what was sent from `from` on, and acknowledged before `to`.
+    void ask(FlowId flow, TrueTime from = TrueTime::min(), TrueTime to = TrueTime::max());
+    /// Fails each question that has no answer, and each row that has too few copies.
+    void finish(const Trial& trial);
+    /// Whether `finish` has judged rows of this flow that are not on two disks.
+    [[nodiscard]] bool found_short(const std::string& flow) const { return short_flows_.contains(flow); }
 
     [[nodiscard]] const Tally& tally() const { return tally_; }
 
@@ -29,10 +32,12 @@ private:
         FlowId flow;
         TrueTime from;
         TrueTime asked;
+        TrueTime to = TrueTime::max();
     };
 
     void check_answer(const Question& question, const History& history);
-    void check_copies();
+    void check_copies(const Trial& trial, TrueTime end);
+    void ask_about(FlowId flow, const Ledger::Message& message);
     void check_time(const Question& question, const HistoryRow& row, TrueTime sent);
     void fail(const char* kind, const Question& question, const std::string& detail);
 
@@ -43,6 +48,7 @@ private:
     bool clocks_step_;
     std::map<std::uint64_t, Question> open_;
     std::uint64_t questions_ = 0;
+    std::set<std::string> short_flows_;
     Tally tally_;
 };
 

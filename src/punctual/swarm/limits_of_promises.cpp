@@ -31,26 +31,6 @@ std::vector<Span> gateway_troubles(const Trial& trial) {
     return troubles;
 }
 
-/// Whether two gateways lose their disks without ten calm seconds in between.
-bool loses_two_disks(const Trial& trial) {
-    std::vector<std::pair<TrueTime, std::size_t>> losses;
-    for (const Event& event : trial.scenario.events) {
-        const auto* off = std::get_if<event::PowerOff>(&event.what);
-        if (off == nullptr || off->disk == event::PowerOff::Disk::kept) continue;
-        for (const std::size_t gateway : off->devices) losses.emplace_back(event.at, gateway);
-    }
-    std::ranges::sort(losses);
-    const std::vector<Span> troubles = joined(gateway_troubles(trial));
-    const auto too_close = [&](const auto& first, const auto& second) {
-        const auto calm_between = [&](const Span& before, const Span& after) {
-            return before.until >= first.first && after.from <= second.first &&
-                   after.from - before.until >= repair_time;
-        };
-        return first.second != second.second && std::ranges::adjacent_find(troubles, calm_between) == troubles.end();
-    };
-    return std::ranges::adjacent_find(losses, too_close) != losses.end();
-}
-
 /// Whether anything happens in `span` that could hold up a flow's messages, other than its own alarms.
 bool disturbed(const Trial& trial, FlowId flow, Span span) {
     const auto overlaps = [&](Span fault) { return fault.from < span.until && span.from < fault.until; };
@@ -79,6 +59,28 @@ Span unheard(const FlowSpec& flow, const std::vector<Ledger::Message>& messages,
 }
 
 }  // namespace
+
+bool loses_two_disks(const Trial& trial) {
+    std::vector<std::pair<TrueTime, std::size_t>> losses;
+    for (const Event& event : trial.scenario.events) {
+        const auto* off = std::get_if<event::PowerOff>(&event.what);
+        if (off == nullptr || off->disk == event::PowerOff::Disk::kept) continue;
+        for (const std::size_t gateway : off->devices) losses.emplace_back(event.at, gateway);
+    }
+    for (const FolderFault& fault : trial.folder_faults) {
+        if (fault.kind != FolderFault::Kind::backed_up) losses.emplace_back(fault.at, fault.gateway);
+    }
+    std::ranges::sort(losses);
+    const std::vector<Span> troubles = joined(gateway_troubles(trial));
+    const auto too_close = [&](const auto& first, const auto& second) {
+        const auto calm_between = [&](const Span& before, const Span& after) {
+            return before.until >= first.first && after.from <= second.first &&
+                   after.from - before.until >= repair_time;
+        };
+        return first.second != second.second && std::ranges::adjacent_find(troubles, calm_between) == troubles.end();
+    };
+    return std::ranges::adjacent_find(losses, too_close) != losses.end();
+}
 
 bool overdrawn_only_by_its_excess(const Trial& trial, std::string_view name, const Ledger& ledger,
                                   const StateLog& states) {
@@ -110,7 +112,6 @@ bool overdrawn_only_by_its_excess(const Trial& trial, std::string_view name, con
 
 bool applies(report::Rule rule, const Trial& trial) {
     using report::Rule;
-    if (rule == Rule::unreplicated) return !loses_two_disks(trial);
     // These four describe one unbroken life of a controller: one that stops sends no commands, and starts from pending.
     const bool needs_one_life =
         rule == Rule::bad_record || rule == Rule::flicker || rule == Rule::bad_state || rule == Rule::undecided;

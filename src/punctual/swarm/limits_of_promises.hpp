@@ -16,4 +16,7 @@ bool applies(report::Rule rule, const Trial& trial);
 bool overdrawn_only_by_its_excess(const Trial& trial, std::string_view name, const Ledger& ledger,
                                   const StateLog& states);
 
+/// Whether two gateways lose their disks, or part of them, without ten calm seconds in between.
+bool loses_two_disks(const Trial& trial);
+
 }  // namespace punctual::swarm

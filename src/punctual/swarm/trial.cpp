@@ -5,6 +5,7 @@
 #include "punctual/air/mixing.hpp"
 #include "punctual/sim/gateway_node.hpp"
 #include "punctual/swarm/hardships.hpp"
+#include "punctual/swarm/lost_pasts.hpp"
 
 namespace punctual::swarm {
 namespace {
@@ -240,6 +241,8 @@ Trial draw_trial(std::uint64_t seed) {
     for (int i = 0; i < 12; ++i) trial.history_queries.push_back(dice.between(20s, trial.scenario.duration - 65s));
     if (dice.chance(0.3)) faults.draw_planned_restarts();
     if (dice.chance(0.2)) faults.draw_succession();
+    Dice own_dice(mix(seed, "lost pasts"));
+    draw_lost_pasts(own_dice, trial);
     return trial;
 }
 

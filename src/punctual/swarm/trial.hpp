@@ -42,6 +42,16 @@ struct Mishap {
     }
 };
 
+/// What is done to a gateway's folder while it is off.
+struct FolderFault {
+    enum class Kind : std::uint8_t { backed_up, restored, new_machine, damaged };
+    Kind kind = Kind::backed_up;
+    Duration at{};
+    std::size_t gateway = 0;
+    double place = 0;  ///< How far into the log the damage begins, from 0 to 1.
+    std::size_t entries = 0;
+};
+
 /// A plant, and all that happens to it.
 struct Trial {
     Plant plant;
@@ -55,6 +65,7 @@ struct Trial {
     bool standby_only_reads = false;  ///< It opens no valve.
     /// When to ask for some of the history. Every flow's whole history is asked for at the end.
     std::vector<Duration> history_queries;
+    std::vector<FolderFault> folder_faults;
     Duration linger{};  ///< Of the scenario's duration, what was added to give flows longer to return.
 };
 
