@@ -39,6 +39,12 @@ Lives are random numbers. A disk lists its last 64, and a peer keeps one for eac
 - A copied folder first only asked every peer. One of 848 runs of random faults then had a short answer called whole: its only witness had got a new machine meanwhile. So a copy is in doubt at once,
   and a first start is not confirmed by empty disks alone. After that, 900 runs had none. Copying all of a plant's folders now puts the time that it was off on record as a possible loss.
 
+## In the swarm
+
+The swarm restores folders, replaces machines, damages stores and trims by age, from a random stream of its own, so that the other trials stay as they were. It does not trim by size: most of its plants fill only a few segments.
+Two lost disks used to excuse the audit's count of copies for the whole trial, and any warning excused a flow's whole history. Now each second in which a row is on no disk gets a question of its own, which must warn.
+At first the trials that trim asked for all of the past at the end, so nine answers in ten warned and proved nothing. They now ask for what should be kept.
+
 ## Still open
 
 If every gateway that knew of a life is replaced at once, only [a controller that runs on](bug-every-gateway-replaced-at-once.md) can tell.

@@ -105,7 +105,10 @@ void CheckedRun::schedule_history_queries() {
     const Duration turn = std::min<Duration>(200ms, Duration{60s} / std::ssize(flows));
     TrueTime at = end_of_sending(trial_.scenario);
     for (const FlowEntry& flow : flows) {
-        simulation_.at(at, [this, id = flow.spec.id] { history_.ask(id); });
+        // An answer that reaches past the retention warns, and then nothing that it lacks would count.
+        const TrueTime kept_from = end_of_sending(trial_.scenario) - trial_.options.gateway.retention.age;
+        const TrueTime from = kept_from > TrueTime{} ? kept_from + 3s : TrueTime::min();
+        simulation_.at(at, [this, id = flow.spec.id, from] { history_.ask(id, from); });
         at -= turn;
     }
 }

@@ -63,7 +63,7 @@ struct Trial {
     FlowIndexes heavy_flows;
     bool standby = false;  ///< A second controller opens every flow, and commands the valves that it has charge of.
     bool standby_only_reads = false;  ///< It opens no valve.
-    /// When to ask for some of the history. Every flow's whole history is asked for at the end.
+    /// When to ask for some of the history. All that is kept of every flow is asked for at the end.
     std::vector<Duration> history_queries;
     std::vector<FolderFault> folder_faults;
     Duration linger{};  ///< Of the scenario's duration, what was added to give flows longer to return.
