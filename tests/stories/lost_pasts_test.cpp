@@ -20,9 +20,7 @@ protected:
         happens(at, lasts, event::PowerOff{{index}});
         if (meanwhile) chores_.emplace_back(index, at + lasts / 2, std::move(meanwhile));
     }
-    void back_up(std::size_t index, Duration at) {
-        stop(index, at, 1s, &sim::GatewayNode::back_up);
-    }
+    void back_up(std::size_t index, Duration at) { stop(index, at, 1s, &sim::GatewayNode::back_up); }
     /// With no backup, that is a new machine.
     void restore(std::size_t index, Duration at) {
         stop(index, at, 4s, [](sim::GatewayNode& node) { node.restore(false); });

@@ -19,7 +19,8 @@ CheckedRun::CheckedRun(Trial trial) : trial_(std::move(trial)) {
     }
     for (const Mishap& mishap : trial_.mishaps) schedule(mishap);
     for (const FolderFault& fault : trial_.folder_faults)
-        simulation_.at(TrueTime{fault.at}, [&fault, &node = simulation_.gateway(fault.gateway)] { inflict(fault, node); });
+        simulation_.at(TrueTime{fault.at},
+                       [&fault, &node = simulation_.gateway(fault.gateway)] { inflict(fault, node); });
     schedule_history_queries();
 }
 
@@ -126,13 +127,15 @@ Outcome CheckedRun::finish() {
     RecoveryChecker recovery(trial_, ledger_, states_, failures_);
     recovery.check();
     // The history's checker has then judged each row that is not on two disks.
-    const bool may_lack_rows = loses_two_disks(trial_) || trial_.options.gateway.retention.age < trial_.scenario.duration;
+    const bool may_lack_rows =
+        loses_two_disks(trial_) || trial_.options.gateway.retention.age < trial_.scenario.duration;
     const report::Findings& findings = *outcome.report.findings;
     for (std::uint8_t rule = 0; rule < number(report::Rule::count); ++rule) {
         const report::Breach& breach = findings.breaches.of(report::Rule{rule});
         for (const std::string& subject : breach.subjects) {
             if (!applies(report::Rule{rule}, trial_)) continue;
-            if (report::Rule{rule} == report::Rule::unreplicated && may_lack_rows && history_.found_short(subject)) continue;
+            if (report::Rule{rule} == report::Rule::unreplicated && may_lack_rows && history_.found_short(subject))
+                continue;
             if (report::Rule{rule} == report::Rule::window &&
                 overdrawn_only_by_its_excess(trial_, subject, ledger_, states_)) {
                 ++outcome.tally["windows_overdrawn_by_excess"];
@@ -156,7 +159,7 @@ Outcome CheckedRun::finish() {
                           {"frames", nonces_.nonces()},
                           {"frames_replayed", replayer_.played()},
                           {"folder_faults", trial_.folder_faults.size()},
-{"torn_writes", ledger_.torn_entries()},
+                          {"torn_writes", ledger_.torn_entries()},
                           {"history_answers", history_.tally().answers},
                           {"history_answers_unsure", history_.tally().unsure},
                           {"history_rows", history_.tally().rows},

@@ -85,10 +85,12 @@ std::string describe(const Trial& trial) {
         faults.emplace(std::pair{at, lasts}, mishap_names.at(number(kind)) + where);
     }
     for (const FolderFault& fault : trial.folder_faults) {
-        faults.emplace(std::pair{fault.at, 0s}, fmt::format("{}: [{}]", folder_fault_names.at(number(fault.kind)), fault.gateway));
+        faults.emplace(std::pair{fault.at, 0s},
+                       fmt::format("{}: [{}]", folder_fault_names.at(number(fault.kind)), fault.gateway));
     }
     if (const Duration age = trial.options.gateway.retention.age; age < trial.scenario.duration)
-        faults.emplace(std::pair{0s, trial.scenario.duration}, fmt::format("rows are kept for {:g} s", to_seconds(age)));
+        faults.emplace(std::pair{0s, trial.scenario.duration},
+                       fmt::format("rows are kept for {:g} s", to_seconds(age)));
     for (const auto& [span, what] : faults) {
         lines += fmt::format("  {:8.4f} to {:8.4f} s  {}\n", to_seconds(span.first),
                              to_seconds(span.first + span.second), what);

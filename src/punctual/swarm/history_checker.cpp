@@ -32,7 +32,8 @@ HistoryChecker::HistoryChecker(sim::Simulation& simulation, const Ledger& ledger
 
 void HistoryChecker::ask(FlowId flow, TrueTime from, TrueTime to) {
     // A gateway whose time of day is wrong labels its rows wrongly, so then no range says which rows are due.
-    const Question question{flow, clocks_step_ ? TrueTime::min() : from, simulation_.now(), clocks_step_ ? TrueTime::max() : to};
+    const Question question{flow, clocks_step_ ? TrueTime::min() : from, simulation_.now(),
+                            clocks_step_ ? TrueTime::max() : to};
     HistoryQuery query{.flow = flow};
     if (question.from != TrueTime::min()) query.from = utc(from);
     if (question.to != TrueTime::max()) query.to = utc(to);
@@ -119,8 +120,8 @@ void HistoryChecker::check_answer(const Question& question, const History& histo
     if (!history.incomplete.empty()) return;
     for (std::size_t i = 0; i < messages.size(); ++i) {
         const auto& acknowledged = messages[i].acknowledged;
-        const bool due =
-            acknowledged && *acknowledged < question.asked && messages[i].sent - range_edge > question.from && *acknowledged + range_edge < question.to;
+        const bool due = acknowledged && *acknowledged < question.asked &&
+                         messages[i].sent - range_edge > question.from && *acknowledged + range_edge < question.to;
         if (due && !returned[i]) fail("history_gap", question, "it lacks what was sent " + at_time(messages[i].sent));
     }
 }

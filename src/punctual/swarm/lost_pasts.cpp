@@ -34,7 +34,8 @@ void draw_folder_faults(Dice& dice, Trial& trial) {
     for (std::size_t left = dice.count(1, 3); left > 0 && at <= last; --left) {
         const std::size_t gateway = dice.one_of(gateways);
         const Kind kind = dice.one_of({Kind::restored, Kind::new_machine, Kind::damaged});
-        if (kind == Kind::restored) while_off(dice, trial, 500ms, {Kind::backed_up, dice.between(5s, at - 1s), gateway});
+        if (kind == Kind::restored)
+            while_off(dice, trial, 500ms, {Kind::backed_up, dice.between(5s, at - 1s), gateway});
         const Duration lasts = dice.spread(100ms, 3s);
         while_off(dice, trial, lasts, {kind, at, gateway, dice.uniform(), dice.one_of<std::size_t>({1, 30, 1000})});
         at += dice.chance(0.5) ? 0s : dice.spread(100ms, 20s);
