@@ -44,6 +44,8 @@ Lives are random numbers. A disk lists its last 64, and a peer keeps one for eac
 The swarm restores folders, replaces machines, damages stores and trims by age, from a random stream of its own, so that the other trials stay as they were. It does not trim by size: most of its plants fill only a few segments.
 Two lost disks used to excuse the audit's count of copies for the whole trial, and any warning excused a flow's whole history. Now each second in which a row is on no disk gets a question of its own, which must warn.
 At first the trials that trim asked for all of the past at the end, so nine answers in ten warned and proved nothing. They now ask for what should be kept.
+With a planted bug, by which a new or restored folder takes itself to be whole, 3 of 85 seeds with two or more of these faults failed with `history_gap`, and none does without it. That is too rare for a test among the planted bugs.
+A wrong clock that wipes rows needs a step and a trim in one trial, and no such bug was planted.
 
 ## Still open
 

@@ -163,6 +163,7 @@ Outcome CheckedRun::finish() {
                           {"history_answers", history_.tally().answers},
                           {"history_answers_unsure", history_.tally().unsure},
                           {"history_rows", history_.tally().rows},
+                          {"history_rows_gone", history_.tally().gone},
                           {"trials_losing_two_disks", loses_two_disks(trial_) ? 1 : 0}});
     return outcome;
 }

@@ -88,6 +88,8 @@ void HistoryChecker::check_copies(const Trial& trial, TrueTime end) {
                  fmt::format("{} of the disks have what was sent {}", copies, at_time(messages[i].sent)));
         }
     }
+    asks_about_gone_ = true;
+    tally_.gone = gone.size();
     for (const auto& [second, row] : gone) ask_about(row.first, ledger_.messages(row.first)[row.second]);
 }
 
@@ -100,9 +102,11 @@ void HistoryChecker::ask_about(FlowId flow, const Ledger::Message& message) {
 }
 
 void HistoryChecker::check_answer(const Question& question, const History& history) {
-    ++tally_.answers;
-    tally_.rows += history.rows.size();
-    tally_.unsure += history.incomplete.empty() ? 0 : 1;
+    if (!asks_about_gone_) {
+        ++tally_.answers;
+        tally_.rows += history.rows.size();
+        tally_.unsure += history.incomplete.empty() ? 0 : 1;
+    }
 
     const auto& messages = ledger_.messages(question.flow);
     std::vector<bool> returned(messages.size());

@@ -14,6 +14,7 @@ public:
         std::uint64_t answers = 0;
         std::uint64_t rows = 0;
         std::uint64_t unsure = 0;  ///< Answers that said that they may be incomplete.
+        std::uint64_t gone = 0;    ///< Rows on no disk that were asked about. The others leave those answers out.
     };
 
     HistoryChecker(sim::Simulation& simulation, const Ledger& ledger, Failures& failures);
@@ -46,6 +47,7 @@ private:
     Failures& failures_;
     sim::ControllerNode& observer_;
     bool clocks_step_;
+    bool asks_about_gone_ = false;
     std::map<std::uint64_t, Question> open_;
     std::uint64_t questions_ = 0;
     std::set<std::string> short_flows_;
