@@ -17,14 +17,18 @@ Found by `backbone.test_chain` (0.9772 after the crash of R3b, against 0.99), an
 | before | 13 | 43 | 0.54 |
 | 2 and 3 mended | 11 | 42 | 0.85 |
 | and no move that leaves no free slot | 15 | 37 | 0.94 |
-| **and no move of a child with several** | 5 | 16 | 0.97 |
+| and no move of a child with several | 5 | 16 | 0.97 |
 | no move to shorten a wait at all | 5 | 15 | 0.97 |
+| **as committed,** with the [fix for stranded nodes](bug-stranded-after-wifi.md) | 2 | 11 | 0.98 |
 
 On seeds 1 to 30, f5a17a5 had 10 of 240 under 0.99, and the parent of this fix 6.
 
 **Tried in vain.** No move for 3 s after a new booking gave 1 of 320 on the seeds that had been traced, and 16 of 480 on fresh ones: it only put the trouble off.
-A node that changes parents drops its old appointments if it changes again, and those can block every slot that the new parent offers. Mending both changed no rate, so that was not kept, though the table's later rows have it.
+A node that changes parents drops its old appointments if it changes again, and those can block every slot that the new parent offers. Mending both changed no rate, so that was not kept, though the table's middle rows have it.
 
-**Left.** One crash in 100 is still under 0.99, so the test's four fail on about one draw in 25. In those that were read before the fix, a flow was shed again and again, for twice as long each time.
+**Cost.** None was seen on `marrowind-1000`'s `alarm`, for the whole commit. With 8 radios, on nine seeds, the share went from 0.9967 to 0.9981, and the valves' from 0.9991 to 0.9989.
+With 2, on three seeds, it went from 0.9963 to 0.9978. No `works` site was run.
+
+**Left.** About one crash in 200 is still under 0.99, so the test's four fail on about one draw in 50. In those that were read before the fix, a flow was shed again and again, for twice as long each time.
 
 **Test.** `Booked.OneInTheWayThatHasNowhereToGoIsSoonRecalled`, `Booked.ThePlaceToWhichOneWasToMoveIsFreedSoonAfterThatHasLapsed`, `Booked.AChildWithSeveralIsNotMovedMerelyToShortenItsWait`.

@@ -20,10 +20,19 @@ A silence in a crowd or after a gateway's death does not count.
 | before | 1 | 17 | 0.9981 |
 | the shares alone, with changes to moves | 2 | 11 | 0.9984 |
 | stranded after three silences, if the estimate has an outage over 0.05 | 1 | 12 | 0.9987 |
-| **after two, under 10 dB** | 0 | 8 | 0.9989 |
+| after two, under 10 dB | 0 | 8 | 0.9989 |
+| **as committed** | 0 | 7 | 0.9990 |
 
 **Other seeded tests.** With silences after a gateway's death counted too, `failover.crash-in-alarm` was red (93.6%), though on 100 seeds 2.2% of flows were late, against 3.4% before.
 Its traces showed light nodes with appointments during the failover, but no one cause. It is green with that rule and the [repeated offers](bug-K3-way-down-not-announced.md), which also drew its seeds anew.
+
+| flows not back in 5 s | before | as committed |
+|---|---|---|
+| `crash-in-alarm`, seeds 1 to 100 | 3.4% | 2.0% |
+| `herd`, seeds 1 to 50 | 1.6% | 4.5% |
+| `herd`, seeds 51 to 150 | 3.6% | 4.0% |
+
+So `herd` may be worse: 43 of its 150 seeds have a late flow, against 27, though those with over three are 4 against 3. That was not traced. The first thing to try is that a stranded node gives its slot back when a gateway dies.
 
 **Cost.** A stranded node takes one of its parent's five slots, if no heavier link needs it.
 
