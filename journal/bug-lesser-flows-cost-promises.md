@@ -22,7 +22,7 @@ A ration: beside a promise, spare messages get 8% of each node's time and comman
 |---|---|---|
 | the case, seeds under 0.99 | 7 of 7 | 0 of 40 |
 | mean share beside refused flows, on drawn plants | 0.83 | 0.996 |
-| beside flows of priority 3 | 0.87 | 0.997 |
+| beside flows of priority 3 | 0.87 | 0.993 |
 | marrowind-1000's `alarm`, 8 radios, two seeds | 0.9959, 0.9978 | 0.9954, 0.9967 |
 | 2 radios | 0.9945, 0.9979 | 0.9920, 0.9966 |
 | `works` 2, one run | 0.965 | 0.966 |
