@@ -116,6 +116,127 @@ TEST_F(Budgets, BesideAStandbyACleanRestartIsChargedAsAStop) {
     EXPECT_EQ(left(restarted, pressure), 100 - 11);
 }
 
+/// One controller is cut off while the sensor spends most of its budget under the other.
+struct Absence : Budgets {
+    void begin(const std::vector<FlowId>& flows, ControllerRole of_absent) {
+        const bool primary = of_absent == ControllerRole::primary;
+        absent = &add(flows, {.role = of_absent});
+        other = &add(flows, {.role = primary ? ControllerRole::standby : ControllerRole::primary});
+        readings(200);
+        absent->deaf_to = absent->unheard_by = {LinkId{0}, LinkId{1}, LinkId{2}};
+        readings(100);
+    }
+    void outage() {
+        readings(50, std::nullopt);
+        readings(200);
+    }
+    void come_back() {
+        absent->deaf_to = absent->unheard_by = {};
+        for (std::uint16_t link = 0; link < gateway_count; ++link) {
+            absent->controller.on_link_down(now, LinkId{link});
+            absent->controller.on_link_up(now, LinkId{link}, {.gateway = Address{link}});
+        }
+    }
+    void expect_same_budget() {
+        ASSERT_LT(left(*other, pressure), 30);
+        EXPECT_LE(left(*absent, pressure), left(*other, pressure));
+        EXPECT_GE(left(*absent, pressure), left(*other, pressure) - 2);
+    }
+
+    Seat* absent = nullptr;
+    Seat* other = nullptr;
+};
+
+TEST_F(Absence, APrimaryThatIsInChargeAgainHasItsStandbysMisses) {
+    begin({pressure, valve}, ControllerRole::primary);
+    outage();
+    outage();
+    come_back();
+    readings(100);
+    other->running = false;
+    readings(20);
+    ASSERT_TRUE(absent->controller.status(valve).in_charge);
+    expect_same_budget();
+}
+
+TEST_F(Absence, SoHasAPrimaryWithoutAValve) {
+    begin({pressure}, ControllerRole::primary);
+    outage();
+    outage();
+    come_back();
+    readings(20);
+    expect_same_budget();
+}
+
+TEST_F(Absence, AStandbyHasThoseOfAControllerThatItNeverHeard) {
+    begin({pressure, valve}, ControllerRole::standby);
+    other->running = false;
+    see_stop({2});
+    other = &add({pressure, valve});
+    readings(200);
+    outage();
+    outage();
+    other->running = false;
+    come_back();
+    readings(60);
+    expect_same_budget();
+}
+
+/// A standby has had the sensor closed while it spent most of its budget under the primary.
+struct Takeover : Budgets {
+    Seat& primary = add({pressure, valve});
+    Seat& standby = add({pressure, valve}, {.role = ControllerRole::standby});
+
+    Takeover() {
+        readings(200);
+        standby.controller.close(pressure);
+        readings(10);
+        readings(50, std::nullopt);
+        readings(200);
+        standby.controller.open(pressure);
+        readings(200);
+    }
+};
+
+TEST_F(Takeover, ThatIsAskedForBringsTheSensorsMissesAtOnce) {
+    ASSERT_LE(left(primary, pressure), 62);
+    standby.controller.take_over(valve);
+    run_for(1ms);
+    ASSERT_TRUE(standby.controller.status(valve).in_charge);
+    EXPECT_EQ(left(standby, pressure), left(primary, pressure));
+}
+
+TEST_F(Takeover, BringsThemBeforeTheDeadPrimaryIsFoundGone) {
+    primary.running = false;
+    for (int i = 0; i < 20 && !standby.controller.status(valve).in_charge; ++i) readings(1);
+    ASSERT_TRUE(standby.controller.status(valve).in_charge);
+    EXPECT_EQ(left(standby, pressure), left(primary, pressure));
+}
+
+TEST_F(Takeover, BringsAnOutageThatThePrimaryDidNotLiveToCount) {
+    standby.controller.close(pressure);
+    readings(10);
+    standby.controller.open(pressure);
+    readings(10);
+    readings(36, std::nullopt);
+    primary.running = false;
+    readings(20);
+    EXPECT_LE(left(standby, pressure), left(primary, pressure) - 36);
+}
+
+TEST_F(Budgets, WhatAStandbySleepsThroughCostsThePrimaryNothing) {
+    Seat& primary = add({pressure, valve});
+    Seat& standby = add({pressure, valve}, {.role = ControllerRole::standby});
+    for (int pause = 0; pause < 3; ++pause) {
+        standby.running = true;
+        readings(200);
+        standby.running = false;
+        readings(100);
+    }
+    ASSERT_LE(left(standby, pressure), 62);
+    EXPECT_EQ(left(primary, pressure), 100);
+}
+
 /// The sensor is cut off for 6 s, and its controller is stopped after the mark.
 struct StopInAnOutage : Budgets {
     Seat& first = add({pressure});

@@ -63,11 +63,12 @@ void Controller::Logic::advance(Instant now) {
     around.thawing = false;
     if (next_beat_ <= around.now) beat();
     if (around.claim_is_new) send_claims();
+    if (std::exchange(reviewed_takeover_, around.took_over) != around.took_over) flows.review_all();
     if (checkpoints.due() <= around.now) checkpoints.send();
 }
 
 Instant Controller::Logic::next_wakeup() const {
-    if (!being_told_.empty() || !answers_.empty() || around.claim_is_new) return around.now;
+    if (!being_told_.empty() || !answers_.empty() || around.claim_is_new || reviewed_takeover_ != around.took_over) return around.now;
     const Instant next_round = around.notices.empty() ? never : std::max(around.now, rest_until_);
     return std::min({next_round, next_beat_, next_gateway_review_, flows.next_review(), checkpoints.due()});
 }
@@ -273,14 +274,25 @@ void Controller::Logic::beat() {
     send_proposal();
     if (mirror_) review_mirror();
     if (around.observer()) return;
-    majority_since_ = around.gateways.custodians(around.now).empty() ? never : std::min(majority_since_, around.now);
+    watch_majority();
     if (around.others.review(around.now, majority_since_)) flows.review_all();
-    around.keeper = send_claims() || around.config.role == ControllerRole::primary || around.others.all_gone();
+    const bool has_valve = send_claims();
+    const bool primary = around.config.role == ControllerRole::primary;
+    around.stands_by = !has_valve && (!primary || has_been_away_);
+    around.keeper = has_valve || primary || around.others.all_gone();
     if (around.keeper) around.notes.take_over(around.time_of_day(around.now));
     checkpoints.send();
     around.grants.flush(around.gateways);
     send_statuses();
     around.notes.flush(around.now, around.gateways);
+}
+
+void Controller::Logic::watch_majority() {
+    if (around.gateways.custodians(around.now).empty()) {
+        has_been_away_ = std::exchange(majority_since_, never) != never || has_been_away_;
+    } else if (majority_since_ == never) {
+        majority_since_ = around.took_over = around.now;
+    }
 }
 
 void Controller::Logic::watch_gateways() {

@@ -61,6 +61,7 @@ private:
     void watch_gateways();
     void review_mirror();
     void send_statuses();
+    void watch_majority();
     /// Returns whether there were any.
     bool send_claims();
     void finish_round();
@@ -78,6 +79,8 @@ private:
     std::uint64_t claims_sent_ = 0;
     std::ptrdiff_t answering_ = 0;    ///< Gateways, at the last beat.
     Instant majority_since_ = never;  ///< Since when one has answered at every beat.
+    bool has_been_away_ = false;
+    Instant reviewed_takeover_ = control::long_ago;
     Instant next_gateway_review_ = never;
     std::optional<wire::DirectoryUpdate> proposed_;
     bool proposal_checked_ = false;  ///< Then it may have been sent, and must stay as it is.

@@ -196,7 +196,12 @@ void ReadingFlow::settle(Lookout& lookout) {
             first_offered_ = std::exchange(last_offered_, std::nullopt);
         } else {
             if (succession_.settle()) save_again();
-            succession_.inherit(window(), admission().has_promised());
+            if (!admission().has_promised()) {
+                window() = succession_.worst();
+            } else if (admission().admitted() || settled_until_ > admission().admitted_until()) {
+                // Not before its last promise is counted, whose misses the others may have too.
+                succession_.take_in(window());
+            }
             // By then, its checkpoint allows for too little.
             if (admission().admitted() && pace().declared() < usual_silence)
                 lookout.passed(settled_until_ + usual_silence);

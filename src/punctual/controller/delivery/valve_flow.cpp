@@ -261,6 +261,7 @@ void ValveFlow::take_charge() {
         predecessor_.reset();
     }
     charge_.take();
+    around().took_over = around().now;
     // One that insists is in no race.
     if (!insisting()) around().claim_is_new = true;
     insisting_until_ = long_ago;

@@ -5,6 +5,8 @@ namespace {
 
 // Beyond this, the oldest two are made one.
 constexpr std::size_t most_gaps = 8;
+// By then, a controller that runs has been heard since a gap was found. No trial is so short.
+constexpr Duration gap_patience = 700ms;
 
 }  // namespace
 
@@ -22,6 +24,7 @@ bool Succession::on_checkpoint(const SavedBudget& saved, Serial place) {
 void Succession::on_settled(Serial next, Instant sent_after) {
     accounts_.count_to(next);
     if (!std::exchange(next_, next)) watching_since_ = around_.now;
+    if (caught_up_ < around_.took_over && sent_after >= around_.took_over) caught_up_ = around_.now;
     if (sent_after < promises_ended_) return;
     const auto sent_since = [next](const Account& account) {
         const bool counted =
@@ -33,7 +36,8 @@ void Succession::on_settled(Serial next, Instant sent_after) {
 
 void Succession::on_lost(Serial until, std::int64_t readings) {
     changed_ = true;
-    gaps_.push_back({until, std::min(readings, window_messages)});
+    gaps_.push_back({until, std::min(readings, window_messages), around_.now});
+    gaps_due_ = around_.now + gap_patience;
     if (gaps_.size() <= most_gaps) return;
     gaps_[1].readings = std::min(gaps_[0].readings + gaps_[1].readings, window_messages);
     gaps_.erase(gaps_.begin());
@@ -66,23 +70,41 @@ int Succession::most_unaccounted(const Account& account) const {
     if (around_.observer()) return 0;
     const bool watched = next_ ? around_.others.ran_after(account.writer, watching_since_)
                                : around_.others.ran_after(account.writer, long_ago) && !account.gone_for;
-    if (!watched) return window_messages;
+    return watched ? lost_in(account, [](Instant /*found*/) { return true; }) : static_cast<int>(window_messages);
+}
+
+int Succession::lost_in(const Account& account, const std::function<bool(Instant)>& counts) const {
     std::int64_t lost = 0;
-    for (const Gap& gap : gaps_) lost += gap.until > account.open_from ? gap.readings : 0;
+    for (const Gap& gap : gaps_) lost += gap.until > account.open_from && counts(gap.found) ? gap.readings : 0;
     return static_cast<int>(lost);
 }
 
-void Succession::inherit(MissWindow& window, bool has_promised) {
-    const bool changed = std::exchange(changed_, false);
-    if (!has_promised) {
-        window = accounts_.worst([this](const Account& account) { return most_unaccounted(account); });
-    } else if (changed && around_.config.role == ControllerRole::standby) {
-        window.merge(accounts_.worst([this](const Account& account) {
-            const bool stands_in =
-                around_.others.gone(account.writer) && around_.others.ran_after(account.writer, long_ago);
-            return stands_in ? std::optional(most_unaccounted(account)) : std::nullopt;
-        }));
+MissWindow Succession::worst() const {
+    return accounts_.worst([this](const Account& account) { return most_unaccounted(account); });
+}
+
+bool Succession::succeeds(std::uint64_t writer) const {
+    if (around_.stands_by && around_.others.gone(writer)) return true;
+    // One that runs on is handed the same news, and soon saves what it missed before the takeover. Later misses are its
+    // own affair.
+    return caught_up_ < around_.took_over || !around_.others.ran_after(writer, caught_up_ + notice);
+}
+
+void Succession::take_in(MissWindow& window) {
+    const bool took_over = std::exchange(took_over_, around_.took_over) != around_.took_over;
+    if (around_.now >= gaps_due_) {
+        gaps_due_ = never;
+        changed_ = true;
     }
+    if (!std::exchange(changed_, false) && !took_over) return;
+    // What was open before this controller began to watch has been in its window from the start.
+    window.merge(accounts_.worst([this](const Account& account) {
+        // A writer that has outlived a gap has saved its own count of it.
+        const auto unsaved = [&](Instant found) {
+            return around_.now >= found + gap_patience && !around_.others.ran_after(account.writer, found);
+        };
+        return succeeds(account.writer) ? std::optional(lost_in(account, unsaved)) : std::nullopt;
+    }));
 }
 
 Serial Succession::complete(SavedBudget& saving, Serial next) {

@@ -22,9 +22,10 @@ public:
     void on_replaced();
     /// Returns true if an account has been settled, which should be saved.
     bool settle();
-    /// Until this controller has promised, its window is the worst of the others'. After that, a standby's takes in
-    /// those of the controllers that it stands in for.
-    void inherit(MissWindow& window, bool has_promised);
+    /// The window of a controller that has yet to promise.
+    [[nodiscard]] MissWindow worst() const;
+    /// The window of one that has promised takes in those of the controllers that it succeeds.
+    void take_in(MissWindow& window);
     /// Adds the others' accounts. Returns a place after that of every checkpoint so far, whatever the sensor's serials
     /// have done, since a gateway keeps the highest.
     Serial complete(SavedBudget& saving, Serial next);
@@ -33,10 +34,14 @@ private:
     struct Gap {
         Serial until = 0;
         std::int64_t readings = 0;
+        Instant found;
     };
 
     /// How many of an account's further misses may have happened, for all that this controller knows.
     [[nodiscard]] int most_unaccounted(const Account& account) const;
+    /// Of the readings that can be among those, how many were in the gaps that count by when they were found.
+    [[nodiscard]] int lost_in(const Account& account, const std::function<bool(Instant)>& counts) const;
+    [[nodiscard]] bool succeeds(std::uint64_t writer) const;
 
     const Surroundings& around_;
     Accounts accounts_{Direction::up};
@@ -44,11 +49,15 @@ private:
     std::optional<Serial> next_;
     Instant watching_since_ = never;
     std::vector<Gap> gaps_;  ///< Oldest first.
+    Instant gaps_due_ = never;  ///< When `take_in` can tell whether the others have outlived the last.
     /// Every writer that is known to be gone had ended its promise by then.
     Instant promises_ended_ = long_ago;
+    Instant took_over_ = long_ago;  ///< The last takeover that `take_in` has seen.
+    /// When it had settled all that was sent before its last takeover, if that is no earlier than the takeover.
+    Instant caught_up_ = long_ago;
     std::uint64_t others_version_ = 0;
     bool settled_ = false;  ///< An account has been, since `settle`.
-    bool changed_ = false;  ///< Since `inherit`.
+    bool changed_ = false;  ///< Since `take_in`.
 };
 
 }  // namespace punctual::control
