@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/cluster.hpp"
+#include "punctual/gateway/stored_format.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -27,11 +28,17 @@ struct Custody : ::testing::Test {
             return std::ranges::count(list.checkpoints, serial, &wire::Checkpoint::next_serial) > 0;
         });
     }
+    /// A host names the plant in a new store before the gateway sees it.
     void lose_disks(std::initializer_list<std::size_t> gateways) {
         for (const std::size_t gateway : gateways) cluster.power_off(gateway);
-        for (const std::size_t gateway : gateways) cluster[gateway].disk = {};
+        for (const std::size_t gateway : gateways) cluster[gateway].disk = {.notes = {{"plant", to_note(1)}}};
         for (const std::size_t gateway : gateways) cluster.start(gateway);
         cluster.run_for(500ms);
+    }
+    void replace(std::size_t gateway) {
+        cluster[gateway].disk = {};
+        cluster[gateway].life = cluster[gateway].boots = 0;
+        cluster.start(gateway);
     }
     void restart(std::size_t gateway) {
         cluster.power_off(gateway);
@@ -60,6 +67,47 @@ TEST_F(Custody, AnEmptyDiskIsWholeOnlyWithTheCheckpointsOfEveryMajority) {
     cluster.run_for(500ms);
     EXPECT_EQ(custody(0), wire::Custody{});
     EXPECT_TRUE(gave(0, 9));
+}
+
+TEST_F(Custody, ADamagedNoteIsMendedLikeAnEmptyDisk) {
+    for (const char* note : {"checkpoints/0", "custody"}) {
+        cluster.send(0, wire::Checkpoints{{{sensor, 9, {1}}}});
+        cluster.run_for(200ms);
+        cluster.power_off(2);
+        cluster.power_off(0);
+        cluster[0].disk.notes.at(note).back() ^= 1;
+        cluster.start(0);
+        cluster.run_for(500ms);
+        EXPECT_FALSE(custody(0).whole) << note;
+        cluster.start(2);
+        cluster.run_for(500ms);
+        cluster.power_off(2);
+        restart(0);
+        EXPECT_EQ(custody(0), wire::Custody{}) << note;
+        cluster.start(2);
+    }
+}
+
+TEST_F(Custody, TheDiskOfAReleaseThatKeptNoSuchNoteIsWhole) {
+    cluster.run_with_readings(500ms, 50ms);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
+    cluster[0].disk.notes.erase("custody");
+    Buffer released{1, 0};
+    seal_record(released);
+    cluster[1].disk = {.notes = {{"checkpoints/0", released}}};
+    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
+    cluster.run_for(500ms);
+    for (const std::size_t gateway : {0, 1}) EXPECT_EQ(custody(gateway), wire::Custody{});
+}
+
+TEST_F(Custody, ANewMachineThatRestartsBeforeItMeetsAPeerStillLearnsOfTheOldOne) {
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
+    replace(0);
+    cluster.run_for(500ms);
+    restart(0);
+    cluster.start(1);
+    cluster.run_for(2s);
+    EXPECT_FALSE(custody(0).whole);
 }
 
 TEST_F(Custody, MachinesThatAreReplacedOneAtATimeKeepTheCheckpoints) {

@@ -87,6 +87,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                        };
                        if (std::ranges::any_of(news.counts, earlier) && custodian.on_earlier_life())
                            clients.share(now, custodian.custody());
+                       custodian.on_met();
                        boots.on_counts(now, peer, news);
                    },
                    [&](const wire::Revoked& revoked) { on_revoked(now, peer, revoked); },

@@ -21,7 +21,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       directory(std::exchange(config.directory, {}), notes_at_start, log),
       revocations(config.folder, notes_at_start, log),
       serial_blocks("serials/", notes_at_start, log),
-      checkpoints("checkpoints/", notes_at_start, log),
+      checkpoints(checkpoint_notes, notes_at_start, log),
       ring(config.address, to_peers),
       custodian(config.first_start, notes_at_start, log, ring),
       boots(now, config, notes_at_start, log, ring, ports.mesh),

@@ -4,6 +4,7 @@
 #include <nettle/hmac.h>
 
 #include "punctual/core/lineage.hpp"
+#include "punctual/gateway/custodian.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/stored_format.hpp"
 #include "punctual/host/boot_counter_file.hpp"
@@ -27,6 +28,16 @@ Buffer fingerprint(const Key& plant_key) {
     return digest;
 }
 
+std::optional<StoreContents> readable_contents(const Path& disk) {
+    try {
+        return read_contents(disk);
+    } catch (const std::runtime_error&) {
+        return std::nullopt;
+    }
+}
+
+bool is_blank(const StoreContents& contents) { return contents.end == 0 && contents.notes.empty(); }
+
 }  // namespace
 
 DiskOwner::DiskOwner(const GatewaySettings& settings, const GatewaySetup& setup)
@@ -35,17 +46,20 @@ DiskOwner::DiskOwner(const GatewaySettings& settings, const GatewaySetup& setup)
       directory_(setup.directory),
       plant_(fingerprint(setup.plant_key)),
       adopt_(settings.adopt_disk),
-      upgrading_(host::read_boot_count(host::boot_counter_path(folder_, setup.gateway.address)) > 0 &&
-                 !exists(folder_ / named_file)) {}
+      has_run_(host::read_boot_count(host::boot_counter_path(folder_, setup.gateway.address)) > 0),
+      upgrading_(has_run_ && !exists(folder_ / named_file)) {}
 
 void DiskOwner::check() const {
-    StoreContents contents;
-    try {
-        contents = read_contents(disk_);
-    } catch (const std::runtime_error&) {
-        return;
-    }
-    judge(contents);
+    if (const auto contents = readable_contents(disk_)) judge(*contents);
+}
+
+void DiskOwner::prepare() const {
+    if (has_run_) return;
+    if (const auto contents = readable_contents(disk_); !contents || !is_blank(*contents)) return;
+    StoreWrite first{.notes = Custodian::notes_of_new_disk()};
+    first.notes[plant_note] = to_note(plant_);
+    // If the disk is full, the gateway writes them when it can.
+    std::ignore = DiskWriter(disk_).write(first);
 }
 
 Notes DiskOwner::take(DiskWriter& writer) const {
@@ -68,7 +82,7 @@ void DiskOwner::judge(const StoreContents& contents) const {
         throw BadInput(fmt::format("{} holds the store of another plant, or of this one under other keys. {}",
                                    disk_.string(), cure));
     }
-    if (adopt_ || (contents.end == 0 && contents.notes.empty())) return;
+    if (adopt_ || is_blank(contents)) return;
     std::string doubt = clash(directory_, lists_in(contents.notes));
     // A note that is there but damaged is written again.
     if (doubt.empty() && !upgrading_ && !contents.notes.contains(plant_note)) {

@@ -15,6 +15,9 @@ public:
 
     /// Only reads. Throws BadInput for a store that may be another plant's. One that can't be read is left to `take`.
     void check() const;
+    /// Makes the store of a gateway that has never run. Call it before the boot counter is opened: a start that fails
+    /// after that would otherwise look like one whose disk was lost.
+    void prepare() const;
     /// Throws BadInput likewise, and otherwise names the plant in the store. Returns the notes that a full disk kept
     /// out.
     [[nodiscard]] Notes take(DiskWriter& writer) const;
@@ -29,6 +32,7 @@ private:
     Directory directory_;
     Buffer plant_;
     bool adopt_;
+    bool has_run_;
     bool upgrading_;
 };
 

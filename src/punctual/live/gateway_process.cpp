@@ -126,6 +126,7 @@ void run_gateway(const GatewaySettings& given) {
     std::optional<SimulatedCrystal> crystal;
     if (start) crystal.emplace(*start, setup.gateway.name, setup.hardware.clock_ppm);
     GatewayLife life(loop, settings.folder, supervisor);
+    owner.prepare();
     GatewayNode node(loop, settings, setup, access, crystal ? *crystal : host::machine_clock(),
                      start ? net::local_connector(loop, StateFolder{start->state}.air() / air_socket_file)
                            : client::air_connector(loop, access),
