@@ -81,6 +81,15 @@ TEST_F(LostCheckpoints, ThatMayBeOnAGatewayThatIsAwaySpendTheBudgetUntilItIsBack
     EXPECT_EQ(seat.controller.status(valve).budget_left, 20);
 }
 
+TEST_F(LostCheckpoints, AreUnreadAgainIfANewMachineTakesItsWordBack) {
+    gateways[2].running = false;
+    Seat& seat = add({pressure, valve});
+    run_for(200ms);
+    tell(wire::Custody{.whole = false});
+    run(seat, 500);
+    expect_spent(seat, "bring back GW-3");
+}
+
 TEST_F(LostCheckpoints, ThatAreOnAGatewayThatStaysAwayAgeOut) {
     gateways[0].custody.whole = false;
     gateways[2].running = false;

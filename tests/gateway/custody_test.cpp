@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "gateway/cluster.hpp"
 #include "punctual/gateway/stored_format.hpp"
@@ -108,6 +109,49 @@ TEST_F(Custody, ANewMachineThatRestartsBeforeItMeetsAPeerStillLearnsOfTheOldOne)
     cluster.start(1);
     cluster.run_for(2s);
     EXPECT_FALSE(custody(0).whole);
+}
+
+TEST_F(Custody, AGatewayFromABackupIsWholeOnlyWithTheCheckpointsOfEveryMajority) {
+    const DiskImage backup = cluster[0].disk;
+    for (const std::size_t gateway : {0, 2}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.run_for(200ms);
+    for (const std::size_t gateway : {0, 2}) cluster.power_off(gateway);
+    cluster[0].disk = backup;
+    cluster[0].folder = wire::Folder::copied;
+    cluster.start(0);
+    cluster.run_for(2s);
+    EXPECT_FALSE(custody(0).whole);
+    cluster.start(2);
+    cluster.run_for(500ms);
+    EXPECT_EQ(custody(0), wire::Custody{});
+    EXPECT_TRUE(gave(0, 9));
+}
+
+TEST_F(Custody, TwoNewMachinesThatMeetEachOtherFirstDoNotVouchForEachOther) {
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
+    for (const std::size_t gateway : {0, 1}) replace(gateway);
+    cluster.run_for(500ms);
+    cluster.start(2);
+    cluster.run_for(2s);
+    EXPECT_GT(custody(0).loss.count, 0);
+}
+
+TEST_F(Custody, KnownIssueAMajorityOfNewMachinesLooksLikeANewPlant) {
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
+    for (const std::size_t gateway : {0, 1}) replace(gateway);
+    cluster.run_for(2s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(custody(0).whole), "whole");
+}
+
+TEST_F(Custody, KnownIssueAnOlderDiskInAGatewaysOwnFolderCountsAsWhole) {
+    const DiskImage backup = cluster[0].disk;
+    for (const std::size_t gateway : {0, 2}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.run_for(200ms);
+    for (const std::size_t gateway : {0, 2}) cluster.power_off(gateway);
+    cluster[0].disk = backup;
+    cluster.start(0);
+    cluster.run_for(2s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(custody(0).whole), "whole");
 }
 
 TEST_F(Custody, MachinesThatAreReplacedOneAtATimeKeepTheCheckpoints) {

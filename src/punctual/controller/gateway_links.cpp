@@ -109,9 +109,12 @@ void GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
 
 void GatewayLinks::on_custody(GatewayLink& from, const wire::Custody& custody) {
     from.custody = custody;
+    // A machine that has replaced another takes its word back when a peer tells it so.
+    if (from.vouched && !custody.whole) has_read_past_ = false;
+    if (has_read_past_) return;
     const auto whole = [](const GatewayLink& each) { return each.custody && each.custody->whole; };
-    if (std::cmp_greater_equal(std::ranges::count_if(links_, whole), wire::meets_every_majority(listed_)))
-        has_read_past_ = true;
+    has_read_past_ = std::cmp_greater_equal(std::ranges::count_if(links_, whole), wire::meets_every_majority(listed_));
+    for (GatewayLink& each : links_) each.vouched = has_read_past_ && whole(each);
 }
 
 std::vector<LinkId> GatewayLinks::custodians(Instant now) const {

@@ -4,12 +4,8 @@ namespace punctual {
 namespace {
 
 constexpr const char* custody_note = "custody";
-
-struct Kept {
-    wire::Custody custody;
-    bool is_new = false;  ///< No peer has met a gateway on this disk.
-    static auto fields(auto& self) { return std::tie(self.custody, self.is_new); }
-};
+/// There until a peer has met a gateway on this disk.
+constexpr const char* new_note = "new";
 
 /// Releases that kept no note of custody left rows, or notes in their own format.
 bool is_of_earlier_release(const Notes& notes, const BatchLog& log) {
@@ -19,15 +15,17 @@ bool is_of_earlier_release(const Notes& notes, const BatchLog& log) {
 
 }  // namespace
 
-Custodian::Custodian(bool first_start, const Notes& notes, BatchLog& log, const Ring& ring) : log_(log), ring_(ring) {
-    if (const auto kept = find_note<Kept>(notes, custody_note)) {
-        custody_ = kept->custody;
-        new_ = kept->is_new;
+Custodian::Custodian(const GatewayConfig& config, const Notes& notes, BatchLog& log, const Ring& ring) : log_(log), ring_(ring) {
+    if (const auto kept = find_note<wire::Custody>(notes, custody_note)) {
+        custody_ = *kept;
+        new_ = notes.contains(new_note);
     } else if (notes.contains(custody_note)) {
         custody_.whole = false;
     } else if (!is_of_earlier_release(notes, log)) {
-        custody_.whole = new_ = first_start;
+        custody_.whole = new_ = config.first_start;
     }
+    // A backup lacks what was confirmed after it was made.
+    if (config.folder == wire::Folder::copied) custody_.whole = new_ = false;
     for (const auto& [name, note] : notes) {
         if (!name.starts_with(checkpoint_notes) || open_record(note)) continue;
         custody_.whole = new_ = false;
@@ -36,9 +34,12 @@ Custodian::Custodian(bool first_start, const Notes& notes, BatchLog& log, const 
     save();
 }
 
-Notes Custodian::notes_of_new_disk() { return {{custody_note, to_note(Kept{.is_new = true})}}; }
+Notes Custodian::notes_of_new_disk() { return {{custody_note, to_note(wire::Custody{})}, {new_note, to_note(true)}}; }
 
-void Custodian::save() { log_.set_note(custody_note, to_note(Kept{custody_, new_ && !met_})); }
+void Custodian::save() {
+ log_.set_note(custody_note, to_note(custody_));
+ log_.set_note(new_note, new_ && !met_ ? to_note(true) : Buffer{});
+}
 
 void Custodian::on_met() {
     if (!std::exchange(met_, true) && new_) save();
@@ -46,6 +47,8 @@ void Custodian::on_met() {
 
 bool Custodian::on_earlier_life() {
     if (!std::exchange(new_, false)) return false;
+    // Those that have spoken so far did not know of that life, so they may be replacements too.
+    for (auto& [peer, whole] : told_) whole = false;
     custody_.whole = false;
     save();
     return true;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "punctual/gateway/batch_log.hpp"
+#include "punctual/gateway/config.hpp"
 #include "punctual/gateway/ring.hpp"
 
 namespace punctual {
@@ -11,12 +12,12 @@ inline constexpr const char* checkpoint_notes = "checkpoints/";
 
 /// Whether this gateway's checkpoints are whole: it has every one that it has ever confirmed, or a later one.
 ///
-/// That takes its disk's own word, or a gateway that has never run. Any other is whole once it has the checkpoints of
+/// That takes the word of its own disk, and not a copy's, or a gateway that has never run. Any other is whole once it has the checkpoints of
 /// enough whole peers to meet every majority. If all have told theirs and too few were whole, some may be gone for
 /// good, and that loss is kept on record.
 class Custodian {
 public:
-    Custodian(bool first_start, const Notes& notes, BatchLog& log, const Ring& ring);
+    Custodian(const GatewayConfig& config, const Notes& notes, BatchLog& log, const Ring& ring);
 
     /// A disk with these is that of a gateway that has never run, whatever its boot counter says.
     static Notes notes_of_new_disk();

@@ -51,6 +51,10 @@ void WiredSide::Parts::on_custody(Instant now, Address peer, const wire::Custody
     if (!custodian.on_told(peer, theirs, directory.directory())) return;
     // The disk must not call itself whole before it has them.
     checkpoints.save_all();
+    tell_custody(now);
+}
+
+void WiredSide::Parts::tell_custody(Instant now) {
     for (const Ring::Member& member : ring.others()) share_checkpoints(member.address);
     clients.share(now, custodian.custody());
 }
@@ -85,8 +89,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                        const auto earlier = [this](const wire::BootCount& boot) {
                            return boot.node == config.address && boot.life != config.life;
                        };
-                       if (std::ranges::any_of(news.counts, earlier) && custodian.on_earlier_life())
-                           clients.share(now, custodian.custody());
+                       if (std::ranges::any_of(news.counts, earlier) && custodian.on_earlier_life()) tell_custody(now);
                        custodian.on_met();
                        boots.on_counts(now, peer, news);
                    },

@@ -43,6 +43,7 @@ struct WiredSide::Parts {
     void share_checkpoints(Address peer);
     void on_peer_checkpoints(Instant now, wire::Checkpoints& theirs);
     void on_custody(Instant now, Address peer, const wire::Custody& theirs);
+    void tell_custody(Instant now);
     /// Returns false if the message makes no sense.
     bool on_peer_message(Instant now, LinkId link, Address peer, wire::ToPeer& message);
 
