@@ -233,6 +233,11 @@ TEST_F(Budgets, WhatAStandbySleepsThroughCostsThePrimaryNothing) {
         standby.running = false;
         readings(100);
     }
+    for (FakeGateway& gateway : gateways) gateway.running = false;
+    run_for(2s);
+    for (FakeGateway& gateway : gateways) gateway.running = true;
+    run_for(1s);
+    readings(100);
     ASSERT_LE(left(standby, pressure), 62);
     EXPECT_EQ(left(primary, pressure), 100);
 }

@@ -274,10 +274,12 @@ void Controller::Logic::beat() {
     send_proposal();
     if (mirror_) review_mirror();
     if (around.observer()) return;
-    watch_majority();
+    const bool is_back = watch_majority();
     if (around.others.review(around.now, majority_since_)) flows.review_all();
     const bool has_valve = send_claims();
     const bool primary = around.config.role == ControllerRole::primary;
+    // If it still has a valve, either nobody has stood in for it, or it will have to take that valve again.
+    if (is_back && !has_valve) around.took_over = around.now;
     around.stands_by = !has_valve && (!primary || has_been_away_);
     around.keeper = has_valve || primary || around.others.all_gone();
     if (around.keeper) around.notes.take_over(around.time_of_day(around.now));
@@ -287,12 +289,12 @@ void Controller::Logic::beat() {
     around.notes.flush(around.now, around.gateways);
 }
 
-void Controller::Logic::watch_majority() {
-    if (around.gateways.custodians(around.now).empty()) {
-        has_been_away_ = std::exchange(majority_since_, never) != never || has_been_away_;
-    } else if (majority_since_ == never) {
-        majority_since_ = around.took_over = around.now;
-    }
+bool Controller::Logic::watch_majority() {
+    const bool had = majority_since_ != never;
+    const bool has = !around.gateways.custodians(around.now).empty();
+    majority_since_ = has ? std::min(majority_since_, around.now) : never;
+    has_been_away_ = has_been_away_ || (had && !has);
+    return has && !had;
 }
 
 void Controller::Logic::watch_gateways() {

@@ -61,7 +61,8 @@ private:
     void watch_gateways();
     void review_mirror();
     void send_statuses();
-    void watch_majority();
+    /// Returns true if a majority of the gateways has just begun to answer.
+    bool watch_majority();
     /// Returns whether there were any.
     bool send_claims();
     void finish_round();
