@@ -440,6 +440,29 @@ TEST_F(Budgets, ThoseOfAReplacedTransmitterAreSavedThoughItsSerialsAreLower) {
     EXPECT_LE(left(second, pressure), before);
 }
 
+TEST_F(Budgets, OutlastARestartWhileTheirFlowsAreOffTheList) {
+    Seat& first = add({pressure, valve});
+    admit(first, valve);
+    readings(200);
+    readings(60, std::nullopt);
+    valve_alive = false;
+    promised_until_marked(first, 100ms);
+    readings(100);
+    first.running = false;
+    const Directory with_them = directory;
+    directory.flows.erase(directory.flows.begin(), directory.flows.begin() + 2);
+    Seat& second = add({});
+    run_for(1s);
+    directory = with_them;
+    ++directory.version;
+    tell(wire::DirectoryUpdate{directory});
+    run_for(1s);
+    for (const FlowId flow : {pressure, valve}) {
+        ASSERT_LT(left(first, flow), first.controller.status(flow).budget);
+        EXPECT_LE(left(second, flow), left(first, flow));
+    }
+}
+
 TEST_F(Budgets, ClosingAndOpeningASensorCostsNoMiss) {
     directory.flows[number(pressure)].spec.period = 50ms;
     Seat& seat = add({pressure});

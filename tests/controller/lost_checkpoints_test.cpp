@@ -54,6 +54,19 @@ TEST_F(LostCheckpoints, CostNothingToAFlowThatWasAddedLater) {
     admit(add({level}), level);
 }
 
+TEST_F(LostCheckpoints, SpendTheBudgetOfAFlowThatIsListedOnlyAfterTheControllersStart) {
+    lose_all();
+    const Directory with_it = directory;
+    directory.flows.erase(directory.flows.begin());
+    Seat& seat = add({});
+    run_for(1s);
+    directory = with_it;
+    ++directory.version;
+    tell(wire::DirectoryUpdate{directory});
+    run_for(1s);
+    EXPECT_EQ(seat.controller.status(pressure).budget_left, 0);
+}
+
 TEST_F(LostCheckpoints, CostNothingWhileTheControllerRunsOn) {
     Seat& first = add({pressure, valve});
     run(first, 100);

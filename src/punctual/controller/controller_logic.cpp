@@ -156,12 +156,7 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Statuses& stat
 
 void Controller::Logic::handle(GatewayLink& from, const wire::Checkpoints& saved) {
     from.gave_checkpoints = true;
-    for (const wire::Checkpoint& checkpoint : saved.checkpoints) {
-        if (control::Flow* found = flows.find(checkpoint.flow)) {
-            found->on_checkpoint(checkpoint);
-            flows.review(*found);
-        }
-    }
+    for (const wire::Checkpoint& checkpoint : saved.checkpoints) flows.on_checkpoint(checkpoint);
 }
 
 void Controller::Logic::handle(GatewayLink& from, const wire::CheckpointsKept& kept) {

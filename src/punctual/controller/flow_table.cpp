@@ -48,6 +48,20 @@ void FlowTable::list(const FlowSpec& spec) {
     slot.listed = true;
     slot.device = spec.device;
     slot.hardware = hardware;
+    if (number(spec.id) < loss_.flows) slot.flow->on_loss(loss_.count, read_before_loss_);
+    for (const bool has_state : {true, false}) {
+        if (const auto kept = unlisted_.extract({spec.id, has_state})) slot.flow->on_checkpoint(kept.mapped());
+    }
+}
+
+void FlowTable::on_checkpoint(const wire::Checkpoint& checkpoint) {
+    if (Flow* found = find(checkpoint.flow)) {
+        found->on_checkpoint(checkpoint);
+        review(*found);
+    } else if (wire::Checkpoint& kept = unlisted_[{checkpoint.flow, !checkpoint.state.empty()}];
+               checkpoint.next_serial >= kept.next_serial) {
+        kept = checkpoint;
+    }
 }
 
 Flow* FlowTable::find(FlowId flow) const {
@@ -113,6 +127,8 @@ void FlowTable::save_all() {
 }
 
 void FlowTable::on_loss(const wire::CheckpointLoss& loss, bool had_read) {
+    if (loss.count > loss_.count) read_before_loss_ = had_read;
+    loss_ = std::max(loss_, loss);
     for (Slot& slot : slots_) {
         if (slot.flow && number(slot.flow->spec().id) < loss.flows) slot.flow->on_loss(loss.count, had_read);
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <map>
 #include <queue>
 #include <vector>
 
@@ -29,6 +30,8 @@ public:
     void review_culprits();
     void save_all();
     void pardon_all();
+    /// One of a flow that is not listed is kept until it is, since gateways give them only once.
+    void on_checkpoint(const wire::Checkpoint& checkpoint);
     /// The gateways may have lost these flows' checkpoints.
     void on_loss(const wire::CheckpointLoss& loss, bool had_read);
     /// A flow that is listed, or has been.
@@ -58,6 +61,10 @@ private:
     Surroundings& around_;
     std::vector<Slot> slots_;  ///< By number.
     std::vector<ValveFlow*> valves_;
+    /// By flow, and by whether it has a state: a gateway's own note of the serials in use has none.
+    std::map<std::pair<FlowId, bool>, wire::Checkpoint> unlisted_;
+    wire::CheckpointLoss loss_;  ///< The last.
+    bool read_before_loss_ = false;
     /// A message nearly always puts its flow's review off. Such an entry is left to come early, so messages cost no
     /// work here.
     std::priority_queue<Due, std::vector<Due>, std::greater<>> due_;
