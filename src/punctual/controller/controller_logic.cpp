@@ -68,7 +68,8 @@ void Controller::Logic::advance(Instant now) {
 }
 
 Instant Controller::Logic::next_wakeup() const {
-    if (!being_told_.empty() || !answers_.empty() || around.claim_is_new || reviewed_takeover_ != around.took_over) return around.now;
+    if (!being_told_.empty() || !answers_.empty() || around.claim_is_new || reviewed_takeover_ != around.took_over)
+        return around.now;
     const Instant next_round = around.notices.empty() ? never : std::max(around.now, rest_until_);
     return std::min({next_round, next_beat_, next_gateway_review_, flows.next_review(), checkpoints.due()});
 }

@@ -21,7 +21,7 @@ struct GatewayLink {
     bool ready = false;
     bool gave_checkpoints = false;
     std::optional<wire::Custody> custody;  ///< Once it has given them all.
-    bool vouched = false;  ///< The past was read on its word.
+    bool vouched = false;                  ///< The past was read on its word.
     std::string trouble;
     wire::DiskReport disk;
     std::uint32_t load = 0;

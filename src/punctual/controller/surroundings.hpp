@@ -51,7 +51,8 @@ struct Surroundings {
     Cause gateway_trouble = Cause::no_gateway;
     /// It writes the history of status: a primary, or a standby that is in charge of a valve or alone.
     bool keeper = config.role == ControllerRole::primary;
-    /// When it last took a valve, or came back to the gateways without one. Until then, another may have been in charge.
+    /// When it last took a valve, or came back to the gateways without one. Until then, another may have been in
+    /// charge.
     Instant took_over = long_ago;
     /// It has no valve to show who is in charge, and is a standby or has been away. So it succeeds whoever goes.
     bool stands_by = config.role == ControllerRole::standby;

@@ -15,7 +15,8 @@ bool is_of_earlier_release(const Notes& notes, const BatchLog& log) {
 
 }  // namespace
 
-Custodian::Custodian(const GatewayConfig& config, const Notes& notes, BatchLog& log, const Ring& ring) : log_(log), ring_(ring) {
+Custodian::Custodian(const GatewayConfig& config, const Notes& notes, BatchLog& log, const Ring& ring)
+    : log_(log), ring_(ring) {
     if (const auto kept = find_note<wire::Custody>(notes, custody_note)) {
         custody_ = *kept;
         new_ = notes.contains(new_note);
@@ -37,8 +38,8 @@ Custodian::Custodian(const GatewayConfig& config, const Notes& notes, BatchLog& 
 Notes Custodian::notes_of_new_disk() { return {{custody_note, to_note(wire::Custody{})}, {new_note, to_note(true)}}; }
 
 void Custodian::save() {
- log_.set_note(custody_note, to_note(custody_));
- log_.set_note(new_note, new_ && !met_ ? to_note(true) : Buffer{});
+    log_.set_note(custody_note, to_note(custody_));
+    log_.set_note(new_note, new_ && !met_ ? to_note(true) : Buffer{});
 }
 
 void Custodian::on_met() {

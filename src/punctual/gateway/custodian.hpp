@@ -12,9 +12,9 @@ inline constexpr const char* checkpoint_notes = "checkpoints/";
 
 /// Whether this gateway's checkpoints are whole: it has every one that it has ever confirmed, or a later one.
 ///
-/// That takes the word of its own disk, and not a copy's, or a gateway that has never run. Any other is whole once it has the checkpoints of
-/// enough whole peers to meet every majority. If all have told theirs and too few were whole, some may be gone for
-/// good, and that loss is kept on record.
+/// That takes the word of its own disk, and not a copy's, or a gateway that has never run. Any other is whole once it
+/// has the checkpoints of enough whole peers to meet every majority. If all have told theirs and too few were whole,
+/// some may be gone for good, and that loss is kept on record.
 class Custodian {
 public:
     Custodian(const GatewayConfig& config, const Notes& notes, BatchLog& log, const Ring& ring);

@@ -48,7 +48,7 @@ private:
     Serial place_ = 0;
     std::optional<Serial> next_;
     Instant watching_since_ = never;
-    std::vector<Gap> gaps_;  ///< Oldest first.
+    std::vector<Gap> gaps_;     ///< Oldest first.
     Instant gaps_due_ = never;  ///< When `take_in` can tell whether the others have outlived the last.
     /// Every writer that is known to be gone had ended its promise by then.
     Instant promises_ended_ = long_ago;
