@@ -2,7 +2,6 @@
 import json
 import shutil
 import socket
-import subprocess
 
 from live_plant import FLOWS, GATEWAYS, LiveTest
 
@@ -45,6 +44,6 @@ class Budgets(LiveTest):
         (self.scratch / "file").touch()
         with socket.create_server(("127.0.0.1", 0)) as taken:
             for folder in self.folders:
-                for mistake in ("--disk", self.scratch / "file/disk"), ("--metrics", str(taken.getsockname()[1])):
+                for mistake in ("--disk", str(self.scratch / "file/disk")), ("--metrics", str(taken.getsockname()[1])):
                     self.assertNotEqual(self.start("gateway", folder, *mistake).wait(), 0)
         self.assertEqual(self.verdicts(), {"admitted"})
