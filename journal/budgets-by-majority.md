@@ -24,6 +24,9 @@ Only the first column was built. The others were ruled out by the arguments give
 - No promises without a majority of the listed gateways. Plants of two or three needed two already, but the controller must now reach both itself.
 - Checkpoints go to every gateway, not to three, and a controller with no valve sends empty claims. Admission waits for one round trip, and up to 10 ms more.
 - After the loss of most disks and the controller, 2,000 messages without a promise: 100 s at 50 ms, 33 minutes at 1 s.
+- An escrow is written before the promise, and withdrawn only with a majority. A controller that loses its gateways between the two, and then dies, is charged for a promise that it never made.
+  Seed 275 of the swarm at 7dd1527 met that: a mark ended 28 ms before two of three gateways lost power, and the next controller added 9 misses to the real 3, of 20. The swarm's model of budgets had no such charge, and
+  called the flow `not_readmitted`. It now allows for one outage if a controller stops without its gateways (`Budgets.AnEscrowThatCouldNotBeWithdrawnIsChargedThoughNothingWasPromised`).
 - Checkpoints have format 5. Formats 3 and 4 open (`OldCheckpoints.OfFormat3StillOpen`, `Budgets.OfFormat4StillOpen`).
 
 ## Left open

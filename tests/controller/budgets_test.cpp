@@ -410,6 +410,22 @@ TEST_F(Budgets, AControllerWithAMinorityOfTheGatewaysCommandsButPromisesNothing)
     }
 }
 
+// Its successor can't know that the answers never came.
+TEST_F(Budgets, AnEscrowThatCouldNotBeWithdrawnIsChargedThoughNothingWasPromised) {
+    Seat& first = add({pressure});
+    for (int i = 0; i < 200 && !checkpoints.contains(pressure); ++i) {
+        if (i == 78) first.deaf_to = {LinkId{1}, LinkId{2}};
+        readings(1);
+    }
+    first.unheard_by = first.deaf_to;
+    readings(40);
+    ASSERT_EQ(first.state(pressure), FlowState::pending);
+    first.running = false;
+    Seat& second = add({pressure});
+    readings(20);
+    EXPECT_EQ(left(second, pressure), 100 - 41);
+}
+
 TEST_F(Budgets, OneLostGatewayOfThreeKeepsNoFlowOut) {
     gateways[2].running = false;
     Seat& seat = add({pressure, valve});

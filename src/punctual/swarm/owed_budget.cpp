@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "punctual/controller/status.hpp"
 #include "punctual/scenario/flow_events.hpp"
 
 namespace punctual::swarm {
@@ -30,6 +31,16 @@ std::int64_t restarts(const Trial& trial, const FlowSpec& flow, Span span) {
     return sensor_restarts(trial, flow, span) + std::ranges::count_if(trial.mishaps, [&](const Mishap& mishap) {
                return mishap.stops_the_controller() && span.holds(TrueTime{mishap.at});
            });
+}
+
+/// The controller stops in `span` while it lacks its gateways. If the flow was about to return as they went, they still
+/// have its escrow.
+bool strands_escrow(const Trial& trial, const FlowSpec& flow, const StateLog& states, Span span) {
+    return std::ranges::any_of(trial.mishaps, [&](const Mishap& mishap) {
+        if (!mishap.stops_the_controller() || !span.holds(TrueTime{mishap.at})) return false;
+        const std::string cause = states.cause(flow.id, TrueTime{mishap.at});
+        return cause == name(Cause::no_replica) || cause == name(Cause::no_gateway);
+    });
 }
 
 /// When the controller wakes from the last pause that begins in `span`.
@@ -110,6 +121,7 @@ std::int64_t chargeable_misses(const Trial& trial, const FlowSpec& flow, const L
                       std::ssize(states.admissions(flow.id, span)),
                       restarts(trial, flow, span)};
         charged += most_charged(trial, flow, gap);
+        if (gap.admissions == 0 && strands_escrow(trial, flow, states, span)) charged += most_in_an_outage(flow);
         if (before == messages.rend()) break;
         age += gap.restarts > 0 ? 0 : gap.lost;
         now = before->sent;
