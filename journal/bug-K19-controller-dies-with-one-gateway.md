@@ -8,6 +8,6 @@ Found by a review of the code, by a model.
 
 **Fix.** It takes two. One gateway alone is never ready, so it is no better place for devices. Serving on while a majority is in reach was left out: it would keep devices from a controller that lives on with the minority.
 
-**Cost.** A controller that dies with two gateways still stops the rest from serving.
+**Cost.** A controller that dies with two gateways still stops the rest from serving for 15 to 20 s (`bug-cut-primary-silences-sound-cells.md`).
 
-**Test.** `Serving.NoneWithdrawsWhenTheControllerDiesWithOneGateway`. A `Serving.KnownIssue*` test shows what is left.
+**Test.** `Serving.NoneWithdrawsWhenTheControllerDiesWithOneGateway`.

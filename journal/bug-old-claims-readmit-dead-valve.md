@@ -8,4 +8,4 @@ Found by a tester, a model: MQTT published it when a paused gateway, or the brid
 
 **Cost.** 16 bytes a message, which is encoded for each gateway. An observer whose wired way from the controller takes over about 0.5 s believes none.
 
-**Test.** `Observers.ClaimsThatLay*`.
+**Test.** `Observers.ClaimsThatLay*`. The one for a gateway's socket at first passed without the fix. A gateway passes nothing to a client that it has not heard for a second, so the order in which it reads its sockets after a pause matters. The test now fixes that order.

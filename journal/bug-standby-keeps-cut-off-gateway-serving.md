@@ -10,4 +10,6 @@ Found by a tester, a model.
 
 **Cost.** Nine bytes at most in a pong for each controller. Of two controllers that each have valves, hearing either still keeps a gateway serving. Where no other controller has valves, a `punctual send` that reaches only some gateways draws the devices to those while it runs.
 
+The rule was later narrowed, since it cost readings: `bug-cut-primary-silences-sound-cells.md`.
+
 **Test.** `Serving.AGatewayThatHearsOnlyTheStandbyWithdraws`. A `Serving.KnownIssue*` test shows what is left.

@@ -37,6 +37,17 @@ TEST_F(HistoryTest, EveryRowComesOnceAndInOrderWhicheverGatewayIsDown) {
     }
 }
 
+TEST_F(HistoryTest, APauseOfItsOwnIsNotTheGatewaysSilence) {
+    std::optional<History> answer;
+    seat.controller.history({.flow = pressure}, [&](History given) { answer = std::move(given); });
+    seat.running = false;
+    run_for(6s);
+    seat.running = true;
+    run_for(6s);
+    EXPECT_EQ(answer.value().incomplete, "");
+    EXPECT_EQ(answer.value().rows.size(), rows);
+}
+
 TEST_F(HistoryTest, ItSaysSoWhenTwoDisksAreInDoubt) {
     gateways[0].running = false;
     gateways[2].gap = "catching up";

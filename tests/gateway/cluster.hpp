@@ -36,6 +36,7 @@ public:
         [[nodiscard]] std::uint64_t boot_count() const override { return boots; }
         void go_on_air(Instant /*now*/, std::uint64_t first_count) override { epoch = boots = first_count; }
         void set_serving(Instant /*now*/, bool value) override { serving = value; }
+        [[nodiscard]] bool cell_is_stranded(Instant since) const override { return only_way && now() >= since; }
         void set_wired_time(const std::optional<WiredTime>& time) override { wired_time = time; }
         void set_grant(const Grant& grant) override { grants[grant.flow] = grant; }
         void learn_serial(FlowId flow, Serial serial) override { learnt[flow] = serial; }
@@ -78,6 +79,7 @@ public:
         std::uint64_t boots = 0;
         std::optional<std::uint64_t> epoch;  ///< None while it is off the air.
         bool serving = false;
+        bool only_way = false;  ///< Its devices reach no other gateway.
         std::optional<WiredTime> wired_time;
         std::map<FlowId, Serial> learnt;
         std::map<FlowId, Grant> grants;

@@ -1,3 +1,5 @@
+#include "punctual/gateway/serving.hpp"
+
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -26,16 +28,35 @@ TEST(Serving, AGatewayThatHearsOnlyTheStandbyWithdraws) {
     EXPECT_TRUE(cluster[0].serving && cluster[1].serving && cluster[2].serving);
 }
 
-TEST(Serving, KnownIssueAControllerThatDiesWithTwoGatewaysIsTakenForAPartition) {
+TEST(Serving, AGatewayThatHearsOnlyTheStandbyTakesBackDevicesThatHaveNowhereToGo) {
+    Cluster cluster(3);
+    cluster[0].only_way = true;
+    run_with_a_primary_at(cluster, {1, 2});
+    EXPECT_FALSE(cluster[0].serving);
+    for (int round = 0; round < 5; ++round) {
+        run_with_a_primary_at(cluster, {1, 2});
+        EXPECT_TRUE(cluster[0].serving);
+    }
+}
+
+TEST(Serving, NoneWithdrawsForAPrimaryThatHasNoMajority) {
+    Cluster cluster(3);
+    run_with_a_primary_at(cluster, {0});
+    EXPECT_TRUE(cluster[0].serving && cluster[1].serving && cluster[2].serving);
+}
+
+TEST(Serving, TheRestTakeTheirDevicesBackWhenTheControllerDiesWithTwoGateways) {
     Cluster cluster(5);
+    cluster[0].only_way = true;
     cluster.power_off(3);
     cluster.power_off(4);
     cluster.client_stopped = true;
-    cluster.run_for(5s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster[0].serving), "serving");
+    cluster.run_for(16s);
+    EXPECT_TRUE(cluster[0].serving);
+    EXPECT_FALSE(cluster[1].serving);
 }
 
-TEST(Serving, KnownIssueAGatewayThatHearsOnlyOneOfTwoControllersWithValvesKeepsItsDevices) {
+TEST(Serving, OfTwoControllersWithValvesDevicesGoToTheOneWithAMajority) {
     Cluster cluster(3);
     cluster.send(0, wire::Hello{2, "controller", false});
     for (int beat = 0; beat < 30; ++beat) {
@@ -43,7 +64,25 @@ TEST(Serving, KnownIssueAGatewayThatHearsOnlyOneOfTwoControllersWithValvesKeepsI
         cluster.send(1, wire::Claims{"controller", {{valve}}, 1});
         cluster.run_for(100ms);
     }
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster[0].serving && cluster[1].serving), "serving");
+    EXPECT_FALSE(cluster[0].serving);
+    EXPECT_TRUE(cluster[1].serving && cluster[2].serving);
+}
+
+// Gateway 0 hears controller 1, gateway 2 hears controller 2, and gateway 1 hears both.
+TEST(Serving, KnownIssueAGatewayThatHearsOneOfTwoControllersWithValvesAndAMajorityKeepsItsDevices) {
+    Cluster cluster(3);
+    GatewayCounters counters;
+    Outlet<wire::ToPeer> outlet(cluster[0], counters);
+    Ring ring(Address{0}, outlet);
+    ring.set_directory(cluster.directory);
+    Serving serving;
+    bool serves = false;
+    for (Instant now; now < Instant{3s}; now += 100ms) {
+        ring.on_pong(now, ring.others().at(0).address, {.ping_sent_at = now, .controllers = {{1, true}, {2, true}}});
+        ring.on_pong(now, ring.others().at(1).address, {.ping_sent_at = now, .controllers = {{2, true}}});
+        serves = serving.update(now, true, {{1, true}}, ring, cluster[0]);
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(serves), "serves");
 }
 
 }  // namespace

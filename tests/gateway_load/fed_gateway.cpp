@@ -19,6 +19,7 @@ struct NoMesh final : MeshSide, WallClock {
     [[nodiscard]] std::uint64_t boot_count() const override { return 1; }
     void go_on_air(Instant /*now*/, std::uint64_t /*first_count*/) override {}
     void set_serving(Instant /*now*/, bool /*serving*/) override {}
+    [[nodiscard]] bool cell_is_stranded(Instant /*since*/) const override { return false; }
     void set_wired_time(const std::optional<WiredTime>& /*time*/) override {}
     void set_grant(const Grant& /*grant*/) override {}
     void learn_serial(FlowId /*flow*/, Serial /*serial*/) override {}

@@ -69,6 +69,15 @@ protected:
         simulation->run_for(duration);
         process.resume();
     }
+    /// When it goes on, it reads the observer's socket first, so that it passes on what lay in the controller's.
+    void pause_a_gateway(Duration duration) {
+        sim::GatewayNode& gateway = simulation->gateway(2);
+        const std::size_t unread =
+            simulation->network().partition({{&simulation->controller().port(), 0}, {&gateway.port(), 1}}, true);
+        pause(gateway, duration);
+        simulation->run_for(10ms);
+        simulation->network().heal(unread);
+    }
     /// A relay of this role, which is the only way for the two sensors that are added after it.
     std::size_t add_branch(Role role) {
         const std::size_t relay = builder.add_device(role, {30, 0});
@@ -130,7 +139,7 @@ TEST_F(Observers, ASecondPrimaryDoesNotHideTheMarkOfAValveThatItDoesNotHave) {
 TEST_F(Observers, ClaimsThatLayInAGatewaysSocketReadmitNothing) {
     begin({{60s, {}, event::PowerOff{{valve_device}}}});
     observe(false);
-    pause(simulation->gateway(2), 6s);
+    pause_a_gateway(6s);
     simulation->run_for(5s);
     EXPECT_THAT(seen.states(valve), ElementsAre(degraded));
 }
@@ -203,6 +212,16 @@ TEST_F(Observers, BlameMovesOnWhenARelayIsMended) {
     for (const FlowId flow : {FlowId{2}, FlowId{3}}) EXPECT_EQ(blamed_for(flow), relay);
     simulation->run_until(TrueTime{120s});
     EXPECT_EQ(blamed_for(FlowId{2}), relay + 1);
+}
+
+TEST_F(Observers, AMarkIsNotBlamedOnTheLostGatewayOfAFarCell) {
+    const std::size_t far = builder.add_device(Role::gateway, {500, 0});
+    builder.add_flow(builder.add_device(Role::sensor, {500, 8}), {.period = 250ms, .deadline = 200ms, .q = 0.9});
+    begin({{60s, {}, event::PowerOff{{far}}}, {62s, {}, event::PowerOff{{valve_device}}}});
+    simulation->run_until(TrueTime{69s});
+    EXPECT_EQ(blamed_for(FlowId{2}), far);
+    ASSERT_THAT(stated.states(valve), ElementsAre(degraded));
+    for (const FlowStatus& mark : stated.of[valve]) EXPECT_NE(mark.cause, Cause::gateway_lost) << mark.reason;
 }
 
 TEST_F(Observers, ARepeaterIsBlamedOnlyWhenAllThatItCarriedFellSilentTogether) {

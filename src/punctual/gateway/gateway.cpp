@@ -41,6 +41,7 @@ public:
     [[nodiscard]] std::uint64_t boot_count() const override { return root.boot_count(); }
     void go_on_air(Instant now, std::uint64_t first_count) override { root.go_on_air(now, first_count); }
     void set_serving(Instant now, bool serving) override { root.set_serving(now, serving); }
+    [[nodiscard]] bool cell_is_stranded(Instant since) const override { return root.cell_is_stranded(since); }
     void set_grant(const Grant& grant) override { root.set_grant(grant); }
     void set_wired_time(const std::optional<WiredTime>& time) override { root.set_wired_time(time); }
     void learn_serial(FlowId flow, Serial serial) override { root.learn_serial(flow, serial); }

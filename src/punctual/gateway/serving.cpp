@@ -1,26 +1,41 @@
 #include "punctual/gateway/serving.hpp"
 
 #include <algorithm>
+#include <map>
+
+#include "punctual/gateway/wired_side.hpp"
 
 namespace punctual {
 namespace {
 
 constexpr Duration hiccup = 300ms;
 constexpr Duration same_event = 1s;
+// A cell that has another way takes it within this time.
+constexpr Duration moving_time = 5s;
+// Taking devices back from a controller that may be running is worse, so one that moves slowly is waited for.
+constexpr Duration longest_move = 3 * moving_time;
 
-/// Whether a peer hears a controller that has valves, and this gateway hears none that does.
-bool hears_only_standbys(Instant now, const std::vector<wire::HeardController>& heard_here, const Ring& ring) {
-    if (std::ranges::any_of(heard_here, &wire::HeardController::claims)) return false;
-    bool heard_elsewhere = false;
-    for (const Ring::Member& member : ring.others()) {
-        if (!member.answers(now)) continue;
-        for (const wire::HeardController& theirs : member.pong.controllers) {
-            if (!theirs.claims) continue;
-            if (std::ranges::count(heard_here, theirs.instance, &wire::HeardController::instance) > 0) return false;
-            heard_elsewhere = true;
+struct Audience {
+    bool has_valves = false;
+    bool here = false;
+    std::size_t gateways = 0;
+};
+
+/// Which gateways hear each controller, by instance.
+std::map<std::uint64_t, Audience> audiences(Instant now, const std::vector<wire::HeardController>& heard_here,
+                                            const Ring& ring) {
+    std::map<std::uint64_t, Audience> found;
+    const auto count = [&](const std::vector<wire::HeardController>& heard, bool here) {
+        for (const wire::HeardController& controller : heard) {
+            Audience& audience = found[controller.instance];
+            audience = {audience.has_valves || controller.claims, audience.here || here, audience.gateways + 1};
         }
+    };
+    count(heard_here, true);
+    for (const Ring::Member& member : ring.others()) {
+        if (member.answers(now)) count(member.pong.controllers, false);
     }
-    return heard_elsewhere;
+    return found;
 }
 
 }  // namespace
@@ -33,12 +48,34 @@ std::string why_not_ready(Instant now, const BatchLog& log, const Ring& ring) {
     return "it reaches no other gateway with a working disk";
 }
 
-bool Serving::update(Instant now, bool ready, const std::vector<wire::HeardController>& controllers, const Ring& ring) {
+bool Serving::update(Instant now, bool ready, const std::vector<wire::HeardController>& controllers, const Ring& ring,
+                     const MeshSide& mesh) {
     const bool has_controller = !controllers.empty();
     if (has_controller) controller_lost_at_.reset();
     if (std::exchange(had_controller_, has_controller) && !has_controller) controller_lost_at_ = now;
 
-    if (ready && !(has_controller ? hears_only_standbys(now, controllers, ring) : cut_off_from_controller(now, ring))) {
+    // A controller is in charge if it has valves, and the majority that its promises need.
+    bool in_charge_here = false;
+    bool in_charge_elsewhere = false;
+    misses_one_ = false;
+    const auto heard = audiences(now, controllers, ring);
+    for (const auto& [instance, audience] : heard) {
+        if (!audience.has_valves) continue;
+        if (!audience.here) misses_one_ = true;
+        if (2 * audience.gateways > ring.others().size() + 1)
+            (audience.here ? in_charge_here : in_charge_elsewhere) = true;
+    }
+    const bool cut_off = !has_controller && !heard.empty();
+    const bool may_do_better =
+        has_controller ? in_charge_elsewhere && !in_charge_here : peers_went_with_controller(now, ring);
+
+    if (!may_do_better) {
+        took_back_ = false;
+    } else if (useless_since_ &&
+               mesh.cell_is_stranded(*useless_since_ + (has_controller ? moving_time : longest_move))) {
+        took_back_ = true;
+    }
+    if (ready && !cut_off && (!may_do_better || took_back_)) {
         useless_since_.reset();
         serving_ = true;
     } else {
@@ -49,17 +86,14 @@ bool Serving::update(Instant now, bool ready, const std::vector<wire::HeardContr
 }
 
 // When the controller itself has stopped, no gateway is better than another, and readings should still be stored.
-// It is more likely to be running if a peer hears it, or if peers went out of reach at the same moment. That takes two:
-// one alone is not ready, so it is no better place for the devices.
-bool Serving::cut_off_from_controller(Instant now, const Ring& ring) const {
-    const auto hears_it = [&](const Ring::Member& member) {
-        return member.answers(now) && !member.pong.controllers.empty();
-    };
+// It may well be running if peers went out of reach at the same moment. That takes two: one alone is not ready, so it
+// is no better place for the devices.
+bool Serving::peers_went_with_controller(Instant now, const Ring& ring) const {
     const auto went_with_it = [&](const Ring::Member& member) {
         return !member.answers(now) && member.lost_at && controller_lost_at_ &&
                std::chrono::abs(*member.lost_at - *controller_lost_at_) <= same_event;
     };
-    return std::ranges::any_of(ring.others(), hears_it) || std::ranges::count_if(ring.others(), went_with_it) >= 2;
+    return std::ranges::count_if(ring.others(), went_with_it) >= 2;
 }
 
 }  // namespace punctual

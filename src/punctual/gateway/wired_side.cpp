@@ -80,7 +80,7 @@ void WiredSide::Parts::tick(Instant now) {
         for (const auto& request : client.history->requests())
             to_clients.send(client.link, wire::StillSearching{request.request});
     }
-    const bool serve = serving.update(now, not_ready.empty(), clients.controllers(now), ring);
+    const bool serve = serving.update(now, not_ready.empty(), clients.controllers(now), ring, ports.mesh);
     if (std::exchange(counters.serving, serve) != serve) ports.mesh.set_serving(now, serve);
     ports.mesh.set_wired_time(replicator.wired_time(now));
     report(now, not_ready);

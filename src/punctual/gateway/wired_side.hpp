@@ -19,6 +19,7 @@ public:
     [[nodiscard]] virtual std::uint64_t boot_count() const = 0;
     virtual void go_on_air(Instant now, std::uint64_t first_count) = 0;
     virtual void set_serving(Instant now, bool serving) = 0;
+    [[nodiscard]] virtual bool cell_is_stranded(Instant since) const = 0;
     virtual void set_grant(const Grant& grant) = 0;
     virtual void set_wired_time(const std::optional<WiredTime>& time) = 0;
     virtual void learn_serial(FlowId flow, Serial serial) = 0;

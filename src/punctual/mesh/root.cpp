@@ -36,6 +36,7 @@ public:
           clock_ppm_(config.station.hardware.clock_ppm),
           check_routes_at_(now) {
         station_.use(objections_);
+        station_.use(census_);
         station_.set_on_air(now, false);
     }
 
@@ -78,6 +79,7 @@ public:
     [[nodiscard]] Instant next_wakeup() const { return std::min(station_.next_wakeup(), check_routes_at_); }
     [[nodiscard]] const Blocks& blocks() const { return blocks_; }
     Station& station() { return station_; }
+    Census& census() { return census_; }
     Sink& sink() { return sink_; }
     GrantIssuer& grants() { return grants_; }
 
@@ -115,6 +117,7 @@ private:
     Sink sink_;
     Objections objections_;
     GrantIssuer grants_;
+    Census census_;
     Station station_;
     RootListener& listener_;
     DropSink& drops_;
@@ -130,7 +133,10 @@ Root::Root(Instant now, const RootConfig& config, const std::vector<Radio*>& rad
 
 Root::~Root() = default;
 
-void Root::set_directory(const Directory& directory) { logic_->sink().set_directory(directory); }
+void Root::set_directory(const Directory& directory) {
+    logic_->sink().set_directory(directory);
+    logic_->census().set_directory(directory);
+}
 
 void Root::learn_serial(FlowId flow, Serial serial) { logic_->sink().learn_serial(flow, serial); }
 
@@ -149,9 +155,12 @@ void Root::set_wired_time(const std::optional<WiredTime>& time) {
 }
 
 void Root::set_serving(Instant now, bool serving) {
+    logic_->census().set_serving(serving);
     logic_->station().topology().set_serving(now, serving);
     logic_->station().run(now);
 }
+
+bool Root::cell_is_stranded(Instant since) const { return logic_->census().is_stranded(since); }
 
 bool Root::idle() const { return logic_->station().forwarder().queued() == 0; }
 

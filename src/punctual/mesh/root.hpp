@@ -58,6 +58,8 @@ public:
     /// Whether devices should send here. A root starts with false. Withdrawing moves a whole cell to other
     /// gateways, which takes a second or two, so don't do it for a hiccup.
     void set_serving(Instant now, bool serving);
+    /// While it does not serve: whether most devices in earshot have found no other way, and still said so at `since`.
+    [[nodiscard]] bool cell_is_stranded(Instant since) const;
     /// It stands until the next. A sensor is told when it is next heard.
     void set_grant(const Grant& grant);
     /// Nothing while the gateway has no recent measure of it.

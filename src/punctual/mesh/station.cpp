@@ -70,6 +70,8 @@ void Station::on_frame(Instant now, std::size_t radio, const Reception& receptio
     if (packet.messages.empty() && !packet.is_for_senders_life() && !packet.hello && !packet.upkeep)
         acknowledgements_.on_probe(now);
     topology_.on_packet(now, reception, packet, *opened);
+    if (census_ != nullptr && packet.hello && !packet.expected_rank)
+        census_->on_hello(now, reception.frame.source, packet.advert.rank != no_rank);
     if (backbone_) backbone_->on_frame(now, radio, reception, packet);
     if (reception.frame.destination != broadcast && !topology_.is_root()) radios_.on_frame(now, reception, packet);
     for (const Grant& grant : packet.grants) {

@@ -3,6 +3,7 @@
 #include "punctual/mesh/admission/grant_carrier.hpp"
 #include "punctual/mesh/evidence/prober.hpp"
 #include "punctual/mesh/forwarder.hpp"
+#include "punctual/mesh/graph/census.hpp"
 #include "punctual/mesh/link/acknowledgements.hpp"
 #include "punctual/mesh/link/noise_floor.hpp"
 #include "punctual/mesh/link/objections.hpp"
@@ -38,6 +39,7 @@ public:
     }
     /// Lets a gateway take merged tags.
     void use(Objections& objections);
+    void use(Census& census) { census_ = &census; }
     /// Starts whatever is due.
     void run(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return wakeup_; }
@@ -81,6 +83,7 @@ private:
     std::optional<Backbone> backbone_;
     GrantCarrier grants_;
     TakeGrant take_grant_;
+    Census* census_ = nullptr;
     RepeatRequests requests_;
     ChannelSet band_;
     Acknowledgements acknowledgements_;

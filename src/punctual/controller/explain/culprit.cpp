@@ -3,7 +3,7 @@
 namespace punctual::control {
 namespace {
 
-// For this long after a gateway goes or returns, devices are on the move, and crowd the cells around it too.
+// For this long after a gateway goes or returns, devices are on the move, and crowd the cells that take them in.
 constexpr Duration upheaval = 10s;
 // A device that is heard no more often than a heartbeat may have stopped: that is a fault of its own.
 constexpr Duration alive = 500ms;
@@ -26,7 +26,9 @@ const Outage* outage_behind(const Symptom& symptom, const FlowSpec& spec, const 
     if (own != nullptr && symptom.since >= own->from) {
         if (known || symptom.since < own->from + upheaval || symptom.heard > around.now - alive) return own;
     }
+    const std::optional<Address> cell = around.outages.gateway_of(spec.device);
     for (const auto& [gateway, outage] : around.outages.latest()) {
+        if (cell && cell != gateway && !outage.havens.contains(*cell)) continue;
         if (tells(outage, around.now) && symptom.since >= outage.from && symptom.since < outage.from + upheaval)
             return &outage;
     }

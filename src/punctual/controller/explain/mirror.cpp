@@ -14,6 +14,8 @@ constexpr Duration keeper_pause = 400ms;
 constexpr Duration listening_time = round_time + keeper_silence;
 // After a longer gap between the observer's own beats, a keeper would seem silent, and gateways stop passing it on.
 constexpr Duration longest_stall = keeper_silence - 2 * beat_period;
+// A word that is late by no more than this may have come a slow way, rather than lain in a socket.
+constexpr Duration slowest_way = 2 * hearsay_life;
 
 int authority(const wire::StatedStatus& stated) {
     return stated.in_charge ? 2 : static_cast<int>(stated.state != number(FlowState::pending));
@@ -51,13 +53,15 @@ std::vector<wire::StatedStatus> StatusFeed::take(bool keeper) {
 Mirror::Mirror(Instant now) : reviewed_(now), deaf_since_(now), listening_until_(now + listening_time) {}
 
 bool Mirror::heard(Instant now, const wire::Statuses& statuses) {
-    if (statuses.sent_after >= now - hearsay_life) {
+    late_ = statuses.sent_after < now - hearsay_life;
+    if (!late_) {
         keepers_[statuses.keeper].heard = now;
         return true;
     }
     if (const auto known = keepers_.find(statuses.keeper); known != keepers_.end()) known->second.heard_late = now;
-    if (listening_) listening_until_ = now + listening_time;
-    return false;
+    // What waited for the observer comes to an end, but a slow way does not.
+    if (listening_ && statuses.sent_after < caught_up_) listening_until_ = now + listening_time;
+    return statuses.sent_after >= now - slowest_way;
 }
 
 bool Mirror::take(Instant now, std::uint64_t keeper, const wire::StatedStatus& stated) {
@@ -65,13 +69,15 @@ bool Mirror::take(Instant now, std::uint64_t keeper, const wire::StatedStatus& s
     const auto known = taken_.find(stated.flow);
     if (known != taken_.end()) {
         Taken& taken = known->second;
+        if (late_ && !taken.doubted) return false;
         if (taken.keeper != keeper) {
             const auto holder = keepers_.find(taken.keeper);
-            const bool speaks = holder != keepers_.end() && holder->second.heard > now - keeper_pause;
+            const bool speaks = late_ ? now - taken.heard <= listening_time
+                                      : holder != keepers_.end() && holder->second.heard > now - keeper_pause;
             if (is_left(stated) || (speaks && authority(stated) <= authority(taken.stated))) return false;
         } else if (stated.serial < taken.stated.serial) {
             return false;
-        } else if (stated.serial == taken.stated.serial && !taken.doubted && !is_left(stated)) {
+        } else if (stated.serial == taken.stated.serial && taken.doubted == late_ && !is_left(stated)) {
             taken.stated = stated;
             taken.heard = now;
             return false;
@@ -81,7 +87,8 @@ bool Mirror::take(Instant now, std::uint64_t keeper, const wire::StatedStatus& s
         if (known != taken_.end()) released_[stated.flow] = now;
         return taken_.erase(stated.flow) > 0;
     }
-    taken_[stated.flow] = {keeper, stated, now, now};
+    if (late_) released_[stated.flow] = now;
+    taken_[stated.flow] = {keeper, stated, now, now, late_};
     return true;
 }
 
@@ -109,7 +116,8 @@ bool Mirror::review(Instant now, bool hears_gateways) {
     if (std::exchange(hears_gateways_, hears_gateways) != hears_gateways) changed = true;
     std::erase_if(taken_, [&](const auto& each) {
         const auto& [flow, taken] = each;
-        if (taken.doubted ? listening_ : keepers_.contains(taken.keeper) && now - taken.heard <= 3 * round_time)
+        if (taken.doubted ? listening_ || now - taken.heard <= listening_time
+                          : keepers_.contains(taken.keeper) && now - taken.heard <= 3 * round_time)
             return false;
         released_[flow] = now;
         return changed = true;

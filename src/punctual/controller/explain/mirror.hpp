@@ -29,6 +29,7 @@ private:
 ///
 /// An observer that has fallen behind knows nothing of the present, and its own marks are for its own deafness. So it
 /// listens afresh, as at its start: a keeper's marks stand until it is heard again, and other flows are pending.
+/// Behind a slow link it believes a keeper's marks, and judges the other flows for itself.
 class Mirror {
 public:
     explicit Mirror(Instant now);
@@ -53,7 +54,7 @@ private:
         wire::StatedStatus stated;
         Instant since;
         Instant heard;
-        bool doubted = false;  ///< It was taken before the observer fell behind.
+        bool doubted = false;  ///< It came late, or before the observer fell behind. Only a mark is believed.
     };
     struct Keeper {
         Instant heard;
@@ -68,6 +69,7 @@ private:
     Instant listening_until_;
     bool listening_ = true;  ///< It is too soon to know which flows have a keeper.
     bool hears_gateways_ = false;
+    bool late_ = false;  ///< Of the message that was last `heard`.
     std::map<std::uint64_t, Keeper> keepers_;
     std::map<FlowId, Taken> taken_;
     std::map<FlowId, Instant> released_;  ///< When the observer's own judgement began to count.

@@ -27,9 +27,18 @@ void Outages::beat(Instant now, const GatewayWatch& watch) {
         const Outage& outage = latest_[gateway] = {gateway, now - shows_after};
         for (Carried& device : devices_) {
             const bool lately = device.before.first == gateway && device.before.second > outage.from - shared_use;
-            if (device.by == gateway || lately) device.lost = {gateway, outage.from};
+            if (device.by != gateway && !lately) continue;
+            device.lost = {gateway, outage.from};
+            note_haven(device);
         }
     }
+}
+
+void Outages::note_haven(const Carried& device) {
+    const auto& [gateway, from] = device.lost;
+    const auto found = latest_.find(gateway);
+    if (found != latest_.end() && found->second.from == from && device.by != gateway)
+        found->second.havens.insert(device.by);
 }
 
 std::optional<Address> Outages::gateway_of(Address device) const {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "punctual/controller/explain/gateway_watch.hpp"
@@ -13,6 +14,7 @@ struct Outage {
     Address gateway{};
     Instant from;
     Instant until = never;
+    std::set<Address> havens;  ///< The other gateways that its devices have used since.
 };
 
 /// Each gateway's latest outage, and the devices that it was carrying then. An outage counts from the first pulses
@@ -23,7 +25,9 @@ public:
     void came_by(Instant now, Address device, Address gateway) {
         if (number(device) >= devices_.size()) devices_.resize(number(device) + std::size_t{1});
         Carried& carried = devices_[number(device)];
-        if (carried.by != gateway) carried.before = {std::exchange(carried.by, gateway), now};
+        if (carried.by == gateway) return;
+        carried.before = {std::exchange(carried.by, gateway), now};
+        note_haven(carried);
     }
     /// Call at each beat, after `GatewayWatch::beat`.
     void beat(Instant now, const GatewayWatch& watch);
@@ -41,6 +45,8 @@ private:
         Moment before{broadcast, long_ago};  ///< The gateway that it left, and when.
         Moment lost{broadcast, long_ago};    ///< An outage's gateway and start.
     };
+
+    void note_haven(const Carried& device);
 
     std::vector<Carried> devices_;  ///< By address.
     std::map<Address, Outage> latest_;

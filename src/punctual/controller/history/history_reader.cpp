@@ -12,6 +12,9 @@ constexpr Duration patience = 5s;
 // A gateway that has long been silent is given only this, in case it has just come back.
 constexpr Duration first_word = 300ms;
 constexpr Duration redial_time = 1s;
+// After a longer gap between its own calls, it is the reader that was silent.
+constexpr Duration longest_stall = 1s;
+constexpr Duration waking_time = 1500ms;
 
 UtcTime within_wire_range(UtcTime time) {
     const Duration most{codec::max_ticks};
@@ -21,6 +24,7 @@ UtcTime within_wire_range(UtcTime time) {
 }  // namespace
 
 void HistoryReader::start(Instant now, const HistoryQuery& query, std::function<void(History)> done) {
+    allow_for_stall(now);
     Job job{.query = query, .done = std::move(done)};
     if (jobs_.size() < capacity) {
         ask(now, std::move(job));
@@ -31,6 +35,7 @@ void HistoryReader::start(Instant now, const HistoryQuery& query, std::function<
 }
 
 void HistoryReader::on_reply(Instant now, Address gateway, wire::HistoryReply reply) {
+    allow_for_stall(now);
     const auto found = jobs_.find(reply.request);
     if (found == jobs_.end()) return;
     Job& job = found->second;
@@ -44,7 +49,15 @@ void HistoryReader::wait_longer(Instant now, std::uint64_t request) {
     if (const auto found = jobs_.find(request); found != jobs_.end()) found->second.give_up_at = now + patience;
 }
 
+void HistoryReader::allow_for_stall(Instant now) {
+    const Instant before = std::exchange(ran_at_, now);
+    if (before == long_ago || now - before <= longest_stall) return;
+    deaf_until_ = now + waking_time;
+    for (auto& [request, job] : jobs_) job.give_up_at += now - before;
+}
+
 void HistoryReader::poll(Instant now) {
+    allow_for_stall(now);
     for (auto next = jobs_.begin(); next != jobs_.end();) {
         const auto job = next++;
         follow_links(now, job->second);
@@ -56,9 +69,10 @@ void HistoryReader::poll(Instant now) {
 bool HistoryReader::awaits_reply(Instant now, const Job& job) const {
     const auto may_answer = [&](const auto& asked) {
         const GatewayLink* link = gateways_.find(asked.first);
-        return link != nullptr && (now < job.asked_at + first_word || !link->dead(now));
+        return link != nullptr && (now < std::max(job.asked_at + first_word, deaf_until_) || !link->dead(now));
     };
-    return std::ranges::any_of(job.asked, may_answer) || (now < job.redial_until && !doubt(job).empty());
+    return std::ranges::any_of(job.asked, may_answer) ||
+           (now < std::max(job.redial_until, deaf_until_) && !doubt(job).empty());
 }
 
 void HistoryReader::follow_links(Instant now, Job& job) {

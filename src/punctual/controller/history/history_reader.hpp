@@ -39,6 +39,7 @@ private:
         std::map<Address, wire::HistoryReply> replies;
     };
 
+    void allow_for_stall(Instant now);
     void ask(Instant now, Job job);
     void follow_links(Instant now, Job& job);
     void end_page(Instant now, Job job);
@@ -49,6 +50,8 @@ private:
     GatewayLinks& gateways_;
     const Directory& directory_;
     std::uint64_t last_request_ = 0;
+    Instant ran_at_ = long_ago;
+    Instant deaf_until_ = long_ago;  ///< After a stall of its own, every gateway seems dead for a while.
     std::map<std::uint64_t, Job> jobs_;
     std::vector<std::function<void()>> finished_;
 };

@@ -1,0 +1,60 @@
+#include "punctual/controller/explain/mirror.hpp"
+
+#include <gtest/gtest.h>
+
+namespace punctual::control {
+namespace {
+
+using enum FlowState;
+
+struct SlowLink : testing::Test {
+    static constexpr FlowId flow{0};
+    static constexpr Duration slow = 1100ms;
+
+    /// At each beat the keeper is heard once for each of these ages.
+    void hear(Duration span, const std::vector<Duration>& ages, const std::vector<wire::StatedStatus>& rows = {}) {
+        for (const Instant end = now + span; now < end; now += 100ms) {
+            for (const Duration age : ages) {
+                if (!mirror.heard(now, {.keeper = 1, .sent_after = now - age})) continue;
+                for (const wire::StatedStatus& row : rows) mirror.take(now, 1, row);
+            }
+            mirror.review(now, true);
+        }
+    }
+    static wire::StatedStatus row(Serial serial, FlowState state) {
+        return {flow, serial, number(state), number(state == admitted ? Cause::none : Cause::device_silent)};
+    }
+    [[nodiscard]] FlowState shown(FlowState own) const { return mirror.shown({.flow = flow, .state = own}).state; }
+
+    Instant now{1000s};
+    Mirror mirror{now};
+};
+
+TEST_F(SlowLink, BesideAQuickOneLeavesAFlowWithoutAKeeperToTheObserver) {
+    hear(4s, {0ms, slow});
+    EXPECT_EQ(shown(degraded), degraded);
+}
+
+TEST_F(SlowLink, BringsAKeepersMarksButNotItsPromises) {
+    hear(4s, {slow}, {row(1, admitted)});
+    EXPECT_EQ(shown(degraded), degraded);
+    EXPECT_EQ(shown(pending), pending);
+    hear(4s, {slow}, {row(2, degraded)});
+    EXPECT_EQ(shown(pending), degraded);
+    hear(100ms, {slow}, {row(3, admitted)});
+    EXPECT_EQ(shown(admitted), admitted);
+}
+
+TEST_F(SlowLink, ChangesNothingThatAQuickOneHasBrought) {
+    hear(4s, {0ms, slow}, {row(2, admitted)});
+    EXPECT_EQ(shown(pending), admitted);
+}
+
+TEST_F(SlowLink, AMarkThatLayInASocketIsNotBelieved) {
+    hear(4s, {});
+    hear(100ms, {5s}, {row(1, degraded)});
+    EXPECT_EQ(shown(admitted), admitted);
+}
+
+}  // namespace
+}  // namespace punctual::control

@@ -1,0 +1,57 @@
+// The primary loses its link to one gateway, which still reaches the others and the standby.
+#include <gtest/gtest.h>
+
+#include "punctual/sim/plant_builder.hpp"
+#include "punctual/sim/simulation.hpp"
+
+namespace punctual {
+namespace {
+
+struct Readings final : ControlListener {
+    void on_reading(const Reading& /*reading*/) override { ++count; }
+    int count = 0;
+};
+
+class CutLink : public testing::Test {
+protected:
+    /// Gateway 2 stands this far from the others, with a sensor. Counts 200 readings, from 10 s after the cut.
+    void run(double distance) {
+        sim::PlantBuilder builder;
+        RadioSettings& radio = builder.plant.radio;
+        radio.shadowing_db = radio.channel_spread_db = radio.fading_db = radio.receiver_spread_db = 0;
+        for (const double east : {0., -5., distance}) builder.add_device(Role::gateway, {east, 0});
+        builder.add_flow(builder.add_device(Role::sensor, {distance + 8, 0}),
+                         {.period = 100ms, .deadline = 200ms, .q = 0.9});
+        builder.add_flow(builder.add_device(Role::actuator, {-5, -8}),
+                         {.direction = Direction::down, .period = 250ms, .deadline = 200ms, .q = 0.9});
+        sim::Simulation simulation(builder.plant, Scenario{.duration = 200s});
+        sim::ControllerNode& standby = simulation.add_controller({.name = "standby", .role = ControllerRole::standby});
+        simulation.run_for(50s);
+        standby.act([](ControlPort& port) { port.open(FlowId{0}); });
+        std::ignore =
+            simulation.network().partition({{&simulation.controller().port(), 0}, {&simulation.gateway(2).port(), 1}});
+        simulation.run_for(10s);
+        simulation.controller().act([&](ControlPort& port) { port.subscribe(at_primary); });
+        standby.act([&](ControlPort& port) { port.subscribe(at_standby); });
+        simulation.run_for(20s);
+        serving = simulation.gateway(2).gateway().counters().serving;
+    }
+
+    Readings at_primary;
+    Readings at_standby;
+    bool serving = false;
+};
+
+TEST_F(CutLink, ACellWithNoOtherGatewayGoesOnDeliveringToTheStandby) {
+    run(500);
+    EXPECT_GE(at_standby.count, 195);
+}
+
+TEST_F(CutLink, ACellWithAnotherGatewayMovesToThePrimaryAndStays) {
+    run(15);
+    EXPECT_GE(at_primary.count, 195);
+    EXPECT_FALSE(serving);
+}
+
+}  // namespace
+}  // namespace punctual
