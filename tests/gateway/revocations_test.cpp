@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "gateway/cluster.hpp"
 
@@ -12,7 +13,7 @@ using ::testing::Not;
 /// Three gateways, of which the first two come back from backups while the third is off.
 class RestoredPair : public ::testing::Test {
 protected:
-    void restore_after_revoking(const std::string& name) {
+    void restore_after_revoking(const std::string& name, wire::Folder folder = wire::Folder::copied) {
         const std::array backups{cluster[0].disk, cluster[1].disk};
         cluster.act(2, [&](WiredSide& side, Instant now) { side.revoke(now, {name}); });
         cluster.run_for(1s);
@@ -20,7 +21,7 @@ protected:
         cluster.received.clear();
         for (const std::size_t gateway : {0, 1}) {
             cluster[gateway].disk = backups.at(gateway);
-            cluster[gateway].folder = wire::Folder::copied;
+            cluster[gateway].folder = folder;
             cluster.start(gateway);
         }
         cluster.run_for(2s);
@@ -54,6 +55,13 @@ TEST_F(RestoredPair, AnswersAWaitingClientOnceTheThirdHasSpoken) {
     command();
     EXPECT_THAT(cluster[0].commands, Not(IsEmpty()));
     EXPECT_TRUE(cluster[0].counters().serving);
+}
+
+// So does a backup of 0.1.0, and a gateway that was off during the revocation.
+TEST_F(RestoredPair, KnownIssueObeysNoRevokedClientThoughASnapshotLooksLikeItsOwnFolder) {
+    restore_after_revoking("controller", wire::Folder::own);
+    command();
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(cluster[0].commands, IsEmpty()), "");
 }
 
 TEST(NewFolders, ServeInPairsButNotAloneOrBesideACopy) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/delays.hpp"
@@ -72,6 +73,21 @@ TEST(BootCounterFile, OpensTheFencesOfEarlierReleasesAndRefusesADamagedOne) {
     EXPECT_EQ(counter.read_fence(FlowId{3}), 0);
     net::write_private_file(fence, "punctual fence 1: 819");
     EXPECT_THROW(std::ignore = counter.read_fence(FlowId{3}), std::runtime_error);
+}
+
+TEST(BootCounterFile, KnownIssueKeepsAFenceOrRefusesToStartWhenItsFileIsDeleted) {
+    const ScratchFolder scratch;
+    const auto path = scratch.path() / "1.boot";
+    BootCounterFile(path).write_fence(FlowId{3}, 90000);
+    ASSERT_TRUE(std::filesystem::remove(scratch.path() / "1.3.fence"));
+    const auto fences_the_old_controller = [&] {
+        try {
+            return BootCounterFile(path).read_fence(FlowId{3}) >= 90000;
+        } catch (const std::runtime_error&) {
+            return true;
+        }
+    };
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fences_the_old_controller()), "");
 }
 
 TEST(BootCounterFile, SaysWhenAFenceIsNotKept) {

@@ -71,6 +71,75 @@ class Lists(ServingTest):
         apply.send_signal(signal.SIGINT)
         self.assertEqual(json.loads(apply.communicate()[0])["told"], list(GATEWAYS))
 
+    def go_ahead_of_the_state(self) -> None:
+        """Two changes that only the gateways know of, as after a controller's proposals."""
+        files = [self.state / "numbering.json", *self.state.glob("gateways/*/gateway.setup")]
+        backup = {file: file.read_bytes() for file in files}
+        for deadline in "600", "700":
+            self.edit(FLOWS.replace("PT-1,up,200,500", f"PT-1,up,200,{deadline}"))
+            self.punctual("apply", self.plant)
+        for file, content in backup.items():
+            file.write_bytes(content)
+        shutil.rmtree(self.scratch / "home/punctual/numbering")
+
+    def test_a_restart_takes_the_files_though_the_gateways_are_versions_ahead(self) -> None:
+        run = self.run_plant()
+        self.go_ahead_of_the_state()
+        self.finish(run, interrupt=True)
+        self.add_sensors("PT-5")
+        self.run_plant()
+        eventually(lambda: "PT-5" in self.listed())
+
+    def test_the_state_learns_the_version_from_a_refused_apply_and_without_its_operator(self) -> None:
+        def version() -> int:
+            return int(json.loads((self.state / "numbering.json").read_text())["directory"]["version"])
+
+        site = shutil.copytree(self.provision(), self.scratch / "site")
+        self.start("air", self.plant, "--folder", site / "air")
+        for name in GATEWAYS:
+            self.start("gateway", site / "gateways" / name)
+        eventually(self.listed)
+        self.go_ahead_of_the_state()
+        behind = (self.state / "numbering.json").read_bytes()
+        self.edit(FLOWS, DEVICES + "GW-4,gateway,9,9\n")
+        self.punctual("apply", self.plant, "--dry-run", status=2)
+        self.assertEqual(version(), 1)
+        self.punctual("apply", self.plant, status=2)
+        self.assertEqual(version(), 3)
+
+        (self.state / "numbering.json").write_bytes(behind)
+        shutil.rmtree(self.scratch / "home/punctual/numbering")
+        for name in GATEWAYS:
+            (site / "gateways" / name / "revoked.txt").write_text("operator\n")
+        eventually(lambda: sum(b"operator" in mark.read_bytes() for mark in site.glob("gateways/*/folder.mark")) == 3)
+        self.edit(FLOWS)
+        self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state")
+        self.assertEqual(version(), 4)
+
+    def test_the_manuals_way_on_from_two_backups_keeps_a_device_revoked(self) -> None:
+        site = shutil.copytree(self.provision(), self.scratch / "site")
+        self.start("air", self.plant, "--folder", site / "air")
+        gateways = [self.start("gateway", site / "gateways" / name) for name in GATEWAYS]
+        eventually(self.listed)
+        eventually(lambda: all((site / "gateways" / name / "folder.mark").exists() for name in GATEWAYS))
+        for gateway in gateways:
+            self.finish(gateway, interrupt=True)
+        backup = shutil.copytree(site / "gateways", self.scratch / "backup")
+        gateways = [self.start("gateway", site / "gateways" / name) for name in GATEWAYS]
+        eventually(self.listed)
+        self.edit(FLOWS.replace("PT-1.PV,PT-1,up,200,500,0.9\n", ""), DEVICES.replace("PT-1,sensor,5,5\n", ""))
+        self.punctual("apply", self.plant)
+        for gateway in gateways:
+            gateway.kill()
+            gateway.wait()
+        shutil.copy(self.state / "gateways/GW-1/gateway.setup", backup / "GW-1")
+        (backup / "GW-1/folder.mark").unlink()
+        for name in GATEWAYS[:2]:
+            self.start("gateway", backup / name)
+        self.start("devices", site / "devices", "PT-1", "PT-2")
+        eventually(lambda: self.readings("PT-2.PV"))
+        self.assertNotIn("PT-1.PV", self.listed())
+
     def test_a_removal_comes_at_once_and_a_row_that_is_not_proven_is_put_back_whole(self) -> None:
         self.run_plant("--without", "PT-3")
         flows = FLOWS.replace(",q\n", ",q,max\n").replace("PT-2.PV,PT-2,up,200,500,0.9\n", "")
@@ -92,12 +161,23 @@ class Lists(ServingTest):
         self.punctual("apply", self.plant, status=2)
         self.assertTrue(limits.exists())
 
-    @unittest.expectedFailure
-    def test_known_issue_a_killed_trial_leaves_the_old_row(self) -> None:
-        self.run_plant()
+    def kill_a_trial(self) -> None:
         self.edit(FLOWS.replace(",q\n", ",q,max\n").replace("PT-1,up,200,500,0.9", "PT-1,up,100,500,0.9,61.5"))
         apply = self.start("apply", self.plant, "--watch", "6")
         eventually(lambda: "61.5" in self.listed())
         apply.kill()
         apply.wait()
+
+    def test_a_row_that_was_left_on_trial_is_not_taken_for_granted(self) -> None:
+        self.run_plant("--without", "PT-1")
+        self.kill_a_trial()
+        again = self.attempt("apply", self.plant, "--watch", "6")[0]
+        self.assertEqual([flow["flow"] for flow in again["kept"]], ["PT-1.PV"])
+        self.assertNotIn("61.5", self.listed())
+        self.assertFalse((self.state / "apply.trial").exists())
+
+    @unittest.expectedFailure
+    def test_known_issue_a_killed_trial_leaves_the_old_row(self) -> None:
+        self.run_plant()
+        self.kill_a_trial()
         self.assertNotIn("61.5", self.listed())

@@ -40,3 +40,15 @@ class Send(ServingTest):
         self.finish(controller, interrupt=True)
         self.assertIn("is over its max of 80", send.communicate(timeout=90)[1])
         self.assertNotIn(("PV-1.OUT", 95), self.receipts())
+
+    def test_a_flow_that_is_removed_while_it_waits_is_named(self) -> None:
+        self.run_plant("--without", "PV-1")
+        send = subprocess.Popen([os.environ["PUNCTUAL"], "send", "PV-1.OUT", "95", "--wait", "60", "--take-over"],
+                                stderr=subprocess.PIPE, text=True)
+        self.enterContext(send)
+        self.addCleanup(send.kill)
+        eventually(lambda: len(os.listdir(f"/proc/{send.pid}/fd")) > 6)
+        (self.plant / "flows.csv").write_text(FLOWS.replace("PV-1.OUT,PV-1,down,250,500,0.9\n", ""))
+        self.punctual("apply", self.plant)
+        self.assertIn("PV-1.OUT", send.communicate(timeout=90)[1])
+        self.assertEqual(send.returncode, 2)

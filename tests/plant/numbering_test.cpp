@@ -1,5 +1,7 @@
 #include "punctual/plant/numbering.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include "plant/plant_folder.hpp"
 #include "punctual/core/lineage.hpp"
 #include "punctual/plant/difference.hpp"
@@ -116,6 +118,39 @@ TEST_F(RunningPlant, LearnsAllThatABackupLacksFromTheDirectory) {
     apply("A,sensor,1,1\nC,sensor,3,3\n", "c,C,up,100,50,0.9,L\n");
     EXPECT_EQ(catch_up(backup, now), back_up());
     EXPECT_EQ(catch_up(back_up(), now), back_up());
+}
+
+/// Gateways of 0.1.0 have kept nothing of the devices and flows that were removed after the backup.
+class UpgradedPlant : public RunningPlant {
+public:
+    UpgradedPlant() {
+        apply("A,sensor,1,1\n", "");
+        backup = back_up();
+        apply("A,sensor,1,1,7\n", "b,A,up,100,50,0.9\n");
+        apply("", "");
+        now.past = {};
+    }
+    Numbering backup;
+};
+
+TEST_F(UpgradedPlant, GivesItsPastToTheGatewaysInOneNewVersion) {
+    const Numbering next = catch_up(back_up(), now);
+    EXPECT_EQ(next.directory.version, now.version + 1);
+    EXPECT_EQ(catch_up(next, next.directory), next);
+    EXPECT_EQ(catch_up(backup, next.directory), next);
+}
+
+TEST_F(UpgradedPlant, GivesADeviceThatNobodyRemembersAKeyThatItCannotHaveHad) {
+    restore(backup);
+    apply("A,sensor,1,1\n", "");
+    EXPECT_GT(now.devices.at(1).hardware, 1e9);
+}
+
+TEST_F(UpgradedPlant, KnownIssueGivesNoFlowTheNumberOfOneThatNobodyRemembers) {
+    const FlowId used{back_up().flows.at("b")};
+    restore(backup);
+    apply("C,sensor,1,1\n", "c,C,up,100,50,0.9\n");
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(now.flows.at(0).spec.id, used), "");
 }
 
 TEST_F(RunningPlant, TakesBackTheNumbersThatABackupGaveOutAgain) {

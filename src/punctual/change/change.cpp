@@ -5,6 +5,7 @@
 
 #include "punctual/change/rules.hpp"
 #include "punctual/core/lineage.hpp"
+#include "punctual/host/setup_file.hpp"
 #include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/provision.hpp"
 #include "punctual/live/sites.hpp"
@@ -15,6 +16,14 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* stopped_text = "its watch was cut short";
+
+/// In the state folder from before a trial begins until the gateways have its result.
+struct OpenTrial {
+    static constexpr std::string_view file = "apply.trial";
+    static constexpr std::string_view heading = "punctual trial 1\n";
+    Directory before;  ///< Of the flows, only those on trial.
+    static auto fields(auto& self) { return std::tie(self.before); }
+};
 
 net::Descriptor lock(const live::StateFolder& state) {
     if (fs::exists(state.scenario_mark())) {
@@ -31,7 +40,7 @@ std::string in_words(const std::optional<Position>& position) {
 
 }  // namespace
 
-Change::Change(net::Loop& loop, live::StateFolder state, net::Credential commander, Plant loaded)
+Change::Change(net::Loop& loop, live::StateFolder state, net::Credential commander, Plant loaded, bool dry_run)
     : loop_(loop),
       state_(std::move(state)),
       lock_(lock(state_)),
@@ -43,10 +52,24 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     known_ = catch_up(live::known_numbering(state_), running_);
     const Directory written = load_numbering(state_.root / live::numbering_file).directory;
     files_outdated_ = written.version != known_.directory.version || !same_lists(written, known_.directory);
-    wanted_ = renumber(loaded_.directory, known_, impossible_changes(running_, loaded_.directory)).directory;
+    Mistakes impossible = impossible_changes(running_, loaded_.directory);
+    if (impossible.count() > 0 && !dry_run && written.version < running_.version) live::save_numbering(state_, known_);
+    wanted_ = renumber(loaded_.directory, known_, std::move(impossible)).directory;
+    discount_open_trial();
     differences_ = punctual::differences(running_, wanted_);
     for (const FlowEntry& flow : running_.flows) before_[flow.spec.id] = flow;
     add_moves();
+}
+
+void Change::discount_open_trial() {
+    const live::Path file = state_.root / OpenTrial::file;
+    if (!fs::exists(file)) return;
+    const Directory before = host::read_setup<OpenTrial>(file).before;
+    for (const FlowEntry& old : before.flows) {
+        const auto now = std::ranges::find(running_.flows, old.name, &FlowEntry::name);
+        if (now != running_.flows.end() && now->spec.id == old.spec.id && is_harder(old.spec, now->spec))
+            put_back(running_, static_cast<std::size_t>(now - running_.flows.begin()), before, old);
+    }
 }
 
 void Change::add_moves() {
@@ -76,6 +99,7 @@ Outcome Change::apply(Duration watch) {
     // A stolen device's removal must not wait for another row's trial.
     Outcome outcome;
     put_in_force(outcome);
+    close_trial();
     live::write_load_limits(state_, loaded_);
     try_out(screen(watch, outcome), watch, outcome);
 
@@ -114,6 +138,7 @@ std::vector<std::size_t> Change::screen(Duration watch, Outcome& outcome) {
 // What a faster pace does shows only on the air. Each flow that it costs its promise gets the old one back at once.
 void Change::try_out(std::vector<std::size_t> rows, Duration watch, Outcome& outcome) {
     if (rows.empty()) return;
+    open_trial(rows);
     trial_.forget_marks();
     put_in_force(outcome);
     std::erase_if(rows, [&](std::size_t row) { return trial_.is_uncommanded(wanted_.flows[row].spec.id); });
@@ -138,6 +163,18 @@ void Change::try_out(std::vector<std::size_t> rows, Duration watch, Outcome& out
         const std::string state = trial_.lack(flow);
         return state.empty() ? state : "it was tried, and is " + state;
     });
+    close_trial();
+}
+
+void Change::open_trial(const std::vector<std::size_t>& rows) const {
+    OpenTrial open{{.ranges = running_.ranges}};
+    for (const FlowId flow : ids_of(rows)) open.before.flows.push_back(before_.at(flow));
+    net::write_private_file(state_.root / OpenTrial::file, host::setup_text(open));
+}
+
+void Change::close_trial() const {
+    const live::Path file = state_.root / OpenTrial::file;
+    if (fs::remove(file)) net::sync_folder_of(file);
 }
 
 void Change::keep(std::size_t row, std::string reason, Outcome& outcome) {

@@ -24,18 +24,23 @@ struct Outcome {
 /// There is one at a time for a state folder.
 class Change {
 public:
-    /// Changes nothing. Throws BadInput if the change is impossible, and std::runtime_error if no gateway answers.
-    Change(net::Loop& loop, live::StateFolder state, net::Credential commander, Plant loaded);
+    /// Changes nothing in the plant. Throws BadInput if the change is impossible, and std::runtime_error if no gateway
+    /// answers. Unless it is a `dry_run`, the state folder learns of a newer version even then, for the restart.
+    Change(net::Loop& loop, live::StateFolder state, net::Credential commander, Plant loaded, bool dry_run);
 
     [[nodiscard]] const std::vector<Difference>& differences() const { return differences_; }
     /// Watches the flows that ask for more for `watch` before the change and again after it.
     Outcome apply(Duration watch);
 
 private:
+    /// Takes a row that an earlier change left on trial for one that was never granted.
+    void discount_open_trial();
     void add_moves();
     /// Lets go of the rows that what the flows do now does not speak against, and returns them.
     std::vector<std::size_t> screen(Duration watch, Outcome& outcome);
     void try_out(std::vector<std::size_t> rows, Duration watch, Outcome& outcome);
+    void open_trial(const std::vector<std::size_t>& rows) const;
+    void close_trial() const;
     void keep(std::size_t row, std::string reason, Outcome& outcome);
     void put_in_force(Outcome& outcome);
     [[nodiscard]] std::vector<FlowId> ids_of(const std::vector<std::size_t>& rows) const;
@@ -48,7 +53,7 @@ private:
     Plant loaded_;
     Numbering known_;
     Directory wanted_;   ///< Has the rows of `loaded_`, with the running plant's numbers.
-    Directory running_;  ///< Before the change.
+    Directory running_;  ///< Before the change, and before any trial that was left open.
     std::map<FlowId, FlowEntry> before_;
     std::set<std::size_t> held_;  ///< The rows that are put in force as they were before.
     std::vector<Difference> differences_;

@@ -7,6 +7,7 @@
 
 #include "punctual/client/controller_client.hpp"
 #include "punctual/core/lineage.hpp"
+#include "punctual/host/entropy.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/gateway_setup.hpp"
 #include "punctual/live/plant_numbers.hpp"
@@ -48,26 +49,26 @@ Directory ask_gateways(net::Loop& loop, const client::Access& access) {
     Directory all{.version = 0};
     std::vector<std::string> agreeing;
     for (const auto& [name, gateway] : gateways.clients) {
-        if (const std::string words = clash(all, gateway.directory()); !words.empty()) {
+        if (const std::string words = merge(all, gateway.directory()); !words.empty()) {
             throw BadInput(
                 fmt::format("unlike at {}, at {} {}. Stop whichever began with an empty disk, run this again, and "
                             "start that one from its new folder, with no disk",
                             fmt::join(agreeing, ", "), name, words));
         }
-        Directory other = gateway.directory();
-        if (other.version > 0) agreeing.push_back(name);
-        if (other.version > all.version) std::swap(all, other);
-        inherit(all, other);
+        if (gateway.directory().version > 0) agreeing.push_back(name);
     }
     return all;
 }
 
 bool catch_up_with_gateways(const live::StateFolder& state, const client::Addresses& addresses) {
     const Numbering known = live::known_numbering(state);
-    const live::Path credential = state.client(live::operator_client) / client::credential_file;
-    if (!std::filesystem::exists(credential)) return false;
+    if (!std::filesystem::exists(state.authority())) return false;
+    // Any client that the folder has may have been revoked since it was backed up, and one from elsewhere may be
+    // another plant's. This one only reads, and is never written down.
+    const net::Identity reader{fmt::format("provision-{:016x}", host::random_value<std::uint64_t>()),
+                               net::Rights::reader};
     net::Loop loop;
-    const Directory running = ask_gateways(loop, {addresses, {net::read_file(credential)}});
+    const Directory running = ask_gateways(loop, {addresses, net::issue({net::read_file(state.authority())}, reader)});
     if (running.version > 0) live::save_numbering(state, catch_up(known, running));
     return running.version > 0;
 }

@@ -69,7 +69,7 @@ public:
         const client::Access access = running_.access();
         require_command_right(access);
         net::Loop loop;
-        change::Change change(loop, running_.state(), access.credential, std::move(plant));
+        change::Change change(loop, running_.state(), access.credential, std::move(plant), dry_run_);
         if (!json_) {
             for (const Difference& difference : change.differences()) fmt::print("{}\n", to_text(difference));
             std::fflush(stdout);

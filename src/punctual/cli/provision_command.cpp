@@ -4,6 +4,7 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/live/origin.hpp"
+#include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/provision.hpp"
 #include "punctual/live/revoked_list.hpp"
 
@@ -29,6 +30,7 @@ public:
                                             : live::usual_state_folder(options_.plant.folder));
         const bool again = std::filesystem::exists(lease.folder().root / live::numbering_file);
         const bool blind = again && !change::catch_up_with_gateways(lease.folder(), addresses);
+        if (blind) live::catch_up_with_stores(lease.folder(), plant.directory);
         live::provision(lease.folder(), plant, options_.router, addresses);
         live::note_origin(lease.folder(), options_.plant.folder);
         live::keep_revoked_copy(lease.folder());

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <charconv>
 #include <cmath>
@@ -75,15 +76,20 @@ public:
 
         plant.subscribe(*this);
         plant.open(flow.id);
+        // The plant's list may change at any time.
+        const auto listed = [&] {
+            return std::ranges::any_of(plant.directory().flows,
+                                       [&](const FlowEntry& entry) { return entry.spec.id == flow.id; });
+        };
         // A takeover lapses while no gateway serves.
         const auto insist = [&] {
-            if (take_over_) plant.take_over(flow.id);
+            if (take_over_ && listed()) plant.take_over(flow.id);
         };
         insist();
         const net::Ticker again(loop, 1s, insist);
-        loop.run_until([&] { return can_send(plant.status(flow.id)); }, from_seconds(wait_s_));
+        loop.run_until([&] { return !listed() || can_send(plant.status(flow.id)); }, from_seconds(wait_s_));
+        if (!listed()) throw BadInput(fmt::format("nothing was sent to {}: it was removed meanwhile", shown(words[0])));
         const FlowStatus status = plant.status(flow.id);
-        // The plant's list may have changed during the wait.
         const Payload payload = payload_for(plant, words[0], words[1]);
         if (plant.spec(words[0]).id != flow.id) {
             result_ = {.outcome = CommandOutcome::not_sent, .why = "the plant's list changed meanwhile"};
@@ -94,7 +100,7 @@ public:
         }
         loop.run_until([this] { return result_.has_value(); }, plant.spec(words[0]).deadline + 10s);
         // A promise that is left open costs the valve's next controller the commands that may have been in flight.
-        if (plant.status(flow.id).state == FlowState::admitted) plant.close(flow.id);
+        if (listed() && plant.status(flow.id).state == FlowState::admitted) plant.close(flow.id);
         plant.finish();
         print(words[0], status, result_.value());
         return result_->outcome == CommandOutcome::confirmed ? ExitStatus::ok : ExitStatus::broken;

@@ -115,6 +115,13 @@ void inherit(Directory& next, const Directory& before) {
     next.past = std::move(past);
 }
 
+std::string merge(Directory& all, Directory other) {
+    if (std::string words = clash(all, other); !words.empty()) return words;
+    if (other.version > all.version) std::swap(all, other);
+    inherit(all, other);
+    return {};
+}
+
 void inherit_departures(Directory& next, const Directory& before) {
     std::vector<Departure> gone = before.past.departures;
     for (const DeviceEntry& node : before.devices) {

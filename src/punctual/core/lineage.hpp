@@ -17,6 +17,8 @@ std::string clash(const Directory& ours, const Directory& theirs);
 
 /// Adds to `next`'s past all that only `before` lists or remembers. The two must not clash.
 void inherit(Directory& next, const Directory& before);
+/// Makes `all` the newer of the two, with the past of both. If they clash it returns that, and changes nothing.
+std::string merge(Directory& all, Directory other);
 /// Counts each gateway that only `before` lists as having left, beside those that it knew to have.
 void inherit_departures(Directory& next, const Directory& before);
 /// Gives a new key to each device that `next` lists with one that `before` has revoked. Returns their names.

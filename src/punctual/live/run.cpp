@@ -8,6 +8,7 @@
 #include "punctual/live/boot_counts.hpp"
 #include "punctual/live/origin.hpp"
 #include "punctual/live/parts.hpp"
+#include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/provision.hpp"
 #include "punctual/live/revoked_list.hpp"
 #include "punctual/live/supervisor.hpp"
@@ -113,6 +114,7 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
     const StateLease lease = lease_for(settings);
     const StateFolder& state = lease.folder();
     std::list<net::PortReservation> ports;
+    catch_up_with_stores(state, plant.directory);
     provision(state, plant, settings.router,
               settings.addresses ? client::read_addresses(*settings.addresses)
                                  : free_addresses(state, plant.directory, ports));

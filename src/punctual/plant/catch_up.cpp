@@ -10,6 +10,9 @@
 namespace punctual {
 namespace {
 
+/// Above any count that the `hardware` column and a device's returns can have reached.
+constexpr std::uint32_t beyond_any_hardware = 2'000'000'000;
+
 /// The numbers of one kind. Whoever asks first keeps a name and its number.
 class Register {
 public:
@@ -47,7 +50,11 @@ void merge_devices(Numbering& next, const Numbering& own, const Directory& runni
     for (const auto& [name, hardware] : own.hardware) {
         const auto given = next.addresses.find(name);
         if (given == next.addresses.end() || given->second != own.addresses.at(name)) continue;
-        if (hardware.count >= next.hardware[name].count) next.hardware[name] = hardware;
+        const auto [entry, forgotten] = next.hardware.try_emplace(name);
+        if (hardware.count >= entry->second.count) entry->second = hardware;
+        // Gateways of 0.1.0 kept nothing of a removed device, which may have had any key since `own` was written.
+        if (forgotten && running.version > own.directory.version)
+            entry->second.count = std::max(hardware.count, beyond_any_hardware);
     }
 }
 
@@ -76,6 +83,21 @@ void merge_flows(Numbering& next, const Numbering& own, const Directory& running
     }
 }
 
+/// Whether `next` remembers a removed name, key or owner that `running` does not.
+bool remembers_more(const Directory& next, const Directory& running) {
+    std::map<Address, std::uint32_t> revoked;
+    for (const RemovedDevice& device : running.past.devices) revoked[device.address] = device.hardware;
+    std::map<FlowId, bool> owned;
+    for (const RemovedFlow& flow : running.past.flows) owned[flow.id] = flow.owner.has_value();
+    const auto new_device = [&](const RemovedDevice& device) {
+        return !revoked.contains(device.address) || revoked[device.address] < device.hardware;
+    };
+    const auto new_flow = [&](const RemovedFlow& flow) {
+        return !owned.contains(flow.id) || (flow.owner && !owned[flow.id]);
+    };
+    return std::ranges::any_of(next.past.devices, new_device) || std::ranges::any_of(next.past.flows, new_flow);
+}
+
 }  // namespace
 
 Numbering catch_up(const Numbering& own, const Directory& running) {
@@ -90,9 +112,10 @@ Numbering catch_up(const Numbering& own, const Directory& running) {
         for (const DeviceEntry& device : next.directory.devices)
             next.hardware[folded(device.name)].count = device.hardware;
     }
-    next.directory.version =
-        std::max(own.directory.version, running.version + (same_lists(next.directory, running) ? 0 : 1));
     write_past(next);
+    // Only a new version takes the past to the gateways, which have to keep it for the next backup.
+    const bool news = !same_lists(next.directory, running) || remembers_more(next.directory, running);
+    next.directory.version = std::max(own.directory.version, running.version + (news ? 1 : 0));
     return next;
 }
 

@@ -45,7 +45,7 @@ struct Numbering {
 Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes mistakes = {});
 
 /// Takes in all that the directory in force knows. Where the two clash, `running` is right. The result's directory has
-/// the lists of `running`, or else a higher version.
+/// the lists of `running` and no more of a past, or else a higher version.
 Numbering catch_up(const Numbering& own, const Directory& running);
 
 /// Makes the directory's past agree with the rest.
