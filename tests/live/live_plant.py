@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, TypeVar
 from unittest import mock
@@ -113,11 +114,15 @@ class LiveTest(ProgramTest):
         return controller
 
     def changes_of_state(self, controller: subprocess.Popen[str]) -> set[tuple[str, str]]:
+        """Stops it. It closes its valve as it goes, which is left out."""
+        stopped = datetime.now(UTC)
         controller.send_signal(signal.SIGINT)
         assert controller.stdout
         events = [json.loads(line) for line in controller.stdout]
         self.assertEqual(controller.wait(), 0)
-        return {(event["flow"], event["state"]) for event in events if event["event"] == "status"}
+        changes = {(event["flow"], event["state"], datetime.fromisoformat(event["time"]) >= stopped)
+                   for event in events if event["event"] == "status"}
+        return {(flow, state) for flow, state, _ in changes - {("PV-1.OUT", "closed", True)}}
 
     def free_port(self) -> int:
         """Stays reserved for the test; a listener with SO_REUSEADDR can still bind it."""
