@@ -32,6 +32,20 @@ TEST_F(HiddenRows, AreNotSeenInANoteOfSeveralLines) {
     EXPECT_THAT(mistakes(), ElementsAre());
 }
 
+TEST_F(HiddenRows, AreFoundThoughRowsAreShorterThanTheHeader) {
+    write("flows.csv",
+          "flow,device,direction,period_ms,deadline_ms,q,note,checked_by\nA,PT-1,up,100,100,0.9,\"\nB,PT-1,up,100,100,"
+          "0.9,\"\n");
+    EXPECT_THAT(mistakes(), ElementsAre(StartsWith("flows.csv:2: a quote (\") opens here")));
+}
+
+TEST_F(HiddenRows, AreNotSeenInTitlesAndNotesThatHaveKeywords) {
+    write("flows.csv", "Ways:,up,down,,,,both\n" + header +
+                           "A,PT-1,up,100,100,0.9,\"left, right, up, in, out, 1, 2, 3\"\n"
+                           "B,PT-1,up,100,100,0.9,\"goes\nleft, right, up, in, out, on\"\n");
+    EXPECT_THAT(mistakes(), ElementsAre());
+}
+
 TEST_F(HiddenRows, NorIsAColumnIgnoredForARemarkInItsHeading) {
     write("flows.csv",
           "flow,device,direction,period_ms,deadline_ms,q,Priority (0-255),Loop ID\nA,PT-1,up,100,100,0.9,3,L\n");

@@ -67,6 +67,7 @@ std::optional<CsvFault> split_csv(std::string_view text, char separator, const s
                             fmt::format("the row is longer than the limit of {} MiB{}", limits::row_bytes >> 20,
                                         state.line > state.row.line ? "; is a quote (\") never closed?" : "")};
         }
+        state.row.lines.push_back(text.substr(0, length));
         check(csv_parse(&parser, text.data(), length, end_cell, end_row, &state) == length,
               "a CSV cell fits in memory");
         text.remove_prefix(length);

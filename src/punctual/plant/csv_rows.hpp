@@ -9,8 +9,9 @@
 namespace punctual {
 
 struct CsvRow {
-    std::size_t line = 0;            ///< Where it begins, from 1.
-    std::vector<std::string> cells;  ///< Trimmed, and without the empty ones at its end.
+    std::size_t line = 0;                 ///< Where it begins, from 1.
+    std::vector<std::string> cells;       ///< Trimmed, and without the empty ones at its end.
+    std::vector<std::string_view> lines;  ///< In the text. A quote can make them several.
 };
 
 /// Why a text could not be split to its end.

@@ -59,7 +59,7 @@ DeviceEntry read_device(const Sheet::Row& row) {
 }
 
 Sheet::Layout device_layout(bool needs_positions) {
-    Sheet::Layout layout{{"device", "role"}, {"hardware"}, {"x_m", "y_m"}, limits::devices, {}, role_names};
+    Sheet::Layout layout{{"device", "role"}, {"hardware"}, {"x_m", "y_m"}, limits::devices, {}, "role", role_names};
     auto& columns = needs_positions ? layout.required : layout.optional;
     columns.insert(columns.end(), {"x_m", "y_m"});
     return layout;
@@ -186,6 +186,7 @@ Plant load_plant(const std::filesystem::path& folder, const std::vector<std::str
                        .numeric = {"period_ms", "min_period_ms", "deadline_ms", "q", "min", "max"},
                        .most_rows = limits::flows,
                        .short_optional = {"min", "max"},
+                       .keyword_column = "direction",
                        .keywords = direction_names},
                       mistakes);
     read_flows(flows, devices.readable() ? &device_names.index() : nullptr, plant.directory);

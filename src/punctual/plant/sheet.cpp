@@ -28,21 +28,30 @@ std::string stem_of(std::string_view heading) {
     return name;
 }
 
-bool looks_like_row(const std::vector<std::string>& cells, const Sheet::Layout& layout) {
-    return cells.size() >= layout.required.size() && std::ranges::any_of(cells, [&](const std::string& cell) {
-               return std::ranges::count(layout.keywords, folded(boost::trim_copy(cell))) > 0;
-           });
+// A title or a note may have a keyword too, but not the numbers that go with it.
+bool looks_like_row(const std::vector<std::string>& cells, const CsvRow& header, const Sheet::Layout& layout) {
+    const auto is_keyword = [&](const std::string& cell) {
+        return std::ranges::count(layout.keywords, folded(boost::trim_copy_if(cell, boost::is_any_of(" \"\r\n")))) > 0;
+    };
+    const auto is_number = [](const std::string& cell) {
+        const std::string bare = boost::trim_copy_if(cell, boost::is_any_of(" \"\r\n"));
+        return parse_sheet_number(bare, '.') || parse_sheet_number(bare, ',');
+    };
+    const auto numbers = std::ranges::count_if(layout.numeric, [&](auto name) { return has(layout.required, name); });
+    if (numbers > 0)
+        return std::ranges::any_of(cells, is_keyword) && std::ranges::count_if(cells, is_number) >= numbers;
+    const auto place = std::ranges::find(header.cells, layout.keyword_column, column_name) - header.cells.begin();
+    return place < std::ssize(cells) && is_keyword(cells[place]) && std::ranges::count_if(cells, is_keyword) == 1;
 }
 
 // A cell that begins with a quote goes on until one ends in a quote, though they be a ditto mark and an inch mark.
 bool swallows_rows(const CsvRow& row, const CsvRow& header, char separator, const Sheet::Layout& layout) {
-    return std::ranges::any_of(row.cells, [&](const std::string& cell) {
-        // A line end at its very start has been trimmed away.
-        const bool has_lines = cell.find_first_of("\r\n") != std::string::npos;
-        if (!has_lines && std::ranges::count(cell, separator) + 1 < std::ssize(header.cells)) return false;
-        std::vector<std::string> parts;
-        return looks_like_row(boost::split(parts, cell, boost::is_any_of(std::string{separator, '\r', '\n'})), layout);
-    });
+    return row.lines.size() > 1 &&
+           1 < std::ranges::count_if(row.lines, [&](std::string_view line) {
+               std::vector<std::string> parts;
+               return looks_like_row(boost::split(parts, line, boost::is_any_of(std::string{separator})), header,
+                                     layout);
+           });
 }
 
 struct Header {
@@ -129,7 +138,7 @@ void Sheet::read_rows(std::string_view text, char separator, const CsvRow& heade
                           "a quote (\") opens here and takes later rows into its cell; remove it, or close it at the "
                           "cell's end");
         }
-        if (row.line < header.line && looks_like_row(row.cells, layout)) {
+        if (row.line < header.line && looks_like_row(row.cells, header, layout)) {
             mistakes_.add(file_, row.line,
                           fmt::format("this row is above the header, which is on line {}; move it below", header.line));
         }

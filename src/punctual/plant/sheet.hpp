@@ -18,7 +18,8 @@ public:
         std::size_t most_rows = 0;
         /// Optional too, but so short that the user's own columns, such as `mac`, would pass for misspellings.
         std::vector<std::string_view> short_optional;
-        /// Every row has one of these in a cell of its own, which tells it from a title or a note.
+        /// Every row has one of the keywords in this column, which helps to tell it from a title or a note.
+        std::string_view keyword_column;
         std::span<const std::string_view> keywords;
     };
 
