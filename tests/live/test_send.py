@@ -19,8 +19,13 @@ class Send(ServingTest):
         self.provision_other()
         os.environ["PUNCTUAL_ACCESS"] = str(self.state / "clients/operator")
         self.assertIn("PUNCTUAL_ACCESS", self.punctual("send", "--state", "other-state", "PV-1.OUT", "2", status=2))
+        self.punctual("provision", "other", "--addresses", self.state / "addresses.toml", "--state", "twin-state")
+        self.assertIn("PUNCTUAL_ACCESS", self.punctual("send", "--state", "twin-state", "PV-1.OUT", "4", status=2))
         self.punctual("send", self.plant, "[PV-1.OUT]", "3", "--wait", "60")
         self.assertEqual(self.receipts(), [("[PV-1.OUT]", 3)])
+        del os.environ["PUNCTUAL_STATE"]
+        self.assertIn("[PV-1.OUT]", self.punctual("history", self.plant, "--kind", "receipts"))
+        self.assertIn("PUNCTUAL_ACCESS", self.punctual("send", other, "PV-1.OUT", "5", status=2))
 
     def provision_other(self) -> None:
         ports = [f'{name} = "127.0.0.1:{self.free_port()}"' for name in ("air", "GW-1", "GW-2", "GW-3")]

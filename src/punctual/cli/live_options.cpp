@@ -72,18 +72,27 @@ live::StateFolder LivePlantOptions::state() const {
                     usual->string(), named->string()));
 }
 
-client::Access LivePlantOptions::access() const {
+client::Access LivePlantOptions::access(Use use) const {
     if (access_) return client::read_access(*access_);
     const auto usual = from_environment("PUNCTUAL_ACCESS");
     if (!usual) return client::read_access(state().client(live::operator_client));
     client::Access access = client::read_access(*usual);
     if (!state_ && !plant()) return access;
-    const live::Path named = state().root;
-    if (client::read_addresses(named / client::addresses_file).gateways == access.addresses.gateways) return access;
+    if (!state_ && !from_environment("PUNCTUAL_STATE") && !live::has_state_here(plant().value())) {
+        if (use == Use::reading) return access;
+        throw BadInput(
+            fmt::format("PUNCTUAL_ACCESS is {}, and nothing here shows that it leads to {}: leave the plant's folder "
+                        "out, or name the client's folder with --access",
+                        usual->string(), plant().value().string()));
+    }
+    const live::StateFolder named = state();
+    if (client::read_addresses(named.root / client::addresses_file).gateways == access.addresses.gateways &&
+        net::of_one_plant(access.credential, {net::read_file(named.air() / client::credential_file)}))
+        return access;
     throw BadInput(
         fmt::format("PUNCTUAL_ACCESS is {}, which leads to other gateways than those of {}: unset it, or name the "
                     "client's folder with --access",
-                    usual->string(), named.string()));
+                    usual->string(), named.root.string()));
 }
 
 void require_command_right(const client::Access& access) {

@@ -10,6 +10,8 @@ namespace punctual::cli {
 /// stand in for the options, but never lead to another plant than the command line names.
 class LivePlantOptions {
 public:
+    enum class Use : std::uint8_t { reading, commanding };
+
     /// `name` and `help` describe the positional arguments that follow the optional PLANT.
     void declare(Arguments& arguments, const std::string& name, const std::string& help);
     void declare_access(Arguments& arguments);
@@ -22,7 +24,7 @@ public:
     /// The positional arguments, without the PLANT.
     [[nodiscard]] std::vector<std::string> words() const;
     [[nodiscard]] live::StateFolder state() const;
-    [[nodiscard]] client::Access access() const;
+    [[nodiscard]] client::Access access(Use use = Use::reading) const;
 
 private:
     [[nodiscard]] bool names_plant() const;

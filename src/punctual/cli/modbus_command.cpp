@@ -26,7 +26,8 @@ public:
 
     ExitStatus run() override {
         const net::Endpoint endpoint = endpoint_option("--listen", listen_).value();
-        const client::Access access = plant_.access();
+        using Use = LivePlantOptions::Use;
+        const client::Access access = plant_.access(options_.allow_writes ? Use::commanding : Use::reading);
         net::Loop loop;
         if (map_) {
             client::ControllerClient plant(loop, access, {.role = ControllerRole::observer});

@@ -65,7 +65,7 @@ public:
     ExitStatus run() override {
         const auto words = plant_.words();
         if (words.size() != 2) throw BadInput("give a flow and a value: punctual send [PLANT] FLOW VALUE");
-        const client::Access access = plant_.access();
+        const client::Access access = plant_.access(LivePlantOptions::Use::commanding);
         require_command_right(access);
         net::Loop loop;
         client::ControllerClient plant(loop, access);

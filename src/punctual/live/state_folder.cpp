@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <vector>
 
@@ -96,6 +97,14 @@ StateFolder find_state_folder(const std::optional<Path>& plant_folder) {
     }
     throw BadInput(
         fmt::format("several plants are running; choose one with\n  --state {}", fmt::join(running, "\n  --state ")));
+}
+
+bool has_state_here(const Path& plant_folder) {
+    if (!state_home()) return false;
+    const Path usual = usual_state_folder(plant_folder).root;
+    return fs::exists(usual) || std::ranges::any_of(state_folders(), [&](const Path& folder) {
+               return folder.native().starts_with(usual.native()) && is_running(folder) == true;
+           });
 }
 
 StateLease::StateLease(const StateFolder& folder, bool temporary)

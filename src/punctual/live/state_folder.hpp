@@ -57,6 +57,8 @@ StateFolder usual_state_folder(const Path& plant_folder);
 /// The state of the one plant that is running under $XDG_STATE_HOME/punctual, among those of `plant_folder` if it is
 /// given. Failing that, the usual state of `plant_folder`, whose parts may be running elsewhere. Throws BadInput.
 StateFolder find_state_folder(const std::optional<Path>& plant_folder);
+/// Whether any state of that plant is kept under $XDG_STATE_HOME/punctual.
+bool has_state_here(const Path& plant_folder);
 
 /// Keeps other runs out of a state folder.
 class StateLease {

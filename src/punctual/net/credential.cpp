@@ -100,6 +100,10 @@ Credential issue(const Credential& authority, const Identity& identity) {
     return certify(identity, &issuer);
 }
 
+bool of_one_plant(const Credential& first, const Credential& second) {
+    return X509_cmp(parse(first).authority.get(), parse(second).authority.get()) == 0;
+}
+
 Identity identity_of(const Credential& credential) { return identity_of(parse(credential).certificate.get()); }
 
 Identity identity_of(const X509* certificate) {

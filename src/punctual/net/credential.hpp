@@ -34,6 +34,9 @@ Credential make_authority();
 /// Throws std::runtime_error for a name of more than 64 characters.
 Credential issue(const Credential& authority, const Identity& identity);
 
+/// Whether one authority issued both.
+bool of_one_plant(const Credential& first, const Credential& second);
+
 Identity identity_of(const Credential& credential);
 Identity identity_of(const x509_st* certificate);
 
