@@ -8,5 +8,6 @@
 - **The same mistake elsewhere.** A damaged note of custody or of checkpoints read as whole, with nothing in it. So did a new machine that was restarted before it had met a peer.
 - **What the fix would have broken.** A first start that fails raises the boot counter, so two of those would have looked like two lost disks, and cost a new plant 2,000 messages.
   A gateway that has never run now makes its store, with that note, before it opens the counter.
+- **What failed.** Noting that a peer had been met first took a sync of its own. That drew every simulation anew, and the figures' overload came out at 0.9511, where its test wants under 0.95. It now shares the sync of the boot counts.
 - **Cost.** One more sync at a gateway's first start.
 - **Test.** `tests/live/test_budgets.py`, on real processes. `Custody.*` now put the plant's note on an empty disk.

@@ -39,11 +39,12 @@ Notes Custodian::notes_of_new_disk() { return {{custody_note, to_note(wire::Cust
 
 void Custodian::save() {
     log_.set_note(custody_note, to_note(custody_));
-    log_.set_note(new_note, new_ && !met_ ? to_note(true) : Buffer{});
+    noted_new_ = new_ && !met_;
+    log_.set_note(new_note, noted_new_ ? to_note(true) : Buffer{});
 }
 
-void Custodian::on_met() {
-    if (!std::exchange(met_, true) && new_) save();
+void Custodian::tick() {
+    if (noted_new_ && met_) save();
 }
 
 bool Custodian::on_earlier_life() {

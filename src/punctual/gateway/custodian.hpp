@@ -28,7 +28,9 @@ public:
     /// The peer has sent all its checkpoints, and then this. Returns whether `custody` has changed.
     bool on_told(Address peer, const wire::Custody& theirs, const Directory& directory);
     /// A peer has heard of this life, and will tell the next start so.
-    void on_met();
+    void on_met() { met_ = true; }
+    /// Notes that, in the same sync as the peers' boot counts.
+    void tick();
     [[nodiscard]] const wire::Custody& custody() const { return custody_; }
 
 private:
@@ -38,6 +40,7 @@ private:
     const Ring& ring_;
     bool new_ = false;  ///< As far as it knows, it has never run before.
     bool met_ = false;
+    bool noted_new_ = false;
     wire::Custody custody_;
     std::map<Address, bool> told_;  ///< Whether each was whole.
 };

@@ -64,6 +64,7 @@ void WiredSide::Parts::tick(Instant now) {
     scrubber.tick(now);
     repair.tick(now);
     boots.tick(now);
+    custodian.tick();
     serial_blocks.save_some();
     checkpoints.save_some();
     if (now >= share_at) share_blocks(now);
