@@ -8,4 +8,4 @@ Found by the swarm's seed 7 as `history_order`, when a change to the mesh drew i
 
 **Test.** `HistoryTest.AReceiptThatCameAgainAfterAClockStepIsOneRow`.
 
-**Open.** A reading that two gateways hear, on either side of a step or with clocks that far apart, can't be told from one with a used serial and the same value.
+A reading had the same fault: bug-reading-twice-after-clock-step.md.

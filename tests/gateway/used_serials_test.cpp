@@ -39,6 +39,24 @@ TEST(UsedSerials, ThatCameBeforeTheNewLifesFirstReportAreInTheHistoryOnPagesOfAn
         EXPECT_THAT(values_in(cluster.history(0, sensor, page)), ElementsAre(1, 2, 7, 7));
 }
 
+TEST(UsedSerials, AreNotSeenInOneReadingThatTwoGatewaysHearAcrossAStepOfTheClocks) {
+    for (const Duration step : {Duration{1h}, Duration{-2s}}) {
+        Cluster cluster(3);
+        const auto hear_at = [&](std::size_t gateway, Duration age) {
+            cluster.act(gateway, [&](WiredSide& side, Instant now) {
+                side.on_arrival(now, {sensor, serial_block, {0, 0, 0, 7}, now - age});
+            });
+        };
+        hear_at(0, 0ms);
+        cluster.run_for(10ms);
+        for (std::size_t i = 0; i < 3; ++i) cluster[i].clock_step = step;
+        cluster.run_for(500ms);
+        hear_at(1, 510ms);
+        cluster.run_for(2s);
+        EXPECT_THAT(values_in(cluster.history(0)), ElementsAre(7));
+    }
+}
+
 TEST(UsedSerials, AreNotAcknowledgedFromThatReportUntilTheCure) {
     Cluster cluster(3);
     report(cluster, {.count = 1, .life = 1});

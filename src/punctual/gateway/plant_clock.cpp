@@ -8,12 +8,17 @@ namespace {
 
 /// It takes this many to outvote one that is wrong.
 constexpr std::size_t enough_clocks = 3;
+constexpr Duration least_step = 100ms;
+/// Peers follow a step within a few of their pings.
+constexpr Duration step_spreads = 5s;
 
 Duration offset_of(UtcTime utc, Instant at) { return utc.time_since_epoch() - at.time_since_epoch(); }
 
 }  // namespace
 
 PlantClock::Reckoning PlantClock::own_reckoning(Instant now) const { return {offset_of(own_.utc(now), now), {}}; }
+
+bool PlantClock::stepped_near(Instant at) const { return stepped_at_ > at - step_spreads; }
 
 void PlantClock::update(Instant now, const Ring& ring) {
     std::vector<const Ring::Member*> peers;
@@ -42,6 +47,7 @@ void PlantClock::update(Instant now, const Ring& ring) {
     distances.reserve(samples.size());
     for (const Reckoning sample : samples) distances.push_back(std::chrono::abs(sample.offset - offset) + sample.error);
     std::ranges::sort(distances);
+    if (std::chrono::abs(offset - last) > least_step) stepped_at_ = now;
     reckoning_ = {offset, distances[distances.size() / 2]};
 }
 

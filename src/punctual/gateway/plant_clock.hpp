@@ -34,6 +34,8 @@ public:
     [[nodiscard]] std::optional<Duration> known_error() const {
         return compared_ ? std::optional(error()) : std::nullopt;
     }
+    /// Whether a peer may have labelled that moment by a time of day from the other side of a step.
+    [[nodiscard]] bool stepped_near(Instant at) const;
 
 private:
     [[nodiscard]] Reckoning own_reckoning(Instant now) const;
@@ -42,6 +44,7 @@ private:
     double drift_;
     Reckoning reckoning_;
     bool compared_ = false;
+    Instant stepped_at_ = Instant::min();
 };
 
 }  // namespace punctual

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "punctual/wire/history_rows.hpp"
+
 namespace punctual {
 namespace {
 
@@ -51,7 +53,8 @@ void Replicator::seal(Instant now) {
         // A slow link between a host and its radio ages a message by more than the mesh can tell.
         const Duration uncertainty = std::max(arrival.uncertainty, heard_at_[i] - arrival.sent_after);
         encode(rows_, BatchRow{arrival.flow, wire::RowKind::arrival, arrival.serial, times.to - earliest(arrival),
-                               uncertainty + 2 * clock_.error(), view(arrival.payload)});
+                               uncertainty + 2 * clock_.error(), view(arrival.payload),
+                               clock_.stepped_near(arrival.sent_after) ? wire::after_clock_step : std::uint8_t{0}});
     }
     launch(now, times).arrivals.swap(gathered_);
     heard_at_.clear();

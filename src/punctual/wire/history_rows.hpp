@@ -13,6 +13,10 @@ namespace punctual::wire {
 /// A page never ends among them.
 using HistoryRows = std::map<Serial, std::vector<HistoryRow>>;
 
+/// The `code` of an arrival that was stored just after its gateway's time of day had stepped. Another gateway's copy
+/// may then state any time.
+inline constexpr std::uint8_t after_clock_step = 1;
+
 /// Does nothing if `rows` has a copy of it.
 void add_once(HistoryRows& rows, HistoryRow row);
 

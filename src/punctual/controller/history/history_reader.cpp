@@ -21,6 +21,16 @@ UtcTime within_wire_range(UtcTime time) {
     return std::clamp(time, UtcTime{-most}, UtcTime{most});
 }
 
+bool is_valve(const Directory& directory, FlowId flow) {
+    const auto listed = [&](const FlowEntry& entry) {
+        return entry.spec.id == flow && entry.spec.direction == Direction::down;
+    };
+    const auto removed = [&](const RemovedFlow& entry) {
+        return entry.id == flow && entry.owner && entry.owner->direction == Direction::down;
+    };
+    return std::ranges::any_of(directory.flows, listed) || std::ranges::any_of(directory.past.flows, removed);
+}
+
 }  // namespace
 
 void HistoryReader::start(Instant now, const HistoryQuery& query, std::function<void(History)> done) {
@@ -108,22 +118,25 @@ void HistoryReader::end_page(Instant now, Job job) {
     for (const auto& [gateway, link] : job.asked) job.given_up.insert(link);
     // The merged page is whole only as far as the shortest reply that was cut off.
     std::optional<Serial> whole_until;
+    // A valve repeats its receipts, and a clock may step between two copies. No two commands share a serial.
+    const bool of_valve = is_valve(directory_, job.query.flow);
     wire::HistoryRows merged;
     for (auto& [gateway, reply] : job.replies) {
         if (reply.more && !reply.rows.empty()) {
             whole_until = std::min(reply.rows.back().serial, whole_until.value_or(reply.rows.back().serial));
         }
-        for (HistoryRow& row : reply.rows) add_once(merged, std::move(row));
+        for (HistoryRow& row : reply.rows) {
+            if (!of_valve || !merged.contains(row.serial)) add_once(merged, std::move(row));
+        }
     }
-    const std::size_t flow = number(job.query.flow);
-    const bool is_valve = flow < directory_.flows.size() && directory_.flows[flow].spec.direction == Direction::down;
     for (auto& [serial, alike] : merged) {
-        // No command's serial is used twice. A valve repeats receipts, and a clock may have stepped in between.
-        if (is_valve) alike.resize(1);
         if (whole_until && serial > *whole_until) break;
         answer.more = answer.rows.size() >= job.query.limit;
         if (answer.more) break;
-        std::ranges::move(alike, std::back_inserter(answer.rows));
+        for (HistoryRow& row : alike) {
+            if (row.kind == RowKind::arrival) row.code = 0;
+            answer.rows.push_back(std::move(row));
+        }
     }
     if (answer.more || !whole_until) {
         finish(std::move(job));
