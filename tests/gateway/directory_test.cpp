@@ -87,6 +87,23 @@ TEST_F(Lists, OtherListsUnderTheVersionInForceGetAHigherOne) {
     EXPECT_EQ(in_force().version, 3);
 }
 
+TEST_F(Lists, ANewDiskLearnsTheFormerDeadlinesThatItsFilesLack) {
+    Directory changed = first;
+    changed.version = 2;
+    changed.flows[0].spec.deadline *= 2;
+    propose(changed);
+    for (const std::uint64_t version : {2, 3}) {
+        cluster.power_off(2);
+        cluster[2].disk = {};
+        cluster.directory = changed;
+        cluster.directory.version = version;
+        cluster.start(2);
+        cluster.run_for(3s);
+        EXPECT_THAT(in_force().past.deadlines,
+                    ::testing::ElementsAre(FormerDeadline{first.flows[0].spec.id, first.flows[0].spec.deadline}));
+    }
+}
+
 TEST_F(Lists, NewOnesInAGatewaysFolderReachTheOthers) {
     const Directory second = with_valve(first, "PV-202", 2);
     cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, second); });

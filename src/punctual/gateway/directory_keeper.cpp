@@ -77,9 +77,15 @@ DirectoryKeeper::DirectoryKeeper(const std::shared_ptr<const Directory>& given, 
 }
 
 bool DirectoryKeeper::adopt(const Directory& directory) {
-    if (stamp_of(directory) <= stamp_ || !makes_sense(directory) || !clash(*directory_, directory).empty())
-        return false;
-    succeed(directory);
+    if (!makes_sense(directory) || !clash(*directory_, directory).empty()) return false;
+    if (stamp_of(directory) > stamp_) {
+        succeed(directory);
+        return true;
+    }
+    Directory next = *directory_;
+    inherit(next, directory);
+    if (next.past.deadlines == directory_->past.deadlines) return false;
+    succeed(std::move(next));
     return true;
 }
 

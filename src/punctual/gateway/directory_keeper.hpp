@@ -14,7 +14,7 @@ class DirectoryKeeper {
 public:
     DirectoryKeeper(const std::shared_ptr<const Directory>& given, const Notes& notes, BatchLog& log);
 
-    /// Puts it in force and on the disk, if it is newer and makes sense.
+    /// Puts it in force and on the disk, if it is newer and makes sense. An older one may still add former deadlines.
     bool adopt(const Directory& directory);
     /// The same for the one in the gateway's own folder. If that is new and can't be put in force, there is `trouble`.
     bool follow(const Directory& given);

@@ -26,6 +26,9 @@ void WiredSide::Parts::on_peer_link(Instant now, LinkId link, Address peer) {
     to_peers.send(link, revocations.all());
     ring.on_link_up(now, link, peer);
     to_peers.send(link, directory.stamp());
+    // A peer that began from its files lacks these, whatever its version.
+    if (!directory.directory().past.deadlines.empty())
+        to_peers.send(link, wire::DirectoryUpdate{directory.directory()});
     if (ring.find(peer) == nullptr) return;
     boots.on_link_up(peer);
     for (auto& blocks : serial_blocks.all()) {
