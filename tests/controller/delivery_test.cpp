@@ -71,6 +71,19 @@ TEST_P(Withheld, ReadingsMarkTheirFlowInTimeAndUntilTheyAreHandedOverAgain) {
 
 INSTANTIATE_TEST_SUITE_P(BehindAListenerOfMs, Withheld, testing::Values(130, 500));
 
+TEST_F(Delivery, AReadingThatMayHaveBeenSampledAfterClosingIsAMiss) {
+    admit(seat, pressure);
+    seat.readings.clear();
+    run_for(100ms);
+    seat.controller.close(pressure);
+    const Serial first = next_serial[pressure];
+    tell(wire::Evidence{.arrivals = {{pressure, first, payload_of(0), now - 60ms, 10ms},
+                                     {pressure, first + 1, payload_of(0), now - 5ms, 10ms}}});
+    run_for(1s);
+    EXPECT_THAT(seat.serials(), ElementsAre(first));
+    EXPECT_EQ(seat.controller.status(pressure).budget_left, seat.controller.status(pressure).budget - 1);
+}
+
 TEST_F(Delivery, AReadingWaitsNoLongerThanTheLostOnesDeadline) {
     repeat(3, 50ms, [&](int i) { sample(pressure, i == 1 ? std::nullopt : std::optional(10ms)); });
     run_for(1s);

@@ -16,6 +16,20 @@ TEST(Grants, AControllersReachTheMeshAndAReadersDoNot) {
     }
 }
 
+TEST(Grants, OfAControllerThatIsFrozenAreSetAsideUntilItGoesOn) {
+    Cluster cluster(3);
+    const Grant promise{sensor, FlowState::admitted};
+    cluster.send(0, wire::Grants{{promise}});
+    cluster.client_stopped = true;
+    cluster.run_for(2s);
+    EXPECT_EQ(cluster[0].grants[sensor], promise);
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster[0].grants[sensor], Grant{sensor});
+    cluster.client_stopped = false;
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster[0].grants[sensor], promise);
+}
+
 TEST(Grants, TheBestWordOfTheControllersThatAreThereStands) {
     Cluster cluster(2);
     GrantBook book(cluster[0]);

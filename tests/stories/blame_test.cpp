@@ -125,6 +125,18 @@ TEST_F(Blame, SlowDisksAreBlamedOnTheDisks) {
     }
 }
 
+TEST_F(Blame, DisksThatHangAreNotBlamedOnTheDevices) {
+    begin({{60s, 1s, event::SlowDisk{{0, 1, 2}, 20s}}});
+    simulation->run_for(29s);
+    for (const auto& flows : {near, remote}) {
+        for (const FlowId flow : flows) {
+            ASSERT_THAT(marks.of[flow], Not(IsEmpty()));
+            EXPECT_THAT(reasons(marks.of[flow]), Each(HasSubstr("disk")));
+            EXPECT_THAT(marks.of[flow].back().reason, HasSubstr("syncs hang"));
+        }
+    }
+}
+
 TEST_F(Blame, OneSlowDiskThatNoReadingWaitsForIsNotBlamed) {
     begin({{55s, {}, event::SlowDisk{{2}, 150ms}}, {70s, {}, event::Obstruct{{device_of(remote[0])}, 100}}});
     simulation->run_for(40s);

@@ -219,7 +219,8 @@ Cause Flow::own_trouble(Lookout& lookout) {
     if (verdict == Cause::no_route && admission_.state() == FlowState::pending) warnings_.await_path(around_.now);
     if (verdict != Cause::none && !refutes(verdict)) return verdict;
     if (warnings_.at_bad_hop(lookout, silence_.accounted_until(), around_.config.lateness)) return Cause::weak_link;
-    if (budget_left() < (admitted ? 1 : reserve(budget_)) || may_overdraw(lookout)) return Cause::budget_spent;
+    if (budget_left() < (admitted ? 1 : reserve(budget_))) return Cause::budget_spent;
+    if (may_overdraw(lookout)) return overdraws_by_its_rate() ? Cause::over_rate : Cause::budget_spent;
     return admitted && misses_too_often(lookout) ? Cause::missing : Cause::none;
 }
 

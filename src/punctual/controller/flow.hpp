@@ -91,6 +91,8 @@ protected:
     [[nodiscard]] virtual int at_risk() const = 0;
     /// Whether what can't be seen yet could overdraw the budget.
     virtual bool may_overdraw(Lookout& lookout) const = 0;
+    /// Whether that is so only because it has sent faster than it may.
+    [[nodiscard]] virtual bool overdraws_by_its_rate() const { return false; }
     /// Whether more than so many may have missed unseen, at the flow's present pace.
     virtual bool may_miss_over(Lookout& lookout, int misses) const = 0;
     /// The budget that an outage needs, without which the flow is not admitted.

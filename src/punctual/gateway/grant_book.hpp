@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "punctual/gateway/wired_side.hpp"
 #include "punctual/wire/control.hpp"
@@ -14,6 +15,8 @@ public:
     explicit GrantBook(MeshSide& mesh) : mesh_(mesh) {}
 
     void take(LinkId controller, const std::vector<Grant>& grants);
+    /// Call it now and then. The grants of a controller that has long been silent are set aside until it is heard.
+    void set_silence(LinkId controller, Duration silence);
     void on_link_down(LinkId link);
 
 private:
@@ -21,6 +24,7 @@ private:
 
     MeshSide& mesh_;
     std::map<LinkId, std::map<FlowId, Grant>> by_controller_;
+    std::set<LinkId> silent_;
 };
 
 }  // namespace punctual

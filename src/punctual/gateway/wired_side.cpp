@@ -76,6 +76,7 @@ void WiredSide::Parts::tick(Instant now) {
     const std::string not_ready = obstacle(now);
     for (const Clients::Client& client : clients.all()) {
         send_pulse(now, client, not_ready);
+        grants.set_silence(client.link, now - client.heard_at);
         if (!client.history) continue;
         client.history->tick();
         for (const auto& request : client.history->requests())

@@ -241,7 +241,8 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     skip_to(arrival.serial, sent, Witness::reading);
     last_arrived_ = arrival.sent_after;
     const Instant expires = arrival.sent_after + spec().deadline - drift_over(spec().deadline);
-    if (now > expires) {
+    // A promised reading may be missed, but none that was sampled after closing may be handed over.
+    if (now > expires || (!is_open() && arrival.sent_after + arrival.uncertainty > admission().since())) {
         around().drops.on_drop(arrival.flow, DropReason::late_at_handover);
         advance(arrival.serial, arrival.sent_after);
         skip_to(arrival.serial + 1, sent);
@@ -250,6 +251,7 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     }
     advance(arrival.serial + 1, arrival.sent_after);
     handed_over_ |= 1;
+    losses_running_ = 0;
     follow_pace(arrival.sent_after, 1);
     count_on_time(arrival.sent_after, delay);
     if (admission().admitted()) silence().add_on_time(sent, spec());
@@ -304,7 +306,10 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     };
     const Instant last = estimate(at_most);
     if (at_most > 0) succession_.on_lost(serial, at_most);
-    if (at_least > 0) follow_pace(estimate(at_least), at_least);
+    if (at_least > 0) {
+        follow_pace(estimate(at_least), at_least);
+        ++losses_running_;
+    }
     // If the gap began in the promise, what was sent after the mark already ages the promised misses.
     const std::int64_t after_mark =
         settled_until_ >= admission().admitted_from() ? std::max<std::int64_t>(0, at_least - promised) : 0;
@@ -358,6 +363,11 @@ bool ReadingFlow::may_overdraw(Lookout& lookout) const {
     return (admission().admitted() || !unsettled) && lookout.passed(budget_lasts_until() - around().config.lateness);
 }
 
+bool ReadingFlow::overdraws_by_its_rate() const {
+    return around().now <
+           may_exceed_at(budget_left(), scaled(spec().min_period, untold_gap)) - around().config.lateness;
+}
+
 bool ReadingFlow::may_miss_over(Lookout& lookout, int misses) const {
     return lookout.passed(may_exceed_at(misses, pace().present()) - around().config.lateness);
 }
@@ -371,7 +381,12 @@ bool ReadingFlow::presumed_lost(Lookout& lookout, std::int64_t messages) const {
     // A slower flow can afford to wait for its lease, and may have found another gateway by then.
     const bool costly = pace().last() * budget() <= 4 * notice;
     return costly && gateway_ && lookout.passed(pace().expected(messages) + std::max(patience(), quick_failover)) &&
-           is_lost(*gateway_);
+           is_lost(*gateway_) && !has_left_quietly();
+}
+
+bool ReadingFlow::has_left_quietly() const {
+    const std::optional<Address> present = around().outages.gateway_of(spec().device);
+    return settled_until_ > last_arrived_ && !first_offered_ && present && !is_lost(*present);
 }
 
 std::int64_t ReadingFlow::doubted(Lookout& lookout) const {
@@ -385,8 +400,10 @@ std::int64_t ReadingFlow::doubted(Lookout& lookout) const {
 }
 
 bool ReadingFlow::up_to_date() const {
-    // A reading counts as on time before the listeners have it. So a later one must show that they keep up.
-    if (around().withholding.contains(spec().id) && around().now <= pace().expected(2) + spec().deadline) return false;
+    // A slow flow's trial fits between two misses, and a reading counts as on time before the listeners have it. So a
+    // later one must get through.
+    const bool missing = losses_running_ > 1 || around().withholding.contains(spec().id);
+    if (missing && around().now <= pace().expected(2) + spec().deadline) return false;
     return settled_until_ > admission().admitted_until() && (!overdue() || around().now <= settled_until_ + patience());
 }
 

@@ -59,6 +59,7 @@ private:
     void settle(Lookout& lookout) override;
     [[nodiscard]] int at_risk() const override;
     bool may_overdraw(Lookout& lookout) const override;
+    [[nodiscard]] bool overdraws_by_its_rate() const override;
     bool may_miss_over(Lookout& lookout, int misses) const override;
     [[nodiscard]] int reserve(int budget) const override;
     [[nodiscard]] bool overdue() const override;
@@ -93,6 +94,8 @@ private:
     /// Whether this is the first reading after an outage that the loss of the flow's gateway explains.
     [[nodiscard]] bool ends_failover(std::optional<Address> last_gateway, const Arrival& arrival) const;
     [[nodiscard]] bool is_lost(Address gateway) const;
+    /// Whether its latest word, since its last reading, left none missing and came through a gateway that works.
+    [[nodiscard]] bool has_left_quietly() const;
     void wait_for_earlier(const Arrival& arrival);
     /// Whether every reading that was offered has come, or can no longer.
     bool is_settled(const Offered& offered, Lookout& lookout) const;
@@ -112,6 +115,8 @@ private:
     Instant last_arrived_ = long_ago;  ///< When the last settled reading that arrived was sent, at the earliest.
     /// Bit i: the reading `next_` - 1 - i was handed over. It only tells one kind of drop from another.
     std::uint64_t handed_over_ = 0;
+    /// How often news has shown a loss, since the last reading on time. One outage shows once, however long it was.
+    std::int64_t losses_running_ = 0;
     std::vector<Waiting> waiting_;  ///< By serial.
     std::optional<Offered> first_offered_;
     std::optional<Offered> last_offered_;

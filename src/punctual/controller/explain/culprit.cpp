@@ -35,6 +35,16 @@ const Outage* outage_behind(const Symptom& symptom, const FlowSpec& spec, const 
     return nullptr;
 }
 
+/// A gateway reports the wait of readings that have got through. While disks hang, none does.
+Duration disk_wait(const GatewayLink& own, const Surroundings& around) {
+    std::vector<Duration> syncs;
+    for (const GatewayLink& link : around.gateways.all()) {
+        if (link.prompt(around.now) && link.disk.error.empty()) syncs.push_back(link.disk.sync);
+    }
+    std::ranges::sort(syncs);
+    return syncs.size() < 2 ? own.disk.wait : std::max(own.disk.wait, syncs[1]);
+}
+
 std::optional<Address> slow_disk_behind(Cause cause, const FlowSpec& spec, const Surroundings& around) {
     if (cause != Cause::missing && cause != Cause::budget_spent && cause != Cause::device_silent) return std::nullopt;
     const std::optional<Address> gateway = around.outages.gateway_of(spec.device);
@@ -43,7 +53,8 @@ std::optional<Address> slow_disk_behind(Cause cause, const FlowSpec& spec, const
     // A command does not wait for a disk. Its receipt does, and has a second more.
     const Duration time = spec.deadline + (spec.direction == Direction::down ? 1s : 0s);
     // Heartbeats don't wait either, so only disks that keep readings for seconds can make a device seem silent.
-    if (own->disk.wait < (cause == Cause::device_silent ? notice / 2 : time / disks_share)) return std::nullopt;
+    if (disk_wait(*own, around) < (cause == Cause::device_silent ? notice / 2 : time / disks_share))
+        return std::nullopt;
     const GatewayLink* slowest = own;
     for (const GatewayLink& link : around.gateways.all()) {
         if (slowest->disk.sync < slow_sync && link.prompt(around.now)) slowest = &link;
@@ -65,7 +76,10 @@ std::optional<Culprit> find_culprit(const Symptom& symptom, const FlowSpec& spec
     const Outage* outage = outage_behind(symptom, spec, around, before);
     const bool in_upheaval = outage != nullptr && around.now < outage->from + upheaval;
     const std::optional<Address> disk = slow_disk_behind(symptom.cause, spec, around);
-    if (disk && !in_upheaval) return Culprit{Cause::slow_disk, *disk, false, true, around.now};
+    // A gateway that still answers has gone out of service for want of disks.
+    const GatewayLink* out = outage != nullptr ? around.gateways.find(outage->gateway) : nullptr;
+    const bool for_disks = out != nullptr && outage->until == never && out->prompt(around.now);
+    if (disk && (!in_upheaval || for_disks)) return Culprit{Cause::slow_disk, *disk, false, true, around.now};
     if (outage != nullptr) {
         // These two say what the flow is waiting for, which is more use once the mesh has settled.
         const bool waits = symptom.cause == Cause::shed || (symptom.cause == Cause::budget_spent && !in_upheaval);

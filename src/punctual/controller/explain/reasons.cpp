@@ -56,6 +56,14 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
             }
             if (!missed.empty())
                 return fmt::format("no gateway can reach two disks: bring back {}", fmt::join(missed, " or "));
+            for (const GatewayLink& each : around.gateways.all()) {
+                if (each.disk.sync >= notice) missed.push_back(around.roster.name(each.gateway));
+            }
+            if (!missed.empty()) {
+                return fmt::format(
+                    "no gateway can reach two disks: syncs hang on {}, so check or replace the disks there",
+                    fmt::join(missed, " and "));
+            }
             const GatewayLink* link = around.gateways.troubled(around.now);
             return fmt::format("no gateway can reach two disks ({}): check the wired network between them",
                                link != nullptr ? link->trouble : "none is ready");

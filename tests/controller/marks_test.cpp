@@ -1,0 +1,95 @@
+// That a mark comes when it should, and for the right cause.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "controller/bench.hpp"
+
+namespace punctual::controller_test {
+namespace {
+
+struct Marks : testing::Test, Bench {
+    FlowSpec& spec = directory.flows[number(pressure)].spec;
+
+    void readings(int count, std::optional<Duration> delay = 10ms) {
+        repeat(count, spec.period, [&](int) { sample(pressure, delay); });
+    }
+};
+
+TEST_F(Marks, AQuietSensorHasNoneForAGatewayThatItHasLeft) {
+    spec.period = 50ms;
+    Seat& seat = add({pressure});
+    readings(200);
+    ASSERT_EQ(seat.state(pressure), FlowState::admitted);
+    const auto heartbeats = [&] { repeat(10, 500ms, [&](int) { prove(pressure); }); };
+    seat.deaf_to = {LinkId{0}};
+    prove(pressure);
+    seat.deaf_to.clear();
+    gateways[0].running = false;
+    heartbeats();
+    EXPECT_THAT(seat.marks(pressure), testing::IsEmpty()) << seat.marks(pressure).at(0).reason;
+}
+
+TEST_F(Marks, TwoReadingsThatAreSentAsAPairAreOverRate) {
+    Seat& seat = add({pressure});
+    readings(20);
+    sample(pressure);
+    run_for(1ms);
+    readings(3);
+    ASSERT_EQ(seat.marks(pressure).size(), 1);
+    EXPECT_EQ(seat.marks(pressure).front().cause, Cause::over_rate) << seat.marks(pressure).front().reason;
+}
+
+class AllLate : public Marks, public testing::WithParamInterface<int> {};
+
+TEST_P(AllLate, ASlowFlowIsMarkedByItsThirdReadingAndStaysSo) {
+    spec.period = spec.min_period = 1ms * GetParam();
+    Seat& seat = add({pressure});
+    const auto run = [&](int count, Duration delay) {
+        repeat(count * GetParam() / 500, 500ms,
+               [&](int i) { i % (GetParam() / 500) == 0 ? sample(pressure, delay) : prove(pressure); });
+    };
+    run(300, 10ms);
+    ASSERT_EQ(seat.state(pressure), FlowState::admitted);
+    seat.statuses.clear();
+    const Instant due = now + 2 * spec.period + spec.deadline + 250ms;
+    run(30, 200ms);
+    ASSERT_FALSE(seat.statuses.empty());
+    EXPECT_LE(seat.statuses.front().since, due);
+    EXPECT_THAT(seat.statuses, testing::Each(testing::Field(&FlowStatus::state, FlowState::degraded)));
+}
+
+INSTANTIATE_TEST_SUITE_P(PeriodMs, AllLate, testing::Values(1000, 2000, 4000, 10'000));
+
+TEST_F(Marks, KnownIssueALossOfAThirdThatNoHopSeesIsMarkedLate) {
+    Seat& seat = add({pressure});
+    readings(300);
+    const Instant first_miss = now;
+    repeat(60, 500ms, [&](int i) {
+        i % 2 == 0 ? sample(pressure, i % 6 == 0 ? std::nullopt : std::optional(10ms)) : prove(pressure);
+    });
+    const Duration took = seat.marks(pressure).at(0).since - first_miss;
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(took, 2s), "took");
+}
+
+TEST_F(Marks, KnownIssueAFlowThatHasUsedUpItsAllowanceStaysOutForOverAMinute) {
+    spec.period = spec.min_period = 100ms;
+    spec.q = 0.9;
+    Seat& seat = add({pressure});
+    const auto await_admission = [&] {
+        const Instant from = now;
+        while (seat.state(pressure) != FlowState::admitted && now < from + 300s) readings(1);
+        return now - from;
+    };
+    for (int outage = 0; outage < 4; ++outage) {
+        await_admission();
+        readings(30, std::nullopt);
+    }
+    readings(200);
+    readings(30, std::nullopt);
+    const Duration out_for = await_admission();
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(out_for, 60s), "out_for");
+}
+
+}  // namespace
+}  // namespace punctual::controller_test
