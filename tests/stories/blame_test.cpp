@@ -144,6 +144,20 @@ TEST_F(Blame, OneSlowDiskThatNoReadingWaitsForIsNotBlamed) {
     EXPECT_THAT(reasons(marks.of[remote[0]]), Each(Not(HasSubstr("disk"))));
 }
 
+TEST_F(Blame, ANewControllerOfAPlantThatHasBeenRunningRefusesADeadSensorWithinTenSeconds) {
+    begin({{55s, {}, event::PowerOff{{device_of(near[1])}}}});
+    simulation->run_for(15s);
+    sim::ControllerNode& late = simulation->add_controller({.name = "late"});
+    simulation->run_for(100ms);
+    late.act([&](ControlPort& port) {
+        port.subscribe(watched);
+        for (const FlowId flow : {near[0], near[1]}) port.open(flow);
+    });
+    simulation->run_for(10s);
+    EXPECT_THAT(watched.of[near[0]], IsEmpty());
+    EXPECT_THAT(watched.of[near[1]], testing::ElementsAre(Field(&FlowStatus::cause, Cause::never_heard)));
+}
+
 TEST_F(Blame, AValveIsNotOnItsOwnPath) {
     begin({{60s, {}, event::PowerOff{{device_of(near[2])}}}});
     simulation->run_for(30s);

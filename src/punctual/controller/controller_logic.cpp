@@ -98,6 +98,11 @@ void Controller::Logic::on_message(LinkId link, ByteView bytes) {
 
 void Controller::Logic::handle(GatewayLink& from, const wire::Pulse& pulse) {
     around.gateways.on_pulse(around.now, from, pulse);
+    // Clocks drift, and a second more or less is not worth a review.
+    if (const Duration age = std::min<Duration>(pulse.running_for, 1h); age > around.now - around.cold_start + 1s) {
+        around.cold_start = around.now - age;
+        flows.review_all();
+    }
     if (around.others.on_word(from.gateway, pulse.stopped)) flows.review_all();
     review_gateways();
 }

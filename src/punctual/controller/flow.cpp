@@ -7,7 +7,7 @@
 namespace punctual::control {
 namespace {
 
-// The promises are 60 s after a cold start and 10 s after opening. The mesh may have started before the controller.
+// The promises are 60 s after a cold start and 10 s after opening.
 constexpr Duration decision_after_start = 45s;
 constexpr Duration decision_after_opening = 9s;
 // A flow that was shed reports only every 6 s.
@@ -39,7 +39,7 @@ void Flow::open() {
     open_ = true;
     lease_.forget();
     trial_.clear();
-    admission_.open(std::max(around_.started + decision_after_start, around_.now + decision_after_opening));
+    opened_ = around_.now;
     if (admission_.state() != FlowState::closed) {
         if (!around_.observer()) around_.feed.add(status(), last_note_);
         return;
@@ -127,6 +127,7 @@ Instant Flow::review() {
 void Flow::judge(Lookout& lookout) {
     // A controller that did not run could tell its application nothing, but the lease ran out all the same.
     const Instant lapsed = around_.thawing ? lease_.end() : around_.now;
+    admission_.decide_by(std::max(around_.cold_start + decision_after_start, opened_ + decision_after_opening));
     if (forced_) {
         silence_.clear();
         if (admission_.admitted() || !admission_.judge(lookout, find_trouble(lookout), lapsed)) return;

@@ -188,6 +188,7 @@ private:
     FlowSpec spec_;
     int budget_ = 0;
     bool open_ = false;
+    Instant opened_;
     bool forced_ = false;
     bool marked_ = false;  ///< Its last promise ended in a mark, which leaves aside the misses that are found later.
     Admission admission_;

@@ -43,6 +43,8 @@ struct Surroundings {
     GatewayLinks gateways;
     Instant now;
     Instant started;
+    /// The plant has run since then at least.
+    Instant cold_start = started;
     /// The time of day less the clock's reading.
     Duration day_offset{};
     /// While it catches up with a time in which it did not run, and every lease ran out.

@@ -180,7 +180,7 @@ void WiredSide::Parts::send_pulse(Instant now, const Clients::Client& client, co
     const wire::DiskReport disk{log.sync_time(now), log.error().value_or(""), replicator.mean_wait()};
     to_clients.send(client.link, wire::Pulse{client.clock.beat(now), trouble.empty(), trouble, disk, clients.stopped(),
                                              static_cast<std::uint32_t>(std::lround(counters.load)),
-                                             client.hello ? standing.life_to_tell() : std::nullopt});
+                                             client.hello ? standing.life_to_tell() : std::nullopt, now - started_at});
 }
 
 }  // namespace punctual

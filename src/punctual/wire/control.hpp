@@ -42,8 +42,10 @@ struct Pulse {
     std::vector<std::uint64_t> stopped;
     std::uint32_t load = 0;             ///< The readings and receipts that it has lately heard each second.
     std::optional<std::uint64_t> life;  ///< Once its disk accounts for it, and for the one in the `Hello`.
+    Duration running_for{};
     static auto fields(auto& self) {
-        return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load, self.life);
+        return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load, self.life,
+                        self.running_for);
     }
 };
 

@@ -9,7 +9,8 @@ namespace punctual::control {
 /// A flow's state. It is `admitted` exactly while there is no trouble, but that a mark lasts 2 s.
 class Admission {
 public:
-    void open(Instant decide_by) { decide_by_ = decide_by; }
+    /// A flow that is still pending then is refused.
+    void decide_by(Instant latest) { decide_by_ = latest; }
     void close(Instant now) { enter(now, FlowState::closed, Cause::none); }
     /// The flow may have been marked as late as this, here or by another controller.
     void hold_mark(Instant marked);
