@@ -22,6 +22,27 @@ TEST_F(DeafSensor, IsToldItsStateWithinAMinute) {
     root->set_grant({sensor_flow.id, FlowState::admitted});
     run_for(1min);
     ASSERT_NE(dead_channel, 0);
+    EXPECT_THAT(states, testing::ElementsAre(FlowState::admitted));
+}
+
+/// The sensor's channel goes dead after it has heard its gateway there.
+class DeafenedSensor : public testing::Test, protected Rig {
+protected:
+    DeafenedSensor() {
+        open(sensor_flow);
+        run_for(1min);
+        dead_channel = device_channel();
+        root->set_grant({sensor_flow.id, FlowState::admitted});
+    }
+};
+
+TEST_F(DeafenedSensor, IsToldItsStateOnceItsClockMayHaveDrifted) {
+    run_for(12min);
+    EXPECT_THAT(states, testing::ElementsAre(FlowState::admitted));
+}
+
+TEST_F(DeafenedSensor, KnownIssueIsNotToldItsStateWithinAMinute) {
+    run_for(1min);
     EXPECT_NONFATAL_FAILURE(EXPECT_THAT(states, testing::ElementsAre(FlowState::admitted)), "states");
 }
 

@@ -28,7 +28,7 @@ protected:
     Duration held_for{};
 };
 
-TEST_F(HeldFrames, OnEachOfEightHopsMakeNoReadingLate) {
+TEST_F(HeldFrames, KnownIssueOnEachOfEightHopsMakeAReadingLate) {
     two_gateways();
     for (int i = 1; i < 8; ++i) repeater(i, 0);
     const FlowId sensor = flow(8, 0, {.period = 1s, .deadline = 80ms, .q = 0.9});
@@ -61,7 +61,7 @@ TEST_F(DeadChannel, DoesNotLetASensorsClockDriftUntilItsReadingsAreLate) {
     begin(603s);
     run_until(600s);
     ASSERT_NE(dead, 0);
-    EXPECT_NONFATAL_FAILURE(EXPECT_GT(arrived(sensor, 300s, 599s), 0.95), "arrived");
+    EXPECT_GT(arrived(sensor, 300s, 599s), 0.95);
 }
 
 }  // namespace

@@ -53,6 +53,7 @@ Topology::Topology(Instant now, const StationConfig& config, std::size_t root_ra
       probes_(now, neighbours_, uplinks_, random),
       survey_(neighbours_, config.hardware.channels, random),
       standby_(self_, neighbours_, survey_, random),
+      ear_check_(neighbours_, config.hardware.clock_ppm),
       listening_(is_root_ ? spread_channels(choice_.homes(), root_radios - (root_radios >= radios_to_spare_one ? 1 : 0),
                                             config.address)
                           : std::vector{choice_.choose({}, nullptr)}),
@@ -156,7 +157,11 @@ void Topology::check_earshot(Instant now) {
 
 void Topology::move_channel(Instant now) {
     choice_.dislike(listening_.front());
-    listening_ = {choice_.choose(neighbours_.all(), uplinks_.best())};
+    move_to(now, choice_.choose(neighbours_.all(), uplinks_.best()));
+}
+
+void Topology::move_to(Instant now, Channel channel) {
+    listening_ = {channel};
     if (!announced_) return;
     beacons_.announce(now);
     offers_.hurry(now);
@@ -171,6 +176,15 @@ void Topology::return_home(Channel home) {
 
 void Topology::on_packet(Instant now, const Reception& reception, const Packet& packet,
                          const FrameGuard::Opened& opened) {
+    const Channel own = listening_.front();
+    learn_from(now, reception, packet, opened);
+    if (is_root_ || reception.channel != own) return;
+    const bool faint = signal_margin_db(reception.rssi_dbm, sensitivity_dbm_) < weak_margin_db;
+    ear_check_.on_heard(now, reception.frame.source, own, faint);
+}
+
+void Topology::learn_from(Instant now, const Reception& reception, const Packet& packet,
+                          const FrameGuard::Opened& opened) {
     const Address sender = reception.frame.source;
     if (packet.expected_rank ? !packet.returned : packet.advert.rank < uplinks_.rank()) earshot_.on_heard_from_above();
     if (opened.drifted) {
@@ -229,6 +243,8 @@ void Topology::on_packet(Instant now, const Reception& reception, const Packet& 
 void Topology::on_try(Instant now, const Try& ended) {
     if (ended.load == Try::Load::offers && ended.went) offers_.on_try(now, ended.arrived);
     if (std::exchange(greeting_.under_way, false) && ended.arrived) greeting_ = {};
+    if (const auto channel = is_root_ ? std::nullopt : ear_check_.on_try(now, ended, listening_.front()))
+        move_to(now, *channel);
     uplinks_.turnover().on_try(ended.arrived);
     if (ended.arrived) ended.to->answered_at = now;
     if (survey_.on_try(now, ended) || standby_.on_try(ended)) return;
@@ -341,7 +357,7 @@ void Topology::refresh(Instant now) {
 Instant Topology::chore_due() const {
     return std::min({uplinks_.question().due, beacons_.due(), offers_.due(), probes_.due(), survey_.due(),
                      standby_.due(), standby_.hello_due(), uplinks_.turnover().hello_due(), settle_at_,
-                     ask_for_beacon_at_, greeting_.due});
+                     ask_for_beacon_at_, greeting_.due, ear_check_.due()});
 }
 
 bool Topology::chore_is_urgent(Instant now) const {
@@ -413,6 +429,10 @@ std::optional<Chore> Topology::take_chore(Instant now, const Lifetime& lifetime,
             packet.solicits = true;
             return greeting(uplinks_.ways().front().next);
         }
+    }
+    if (Neighbour* unheard = now >= ear_check_.due() ? ear_check_.take(now) : nullptr) {
+        packet.solicits = true;
+        return greeting(unheard);
     }
     if (Neighbour* mistaken = offers_.fill_correction(now, packet)) return unicast(Chore::Kind::probe, mistaken);
     if (Neighbour* parent = now >= offers_.round_due() ? offers_.fill(now, packet) : nullptr) {

@@ -2,6 +2,7 @@
 
 #include "punctual/mesh/graph/beacons.hpp"
 #include "punctual/mesh/graph/channel_choice.hpp"
+#include "punctual/mesh/graph/ear_check.hpp"
 #include "punctual/mesh/graph/earshot.hpp"
 #include "punctual/mesh/graph/jam_watch.hpp"
 #include "punctual/mesh/graph/offers.hpp"
@@ -76,6 +77,7 @@ public:
     Downlinks& downlinks() { return downlinks_; }
 
 private:
+    void learn_from(Instant now, const Reception& reception, const Packet& packet, const FrameGuard::Opened& opened);
     void on_advert(Instant now, Address sender, const Advert& advert, bool whole);
     void learn_from(Instant now, Neighbour& neighbour, const Try& ended);
     void refresh(Instant now);
@@ -85,6 +87,7 @@ private:
     void return_home(Channel home);
     void check_earshot(Instant now);
     void move_channel(Instant now);
+    void move_to(Instant now, Channel channel);
     [[nodiscard]] Hello hello(Instant now, const Lifetime& lifetime) const;
 
     Address self_;
@@ -101,6 +104,7 @@ private:
     Probes probes_;
     Survey survey_;
     Standby standby_;
+    EarCheck ear_check_;
     std::vector<Channel> listening_;
     std::optional<Channel> home_;  ///< Where an orphan listened before it began to try other channels.
     /// A hello to one neighbour, which is tried until it is acknowledged.

@@ -24,6 +24,14 @@ struct Neighbour {
         bool depends = false;
     };
 
+    /// How it is heard on this node's own channel.
+    struct Word {
+        Instant since;  ///< Its last frame there, or else when this node began to wait for one.
+        Channel channel = 0;
+        bool heard = false;
+        std::uint8_t doubt = 0;  ///< Rises with each ask for a beacon, and falls with each frame.
+    };
+
     Address address{};
     Channel channel = 0;
     Need need = Need::none;           ///< Until `way_down_until`.
@@ -49,6 +57,7 @@ struct Neighbour {
     Instant listens_out_until = Instant::min();
     Instant answered_at = Instant::min();  ///< On any channel.
     Visits visits;
+    Word word;
     Lifetime lifetime;
     ChannelSet root_channels;
     FrameGuard::Taken taken;
