@@ -96,6 +96,18 @@ TEST_F(HistoryTest, AReceiptThatCameAgainAfterAClockStepIsOneRow) {
     EXPECT_EQ(ask({.flow = valve}).rows.size(), 1);
 }
 
+TEST_F(HistoryTest, ARemovedRowTurnsNoSensorIntoAValveNorBack) {
+    Directory changed = directory;
+    changed.version = 2;
+    std::ranges::swap(changed.flows[number(pressure)], changed.flows[number(valve)]);
+    tell(wire::DirectoryUpdate{changed});
+    for (const FlowId flow : {pressure, valve}) {
+        gateways[0].rows.push_back({.flow = flow, .serial = 1'000'000, .at = UtcTime{1000h}});
+        gateways[1].rows.push_back({.flow = flow, .serial = 1'000'000, .at = UtcTime{1001h}});
+        EXPECT_EQ(std::ranges::count(ask({.flow = flow}).rows, 1'000'000, &HistoryRow::serial), flow == valve ? 1 : 2);
+    }
+}
+
 TEST_F(HistoryTest, ALimitSaysWhetherThereIsMore) {
     EXPECT_TRUE(ask({.flow = pressure, .limit = rows - 1}).more);
     EXPECT_FALSE(ask({.flow = pressure, .limit = rows}).more);

@@ -44,6 +44,17 @@ TEST_F(RestoredPlant, ItsOtherListsAreTakenWhateverTheirVersion) {
     }
 }
 
+TEST_F(RestoredPlant, AFlowThatIsRemovedIsClosedForWhoeverStillAsks) {
+    seat.controller.open(valve);
+    std::erase_if(changed.flows, [](const FlowEntry& flow) { return flow.spec.id == valve; });
+    changed.version = 3;
+    hear(gateway_count, changed);
+    EXPECT_EQ(seat.controller.status(valve).state, FlowState::closed);
+    EXPECT_FALSE(seat.controller.status(valve).in_charge);
+    seat.controller.close(valve);
+    EXPECT_THROW(seat.controller.open(valve), std::invalid_argument);
+}
+
 TEST_F(RestoredPlant, GatewaysThatAreBehindAnotherAreNotFollowed) {
     hear(gateway_count - 1, directory);
     run_for(10s);

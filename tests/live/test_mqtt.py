@@ -91,6 +91,14 @@ class Mqtt(LiveTest):
         self.start("mqtt", "--broker", self.port, "--ca-file", trusted)
         eventually(lambda: self.messages("punctual/readings/PT-1.PV", "--cafile", str(trusted)))
 
+    def test_a_broker_that_demands_a_client_certificate_is_named(self) -> None:
+        self.call("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=broker", "-addext",
+                  "subjectAltName=IP:127.0.0.1", "-keyout", "broker.key", "-out", "broker.pem")
+        trusted = self.scratch / "broker.pem"
+        self.start_broker(f"require_certificate true\ncafile {trusted}\ncertfile {trusted}\n"
+                          f"keyfile {trusted.with_suffix('.key')}")
+        self.assertIn("client certificate", self.punctual("mqtt", "--broker", self.port, "--ca-file", trusted, status=3))
+
     def test_an_expired_certificate_is_named(self) -> None:
         self.call("openssl", "req", "-newkey", "ed25519", "-nodes", "-subj", "/CN=localhost", "-keyout", "broker.key",
                   "-out", "request.pem")

@@ -17,6 +17,23 @@ TEST(Loop, SeesALastDutyThroughStopsAndKeepsThem) {
     EXPECT_TRUE(loop.stopped());
 }
 
+TEST(Loop, SeesALastDutyThatAHandlerBeginsThroughOnceThatHasReturned) {
+    for (const bool stops : {true, false}) {
+        Loop loop;
+        bool returned = false;
+        bool written = false;
+        bool written_in_time = false;
+        loop.post([&] {
+            loop.post([&] { written = true; });
+            loop.see_through([&] { return written_in_time = written; }, 1s);
+            returned = true;
+            if (stops) loop.stop();
+        });
+        stops ? loop.run() : void(loop.run_until([&] { return returned; }, 30s));
+        EXPECT_TRUE(written_in_time);
+    }
+}
+
 TEST(Loop, SeesALastDutyThroughExceptionsAndThrowsTheFirst) {
     Loop loop;
     int turns = 0;

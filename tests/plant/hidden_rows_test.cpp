@@ -52,5 +52,20 @@ TEST_F(HiddenRows, NorIsAColumnIgnoredForARemarkInItsHeading) {
     EXPECT_THAT(mistakes(), ElementsAre(HasSubstr("did you mean \"priority\""), HasSubstr("did you mean \"loop\"")));
 }
 
+TEST_F(HiddenRows, NorALimitForTheWordsOfItsHeading) {
+    const auto mistakes_with = [&](const std::string& headings) {
+        write("flows.csv",
+              "flow,device,direction,period_ms,deadline_ms,q," + headings + "\nA,PT-1,up,100,100,0.9,0,9\n");
+        return mistakes();
+    };
+    for (const char* headings : {"Min (%),Max [bar]", "Min.,Max value", "Minimum,Maximum"}) {
+        EXPECT_THAT(mistakes_with(headings),
+                    ElementsAre(HasSubstr("did you mean \"min\""), HasSubstr("did you mean \"max\"")));
+    }
+    EXPECT_THAT(mistakes_with("Minimum period (ms),Loop name"),
+                ElementsAre(HasSubstr("did you mean \"min_period_ms\""), HasSubstr("did you mean \"loop\"")));
+    EXPECT_THAT(mistakes_with("MAC,Max pressure rating"), ElementsAre());
+}
+
 }  // namespace
 }  // namespace punctual

@@ -123,6 +123,7 @@ std::string MqttLink::objection() const {
                                                                  ? "it is for another host"
                                                                  : X509_verify_cert_error_string(error));
     }
+    if (wants_certificate_) return "it demands a client certificate, and the bridge has none: let it in by password";
     const int answer = answer_;
     const bool may_pass = answer == MQTT_RC_SERVER_UNAVAILABLE || answer == MQTT_RC_SERVER_BUSY;
     return answer > 0 && !may_pass ? mosquitto_reason_string(answer) : "";
@@ -164,6 +165,7 @@ void MqttLink::set_callbacks() {
         // A new connection starts with nothing queued.
         link.waiting_ = 0;
         link.certificate_error_ = X509_V_OK;
+        link.wants_certificate_ = false;
         const std::scoped_lock lock(link.lag_mutex_);
         link.lag_ = {};
         link.connected_ = reason == 0;
@@ -181,7 +183,9 @@ void MqttLink::set_callbacks() {
         link.lag_.on_answer(message, net::machine_now());
     });
     // Its errors say only that the check failed, and it frees the session that knows why before it returns.
-    mosquitto_log_callback_set(client_.get(), [](mosquitto* client, void* owner, int level, const char* /*text*/) {
+    mosquitto_log_callback_set(client_.get(), [](mosquitto* client, void* owner, int level, const char* text) {
+        if (std::string_view(text).find("alert certificate required") != std::string_view::npos)
+            static_cast<MqttLink*>(owner)->wants_certificate_ = true;
         const auto* session = level == MOSQ_LOG_ERR ? static_cast<const SSL*>(mosquitto_ssl_get(client)) : nullptr;
         if (session != nullptr) static_cast<MqttLink*>(owner)->certificate_error_ = SSL_get_verify_result(session);
     });

@@ -75,7 +75,7 @@ struct ControllerClient::Parts {
 };
 
 ControllerClient::ControllerClient(net::Loop& loop, const Access& access, const ControllerOptions& options)
-    : parts_(std::make_unique<Parts>(loop, access, options)) {}
+    : parts_(std::make_shared<Parts>(loop, access, options)) {}
 
 ControllerClient::~ControllerClient() = default;
 
@@ -99,7 +99,11 @@ std::string ControllerClient::refusal() const {
 
 void ControllerClient::finish(Duration patience) {
     parts_->call([&] { parts_->controller.wind_up(now() + patience / 2); });
-    parts_->waker.loop().see_through([this] { return parts_->controller.history_kept(); }, patience);
+    const auto kept = [weak = std::weak_ptr(parts_)] {
+        const auto parts = weak.lock();
+        return !parts || parts->controller.history_kept();
+    };
+    parts_->waker.loop().see_through(kept, patience);
 }
 
 FlowSpec ControllerClient::spec(std::string_view name) const {

@@ -42,7 +42,8 @@ public:
     [[nodiscard]] std::string refusal() const;
     /// For a planned exit: it closes its valves, and later commands are `not_sent`. Runs the loop until the gateways
     /// have kept this controller's history, or `patience` is over. Commands in flight get half of that for a receipt.
-    /// Neither a stop of the loop nor a listener that throws cuts it short.
+    /// Neither a stop of the loop nor a listener that throws cuts it short. From a listener or a timer it returns at
+    /// once, and the loop does the waiting before it stops.
     void finish(Duration patience = 2s);
     /// These two throw BadInput for a name that the plant lacks.
     [[nodiscard]] FlowSpec spec(std::string_view name) const;
@@ -69,7 +70,7 @@ public:
 
 private:
     struct Parts;
-    std::unique_ptr<Parts> parts_;
+    std::shared_ptr<Parts> parts_;
 };
 
 }  // namespace punctual::client

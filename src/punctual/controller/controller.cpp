@@ -81,6 +81,7 @@ void Controller::open(FlowId flow) {
 }
 
 void Controller::close(FlowId flow) {
+    if (logic_->flows.find_removed(flow) != nullptr) return;
     logic_->flow(flow).close();
     logic_->flows.review(logic_->flow(flow));
 }

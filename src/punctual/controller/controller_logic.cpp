@@ -334,6 +334,8 @@ void Controller::Logic::send_statuses() {
 }
 
 FlowStatus Controller::Logic::status(FlowId id) const {
+    // Listeners hear a flow's last news before they hear of its removal.
+    if (const control::Flow* removed = flows.find_removed(id)) return removed->status();
     return mirror_ && flow(id).is_open() ? mirror_->shown(flow(id).status()) : flow(id).status();
 }
 

@@ -68,6 +68,10 @@ Flow* FlowTable::find(FlowId flow) const {
     return number(flow) < slots_.size() && slots_[number(flow)].listed ? slots_[number(flow)].flow.get() : nullptr;
 }
 
+const Flow* FlowTable::find_removed(FlowId flow) const {
+    return number(flow) < slots_.size() && !slots_[number(flow)].listed ? slots_[number(flow)].flow.get() : nullptr;
+}
+
 ValveFlow* FlowTable::find_valve(FlowId flow) const { return dynamic_cast<ValveFlow*>(find(flow)); }
 
 template <class Item>

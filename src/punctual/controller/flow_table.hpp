@@ -16,6 +16,8 @@ public:
 
     /// Adds and changes flows, and closes those that are no longer listed.
     void set_directory(const Directory& directory);
+    /// Null unless it was listed earlier in this controller's life, and is not now.
+    [[nodiscard]] const Flow* find_removed(FlowId flow) const;
     /// Null for a flow that is not listed, or is not of that kind.
     [[nodiscard]] Flow* find(FlowId flow) const;
     [[nodiscard]] ValveFlow* find_valve(FlowId flow) const;

@@ -32,6 +32,7 @@ struct Loop::Parts {
     asio::io_context context{1};
     asio::executor_work_guard<asio::io_context::executor_type> keep_running = asio::make_work_guard(context);
     std::list<asio::signal_set> signals;
+    std::vector<std::pair<std::function<bool()>, MachineTime>> duties;  ///< Begun by handlers, each with its limit.
 };
 
 Loop::Loop() : parts_(std::make_unique<Parts>()) {}
@@ -39,6 +40,7 @@ Loop::~Loop() = default;
 
 void Loop::run() {
     parts_->context.run();
+    see_duties_through();
     parts_->context.restart();
 }
 
@@ -46,11 +48,21 @@ bool Loop::run_until(const std::function<bool()>& done, Duration patience) {
     const auto limit = std::chrono::steady_clock::now() + patience;
     while (!done() && parts_->context.run_one_until(limit) > 0) {
     }
+    see_duties_through();
     return done();
+}
+
+void Loop::see_duties_through() {
+    for (const auto& [done, limit] : std::exchange(parts_->duties, {})) see_through(done, limit - machine_now());
 }
 
 void Loop::see_through(const std::function<bool()>& done, Duration patience) {
     const MachineTime limit = machine_now() + patience;
+    // A loop that ran inside a handler would get neither what that has posted, nor anything more from its link.
+    if (parts_->context.get_executor().running_in_this_thread()) {
+        parts_->duties.emplace_back(done, limit);
+        return;
+    }
     bool told_to_stop = false;
     std::exception_ptr thrown;
     while (!done() && machine_now() < limit) {

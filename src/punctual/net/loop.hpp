@@ -25,7 +25,8 @@ public:
     /// Runs until `done` holds, which it returns, or `patience` is over, or `stop`.
     bool run_until(const std::function<bool()>& done, Duration patience);
     /// The same, but for a last duty: a `stop`, earlier or meanwhile, waits until it returns, and so does the first
-    /// exception from a handler.
+    /// exception from a handler. Called from a handler, it returns at once, and `run` or `run_until` sees the duty
+    /// through.
     void see_through(const std::function<bool()>& done, Duration patience);
     /// Runs what is ready, without waiting.
     void poll();
@@ -43,6 +44,8 @@ public:
     asio::io_context& context();
 
 private:
+    void see_duties_through();
+
     struct Parts;
     std::unique_ptr<Parts> parts_;
 };

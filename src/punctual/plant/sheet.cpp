@@ -21,10 +21,13 @@ bool has(const std::vector<std::string_view>& names, std::string_view name) {
     return std::ranges::find(names, name) != names.end();
 }
 
-// "Priority (0-255)" and "Loop ID" may well mean priority and loop.
+// "Priority (0-255)", "Loop ID" and "Maximum value" may well mean priority, loop and max.
 std::string stem_of(std::string_view heading) {
-    std::string name = column_name(heading.substr(0, heading.find_first_of("([")));
-    if (name.ends_with("_id")) name.resize(name.size() - 3);
+    std::string name = column_name(heading);
+    for (const std::string_view suffix : {".", "_id", "_name", "_tag", "_level", "_value"}) {
+        if (name.ends_with(suffix)) name.resize(name.size() - suffix.size());
+    }
+    if (name.starts_with("minimum") || name.starts_with("maximum")) name.erase(3, 4);
     return name;
 }
 
@@ -115,12 +118,15 @@ void Sheet::read_header(const CsvRow& header, const Layout& layout) {
             others.push_back(header.cells[i]);
         }
     }
-    for (const std::string_view name : layout.short_optional) std::erase(absent, name);
     // Other columns are the user's own, unless one looks like a column that we would otherwise fill with defaults.
     for (const std::string& heading : others) {
         const std::string name = column_name(heading);
-        std::optional<std::string> meant(nearest(name, absent));
-        if (has(absent, stem_of(heading))) meant = stem_of(heading);
+        std::vector<std::string_view> long_names = absent;
+        std::erase_if(long_names, [&](std::string_view column) { return has(layout.short_optional, column); });
+        std::optional<std::string> meant(nearest(name, long_names));
+        for (const std::string& stem : {stem_of(heading.substr(0, heading.find_first_of("(["))), stem_of(heading)}) {
+            if (has(absent, stem)) meant = stem;
+        }
         if (meant) {
             place.blame(fmt::format("unknown column {}; did you mean {}?", shown(name), shown(*meant)));
             std::erase(absent, *meant);
