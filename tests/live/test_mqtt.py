@@ -97,7 +97,8 @@ class Mqtt(LiveTest):
         trusted = self.scratch / "broker.pem"
         self.start_broker(f"require_certificate true\ncafile {trusted}\ncertfile {trusted}\n"
                           f"keyfile {trusted.with_suffix('.key')}")
-        self.assertIn("client certificate", self.punctual("mqtt", "--broker", self.port, "--ca-file", trusted, status=3))
+        refusal = self.punctual("mqtt", "--broker", self.port, "--ca-file", trusted, status=3)
+        self.assertIn("client certificate", refusal)
 
     def test_an_expired_certificate_is_named(self) -> None:
         self.call("openssl", "req", "-newkey", "ed25519", "-nodes", "-subj", "/CN=localhost", "-keyout", "broker.key",
