@@ -2,6 +2,7 @@
 import contextlib
 import os
 import shutil
+import socket
 import subprocess
 import urllib.request
 
@@ -70,6 +71,27 @@ class RenamedGateways(LiveTest):
         shutil.rmtree(folder)
         (self.scratch / "backup").rename(folder)
         self.run_gateways()
+
+    def test_a_start_that_finds_its_port_taken_puts_nothing_in_doubt(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as taken:
+            for name in GATEWAYS[:2]:
+                for option in "--metrics", "--listen":
+                    self.punctual("gateway", self.state / "gateways" / name,
+                                  f"{option}=127.0.0.1:{taken.getsockname()[1]}", status=3)
+        self.run_gateways()
+        answer = self.history()
+        self.assertEqual(answer.returncode, 0, answer.stderr)
+
+    def test_a_gateway_that_has_left_keeps_its_rows(self) -> None:
+        gateways = self.run_gateways()
+        controller = self.start("controller", "--access", self.access)
+        rows = eventually(lambda: self.attempt("history", "--access", self.access, "--kind=gateways", GATEWAYS[0]))
+        for part in controller, *gateways:
+            self.finish(part, interrupt=True)
+        self.rename(0)
+        self.run_gateways()
+        for names in (), (GATEWAYS[0],):
+            self.assertIn(rows[0], self.attempt("history", "--access", self.access, "--kind=gateways", *names))
 
     def test_a_running_gateway_mends_a_mark_that_was_copied_over_its_own(self) -> None:
         self.run_gateways()

@@ -34,7 +34,10 @@ void print_text(const change::Outcome& outcome) {
     if (const auto& rollout = outcome.rollout) {
         fmt::print("Version {} is in force on {}.\n", rollout->version, fmt::join(rollout->told, ", "));
         for (const std::string& name : rollout->silent) {
-            fmt::print("{} does not answer. It takes the change from the others when it is back.\n", name);
+            fmt::print(
+                "{} has not confirmed it: it is off, out of reach, or its disk has failed. It takes the change from "
+                "the others.\n",
+                name);
         }
     } else {
         fmt::print("Nothing has changed.\n");

@@ -94,9 +94,9 @@ public:
 private:
     /// Those that have rows of the kind that was asked for: at least one.
     [[nodiscard]] std::vector<FlowEntry> chosen_in(const Directory& directory) const {
+        if (kind_ == "gateways") return gateways_in(directory);
         const FlowChoice choice(directory, plant_.words());
         std::vector<FlowEntry> flows;
-        if (kind_ == "gateways") return gateways_in(directory, choice);
         std::ranges::copy_if(directory.flows, std::back_inserter(flows), [&](const FlowEntry& flow) {
             const bool sensor = flow.spec.direction == Direction::up;
             return choice.has(flow) && (!kind_ || kind_ == "status" || (kind_ == "readings") == sensor);
@@ -106,7 +106,16 @@ private:
     }
 
     /// History keeps a gateway's rows under its address, as if that were a flow's number.
-    static std::vector<FlowEntry> gateways_in(const Directory& directory, const FlowChoice& choice) {
+    [[nodiscard]] std::vector<FlowEntry> gateways_in(Directory directory) const {
+        for (const Departure& gone : directory.past.departures) {
+            const auto listed = std::ranges::find(directory.devices, gone.address, &DeviceEntry::address);
+            if (listed == directory.devices.end()) {
+                directory.devices.push_back({gone.name, gone.address, Role::gateway});
+            } else {
+                listed->role = Role::gateway;
+            }
+        }
+        const FlowChoice choice(directory, plant_.words());
         std::vector<FlowEntry> gateways;
         for (const DeviceEntry& device : directory.devices) {
             if (device.role == Role::gateway && choice.has(device))

@@ -86,8 +86,12 @@ void ControllerClient::connect(Duration patience) {
         throw std::runtime_error(fmt::format("no gateway answers: the plant is not running or out of reach\n  {}",
                                              fmt::join(parts_->wire.failures(), "\n  ")));
     }
-    // History is whole only with the other gateways too. A controller has valves to see to, and does not wait.
-    if (parts_->observer) loop.run_until([this] { return !parts_->wire.dialling(); }, wait_for_others);
+    // History is whole only with the other gateways too. A controller has valves to see to, and waits for fewer.
+    const auto has_newest = [this] {
+        const Controller::ListsHeard heard = parts_->controller.lists_heard();
+        return (heard.from_all_links && !parts_->wire.dialling()) || (heard.from_majority && !parts_->observer);
+    };
+    loop.run_until(has_newest, wait_for_others);
 }
 
 bool ControllerClient::unreachable() const { return parts_->wire.all_dials_failed(); }

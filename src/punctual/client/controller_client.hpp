@@ -32,8 +32,9 @@ public:
     ControllerClient(net::Loop& loop, const Access& access, const ControllerOptions& options = {});
     ~ControllerClient() override;
 
-    /// Runs the loop until a gateway has sent the plant's directory. An observer gives the other gateways up to 1 s
-    /// more. Throws std::runtime_error, with each gateway's reason, if none does within `patience`.
+    /// Runs the loop until a gateway has sent the plant's directory. It gives the others up to 1 s more, since theirs
+    /// may be newer: a majority, or for an observer all. Throws std::runtime_error, with each gateway's reason, if none
+    /// does within `patience`.
     void connect(Duration patience = 5s);
     /// Whether its last try at every gateway has failed. It goes on trying.
     [[nodiscard]] bool unreachable() const;

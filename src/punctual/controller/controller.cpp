@@ -50,6 +50,12 @@ void Controller::set_time_of_day(Instant now, UtcTime time_of_day) {
 
 std::string Controller::obstacle(const FlowSpec& wanted) const { return logic_->flow(wanted.id).obstacle(wanted); }
 
+Controller::ListsHeard Controller::lists_heard() const {
+    const control::GatewayLinks& links = logic_->around.gateways;
+    const auto heard = static_cast<std::size_t>(std::ranges::count_if(links.all(), &control::GatewayLink::gave_lists));
+    return {heard >= links.majority(), heard == links.all().size()};
+}
+
 std::string Controller::refusal() const { return logic_->around.refusal(); }
 
 void Controller::wind_up(Instant last_receipt) {

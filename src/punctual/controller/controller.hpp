@@ -58,6 +58,12 @@ public:
     void wind_up(Instant last_receipt);
     /// Whether every command has ended, and the gateways have confirmed all history. Wait for it after `wind_up`.
     [[nodiscard]] bool history_kept() const;
+    /// Whose directories it has had. Any one may be behind: its disk has failed, or it is cut off from the others.
+    struct ListsHeard {
+        bool from_majority = false;
+        bool from_all_links = false;
+    };
+    [[nodiscard]] ListsHeard lists_heard() const;
     /// Why the gateways turn this controller away. Empty while any serves it, and if none has done so lately.
     [[nodiscard]] std::string refusal() const;
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.

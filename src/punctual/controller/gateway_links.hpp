@@ -19,6 +19,7 @@ struct GatewayLink {
     PeerClock clock;
     Instant pulse_at;  ///< Or when the link came up.
     bool ready = false;
+    bool gave_lists = false;
     bool gave_checkpoints = false;
     std::optional<wire::Custody> custody;  ///< Once it has given them all.
     bool vouched = false;                  ///< The past was read on its word.

@@ -100,20 +100,25 @@ bool GatewayNode::put_away(Duration patience) {
     net::Loop& loop = waker_.loop();
     const net::Ticker look_again(loop, 1ms, [] {});
     const auto closed = [this] { return closing_.wait_for(0s) == std::future_status::ready; };
-    keep_mark();
-    closing_ =
-        std::async(std::launch::async, [server = std::move(metrics_), mark = std::move(mark_written_)]() mutable {
-            server.reset();
-            if (mark.valid()) mark.wait();
-        });
-    if (!loop.run_until(closed, patience)) return false;
-
-    const net::Ticker retry(loop, 1s, [this] { boot_counter_.renew(); });
+    // A failed disk can hold it here for good, and it serves meanwhile.
+    putting_away_ = true;
+    const net::Ticker watch(loop, 1s, [this] {
+        boot_counter_.renew();
+        follow_folder();
+    });
     if (!loop.run_until([this] { return boot_counter_.give_back(); }, patience)) return false;
     boot_file_.let_go();
     waker_.enter([this](Instant now) { gateway_.close_disk(now); });
     if (!loop.run_until([this] { return gateway_.disk_closed(); }, patience)) return false;
     closing_ = store_.close();
+    if (!loop.run_until(closed, patience)) return false;
+
+    keep_mark();
+    closing_ =
+        std::async(std::launch::async, [server = std::move(metrics_), mark = std::move(mark_written_)]() mutable {
+            if (mark.valid()) mark.wait();
+            server.reset();
+        });
     return loop.run_until(closed, patience);
 }
 
@@ -137,19 +142,24 @@ void GatewayNode::count(Tally& tally) {
     tally.host_delays = tally.gateway_delays = radios_.take_delays();
     boot_counter_.renew();
     report_disk();
-    read_revocations();
+    figures_.host_delay_p99 = tally.host_delays.quantile(0.99);
+    follow_folder();
     keep_mark();
+}
+
+void GatewayNode::follow_folder() {
+    read_revocations();
     read_limit();
     if (const auto given = setup_.look()) waker_.enter([&](Instant now) { gateway_.follow(now, *given); });
     figures_.counters = gateway_.counters();
     if (!setup_.trouble().empty()) figures_.counters.trouble = setup_.trouble();
+    if (putting_away_) figures_.counters.trouble = "it waits for its disk, in order to stop or restart";
     if (figures_.counters.trouble.empty()) figures_.counters.trouble = list_trouble_;
     if (figures_.counters.trouble.empty()) figures_.counters.trouble = limit_trouble_;
     if (const std::string others = wire_.other_versions(); !others.empty()) {
         figures_.counters.trouble += (figures_.counters.trouble.empty() ? "" : "; ") + others;
     }
     figures_.has_radios = radios_.trouble().empty();
-    figures_.host_delay_p99 = tally.host_delays.quantile(0.99);
     if (metrics_) metrics_->publish(figures_);
 
     const std::string trouble = figures_.has_radios ? figures_.counters.trouble : radios_.trouble();

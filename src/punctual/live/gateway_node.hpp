@@ -42,6 +42,8 @@ private:
     [[nodiscard]] UtcTime utc(Instant now) const override;
     void on_drop(FlowId flow, DropReason reason) override;
     void post(SqliteStore::Answer answer);
+    /// Takes in what has changed there, and publishes its metrics and its trouble.
+    void follow_folder();
     void read_revocations();
     void keep_mark();
     void read_limit();
@@ -56,6 +58,7 @@ private:
     SetupWatch setup_;
     std::string list_trouble_;  ///< Why its list of revoked clients can't be read.
     std::string limit_trouble_;
+    bool putting_away_ = false;
     Duration clock_step_{};
     GatewayFigures figures_;
     std::string trouble_;

@@ -11,6 +11,7 @@
 #include "punctual/live/simulated_crystal.hpp"
 #include "punctual/live/succession.hpp"
 #include "punctual/net/local_socket.hpp"
+#include "punctual/net/tls.hpp"
 
 namespace punctual::live {
 namespace {
@@ -100,6 +101,13 @@ struct GatewayFiles {
     DiskOwner owner;
 };
 
+/// A start that failed later would count as a life that had ended in a crash, and put the history in doubt.
+void try_ports(const GatewaySettings& settings, const GatewayFiles& files) {
+    net::Loop loop;
+    const auto listener = net::listen_tls(loop, files.access.credential, settings.listen.value_or(files.address()), {});
+    if (settings.metrics) const MetricsServer server(*settings.metrics, files.setup.gateway.name);
+}
+
 void check_gateway(const GatewaySettings& settings) {
     const bool rehearsal = is_rehearsal(settings.folder);
     try {
@@ -119,6 +127,7 @@ void run_gateway(const GatewaySettings& given) {
     umask(S_IRWXG | S_IRWXO);  // The store holds the plant's history.
     const GatewayFiles files(given);
     const auto& [access, setup, owner] = files;
+    const bool takes_over = has_predecessor();
     const GatewaySettings settings = introduce_gateway(given, files.address());
     net::Loop loop;
     SupervisorLink supervisor(loop);
@@ -126,6 +135,7 @@ void run_gateway(const GatewaySettings& given) {
     std::optional<SimulatedCrystal> crystal;
     if (start) crystal.emplace(*start, setup.gateway.name, setup.hardware.clock_ppm);
     GatewayLife life(loop, settings.folder, supervisor);
+    if (!takes_over) try_ports(settings, files);
     owner.prepare();
     GatewayNode node(loop, settings, setup, access, crystal ? *crystal : host::machine_clock(),
                      start ? net::local_connector(loop, StateFolder{start->state}.air() / air_socket_file)

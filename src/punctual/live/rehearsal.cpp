@@ -46,6 +46,8 @@ GatewaySettings introduce_gateway(GatewaySettings settings, const net::Endpoint&
     return settings;
 }
 
+bool has_predecessor() { return running_address().has_value(); }
+
 void check_takeover(const GatewaySettings& settings, const net::Endpoint& own_address,
                     const net::Credential& credential) {
     const char* running = std::getenv(versions_variable);

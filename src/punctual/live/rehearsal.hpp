@@ -11,6 +11,9 @@ namespace punctual::live {
 /// numbers, so that no name server is asked once its deputy has gone. Throws std::runtime_error.
 GatewaySettings introduce_gateway(GatewaySettings settings, const net::Endpoint& own_address);
 
+/// Whether a running gateway has started this program. Ask before `introduce_gateway`.
+bool has_predecessor();
+
 /// For the program that a gateway tries. Throws if it could not carry on from that gateway in the running plant.
 void check_takeover(const GatewaySettings& settings, const net::Endpoint& own_address,
                     const net::Credential& credential);
