@@ -31,6 +31,7 @@ public:
         Lookout lookout(Instant{third_slice + flow_.deadline + 249ms});
         return watch_.must_mark(lookout, flow_.deadline);
     }
+    [[nodiscard]] bool foresees_mark(Duration next) const { return watch_.foresees_mark(Instant{next}, flow_); }
 
 private:
     FlowSpec flow_;
@@ -69,6 +70,13 @@ TEST(SilenceWatch, RoughTimesDoNotPutTwoReadingsOfASteadyFlowInOneSlice) {
 
 TEST(SilenceWatch, TwoMissesRunningMarkASlowFlow) {
     EXPECT_TRUE(News(bursting).on_time(59s).lost(2, 59s, 62s).on_time(62s).marked_for(62s));
+}
+
+TEST(SilenceWatch, ForeseesOnlyAMarkThatTheNextReadingCannotAvert) {
+    EXPECT_TRUE(News(bursting).on_time(59s).lost(2, 59s, 61100ms).nothing_until(61100ms).foresees_mark(62s));
+    EXPECT_FALSE(News(bursting).on_time(59s).lost(1, 59s, 60100ms).nothing_until(60100ms).foresees_mark(61s));
+    EXPECT_FALSE(one_miss(bursting).foresees_mark(62s));
+    EXPECT_FALSE(one_miss(bursting).on_time(62s).foresees_mark(63s));
 }
 
 TEST(SilenceWatch, ATotalLossMayHaveBegunLaterThanTheLastNewsBeforeIt) {

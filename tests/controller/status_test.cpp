@@ -78,6 +78,16 @@ TEST_F(Status, OneMissOfASlowFlowPassesAndTwoRunningMarkItInTime) {
     expect_one_mark(Cause::missing, third + 120ms + 250ms);
 }
 
+TEST_F(Status, ASlowFlowsMarkDoesNotWaitOnceItIsCertain) {
+    admit(seat, pressure);
+    run_clean(60, 1s);
+    const Instant second_miss = now + 1s;
+    repeat(2, 1s, [&](int) { sample(pressure, 200ms); });
+    run_clean(2, 1s);
+    expect_one_mark(Cause::missing, second_miss + 400ms);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
 TEST_F(Status, AnAlarmThatIsLostWholeAfterASlowFlowsMissIsMarkedInTime) {
     directory.flows[0].spec.period = 3s;
     Seat& slow = add({pressure});

@@ -241,7 +241,10 @@ bool Flow::misses_too_often(Lookout& lookout) {
     if (const std::int64_t misses = doubted(lookout); misses > 0 && !ledger_.covers(misses)) return true;
     if (const int allowance = stretches_.allowance(); allowance < budget_left() && may_miss_over(lookout, allowance))
         return true;
-    return silence_.must_mark(lookout, spec_.deadline - around_.config.lateness);
+    if (silence_.must_mark(lookout, spec_.deadline - around_.config.lateness)) return true;
+    // A slow flow would wait a whole period for a mark that is certain, and return as much later.
+    return spec_.direction == Direction::up && pace_.last() > telling_pace &&
+           silence_.foresees_mark(pace_.expected(1), spec_);
 }
 
 Cause Flow::run_trial(Lookout& lookout, Cause trouble) {

@@ -78,6 +78,16 @@ bool SilenceWatch::must_mark(Lookout& lookout, Duration deadline) {
     return lookout.passed(accounted_until_ + due);
 }
 
+bool SilenceWatch::foresees_mark(Instant next, const FlowSpec& spec) const {
+    if (messages_.empty()) return false;
+    next = std::max(next, accounted_until_);
+    SilenceWatch then = *this;
+    then.add_on_time({next, next}, spec);
+    Lookout lookout(next + spec.deadline + telling);
+    then.account_until(lookout.now());
+    return then.must_mark(lookout, spec.deadline);
+}
+
 std::size_t SilenceWatch::end_of_run(std::size_t first) const {
     while (first < messages_.size() && !messages_[first].on_time()) ++first;
     return first;

@@ -43,6 +43,8 @@ public:
     void take_back(Between sent);
     void clear() { messages_.clear(); }
     bool must_mark(Lookout& lookout, Duration deadline);
+    /// Whether a mark will be due even if the next reading is on time, and sent at `next`.
+    [[nodiscard]] bool foresees_mark(Instant next, const FlowSpec& spec) const;
 
 private:
     struct Message {
