@@ -359,10 +359,7 @@ struct TwoAtOnce : Budgets {
     }
 };
 
-TEST_F(TwoAtOnce, KnownIssueOverdrawASmallBudget) {
-    const int missed = promised_misses(0.99, 50ms);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 20), "missed");
-}
+TEST_F(TwoAtOnce, StayWithinASmallBudget) { EXPECT_LE(promised_misses(0.99, 50ms), 20); }
 
 TEST_F(TwoAtOnce, KnownIssueOverdrawTheSmallestBudget) {
     const int missed = promised_misses(0.999, 250ms);

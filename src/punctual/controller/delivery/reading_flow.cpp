@@ -280,8 +280,8 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     const auto most_lost = [&](Instant from, Instant until, Duration spacing) -> std::int64_t {
         until = std::min(until, witness.latest - (kind == Witness::reading ? spacing : 0us));
         // A time that begins with a reading has that to spare.
-        const bool one_more = may_burst(spec()) || (restarted && from != last_arrived_);
-        return (one_more ? 1 : 0) + (until < from ? 0 : (until - from) / spacing + 1);
+        const int at_once = (may_burst(spec()) ? 1 : 0) + (restarted && from != last_arrived_ ? 1 : 0);
+        return at_once + (until < from ? 0 : (until - from) / spacing + 1);
     };
     auto at_most = static_cast<std::int64_t>(std::min(serial - *next_, serial_block * serial_block));
     std::int64_t at_least = at_most;
@@ -333,7 +333,13 @@ void ReadingFlow::advance(Serial next, Instant sent_after) {
 
 Instant ReadingFlow::budget_lasts_until() const {
     // Every reading since some news may be missing, at the flow's fastest rate.
-    return may_exceed_at(budget_left(), std::min(fastest_pace(), scaled(spec().min_period, untold_gap)));
+    return budget_lasts_until(std::min(fastest_pace(), scaled(spec().min_period, untold_gap)));
+}
+
+Instant ReadingFlow::budget_lasts_until(Duration closest) const {
+    // An alarm's first and a new life's may both come at once. The smallest budget has no room to allow for that.
+    const int second_at_once = may_burst(spec()) && budget() > 2 ? 1 : 0;
+    return may_exceed_at(budget_left() - second_at_once, closest);
 }
 
 Instant ReadingFlow::may_exceed_at(int misses, Duration closest) const {
@@ -364,8 +370,7 @@ bool ReadingFlow::may_overdraw(Lookout& lookout) const {
 }
 
 bool ReadingFlow::overdraws_by_its_rate() const {
-    return around().now <
-           may_exceed_at(budget_left(), scaled(spec().min_period, untold_gap)) - around().config.lateness;
+    return around().now < budget_lasts_until(scaled(spec().min_period, untold_gap)) - around().config.lateness;
 }
 
 bool ReadingFlow::may_miss_over(Lookout& lookout, int misses) const {

@@ -84,6 +84,8 @@ private:
     void told_of_gap(Instant at, Duration gap) { pace().told_of_gap(at, gap, lease().heard()); }
     /// When the budget could be overdrawn, if no more news came.
     [[nodiscard]] Instant budget_lasts_until() const;
+    /// The same if readings were this far apart.
+    [[nodiscard]] Instant budget_lasts_until(Duration closest) const;
     /// When more than `misses` could be missing, if no more news came and readings were this far apart.
     [[nodiscard]] Instant may_exceed_at(int misses, Duration closest) const;
     [[nodiscard]] bool wanted(Instant sent_after) const;
