@@ -31,5 +31,4 @@ Only the first column was built. The others were ruled out by the arguments give
 
 ## Left open
 - Disks that all go back in time can't be told from a power cut. To doubt them would cost 2,000 messages after every blackout (`Budgets.KnownIssueDisksThatAllGoBackInTimeRefillABudget`).
-- A sensor's escrow is at its present pace until a reading is overdue. At its fastest all the time, each restart of a controller would cost every calm sensor 11 to 41 misses until
-  its next report, up to a minute later, and keep those with q = 0.99 out until then (`Budgets.KnownIssueAnAlarmThatBeginsUnheardInAControllersLastPeriodIsUndercharged`).
+- A sensor's escrow was left at its present pace. That is now fixed ([bug-alarm-unheard-as-controller-dies.md](bug-alarm-unheard-as-controller-dies.md)).

@@ -3,5 +3,7 @@
 - **Found by** the fault swarm. The tester of clients' records, a model, showed it live.
 - **Showed as** 173 promised misses of 100.
 - **Cause.** Silence is charged at `min_period_ms`.
-- **Fix.** None is possible in the controller. Until the mark, it sees the same silence from a sensor that keeps its rate and from one that sends any number of readings, so it would have to mark every flow at once. The device knows its rate but has no way to say so. It already drops the excess, and a reading that it drops was still sent by its application under the promise.
+- **Fix.** None is possible in the controller. Until the mark, it sees the same silence from a sensor that keeps its rate and from one that sends any number of readings, so it would have to mark every flow at once. The device knows its rate but has no way to say so.
+- **Tried at the device.** To hold the excess back or refuse it does not help: a reading counts from when its application offers it, accepted or not. The device can tell that application, though, which went on holding `admitted`
+  while its readings were dropped. It now says `degraded` from the fifth reading too many (`Grants.ASensorOverItsRateMarksItselfWithoutTheControllersWord`). The controller's window is overdrawn as before.
 - **Test.** `Budgets.KnownIssueASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHeard`, expected to fail.

@@ -556,6 +556,17 @@ TEST_F(Relapses, ARestartGivesNoMoreFreeMarks) {
     EXPECT_LT(fail_once(second), 1s);
 }
 
+TEST_F(Relapses, ASenderWhosePaceWandersIsGivenNoMoreFreeMarks) {
+    FlowSpec& spec = directory.flows[number(pressure)].spec;
+    spec.period = 60ms;
+    spec.min_period = 40ms;
+    spec.q = 0.8;
+    Seat& seat = add({pressure});
+    for (int mark = 0; mark < 3; ++mark) ASSERT_GT(fail_once(seat), 1800ms);
+    for (const Duration gap : {42ms, 58ms}) repeat(8, gap, [&](int) { sample(pressure); });
+    EXPECT_LT(fail_once(seat), 1s);
+}
+
 // No promised reading is on time, and 13 misses running have a chance under 10^-9.
 TEST_F(Relapses, KnownIssueAPathThatFailsOnlyWhenPromisedIsReadmittedAfterEachLull) {
     directory.flows[number(pressure)].spec.period = 50ms;
@@ -605,20 +616,33 @@ TEST_F(Budgets, KnownIssueASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHea
     EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 100), "missed");
 }
 
-TEST_F(Budgets, KnownIssueAnOlderPeriodThatShowsOnlyInAnOutageIsRefunded) {
-    Seat& seat = add({pressure});
-    admit(seat, pressure);
-    sample(pressure);
-    run_for(50ms);
-    readings(60, std::nullopt);
-    readings(1);
-    tell(wire::Evidence{.proofs = {{.flow = pressure,
-                                    .next_serial = next_serial[pressure],
-                                    .sent_after = now,
-                                    .path = PathReport{},
-                                    .steady_readings = 62}}});
-    run_for(1ms);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(left(seat, pressure), 100 - 39), "seat");
+/// The sensor's own `period` is 50 ms. It sends at that pace only as an outage begins.
+struct OlderPeriod : Budgets {
+    int left_after_outage(Duration then_quiet_for) {
+        Seat& seat = add({pressure});
+        admit(seat, pressure);
+        sample(pressure);
+        run_for(50ms);
+        readings(60, std::nullopt);
+        run_for(then_quiet_for);
+        readings(1);
+        run_for(200ms);
+        EXPECT_LE(left(seat, pressure), 100 - 39);
+        tell(wire::Evidence{.proofs = {{.flow = pressure,
+                                        .next_serial = next_serial[pressure],
+                                        .sent_after = now,
+                                        .path = PathReport{},
+                                        .steady_readings = 62}}});
+        run_for(1ms);
+        return left(seat, pressure);
+    }
+};
+
+TEST_F(OlderPeriod, ThatShowsOnlyInAnOutageIsNotRefunded) { EXPECT_LE(left_after_outage(0s), 100 - 39); }
+
+TEST_F(OlderPeriod, KnownIssueIsRefundedIfTheSensorThenSendsNothingForAsManyPeriods) {
+    const int budget_left = left_after_outage(60s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(budget_left, 100 - 39), "budget_left");
 }
 
 TEST_F(Budgets, KnownIssueAControllerThatStallsTellsItsApplicationNothing) {
@@ -650,7 +674,7 @@ TEST_F(Budgets, KnownIssueDisksThatAllGoBackInTimeRefillABudget) {
     EXPECT_NONFATAL_FAILURE(EXPECT_LE(left(second, pressure), left(first, pressure)), "second");
 }
 
-TEST_F(Budgets, KnownIssueAnAlarmThatBeginsUnheardInAControllersLastPeriodIsUndercharged) {
+TEST_F(Budgets, AnAlarmThatBeginsUnheardInAControllersLastPeriodIsCharged) {
     Seat& first = add({pressure});
     admit(first, pressure);
     sample(pressure);
@@ -660,7 +684,54 @@ TEST_F(Budgets, KnownIssueAnAlarmThatBeginsUnheardInAControllersLastPeriodIsUnde
     first.running = false;
     Seat& second = add({pressure});
     readings(20);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(left(second, pressure), 100 - 18), "second");
+    EXPECT_LE(left(second, pressure), 100 - 18);
+}
+
+/// A calm sensor whose whole budget an unheard alarm could spend.
+struct CalmAndStrict : Budgets {
+    CalmAndStrict() { directory.flows[number(pressure)].spec.q = 0.99; }
+
+    void calm(int seconds) {
+        repeat(4 * seconds, 250ms, [&](int i) { i % 4 == 0 ? sample(pressure) : prove(pressure); });
+    }
+    void report(std::uint16_t steady_readings) {
+        tell(wire::Evidence{.proofs = {{.flow = pressure,
+                                        .next_serial = next_serial[pressure],
+                                        .sent_after = now,
+                                        .path = PathReport{},
+                                        .steady_readings = steady_readings}}});
+    }
+    /// Kills the controller, and runs the next for 10 s.
+    Seat& restart(Seat& first) {
+        EXPECT_EQ(first.state(pressure), FlowState::admitted);
+        first.running = false;
+        see_stop({1});
+        Seat& second = add({pressure});
+        calm(10);
+        return second;
+    }
+};
+
+TEST_F(CalmAndStrict, IsAdmittedByTheNextControllerOnceItsReportRulesAnAlarmOut) {
+    Seat& first = add({pressure});
+    calm(60);
+    Seat& second = restart(first);
+    EXPECT_NE(second.state(pressure), FlowState::admitted);
+    report(70);
+    calm(5);
+    EXPECT_EQ(second.state(pressure), FlowState::admitted);
+    EXPECT_EQ(left(second, pressure), 20 - 1);
+}
+
+TEST_F(CalmAndStrict, AShortGapThatItHasReportedBeforeIsNotHeldAgainstIt) {
+    Seat& first = add({pressure});
+    calm(60);
+    report(20);
+    calm(30);
+    Seat& second = restart(first);
+    report(60);
+    calm(5);
+    EXPECT_EQ(second.state(pressure), FlowState::admitted);
 }
 
 }  // namespace

@@ -36,6 +36,14 @@ TEST_F(Grants, TheApplicationHearsEachStateOnce) {
     EXPECT_THAT(states, ElementsAre(admitted, degraded, admitted));
 }
 
+TEST_F(Grants, ASensorOverItsRateMarksItselfWithoutTheControllersWord) {
+    grant(admitted);
+    for (int i = 0; i < 8; ++i) device->send(now, sensor_flow.id, numbered(1));
+    EXPECT_THAT(states, ElementsAre(admitted, degraded));
+    run_for(5s);
+    EXPECT_THAT(states, ElementsAre(admitted, degraded, admitted));
+}
+
 TEST_F(Grants, ASensorAnswersOneWithAReportThatSaysForHowLongItHasKeptItsPeriod) {
     run_for(130s);
     for (const Duration gap : {sensor_flow.period / 2, sensor_flow.period, sensor_flow.period, 0us}) {

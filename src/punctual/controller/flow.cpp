@@ -328,7 +328,7 @@ void Flow::heard(const Proof& proof) {
 void Flow::follow_pace(Instant sent, std::int64_t messages) {
     if (pace_.follow(sent, messages)) {
         // An alarm has begun or ended.
-        pardon();
+        if (pace_.changed_sharply()) pardon();
         save();
     }
     if (pace_.in_alarm()) ledger_.on_alarm();

@@ -19,6 +19,7 @@ bool Pace::follow(Instant sent, std::int64_t messages) {
     const auto votes = static_cast<int>(std::min<std::int64_t>(messages, pace_votes));
     hurry_ = std::clamp(hurry_ + (fast ? votes : -votes), 1 - pace_votes, pace_votes);
     fast_running_ = fast ? std::min(fast_running_ + 1, alarm_gaps) : 0;
+    if (declared() < before) sharp_ = last_ < spec_.period / 2;
     return declared() != before;
 }
 

@@ -21,6 +21,8 @@ public:
     [[nodiscard]] Instant expected(std::int64_t nth) const { return last_sent_ + nth * last(); }
     /// `min_period` if it has been sending faster than its `period` lately, and otherwise that.
     [[nodiscard]] Duration declared() const { return hurry_ > 0 ? spec_.min_period : spec_.period; }
+    /// Whether `declared` last changed for a pace that is too fast to be a sender's wandering, or for the end of one.
+    [[nodiscard]] bool changed_sharply() const { return sharp_; }
     /// Whether it has kept a faster pace than its `period` for too long to be anything but an alarm.
     [[nodiscard]] bool in_alarm() const;
     /// The closest that they follow each other unless an alarm begins.
@@ -35,6 +37,7 @@ private:
     const FlowSpec& spec_;
     int hurry_ = 0;
     int fast_running_ = 0;
+    bool sharp_ = false;
     Instant last_sent_ = long_ago;
     Duration last_ = Duration::max();
     struct {

@@ -94,6 +94,8 @@ void ReadingFlow::on_proof(const Proof& proof) {
     if (proof.steady_readings > 0) steady_run_ = {proof.next_serial - proof.steady_readings, proof.next_serial};
     if (proof.path || proof.steady_from) settle_estimates();
     if (proof.path) succession_.on_report(proof.sent_after, [&](Serial from) { return shows_calm(proof, from); });
+    // A successor can rule an alarm out only if no short gap has followed the checkpoint.
+    if (proof.path && may_speed_up() && may_promise() && saved_from_ + proof.steady_readings < proof.next_serial) save();
     path().on_sign_of_life(proof.sent_after);
     if (proof.verdict) path().on_verdict(proof.sent_after, cause_of(*proof.verdict));
     if (proof.path) {
@@ -298,6 +300,8 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     const Instant until = std::min(witness.latest, admission().admitted_until());
     Estimate charge{*next_, serial, until - from, until < from ? 0 : std::min(at_most, most_lost(from, until, closest)),
                     std::min({spec().period, pace().declared(), scaled(pace().last(), 1 / untold_gap)})};
+    // If the device says that so many kept its period, then that is a shorter one.
+    if (!restarted && at_least > span / scaled(charge.period, untold_gap) + 1) charge.period = spec().min_period;
     if (charge.charged > 0) charge.charged = most_lost_in(charge);
     const std::int64_t promised = charge.charged;
 
@@ -428,11 +432,14 @@ Instant ReadingFlow::silent_too_long_at() const { return settled_until_ + pace()
 std::int64_t ReadingFlow::many_waiting() const { return waiting_.size() > briefly_waiting ? std::ssize(waiting_) : 0; }
 
 Unsaved ReadingFlow::unsaved() const {
-    if (!may_promise() && settled_until_ > admission().admitted_until()) return {};
     // An alarm may have begun unheard, and may be why it was marked.
     const bool marked = admission().state() == FlowState::degraded && !may_promise();
     const bool unheard = marked || std::min(around().now, admission().admitted_until()) >= silent_too_long_at();
-    const Duration spacing = unheard ? spec().min_period : pace().declared();
+    return unsaved_at(unheard ? spec().min_period : pace().declared());
+}
+
+Unsaved ReadingFlow::unsaved_at(Duration spacing) const {
+    if (!may_promise() && settled_until_ > admission().admitted_until()) return {};
     // A mark ends what can still turn out to have been promised.
     const std::int64_t before_mark =
         may_promise() ? window_messages : (admission().admitted_until() - settled_until_) / fastest_pace() + 2;
@@ -447,7 +454,10 @@ std::optional<Serial> ReadingFlow::complete(SavedBudget& saving) {
     // A new life's first reading may come at once.
     saving.own.if_calm =
         static_cast<std::uint16_t>(std::min(notice / pace().declared() + 2 + many_waiting(), window_messages));
-    return succession_.complete(saving, next_.value_or(0));
+    if (may_speed_up())
+        saving.own.if_alarm = static_cast<std::uint16_t>(std::min(unsaved_at(spec().min_period).if_cut_off, budget()));
+    saved_from_ = next_.value_or(0);
+    return succession_.complete(saving, saved_from_);
 }
 
 }  // namespace punctual::control

@@ -74,6 +74,8 @@ private:
     [[nodiscard]] bool shows_calm(const Proof& report, Serial from) const;
     /// From when a silence may hide the start of an alarm that a checkpoint has to allow for.
     [[nodiscard]] Instant silent_too_long_at() const;
+    /// As `unsaved`, if readings are this far apart.
+    [[nodiscard]] Unsaved unsaved_at(Duration spacing) const;
     /// The readings that wait behind a gap, if they are enough to be worth a checkpoint.
     [[nodiscard]] std::int64_t many_waiting() const;
     /// The estimate's charge, or less if the device's word shows that it was too high.
@@ -81,6 +83,7 @@ private:
     /// How old a reading may be and still be expected.
     [[nodiscard]] Duration patience() const;
     [[nodiscard]] Duration fastest_pace() const { return pace().fastest(lease().heard()); }
+    [[nodiscard]] bool may_speed_up() const { return pace().declared() > spec().min_period; }
     void told_of_gap(Instant at, Duration gap) { pace().told_of_gap(at, gap, lease().heard()); }
     /// When the budget could be overdrawn, if no more news came.
     [[nodiscard]] Instant budget_lasts_until() const;
@@ -126,6 +129,7 @@ private:
     std::vector<Estimate> estimates_;
     std::optional<Steady> steady_;
     SteadyRun steady_run_;
+    Serial saved_from_ = 0;  ///< `next_`, as of the last checkpoint.
     Succession succession_{around()};
 };
 

@@ -30,7 +30,7 @@ std::uint16_t age_of_further(const Account& account, Direction direction) {
 }
 
 int further_in(const Account& account, Direction direction) {
-    return age_of_further(account, direction) <= oldest_age ? account.if_cut_off : 0;
+    return age_of_further(account, direction) <= oldest_age ? std::max(account.if_cut_off, account.if_alarm) : 0;
 }
 
 std::vector<std::uint16_t> ages_in(const Account& account, Direction direction, int most_further = window_messages) {
@@ -62,9 +62,10 @@ bool Accounts::merge(const Account& account) {
             if (account.later <= known->later) merged = *known;
             merged.if_cut_off = std::min(account.if_cut_off, known->if_cut_off);
             merged.if_stopped = std::min(account.if_stopped, known->if_stopped);
+            merged.if_alarm = std::min(account.if_alarm, known->if_alarm);
             if (!merged.gone_for && (account.gone_for || known->gone_for)) merged.gone_for = 0;
             const auto progress = [](const Account& one) {
-                return std::tuple(one.later, one.if_cut_off, one.gone_for);
+                return std::tuple(one.later, one.if_cut_off, one.if_alarm, one.gone_for);
             };
             if (progress(merged) == progress(*known)) return false;
         }
@@ -120,9 +121,9 @@ bool Accounts::limit(const std::function<int(const Account&)>& most) {
     for (Account& account : accounts_) {
         if (!account.gone_for || further_in(account, direction_) == 0) continue;
         const int misses = most(account);
-        if (misses >= account.if_cut_off) continue;
-        account.if_cut_off = static_cast<std::uint16_t>(misses);
-        account.if_stopped = std::min(account.if_stopped, account.if_cut_off);
+        if (misses >= further_in(account, direction_)) continue;
+        for (std::uint16_t* further : {&account.if_cut_off, &account.if_stopped, &account.if_alarm})
+            *further = std::min(*further, static_cast<std::uint16_t>(misses));
         changed = true;
     }
     return changed;

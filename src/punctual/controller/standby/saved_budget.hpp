@@ -26,10 +26,12 @@ struct Account {
     Serial open_from = 0;
     /// For a sensor, the most that those can be if it has kept its `period` since.
     std::uint16_t if_calm = UINT16_MAX;
+    /// For a sensor, the most that they can be if an alarm began unheard. It counts until that is ruled out.
+    std::uint16_t if_alarm = 0;
 
     static auto fields(auto& self) {
         return std::tie(self.writer, self.stamp, self.miss_ages, self.if_cut_off, self.if_stopped, self.later,
-                        self.counted_to, self.gone_for, self.open_from, self.if_calm);
+                        self.counted_to, self.gone_for, self.open_from, self.if_calm, self.if_alarm);
     }
 };
 

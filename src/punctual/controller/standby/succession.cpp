@@ -45,8 +45,9 @@ void Succession::on_lost(Serial until, std::int64_t readings) {
 
 void Succession::on_report(Instant sent_after, const std::function<bool(Serial)>& calm) {
     if (sent_after < promises_ended_) return;
-    const auto most = [&](const Account& account) {
-        return account.open_from > 0 && calm(account.open_from) ? account.if_calm : account.if_cut_off;
+    const auto most = [&](const Account& account) -> int {
+        if (account.open_from == 0 || !calm(account.open_from)) return window_messages;
+        return std::min(account.if_calm, account.if_cut_off);
     };
     settled_ = accounts_.limit(most) || settled_;
 }

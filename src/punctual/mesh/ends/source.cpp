@@ -126,7 +126,10 @@ void Source::on_bad_hop(Instant now) {
 
 void Source::on_wakeup(Instant now) {
     if (now >= grant_expires_) on_grant(now, {flow_.id});
-    if (std::exchange(told_state_, grant_.state) != grant_.state) listener_.on_state(now, flow_.id, grant_.state);
+    // The controller will mark it as soon as it hears, and may not hear.
+    const bool forfeit = grant_.state == FlowState::admitted && now < over_rate_until_;
+    const FlowState state = forfeit ? FlowState::degraded : grant_.state;
+    if (std::exchange(told_state_, state) != state) listener_.on_state(now, flow_.id, state);
     if (now >= reporter_.report_due()) report(now, next_serial_, assess(now));
 }
 
