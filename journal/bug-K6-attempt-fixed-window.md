@@ -1,12 +1,17 @@
 # Loss that no hop sees: a fixed window does not help (open)
 
-`Marks.TheOnlyRelayLosesThirtyInAHundredUnseen` fails on 42 seeds of 100, now that `PUNCTUAL_STORY_SEED` also draws a story's own faults.
+The story of a relay that loses 30% unseen failed on 42 seeds of 100, once `PUNCTUAL_STORY_SEED` also drew a story's own faults.
 
 **Tried,** by a model: fail a fast flow's test once four more misses have followed one within 2 s, in three runs or more, the last after 1.1 s. The story failed on the same 42 seeds.
 Readings share frames and are lost together, so 2 s hold far fewer independent samples than messages. Two runs would have to be enough, and a path at its allowed loss would then be marked all the time,
 against the test's bound of one false alarm in 2,000 messages. It was undone.
 
+**Tried next,** by another model: readings that come together earn the test's credit once, since they shared a frame. Counted from the first miss, as the promise is, marks in time went from 77 seeds of 100 to 88.
+Marrowind's `alarm` at 1,000 devices was unchanged on two seeds. But the story's flow was promised for only 85% of the time at half its allowed loss, where it had been for 99%, and the test lost its bound on false alarms.
+In each of the 12 late seeds, the first second held at most two runs of misses, and in 11 only one. So 19 in 20 would need a mark for every lost frame. It was undone.
+
 **Slow flows.** At one reading a second, a quarter's loss gives no second miss within 2 s more often than not. Only a mark for every first miss would keep the promise, and a path that keeps q = 0.95
 would then be marked three times a minute. That was not built.
 
-**Test.** `Marks.KnownIssueALossOfAThirdThatNoHopSeesIsMarkedLate`, expected to fail.
+**Test.** `Marks.KnownIssueALossOfAThirdThatNoHopSeesIsMarkedLate`, expected to fail, for a slow flow. The story passed only by its seed's luck, and is now two tests of `TheOnlyRelayLosesThirtyInAHundredUnseen`.
+One plays 100 futures, of which 60 must be in time, and is expected to fall short of 95. The other wants the flow marked for nine tenths of the fault, and passed on 200 seeds of 200.
