@@ -97,7 +97,8 @@ protected:
             const Duration first = first_miss(sensor);
             return held(sensor, 30s, first + 2s) ? "late" : "in time";
         };
-        return static_cast<int>(std::ranges::count(sim::run_branches(futures, 1, in_time, [](std::size_t) {}), "in time"));
+        return static_cast<int>(
+            std::ranges::count(sim::run_branches(futures, 1, in_time, [](std::size_t) {}), "in time"));
     }
 
     FlowId sensor{};

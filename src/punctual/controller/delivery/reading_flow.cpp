@@ -95,7 +95,8 @@ void ReadingFlow::on_proof(const Proof& proof) {
     if (proof.path || proof.steady_from) settle_estimates();
     if (proof.path) succession_.on_report(proof.sent_after, [&](Serial from) { return shows_calm(proof, from); });
     // A successor can rule an alarm out only if no short gap has followed the checkpoint.
-    if (proof.path && may_speed_up() && may_promise() && saved_from_ + proof.steady_readings < proof.next_serial) save();
+    if (proof.path && may_speed_up() && may_promise() && saved_from_ + proof.steady_readings < proof.next_serial)
+        save();
     path().on_sign_of_life(proof.sent_after);
     if (proof.verdict) path().on_verdict(proof.sent_after, cause_of(*proof.verdict));
     if (proof.path) {
