@@ -8,4 +8,6 @@ Found by the files' tester, a model.
 
 **Fix.** It must have had no mark at any time. No cost.
 
+That was not enough. The tester of clients, a model, opened the valve for only 8 s, in which it is still `pending` and has no mark. A flow that sends must also have been admitted at some time.
+
 **Test.** `tests/planner/test_against_sim.py`.

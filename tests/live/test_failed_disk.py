@@ -15,12 +15,27 @@ class FailedDisk(ServingTest):
         self.run_plant("--without", "GW-1")
         self.folder = self.state / "gateways/GW-1"
         self.port = self.free_port()
-        self.gateway = self.start("-c", 'trap "" XFSZ; exec "$PUNCTUAL" gateway "$0" --metrics "$1"', self.folder,
-                                  str(self.port), program=Path("sh"))
+        script = 'trap "" XFSZ; exec "$PUNCTUAL" gateway "$0" --metrics "$1" 2>&1'
+        self.gateway = self.start("-c", script, self.folder, str(self.port), program=Path("sh"))
         eventually((self.folder / "restart.outcome").exists)
-        resource.prlimit(self.gateway.pid, resource.RLIMIT_FSIZE, (0, 0))
+
+    def fail_writes_beyond(self, size: int) -> None:
+        resource.prlimit(self.gateway.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    def await_words(self, words: str) -> None:
+        assert self.gateway.stdout
+        self.assertTrue(any(words in line for line in self.gateway.stdout))
+
+    def test_a_restart_waits_for_a_store_that_takes_no_writes(self) -> None:
+        self.fail_writes_beyond(1000)
+        self.await_words("disk has failed")
+        self.gateway.send_signal(signal.SIGUSR2)
+        self.await_words("waits for its disk")
+        self.fail_writes_beyond(resource.RLIM_INFINITY)
+        self.await_words("kept its place")
 
     def test_commands_go_by_the_lists_of_the_others(self) -> None:
+        self.fail_writes_beyond(0)
         (self.plant / "flows.csv").write_text(FLOWS + "PT-1.T,PT-1,up,200,500,0.9\n")
         applied = self.punctual("apply", self.plant)
         for _ in range(20):
@@ -29,11 +44,11 @@ class FailedDisk(ServingTest):
         self.assertIn("GW-1 has not confirmed", applied)
 
     def test_a_restart_that_waits_for_the_disk_keeps_its_metrics_and_follows_revocations(self) -> None:
+        self.fail_writes_beyond(0)
         client = self.punctual("credential", "dcs").strip()
         eventually(lambda: self.readings("--access", client))
         self.gateway.send_signal(signal.SIGUSR2)
-        assert self.gateway.stdout
-        self.assertTrue(any("waits for its disk" in line for line in self.gateway.stdout))
+        self.await_words("waits for its disk")
         (self.folder / "revoked.txt").write_text("dcs\n")
         eventually(lambda: not self.readings("--access", client))
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -26,6 +26,7 @@ class Send(ServingTest):
         del os.environ["PUNCTUAL_STATE"]
         self.assertIn("[PV-1.OUT]", self.punctual("history", self.plant, "--kind", "receipts"))
         self.assertIn("PUNCTUAL_ACCESS", self.punctual("send", other, "PV-1.OUT", "5", status=2))
+        self.assertIn("PUNCTUAL_ACCESS", self.punctual("controller", other, "--for", "1", status=2))
 
     def provision_other(self) -> None:
         ports = [f'{name} = "127.0.0.1:{self.free_port()}"' for name in ("air", "GW-1", "GW-2", "GW-3")]

@@ -36,9 +36,11 @@ class AgainstSim(ProgramTest):
     def test_a_flow_that_is_refused_from_its_opening_to_its_closing_is_not_admitted(self) -> None:
         plant = self.plant(["PT,sensor,5,0", "PV,actuator,900,0"],
                            ["PT.PV,PT,up,250,,200,0.9,A", "PV.OUT,PV,down,250,,200,0.9,B"])
-        batch = self.scenario('type = "open"\nat_s = 62\nfor_s = 20\nflows = ["PT.PV", "PV.OUT"]')
-        flows = self.answer("plan", plant, batch, "--no-headroom")["flows"]
-        self.assertEqual([flow["scenario"]["admitted"] for flow in flows], [True, False])
+        # The shorter batch ends while the valve is still pending.
+        for seconds in 20, 8:
+            batch = self.scenario(f'type = "open"\nat_s = 62\nfor_s = {seconds}\nflows = ["PT.PV", "PV.OUT"]')
+            flows = self.answer("plan", plant, batch, "--no-headroom")["flows"]
+            self.assertEqual([flow["scenario"]["admitted"] for flow in flows], [True, False])
 
     def test_a_flow_that_opens_later_plays_no_part(self) -> None:
         plant = self.plant(["PV,actuator,900,0"], ["PV.OUT,PV,down,250,,200,0.9,B"])

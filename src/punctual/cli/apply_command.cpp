@@ -69,7 +69,7 @@ public:
         Plant plant = load_plant(folder_);
         check_traces(plant);
         running_.choose_plant(folder_);
-        const client::Access access = running_.access();
+        const client::Access access = running_.access(LivePlantOptions::Use::commanding);
         require_command_right(access);
         net::Loop loop;
         change::Change change(loop, running_.state(), access.credential, std::move(plant), dry_run_);

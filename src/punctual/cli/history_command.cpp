@@ -64,7 +64,8 @@ public:
                            .limit = rows_at_a_time};
         if (query.from > query.to) throw BadInput("--from is later than --to");
         net::Loop loop;
-        client::ControllerClient plant(loop, plant_.access(), {.role = ControllerRole::observer});
+        client::ControllerClient plant(loop, plant_.access(LivePlantOptions::Use::reading),
+                                       {.role = ControllerRole::observer});
         plant.connect();
         const std::vector<FlowEntry> flows = chosen_in(plant.directory());
         const auto commanded =

@@ -24,7 +24,7 @@ public:
     /// The positional arguments, without the PLANT.
     [[nodiscard]] std::vector<std::string> words() const;
     [[nodiscard]] live::StateFolder state() const;
-    [[nodiscard]] client::Access access(Use use = Use::reading) const;
+    [[nodiscard]] client::Access access(Use use) const;
 
 private:
     [[nodiscard]] bool names_plant() const;

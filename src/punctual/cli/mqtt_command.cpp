@@ -32,7 +32,7 @@ public:
         settings_.broker = endpoint_option("--broker", broker_).value();
         // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
         if (const char* password = std::getenv("PUNCTUAL_MQTT_PASSWORD")) settings_.password = password;
-        const client::Access access = plant_.access();
+        const client::Access access = plant_.access(LivePlantOptions::Use::reading);
         bridge::MqttLink link(settings_, bridge::MqttPublisher::will(prefix_),
                               [](const std::string& why) { host::log_line("waiting for " + why); });
         net::Loop loop;

@@ -33,7 +33,8 @@ public:
         if (record_) return serve(loop, *page::saved_source(plant, *record_));
 
         live_.choose_plant(folder_);
-        client::ControllerClient observer(loop, live_.access(), {.role = ControllerRole::observer, .mirror = true});
+        client::ControllerClient observer(loop, live_.access(LivePlantOptions::Use::reading),
+                                          {.role = ControllerRole::observer, .mirror = true});
         observer.connect();
         page::LiveSource live(plant, observer, net::utc_now(), [this] { return reread(); });
         const net::Ticker running(loop, page::LiveSource::running_gap, [&] { live.note_running(); });

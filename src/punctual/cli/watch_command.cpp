@@ -23,8 +23,9 @@ protected:
     }
 
     ExitStatus follow(ControllerRole role, bool print_readings) {
-        const client::Access access = plant_.access();
         const bool commands = role != ControllerRole::observer;
+        const client::Access access =
+            plant_.access(commands ? LivePlantOptions::Use::commanding : LivePlantOptions::Use::reading);
         if (commands) require_command_right(access);
         net::Loop loop;
         client::ControllerClient plant(loop, access, {.role = role, .mirror = true});

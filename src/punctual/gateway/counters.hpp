@@ -18,6 +18,7 @@ struct GatewayCounters {
     std::uint64_t denied_requests = 0;
     std::uint64_t syncs = 0;
     std::uint64_t failed_syncs = 0;
+    bool disk_fails = false;
     std::uint64_t torn_entries = 0;
     std::uint64_t trims_for_room = 0;  ///< Segments dropped before their time, as the disk is nearly full.
     std::uint64_t repaired_batches = 0;

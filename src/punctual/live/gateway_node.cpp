@@ -106,6 +106,9 @@ bool GatewayNode::put_away(Duration patience) {
         boot_counter_.renew();
         follow_folder();
     });
+    // The next start could not open a store that takes no writes.
+    const auto may_go = [this] { return supervisor_.finishing() || !gateway_.counters().disk_fails; };
+    if (!loop.run_until(may_go, patience)) return false;
     if (!loop.run_until([this] { return boot_counter_.give_back(); }, patience)) return false;
     boot_file_.let_go();
     waker_.enter([this](Instant now) { gateway_.close_disk(now); });
@@ -211,7 +214,7 @@ void GatewayNode::read_limit() {
 
 void GatewayNode::report_disk() {
     if (const auto aside = store_.take_set_aside()) {
-        say(fmt::format("its store was damaged, and is set aside as {}: delete that once it has caught up",
+        say(fmt::format("its store was damaged, and is set aside as {}: keep that until `history` gives no warning",
                         aside->string()));
     }
     if (figures_.counters.trims_for_room == 0 && gateway_.counters().trims_for_room > 0) {

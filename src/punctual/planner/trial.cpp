@@ -15,7 +15,7 @@ Trial trial_of(const sim::Simulation& simulation, report::Findings findings) {
         const report::FlowFindings& found = trial.findings.flows[i];
         // A flow that opens or closes while it is watched can't be admitted throughout.
         const bool comes_and_goes = !events_of(simulation.plant().directory, trial.scenario, i).opens.empty();
-        trial.admitted.push_back(found.held || (comes_and_goes && !found.mark));
+        trial.admitted.push_back(found.held || (comes_and_goes && !found.mark && !found.never_admitted));
     }
     return trial;
 }

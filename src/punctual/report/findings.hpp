@@ -48,6 +48,7 @@ struct FlowFindings {
     Counts counts;
     bool alarmed = false;
     bool held = false;
+    bool never_admitted = false;      ///< Though it sent messages.
     Change last;                      ///< The state at the end of the scored seconds.
     std::optional<Change> mark;       ///< The degraded or refused mark that cost it the most messages.
     std::uint64_t marks = 0;          ///< Times that it lost its admission.

@@ -90,6 +90,8 @@ void Judge::count_marks(const FlowCase& flow, FlowFindings& found) {
     const auto held = flow.rows.states.during(scored_.from, scored_.until - 1us);
     std::set<const MarkTally*> counted;
     std::size_t dearest = 0;
+    found.never_admitted = std::ranges::count(held, State::admitted, &Change::state) == 0 &&
+                           place_of(sent, scored_.until) > place_of(sent, scored_.from);
     for (std::size_t i = 0; i < held.size(); ++i) {
         const Change& change = held[i];
         if (change.state == State::admitted || change.state == State::closed) continue;

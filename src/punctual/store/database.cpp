@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <sqlite3.h>
 
+#include <cerrno>
+
 namespace punctual::sql {
 namespace {
 
@@ -13,11 +15,28 @@ std::string describe(sqlite3* connection) {
     return file != nullptr ? fmt::format("{}: {}", file, sqlite3_errmsg(connection)) : sqlite3_errmsg(connection);
 }
 
+/// A statement reports EIO as SQLITE_CORRUPT. Each file remembers its last error.
+bool has_met_io_error(sqlite3* connection) {
+    for (const int which : {SQLITE_FCNTL_FILE_POINTER, SQLITE_FCNTL_JOURNAL_POINTER}) {
+        sqlite3_file* file = nullptr;
+        int error = 0;
+        sqlite3_file_control(connection, "main", which, static_cast<void*>(&file));
+        if (file != nullptr && file->pMethods != nullptr)
+            file->pMethods->xFileControl(file, SQLITE_FCNTL_LAST_ERRNO, &error);
+        if (error == EIO) return true;
+    }
+    return false;
+}
+
+bool is_unreadable(sqlite3* connection) { return sqlite3_extended_errcode(connection) == SQLITE_IOERR_CORRUPTFS; }
+
 }  // namespace
 
 Error::Error(sqlite3* connection)
     : std::runtime_error(describe(connection)),
-      damage_(sqlite3_errcode(connection) == SQLITE_CORRUPT || sqlite3_errcode(connection) == SQLITE_NOTADB) {}
+      damage_(sqlite3_errcode(connection) == SQLITE_CORRUPT || sqlite3_errcode(connection) == SQLITE_NOTADB ||
+              is_unreadable(connection)),
+      may_pass_(is_unreadable(connection) || has_met_io_error(connection)) {}
 
 Database::Database(const std::filesystem::path& file, Access access) : connection_(nullptr, sqlite3_close_v2) {
     const int flags = access == Access::read ? SQLITE_OPEN_READONLY : SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE;
@@ -25,6 +44,7 @@ Database::Database(const std::filesystem::path& file, Access access) : connectio
     // An absolute path can't be taken for a URI.
     const int status = sqlite3_open_v2(absolute(file).c_str(), &opened, flags | SQLITE_OPEN_NOMUTEX, nullptr);
     connection_.reset(opened);
+    if (status != SQLITE_OK && is_unreadable(opened)) throw Error(opened);
     if (status != SQLITE_OK) throw std::runtime_error(fmt::format("{}: {}", file.string(), sqlite3_errstr(status)));
     sqlite3_busy_timeout(opened, busy_timeout_ms);
 }

@@ -19,9 +19,12 @@ public:
     explicit Error(sqlite3* connection);
     /// The file is not a sound database, as opposed to being out of reach or out of room.
     [[nodiscard]] bool is_damage() const { return damage_; }
+    /// It may only seem so, since the disk has failed a read or a write.
+    [[nodiscard]] bool may_pass() const { return may_pass_; }
 
 private:
     bool damage_;
+    bool may_pass_;
 };
 
 /// For one thread at a time. Every failure throws an Error.

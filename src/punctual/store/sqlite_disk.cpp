@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <thread>
 #include <utility>
 
 #include "punctual/gateway/stored_format.hpp"
@@ -23,6 +24,7 @@ constexpr std::size_t listing_page_bytes = 1 << 20;
 /// Another store on the same full disk may give up room just after this one has found none.
 constexpr int most_opening_misses = 4;
 constexpr const char* file_name = "store.sqlite";
+constexpr const char* probe_name = "probe";
 // The log first: one that was left beside a different database would be played into it.
 constexpr std::array file_endings{"-wal", "-shm", "-journal", ""};
 
@@ -104,6 +106,7 @@ LogPosition end_of(const sql::Database& database) {
 struct Failure {
     std::string text;
     bool damage = false;
+    bool may_pass = false;
 };
 
 }  // namespace
@@ -140,7 +143,8 @@ struct DiskWriter::Connection {
             database.roll_back();
             index.abandon();
             const auto* of_sqlite = dynamic_cast<const sql::Error*>(&error);
-            return Failure{error.what(), of_sqlite != nullptr && of_sqlite->is_damage()};
+            if (of_sqlite == nullptr) return Failure{error.what()};
+            return Failure{error.what(), of_sqlite->is_damage(), of_sqlite->may_pass()};
         }
         stamped = true;
         if (!write.entry.empty()) index.add(end, write.entry);
@@ -169,13 +173,17 @@ struct DiskWriter::Connection {
     Notes notes = notes_in(database);  ///< As on the disk, for a store that has to replace this one.
 };
 
-DiskWriter::DiskWriter(const fs::path& folder) : folder_(folder), lock_(take_folder(folder)) {
+DiskWriter::DiskWriter(const fs::path& folder, Duration patience)
+    : folder_(folder), patience_(patience), lock_(take_folder(folder)) {
     release_opening_room(folder);
     for (int misses = 0; !connection_;) {
         try {
             connection_ = std::make_unique<Connection>(folder);
         } catch (const sql::Error& error) {
-            if (error.is_damage() && !set_aside_) {
+            if (error.is_damage() && error.may_pass() && !set_aside_ && !has_lasted()) {
+                if (!unreadable_since_) throw;
+                std::this_thread::sleep_for(patience / 20);
+            } else if (error.is_damage() && !set_aside_) {
                 set_aside_ = set_damaged_store_aside(folder);
             } else if (!give_up_some_room(file_in(folder))) {
                 if (++misses == most_opening_misses) throw;
@@ -183,6 +191,21 @@ DiskWriter::DiskWriter(const fs::path& folder) : folder_(folder), lock_(take_fol
             }
         }
     }
+    unreadable_since_.reset();
+}
+
+bool DiskWriter::has_lasted() {
+    try {
+        net::write_private_file(folder_ / probe_name, "probe\n");
+        remove(folder_ / probe_name);
+    } catch (const std::system_error&) {
+        // The whole disk is away, and may come back with every byte.
+        unreadable_since_.reset();
+        return false;
+    }
+    const net::MachineTime now = net::machine_now();
+    if (!unreadable_since_) unreadable_since_ = now;
+    return now - *unreadable_since_ >= patience_;
 }
 
 DiskWriter::~DiskWriter() {
@@ -205,8 +228,10 @@ std::optional<std::string> DiskWriter::write(const StoreWrite& write) {
     for (const Chores fewer : {Chores::trim, Chores::none}) {
         if (failure && failure->damage) failure = connection_->attempt(write, fewer);
     }
+    if (!failure || !failure->damage) unreadable_since_.reset();
     if (!failure) return std::nullopt;
-    if (failure->damage) spoilt_ = StoreContents{connection_->end, std::move(connection_->notes)};
+    if (failure->damage && (!failure->may_pass || has_lasted()))
+        spoilt_ = StoreContents{connection_->end, std::move(connection_->notes)};
     return failure->text;
 }
 

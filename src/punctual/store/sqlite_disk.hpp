@@ -8,6 +8,7 @@
 #include "punctual/gateway/store.hpp"
 #include "punctual/gateway/stored_messages.hpp"
 #include "punctual/net/files.hpp"
+#include "punctual/net/machine_clock.hpp"
 
 // A gateway's disk as a SQLite database in a folder of its own. Every call here blocks.
 namespace punctual {
@@ -16,7 +17,8 @@ namespace punctual {
 /// use or is of another format. A damaged one is set aside, and the gateway starts empty and is repaired.
 class DiskWriter {
 public:
-    explicit DiskWriter(const std::filesystem::path& folder);
+    /// Reads that fail count as damage once they have done so for `patience`, on a disk that takes writes.
+    explicit DiskWriter(const std::filesystem::path& folder, Duration patience = 10s);
     ~DiskWriter();
 
     StoreContents contents();
@@ -37,7 +39,12 @@ public:
 private:
     struct Connection;
 
+    /// Call it each time that a failed read is in the way.
+    bool has_lasted();
+
     std::filesystem::path folder_;
+    Duration patience_;
+    std::optional<net::MachineTime> unreadable_since_;
     net::Descriptor lock_;
     std::unique_ptr<Connection> connection_;
     std::optional<StoreContents> spoilt_;  ///< What the next store starts with.
