@@ -73,5 +73,6 @@ DEAD_VALVES = Plant(6, 18, [flow(5, "up", 100, 120), flow(5, "down", 250, 120)],
                     [flow(6, "down", 250, 4000, LESSER_Q, 3)] * 8,
                     events=[{"type": "power_off", "at_s": OPENS_S, "devices": ["D6"]}])
 PRIORITY_2 = [flow(3, "down", 250, 120, priority=2), flow(3, "up", 50, 120, priority=2)]
+HEAVY_READINGS = Plant(4, 18, PRIORITY_2[:1], [flow(4, "up", 20, 4000, LESSER_Q, 3, 64)])
 HEAVY_VALVES_ON_TRIAL = Plant(4, 15, PRIORITY_2, [flow(4, "down", 10, 500, LESSER_Q, 2, 64)] * 3)
 MANY_SENSORS_ON_TRIAL = Plant(4, 15, PRIORITY_2, [flow(4, "up", 20, 4000, LESSER_Q, 2, 64)] * 10)

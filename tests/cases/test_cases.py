@@ -36,6 +36,9 @@ class Cases(ProgramTest):
     def test_a_refused_flow_does_not_starve_a_valve(self) -> None:
         self.expect("refused-flow-starves-valve", valves=0.99)
 
+    def test_refused_commands_do_not_starve_a_valve(self) -> None:
+        self.expect("refused-commands-starve-valve", valves=0.99)
+
     def test_a_valve_pushes_lower_priorities_off_its_air(self) -> None:
         self.expect("priority-inversion", share=0.1, valves=0.99)
 

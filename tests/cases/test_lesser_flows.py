@@ -1,4 +1,4 @@
-"""Flows that are refused, or of the lowest priority, should leave the other flows' share as it was."""
+"""Flows that are refused, or of the lowest priority, leave the other flows' share as it was."""
 import json
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -28,29 +28,26 @@ class LesserFlows(ProgramTest):
             costs = list(pool.map(cost, range(1, len(plants) + 1)))
         self.assertLess(mean(costs), CHANCE, [round(one, 2) for one in costs])
 
-    @unittest.expectedFailure
-    def test_known_issue_refused_flows_on_drawn_plants(self) -> None:
-        self.expect_no_cost([draw(seed, refused=True) for seed in range(1, 41)])
+    def test_refused_flows_on_drawn_plants(self) -> None:
+        self.expect_no_cost([draw(seed, refused=True) for seed in range(1, 51)])
 
-    @unittest.expectedFailure
-    def test_known_issue_flows_of_priority_3_on_drawn_plants(self) -> None:
-        self.expect_no_cost([draw(seed, refused=False) for seed in range(1, 41)])
+    def test_flows_of_priority_3_on_drawn_plants(self) -> None:
+        self.expect_no_cost([draw(seed, refused=False) for seed in range(1, 51)])
 
-    @unittest.expectedFailure
-    def test_known_issue_ten_refused_valves(self) -> None:
-        self.expect_no_cost([lesser_flows.REFUSED_VALVES] * 10)
+    def test_ten_refused_valves(self) -> None:
+        self.expect_no_cost([lesser_flows.REFUSED_VALVES] * 20)
 
-    @unittest.expectedFailure
-    def test_known_issue_a_refused_sensor_on_a_narrow_band(self) -> None:
-        self.expect_no_cost([lesser_flows.REFUSED_SENSOR] * 30)
+    def test_a_refused_sensor_on_a_narrow_band(self) -> None:
+        self.expect_no_cost([lesser_flows.REFUSED_SENSOR] * 20)
 
-    @unittest.expectedFailure
-    def test_known_issue_valves_that_have_lost_power(self) -> None:
-        self.expect_no_cost([lesser_flows.DEAD_VALVES] * 10)
+    def test_valves_that_have_lost_power(self) -> None:
+        self.expect_no_cost([lesser_flows.DEAD_VALVES] * 40)
 
-    @unittest.expectedFailure
-    def test_known_issue_heavy_valves_on_trial_at_the_same_priority(self) -> None:
-        self.expect_no_cost([lesser_flows.HEAVY_VALVES_ON_TRIAL] * 10)
+    def test_heavy_readings_of_the_next_priority_down(self) -> None:
+        self.expect_no_cost([lesser_flows.HEAVY_READINGS] * 40)
+
+    def test_heavy_valves_on_trial_at_the_same_priority(self) -> None:
+        self.expect_no_cost([lesser_flows.HEAVY_VALVES_ON_TRIAL] * 20)
 
     @unittest.expectedFailure
     def test_known_issue_many_sensors_on_trial_at_the_same_priority(self) -> None:

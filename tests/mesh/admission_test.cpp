@@ -197,6 +197,42 @@ TEST(Gate, LateSpareReadingsShedOnlySpareFlows) {
     EXPECT_TRUE(relay.is_shed(now, flow, {step, true}));
 }
 
+/// A relay of ten readings of `priority` and three `others` in each step, and one of the ten is late.
+Gate relay_after_lateness(std::uint8_t priority, const Message& others) {
+    Gate relay;
+    Neighbour parent{.link = LinkEstimate(start, 30)};
+    for (int steps = 0; steps < 60; ++steps) {
+        const Instant now = start + steps * step;
+        for (int flow = 0; flow < 13; ++flow) {
+            Message message = flow < 10 ? Message{.priority = priority} : others;
+            message.flow = static_cast<FlowId>(flow);
+            message.expires = now;
+            relay.on_message(now, message);
+        }
+        relay.on_late({.promised = 1});
+        RouterState state{};
+        relay.advertise(now, &parent, state);
+    }
+    return relay;
+}
+
+/// Of a hundred flows.
+int shed_by(Gate& relay, std::uint8_t priority) {
+    int shed = 0;
+    for (std::uint16_t id = 0; id < 100; ++id) {
+        const FlowSpec flow{.id = static_cast<FlowId>(100 * priority + id), .period = step, .priority = priority};
+        shed += relay.is_shed(start + 3s, flow, {step}) ? 1 : 0;
+    }
+    return shed;
+}
+
+TEST(Gate, ShedsNoPromiseWhileSpareReadingsStillCome) {
+    Gate relay = relay_after_lateness(0, {.kind = Kind::spare_reading});
+    EXPECT_TRUE(relay.is_shed(start + 3s, {.id = FlowId{999}, .period = step}, {step, true}));
+    EXPECT_EQ(shed_by(relay, 0), 0);
+    EXPECT_EQ(shed_by(relay, 2), 0);
+}
+
 TEST(Gate, ADeviceThatMostlyWaitsForTheAirShedsAlthoughLittleIsLateThere) {
     for (const auto& [wasted, sheds] : {std::pair(step / 10, false), std::pair(step / 2, true)}) {
         Gate device;

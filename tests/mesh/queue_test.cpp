@@ -54,6 +54,13 @@ TEST_F(Queues, WhenFullDropWhatMattersLeastAndNeverWhatIsOnTheAir) {
     EXPECT_THAT(flows(), ElementsAre(1, 5, 6, 7));
 }
 
+TEST_F(Queues, WhenFullDropLesserCommandsAndReceiptsBeforeAReading) {
+    push(1, Kind::receipt, 0ms, 3);
+    push(2, Kind::command, 1ms, 2);
+    for (std::uint16_t flow = 3; flow < 7; ++flow) push(flow, Kind::reading, 2ms, 0);
+    EXPECT_THAT(drops.flows, ElementsAre(FlowId{1}, FlowId{2}));
+}
+
 TEST_F(Queues, AnExpiredVitalReadingGoesOnAsLateWithItsTrueAgeAndIsCountedOnce) {
     push(1, Kind::vital_reading, 0ms);
     push(2, Kind::reading, 0ms);

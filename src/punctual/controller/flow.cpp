@@ -285,6 +285,8 @@ bool Flow::is_spare(Lookout& lookout, Cause trouble) const {
     if (trouble == Cause::shed)
         return spec_.direction == Direction::down ||
                (spare_ && (trial_.resting(lookout) || budget_left() < reserve(budget_)));
+    // Commands for a valve that may be dead are tried until they expire.
+    if (trouble == Cause::device_silent) return spec_.direction == Direction::down;
     // A flow that is out for a fault elsewhere is on trial the moment that the fault ends, so it keeps its air.
     return is_forecast(trouble) || trouble == Cause::weak_link || trouble == Cause::over_rate ||
            trouble == Cause::budget_spent;

@@ -36,6 +36,7 @@ Forwarder::Forwarder(const StationConfig& config, Router& router, Topology& topo
       drops_(drops),
       deliver_(std::move(deliver)),
       router_(&router),
+      ration_(router.ration()),
       queue_(config.hardware.queue_messages * (topology.is_root() ? root_scale : 1), drops,
              [&watch](const Message& lost) { watch.on_loss(lost); }),
       seen_(seen_messages * (topology.is_root() ? root_scale : 1)),
@@ -50,6 +51,37 @@ void Forwarder::submit(Instant now, const Message& message) {
     enqueue(now, message, broadcast);
 }
 
+bool Forwarder::admits_own(Instant now, const Message& message) {
+    // A lesser one pays as it is queued.
+    if (ration_ == nullptr || is_lesser(now, message)) return true;
+    const Ways ways = ways_up(now);
+    const bool has_relay = !ways.empty() && ways.front().advert.rank != 0;
+    if (!has_relay || ration_->admits(now, message, broadcast)) return true;
+    drops_.on_drop(message.flow, DropReason::shed);
+    return false;
+}
+
+void Forwarder::on_promise(Instant now, FlowId flow, std::uint8_t priority) {
+    if (ration_ != nullptr) ration_->on_promise(now, flow, priority);
+}
+
+bool Forwarder::is_lesser(Instant now, const Message& message) const {
+    return ration_ != nullptr && ration_->is_lesser(now, message);
+}
+
+Address Forwarder::branch_of(Instant now, const Message& message) {
+    if (!topology_.is_root()) return broadcast;
+    const Ways ways = ways_for(now, Direction::down, message.flow);
+    return ways.empty() ? broadcast : ways.front().next->address;
+}
+
+void Forwarder::drop_unaffordable(Instant now, std::uint8_t radio) {
+    queue_.drop_if(DropReason::shed, [&](const Queued& item) {
+        return item.radio == radio && is_lesser(now, item.message) &&
+               !ration_->admits_retry(now, item.message, branch_of(now, item.message));
+    });
+}
+
 void Forwarder::take_in(Instant now, const Reception& reception, const Packet& packet) {
     const Address sender = reception.frame.source;
     if (packet.asks_again) {
@@ -60,11 +92,13 @@ void Forwarder::take_in(Instant now, const Reception& reception, const Packet& p
         router_->on_received(now, now - reception.started_at + acknowledging_time);
     for (const Message& message : packet.messages) {
         const Downlinks::Route* route = message.goes_down() ? topology_.downlinks().find(message.flow) : nullptr;
-        if (message.goes_down() && !packet.returned) vigil_.on_command(now, message, packet.only_way);
+        if (message.goes_down() && !packet.returned && !descent_.is_lesser(now, message))
+            vigil_.on_command(now, message, packet.only_way);
         if (is_copy(now, message, sender, packet)) {
             drops_.on_drop(message.flow, DropReason::duplicate);
         } else if (message.goes_down() ? route != nullptr && route->own : topology_.is_root()) {
             if (message.goes_down()) router_->on_delivered(now, message);
+            if (message.kind == Kind::command) on_promise(now, message.flow, message.priority);
             deliver_(now, watch_.on_delivery(now, message));
         } else {
             // A returned command that finds no route here must go further up, and not back into its dead end.
@@ -84,6 +118,10 @@ bool Forwarder::is_copy(Instant now, const Message& message, Address sender, con
 }
 
 void Forwarder::enqueue(Instant now, const Message& message, Address from) {
+    if (message.has_deadline()) on_promise(now, message.flow, message.priority);
+    const bool lesser = is_lesser(now, message);
+    if (lesser && !ration_->admits(now, message, branch_of(now, message)))
+        return drops_.on_drop(message.flow, DropReason::shed);
     queue_.push(now, message, router_->turn(now, message), from, router_->yields(message));
     router_->on_arrival(now, message, from == broadcast);
     if (backbone_ != nullptr) {
@@ -95,7 +133,7 @@ void Forwarder::enqueue(Instant now, const Message& message, Address from) {
             backbone_->on_message(now, message, mergeable);
         }
     }
-    if (message.goes_down() && !topology_.is_root()) radios_.make_way_for_command();
+    if (message.goes_down() && !lesser && !topology_.is_root()) radios_.make_way_for_command();
 }
 
 bool Forwarder::send(Instant now, const Advert& advert) {
@@ -242,6 +280,7 @@ void Forwarder::on_try(Instant now, const Try& ended) {
         const double blame = std::min(1.0, ended.to->link.signal_chance(now) / load_signal_chance);
         if (!ended.on_second && !ended.appointed && !ended.in_turns)
             router_->on_wasted(now, scaled(ended.took + ended.rest, blame));
+        if (ended.went && !ended.appointed) drop_unaffordable(now, ended.radio);
         return queue_.finish(ended.radio, false);
     }
     if (up && backbone_ != nullptr) time_hop(now, ended);
@@ -329,7 +368,8 @@ std::optional<PathReport> Forwarder::assess(Instant now, const FlowSpec& flow, s
     if (backbone_ != nullptr && flow.direction == Direction::up) {
         const Offered own = offered.value_or(Offered{flow.period});
         // A light flow may be spare only for want of an appointment.
-        const bool books = report.verdict != Verdict::shed && !(own.spare && own.heavy && router_->must_listen(now));
+        const bool books =
+            report.verdict != Verdict::shed && !own.thinned && !(own.spare && own.heavy && router_->must_listen(now));
         backbone_->on_own_flow(now, flow, books ? std::optional(own.pace) : std::nullopt);
         if (report.verdict == Verdict::shed) backbone_->on_shed(now);
     }

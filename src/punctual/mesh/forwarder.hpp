@@ -36,6 +36,11 @@ public:
 
     /// A message that starts here.
     void submit(Instant now, const Message& message);
+    /// Whether a spare reading that starts here is within the ration. This node can't know what its relays have
+    /// promised.
+    bool admits_own(Instant now, const Message& message);
+    /// The flow is promised, and its messages may pass those of this node.
+    void on_promise(Instant now, FlowId flow, std::uint8_t priority);
     void take_in(Instant now, const Reception& reception, const Packet& packet);
     void expire(Instant now) { queue_.expire(now); }
     /// Starts one frame if it can. `advert` is this node's way up.
@@ -75,6 +80,9 @@ public:
 private:
     void time_hop(Instant now, const Try& ended);
     bool is_copy(Instant now, const Message& message, Address sender, const Packet& packet);
+    [[nodiscard]] bool is_lesser(Instant now, const Message& message) const;
+    Address branch_of(Instant now, const Message& message);
+    void drop_unaffordable(Instant now, std::uint8_t radio);
     void enqueue(Instant now, const Message& message, Address from);
     Ways ways_for(Instant now, Direction direction, FlowId flow);
     Outlook outlook(Instant now, Direction direction, const Ways& ways);
@@ -89,6 +97,7 @@ private:
     DropSink& drops_;
     Deliver deliver_;
     Router* router_;
+    Ration* ration_;
     Backbone* backbone_ = nullptr;
     Instant released_at_ = never;  ///< Since when the readings have been trying to go by contention.
     SpillRation spills_;

@@ -1,6 +1,7 @@
 #include "punctual/mesh/root.hpp"
 
 #include <map>
+#include <set>
 
 #include "punctual/mesh/admission/grant_issuer.hpp"
 #include "punctual/mesh/ends/sink.hpp"
@@ -61,14 +62,19 @@ public:
         expires -= flow->spec.deadline - life_of(Kind::command, flow->spec);
         // The clocks that count its life down may all run slow.
         const Duration life = scaled(std::min(expires - now, longest_life), 1 - 2e-6 * clock_ppm_);
-        Message command =
-            make_message(grants_.grant(id).spare && !handling.promised ? Kind::spare_command : Kind::command,
-                         flow->spec, serial, payload, now + life, flow->key);
+        const bool spare = (grants_.grant(id).spare && !handling.promised) || is_too_heavy_for_a_trial(now, flow->spec);
+        Message command = make_message(spare ? Kind::spare_command : Kind::command, flow->spec, serial, payload,
+                                       now + life, flow->key);
         command.whole_serial = handling.in_doubt;
         // A flow on trial gets air, but after the promised ones of its priority.
         if (!handling.promised && command.priority < lowest_priority) ++command.priority;
         command.urgent = handling.urgent;
         station_.forwarder().submit(now, command);
+    }
+
+    void set_grant(const Grant& grant) {
+        grants_.set(grant);
+        grant.state == FlowState::admitted ? void(admitted_.insert(grant.flow)) : void(admitted_.erase(grant.flow));
     }
 
     void run(Instant now) {
@@ -81,7 +87,6 @@ public:
     Station& station() { return station_; }
     Census& census() { return census_; }
     Sink& sink() { return sink_; }
-    GrantIssuer& grants() { return grants_; }
 
 private:
     void on_message(Instant now, const Message& message) {
@@ -92,9 +97,26 @@ private:
         if (grant) station_.grants().carry(now, *grant);
     }
 
+    [[nodiscard]] bool is_too_heavy_for_a_trial(Instant now, const FlowSpec& valve) {
+        if (air_of(valve.payload_bytes) <= scaled(valve.period, most_for_a_trial) || admitted_.contains(valve.id))
+            return false;
+        const Downlinks& downlinks = station_.topology().downlinks();
+        const Downlinks::Route* route = downlinks.find(valve.id);
+        const Ways ways = route != nullptr ? downlinks.ways(now, *route) : Ways();
+        return !ways.empty() && ways.front().advert.rank != 0;
+    }
+
+    /// A relay that this gateway sends to may carry any of them, to or from another gateway.
+    void note_promises(Instant now) {
+        for (const FlowId id : admitted_) {
+            if (const Sink::Flow* flow = sink_.find(id)) station_.forwarder().on_promise(now, id, flow->spec.priority);
+        }
+    }
+
     void check_routes(Instant now) {
         check_routes_at_ = now + route_check_gap;
         const bool report_all = ++checks_ % checks_per_report == 0;
+        if (report_all) note_promises(now);
         std::map<FlowId, bool> lost = std::exchange(reachable_, {});
         const Downlinks& downlinks = station_.topology().downlinks();
         for (const Downlinks::Route& route : downlinks.routes()) {
@@ -118,6 +140,7 @@ private:
     Objections objections_;
     GrantIssuer grants_;
     Census census_;
+    std::set<FlowId> admitted_;
     Station station_;
     RootListener& listener_;
     DropSink& drops_;
@@ -144,7 +167,7 @@ std::uint64_t Root::boot_count() const { return logic_->blocks().highest(); }
 
 void Root::go_on_air(Instant now, std::uint64_t first_count) { logic_->go_on_air(now, first_count); }
 
-void Root::set_grant(const Grant& grant) { logic_->grants().set(grant); }
+void Root::set_grant(const Grant& grant) { logic_->set_grant(grant); }
 
 void Root::set_wired_time(const std::optional<WiredTime>& time) {
     if (!time) return;

@@ -45,7 +45,10 @@ void Gate::on_message(Instant now, const Message& message) {
     if (!message.goes_down() && !message.is_spare()) intake_.on_message(now, message);
     if (!message.has_deadline() && message.kind != Kind::spare_reading) return;
     message.is_spare() ? spare_level_.on_message(now, lowest_priority) : level_.on_message(now, message.priority);
-    if (message.is_spare()) spare_.add(now, 1);
+    if (message.is_spare()) {
+        spare_.add(now, 1);
+        level_.on_spare(now);
+    }
     if (std::exchange(last_flow_, message.flow) != message.flow) rivals_.add(now, 1);
 }
 

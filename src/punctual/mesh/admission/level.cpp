@@ -19,6 +19,8 @@ constexpr double rise_per_s = 1.6;
 /// The share of the load that each step is taken to stop, besides what is seen. It keeps a fade from passing through
 /// the priorities that have no traffic here.
 constexpr double least_share_per_step = 0.004;
+/// Against the promised messages: so many spare ones may be what makes those late.
+constexpr double many_spare = 0.1;
 /// What is left of a priority is taken to be spread over at least so many steps.
 constexpr double least_steps = 12;
 /// A node that has not run for longer knows nothing of the time between.
@@ -51,7 +53,8 @@ double Level::raised(Instant now, double from, double share, double total) const
         level += std::min(steps, share / per_step);
         share -= steps * per_step;
     }
-    return std::min(level, highest_level);
+    const bool spare_first = spare_.at(now) > many_spare * total;
+    return std::min(level, spare_first ? std::max(from, spare_band.to + 1) : highest_level);
 }
 
 void Level::forget() {

@@ -16,6 +16,8 @@ public:
     void on_message(Instant now, std::uint8_t priority) {
         messages_.at(std::min(priority, lowest_priority)).add(now, 1);
     }
+    /// A spare reading has been. While those are many, the level sheds nothing else.
+    void on_spare(Instant now) { spare_.add(now, 1); }
     /// So many have run out of time for lack of air.
     void on_late(Instant now, double messages) { late_.add(now, messages); }
 
@@ -33,6 +35,7 @@ private:
 
     std::array<FadingRate, lowest_priority + 1> messages_{FadingRate(memory), FadingRate(memory), FadingRate(memory),
                                                           FadingRate(memory)};
+    FadingRate spare_{memory};
     FadingRate late_{memory};
     double value_ = 0;
     double integral_ = 0;

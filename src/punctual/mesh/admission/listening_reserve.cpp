@@ -10,7 +10,7 @@ constexpr double priority_gain = 0.05;
 /// The share of its time that a node may give to readings that rank below the commands. A relay of the backbone is
 /// often over half booked, and holding all of them to less halves an uneven site's share.
 constexpr double most_occupied = 0.75;
-/// Where nearly all rank three below, which leaves a line of three hops free enough for q = 0.99.
+/// Where nearly all have the lowest priority, which leaves a line of three hops free enough for q = 0.99.
 constexpr double most_occupied_by_lowest = 0.38;
 /// Pauses cost readings time, so an idle node makes none.
 constexpr double pause_from_occupied = 0.3;
@@ -24,7 +24,7 @@ constexpr Duration ample_time = 100ms;
 
 void ListeningReserve::on_message(Instant now, const Message& message) {
     if (message.kind == Kind::command && message.expires - now < ample_time) hurried_until_ = now + memory;
-    if (message.goes_down() && (now > commands_until_ || message.priority <= priority_)) {
+    if (message.kind == Kind::command && (now > commands_until_ || message.priority <= priority_)) {
         commands_until_ = now + memory;
         priority_ = message.priority;
     } else if (message.is_reading()) {
@@ -53,7 +53,7 @@ Instant ListeningReserve::paused_until(Instant now, std::span<const Queued> queu
 double ListeningReserve::excess(Instant now) const {
     const double gap = readings_priority_ - priority_;
     if (now > commands_until_ || gap < 0.5) return 0;
-    const double limit = gap > lowest_priority - 0.25 ? most_occupied_by_lowest : most_occupied;
+    const double limit = readings_priority_ > lowest_priority - 0.25 ? most_occupied_by_lowest : most_occupied;
     return std::max(0.0, occupied_ms_.at(now) - limit);
 }
 

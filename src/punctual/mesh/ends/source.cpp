@@ -15,11 +15,8 @@ constexpr Duration assess_gap = 100ms;
 constexpr int readings_before_brief = 16;
 /// The longest life of a brief reading, in the flow's shortest periods. No more can overtake it than a gateway expects.
 constexpr int brief_life_periods = most_overtakers - burst_messages - 1;
-/// A trial is given air like a promise, but no more than this share of a radio's time. A flow that asks for more would
-/// cost others their promises, so it has to prove itself in spare room.
-constexpr double most_for_a_trial = 0.15;
-constexpr Duration byte_time = 32us;
-constexpr int usual_header_bytes = 10;
+/// A flow that has been given up books no appointments if it takes more, since they keep commands waiting.
+constexpr double most_booked_in_vain = 0.02;
 
 }  // namespace
 
@@ -44,17 +41,26 @@ void Source::change(Instant now, const FlowSpec& flow) {
     assess_at_ = now;
 }
 
-bool Source::is_heavy() const {
-    const Duration air = byte_time * (flow_.payload_bytes + usual_header_bytes);
-    return air > scaled(std::max(gap_, flow_.min_period), most_for_a_trial);
+bool Source::takes_over(double share) const {
+    return air_of(flow_.payload_bytes) > scaled(std::max(gap_, flow_.min_period), share);
 }
 
-bool Source::is_spare() const { return grant_.spare || (grant_.state != FlowState::admitted && is_heavy()); }
+/// A flow that may never miss is never admitted, and the grant that says so may not get through its own readings.
+bool Source::is_given_up() const {
+    return grant_.spare || (grant_.state != FlowState::admitted && miss_budget(flow_.q) == 0);
+}
+
+bool Source::is_spare() const {
+    return is_given_up() || (grant_.state != FlowState::admitted && takes_over(most_for_a_trial));
+}
 
 std::optional<PathReport> Source::assess(Instant now) {
     if (now < assess_at_ && path_) return path_;
     assess_at_ = now + assess_gap;
-    path_ = context_.forwarder.assess(now, flow_, Offered{std::max(gap_, now - offered_at_), is_spare(), is_heavy()});
+    path_ =
+        context_.forwarder.assess(now, flow_,
+                                  Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
+                                          is_given_up() && takes_over(most_booked_in_vain)});
     if (!path_) return path_;
     // Without a radio no frame fails, so a way stays on the router's list.
     if (now < context_.last_heard + grant_life) grant_expires_ = context_.last_heard + grant_life;
@@ -110,7 +116,7 @@ void Source::send(Instant now, const Payload& payload) {
     reading.urgent = reporter_.urgent() && !reading.is_spare();
     reading.brief = kind == Kind::reading && steady_readings_ == readings_before_brief &&
                     life <= brief_life_periods * flow_.min_period;
-    context_.forwarder.submit(now, reading);
+    if (!is_given_up() || context_.forwarder.admits_own(now, reading)) context_.forwarder.submit(now, reading);
     if (reporter_.wants_company(now)) report(now, next_serial_, path_);
 }
 

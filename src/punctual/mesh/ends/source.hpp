@@ -40,8 +40,9 @@ public:
     [[nodiscard]] Serial next_serial() const { return next_serial_; }
 
 private:
+    [[nodiscard]] bool is_given_up() const;
     [[nodiscard]] bool is_spare() const;
-    [[nodiscard]] bool is_heavy() const;
+    [[nodiscard]] bool takes_over(double share) const;  ///< Of a radio's time.
     std::optional<PathReport> assess(Instant now);
     void report(Instant now, Serial next_serial, const std::optional<PathReport>& path);
 

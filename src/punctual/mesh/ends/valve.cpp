@@ -107,6 +107,8 @@ void Valve::hand_over(Instant now, const Message& command) {
         return;
     }
     if (command.serial > next_serial_ && next_serial_ > 0) context_.forwarder.on_trouble();
+    taken_.add(now, 1);
+    if (!takes_over) skipped_.add(now, static_cast<double>(command.serial - next_serial_));
     const bool new_block = command.serial / serial_block != (std::max(fence_, next_serial_) - 1) / serial_block;
     next_serial_ = command.serial + 1;
     arm_watchdog(now);
@@ -121,6 +123,7 @@ void Valve::give_receipt(Instant now, const Message& command) {
     const Receipt receipt{command.serial, command.payload, now};
     if (!can_join(receipts_, receipt)) send_receipts(now);
     receipts_.push_back(receipt);
+    receipts_priority_ = command.is_spare() ? lowest_priority : command.priority;
     const Duration pace = command.expires - std::exchange(last_expiry_, command.expires);
     const std::optional<PathReport> path = way_up(now);
     // With no backbone, every receipt would contend for a frame of its own on most hops.
@@ -134,6 +137,7 @@ void Valve::send_receipts(Instant now, bool urgent) {
     if (receipts_.empty()) return;
     Message message = to_message(receipts_, flow_, context_.key);
     message.urgent = urgent;
+    message.priority = receipts_priority_;
     context_.forwarder.submit(now, message);
     reporter_.on_proof_sent(receipts_.back().at);
     std::erase_if(sent_receipts_, [&](const Receipt& old) { return now - old.at >= oldest_to_repeat; });
@@ -181,7 +185,8 @@ std::optional<PathReport> Valve::way_up(Instant now) {
     FlowSpec receipts = flow_;
     receipts.direction = Direction::up;
     receipts.priority = 0;
-    std::optional<PathReport> path = context_.forwarder.assess(now, receipts);
+    std::optional<PathReport> path = context_.forwarder.assess(
+        now, receipts, Offered{.pace = flow_.period, .thinned = 2 * skipped_.at(now) > taken_.at(now)});
     // Whether commands fit is for the gateway to say: they take another path.
     if (path) path->verdict = Verdict::fits;
     return path;

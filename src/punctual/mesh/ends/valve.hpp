@@ -47,6 +47,9 @@ private:
     Serial next_serial_;
     Serial fence_;                        ///< What the flash holds.
     std::vector<Message> waiting_;        ///< In order of serial.
+    std::uint8_t receipts_priority_ = 0;  ///< They rank as the last command did.
+    FadingRate taken_{5s};
+    FadingRate skipped_{5s};              ///< Commands that never came.
     Receipts receipts_;                   ///< Those that wait for the next.
     std::vector<Receipt> sent_receipts_;  ///< The last few, unless they have been repeated.
     Instant last_expiry_;                 ///< Of the last command.

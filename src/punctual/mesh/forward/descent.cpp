@@ -41,7 +41,7 @@ bool answers(Instant now, const Way& way) {
 
 /// Whether the command would have too little time left after waiting for this way.
 bool is_pressed(Instant now, const Way& way, const Message& command) {
-    return !command.is_spare() && command.expires - now - way.wait < ample_hop_time * (way.advert.hops + 2);
+    return command.expires - now - way.wait < ample_hop_time * (way.advert.hops + 2);
 }
 
 bool is_worth_insisting(const Way& way) { return way.next->link.failing_for() < longest_insistence; }
@@ -109,7 +109,9 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     Ways found = timed_ways(now, item, waived);
     Neighbour* back = way_back(now, item, found);
     const Way* way = back == nullptr ? choose(now, item, found) : nullptr;
-    const Way* sole = way != nullptr && !item.message.is_spare() ? sole_way(now, found, *way) : nullptr;
+    const bool lesser = is_lesser(now, item.message);
+    lesser ? void(lesser_.insert(flow)) : void(lesser_.erase(flow));
+    const Way* sole = way != nullptr && !lesser ? sole_way(now, found, *way) : nullptr;
     if (sole != nullptr && keeps_vigils(*sole->next) && radios_.paused_until(Direction::down) <= now) {
         const Instant last_stretch = item.message.expires - Vigil::last_stretch;
         if (now >= last_stretch) return insist(now, place, advert, *sole);
@@ -117,7 +119,7 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
         way = sole;
     }
     const auto waive = [&](Waived more, Duration patience) {
-        if (way == nullptr || way->wait <= patience || !is_pressed(now, *way, item.message)) return;
+        if (way == nullptr || lesser || way->wait <= patience || !is_pressed(now, *way, item.message)) return;
         found = timed_ways(now, item, waived = more);
         way = choose(now, item, found);
     };
@@ -142,8 +144,14 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
                     {.advert = advert, .returned = back != nullptr, .only_way = only_way, .expected_rank = expected});
 }
 
+bool Descent::is_lesser(Instant now, const Message& command) const {
+    return command.is_spare() || (ration_ != nullptr && ration_->is_lesser(now, command));
+}
+
 bool Descent::keeps_vigils(const Neighbour& next) const {
-    const auto flows = std::ranges::count(topology_.downlinks().routes(), next.address, &Downlinks::Route::went_to);
+    const auto flows = std::ranges::count_if(topology_.downlinks().routes(), [&](const Downlinks::Route& route) {
+        return route.went_to == next.address && !lesser_.contains(route.flow);
+    });
     return std::cmp_less_equal(flows, Vigil::most_watched);
 }
 
@@ -192,7 +200,10 @@ void Descent::pack(Instant now, std::size_t first, const Neighbour& to, const Ra
     take(queue_.items()[first]);
     for (Queued& item : queue_.items()) {
         if (packet.returned || packet.messages.size() == most_messages) break;
-        if (item.radio == Queued::waiting && item.message.goes_down() && would_join(now, item, to, waived)) take(item);
+        // A longer frame is likelier to fail, and slower to try again.
+        const bool burdens = is_lesser(now, item.message) && !is_lesser(now, packet.messages.front());
+        if (item.radio == Queued::waiting && item.message.goes_down() && !burdens && would_join(now, item, to, waived))
+            take(item);
     }
 }
 

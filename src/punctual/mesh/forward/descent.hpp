@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+
 #include "punctual/mesh/evidence/hop_watch.hpp"
 #include "punctual/mesh/forward/step.hpp"
 #include "punctual/mesh/graph/topology.hpp"
@@ -16,7 +18,12 @@ bool has_open_way(Instant now, const Ways& ways);
 class Descent {
 public:
     Descent(Topology& topology, Radios& radios, HopWatch& watch, Router& router, Queue& queue)
-        : topology_(topology), radios_(radios), watch_(watch), router_(router), queue_(queue) {}
+        : topology_(topology),
+          radios_(radios),
+          watch_(watch),
+          router_(router),
+          ration_(router.ration()),
+          queue_(queue) {}
 
     /// Tries to send the waiting command at this place in the queue. `advert` is this node's way up.
     Step send(Instant now, std::size_t place, const Advert& advert);
@@ -24,6 +31,8 @@ public:
     void on_try(Instant now, const Try& ended);
     /// But for the one through `avoid`.
     [[nodiscard]] Ways ways(Instant now, FlowId flow, Address avoid = broadcast) const;
+    /// Such a command has no vigil, takes no appointment and holds no other up.
+    [[nodiscard]] bool is_lesser(Instant now, const Message& command) const;
 
 private:
     [[nodiscard]] std::optional<Radios::Chance> chance_for(Instant now, Channel channel, const Neighbour& to,
@@ -46,7 +55,9 @@ private:
     Radios& radios_;
     HopWatch& watch_;
     Router& router_;
+    const Ration* ration_;
     Queue& queue_;
+    boost::container::flat_set<FlowId> lesser_;  ///< No vigil is kept for their commands.
 };
 
 }  // namespace punctual::mesh

@@ -43,7 +43,7 @@ void Vigil::on_command(Instant now, const Message& command, bool only_way) {
              .expires = command.expires,
              .period = period,
              .usual_left = std::max(command.expires - now, flow->usual_left - forgotten_left),
-             .awaits = steady && watches() && only_way && !command.is_spare() ? most_missed : 0};
+             .awaits = steady && watches() && only_way ? most_missed : 0};
     next_change_ = now;
 }
 

@@ -33,7 +33,7 @@ void Queue::push(Instant now, const Message& message, Instant turn, Address from
     const auto least = std::ranges::max_element(items_, {}, [](const Queued& item) {
         const Message& held = item.message;
         // Losing a proof of life costs its flow far more than one miss.
-        const bool ordinary = held.kind == Kind::reading;
+        const bool ordinary = held.kind == Kind::reading || held.kind == Kind::command || held.kind == Kind::receipt;
         return std::tuple(item.radio == Queued::waiting, held.is_spare(), ordinary, item.yields, held.priority,
                           item.turn);
     });

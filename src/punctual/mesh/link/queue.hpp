@@ -44,6 +44,14 @@ public:
     void expire(Instant now);
     /// Drops the waiting message at this place, or lets it go on as a late reading.
     void give_up(std::size_t place, DropReason reason);
+    /// They don't count as late.
+    void drop_if(DropReason reason, std::predicate<Queued> auto unwanted) {
+        std::erase_if(items_, [&](const Queued& item) {
+            const bool drops = unwanted(item);
+            if (drops) drops_.on_drop(item.message.flow, reason);
+            return drops;
+        });
+    }
     /// Moves these behind all others that are not spare.
     void put_last(std::predicate<Message> auto unfit) {
         const auto end =

@@ -34,7 +34,8 @@ Intake::Outlet outlet_of(const Outlook& outlook) {
 
 Instant GatedRouter::turn(Instant now, const Message& message) const {
     const Instant due = std::min(message.expires, now + longest_turn);
-    if (message.goes_down()) return due - (1 + lowest_priority - message.priority) * command_head_start;
+    if (message.goes_down() && !ration_.is_lesser(now, message))
+        return due - (1 + lowest_priority - message.priority) * command_head_start;
     // Proofs and receipts rank with priority 2.
     return message.has_deadline() ? due - (2 - message.priority) * reading_head_start : due;
 }

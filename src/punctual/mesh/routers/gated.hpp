@@ -9,6 +9,7 @@ namespace punctual::mesh {
 /// They differ in how readings go up.
 class GatedRouter : public Router {
 public:
+    Ration* ration() final { return &ration_; }
     [[nodiscard]] Instant turn(Instant now, const Message& message) const final;
     [[nodiscard]] bool yields(const Message& message) const final { return gate_.yields(message); }
     void on_arrival(Instant now, const Message& message, bool own) override;
@@ -40,6 +41,7 @@ private:
 
     Holding holding_;
     Gate gate_;
+    Ration ration_;
 };
 
 }  // namespace punctual::mesh

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "punctual/core/evidence.hpp"
+#include "punctual/mesh/admission/ration.hpp"
 #include "punctual/mesh/backbone/place.hpp"
 #include "punctual/mesh/graph/way.hpp"
 #include "punctual/mesh/link/queue.hpp"
@@ -16,9 +17,10 @@ inline constexpr Duration wired_time = 5ms;
 
 /// How a flow of readings is being sent just now.
 struct Offered {
-    Duration pace{};     ///< The time between them.
-    bool spare = false;  ///< As in its grant.
-    bool heavy = false;  ///< It takes much of a radio's time.
+    Duration pace{};       ///< The time between them.
+    bool spare = false;    ///< As in its grant.
+    bool heavy = false;    ///< It takes much of a radio's time.
+    bool thinned = false;  ///< It is rationed, and must not book appointments for its whole pace.
 };
 
 /// What a router sees when it is asked something. There is always at least one way.
@@ -42,6 +44,9 @@ public:
     virtual ~Router() = default;
     /// Whether commands with little time are passing, so that spare readings must not tie the radio down.
     [[nodiscard]] virtual bool must_listen(Instant /*now*/) const { return false; }
+
+    /// Nothing if lesser messages may have all the air that they can get.
+    virtual Ration* ration() { return nullptr; }
 
     /// Whether its nodes build a backbone.
     [[nodiscard]] virtual bool plans() const { return false; }

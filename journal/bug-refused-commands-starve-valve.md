@@ -1,0 +1,55 @@
+# Refused valves took the promise of an admitted one
+
+Found by a review of f5a17a5, as the case `refused-commands-starve-valve`, and by the mesh tester, a model, with ten refused valves on a line of six.
+A valve of priority 0 went from a share of 1.0 to 0.008 in the first, and to between 0.14 and 0.93 in the second.
+
+## Causes
+
+Spare messages went last in a queue, and that was all. But a frame also keeps its receiver busy, and so do its retries and its receipt.
+
+1. Nothing bounded the air of spare commands or of those of a lower priority. Only a gateway held them back, and by a level that saw no jam further down.
+2. They had vigils, took appointments' time, cancelled frames, and joined the promised command's frame, which doubled its length.
+3. A valve booked appointments for the receipts of its declared period, even if it was refused. Those kept the promised commands waiting.
+4. A full queue dropped a reading of priority 0 before any command or receipt.
+5. A sensor that can never be admitted sent as if on trial until its grant came, which its own readings could keep from it.
+
+## Fix
+
+`Ration` gives lesser messages a share of each node's time, at every hop and for every try. docs/routing.md has the rules, which also answer causes 2 to 4.
+
+| | the case, seeds under 0.99 | drawn plants with refused flows: mean share |
+|---|---|---|
+| before | 7 of 7, all under 0.05 | 0.83 on 40 |
+| a ration of 8% and 15% | 19 of 20 | 0.95 on 40 |
+| no vigils or appointments' time for lesser commands | 20 of 20 | 0.95 on 60 |
+| they join no promised frame, and thinned valves book nothing | 0 of 40 | 0.96 on 60 |
+| cause 5 | | 0.989 on 100 |
+| a bulky refused sensor books nothing | 0 of 40 | 0.996 on 100 |
+
+**Wrong guesses.** That the ration's size was what mattered. A quarter of it did pass the case, but five lesser commands a second could not explain the loss, and a trace of every try showed causes 2 and 3. With those gone, halving it gained nothing.
+That a gateway can learn the promised priorities from readings: the last hop leaves priorities out, so all looked like 0. It takes them from the grants.
+That any promise counts: a fast valve that was marked for a moment gave way to its own, and lost five commands in six.
+That a refused sensor should always be rationed: one beside a gateway lost a fifth of its readings for nobody's sake.
+
+## Tests
+
+The case on 20 seeds, `cases.test_lesser_flows`, `Ration.*` and `Queues.WhenFullDropLesserCommandsAndReceiptsBeforeAReading`.
+
+## Cost
+
+The promised share in `alarm`, and the valves'. Single runs of `works` vary by more than these differences.
+
+| | before | with the ration |
+|---|---|---|
+| marrowind-1000, 8 radios, seed 1 | 0.9959, 1.0 | 0.9954, 1.0 |
+| seed 2 | 0.9978, 0.9999 | 0.9967, 1.0 |
+| 2 radios, seed 1 | 0.9945, 0.9999 | 0.9920, 0.9999 |
+| seed 2 | 0.9979, 0.9998 | 0.9966, 0.9999 |
+| `works` 2 | 0.965, 0.873 | 0.966, 0.917 |
+
+A refused or marked flow that is fast loses messages beside a promise, even where the air would have sufficed. Valves of a lower priority than some admitted flow can have about 30 commands a second through one relay.
+
+## K9
+
+`refused-flow-starves-valve` had lost its valve's way for good on one seed in 100, before f5a17a5. It does so on none of seeds 1 to 100 now. It was never traced, so I can't say which change cured it, or that it is gone.
+bug-K3-way-down-not-announced.md has a cause that looks alike.

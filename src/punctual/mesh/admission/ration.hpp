@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "punctual/mesh/frame/message.hpp"
+
+namespace punctual::mesh {
+
+/// A trial is given air like a promise, but no more than this share of a radio's time. A flow that asks for more would
+/// cost others their promises, so it has to prove itself in spare room.
+inline constexpr double most_for_a_trial = 0.15;
+
+/// What a usual message takes of a frame.
+Duration air_of(std::size_t payload_bytes);
+
+/// Keeps lesser messages to a share of a node's air: spare ones, and commands that rank below a promise made here.
+/// A queue's order can't do that, since a frame on the air also keeps its receiver from others, and so do its retries
+/// and its receipts. journal/bug-refused-commands-starve-valve.md has the measurements.
+class Ration {
+public:
+    /// The flow is promised or on trial, and needs this node.
+    void on_promise(Instant now, FlowId flow, std::uint8_t priority);
+    /// Readings that are not spare are left to `Gate`, which stops whole flows.
+    [[nodiscard]] bool is_lesser(Instant now, const Message& message) const;
+
+    /// Whether the message may be queued. If so, its first try is paid for. A gateway has a ration for each `branch`.
+    bool admits(Instant now, const Message& message, Address branch);
+    /// Likewise for a further try.
+    bool admits_retry(Instant now, const Message& message, Address branch);
+
+private:
+    /// Those of one priority. A flow does not give way to its own.
+    struct Promises {
+        FlowId latest{};
+        Instant until = Instant::min();
+        Instant others_until = Instant::min();
+    };
+
+    bool pay(Instant now, const Message& message, Address branch, Duration air, Duration credit);
+
+    std::array<Promises, lowest_priority + 1> promises_;
+    /// For each branch and priority. Spare messages have one ration, as if of the next priority down.
+    std::map<std::pair<Address, int>, Instant> paid_until_;
+    std::map<FlowId, Instant> admitted_at_;  ///< Only of the last moment.
+};
+
+}  // namespace punctual::mesh

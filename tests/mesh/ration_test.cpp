@@ -1,0 +1,63 @@
+#include "punctual/mesh/admission/ration.hpp"
+
+#include <gtest/gtest.h>
+
+#include "mesh/fakes.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+Message message(Kind kind, std::uint8_t priority, std::uint16_t flow = 1, std::size_t bytes = 64) {
+    return {.kind = kind, .priority = priority, .flow = FlowId{flow}, .payload = Payload(bytes)};
+}
+
+/// How many of ten seconds' messages at this pace are admitted.
+int admitted(Ration& ration, const Message& each, Duration pace, Address branch = broadcast) {
+    int count = 0;
+    for (Instant now = start; now < start + 10s; now += pace) count += ration.admits(now, each, branch) ? 1 : 0;
+    return count;
+}
+
+TEST(Ration, AppliesOnlyBesideAPromiseThatRanksHigher) {
+    Ration ration;
+    EXPECT_FALSE(ration.is_lesser(start, message(Kind::spare_reading, 3)));
+    ration.on_promise(start, FlowId{1}, 2);
+    EXPECT_FALSE(ration.is_lesser(start, message(Kind::spare_reading, 2))) << "that promise was its own";
+    ration.on_promise(start, FlowId{9}, 2);
+    ration.on_promise(start, FlowId{1}, 2);
+    EXPECT_TRUE(ration.is_lesser(start, message(Kind::spare_reading, 0)));
+    EXPECT_TRUE(ration.is_lesser(start, message(Kind::spare_command, 0)));
+    EXPECT_TRUE(ration.is_lesser(start, message(Kind::command, 3)));
+    EXPECT_FALSE(ration.is_lesser(start, message(Kind::command, 2)));
+    EXPECT_FALSE(ration.is_lesser(start, message(Kind::proof, 3)));
+    EXPECT_FALSE(ration.is_lesser(start + 60s, message(Kind::command, 3)));
+}
+
+TEST(Ration, ThinsAHeavyFlowAndLeavesOtherBranchesAndPrioritiesWhole) {
+    Ration ration;
+    EXPECT_LT(admitted(ration, message(Kind::command, 3), 10ms), 200);
+    EXPECT_EQ(admitted(ration, message(Kind::command, 2, 2), 100ms), 100);
+    EXPECT_EQ(admitted(ration, message(Kind::command, 3, 3), 100ms, Address{7}), 100);
+}
+
+TEST(Ration, AFastFlowDoesNotStarveASlowOne) {
+    Ration ration;
+    for (Instant now = start; now < start + 10s; now += 10ms) {
+        ration.admits(now, message(Kind::spare_command, 0), broadcast);
+        if ((now - start) % 250ms != 0ms) continue;
+        EXPECT_TRUE(ration.admits(now, message(Kind::spare_command, 3, 2, 5), broadcast));
+    }
+}
+
+TEST(Ration, EndsTheTriesOfACommandThatCannotArrive) {
+    Ration ration;
+    int tries = 0;
+    for (Instant now = start; tries < 1000 && ration.admits_retry(now, message(Kind::command, 3), broadcast);
+         now += 5ms)
+        ++tries;
+    EXPECT_GT(tries, 8);
+    EXPECT_LT(tries, 30);
+}
+
+}  // namespace
+}  // namespace punctual::mesh
