@@ -76,3 +76,8 @@ PRIORITY_2 = [flow(3, "down", 250, 120, priority=2), flow(3, "up", 50, 120, prio
 HEAVY_READINGS = Plant(4, 18, PRIORITY_2[:1], [flow(4, "up", 20, 4000, LESSER_Q, 3, 64)])
 HEAVY_VALVES_ON_TRIAL = Plant(4, 15, PRIORITY_2, [flow(4, "down", 10, 500, LESSER_Q, 2, 64)] * 3)
 MANY_SENSORS_ON_TRIAL = Plant(4, 15, PRIORITY_2, [flow(4, "up", 20, 4000, LESSER_Q, 2, 64)] * 10)
+
+# There is room for these beside a sensor of priority 0.
+EASY_SENSOR = [flow(3, "up", 250, 250)]
+FAST_VALVES = Plant(3, 15, EASY_SENSOR, [flow(3, "down", 100, 200, LESSER_Q, 1)] * 8)
+BULKY_SENSOR = Plant(3, 15, EASY_SENSOR, [flow(3, "up", 10, 500, LESSER_Q, 1, 40)])

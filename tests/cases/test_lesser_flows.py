@@ -2,7 +2,8 @@
 import json
 import unittest
 from concurrent.futures import ThreadPoolExecutor
-from statistics import mean
+from statistics import mean, median
+from typing import Any
 
 import lesser_flows
 from lesser_flows import Plant, draw, own_share
@@ -14,11 +15,20 @@ CHANCE = 0.04
 
 
 class LesserFlows(ProgramTest):
-    def share(self, plant: Plant, seed: int, with_lesser: bool) -> float:
+    def report(self, plant: Plant, seed: int, with_lesser: bool) -> dict[str, Any]:
         folder = plant.write(self.scratch / f"{seed}-{with_lesser}", with_lesser)
-        report = json.loads(self.punctual("sim", folder, folder / "scenarios/s.toml", f"--seed={seed}", "--json"))
+        report: dict[str, Any] = json.loads(self.punctual("sim", folder, folder / "scenarios/s.toml", f"--seed={seed}", "--json"))
         self.assertEqual(report["broken"], {}, f"seed {seed}")
-        return own_share(report)
+        return report
+
+    def share(self, plant: Plant, seed: int, with_lesser: bool) -> float:
+        return own_share(self.report(plant, seed, with_lesser))
+
+    def expect_all_carried(self, plant: Plant) -> None:
+        with ThreadPoolExecutor(JOBS) as pool:
+            shares = list(pool.map(lambda seed: self.report(plant, seed, True)["promised_share"], range(1, 11)))
+        # The lesser flows' trials are in the scored seconds.
+        self.assertGreater(median(shares), 0.85, shares)
 
     def expect_no_cost(self, plants: list[Plant]) -> None:
         def cost(seed: int) -> float:
@@ -48,6 +58,12 @@ class LesserFlows(ProgramTest):
 
     def test_heavy_valves_on_trial_at_the_same_priority(self) -> None:
         self.expect_no_cost([lesser_flows.HEAVY_VALVES_ON_TRIAL] * 20)
+
+    def test_valves_of_a_lower_priority_are_admitted_where_there_is_room(self) -> None:
+        self.expect_all_carried(lesser_flows.FAST_VALVES)
+
+    def test_a_bulky_sensor_is_admitted_where_there_is_room(self) -> None:
+        self.expect_all_carried(lesser_flows.BULKY_SENSOR)
 
     @unittest.expectedFailure
     def test_known_issue_many_sensors_on_trial_at_the_same_priority(self) -> None:

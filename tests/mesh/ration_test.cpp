@@ -18,6 +18,15 @@ int admitted(Ration& ration, const Message& each, Duration pace, Address branch 
     return count;
 }
 
+/// At its start, a reading of this priority is about to expire.
+Ration strained(std::uint8_t priority) {
+    Ration ration;
+    Message reading = message(Kind::reading, priority, 9);
+    reading.expires = start + 10ms;
+    ration.on_held(start, reading, start);
+    return ration;
+}
+
 TEST(Ration, AppliesOnlyBesideAPromiseThatRanksHigher) {
     Ration ration;
     EXPECT_FALSE(ration.is_lesser(start, message(Kind::spare_reading, 3)));
@@ -34,10 +43,26 @@ TEST(Ration, AppliesOnlyBesideAPromiseThatRanksHigher) {
 }
 
 TEST(Ration, ThinsAHeavyFlowAndLeavesOtherBranchesAndPrioritiesWhole) {
-    Ration ration;
+    Ration ration = strained(0);
     EXPECT_LT(admitted(ration, message(Kind::command, 3), 10ms), 200);
     EXPECT_EQ(admitted(ration, message(Kind::command, 2, 2), 100ms), 100);
     EXPECT_EQ(admitted(ration, message(Kind::command, 3, 3), 100ms, Address{7}), 100);
+}
+
+TEST(Ration, IsAmpleUntilAPromiseThatRanksHigherIsStrained) {
+    Ration ration = strained(2);
+    EXPECT_EQ(admitted(ration, message(Kind::command, 2), 20ms), 500);
+    EXPECT_LT(admitted(ration, message(Kind::command, 3), 20ms), 200);
+    EXPECT_LT(admitted(ration, message(Kind::spare_reading, 0), 10ms), 300);
+
+    Ration calm;
+    Message command = message(Kind::command, 0, 9);
+    command.expires = start + 110ms;
+    calm.on_held(start, command, start - 10ms);
+    EXPECT_EQ(admitted(calm, message(Kind::command, 3), 20ms), 500);
+    EXPECT_EQ(admitted(calm, message(Kind::spare_reading, 0), 10ms), 1000);
+    calm.on_held(start, command, start - 40ms);
+    EXPECT_LT(admitted(calm, message(Kind::command, 2), 20ms), 200);
 }
 
 TEST(Ration, AFastFlowDoesNotStarveASlowOne) {
@@ -50,7 +75,7 @@ TEST(Ration, AFastFlowDoesNotStarveASlowOne) {
 }
 
 TEST(Ration, EndsTheTriesOfACommandThatCannotArrive) {
-    Ration ration;
+    Ration ration = strained(0);
     int tries = 0;
     for (Instant now = start; tries < 1000 && ration.admits_retry(now, message(Kind::command, 3), broadcast);
          now += 5ms)

@@ -52,17 +52,20 @@ void Forwarder::submit(Instant now, const Message& message) {
 }
 
 bool Forwarder::admits_own(Instant now, const Message& message) {
-    // A lesser one pays as it is queued.
-    if (ration_ == nullptr || is_lesser(now, message)) return true;
+    if (ration_ == nullptr) return true;
     const Ways ways = ways_up(now);
     const bool has_relay = !ways.empty() && ways.front().advert.rank != 0;
-    if (!has_relay || ration_->admits(now, message, broadcast)) return true;
+    if ((!has_relay && !is_lesser(now, message)) || ration_->admits_given_up(now, message)) return true;
     drops_.on_drop(message.flow, DropReason::shed);
     return false;
 }
 
 void Forwarder::on_promise(Instant now, FlowId flow, std::uint8_t priority) {
     if (ration_ != nullptr) ration_->on_promise(now, flow, priority);
+}
+
+void Forwarder::on_held(Instant now, const Message& message, Instant arrived) {
+    if (ration_ != nullptr) ration_->on_held(now, message, arrived);
 }
 
 bool Forwarder::is_lesser(Instant now, const Message& message) const {
@@ -92,6 +95,7 @@ void Forwarder::take_in(Instant now, const Reception& reception, const Packet& p
         router_->on_received(now, now - reception.started_at + acknowledging_time);
     for (const Message& message : packet.messages) {
         const Downlinks::Route* route = message.goes_down() ? topology_.downlinks().find(message.flow) : nullptr;
+        on_held(now, message, now);
         if (message.goes_down() && !packet.returned && !descent_.is_lesser(now, message))
             vigil_.on_command(now, message, packet.only_way);
         if (is_copy(now, message, sender, packet)) {
@@ -134,6 +138,11 @@ void Forwarder::enqueue(Instant now, const Message& message, Address from) {
         }
     }
     if (message.goes_down() && !lesser && !topology_.is_root()) radios_.make_way_for_command();
+}
+
+void Forwarder::expire(Instant now) {
+    for (const Queued& item : queue_.items()) on_held(now, item.message, item.arrived);
+    queue_.expire(now);
 }
 
 bool Forwarder::send(Instant now, const Advert& advert) {
@@ -270,6 +279,9 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     if (up && ended.went) router_->on_sent(now, ended.took);
     if (ended.to == nullptr) return queue_.finish(ended.radio, false);
     if (!up) descent_.on_try(now, ended);
+    for (const Queued& item : queue_.items()) {
+        if (item.radio == ended.radio) on_held(now, item.message, item.arrived);
+    }
     if (!ended.arrived) {
         const auto hurried = [&](const Queued& item) {
             return item.radio == ended.radio && item.from == broadcast && item.message.has_deadline() &&

@@ -42,7 +42,7 @@ public:
     /// The flow is promised, and its messages may pass those of this node.
     void on_promise(Instant now, FlowId flow, std::uint8_t priority);
     void take_in(Instant now, const Reception& reception, const Packet& packet);
-    void expire(Instant now) { queue_.expire(now); }
+    void expire(Instant now);
     /// Starts one frame if it can. `advert` is this node's way up.
     bool send(Instant now, const Advert& advert);
     /// Call this before the link's estimate has had the try.
@@ -81,6 +81,7 @@ private:
     void time_hop(Instant now, const Try& ended);
     bool is_copy(Instant now, const Message& message, Address sender, const Packet& packet);
     [[nodiscard]] bool is_lesser(Instant now, const Message& message) const;
+    void on_held(Instant now, const Message& message, Instant arrived);
     Address branch_of(Instant now, const Message& message);
     void drop_unaffordable(Instant now, std::uint8_t radio);
     void enqueue(Instant now, const Message& message, Address from);

@@ -10,7 +10,14 @@ namespace {
 /// Of a node's time, for sending. It takes as much again to receive them.
 constexpr double spare_share = 0.08;
 constexpr double lower_share = 0.15;
+/// While no promise that ranks higher is strained.
+constexpr double ample_share = 0.5;
 constexpr Duration promise_memory = 10s;
+
+/// A promise is strained once a message has less time left, or a command has spent more of its time at one hop.
+constexpr Duration scant_time = 30ms;
+constexpr double most_for_a_hop = 0.2;
+constexpr Duration strain_memory = 20s;
 
 /// So much of a ration's time may be spent ahead. A fast flow gets only half, so that it can't starve a slow one.
 constexpr Duration most_credit = 500ms;
@@ -26,22 +33,42 @@ Duration air_of_try(const Message& message) {
     return air_of(message.payload.size()) + frame_time / (message.goes_down() ? 1 : readings_per_frame);
 }
 
+bool spend(Instant now, Instant& paid_until, Duration cost, Duration credit) {
+    if (paid_until > now + credit) return false;
+    paid_until = std::max(paid_until, now) + cost;
+    return true;
+}
+
 }  // namespace
 
 Duration air_of(std::size_t payload_bytes) { return byte_time * static_cast<int>(payload_bytes + header_bytes); }
 
+void Ration::Claims::add(FlowId flow, std::uint8_t priority, Instant until) {
+    OfPriority& some = claims_.at(std::min(priority, lowest_priority));
+    if (std::exchange(some.latest, flow) != flow) some.others_until = some.until;
+    some.until = until;
+}
+
+bool Ration::Claims::outrank(Instant now, const Message& message) const {
+    const auto above = std::span(claims_).first(message.is_spare() ? claims_.size() : message.priority);
+    return std::ranges::any_of(above, [&](const OfPriority& some) {
+        return now < (some.latest == message.flow ? some.others_until : some.until);
+    });
+}
+
 void Ration::on_promise(Instant now, FlowId flow, std::uint8_t priority) {
-    Promises& promises = promises_.at(std::min(priority, lowest_priority));
-    if (std::exchange(promises.latest, flow) != flow) promises.others_until = promises.until;
-    promises.until = now + promise_memory;
+    promised_.add(flow, priority, now + promise_memory);
+}
+
+void Ration::on_held(Instant now, const Message& message, Instant arrived) {
+    // Readings wait for company or an appointment on purpose.
+    const bool held_up = message.goes_down() && now - arrived > scaled(message.expires - arrived, most_for_a_hop);
+    if (message.has_deadline() && (held_up || message.expires - now < scant_time))
+        strained_.add(message.flow, message.priority, now + strain_memory);
 }
 
 bool Ration::is_lesser(Instant now, const Message& message) const {
-    if (!message.is_spare() && !message.goes_down()) return false;
-    const auto above = std::span(promises_).first(message.is_spare() ? promises_.size() : message.priority);
-    return std::ranges::any_of(above, [&](const Promises& some) {
-        return now < (some.latest == message.flow ? some.others_until : some.until);
-    });
+    return (message.is_spare() || message.goes_down()) && promised_.outrank(now, message);
 }
 
 bool Ration::admits(Instant now, const Message& message, Address branch) {
@@ -57,13 +84,20 @@ bool Ration::admits_retry(Instant now, const Message& message, Address branch) {
     return pay(now, message, branch, air_of_try(message), most_credit);
 }
 
+bool Ration::admits_given_up(Instant now, const Message& reading) {
+    return spend(now, given_up_paid_until_, scaled(air_of_try(reading), 1 / spare_share), most_credit);
+}
+
+double Ration::share_for(Instant now, const Message& message) const {
+    if (message.kind != Kind::spare_command && !strained_.outrank(now, message)) return ample_share;
+    return message.is_spare() ? spare_share : lower_share;
+}
+
 bool Ration::pay(Instant now, const Message& message, Address branch, Duration air, Duration credit) {
     Instant& paid_until =
         paid_until_.try_emplace({branch, message.is_spare() ? lowest_priority + 1 : message.priority}, now)
             .first->second;
-    if (paid_until > now + credit) return false;
-    paid_until = std::max(paid_until, now) + scaled(air, 1 / (message.is_spare() ? spare_share : lower_share));
-    return true;
+    return spend(now, paid_until, scaled(air, 1 / share_for(now, message)), credit);
 }
 
 }  // namespace punctual::mesh

@@ -15,11 +15,14 @@ Duration air_of(std::size_t payload_bytes);
 
 /// Keeps lesser messages to a share of a node's air: spare ones, and commands that rank below a promise made here.
 /// A queue's order can't do that, since a frame on the air also keeps its receiver from others, and so do its retries
-/// and its receipts. journal/bug-refused-commands-starve-valve.md has the measurements.
+/// and its receipts. The share is small while such a promise is strained.
+/// journal/bug-refused-commands-starve-valve.md has the measurements.
 class Ration {
 public:
     /// The flow is promised or on trial, and needs this node.
     void on_promise(Instant now, FlowId flow, std::uint8_t priority);
+    /// The message is still at this node. If it is promised and short of time, its promise is strained.
+    void on_held(Instant now, const Message& message, Instant arrived);
     /// Readings that are not spare are left to `Gate`, which stops whole flows.
     [[nodiscard]] bool is_lesser(Instant now, const Message& message) const;
 
@@ -27,20 +30,34 @@ public:
     bool admits(Instant now, const Message& message, Address branch);
     /// Likewise for a further try.
     bool admits_retry(Instant now, const Message& message, Address branch);
+    /// At their source, the readings of flows that have been given up always have the small share.
+    bool admits_given_up(Instant now, const Message& reading);
 
 private:
-    /// Those of one priority. A flow does not give way to its own.
-    struct Promises {
-        FlowId latest{};
-        Instant until = Instant::min();
-        Instant others_until = Instant::min();
+    /// For how long flows of each priority have a claim on this node. A flow does not give way to its own.
+    class Claims {
+    public:
+        void add(FlowId flow, std::uint8_t priority, Instant until);
+        [[nodiscard]] bool outrank(Instant now, const Message& message) const;
+
+    private:
+        struct OfPriority {
+            FlowId latest{};
+            Instant until = Instant::min();
+            Instant others_until = Instant::min();
+        };
+
+        std::array<OfPriority, lowest_priority + 1> claims_;
     };
 
+    [[nodiscard]] double share_for(Instant now, const Message& message) const;
     bool pay(Instant now, const Message& message, Address branch, Duration air, Duration credit);
 
-    std::array<Promises, lowest_priority + 1> promises_;
+    Claims promised_;
+    Claims strained_;
     /// For each branch and priority. Spare messages have one ration, as if of the next priority down.
     std::map<std::pair<Address, int>, Instant> paid_until_;
+    Instant given_up_paid_until_ = Instant::min();
     std::map<FlowId, Instant> admitted_at_;  ///< Only of the last moment.
 };
 
