@@ -31,6 +31,29 @@ That a gateway can learn the promised priorities from readings: the last hop lea
 That any promise counts: a fast valve that was marked for a moment gave way to its own, and lost five commands in six.
 That a refused sensor should always be rationed: one beside a gateway lost a fifth of its readings for nobody's sake.
 
+## A fixed ration refused sound plants
+
+A second reader, a model, compared it with f5a17a5 on lines of three devices that have room. Beside one easy sensor of priority 0, the added flows had these promised shares (8 seeds; their trials count).
+
+| added | f5a17a5 | fixed ration | small only under strain |
+|---|---|---|---|
+| a valve of priority 1, every 20 ms | 0.98 | 0 | 0.98 |
+| eight of them, every 100 ms | 0.93 | 0 | 0.93 |
+| a sensor of 64 bytes every 15 ms | 0.98 | 0 | 0.94 |
+| twelve valves of priority 1, beside a valve with D = 60 ms | 0.93 | | 0.75 |
+
+So a ration is half of the time until a promise that ranks higher runs short of time at that node. Any node that then thins a lesser flow makes it fail, and the controller makes it spare.
+
+| sign of strain in a command | the last row above | own flows beside priority 3, 80 drawn plants |
+|---|---|---|
+| always (the fixed ration) | | 0.994 |
+| under 70 ms left | 0.39 | 0.982 |
+| 15% of its time spent at one hop, with a ration of 45% | 0.52 | 0.988 |
+| **20%** | 0.75 | 0.990 |
+| 30% | 0.87 | 0.984 |
+
+The differences in the last column are a plant or two. Spare commands always have the small ration: a larger one admitted no more heavy valves.
+
 ## Tests
 
 The case on 20 seeds, `cases.test_lesser_flows`, `Ration.*` and `Queues.WhenFullDropLesserCommandsAndReceiptsBeforeAReading`.
@@ -47,7 +70,7 @@ The promised share in `alarm`, and the valves'. Single runs of `works` vary by m
 | seed 2 | 0.9979, 0.9998 | 0.9966, 0.9999 |
 | `works` 2 | 0.965, 0.873 | 0.966, 0.917 |
 
-A refused or marked flow that is fast loses messages beside a promise, even where the air would have sufficed. Valves of a lower priority than some admitted flow can have about 30 commands a second through one relay.
+A refused or marked flow that is fast loses messages beside a promise, even where the air would have sufficed. Valves of a lower priority than some admitted flow can have about 100 commands a second through one relay, and 30 while that flow is strained.
 
 ## K9
 
