@@ -54,6 +54,9 @@ So a ration is half of the time until a promise that ranks higher runs short of 
 
 The differences in the last column are a plant or two. Spare commands always have the small ration: a larger one admitted no more heavy valves.
 
+A busy gateway is always strained by something. The swarm's seed 40 then never readmitted valves of priority 2 that took a quarter of the time towards one neighbour, so a gateway's other branches get 30%.
+On 48 drawn chains, grids and stars with one to eight radios and heavy flows of a lower priority, the own flows' mean share is 0.67 without a ration, 0.946 with 15% there, 0.931 with 30% and 0.934 with 50%.
+
 ## Tests
 
 The case on 20 seeds, `cases.test_lesser_flows`, `Ration.*` and `Queues.WhenFullDropLesserCommandsAndReceiptsBeforeAReading`.

@@ -18,12 +18,9 @@ int admitted(Ration& ration, const Message& each, Duration pace, Address branch 
     return count;
 }
 
-/// At its start, a reading of this priority is about to expire.
 Ration strained(std::uint8_t priority) {
     Ration ration;
-    Message reading = message(Kind::reading, priority, 9);
-    reading.expires = start + 10ms;
-    ration.on_held(start, reading, start);
+    ration.on_strain(start, message(Kind::reading, priority, 9), broadcast);
     return ration;
 }
 
@@ -56,13 +53,27 @@ TEST(Ration, IsAmpleUntilAPromiseThatRanksHigherIsStrained) {
     EXPECT_LT(admitted(ration, message(Kind::spare_reading, 0), 10ms), 300);
 
     Ration calm;
-    Message command = message(Kind::command, 0, 9);
-    command.expires = start + 110ms;
-    calm.on_held(start, command, start - 10ms);
     EXPECT_EQ(admitted(calm, message(Kind::command, 3), 20ms), 500);
     EXPECT_EQ(admitted(calm, message(Kind::spare_reading, 0), 10ms), 1000);
-    calm.on_held(start, command, start - 40ms);
-    EXPECT_LT(admitted(calm, message(Kind::command, 2), 20ms), 200);
+}
+
+TEST(Ration, IsLargerOnABranchWhosePromisesAreNotStrained) {
+    Ration ration = strained(0);
+    EXPECT_LT(admitted(ration, message(Kind::command, 3), 40ms), 200);
+    EXPECT_EQ(admitted(ration, message(Kind::command, 3), 40ms, Address{7}), 250);
+}
+
+TEST(Ration, TakesACommandThatIsHeldUpForStrainAndAReadingOnlyNearItsEnd) {
+    const auto is_strained = [](Kind kind, Duration held, Duration left) {
+        Message some = message(kind, 0);
+        some.expires = start + left;
+        return Ration::is_strained(start, some, start - held);
+    };
+    EXPECT_FALSE(is_strained(Kind::command, 10ms, 100ms));
+    EXPECT_TRUE(is_strained(Kind::command, 40ms, 100ms));
+    EXPECT_FALSE(is_strained(Kind::reading, 40ms, 100ms));
+    EXPECT_TRUE(is_strained(Kind::reading, 0ms, 10ms));
+    EXPECT_FALSE(is_strained(Kind::spare_reading, 0ms, 10ms));
 }
 
 TEST(Ration, AFastFlowDoesNotStarveASlowOne) {

@@ -64,8 +64,10 @@ void Forwarder::on_promise(Instant now, FlowId flow, std::uint8_t priority) {
     if (ration_ != nullptr) ration_->on_promise(now, flow, priority);
 }
 
-void Forwarder::on_held(Instant now, const Message& message, Instant arrived) {
-    if (ration_ != nullptr) ration_->on_held(now, message, arrived);
+/// A gateway takes a reading's branch from its `sender`.
+void Forwarder::note_strain(Instant now, const Message& message, Instant arrived, Address sender) {
+    if (ration_ == nullptr || !Ration::is_strained(now, message, arrived)) return;
+    ration_->on_strain(now, message, topology_.is_root() && !message.goes_down() ? sender : branch_of(now, message));
 }
 
 bool Forwarder::is_lesser(Instant now, const Message& message) const {
@@ -95,7 +97,7 @@ void Forwarder::take_in(Instant now, const Reception& reception, const Packet& p
         router_->on_received(now, now - reception.started_at + acknowledging_time);
     for (const Message& message : packet.messages) {
         const Downlinks::Route* route = message.goes_down() ? topology_.downlinks().find(message.flow) : nullptr;
-        on_held(now, message, now);
+        note_strain(now, message, now, sender);
         if (message.goes_down() && !packet.returned && !descent_.is_lesser(now, message))
             vigil_.on_command(now, message, packet.only_way);
         if (is_copy(now, message, sender, packet)) {
@@ -141,7 +143,7 @@ void Forwarder::enqueue(Instant now, const Message& message, Address from) {
 }
 
 void Forwarder::expire(Instant now) {
-    for (const Queued& item : queue_.items()) on_held(now, item.message, item.arrived);
+    for (const Queued& item : queue_.items()) note_strain(now, item.message, item.arrived, item.from);
     queue_.expire(now);
 }
 
@@ -280,7 +282,7 @@ void Forwarder::on_try(Instant now, const Try& ended) {
     if (ended.to == nullptr) return queue_.finish(ended.radio, false);
     if (!up) descent_.on_try(now, ended);
     for (const Queued& item : queue_.items()) {
-        if (item.radio == ended.radio) on_held(now, item.message, item.arrived);
+        if (item.radio == ended.radio) note_strain(now, item.message, item.arrived, item.from);
     }
     if (!ended.arrived) {
         const auto hurried = [&](const Queued& item) {

@@ -81,7 +81,7 @@ private:
     void time_hop(Instant now, const Try& ended);
     bool is_copy(Instant now, const Message& message, Address sender, const Packet& packet);
     [[nodiscard]] bool is_lesser(Instant now, const Message& message) const;
-    void on_held(Instant now, const Message& message, Instant arrived);
+    void note_strain(Instant now, const Message& message, Instant arrived, Address sender);
     Address branch_of(Instant now, const Message& message);
     void drop_unaffordable(Instant now, std::uint8_t radio);
     void enqueue(Instant now, const Message& message, Address from);

@@ -10,6 +10,8 @@ namespace {
 /// Of a node's time, for sending. It takes as much again to receive them.
 constexpr double spare_share = 0.08;
 constexpr double lower_share = 0.15;
+/// At a gateway, while such a promise is strained only on other branches. They share its radios and the band.
+constexpr double other_branch_share = 0.3;
 /// While no promise that ranks higher is strained.
 constexpr double ample_share = 0.5;
 constexpr Duration promise_memory = 10s;
@@ -60,11 +62,15 @@ void Ration::on_promise(Instant now, FlowId flow, std::uint8_t priority) {
     promised_.add(flow, priority, now + promise_memory);
 }
 
-void Ration::on_held(Instant now, const Message& message, Instant arrived) {
+bool Ration::is_strained(Instant now, const Message& message, Instant arrived) {
     // Readings wait for company or an appointment on purpose.
     const bool held_up = message.goes_down() && now - arrived > scaled(message.expires - arrived, most_for_a_hop);
-    if (message.has_deadline() && (held_up || message.expires - now < scant_time))
-        strained_.add(message.flow, message.priority, now + strain_memory);
+    return message.has_deadline() && (held_up || message.expires - now < scant_time);
+}
+
+void Ration::on_strain(Instant now, const Message& message, Address branch) {
+    for (Claims* claims : {&strained_, &strained_on_[branch]})
+        claims->add(message.flow, message.priority, now + strain_memory);
 }
 
 bool Ration::is_lesser(Instant now, const Message& message) const {
@@ -88,16 +94,18 @@ bool Ration::admits_given_up(Instant now, const Message& reading) {
     return spend(now, given_up_paid_until_, scaled(air_of_try(reading), 1 / spare_share), most_credit);
 }
 
-double Ration::share_for(Instant now, const Message& message) const {
+double Ration::share_for(Instant now, const Message& message, Address branch) const {
     if (message.kind != Kind::spare_command && !strained_.outrank(now, message)) return ample_share;
-    return message.is_spare() ? spare_share : lower_share;
+    if (message.is_spare()) return spare_share;
+    const auto here = strained_on_.find(branch);
+    return here != strained_on_.end() && here->second.outrank(now, message) ? lower_share : other_branch_share;
 }
 
 bool Ration::pay(Instant now, const Message& message, Address branch, Duration air, Duration credit) {
     Instant& paid_until =
         paid_until_.try_emplace({branch, message.is_spare() ? lowest_priority + 1 : message.priority}, now)
             .first->second;
-    return spend(now, paid_until, scaled(air, 1 / share_for(now, message)), credit);
+    return spend(now, paid_until, scaled(air, 1 / share_for(now, message, branch)), credit);
 }
 
 }  // namespace punctual::mesh

@@ -21,8 +21,9 @@ class Ration {
 public:
     /// The flow is promised or on trial, and needs this node.
     void on_promise(Instant now, FlowId flow, std::uint8_t priority);
-    /// The message is still at this node. If it is promised and short of time, its promise is strained.
-    void on_held(Instant now, const Message& message, Instant arrived);
+    /// Whether it is promised, and short of time at this node.
+    [[nodiscard]] static bool is_strained(Instant now, const Message& message, Instant arrived);
+    void on_strain(Instant now, const Message& message, Address branch);
     /// Readings that are not spare are left to `Gate`, which stops whole flows.
     [[nodiscard]] bool is_lesser(Instant now, const Message& message) const;
 
@@ -50,11 +51,12 @@ private:
         std::array<OfPriority, lowest_priority + 1> claims_;
     };
 
-    [[nodiscard]] double share_for(Instant now, const Message& message) const;
+    [[nodiscard]] double share_for(Instant now, const Message& message, Address branch) const;
     bool pay(Instant now, const Message& message, Address branch, Duration air, Duration credit);
 
     Claims promised_;
     Claims strained_;
+    std::map<Address, Claims> strained_on_;  ///< Each branch.
     /// For each branch and priority. Spare messages have one ration, as if of the next priority down.
     std::map<std::pair<Address, int>, Instant> paid_until_;
     Instant given_up_paid_until_ = Instant::min();
