@@ -17,7 +17,8 @@ CHANCE = 0.04
 class LesserFlows(ProgramTest):
     def report(self, plant: Plant, seed: int, with_lesser: bool) -> dict[str, Any]:
         folder = plant.write(self.scratch / f"{seed}-{with_lesser}", with_lesser)
-        report: dict[str, Any] = json.loads(self.punctual("sim", folder, folder / "scenarios/s.toml", f"--seed={seed}", "--json"))
+        report: dict[str, Any] = json.loads(
+            self.punctual("sim", folder, folder / "scenarios/s.toml", f"--seed={seed}", "--json"))
         self.assertEqual(report["broken"], {}, f"seed {seed}")
         return report
 
@@ -26,7 +27,8 @@ class LesserFlows(ProgramTest):
 
     def expect_all_carried(self, plant: Plant) -> None:
         with ThreadPoolExecutor(JOBS) as pool:
-            shares = list(pool.map(lambda seed: self.report(plant, seed, True)["promised_share"], range(1, 11)))
+            reports = list(pool.map(lambda seed: self.report(plant, seed, True), range(1, 11)))
+        shares = [report["promised_share"] for report in reports]
         # The lesser flows' trials are in the scored seconds.
         self.assertGreater(median(shares), 0.85, shares)
 
