@@ -140,6 +140,17 @@ TEST_F(Commands, ASlowFlashCostsANewControllerOneCommandAndMakesNoneLate) {
     EXPECT_THAT(drops.reasons, ElementsAre(DropReason::late_at_handover));
 }
 
+TEST_F(Commands, OfTheOldControllerDoNotUndoAFenceWhoseCommandASlowFlashHasCost) {
+    join();
+    relay(issued(100));
+    const Serial successor = 5 * serial_block;
+    device_flash.before_fence = [&] { now += flow.deadline + 1ms; };
+    relay(issued(successor));
+    relay(issued(101));
+    relay(issued(successor + 1));
+    EXPECT_THAT(commands, ElementsAre(numbered(100), numbered(successor + 1)));
+}
+
 TEST_F(Commands, AreNotHandedOverAgainAfterARestart) {
     join();
     const Message message = issued(100);

@@ -75,7 +75,9 @@ void check_addresses(const Directory& directory, const client::Addresses& addres
     auto unknown = addresses.gateways;
     for (const DeviceEntry& device : directory.devices) {
         if (device.role == Role::gateway && unknown.erase(device.name) == 0) {
-            mistakes.add(file, 0, fmt::format("gateway {} has none", shown(device.name)));
+            mistakes.add(
+                file, 0,
+                fmt::format("gateway {} has none: give it one with `provision --addresses`", shown(device.name)));
         }
     }
     for (const auto& [name, endpoint] : unknown)

@@ -101,6 +101,8 @@ void Valve::hand_over(Instant now, const Message& command) {
     if (takes_over && now <= command.expires) {
         if (!write_fence(command.serial + 1)) return context_.drops.on_drop(flow_.id, DropReason::fenced);
         now = clock_.since(now);
+        // The fence holds even if writing it has cost the command.
+        if (now > command.expires) next_serial_ = command.serial + 1;
     }
     if (now > command.expires) {
         context_.drops.on_drop(flow_.id, DropReason::late_at_handover);
