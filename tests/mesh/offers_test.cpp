@@ -114,7 +114,7 @@ TEST_F(Relay, TellsEverLessOfARouteThatKeepsChangingButSoonOfItsEnd) {
         offer(child, valve, swing % 2 == 0 ? 20 : 40);
         frames += told_within(250ms).size();
     }
-    EXPECT_LT(frames, 60);
+    EXPECT_LE(frames, 45);
     offer(child, other_valve, no_rank);
     EXPECT_THAT(told_within(800ms), testing::Contains(Pair(other_valve, no_rank)));
 }

@@ -86,7 +86,7 @@ TEST_F(Graph, ABusyParentMayMissMoreQuestionsThanAnIdleOne) {
         return questions;
     };
     EXPECT_EQ(questions_until_lost(parent, 0.02), 4);
-    EXPECT_GE(questions_until_lost(other, 0.5), 6);
+    EXPECT_GE(questions_until_lost(other, 0.5), 7);
 }
 
 TEST_F(Graph, AParentInTheBackboneIsQuestionedOnlyWhenARouteIsLost) {
@@ -154,7 +154,7 @@ TEST_F(GatewayLink, ANodeWhoseQuestionsOftenFailAsksMoreSlowly) {
     };
     EXPECT_EQ(doubt(), 250ms);
     doubt();
-    EXPECT_GT(doubt(), 450ms);
+    EXPECT_GT(doubt(), 490ms);
     uplinks.refresh(now += 2min);
     EXPECT_EQ(doubt(), 250ms);
 }

@@ -75,6 +75,12 @@ TEST_F(LostPast, ThatWasTrimmedIsReportedByTheMachinesThatComeAfter) {
     EXPECT_GT(play(), 0);
 }
 
+TEST_F(LostPast, IsNotMadeByOneOfTwoClocksThatStepsAMonth) {
+    stop(2, 5s, 70s);
+    happens(10s, 60s, event::ClockStep{{1}, std::chrono::days{30}});
+    EXPECT_EQ(play(), 0);
+}
+
 TEST_F(Story, OneOfTwoClocksStepsAMonthAndEveryRowStays) {
     two_gateways();
     for (int i = 0; i < 6; ++i) flow(0.9, 0.05 * i, fast_reading);
