@@ -166,13 +166,13 @@ struct Recovery : testing::Test {
         for (std::uint8_t second = 0; second < 117; ++second) {
             const TrueTime now{second * 1s};
             ledger.at_device(now, {Stage::sent, reading, now, {&second, 1}});
-            if (standby_commands_at == now.time_since_epoch())
-                ledger.at_controller(now, Party::standby, {Stage::sent, command, now, {&second, 1}});
+            if (!lost.holds(now) && !standby_loses.holds(now))
+                ledger.at_controller(now, Party::standby, {Stage::delivered, reading, now, {&second, 1}});
             if (!lost.holds(now))
                 ledger.at_controller(now, Party::primary, {Stage::delivered, reading, now, {&second, 1}});
         }
         Failures failures;
-        RecoveryChecker(trial, ledger, states, failures).check();
+        RecoveryChecker(trial, ledger, states, standbys_states, failures).check();
         return failures.text();
     }
     void SetUp() override {
@@ -181,8 +181,9 @@ struct Recovery : testing::Test {
     }
 
     Trial trial = one_sensor();
-    std::optional<Duration> standby_commands_at;
+    Span standby_loses;
     StateLog states;
+    StateLog standbys_states;
 };
 
 TEST_F(Recovery, AFlowThatCarriesItsReadingsMustAlsoBeAdmittedAgain) {
@@ -252,17 +253,25 @@ TEST_F(Recovery, WhatASensorSentBeforeARestartThatTheControllerSleptThroughIsCha
     EXPECT_THAT(failures_if(lost), HasSubstr("not_readmitted"));
 }
 
-TEST_F(Recovery, APrimaryIsBelievedOnItsBudgetOnlyIfAStandbyWasInChargeBeforeItFirstAdmittedTheFlow) {
-    FlowEntry valve = trial.plant.directory.flows[0];
-    valve.spec.id = command;
-    valve.spec.direction = Direction::down;
-    trial.plant.directory.flows.push_back(valve);
-    states.add(StatusRow{command, TrueTime{}, "admitted"});
+TEST_F(Recovery, APrimaryThatHasBeenAwayMayBeChargedWhatItsStandbyWasPromisedAndMissed) {
+    trial.standby = true;
     becomes("degraded", 40s, "budget_spent");
-    standby_commands_at = 11s;
-    EXPECT_THAT(failures_if(), HasSubstr("not_readmitted"));
-    standby_commands_at = 9s;
+    standbys_states.add(StatusRow{reading, TrueTime{5s}, "admitted"});
+    standby_loses = {TrueTime{10s}, TrueTime{30s}};
+    EXPECT_THAT(failures_if(), HasSubstr("not_readmitted")) << "it has taken nothing over";
+    becomes("degraded", 41s, "no_replica");
+    becomes("degraded", 43s, "budget_spent");
     EXPECT_EQ(failures_if(), "");
+    standbys_states.add(StatusRow{reading, TrueTime{12s}, "degraded"});
+    EXPECT_THAT(failures_if(), HasSubstr("not_readmitted")) << "few of those were promised";
+}
+
+TEST_F(Recovery, ARestartBesideAStandbyThatMissedNothingIsNoExcuse) {
+    trial.standby = true;
+    trial.mishaps = {{Mishap::Kind::controller_off, 30s, 1s}};
+    standbys_states.add(StatusRow{reading, TrueTime{5s}, "admitted"});
+    becomes("degraded", 40s, "budget_spent");
+    EXPECT_THAT(failures_if(), HasSubstr("not_readmitted"));
 }
 
 TEST_F(Recovery, NoReturnIsOwedWithoutAPath) {

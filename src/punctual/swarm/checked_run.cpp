@@ -90,6 +90,8 @@ void CheckedRun::schedule(const Mishap& mishap) {
         case Mishap::Kind::standby_paused:
             return during([this] { standby_->pause(); }, [this] { standby_->resume(); });
         default:
+            // A moment later, so that its last cause can still be read at the instant of its end.
+            simulation_.at(mishap.span().from + 1us, [this] { shared_budget_.withdraw_promises(trial_.plant.directory); });
             return during([this] { standby_->power_off(); }, [this] { standby_->power_on(); });
     }
 }
@@ -124,7 +126,7 @@ Outcome CheckedRun::finish() {
     }
     history_.finish(trial_);
     shared_budget_.check(trial_.plant.directory, ledger_, states_, failures_);
-    RecoveryChecker recovery(trial_, ledger_, states_, failures_);
+    RecoveryChecker recovery(trial_, ledger_, states_, shared_budget_.standbys_states(), failures_);
     recovery.check();
     // The history's checker has then judged each row that is not on two disks.
     const bool may_lack_rows =

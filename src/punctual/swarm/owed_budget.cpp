@@ -26,28 +26,37 @@ std::int64_t sensor_restarts(const Trial& trial, const FlowSpec& flow, Span span
     });
 }
 
+Mishap::Kind pause_of(Party party) {
+    return party == Party::primary ? Mishap::Kind::controller_paused : Mishap::Kind::standby_paused;
+}
+
+bool stops(const Mishap& mishap, Party party) {
+    if (party == Party::primary) return mishap.stops_the_controller();
+    return mishap.kind == Mishap::Kind::standby_off || mishap.kind == Mishap::Kind::standby_paused;
+}
+
 /// How often in `span` the sensor, or the controller, forgets what was under way.
-std::int64_t restarts(const Trial& trial, const FlowSpec& flow, Span span) {
+std::int64_t restarts(const Trial& trial, const FlowSpec& flow, Party party, Span span) {
     return sensor_restarts(trial, flow, span) + std::ranges::count_if(trial.mishaps, [&](const Mishap& mishap) {
-               return mishap.stops_the_controller() && span.holds(TrueTime{mishap.at});
+               return stops(mishap, party) && span.holds(TrueTime{mishap.at});
            });
 }
 
 /// The controller stops in `span` while it lacks its gateways. If the flow was about to return as they went, they still
 /// have its escrow.
-bool strands_escrow(const Trial& trial, const FlowSpec& flow, const StateLog& states, Span span) {
+bool strands_escrow(const Trial& trial, const FlowSpec& flow, Party party, const StateLog& states, Span span) {
     return std::ranges::any_of(trial.mishaps, [&](const Mishap& mishap) {
-        if (!mishap.stops_the_controller() || !span.holds(TrueTime{mishap.at})) return false;
+        if (!stops(mishap, party) || !span.holds(TrueTime{mishap.at})) return false;
         const std::string cause = states.cause(flow.id, TrueTime{mishap.at});
         return cause == name(Cause::no_replica) || cause == name(Cause::no_gateway);
     });
 }
 
 /// When the controller wakes from the last pause that begins in `span`.
-std::optional<TrueTime> wakes(const Trial& trial, Span span) {
+std::optional<TrueTime> wakes(const Trial& trial, Party party, Span span) {
     std::optional<TrueTime> last;
     for (const Mishap& mishap : trial.mishaps) {
-        if (mishap.kind == Mishap::Kind::controller_paused && span.holds(TrueTime{mishap.at}))
+        if (mishap.kind == pause_of(party) && span.holds(TrueTime{mishap.at}))
             last = std::max(last, std::optional(mishap.span().until));
     }
     return last;
@@ -72,11 +81,11 @@ FlowSpec at_its_real_rate(const Trial& trial, FlowSpec flow, Span span) {
     return flow;
 }
 
-std::int64_t most_charged(const Trial& trial, const FlowSpec& declared, const Gap& gap) {
+std::int64_t most_charged(const Trial& trial, const FlowSpec& declared, Party party, const Gap& gap) {
     if (gap.admissions == 0 || (gap.lost == 0 && gap.restarts == 0)) return 0;
     const FlowSpec flow = at_its_real_rate(trial, declared, gap.span);
     // A paused controller was last told that the flow is admitted, so it may count all that it slept through.
-    const std::optional<TrueTime> woke = wakes(trial, gap.span);
+    const std::optional<TrueTime> woke = wakes(trial, party, gap.span);
     // If the sensor restarted too, no serial says how many that was.
     if (woke && sensor_restarts(trial, flow, gap.span) > 0)
         return std::max(gap.lost, (*woke - gap.span.from) / flow.min_period) + most_in_an_outage(flow);
@@ -100,11 +109,17 @@ std::int64_t outage_reserve(const FlowSpec& flow) {
 
 /// The most promised misses that a careful controller may hold against a flow. That is more than really missed: lost
 /// readings have no time stamps, and nobody knows what was sent just before a restart.
-std::int64_t chargeable_misses(const Trial& trial, const FlowSpec& flow, const Ledger& ledger, const StateLog& states,
-                               TrueTime now) {
+/// A standby's are of a sensor, and as the primary sees them: it charges its own losses to an escrow that it can't settle.
+std::int64_t chargeable_misses(const Trial& trial, const FlowSpec& flow, const Ledger& ledger, Party party,
+                               const StateLog& states, TrueTime now) {
     const std::vector<Ledger::Message>& messages = ledger.messages(flow.id);
-    const auto arrived = [&](const Ledger::Message& message) { return on_time(flow, message); };
-    const auto promised = [&](const Ledger::Message& message) { return states.admitted(flow.id, message.sent); };
+    const auto had = [&](const Ledger::Message& message) {
+        return party == Party::primary ? on_time(flow, message) : message.handed_over.at(number(party)).has_value();
+    };
+    const auto arrived = [&](const Ledger::Message& message) { return on_time(flow, message) && had(message); };
+    const auto promised = [&](const Ledger::Message& message) {
+        return !had(message) && states.admitted(flow.id, message.sent);
+    };
     const auto early = [&](const Ledger::Message& message) {
         return promised(message) && states.admitted(flow.id, message.sent + notice);
     };
@@ -119,9 +134,9 @@ std::int64_t chargeable_misses(const Trial& trial, const FlowSpec& flow, const L
                       std::count_if(gap_end, before, promised),
                       std::count_if(gap_end, before, early),
                       std::ssize(states.admissions(flow.id, span)),
-                      restarts(trial, flow, span)};
-        charged += most_charged(trial, flow, gap);
-        if (gap.admissions == 0 && strands_escrow(trial, flow, states, span)) charged += most_in_an_outage(flow);
+                      restarts(trial, flow, party, span)};
+        charged += most_charged(trial, flow, party, gap);
+        if (gap.admissions == 0 && strands_escrow(trial, flow, party, states, span)) charged += most_in_an_outage(flow);
         if (before == messages.rend()) break;
         age += gap.restarts > 0 ? 0 : gap.lost;
         now = before->sent;
@@ -142,8 +157,10 @@ bool on_time(const FlowSpec& flow, const Ledger::Message& message) {
 }
 
 bool has_budget_left(const Trial& trial, const FlowSpec& flow, const Ledger& ledger, const StateLog& states,
-                     TrueTime now) {
-    return miss_budget(flow) - chargeable_misses(trial, flow, ledger, states, now) >= outage_reserve(flow);
+                     TrueTime now, const StateLog* inherited) {
+    std::int64_t charged = chargeable_misses(trial, flow, ledger, Party::primary, states, now);
+    if (inherited != nullptr) charged += chargeable_misses(trial, flow, ledger, Party::standby, *inherited, now);
+    return miss_budget(flow) - charged >= outage_reserve(flow);
 }
 
 bool outruns_what_is_left(const Trial& trial, const FlowSpec& flow, const Ledger& ledger, const StateLog& states,
@@ -153,7 +170,7 @@ bool outruns_what_is_left(const Trial& trial, const FlowSpec& flow, const Ledger
         return message.sent <= now && on_time(flow, message) && message.acknowledged > now;
     });
     return awaited < miss_budget(flow) &&
-           awaited >= miss_budget(flow) - chargeable_misses(trial, flow, ledger, states, now);
+           awaited >= miss_budget(flow) - chargeable_misses(trial, flow, ledger, Party::primary, states, now);
 }
 
 }  // namespace punctual::swarm

@@ -16,10 +16,11 @@ constexpr std::size_t calm_variants = 3;
 
 }  // namespace
 
-RecoveryChecker::RecoveryChecker(const Trial& trial, const Ledger& ledger, const StateLog& states, Failures& failures)
+RecoveryChecker::RecoveryChecker(const Trial& trial, const Ledger& ledger, const StateLog& states, const StateLog& standbys_states, Failures& failures)
     : trial_(trial),
       ledger_(ledger),
       states_(states),
+      standbys_states_(standbys_states),
       failures_(failures),
       end_(end_of_sending(trial.scenario)),
       faults_{end_, TrueTime{}} {
@@ -92,29 +93,29 @@ bool RecoveryChecker::stays_marked_with_budget_left(const FlowSpec& flow) const 
         if (is_return && outruns_what_is_left(trial_, flow, ledger_, states_, back.until)) return false;
     }
     const std::string cause = states_.cause(flow.id, due);
-    const bool the_standbys = cause == name(Cause::other_controller)
-                                  ? trial_.standby
-                                  : cause == name(Cause::budget_spent) && may_inherit_from_standby(flow);
-    const auto has_budget = [&](TrueTime at) { return has_budget_left(trial_, flow, ledger_, states_, at); };
+    const bool inherits = cause == name(Cause::budget_spent) && may_inherit_from_standby(flow);
+    // The record lacks a standby's commands, so the primary is believed on a valve. A sensor's charge is worked out.
+    const bool the_standbys = cause == name(Cause::other_controller) ? trial_.standby : inherits && flow.direction == Direction::down;
+    const auto has_budget = [&](TrueTime at) {
+        return has_budget_left(trial_, flow, ledger_, states_, at, inherits ? &standbys_states_ : nullptr);
+    };
     return !is_closed(flow) && !the_standbys &&
            !states_.admitted_for(flow.id, watched, {faults_.until, due + watched}) && has_budget(due - longest_trial) &&
            has_budget(due);
 }
 
-/// The record has only the primary's marks, and so lacks the misses that it takes over from a standby.
+/// Whether the primary has had cause to take the standby's account of the flow (docs/promises.md).
 bool RecoveryChecker::may_inherit_from_standby(const FlowSpec& flow) const {
-    if (ledger_.ever_in_charge(Party::standby, flow.id)) return true;
-    if (trial_.standby && std::ranges::count(trial_.mishaps, Mishap::Kind::controller_off, &Mishap::kind) > 0)
+    if (!trial_.standby) return false;
+    const auto was_the_standbys = [&](const FlowEntry& valve) {
+        return (flow.direction == Direction::up || valve.spec.id == flow.id) &&
+               ledger_.ever_in_charge(Party::standby, valve.spec.id);
+    };
+    if (std::ranges::any_of(trial_.plant.directory.flows, was_the_standbys) ||
+        std::ranges::count(trial_.mishaps, Mishap::Kind::controller_off, &Mishap::kind) > 0)
         return true;
-    if (flow.direction == Direction::down) return false;
-    // A standby that holds any valve keeps the sensors' budgets, and a primary that starts late is its successor.
-    const Spans admissions = states_.admissions(flow.id, {TrueTime{}, end_});
-    const TrueTime first_admitted = admissions.empty() ? end_ : admissions.front().from;
-    return std::ranges::any_of(trial_.plant.directory.flows, [&](const FlowEntry& valve) {
-        return std::ranges::any_of(ledger_.messages(valve.spec.id), [&](const Ledger::Message& message) {
-            return message.issuer == Party::standby && message.sent < first_admitted;
-        });
-    });
+    return flow.direction == Direction::up &&
+           (states_.was_marked_for(flow.id, name(Cause::no_gateway)) || states_.was_marked_for(flow.id, name(Cause::no_replica)));
 }
 
 /// Who commands in the calm runs that a flow is compared with: whoever has most of the valves at the end. But those

@@ -12,7 +12,7 @@ namespace punctual::swarm {
 /// Checks at the end of a trial that its flows came back by themselves within 60 s of the last fault.
 class RecoveryChecker {
 public:
-    RecoveryChecker(const Trial& trial, const Ledger& ledger, const StateLog& states, Failures& failures);
+    RecoveryChecker(const Trial& trial, const Ledger& ledger, const StateLog& states, const StateLog& standbys_states, Failures& failures);
 
     void check();
 
@@ -34,6 +34,7 @@ private:
     const Trial& trial_;
     const Ledger& ledger_;
     const StateLog& states_;
+    const StateLog& standbys_states_;
     Failures& failures_;
     TrueTime end_;
     Span faults_;

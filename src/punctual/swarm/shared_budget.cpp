@@ -6,14 +6,19 @@ namespace punctual::swarm {
 
 sim::MakeControlProgram SharedBudget::watch(sim::MakeControlProgram make) {
     return [this, make = std::move(make)](Instant now, const ApplicationSetting& setting, ControlPort& port) {
-        for (const FlowEntry& flow : setting.directory.flows)
-            standbys_.add({flow.spec.id, now_(), name(FlowState::pending)});
+        withdraw_promises(setting.directory);
         port.subscribe(*this);
         return make(now, setting, port);
     };
 }
 
-void SharedBudget::on_status(const FlowStatus& status) { standbys_.add({status.flow, now_(), name(status.state)}); }
+void SharedBudget::on_status(const FlowStatus& status) {
+    standbys_.add({status.flow, now_(), name(status.state), status.reason, name(status.cause)});
+}
+
+void SharedBudget::withdraw_promises(const Directory& directory) {
+    for (const FlowEntry& flow : directory.flows) standbys_.add({flow.spec.id, now_(), name(FlowState::pending)});
+}
 
 void SharedBudget::check(const Directory& directory, const Ledger& ledger, const StateLog& primarys,
                          Failures& failures) const {

@@ -15,6 +15,9 @@ public:
     /// Follows what the standby is told.
     [[nodiscard]] sim::MakeControlProgram watch(sim::MakeControlProgram make);
     void on_status(const FlowStatus& status) override;
+    /// The standby has lost power, and promises nothing.
+    void withdraw_promises(const Directory& directory);
+    [[nodiscard]] const StateLog& standbys_states() const { return standbys_; }
     void check(const Directory& directory, const Ledger& ledger, const StateLog& primarys, Failures& failures) const;
 
 private:

@@ -14,6 +14,11 @@ bool StateLog::admitted(FlowId flow, TrueTime at) const { return in_force(flow, 
 
 std::string StateLog::cause(FlowId flow, TrueTime at) const { return in_force(flow, at).cause; }
 
+bool StateLog::was_marked_for(FlowId flow, std::string_view cause) const {
+    const auto found = changes_.find(flow);
+    return found != changes_.end() && std::ranges::count(found->second, cause, &Change::cause) > 0;
+}
+
 Spans StateLog::admissions(FlowId flow, Span within) const {
     Spans spans;
     const auto found = changes_.find(flow);

@@ -20,6 +20,7 @@ public:
     [[nodiscard]] bool admitted(FlowId flow, TrueTime at) const;
     /// The name of the mark's cause, if there is one.
     [[nodiscard]] std::string cause(FlowId flow, TrueTime at) const;
+    [[nodiscard]] bool was_marked_for(FlowId flow, std::string_view cause) const;
     /// The parts of `within` in which the flow is admitted.
     [[nodiscard]] Spans admissions(FlowId flow, Span within) const;
     /// Whether it is admitted for this long without a break.
