@@ -52,6 +52,15 @@ TEST_F(Restarts, ASensorWithBudgetLeftIsBackWithinAMinuteOfFiveRestarts) {
     EXPECT_TRUE(held(sensor, 98s, 117s));
 }
 
+TEST_F(Restarts, ANewPlantLosesPowerBeforeAnyGatewayHasSynced) {
+    two_gateways();
+    const FlowId sensor = flow(1, 0, reading);
+    happens(400us, 1s, event::PowerOff{{0, 1}});
+    begin(33s);
+    end();
+    EXPECT_TRUE(held(sensor, 20s, 30s));
+}
+
 TEST_F(Restarts, AValveRestartsFiveTimesInTenSeconds) {
     const FlowId valve = restarts_five_times(command);
     begin(120s);

@@ -28,6 +28,8 @@ public:
     void put_note(const std::string& name, Notes::mapped_type note) { image_.notes[name] = std::move(note); }
     void wipe();
     void put_back();
+    /// As a program does before it serves anything, so that no loss of power comes between.
+    void write_now(StoreWrite write) { apply(std::move(write)); }
     /// Keeps a copy. `restore` puts the last one back, into a disk without power.
     void back_up() { backup_ = image_; }
     void restore() { replace(backup_); }

@@ -1,5 +1,7 @@
 #include "punctual/sim/gateway_node.hpp"
 
+#include "punctual/gateway/custodian.hpp"
+
 namespace punctual::sim {
 
 GatewayNode::GatewayNode(World& world, std::size_t index)
@@ -17,6 +19,10 @@ void GatewayNode::start() {
     config.folder = folder_;
     config.life = random().bits();
     config.clock_ppm = world().plant.radio.hardware.clock_ppm;
+    // A real gateway makes its store before it opens its boot counter, or a first life without a sync would look like a
+    // lost disk.
+    if (boot_counter().read() == 0 && disk_.contents().notes.empty())
+        disk_.write_now({.notes = Custodian::notes_of_new_disk()});
     const GatewayPorts ports{start_radios(), boot_counter(), port_, disk_, *this, world().drops};
     gateway_.emplace(now(), std::move(config), RootConfig{next_config(), world().plant_key}, ports);
     disk_.attach(*gateway_);
