@@ -43,6 +43,20 @@ TEST_F(Contending, IsNotRationedWhereAnotherRadioOfAGatewayIsQuiet) {
     EXPECT_TRUE(spills(2));
 }
 
+TEST_F(Contending, IsNotRationedForItsOwnHurriedReadingsWhileAllOfItsFewTriesSucceed) {
+    for (int i = 0; i < 300; ++i) parent.link.on_success(start - 300s + i * 1s, 20);
+    queue[0].arrived = start;
+    queue[0].from = broadcast;
+    Outlook rationed = outlook(1);
+    rationed.may_spill_at = start + 1s;
+    EXPECT_TRUE(upward::should_spill(rationed));
+    for (int i = 0; i < 5; ++i) {
+        parent.link.on_failure(start);
+        parent.link.on_success(start, 20);
+    }
+    EXPECT_FALSE(upward::should_spill(rationed));
+}
+
 TEST_F(Contending, ASlowFlowFitsByAnyRadioOfAGateway) {
     const FlowSpec flow{.period = 20s, .deadline = 30ms, .q = 0.95};
     EXPECT_GT(upward::forecast(outlook(1), flow).bound, 30ms);

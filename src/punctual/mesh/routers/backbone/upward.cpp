@@ -70,8 +70,15 @@ bool is_gateway(const Way& way) { return !way.detour && way.advert.rank == 0; }
 /// Where a neighbour has time to spare and tries succeed, a frame more harms nobody. The parent's own estimate may be
 /// long out of date.
 bool is_quiet(const Outlook& outlook) {
-    const auto quiet = [](const Neighbour& next) {
-        return next.prospect.utilisation < quiet_utilisation && next.link.free_chance() > quiet_chance;
+    // An estimate sinks to its first guess between tries, so a ration would never let it rise to quiet. Readings that
+    // can't wait out a cycle go by what the tries have shown.
+    const bool hurried = std::ranges::any_of(outlook.queue, [&](const Queued& item) {
+        return item.from == broadcast && item.message.is_reading() &&
+               item.message.expires - item.arrived < outlook.place.cycle;
+    });
+    const auto quiet = [&](const Neighbour& next) {
+        return next.prospect.utilisation < quiet_utilisation &&
+               (hurried ? next.link.hoped_free_chance() : next.link.free_chance()) > quiet_chance;
     };
     const Neighbour& parent = *outlook.place.parent;
     return quiet(parent) ||
