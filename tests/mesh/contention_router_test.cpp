@@ -59,6 +59,17 @@ TEST_F(ContentionRouting, AValvePutsReadingsOff) {
     EXPECT_GT(advertised(true).extra_tries, advertised(false).extra_tries + 2);
 }
 
+TEST_F(ContentionRouting, TakesALevelFromTheWayInUseOnceTheBestHasLongSaidNothing) {
+    const auto level = [&] { return router->summarise({.now = start, .ways = ways})[2]; };
+    relays[0].advert.state[2] = 200;
+    relays[1].advert.state[2] = 40;
+    relays[1].heard_at = start;
+    relays[0].heard_at = start - 1s;
+    EXPECT_EQ(level(), 200);
+    relays[0].heard_at = start - 3s;
+    EXPECT_EQ(level(), 40);
+}
+
 TEST_F(ContentionRouting, TellsOfItsFailedTries) {
     EXPECT_EQ(advertised(false).waste, 0);
     router->on_wasted(start, 50ms);

@@ -30,7 +30,10 @@ public:
     [[nodiscard]] bool bare() const { return bare_; }
 
 private:
+    void follow_level(Instant now, std::uint8_t level);
+
     bool is_root_;
+    std::uint8_t peak_level_ = 0;  ///< Since a fall was last told.
     bool bare_ = false;
     Advert advert_;
     int frames_ = 0;

@@ -63,7 +63,7 @@ RouterState GatedRouter::summarise(const Outlook& outlook) {
     RouterState state = summarise_up(outlook);
     gate_.on_news(outlook.now, outlook.gateway_died);
     gate_.set_outlet(outlet_of(outlook), outlook.place.grows);
-    gate_.advertise(outlook.now, outlook.ways.front().next, state);
+    gate_.advertise(outlook.now, &leader(outlook), state);
     return state;
 }
 

@@ -33,6 +33,8 @@ protected:
 private:
     /// What a message needs from when this node lets it go.
     [[nodiscard]] virtual Duration time_needed(const Outlook& outlook) const = 0;
+    /// The neighbour whose level is that of the path ahead.
+    [[nodiscard]] virtual const Neighbour& leader(const Outlook& outlook) const { return *outlook.ways.front().next; }
     /// None if the message has no chance.
     virtual const Way* choose_up(const Outlook& outlook, const Queued& item) = 0;
     /// The gate adds the last byte, and the top bit of the first.

@@ -36,6 +36,8 @@ constexpr double mean_gain = 0.22;
 constexpr double queue_ms_per_message = 0.8;
 constexpr Duration hearsay_memory = 5s;
 constexpr Duration waste_memory = 250ms;
+/// A level that nothing feeds falls by more than a priority in this time.
+constexpr Duration level_life = 2s;
 
 bool is_gateway(const Way& way) { return way.advert.rank == 0; }
 
@@ -85,10 +87,14 @@ Choice cheapest(std::span<const Way> ways, double messages, Chance chance_of) {
     return best;
 }
 
+const Way& last_heard(const Outlook& outlook) {
+    return *std::ranges::max_element(outlook.ways, {},
+                                     [](const Way& way) { return std::pair(!way.detour, way.next->heard_at); });
+}
+
 /// The cheapest way is often the one whose word is oldest, so the waste ahead is taken from the latest word.
 double waste_ahead(const Outlook& outlook) {
-    const Way& way = *std::ranges::max_element(outlook.ways, {},
-                                               [](const Way& w) { return std::pair(!w.detour, w.next->heard_at); });
+    const Way& way = last_heard(outlook);
     return path_beyond(way).waste / (1 + to_ms(outlook.now - way.next->heard_at) / to_ms(hearsay_memory));
 }
 
@@ -118,6 +124,14 @@ public:
 private:
     [[nodiscard]] Duration time_needed(const Outlook& outlook) const override {
         return need_by_contention(mean_ms_, outlook.ways.front().advert.hops + 1);
+    }
+
+    /// Frames may all go another way than the best by rank, whose word is then never renewed.
+    [[nodiscard]] const Neighbour& leader(const Outlook& outlook) const override {
+        const Neighbour& best = *outlook.ways.front().next;
+        const Neighbour& latest = *last_heard(outlook).next;
+        const bool outdated = best.heard_at + level_life < latest.heard_at && latest.advert.state[2] < best.advert.state[2];
+        return outdated ? latest : best;
     }
 
     const Way* choose_up(const Outlook& outlook, const Queued& item) override {
