@@ -274,6 +274,18 @@ TEST_F(Recovery, ARestartBesideAStandbyThatMissedNothingIsNoExcuse) {
     EXPECT_THAT(failures_if(), HasSubstr("not_readmitted"));
 }
 
+TEST_F(Recovery, OnlyABaselineIsJudgedWithItsHeavyFlowsAndThenAtEveryPriority) {
+    sim::PlantBuilder builder{trial.plant};
+    builder.plant.directory.flows[0].spec.priority = lowest_priority;
+    trial.heavy_flows = {builder.add_flow(2, {.period = 1s, .deadline = 2s, .q = 0.95, .priority = lowest_priority})};
+    trial.plant = builder.plant;
+    const auto is_in_calm_run = [&] { return CalmRun(trial, 0, Party::primary).carries_in_last(FlowId{1}, 10s); };
+    EXPECT_FALSE(is_in_calm_run());
+    trial.options.router = "etx";
+    EXPECT_TRUE(is_in_calm_run());
+    EXPECT_THAT(failures_if(), HasSubstr(trial.plant.directory.flows[0].name));
+}
+
 TEST_F(Recovery, NoReturnIsOwedWithoutAPath) {
     trial.plant.directory.flows[0].spec.deadline = 1ms;
     EXPECT_EQ(failures_if(), "");

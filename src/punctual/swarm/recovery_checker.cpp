@@ -48,7 +48,7 @@ void RecoveryChecker::check() {
             failures_.add("stale_cause",
                           fmt::format("{} blames gateways that work, {}: {}", flow.name, at_time(due), cause));
         // A heavy flow that does fit is its equal.
-        if (!trial_.heavy_flows.empty() && flow.spec.priority == lowest_priority) continue;
+        if (trial_.must_shed_heavy_flows() && flow.spec.priority == lowest_priority) continue;
         const FlowId id = flow.spec.id;
         const auto has_a_path = [&](const CalmRun& calm) { return calm.holds_with_ease(id); };
         const auto carries = [&](const CalmRun& calm) { return calm.carries_in_last(id, watched); };

@@ -59,7 +59,7 @@ struct Trial {
     sim::Options options;
     std::vector<Mishap> mishaps;
     PlantSize size = PlantSize::usual;
-    /// Too heavy for their paths, and of the lowest priority. The others must fare as if these were not there.
+    /// Too heavy for their paths, and of the lowest priority.
     FlowIndexes heavy_flows;
     bool standby = false;  ///< A second controller opens every flow, and commands the valves that it has charge of.
     bool standby_only_reads = false;  ///< It opens no valve.
@@ -67,6 +67,12 @@ struct Trial {
     std::vector<Duration> history_queries;
     std::vector<FolderFault> folder_faults;
     Duration linger{};  ///< Of the scenario's duration, what was added to give flows longer to return.
+
+    /// Whether the other flows must fare as if the heavy ones were not there. To a baseline, which sheds nothing, they
+    /// are part of the plant's load.
+    [[nodiscard]] bool must_shed_heavy_flows() const {
+        return !heavy_flows.empty() && options.router != "mta" && options.router != "etx";
+    }
 };
 
 /// The same seed gives the same trial.
