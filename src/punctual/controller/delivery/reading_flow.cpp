@@ -414,6 +414,8 @@ bool ReadingFlow::up_to_date() const {
     // later one must get through.
     const bool missing = losses_running_ > 1 || around().withholding.contains(spec().id);
     if (missing && around().now <= pace().expected(2) + spec().deadline) return false;
+    // A trial passes this over while an outage is unsettled, but a promise would end as it began, and cost a miss.
+    if (around().now >= budget_lasts_until() - around().config.lateness) return false;
     return settled_until_ > admission().admitted_until() && (!overdue() || around().now <= settled_until_ + patience());
 }
 
