@@ -91,7 +91,8 @@ void CheckedRun::schedule(const Mishap& mishap) {
             return during([this] { standby_->pause(); }, [this] { standby_->resume(); });
         default:
             // A moment later, so that its last cause can still be read at the instant of its end.
-            simulation_.at(mishap.span().from + 1us, [this] { shared_budget_.withdraw_promises(trial_.plant.directory); });
+            simulation_.at(mishap.span().from + 1us,
+                           [this] { shared_budget_.withdraw_promises(trial_.plant.directory); });
             return during([this] { standby_->power_off(); }, [this] { standby_->power_on(); });
     }
 }

@@ -109,7 +109,8 @@ std::int64_t outage_reserve(const FlowSpec& flow) {
 
 /// The most promised misses that a careful controller may hold against a flow. That is more than really missed: lost
 /// readings have no time stamps, and nobody knows what was sent just before a restart.
-/// A standby's are of a sensor, and as the primary sees them: it charges its own losses to an escrow that it can't settle.
+/// A standby's are of a sensor, and as the primary sees them: it charges its own losses to an escrow that it can't
+/// settle.
 std::int64_t chargeable_misses(const Trial& trial, const FlowSpec& flow, const Ledger& ledger, Party party,
                                const StateLog& states, TrueTime now) {
     const std::vector<Ledger::Message>& messages = ledger.messages(flow.id);

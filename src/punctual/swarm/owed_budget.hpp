@@ -15,7 +15,8 @@ std::int64_t miss_budget(const FlowSpec& flow);
 bool on_time(const FlowSpec& flow, const Ledger::Message& message);
 
 /// Whether a flow has the budget for another outage at `now` (docs/promises.md), even if its controller has been as
-/// careful as it may be. `inherited` is what the standby was told, if the primary has had to take on its sensors' accounts.
+/// careful as it may be. `inherited` is what the standby was told, if the primary has had to take on its sensors'
+/// accounts.
 bool has_budget_left(const Trial& trial, const FlowSpec& flow, const Ledger& ledger, const StateLog& states,
                      TrueTime now, const StateLog* inherited = nullptr);
 

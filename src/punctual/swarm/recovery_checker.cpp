@@ -16,7 +16,8 @@ constexpr std::size_t calm_variants = 3;
 
 }  // namespace
 
-RecoveryChecker::RecoveryChecker(const Trial& trial, const Ledger& ledger, const StateLog& states, const StateLog& standbys_states, Failures& failures)
+RecoveryChecker::RecoveryChecker(const Trial& trial, const Ledger& ledger, const StateLog& states,
+                                 const StateLog& standbys_states, Failures& failures)
     : trial_(trial),
       ledger_(ledger),
       states_(states),
@@ -95,7 +96,8 @@ bool RecoveryChecker::stays_marked_with_budget_left(const FlowSpec& flow) const 
     const std::string cause = states_.cause(flow.id, due);
     const bool inherits = cause == name(Cause::budget_spent) && may_inherit_from_standby(flow);
     // The record lacks a standby's commands, so the primary is believed on a valve. A sensor's charge is worked out.
-    const bool the_standbys = cause == name(Cause::other_controller) ? trial_.standby : inherits && flow.direction == Direction::down;
+    const bool the_standbys =
+        cause == name(Cause::other_controller) ? trial_.standby : inherits && flow.direction == Direction::down;
     const auto has_budget = [&](TrueTime at) {
         return has_budget_left(trial_, flow, ledger_, states_, at, inherits ? &standbys_states_ : nullptr);
     };
@@ -114,8 +116,8 @@ bool RecoveryChecker::may_inherit_from_standby(const FlowSpec& flow) const {
     if (std::ranges::any_of(trial_.plant.directory.flows, was_the_standbys) ||
         std::ranges::count(trial_.mishaps, Mishap::Kind::controller_off, &Mishap::kind) > 0)
         return true;
-    return flow.direction == Direction::up &&
-           (states_.was_marked_for(flow.id, name(Cause::no_gateway)) || states_.was_marked_for(flow.id, name(Cause::no_replica)));
+    return flow.direction == Direction::up && (states_.was_marked_for(flow.id, name(Cause::no_gateway)) ||
+                                               states_.was_marked_for(flow.id, name(Cause::no_replica)));
 }
 
 /// Who commands in the calm runs that a flow is compared with: whoever has most of the valves at the end. But those

@@ -12,7 +12,8 @@ namespace punctual::swarm {
 /// Checks at the end of a trial that its flows came back by themselves within 60 s of the last fault.
 class RecoveryChecker {
 public:
-    RecoveryChecker(const Trial& trial, const Ledger& ledger, const StateLog& states, const StateLog& standbys_states, Failures& failures);
+    RecoveryChecker(const Trial& trial, const Ledger& ledger, const StateLog& states, const StateLog& standbys_states,
+                    Failures& failures);
 
     void check();
 

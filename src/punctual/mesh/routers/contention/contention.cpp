@@ -130,7 +130,8 @@ private:
     [[nodiscard]] const Neighbour& leader(const Outlook& outlook) const override {
         const Neighbour& best = *outlook.ways.front().next;
         const Neighbour& latest = *last_heard(outlook).next;
-        const bool outdated = best.heard_at + level_life < latest.heard_at && latest.advert.state[2] < best.advert.state[2];
+        const bool outdated =
+            best.heard_at + level_life < latest.heard_at && latest.advert.state[2] < best.advert.state[2];
         return outdated ? latest : best;
     }
 
