@@ -262,7 +262,12 @@ TEST_F(Commands, HaveTheirReceiptsBackAtOnceInAnAlarm) {
 /// The baselines take the mesh to be crowded at all times.
 class CrowdedReceipts : public testing::Test, protected Rig {
 protected:
-    CrowdedReceipts() : Rig({.router = "etx"}) {}
+    static Settings with_etx() {
+        Settings settings;
+        settings.router = "etx";
+        return settings;
+    }
+    CrowdedReceipts() : Rig(with_etx()) {}
 
     /// How many receipts the gateway has had after each of these commands.
     std::vector<std::size_t> receipts_after(std::initializer_list<Serial> serials, Duration period = 250ms) {
