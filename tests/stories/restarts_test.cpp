@@ -55,6 +55,9 @@ TEST_F(Restarts, ASensorWithBudgetLeftIsBackWithinAMinuteOfFiveRestarts) {
 TEST_F(Restarts, ANewPlantLosesPowerBeforeAnyGatewayHasSynced) {
     two_gateways();
     const FlowId sensor = flow(1, 0, reading);
+    // No part of the write that is under way survives.
+    for (const std::size_t gateway : {0, 1})
+        trial.mishaps.push_back({swarm::Mishap::Kind::full_disk, 200us, 1ms, gateway});
     happens(400us, 1s, event::PowerOff{{0, 1}});
     begin(33s);
     end();
