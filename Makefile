@@ -7,9 +7,10 @@
 
 export JOBS ?= $(shell nproc)
 # The parts that keep the promises, and those that read users' files.
-SANITIZED := core mesh backbone backbone wire gateway controller store plant stories
+SANITIZED := core mesh backbone wire gateway controller store plant stories
+CTEST := ctest -j $(JOBS) --output-on-failure --no-tests=error --no-label-summary
 
-.PHONY: build demo test lint sanitize ctest figures package clean configure test-packages
+.PHONY: build demo test lint sanitize live ctest figures package clean configure test-packages test-programs
 .NOTPARALLEL:
 
 build: configure
@@ -18,7 +19,7 @@ build: configure
 demo: build
 	build/bin/punctual run plants/pilot plants/pilot/scenarios/demo.toml
 
-test: lint sanitize ctest
+test: lint sanitize live ctest
 
 lint: test-packages configure
 	tools/lint
@@ -27,12 +28,17 @@ sanitize: SUITES := $(notdir $(wildcard $(SANITIZED:%=tests/%)))
 sanitize: test-packages
 	cmake -G Ninja -B build-sanitize -DPUNCTUAL_SANITIZE=ON
 	cmake --build build-sanitize -j $(JOBS) --target $(SUITES:%=test_%)
-	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --no-tests=error --no-label-summary \
-	    -L "^($$(echo $(SUITES) | tr ' ' '|'))$$" -LE python
+	$(CTEST) --test-dir build-sanitize -L "^($$(echo $(SUITES) | tr ' ' '|'))$$" -LE python
 
-ctest: test-packages configure
+# Apart from the rest, so that no simulation runs beside them.
+live: test-programs
+	$(CTEST) --test-dir build -L '^live$$'
+
+ctest: test-programs
+	$(CTEST) --test-dir build -LE '^live$$'
+
+test-programs: test-packages configure
 	cmake --build build -j $(JOBS)
-	ctest --test-dir build -j $(JOBS) --output-on-failure --no-tests=error --no-label-summary
 
 figures: build
 	tools/install-packages packages-test.txt

@@ -1,3 +1,4 @@
 punctual_tests(live punctual_live)
-# These run plants against the wall clock, so they get the machine to themselves.
-punctual_python_tests(live RUN_SERIAL TRUE TIMEOUT 300)
+# These run plants against the wall clock, so each gets cores to spare, and the pilot the whole machine.
+punctual_python_tests(live PROCESSORS 10 TIMEOUT 300)
+set_tests_properties(live.test_restart PROPERTIES RUN_SERIAL TRUE)
