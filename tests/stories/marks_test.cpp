@@ -139,7 +139,7 @@ private:
     void expect_mark(FlowId flow) {
         EXPECT_TRUE(held(flow, 25s, 30s));
         const Duration due = first_miss(flow) + 2s;
-        ASSERT_LT(due, 60s);
+        ASSERT_LT(due, 90s);
         for (Duration at = due; at < 90s; at += 500ms) ASSERT_FALSE(held(flow, at, at)) << to_seconds(at);
     }
 };

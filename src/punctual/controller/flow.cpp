@@ -254,7 +254,9 @@ Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
         trial_.run(around_.now);
     } else {
         trial_.stop(around_.now);
-        if (trouble == Cause::weak_link) trial_.on_weak_link(around_.now);
+        // A way down is tried only by the valve's own commands.
+        const bool seldom_tried = spec_.direction == Direction::down && pace_.declared() > telling_pace;
+        if (trouble == Cause::weak_link) trial_.on_weak_link(around_.now, seldom_tried);
     }
     spare_ = is_spare(lookout, only_warned ? Cause::none : trouble);
     if (trouble != Cause::none) return trouble;

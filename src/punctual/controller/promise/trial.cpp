@@ -24,8 +24,8 @@ void Trial::stop(Instant now) {
     clear();
 }
 
-void Trial::on_weak_link(Instant now) {
-    if (weak_at_ > now - least_lull) weak_for_ += now - weak_at_;
+void Trial::on_weak_link(Instant now, bool seldom_tried) {
+    if (weak_at_ > now - least_lull) link_wait_ += scaled(now - weak_at_, seldom_tried ? 2 : 0.5);
     weak_at_ = now;
 }
 
@@ -80,7 +80,7 @@ bool Trial::passed(Lookout& lookout, const Ledger& ledger, Risk risk) const {
     return turn_.since &&
            (turn_.earned >= ledger.stake() || lookout.passed(ledger.trial_ends(turn_.began, *turn_.since))) &&
            lookout.passed(*turn_.since + least_length(risk)) &&
-           (risk == Risk::bearable || lookout.passed(weak_at_ + std::min(weak_for_ / 2, longest_wait_for_a_link)));
+           (risk == Risk::bearable || lookout.passed(weak_at_ + std::min(link_wait_, longest_wait_for_a_link)));
 }
 
 }  // namespace punctual::control

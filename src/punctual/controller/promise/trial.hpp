@@ -24,12 +24,13 @@ public:
 
     /// There is trouble.
     void stop(Instant now);
-    /// The trouble is a link of its path, as yet.
-    void on_weak_link(Instant now);
+    /// The trouble is a link of its path, as yet. If that is `seldom_tried`, its warnings lapse though it is still
+    /// weak.
+    void on_weak_link(Instant now, bool seldom_tried);
     /// It is over, or has not begun. The lulls are still held against the flow.
     void clear() { turn_ = {}; }
     /// The path is not the one that had those lulls.
-    void forget() { longest_lull_ = lost_ = weak_for_ = 0s; }
+    void forget() { longest_lull_ = lost_ = link_wait_ = 0s; }
     void run(Instant now);
 
     /// A calm that is long past must not pay for a path that is bad now, so it keeps no more than its stake.
@@ -62,8 +63,8 @@ private:
     Turn turn_;
     bool last_on_time_ = false;
     Duration longest_lull_{};
-    Duration lost_{};  ///< The time that its misses fill.
-    Duration weak_for_{};
+    Duration lost_{};       ///< The time that its misses fill.
+    Duration link_wait_{};  ///< After the last word of a weak link. It grows with the time for which there was one.
     Instant weak_at_ = long_ago;
 };
 
