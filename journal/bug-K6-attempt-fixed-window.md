@@ -10,6 +10,8 @@ against the test's bound of one false alarm in 2,000 messages. It was undone.
 Marrowind's `alarm` at 1,000 devices was unchanged on two seeds. But the story's flow was promised for only 85% of the time at half its allowed loss, where it had been for 99%, and the test lost its bound on false alarms.
 In each of the 12 late seeds, the first second held at most two runs of misses, and in 11 only one. So 19 in 20 would need a mark for every lost frame. It was undone.
 
+Loss that a hop does see is marked in time: `time_to_mark.py --hops 4 --seeds 701 740` gave 97 to 100%.
+
 **Slow flows.** At one reading a second, a quarter's loss gives no second miss within 2 s more often than not. Only a mark for every first miss would keep the promise, and a path that keeps q = 0.95
 would then be marked three times a minute. That was not built.
 

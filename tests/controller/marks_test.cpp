@@ -60,6 +60,26 @@ TEST_P(AllLate, ASlowFlowIsMarkedByItsThirdReadingAndStaysSo) {
 
 INSTANTIATE_TEST_SUITE_P(PeriodMs, AllLate, testing::Values(1000, 2000, 4000, 10'000));
 
+TEST_F(Marks, AfterAChangeACalmSensorReturnsWithTheBudgetForAnOutageAtItsOwnPace) {
+    spec.period = 250ms;
+    gateways[2].running = false;
+    Seat& seat = add({pressure});
+    readings(300);
+    repeat(60 * 25, spec.period, [&](int i) { sample(pressure, i % 25 == 24 ? std::nullopt : std::optional(10ms)); });
+    readings(12, std::nullopt);
+    readings(100);
+    ASSERT_EQ(seat.controller.status(pressure).cause, Cause::budget_spent);
+    gateways[2].running = true;
+    readings(40);
+    ASSERT_EQ(seat.state(pressure), FlowState::admitted);
+
+    const int left = seat.controller.status(pressure).budget_left;
+    int missed = 0;
+    for (; seat.state(pressure) == FlowState::admitted; run_for(spec.min_period), ++missed)
+        sample(pressure, std::nullopt);
+    EXPECT_LE(missed, left) << "in an alarm that is lost whole";
+}
+
 /// A valve is sent a command every second, and for 8 s a hop warns and every third is lost.
 struct SlowValveBehindAWeakLink : Marks {
     SlowValveBehindAWeakLink() { directory.flows[number(valve)].spec.period = 1s; }

@@ -70,6 +70,7 @@ void Flow::pardon() {
     // To a controller that has just started, the gateways and the pace are new, though nothing has changed.
     if (admission_.has_promised() || around_.now >= around_.started + notice) stretches_.clear();
     trial_.forget();
+    pardoned_ = admission_.state() == FlowState::degraded;
 }
 
 void Flow::change(const FlowSpec& wanted) {
@@ -140,7 +141,7 @@ void Flow::judge(Lookout& lookout) {
         if (std::exchange(was, admission_.admitted())) {
             on_marked();
         } else if (was) {
-            marked_ = false;
+            marked_ = pardoned_ = false;
             ready_until_ = long_ago;
             test_.restart();
             ledger_.admitted(around_.now, trial_.earned());

@@ -140,6 +140,8 @@ protected:
     [[nodiscard]] std::optional<Duration> bound() const;
     [[nodiscard]] int budget() const { return budget_; }
     [[nodiscard]] int budget_left() const { return budget_ - spent(); }
+    /// Whether it has been pardoned during its present mark.
+    [[nodiscard]] bool pardoned() const { return pardoned_; }
     [[nodiscard]] std::uint64_t stamp() const { return stamp_; }
 
     [[nodiscard]] Surroundings& around() const { return around_; }
@@ -191,6 +193,7 @@ private:
     Instant opened_;
     bool forced_ = false;
     bool marked_ = false;  ///< Its last promise ended in a mark, which leaves aside the misses that are found later.
+    bool pardoned_ = false;
     Admission admission_;
     Lease lease_;
     MissWindow window_;
