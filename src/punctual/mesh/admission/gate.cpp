@@ -25,6 +25,7 @@ constexpr double jam_share = 0.9;
 constexpr double jam_weight = 15;
 /// A jam that has made nothing late for this long does no harm.
 constexpr Duration lateness_memory = 5s;
+constexpr Duration late_priority_memory = 1s;
 
 /// A node that has not advertised for this long had no way up, and one with so many failures running has lost it.
 constexpr Duration longest_advert_gap = 250ms;
@@ -78,6 +79,24 @@ double Gate::jam_strain(Instant now) const {
     return jam_weight * std::max(0.0, wasted_ms_.at(now) - least_jam - jam_share * tried_ms_.at(now));
 }
 
+void Gate::note_lateness(Instant now) {
+    if (late_.promised == 0) return;
+    late_at_ = now;
+    if (late_.priority > late_priority_ && now < late_priority_at_ + late_priority_memory) return;
+    late_priority_ = late_.priority;
+    late_priority_at_ = now;
+}
+
+/// Lateness stops no flow that ranks above the late messages. At a node with little traffic, it comes of others' load,
+/// which may have any priority. So their own priority is stopped there only once the parent stops it.
+double Gate::ceiling(Instant now, const Neighbour* parent) const {
+    if (parent == nullptr) return highest_level;
+    const Band late = band_of(late_priority_);
+    const bool own_too = late_priority_ == lowest_priority || rivals_.at(now) >= loaded_rate || ahead_ > late.from;
+    return std::max(own_too ? late.to : late.from,
+                    reserve_strain(now) > 0 ? band_of(reserve_.readings_priority()).to : 0);
+}
+
 void Gate::on_news(Instant now, bool gateway_died) {
     if (!std::exchange(gateway_died_, gateway_died) && gateway_died) failing_over_until_ = now + failover_time;
 }
@@ -92,7 +111,7 @@ void Gate::advertise(Instant now, const Neighbour* parent, RouterState& state) {
     // Tries by contention say nothing of a link with appointments.
     const bool cut_off = now - std::exchange(advertised_at_, now) > longest_advert_gap ||
                          (parent != nullptr && !appointed && parent->link.failures() >= cut_off_failures);
-    if (late_.promised > 0) late_at_ = now;
+    note_lateness(now);
     const bool loaded = is_loaded(now, parent) || (parent != nullptr && jam_strain(now) > 0);
     const bool for_load = loaded && !cut_off && now >= failing_over_until_;
     intake_.follow(now, for_load ? outlet_ : Intake::Outlet{outlet_.capacity}, ahead_);
@@ -107,7 +126,8 @@ void Gate::advertise(Instant now, const Neighbour* parent, RouterState& state) {
     // Under a backbone, readings keep to their appointments, and shedding them would spare a gateway no failed try.
     const double gateway_strain = heeds_jams_ ? waste - most_waste_per_radio * static_cast<double>(radios_) : 0;
     const double commands_strain = parent != nullptr ? reserve_strain(now) : std::max(0.0, gateway_strain);
-    level_.follow(now, commands_strain + (parent != nullptr && !cut_off ? jam_strain(now) : 0), loaded);
+    level_.follow(now, commands_strain + (parent != nullptr && !cut_off ? jam_strain(now) : 0), loaded,
+                  ceiling(now, parent));
     told_intake_ = grows_ ? std::min(told_intake_, intake_.level()) : intake_.level();
     heeded_.follow(now, path_level());
     crowded_ = (told[0] & crowded_flag) != 0 || waste >= crowded_waste || now < alarm_until_ || is_busy();

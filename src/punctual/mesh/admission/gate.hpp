@@ -14,7 +14,7 @@ namespace punctual::mesh {
 class Gate {
 public:
     void on_message(Instant now, const Message& message);
-    void on_late(Late messages) { late_ = {late_.promised + messages.promised, late_.spare + messages.spare}; }
+    void on_late(Late messages) { late_.add(messages); }
     void on_wasted(Instant now, Duration time) { wasted_ms_.add(now, to_ms(time)); }
     /// A frame that goes up has been tried.
     void on_sent(Instant now, Duration time) {
@@ -52,6 +52,8 @@ private:
     [[nodiscard]] double reserve_strain(Instant now) const;
     [[nodiscard]] double jam_strain(Instant now) const;
     [[nodiscard]] bool is_loaded(Instant now, const Neighbour* parent) const;
+    void note_lateness(Instant now);
+    [[nodiscard]] double ceiling(Instant now, const Neighbour* parent) const;
     [[nodiscard]] double path_level() const;
 
     Intake::Outlet outlet_;
@@ -72,6 +74,8 @@ private:
     Instant alarm_until_ = Instant::min();
     Instant advertised_at_;
     Instant late_at_ = Instant::min();
+    std::uint8_t late_priority_ = lowest_priority;  ///< The highest of the last messages that were late.
+    Instant late_priority_at_ = Instant::min();
     std::size_t radios_ = 1;
     bool heeds_jams_ = false;
     bool gateway_died_ = false;

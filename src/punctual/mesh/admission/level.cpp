@@ -43,7 +43,7 @@ double share_left(double level) {
 
 }  // namespace
 
-double Level::raised(Instant now, double from, double share, double total) const {
+double Level::raised(Instant now, double from, double share, double total, double ceiling) const {
     double level = from;
     for (std::size_t priority = messages_.size(); priority-- > 0 && share > 0;) {
         const double steps = priority_bands.at(priority).to - level;
@@ -53,8 +53,7 @@ double Level::raised(Instant now, double from, double share, double total) const
         level += std::min(steps, share / per_step);
         share -= steps * per_step;
     }
-    const bool spare_first = spare_.at(now) > many_spare * total;
-    return std::min(level, spare_first ? std::max(from, spare_band.to + 1) : highest_level);
+    return std::min(level, std::max(from, ceiling));
 }
 
 void Level::forget() {
@@ -62,16 +61,17 @@ void Level::forget() {
     integral_ = value_ = 0;
 }
 
-void Level::follow(Instant now, double other_strain, bool loaded) {
+void Level::follow(Instant now, double other_strain, bool loaded, double ceiling) {
     const double seconds = to_seconds(now - std::exchange(followed_at_, now));
     double total = 0;
     for (const FadingRate& rate : messages_) total += rate.at(now);
     total = std::max(total, least_rate);
+    ceiling = std::min(ceiling, spare_.at(now) > many_spare * total ? spare_band.to + 1 : highest_level);
     const double excess =
         std::min(late_.at(now) / total, most_strain) + std::min(other_strain, most_other_strain) - bearable_share;
     if (excess > 0) {
         const double share = std::min(seconds, longest_rise_s) * rise_per_s * excess;
-        const double before = std::exchange(integral_, raised(now, integral_, share, total));
+        const double before = std::exchange(integral_, raised(now, integral_, share, total, ceiling));
         calm_s_ = std::max(0.0, calm_s_ - (integral_ - before) * calm_s_per_step);
     } else {
         calm_s_ = std::min(calm_s_ + seconds, longest_calm_s);
@@ -79,7 +79,7 @@ void Level::follow(Instant now, double other_strain, bool loaded) {
         const double fall = fall_per_s * (share_left(integral_) + calm * calm) + (loaded ? 0 : unloaded_fall_per_s);
         integral_ = std::max(0.0, integral_ - seconds * fall);
     }
-    value_ = raised(now, integral_, proportional_gain * excess, total);
+    value_ = raised(now, integral_, proportional_gain * excess, total, ceiling);
 }
 
 }  // namespace punctual::mesh

@@ -21,8 +21,9 @@ public:
     /// So many have run out of time for lack of air.
     void on_late(Instant now, double messages) { late_.add(now, messages); }
 
-    /// Moves the level on to `now`. `other_strain` counts as that share of late messages.
-    void follow(Instant now, double other_strain, bool loaded);
+    /// Moves the level on to `now`. `other_strain` counts as that share of late messages. It rises no further than
+    /// `ceiling`.
+    void follow(Instant now, double other_strain, bool loaded, double ceiling = highest_level);
     /// The cause of all lateness so far is gone.
     void forget();
     [[nodiscard]] double value() const { return value_; }
@@ -31,7 +32,7 @@ private:
     static constexpr Duration memory = 250ms;
 
     /// The level above `from` that would stop this share of the `total` rate of messages.
-    [[nodiscard]] double raised(Instant now, double from, double share, double total) const;
+    [[nodiscard]] double raised(Instant now, double from, double share, double total, double ceiling) const;
 
     std::array<FadingRate, lowest_priority + 1> messages_{FadingRate(memory), FadingRate(memory), FadingRate(memory),
                                                           FadingRate(memory)};

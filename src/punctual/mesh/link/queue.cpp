@@ -14,6 +14,12 @@ constexpr int most_tries_without_air = 2;
 
 }  // namespace
 
+void Late::add(const Late& more) {
+    if (more.promised > 0) priority = promised > 0 ? std::min(priority, more.priority) : more.priority;
+    promised += more.promised;
+    spare += more.spare;
+}
+
 void Queue::insert(const Queued& item) {
     const auto order = [](const Queued& queued) {
         // A spare reading's turn knows no priority, and a backlog of lesser ones would outlast its deadline.
@@ -37,7 +43,7 @@ void Queue::push(Instant now, const Message& message, Instant turn, Address from
         return std::tuple(item.radio == Queued::waiting, held.is_spare(), ordinary, item.yields, held.priority,
                           item.turn);
     });
-    if (least->message.has_deadline() && !least->yields) ++late_.promised;
+    if (least->message.has_deadline() && !least->yields) late_.add({.promised = 1, .priority = least->message.priority});
     drops_.on_drop(least->message.flow, DropReason::queue_full);
     items_.erase(least);
 }
@@ -60,7 +66,8 @@ void Queue::give_up(std::size_t place, DropReason reason) {
     if (on_loss_ && item.tries > 0 && !message.is_spare()) on_loss_(message);
     // A command that was tried often says more of its way than of the load, which only its gateway can hold back.
     const bool lacked_air = !message.goes_down() || (item.from == broadcast && item.tries <= most_tries_without_air);
-    if (message.has_deadline() && lacked_air && !item.yields && reason != DropReason::no_route) ++late_.promised;
+    if (message.has_deadline() && lacked_air && !item.yields && reason != DropReason::no_route)
+        late_.add({.promised = 1, .priority = message.priority});
     if (message.kind == Kind::spare_reading && reason != DropReason::no_route) ++late_.spare;
     if (message.kind != Kind::proof && message.kind != Kind::late_reading) drops_.on_drop(message.flow, reason);
     if (message.kind == Kind::vital_reading) {

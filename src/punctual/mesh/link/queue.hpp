@@ -26,7 +26,10 @@ struct Queued {
 /// How many messages have run out of time for lack of air.
 struct Late {
     std::size_t promised = 0;
-    std::size_t spare = 0;  ///< Readings only.
+    std::size_t spare = 0;      ///< Readings only.
+    std::uint8_t priority = 0;  ///< The highest among the promised.
+
+    void add(const Late& more);
 };
 
 /// The messages that a node holds, in the order in which they will go. Spare ones come after all others.
