@@ -57,6 +57,11 @@ The differences in the last column are a plant or two. Spare commands always hav
 A busy gateway is always strained by something. The swarm's seed 40 then never readmitted valves of priority 2 that took a quarter of the time towards one neighbour, so a gateway's other branches get 30%.
 On 48 drawn chains, grids and stars with one to eight radios and heavy flows of a lower priority, the own flows' mean share is 0.67 without a ration, 0.946 with 15% there, 0.931 with 30% and 0.934 with 50%.
 
+Strain first lasted 20 s, so one slow reading got those valves marked on some draws. It now begins at 1 s and grows while it recurs.
+Eight valves of priority 1 beside two tight flows went from 0.59 to 0.85, and the own flows on the drawn plants lost nothing (0.988 both ways).
+
+In the pilot's failovers on 40 seeds, 98.0% (`herd`) and 96.3% (`crash-in-alarm`) are back in 5 s, and 98.1% and 96.6% with the ration switched off. The same seeds fail either way.
+
 ## Tests
 
 The case on 20 seeds, `cases.test_lesser_flows`, `Ration.*` and `Queues.WhenFullDropLesserCommandsAndReceiptsBeforeAReading`.
@@ -77,5 +82,5 @@ A refused or marked flow that is fast loses messages beside a promise, even wher
 
 ## K9
 
-`refused-flow-starves-valve` had lost its valve's way for good on one seed in 100, before f5a17a5. It does so on none of seeds 1 to 100 now. It was never traced, so I can't say which change cured it, or that it is gone.
+`refused-flow-starves-valve` had lost its valve's way for good on one seed in 100, before f5a17a5. It does so on none of seeds 1 to 300 now, so no test can show it. It was never traced, so I can't say which change cured it, or that it is gone.
 bug-K3-way-down-not-announced.md has a cause that looks alike.

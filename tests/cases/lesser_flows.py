@@ -81,3 +81,6 @@ MANY_SENSORS_ON_TRIAL = Plant(4, 15, PRIORITY_2, [flow(4, "up", 20, 4000, LESSER
 EASY_SENSOR = [flow(3, "up", 250, 250)]
 FAST_VALVES = Plant(3, 15, EASY_SENSOR, [flow(3, "down", 100, 200, LESSER_Q, 1)] * 8)
 BULKY_SENSOR = Plant(3, 15, EASY_SENSOR, [flow(3, "up", 10, 500, LESSER_Q, 1, 40)])
+
+# The sensors of priority 2 are about as many as the line can carry.
+FULL_LINE = Plant(6, 20, [flow(6, "up", 50, 120, priority=2)] * 23, [flow(6, "up", 250, 1000, LESSER_Q, 3)] * 8)

@@ -70,3 +70,9 @@ class LesserFlows(ProgramTest):
     @unittest.expectedFailure
     def test_known_issue_many_sensors_on_trial_at_the_same_priority(self) -> None:
         self.expect_no_cost([lesser_flows.MANY_SENSORS_ON_TRIAL] * 30)
+
+    @unittest.expectedFailure
+    def test_known_issue_priority_3_outlasts_priority_2_on_one_path(self) -> None:
+        for seed in range(1, 41):
+            shares = self.report(lesser_flows.FULL_LINE, seed, True)["by_priority"]
+            self.assertLess(shares["3"] - shares["2"], CHANCE, f"seed {seed}")

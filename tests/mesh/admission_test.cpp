@@ -233,6 +233,36 @@ TEST(Gate, ShedsNoPromiseWhileSpareReadingsStillCome) {
     EXPECT_EQ(shed_by(relay, 2), 0);
 }
 
+/// For 3 s, so many `flows` send in each step, and a message of this priority is late. The parent has this `level`.
+Gate node_after_lateness(int flows, std::uint8_t late_priority, std::uint8_t level) {
+    Gate node;
+    Neighbour parent{.link = LinkEstimate(start, 30)};
+    parent.advert.state[2] = level;
+    for (Instant now = start; now < start + 3s; now += step) {
+        for (int flow = 0; flow < flows; ++flow)
+            node.on_message(now, {.priority = late_priority, .flow = static_cast<FlowId>(flow), .expires = now});
+        node.on_late({.promised = static_cast<std::size_t>(flows), .priority = late_priority});
+        parent.heard_at = now;
+        RouterState state{};
+        node.advertise(now, &parent, state);
+    }
+    return node;
+}
+
+TEST(Gate, ShedsNoFlowThatRanksAboveTheLateMessages) {
+    Gate relay = node_after_lateness(10, 2, 0);
+    EXPECT_GT(shed_by(relay, 2), 90);
+    EXPECT_EQ(shed_by(relay, 1), 0);
+    EXPECT_EQ(shed_by(relay, 0), 0);
+}
+
+TEST(Gate, ALoneFlowThatIsLateStaysWhileItsParentShedsOnlyLowerOnes) {
+    Gate behind_lower = node_after_lateness(1, 1, 60);
+    EXPECT_EQ(shed_by(behind_lower, 1), 0);
+    Gate behind_equals = node_after_lateness(1, 1, 145);
+    EXPECT_GT(shed_by(behind_equals, 1), 90);
+}
+
 TEST(Gate, ADeviceThatMostlyWaitsForTheAirShedsAlthoughLittleIsLateThere) {
     for (const auto& [wasted, sheds] : {std::pair(step / 10, false), std::pair(step / 2, true)}) {
         Gate device;

@@ -20,7 +20,8 @@ int admitted(Ration& ration, const Message& each, Duration pace, Address branch 
 
 Ration strained(std::uint8_t priority) {
     Ration ration;
-    ration.on_strain(start, message(Kind::reading, priority, 9), broadcast);
+    for (Instant now = start - 10s; now <= start; now += 1s)
+        ration.on_strain(now, message(Kind::reading, priority, 9), broadcast);
     return ration;
 }
 
@@ -55,6 +56,14 @@ TEST(Ration, IsAmpleUntilAPromiseThatRanksHigherIsStrained) {
     Ration calm;
     EXPECT_EQ(admitted(calm, message(Kind::command, 3), 20ms), 500);
     EXPECT_EQ(admitted(calm, message(Kind::spare_reading, 0), 10ms), 1000);
+}
+
+TEST(Ration, IsSmallForOnlyAMomentAfterOneSlowMessage) {
+    Ration ration;
+    ration.on_strain(start, message(Kind::reading, 0, 9), broadcast);
+    const int count = admitted(ration, message(Kind::command, 3), 20ms);
+    EXPECT_GT(count, 450);
+    EXPECT_LT(count, 500);
 }
 
 TEST(Ration, IsLargerOnABranchWhosePromisesAreNotStrained) {

@@ -19,7 +19,10 @@ constexpr Duration promise_memory = 10s;
 /// A promise is strained once a message has less time left, or a command has spent more of its time at one hop.
 constexpr Duration scant_time = 30ms;
 constexpr double most_for_a_hop = 0.2;
-constexpr Duration strain_memory = 20s;
+/// One slow message may be a fade, and must not get lesser flows marked.
+constexpr Duration shortest_strain = 1s;
+constexpr Duration longest_strain = 20s;
+constexpr int claim_growth = 4;
 
 /// So much of a ration's time may be spent ahead. A fast flow gets only half, so that it can't starve a slow one.
 constexpr Duration most_credit = 500ms;
@@ -45,10 +48,11 @@ bool spend(Instant now, Instant& paid_until, Duration cost, Duration credit) {
 
 Duration air_of(std::size_t payload_bytes) { return byte_time * static_cast<int>(payload_bytes + header_bytes); }
 
-void Ration::Claims::add(FlowId flow, std::uint8_t priority, Instant until) {
+void Ration::Claims::add(Instant now, FlowId flow, std::uint8_t priority, Duration shortest, Duration longest) {
     OfPriority& some = claims_.at(std::min(priority, lowest_priority));
     if (std::exchange(some.latest, flow) != flow) some.others_until = some.until;
-    some.until = until;
+    if (some.until < now - longest) some.since = now;
+    some.until = now + std::clamp(claim_growth * (now - some.since), shortest, longest);
 }
 
 bool Ration::Claims::outrank(Instant now, const Message& message) const {
@@ -59,7 +63,7 @@ bool Ration::Claims::outrank(Instant now, const Message& message) const {
 }
 
 void Ration::on_promise(Instant now, FlowId flow, std::uint8_t priority) {
-    promised_.add(flow, priority, now + promise_memory);
+    promised_.add(now, flow, priority, promise_memory, promise_memory);
 }
 
 bool Ration::is_strained(Instant now, const Message& message, Instant arrived) {
@@ -70,7 +74,7 @@ bool Ration::is_strained(Instant now, const Message& message, Instant arrived) {
 
 void Ration::on_strain(Instant now, const Message& message, Address branch) {
     for (Claims* claims : {&strained_, &strained_on_[branch]})
-        claims->add(message.flow, message.priority, now + strain_memory);
+        claims->add(now, message.flow, message.priority, shortest_strain, longest_strain);
 }
 
 bool Ration::is_lesser(Instant now, const Message& message) const {

@@ -38,12 +38,14 @@ private:
     /// For how long flows of each priority have a claim on this node. A flow does not give way to its own.
     class Claims {
     public:
-        void add(FlowId flow, std::uint8_t priority, Instant until);
+        /// It lasts longer the longer such claims have kept coming, within these limits.
+        void add(Instant now, FlowId flow, std::uint8_t priority, Duration shortest, Duration longest);
         [[nodiscard]] bool outrank(Instant now, const Message& message) const;
 
     private:
         struct OfPriority {
             FlowId latest{};
+            Instant since;
             Instant until = Instant::min();
             Instant others_until = Instant::min();
         };
