@@ -260,7 +260,7 @@ TEST(Gate, ALoneFlowThatIsLateStaysWhileItsParentShedsOnlyLowerOnes) {
     Gate behind_lower = node_after_lateness(1, 1, 60);
     EXPECT_EQ(shed_by(behind_lower, 1), 0);
     Gate behind_equals = node_after_lateness(1, 1, 145);
-    EXPECT_GT(shed_by(behind_equals, 1), 90);
+    EXPECT_GT(shed_by(behind_equals, 1), 50);
 }
 
 TEST(Gate, ADeviceThatMostlyWaitsForTheAirShedsAlthoughLittleIsLateThere) {

@@ -43,7 +43,8 @@ void Queue::push(Instant now, const Message& message, Instant turn, Address from
         return std::tuple(item.radio == Queued::waiting, held.is_spare(), ordinary, item.yields, held.priority,
                           item.turn);
     });
-    if (least->message.has_deadline() && !least->yields) late_.add({.promised = 1, .priority = least->message.priority});
+    if (least->message.has_deadline() && !least->yields)
+        late_.add({.promised = 1, .priority = least->message.priority});
     drops_.on_drop(least->message.flow, DropReason::queue_full);
     items_.erase(least);
 }
