@@ -256,6 +256,19 @@ TEST(Gate, ShedsNoFlowThatRanksAboveTheLateMessages) {
     EXPECT_EQ(shed_by(relay, 0), 0);
 }
 
+TEST(Gate, AGatewayShedsNoFlowThatRanksAboveItsLateCommands) {
+    Gate gateway;
+    for (Instant now = start; now < start + 3s; now += step) {
+        for (std::uint16_t flow = 0; flow < 10; ++flow)
+            gateway.on_message(now, {.kind = Kind::command, .priority = 2, .flow = FlowId{flow}});
+        gateway.on_late({.promised = 10, .priority = 2});
+        RouterState state{};
+        gateway.advertise(now, nullptr, state);
+    }
+    EXPECT_GT(shed_by(gateway, 2), 50);
+    EXPECT_EQ(shed_by(gateway, 1), 0);
+}
+
 TEST(Gate, ALoneFlowThatIsLateStaysWhileItsParentShedsOnlyLowerOnes) {
     Gate behind_lower = node_after_lateness(1, 1, 60);
     EXPECT_EQ(shed_by(behind_lower, 1), 0);

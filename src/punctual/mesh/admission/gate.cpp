@@ -90,8 +90,9 @@ void Gate::note_lateness(Instant now) {
 /// Lateness stops no flow that ranks above the late messages. At a node with little traffic, it comes of others' load,
 /// which may have any priority. So their own priority is stopped there only once the parent stops it.
 double Gate::ceiling(Instant now, const Neighbour* parent) const {
-    if (parent == nullptr) return highest_level;
     const Band late = band_of(late_priority_);
+    // A gateway's failed tries have no priority.
+    if (parent == nullptr) return now < late_at_ + lateness_memory ? late.to : highest_level;
     const bool own_too = late_priority_ == lowest_priority || rivals_.at(now) >= loaded_rate || ahead_ > late.from;
     return std::max(own_too ? late.to : late.from,
                     reserve_strain(now) > 0 ? band_of(reserve_.readings_priority()).to : 0);
