@@ -71,7 +71,7 @@ class RegressionTest(unittest.TestCase):
     def test_with_eight_radios_the_default_router_carries_about_as_much_as_they_do(self) -> None:
         """In the overload. The aim of a tenth more than `etx` is met on some seeds and missed on others."""
         for baseline in self.overloaded_baselines:
-            self.assertGreater(self.overload["promised_per_s"], 0.8 * baseline["promised_per_s"])
+            self.assertGreater(self.overload["promised_per_s"], 0.9 * baseline["promised_per_s"])
 
     def test_three_hundred_sensors_in_earshot_of_each_other_settle(self) -> None:
         self.assertEqual(self.herd["broken"], {})
