@@ -4,7 +4,7 @@ Found by the mesh tester, a model, on live processes: a flow was admitted for 75
 
 **Cause.** A device picks its channel by how few neighbours use it, without trying it. Its own frames and their acknowledgements go on the parent's channel, so all looks well. Grants and the beacons that correct its idea of the parent's clock go on its own. `Earshot` watched only nodes that carry commands.
 
-**Fix.** `EarCheck` watches each neighbour that takes a node's messages. If the node has never heard it on its present channel, it asks for beacons after 20 s. If it has, it asks once the clocks may have parted by 50 ms. Only an ask that was acknowledged counts.
+**Fix.** `EarCheck` watches each neighbour that takes a node's messages. If the node has never heard it on its present channel, it asks for beacons after 20 s. If it has, it asks once the clocks may have parted by 10 ms. Only an ask that was acknowledged counts.
 If under a third are answered, the node moves to that neighbour's channel, where the acknowledgements have shown that it is heard. A node that hears its parent sends nothing new.
 
 **Tried first.** Asking a faint neighbour (under 6 dB) every 20 s as well. That covers more, but it changes the air of every sound plant, and cost about 0.004 of the share with two radios.
@@ -20,12 +20,20 @@ After a later rebase, seed 13 of the case `late-gateway` had a share of 0.9855. 
 | asking faint neighbours too | 0.9997, 0.9971 | 0.9936, 0.9962 |
 | **kept** | 0.9988, 0.9994 | 0.9982, 0.9968 |
 
-**Live.** In the script that found it, the longest wait for a grant is now 29 s. The script for the drift did not complete, so only the story shows that part mended.
+**Asking sooner.** Asking any neighbour that had not been heard for 30 s told a deafened sensor its state within a minute. On 860 devices it took 1,200 asks in the first 53 s, and control's share of the air rose from about 0.103 to 0.110.
+Asking only faint ones took 650 asks, and gave 0.109. Neither was kept. The patience went from 50 ms of drift to 10 ms, since [messages now pay for drift](bug-K12a-held-frames.md).
+
+**The mark that came late.** With the check alone, `silent` still broke in 3 live plants of 13 at 1,000 ppm, where a clock can be 60 ms out before the node has moved. A reading's `uncertainty` did not cover what a hop had charged for drift,
+so the controller dated a miss to before the admission. It now covers that, and a reading that looks late may have been sent until a gateway heard it.
+
+**Live.** In the script that found it, the longest wait for a grant is now 29 s. `silent` broke in 0 of 14 plants and then in 0 of 19, and six plants of six handed over their last 40 readings.
+The runs that failed to start were the script's doing: it draws 60 ports from 190 before it binds any. Seed 701 of `check_promises.py`, with a full disk and two radios, once broke `wrong_grant`, and in one new run kept every promise.
 
 **Left.**
 
-- A channel that fades after the parent has been heard on it is checked only after 10 minutes at 40 ppm, and one lucky frame counts as being heard. `DeafenedSensor.KnownIssueIsNotToldItsStateWithinAMinute` shows it. The parent knows that its grants fail, and could say so in an acknowledgement.
-- `silent` still broke in 3 live plants of 13 at 1,000 ppm, where a clock can be 60 ms out before the node has moved. A reading's `uncertainty` does not cover what a hop has charged for drift, so the controller probably still dates a miss to before the admission. No test shows that yet.
-- A `wrong_grant` of a sensor that had never restarted was not traced. It had heard four grants and then no more, which fits either a new parent or the first item.
+- A channel that fades after the parent has been heard on it is checked only after 2 minutes at 40 ppm, and one lucky frame counts as being heard. `DeafenedSensor.KnownIssueIsNotToldItsStateWithinAMinute` shows it.
+  The parent knows that its grants fail. It could say so in an acknowledgement, or spread its three tries over more than 60 ms.
+- That `wrong_grant` was not traced. Its sensor had heard four grants and then no more, which fits either a new parent or the first item.
 
-**Test.** `DeafSensor.IsToldItsStateWithinAMinute` and `DeadChannel.DoesNotLetASensorsClockDriftUntilItsReadingsAreLate` failed before the fix. `DeafenedSensor.IsToldItsStateOnceItsClockMayHaveDrifted` covers the longer patience.
+**Test.** `DeafSensor.IsToldItsStateWithinAMinute`, `DeadChannel.DoesNotLetASensorsClockDriftUntilItsReadingsAreLate` and `Delivery.AReadingThatLooksLateAndOlderThanItsAdmissionIsAPromisedMiss` failed before the fixes.
+`DeafenedSensor.IsToldItsStateOnceItsClockMayHaveDrifted` covers the longer patience.

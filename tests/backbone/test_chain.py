@@ -46,7 +46,8 @@ class Chain(ProgramTest):
         self.assertGreater(report["promised_share"], 0.99)
         self.assertLess(self.failed_share(), 0.05)
         # So the load is one that contention does not carry as cleanly.
-        self.assertGreater(self.failed_share("--router", "contention"), 0.08)
+        contended = [self.failed_share("--router", "contention", "--seed", str(seed)) for seed in range(1, 6)]
+        self.assertGreater(statistics.median(contended), 0.08, contended)
 
     def test_a_third_more_may_overflow_it_and_breaks_no_promise(self) -> None:
         flows = self.scratch / "flows.csv"

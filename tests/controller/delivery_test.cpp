@@ -18,6 +18,21 @@ TEST_F(Delivery, AReadingWaitsForOneThatItOvertook) {
     EXPECT_THAT(seat.serials(), ElementsAre(0, 1, 2, 3));
 }
 
+TEST_F(Delivery, AReadingThatLooksLateAndOlderThanItsAdmissionIsAPromisedMiss) {
+    for (int ms = 0; ms < 400'000 && seat.state(pressure) != FlowState::admitted; ++ms) {
+        if (ms % 1000 == 0) sample(pressure);
+        run_for(1ms);
+    }
+    ASSERT_EQ(seat.state(pressure), FlowState::admitted);
+    run_for(50ms);
+    const int left = seat.controller.status(pressure).budget_left;
+    const Serial serial = next_serial[pressure]++;
+    // It has just been sent, by a sensor whose idea of its parent's clock lags.
+    tell(wire::Evidence{.arrivals = {{pressure, serial, payload_of(serial), now - 200ms, 200ms}}});
+    run_for(10ms);
+    EXPECT_EQ(seat.controller.status(pressure).budget_left, left - 1);
+}
+
 /// Blocks in its first reading.
 struct SlowListener : ControlListener {
     SlowListener(Instant& clock, Duration time) : now(clock), blocks_for(time) {}

@@ -37,7 +37,7 @@ protected:
 };
 
 TEST_F(DeafenedSensor, IsToldItsStateOnceItsClockMayHaveDrifted) {
-    run_for(12min);
+    run_for(3min);
     EXPECT_THAT(states, testing::ElementsAre(FlowState::admitted));
 }
 

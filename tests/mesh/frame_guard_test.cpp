@@ -55,7 +55,7 @@ TEST_F(Guard, AHopNeverAddsToAMessagesLifeAndTakesLittleOff) {
     for (int round = 0; round < 5000; ++round) {
         now += random.between(40ms, 1s);
         life = random.between(1ms, 60ms);
-        const Instant expires = hear(send(random.between(0us, longest_stamp))).value();
+        const Instant expires = hear(send(random.between(0us, longest_stamp - 4ms))).value();
         ASSERT_LE(expires, now + life);
         ASSERT_GT(expires, now + life - 500us);
     }
@@ -109,23 +109,24 @@ TEST_F(Guard, AResumedLifeTakesNewFramesAndNoOldOne) {
     EXPECT_TRUE(hear(send()));
 }
 
-TEST_F(Guard, AJammedFrameThatIsSentAgainGainsUnder25MsHoweverTheClocksHaveDrifted) {
-    for (const Duration drift : {-7ms, 0ms, 7ms}) {
-        known.began = start + drift;
+TEST_F(Guard, AJammedFrameThatIsSentAgainGainsNothingHoweverTheClocksHaveDrifted) {
+    for (const double drift : {-80e-6, 0.0, 80e-6}) {
         for (Duration delay{}; delay < 3s; delay += 1100us) {
             now += 10'001ms;
+            known = {known.epoch, start + scaled(100s, drift), now - 100s, 80e-6};
             const std::optional<Instant> expires = hear(send(), delay);
-            ASSERT_LT(expires.value_or(now), now + life + 25ms);
+            ASSERT_LE(expires.value_or(now), now + life);
             ASSERT_TRUE(expires || delay > 1s);
         }
     }
 }
 
-TEST_F(Guard, ASenderWhoseIdeaOfTheClockIsOffNeedsABeacon) {
-    for (const Duration drift : {-25ms, 0ms, 25ms}) {
+TEST_F(Guard, ASenderWhoseIdeaOfTheClockIsOffIsNoticedAndGainsNothing) {
+    for (const Duration drift : {-25ms, -1ms, 0ms, 1ms, 25ms}) {
         known.began = start + drift;
-        ASSERT_TRUE(hear(send()));
-        EXPECT_EQ(opened->drifted, drift != 0ms);
+        life = 60ms;
+        EXPECT_LE(hear(send()).value(), now + life);
+        EXPECT_LE(abs(opened->clock_error - abs(drift)), 2 * stamp_unit);
     }
 }
 

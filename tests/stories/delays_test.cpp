@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "stories/story.hpp"
 
 namespace punctual {
@@ -28,7 +26,7 @@ protected:
     Duration held_for{};
 };
 
-TEST_F(HeldFrames, KnownIssueOnEachOfEightHopsMakeAReadingLate) {
+TEST_F(HeldFrames, OnEachOfEightHopsMakeNoReadingLate) {
     two_gateways();
     for (int i = 1; i < 8; ++i) repeater(i, 0);
     const FlowId sensor = flow(8, 0, {.period = 1s, .deadline = 80ms, .q = 0.9});
@@ -37,7 +35,19 @@ TEST_F(HeldFrames, KnownIssueOnEachOfEightHopsMakeAReadingLate) {
     ASSERT_GT(arrived(sensor, 20s, 39s), 0.5);
     held_for = 9ms;
     run_until(90s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(slowest(sensor), 80ms), "slowest");
+    EXPECT_LE(slowest(sensor), 80ms);
+}
+
+TEST_F(HeldFrames, OnEachOfEightHopsMakeNoCommandLate) {
+    two_gateways();
+    for (int i = 1; i < 8; ++i) repeater(i, 0);
+    const FlowId valve = flow(8, 0, {.direction = Direction::down, .period = 1s, .deadline = 60ms, .q = 0.9});
+    begin(93s);
+    run_until(40s);
+    ASSERT_GT(arrived(valve, 20s, 39s), 0.5);
+    held_for = 9ms;
+    run_until(90s);
+    EXPECT_LE(slowest(valve), 60ms);
 }
 
 /// The sensor's host gets nothing on the channel that it has settled on.

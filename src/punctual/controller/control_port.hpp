@@ -21,7 +21,7 @@ struct Reading {
     Serial serial = 0;
     Payload payload;
     Instant handed_over;  ///< The clock reading that its deadline was checked against.
-    Instant sent_after;   ///< It was sampled no sooner, and at most `uncertainty` later unless a radio's host was slow.
+    Instant sent_after;   ///< It was sampled no sooner, and at most `uncertainty` later.
     Duration uncertainty{};
     UtcTime sampled;  ///< `sent_after` by the controller's time of day.
 };

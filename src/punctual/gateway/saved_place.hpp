@@ -9,7 +9,7 @@ namespace punctual {
 /// What a gateway that stops in good order leaves for its next start, which may be of a later release.
 struct SavedPlace {
     /// Goes up when a field list changes, here or in LinkEstimate. A start ignores any other version.
-    static constexpr std::uint8_t this_version = 4;
+    static constexpr std::uint8_t this_version = 5;
 
     std::uint8_t version = this_version;
     std::uint64_t boot_count = 0;  ///< Every start raises it, so only the very next one can resume.
@@ -28,7 +28,7 @@ struct SavedPlace {
 
 template <>
 struct Fields<mesh::Lifetime> {
-    static auto of(auto& self) { return std::tie(self.epoch, self.began); }
+    static auto of(auto& self) { return std::tie(self.epoch, self.began, self.told_at); }
 };
 
 template <>

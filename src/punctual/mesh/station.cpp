@@ -224,7 +224,7 @@ bool Station::send_chore(Instant now) {
         send_grants(now);
         return true;
     }
-    Packet packet;
+    Packet packet{.home = topology_.listening().front()};
     const std::optional<Chore> chore = topology_.take_chore(now, guard_.lifetime(), packet);
     advertise(now, false);
     if (!chore) return topology_.chore_due() > now && send_chore(now);

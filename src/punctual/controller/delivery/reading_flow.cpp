@@ -18,9 +18,13 @@ constexpr std::size_t most_estimates = 8;
 // A cell that has not found another gateway by then needs a second or two more.
 constexpr Duration quick_failover = 250ms;
 constexpr Serial remembered_serials = 64;
-// A reading's uncertainty is for two dozen hops that each round by the most that they can. On average they round by
-// half.
+// Few paths have two dozen hops, and on average each rounds by half of the most that it can.
 constexpr int overstated_rounding = 3;
+
+// By how much two dozen hops can round a reading's age up. Its uncertainty also allows for clocks that are far off.
+Duration usual_error(const Arrival& arrival, const FlowSpec& spec) {
+    return std::min(arrival.uncertainty, spec.deadline / 5 + 3ms);
+}
 
 }  // namespace
 
@@ -80,7 +84,8 @@ void ReadingFlow::wait_for_earlier(const Arrival& arrival) {
     }
     // Waiting is of use until the deadline of the reading before, and safe until shortly before this one's own.
     const Duration margin = 2 * around().config.lateness + drift_over(spec().deadline);
-    const Instant until = arrival.sent_after + patience() - std::max(fastest_pace() - arrival.uncertainty, margin);
+    const Instant until =
+        arrival.sent_after + patience() - std::max(fastest_pace() - usual_error(arrival, spec()), margin);
     const auto added = waiting_.insert(place, {arrival, until});
     for (auto earlier = waiting_.begin(); earlier != added; ++earlier) earlier->until = std::min(earlier->until, until);
     if (const auto later = std::next(added); later != waiting_.end()) added->until = std::min(until, later->until);
@@ -235,7 +240,10 @@ bool ReadingFlow::ends_waiting(Lookout& lookout) const {
 void ReadingFlow::hand_over(const Arrival& arrival) {
     const Instant now = around().now;
     const Duration delay = now - arrival.sent_after;
-    const Between sent{arrival.sent_after, arrival.sent_after + arrival.uncertainty / overstated_rounding};
+    const Instant expires = arrival.sent_after + spec().deadline - drift_over(spec().deadline);
+    // One that looks late may owe all its age to a hop's doubt about a clock.
+    const Duration error = now > expires ? arrival.uncertainty : usual_error(arrival, spec()) / overstated_rounding;
+    const Between sent{arrival.sent_after, arrival.sent_after + error};
     // The device's own word of a short gap is more exact, but a full frame may have left it behind.
     const Duration longest_gap = arrival.sent_after + arrival.uncertainty - last_arrived_;
     if (arrival.serial == next_ && longest_gap > 0us && longest_gap < spec().min_period * 3 / 4 &&
@@ -243,7 +251,6 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
         told_of_gap(arrival.sent_after, longest_gap);
     skip_to(arrival.serial, sent, Witness::reading);
     last_arrived_ = arrival.sent_after;
-    const Instant expires = arrival.sent_after + spec().deadline - drift_over(spec().deadline);
     // A promised reading may be missed, but none that was sampled after closing may be handed over.
     if (now > expires || (!is_open() && arrival.sent_after + arrival.uncertainty > admission().since())) {
         around().drops.on_drop(arrival.flow, DropReason::late_at_handover);

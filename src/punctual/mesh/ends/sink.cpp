@@ -8,17 +8,6 @@
 namespace punctual::mesh {
 namespace {
 
-/// Each hop rounds a message's age up; this many bound the sum, unless it went round in circles after a fault.
-constexpr int usual_most_hops = 24;
-/// An assessment, a turn, a frame with one message, and its acknowledgement.
-constexpr Duration shortest_hop = 2300us;
-
-/// By how much an `age` may be too high.
-Duration most_rounded(Duration age, Duration rounding) {
-    const std::int64_t hops_that_fit = age / (rounding + shortest_hop) + 1;
-    return std::min(age, rounding * std::max<std::int64_t>(usual_most_hops, hops_that_fit));
-}
-
 bool belongs_to(const Message& message, const FlowSpec& flow) {
     return message.kind == Kind::proof || message.is_reading() == (flow.direction == Direction::up);
 }
@@ -184,8 +173,8 @@ bool Sink::take_payload(Instant now, const Flow& flow, const Message& message, c
         listener_.on_proof(now, proof);
         return true;
     }
-    const Duration rounding = TimeLeft::step_at(life_of(message.kind, flow.spec)) + stamp_unit;
-    const Duration uncertainty = most_rounded(now - sent, rounding);
+    // Each hop has aged it by as much as that hop may have taken, which nothing here can tell from what it did take.
+    const Duration uncertainty = now - sent;
     if (message.is_reading()) {
         listener_.on_arrival(now, {message.flow, *serial, contents.payload, sent, uncertainty, !message.is_spare()});
         return true;

@@ -38,7 +38,7 @@ bool Prober::send(Instant now, const Advert& advert) {
     const Neighbour& next = *std::ranges::max(ways, {}, [&](const Way& way) {
                                  return std::pair(!way.detour, way.next->link.chance(now));
                              }).next;
-    Packet packet{.advert = advert, .only_way = is_only_way(now, ways, next)};
+    Packet packet{.advert = advert, .only_way = is_only_way(now, ways, next), .home = topology_.listening().front()};
     const Channel channel = radios_.channel_to(now, next, packet.only_way);
     under_way_ = {radios_.free_for(channel).value(), hop};
     radios_.transmit(now, under_way_->radio, channel, &next, packet);

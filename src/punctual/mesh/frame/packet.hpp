@@ -93,7 +93,7 @@ inline constexpr Rank no_way_left = no_rank;
 
 struct Packet {
     std::uint32_t counter = 0;  ///< Rises with each frame of a sender. The lowest 8 bits are the MAC sequence number.
-    std::uint16_t clock = 0;    ///< The lowest `clock_bits` of the receiver's uptime, as the sender reckons it.
+    std::uint16_t clock = 0;    ///< The lowest `clock_bits` of the least that the receiver's uptime can be.
     Advert advert;              ///< The sender's way up. Its rank is always on the air.
     bool has_advert = false;    ///< Whether the rest of it is.
     bool solicits = false;      ///< Asks all who hear it for a beacon.

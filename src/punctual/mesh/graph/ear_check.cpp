@@ -9,7 +9,8 @@ namespace {
 /// It leaves time to ask, move and get a repeated grant within a minute.
 constexpr Duration first_patience = 20s;
 /// One that has been heard is asked once the two clocks may have drifted this far apart.
-constexpr Duration most_drift = 50ms;
+constexpr Duration most_drift = 10ms;
+constexpr Duration longest_patience = 10min;
 constexpr Duration ask_gap = 1s;
 /// An ask that did not arrive shows nothing of the way back.
 constexpr Duration retry_gap = 4s;
@@ -23,8 +24,8 @@ constexpr int doubt_to_move = first_doubt + 7;
 
 EarCheck::EarCheck(Neighbours& neighbours, double clock_ppm)
     : neighbours_(neighbours),
-      patience_(first_patience),
-      longest_patience_(scaled(most_drift, 1 / (2e-6 * std::max(clock_ppm, 1.0)))) {}
+      patience_if_heard_(std::min(longest_patience, scaled(most_drift, 1 / (2e-6 * std::max(clock_ppm, 1.0))))),
+      patience_(std::min(first_patience, patience_if_heard_)) {}
 
 void EarCheck::on_heard(Instant now, Address sender, Channel own, bool faint) {
     neighbours_.for_each(sender, [&](Neighbour& neighbour) {
@@ -34,7 +35,7 @@ void EarCheck::on_heard(Instant now, Address sender, Channel own, bool faint) {
 }
 
 bool EarCheck::wants_word(Instant now, const Neighbour::Word& word) const {
-    return word.doubt > 0 || now > word.since + (word.heard ? longest_patience_ : patience_);
+    return word.doubt > 0 || now > word.since + (word.heard ? patience_if_heard_ : patience_);
 }
 
 std::optional<Channel> EarCheck::on_try(Instant now, const Try& ended, Channel own) {
@@ -51,7 +52,7 @@ std::optional<Channel> EarCheck::on_try(Instant now, const Try& ended, Channel o
         word.doubt = std::max<std::uint8_t>(word.doubt + 1, first_doubt);
         if (word.doubt > doubt_to_move) {
             // A move costs the node's children a moment, and two neighbours may need different channels.
-            patience_ = std::min(2 * patience_, longest_patience_);
+            patience_ = std::min(2 * patience_, longest_patience);
             set({.since = now, .channel = own});
             return ended.to->channel != own ? std::optional(ended.to->channel) : std::nullopt;
         }

@@ -25,8 +25,8 @@ private:
     [[nodiscard]] bool wants_word(Instant now, const Neighbour::Word& word) const;
 
     Neighbours& neighbours_;
+    Duration patience_if_heard_;
     Duration patience_;  ///< With a neighbour that has not been heard on this channel.
-    Duration longest_patience_;
     Address to_{};
     Instant due_ = never;
     Instant rests_until_ = Instant::min();

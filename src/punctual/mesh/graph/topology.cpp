@@ -44,7 +44,7 @@ Topology::Topology(Instant now, const StationConfig& config, std::size_t root_ra
       plans_(plans),
       sensitivity_dbm_(config.hardware.sensitivity_dbm),
       random_(random),
-      neighbours_(config.hardware.neighbours, is_root_ ? root_routes : device_routes),
+      neighbours_(config.hardware.neighbours, is_root_ ? root_routes : device_routes, config.hardware.clock_ppm),
       uplinks_(config.address, neighbours_, random),
       downlinks_(neighbours_, is_root_ ? root_routes : device_routes),
       offers_(neighbours_, uplinks_, downlinks_, random, std::move(summarise_down)),
@@ -54,6 +54,7 @@ Topology::Topology(Instant now, const StationConfig& config, std::size_t root_ra
       survey_(neighbours_, config.hardware.channels, random),
       standby_(self_, neighbours_, survey_, random),
       ear_check_(neighbours_, config.hardware.clock_ppm),
+      corrections_(config.hardware.clock_ppm),
       listening_(is_root_ ? spread_channels(choice_.homes(), root_radios - (root_radios >= radios_to_spare_one ? 1 : 0),
                                             config.address)
                           : std::vector{choice_.choose({}, nullptr)}),
@@ -187,10 +188,7 @@ void Topology::learn_from(Instant now, const Reception& reception, const Packet&
                           const FrameGuard::Opened& opened) {
     const Address sender = reception.frame.source;
     if (packet.expected_rank ? !packet.returned : packet.advert.rank < uplinks_.rank()) earshot_.on_heard_from_above();
-    if (opened.drifted) {
-        const Neighbour* known = neighbours_.find(sender);
-        known != nullptr ? beacons_.answer(now, known->channel) : beacons_.repeat(now);
-    }
+    if (const auto channel = corrections_.on_packet(now, packet, opened.clock_error)) beacons_.answer(now, *channel);
     if (packet.hello) {
         const double margin_db = signal_margin_db(reception.rssi_dbm, sensitivity_dbm_);
         // One that has a route wants to hear only of a better one.

@@ -2,6 +2,7 @@
 
 #include "punctual/mesh/graph/beacons.hpp"
 #include "punctual/mesh/graph/channel_choice.hpp"
+#include "punctual/mesh/graph/clock_corrections.hpp"
 #include "punctual/mesh/graph/ear_check.hpp"
 #include "punctual/mesh/graph/earshot.hpp"
 #include "punctual/mesh/graph/jam_watch.hpp"
@@ -105,6 +106,7 @@ private:
     Survey survey_;
     Standby standby_;
     EarCheck ear_check_;
+    ClockCorrections corrections_;
     std::vector<Channel> listening_;
     std::optional<Channel> home_;  ///< Where an orphan listened before it began to try other channels.
     /// A hello to one neighbour, which is tried until it is acknowledged.

@@ -13,10 +13,6 @@ constexpr std::uint32_t epoch_mask = 0xffffff;
 constexpr Duration clock_unit = 4ms;
 /// A frame is refused if its idea of the receiver's clock is further out than this.
 constexpr Duration most_clock_error = 1500ms;
-/// So much lateness is put down to drift, and not charged. It is also what an attacker who jams a frame and sends it
-/// again can add to a message's life.
-constexpr Duration drift_allowance = 12ms;
-constexpr Duration drift_to_correct = 9ms;
 constexpr Duration replay_window = 2 * most_clock_error + 100ms;
 /// More senders than a radio can receive from within that window. Past it, new senders are refused.
 constexpr std::size_t most_recent_senders = 4096;
@@ -38,11 +34,6 @@ Nonce make_nonce(const Frame& frame, std::uint32_t counter, std::uint32_t epoch,
     Nonce nonce{};
     std::copy(bytes.begin(), bytes.end(), nonce.begin());
     return nonce;
-}
-
-/// A frame that is plainly late was held up, and drift may hide as much of that as it could have added.
-Duration charge_for(Duration lateness) {
-    return lateness <= drift_allowance ? 0us : std::min(3 * (lateness - drift_allowance), lateness + drift_allowance);
 }
 
 /// The number nearest to `expected` that ends in these bits.
@@ -74,15 +65,17 @@ bool FrameGuard::follows_closely(Instant now, Taken taken) const {
 
 void FrameGuard::seal(Instant now, Packet& packet, const Lifetime* receiver, Transmission& transmission) {
     blocks_.enter(++counter_ >> counter_block_bits);
-    const std::int64_t clock =
-        (receiver != nullptr ? now - receiver->began + clock_unit / 2 : packet.hello->uptime) / clock_unit;
+    const Duration uptime = receiver != nullptr ? receiver->least_uptime(now) : packet.hello->uptime;
+    const std::int64_t clock = uptime / clock_unit;
     packet.counter = static_cast<std::uint32_t>(counter_);
     packet.clock = static_cast<std::uint16_t>(clock & ((1 << clock_bits) - 1));
     Frame& frame = transmission.frame;
     frame.source = self_;
-    encode(packet, now, frame);
+    // The stamp counts from the instant that the clock or the hello stands for, so nothing is lost to their steps.
+    const Instant base = packet.hello ? lifetime_.began + packet.hello->uptime : now - uptime % clock_unit;
+    encode(packet, base, frame);
     const std::uint32_t epoch = (receiver != nullptr ? *receiver : lifetime_).epoch;
-    transmission.seal = Seal{.stamp_base = now, .nonce = make_nonce(frame, packet.counter, epoch, clock)};
+    transmission.seal = Seal{.stamp_base = base, .nonce = make_nonce(frame, packet.counter, epoch, clock)};
 }
 
 std::optional<FrameGuard::Opened> FrameGuard::open(Instant now, const Reception& reception, Packet& packet,
@@ -110,10 +103,10 @@ std::optional<FrameGuard::Opened> FrameGuard::open(Instant now, const Reception&
     const Instant built_at = reception.started_at - *waited;
     const Duration lateness = built_at - (life->began + clock * clock_unit);
     if (abs(lateness) > most_clock_error || !is_new(now, frame.source, packet.counter)) return std::nullopt;
-    // Both clocks were read to the microsecond.
-    const Duration age = *waited + 2us + charge_for(lateness);
+    // Both clocks were read to the microsecond. Nothing tells a frame that was held up from a sender that lags.
+    const Duration age = *waited + 2us + std::max(lateness, 0us);
     for (Message& message : packet.messages) message.expires -= age;
-    return Opened{.built_at = built_at, .drifted = !packet.is_for_senders_life() && abs(lateness) > drift_to_correct};
+    return Opened{.built_at = built_at, .clock_error = packet.is_for_senders_life() ? 0us : abs(lateness)};
 }
 
 bool FrameGuard::looks_new(const Reception& reception, const Packet& packet) const {

@@ -14,7 +14,14 @@ namespace punctual::mesh {
 struct Lifetime {
     std::uint32_t epoch = 0;
     Instant began;
+    /// Of another node's: when it told its uptime, and by what share of the time since then the clocks may have parted.
+    Instant told_at;
+    double most_drift = 0;
 
+    /// What its uptime has certainly reached. A hello that was held up only makes that less.
+    [[nodiscard]] Duration least_uptime(Instant now) const {
+        return std::max(now - began - scaled(now - told_at, most_drift) - stamp_unit, 0us);
+    }
     [[nodiscard]] std::int64_t seconds(Instant now) const { return (now - began) / 1s; }
 };
 
@@ -24,15 +31,15 @@ Duration first_uptime(std::uint64_t random_seed);
 
 /// Authenticates frames and acknowledgements for one hop.
 ///
-/// A frame's nonce holds its receiver's epoch, and the receiver's uptime as the sender reckons it. So a recorded frame
-/// is worthless two seconds later, or once the receiver restarts; before then, its sender's counter gives it away. If
-/// the first hearing was jammed, the uptime shows how late the frame is, and its messages age by that.
+/// A frame's nonce holds its receiver's epoch, and the least that the receiver's uptime can be. So a recorded frame
+/// is worthless two seconds later, or once the receiver restarts; before then, its sender's counter gives it away. Its
+/// messages' times left count from that uptime, so a frame that is held up gains them nothing.
 class FrameGuard {
 public:
     struct Opened {
         Instant built_at;  ///< The sender's `now` when it sealed the frame, on this clock.
-        /// The sender's idea of this node's clock has drifted, so it needs a beacon.
-        bool drifted = false;
+        /// How far off the sender's idea of this node's clock is, or how long the frame was held up.
+        Duration clock_error{};
     };
 
     struct Sender {

@@ -68,7 +68,7 @@ bool Neighbours::greet(Instant now, Address sender, const Packet& packet, Instan
             return old.address == sender && !hello.channels[old.channel - first_channel];
         });
     }
-    const Lifetime lifetime{.epoch = hello.epoch, .began = built_at - hello.uptime};
+    const Lifetime lifetime = lifetime_in(hello, built_at);
     for (std::size_t bit = 0; bit < channel_count; ++bit) {
         const auto channel = static_cast<Channel>(first_channel + bit);
         if (!hello.channels[bit] || find(sender, channel) != nullptr) continue;
@@ -99,7 +99,7 @@ bool Neighbours::greet(Instant now, Address sender, const Packet& packet, Instan
 }
 
 bool Neighbours::on_fresh_hello(Address sender, const Packet& packet, Instant built_at) {
-    const Lifetime lifetime{.epoch = packet.hello->epoch, .began = built_at - packet.hello->uptime};
+    const Lifetime lifetime = lifetime_in(*packet.hello, built_at);
     const Neighbour* known = find(sender);
     if (known == nullptr || epoch_after(lifetime.epoch, known->lifetime.epoch)) return false;
     if (lifetime.epoch == known->lifetime.epoch && abs(lifetime.began - known->lifetime.began) <= most_drift)

@@ -91,8 +91,8 @@ double hoped_rank_through(const Neighbour& neighbour);
 /// An entry's place may be given to another neighbour by `greet`, so keep no pointer across that.
 class Neighbours {
 public:
-    explicit Neighbours(std::size_t capacity, std::size_t most_strangers = 0)
-        : capacity_(capacity), most_strangers_(most_strangers) {}
+    explicit Neighbours(std::size_t capacity, std::size_t most_strangers = 0, double clock_ppm = 0)
+        : capacity_(capacity), most_strangers_(most_strangers), most_drift_(2.01e-6 * clock_ppm) {}
 
     /// Takes in a packet that has a hello. False if that is older than one already seen. A sender that offers a
     /// better `way_out` has a claim to a place.
@@ -110,6 +110,7 @@ public:
     void resume(std::span<const Neighbour> entries) {
         entries = entries.first(std::min(entries.size(), capacity_));
         entries_.assign(entries.begin(), entries.end());
+        for (Neighbour& neighbour : entries_) neighbour.lifetime.most_drift = most_drift_;
     }
 
     Neighbour* find(Address address, std::optional<Channel> channel = std::nullopt);
@@ -132,11 +133,15 @@ public:
     }
 
 private:
+    [[nodiscard]] Lifetime lifetime_in(const Hello& hello, Instant built_at) const {
+        return {.epoch = hello.epoch, .began = built_at - hello.uptime, .told_at = built_at, .most_drift = most_drift_};
+    }
     void admit(Instant now, const Neighbour& newcomer);
     void turn_away(Instant now, Neighbour neighbour);
 
     std::size_t capacity_;
     std::size_t most_strangers_;
+    double most_drift_;
     std::vector<Neighbour> entries_;
     std::vector<Neighbour> strangers_;
 };

@@ -148,9 +148,9 @@ void Radios::transmit(Instant now, std::uint8_t radio, Channel channel, const Ne
         transmitter.bounded = opening.bounded;
         jitter_ = random_.uniform();
     }
-    transmitter.built_at = now;
     transmission.message_bytes = message_bytes(packet);
     guard_.seal(now, packet, to != nullptr ? &to->lifetime : nullptr, transmission);
+    transmitter.built_at = transmission.seal.value().stamp_base;
     transmitter.counter = packet.counter;
     transmitter.ticket = ticket_of(transmission.frame.source, transmission.frame.sequence);
     transmitter.radio->transmit(transmission);

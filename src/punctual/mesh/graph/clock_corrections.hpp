@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "punctual/mesh/frame/packet.hpp"
+
+namespace punctual::mesh {
+
+/// Decides who gets a beacon because its idea of this node's clock is off. Messages lose what their sender lags by, so
+/// a hop is kept close while it carries some that are short of time. Others may wait, since a beacon takes this node
+/// off its own channel.
+class ClockCorrections {
+public:
+    explicit ClockCorrections(double clock_ppm)
+        : longest_gap_(std::max(first_gap, scaled(tolerated_in_use, 1 / (4e-6 * std::max(clock_ppm, 1.0))))) {}
+
+    /// The channel on which the packet's sender needs a beacon, if it does.
+    std::optional<Channel> on_packet(Instant now, const Packet& packet, Duration clock_error) {
+        if (clock_error <= tolerated_in_use) return std::nullopt;
+        const std::optional<Channel> channel = listens_on(packet);
+        if (!channel || clock_error > tolerated) return channel;
+        const auto is_hurried = [&](const Message& one) { return one.has_deadline() && one.expires - now < hurry; };
+        Rest& rest = rests_.at(*channel - first_channel);
+        if (now < rest.until || std::ranges::none_of(packet.messages, is_hurried)) return std::nullopt;
+        // A sender that asks again at once has not heard, and may never.
+        rest.gap = now < rest.until + first_gap ? std::min(2 * rest.gap, longest_gap_) : first_gap;
+        rest.until = now + rest.gap;
+        return channel;
+    }
+
+private:
+    struct Rest {
+        Instant until = Instant::min();
+        Duration gap{};
+    };
+
+    static constexpr Duration tolerated_in_use = 2ms;
+    static constexpr Duration tolerated = 12ms;
+    static constexpr Duration hurry = 250ms;
+    static constexpr Duration first_gap = 1s;
+
+    static std::optional<Channel> listens_on(const Packet& packet) {
+        if (!packet.hello) return packet.home;
+        if (packet.hello->channels.none()) return std::nullopt;
+        return static_cast<Channel>(first_channel + std::countr_zero(packet.hello->channels.to_ulong()));
+    }
+
+    Duration longest_gap_;  ///< A beacon that is heard lasts at least so long.
+    std::array<Rest, channel_count> rests_;
+};
+
+}  // namespace punctual::mesh
