@@ -181,7 +181,10 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
         post(from, link, kept);
         post(from, link, gateway.custody);
     } else if (const auto* asked = std::get_if<wire::CheckpointsKept>(&message)) {
+        gateway.told_withheld = false;
         post(from, link, *asked);
+    } else if (std::holds_alternative<wire::CheckpointsWithheld>(message)) {
+        gateway.told_withheld = true;
     } else if (const auto* beat = std::get_if<ClockBeat>(&message)) {
         from.echoes_[link] = {beat->sent_at, now};
     } else if (const auto* sent = std::get_if<wire::Command>(&message)) {

@@ -65,6 +65,7 @@ struct FakeGateway {
     std::optional<Duration> route_bound;
     std::vector<wire::Command> commands;
     std::vector<std::uint64_t> saw_stop;  ///< Controllers, numbered from 1 as they were added.
+    bool told_withheld = false;  ///< Since the last batch of checkpoints.
     std::vector<HistoryRow> rows;
     std::string gap;
     std::vector<std::string> departed;

@@ -379,6 +379,36 @@ TEST_F(Budgets, AControllerWhoseLinksCloseRisksNoMoreThanItsSuccessorCharges) {
     EXPECT_LE(left(second, valve), 20 - missed);
 }
 
+TEST_F(Budgets, AControllerThatIsHeardButCannotSaveIsNotSeenToStop) {
+    Seat& first = add({valve});
+    admit(first, valve);
+    commands(first, 400);
+    first.deaf_to = {LinkId{0}, LinkId{1}, LinkId{2}};
+    valve_alive = false;
+    const int missed = promised_until_marked(first, 100ms);
+    run_for(2s);
+    first.running = false;
+    for (FakeGateway& gateway : gateways) {
+        if (!gateway.told_withheld) gateway.saw_stop = {1};
+    }
+    Seat& second = add({valve});
+    run_for(2s);
+    EXPECT_LE(left(second, valve), 20 - missed);
+}
+
+TEST_F(Budgets, WithOneGatewayOfFourOffTheRestartOfAnotherMarksNoValve) {
+    directory.devices.push_back({"GW-4", Address{6}, Role::gateway});
+    receipt_delay = [] { return 230ms; };
+    Seat& seat = add({valve});
+    admit(seat, valve);
+    commands(seat, 400);
+    seat.controller.on_link_down(now, LinkId{2});
+    commands(seat, 1);
+    seat.controller.on_link_up(now, LinkId{2}, {.gateway = Address{2}});
+    commands(seat, 10);
+    EXPECT_TRUE(seat.marks(valve).empty());
+}
+
 TEST_F(Budgets, AnAlarmThatBeginsAsItsControllerIsCutOffStaysWithinTheCharge) {
     directory.flows[number(valve)].spec.min_period = 20ms;
     Seat& first = add({valve});

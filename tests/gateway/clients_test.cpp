@@ -147,13 +147,16 @@ TEST(Places, ReadersAndCommandersHaveTheirOwnAndAStoppedClientGivesWay) {
     EXPECT_EQ(cluster[0].counters().clients, 64 + 2);
 }
 
-TEST(Stops, AreToldOnlyOfAControllerThatWasTalkingToTheEndAndHasNotComeBack) {
+TEST(Stops, AreToldOnlyOfAControllerThatWasTalkingAndSavingToTheEndAndHasNotComeBack) {
     Cluster cluster(3);
-    const auto connect = [&](LinkId link, std::uint64_t instance) {
+    const auto connect = [&](LinkId link, std::uint64_t instance,
+                             const std::vector<wire::ToGateway>& words = {wire::CheckpointsKept{1}}) {
         cluster.act(0, [&](WiredSide& side, Instant now) {
             side.on_link_up(now, link, {std::nullopt, "operator", true, true});
             Buffer bytes;
             side.on_link_message(now, link, encode_message<wire::ToGateway>(bytes, wire::Hello{instance, "operator"}));
+            for (const wire::ToGateway& word : words)
+                side.on_link_message(now, link, encode_message<wire::ToGateway>(bytes, word));
         });
     };
     const auto close_after = [&](LinkId link, Duration silence) {
@@ -165,6 +168,10 @@ TEST(Stops, AreToldOnlyOfAControllerThatWasTalkingToTheEndAndHasNotComeBack) {
     close_after(LinkId{1001}, 100ms);
     connect(LinkId{1002}, 72);
     close_after(LinkId{1002}, 400ms);
+    connect(LinkId{1004}, 73, {wire::CheckpointsKept{1}, wire::CheckpointsWithheld{}});
+    close_after(LinkId{1004}, 100ms);
+    connect(LinkId{1005}, 74, {});
+    close_after(LinkId{1005}, 100ms);
     EXPECT_EQ(cluster.pulses[0].stopped, std::vector<std::uint64_t>{71});
     connect(LinkId{1003}, 71);
     close_after(LinkId{1003}, 2s);

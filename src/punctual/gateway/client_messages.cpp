@@ -115,8 +115,10 @@ bool WiredSide::Parts::on_client_message(Instant now, Clients::Client& client, c
                        clients.share(now, news, client.link);
                    },
                    [&](const wire::CheckpointsKept& kept) {
+                       client.saving = true;
                        if (!log.error()) to_clients.send(client.link, kept);
                    },
+                   [&](const wire::CheckpointsWithheld& /*word*/) { client.saving = false; },
                    [&](const wire::Notes& notes) {
                        replicator.add(now, notes.rows, {client.link, notes.batch});
                    },

@@ -27,6 +27,7 @@ public:
         Instant close_at;                ///< Never, while it has a place.
         std::string refusal;             ///< Why it is turned away.
         bool lacks_checkpoints = false;  ///< Some came while it did not listen.
+        bool saving = false;  ///< By its last word, it sends this gateway each of its checkpoints.
         bool behind = false;             ///< It has yet to get what came while its link was down.
 
         /// A client that has stopped is sent nothing but pulses: all else would be stale when it went on.
@@ -52,7 +53,7 @@ public:
     /// Those that are not mere observers, and are being heard.
     [[nodiscard]] std::vector<wire::HeardController> controllers(Instant now) const;
 
-    /// The last few controllers whose links closed while they were still talking, and that have not come back.
+    /// The last few controllers whose links closed while they were talking and saving, and that have not come back.
     [[nodiscard]] std::vector<std::uint64_t> stopped() const;
 
     /// For a moment, keeps what it delivers for clients that have yet to dial again.

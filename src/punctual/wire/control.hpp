@@ -38,7 +38,7 @@ struct Pulse {
     bool ready = false;
     std::string trouble;  ///< Why it is not ready.
     DiskReport disk;
-    /// The last few controllers whose links closed while they were still talking, by the number in their `Hello`.
+    /// The last few controllers whose links closed while they were talking and saving, by the number in their `Hello`.
     std::vector<std::uint64_t> stopped;
     std::uint32_t load = 0;             ///< The readings and receipts that it has lately heard each second.
     std::optional<std::uint64_t> life;  ///< Once its disk accounts for it, and for the one in the `Hello`.
@@ -156,6 +156,11 @@ struct CheckpointsKept {
     static auto fields(auto& self) { return std::tie(self.batch); }
 };
 
+/// The controller has checkpoints that it may not send. That holds until its next `CheckpointsKept`.
+struct CheckpointsWithheld {
+    static auto fields(auto& /*self*/) { return std::tie(); }
+};
+
 /// A checkpoint counts as kept once so many of the listed gateways have it.
 constexpr std::size_t majority_of(std::size_t gateways) { return gateways / 2 + 1; }
 /// Any so many have a gateway in common with every majority.
@@ -258,7 +263,7 @@ struct DirectoryUpdate {
 };
 
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,
-                               Grants, Statuses, CheckpointsKept>;
+                               Grants, Statuses, CheckpointsKept, CheckpointsWithheld>;
 using ToController = std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate,
                                   StillSearching, Statuses, CheckpointsKept, Custody>;
 

@@ -21,7 +21,7 @@ void CheckpointWriter::send() {
     if (hurried) last_hurried_ = around_.now;
     // Without a majority, this controller may have missed another's word, and its own must not take that one's place.
     const std::vector<LinkId> links = around_.gateways.custodians(around_.now);
-    if (links.empty()) return;
+    if (links.empty()) return withhold();
 
     Batch batch{last_number_ + 1, around_.now};
     wire::Checkpoints message;
@@ -39,11 +39,20 @@ void CheckpointWriter::send() {
     }
     if (batch.flows.empty()) return;
     last_number_ = batch.number;
+    seems_saving_ = true;
     batches_.push_back(std::move(batch));
     note_oldest();
     around_.gateways.send(links, message);
     around_.gateways.send(links, wire::CheckpointsKept{last_number_});
 }
+
+void CheckpointWriter::withhold() {
+    if (all_sent() || !std::exchange(seems_saving_, false)) return;
+    for (const GatewayLink& each : around_.gateways.all())
+        around_.gateways.send(each.link, wire::CheckpointsWithheld{});
+}
+
+bool CheckpointWriter::all_sent() const { return std::ranges::all_of(around_.unsaved, &std::vector<FlowId>::empty); }
 
 void CheckpointWriter::on_kept(Address gateway, const wire::CheckpointsKept& kept) {
     const auto batch = std::ranges::find(batches_, kept.batch, &Batch::number);
@@ -64,8 +73,7 @@ Instant CheckpointWriter::due() const {
 }
 
 bool CheckpointWriter::idle() const {
-    const bool all_sent = std::ranges::all_of(around_.unsaved, &std::vector<FlowId>::empty);
-    return (all_sent && batches_.empty()) || around_.gateways.custodians(around_.now).empty();
+    return (all_sent() && batches_.empty()) || around_.gateways.custodians(around_.now).empty();
 }
 
 }  // namespace punctual::control

@@ -28,12 +28,16 @@ private:
         std::set<Address> kept_by;
     };
 
+    /// Tells the gateways that they lack its last word, so that none takes its end for a clean stop.
+    void withhold();
+    [[nodiscard]] bool all_sent() const;
     void note_oldest() { around_.saving_since = batches_.empty() ? never : batches_.front().sent; }
 
     Surroundings& around_;
     FlowTable& flows_;
     std::deque<Batch> batches_;  ///< Those under way, oldest first.
     std::uint64_t last_number_ = 0;
+    bool seems_saving_ = false;  ///< To the gateways.
     Instant last_hurried_ = long_ago;
 };
 

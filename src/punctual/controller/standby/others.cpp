@@ -43,7 +43,7 @@ bool Others::review(Instant now, Instant listening_since) {
 }
 
 void Others::set_gateways(std::size_t listed) {
-    witnesses_ = std::max<std::size_t>(2, wire::meets_every_majority(listed));
+    witnesses_ = std::max<std::size_t>(2, wire::majority_of(listed));
 }
 
 bool Others::stopped(std::uint64_t controller) const {

@@ -12,7 +12,7 @@ namespace punctual::control {
 /// What is known of other controllers' lives, from their claims and from the gateways' word.
 class Others {
 public:
-    /// Takes a gateway's whole list of those whose links closed while they were still talking. Returns true if it has
+    /// Takes a gateway's whole list of those whose links closed while they were talking and saving. Returns true if it has
     /// changed.
     bool on_word(Address gateway, const std::vector<std::uint64_t>& stopped);
     void on_claims(Instant now, std::uint64_t controller);
