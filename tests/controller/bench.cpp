@@ -120,7 +120,10 @@ void Bench::tell(const wire::ToController& message) {
 
 void Bench::post(Seat& to, LinkId link, const wire::ToController& message) {
     if (to.deaf_to.contains(link)) return;
-    encode_message<wire::ToController>(to.inbox_.emplace_back(link, Buffer{}).second, message);
+    const auto put = [&to, link](const wire::ToController& due) {
+        encode_message<wire::ToController>(to.inbox_.emplace_back(link, Buffer{}).second, due);
+    };
+    wire_lag > 0us ? after(wire_lag, [put, message] { put(message); }) : put(message);
 }
 
 void Bench::sample(FlowId flow, std::optional<Duration> delay) {

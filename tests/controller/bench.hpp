@@ -65,7 +65,7 @@ struct FakeGateway {
     std::optional<Duration> route_bound;
     std::vector<wire::Command> commands;
     std::vector<std::uint64_t> saw_stop;  ///< Controllers, numbered from 1 as they were added.
-    bool told_withheld = false;  ///< Since the last batch of checkpoints.
+    bool told_withheld = false;           ///< Since the last batch of checkpoints.
     std::vector<HistoryRow> rows;
     std::string gap;
     std::vector<std::string> departed;
@@ -100,6 +100,7 @@ public:
     std::vector<FakeGateway> gateways{gateway_count};
     std::map<FlowId, Serial> next_serial;
     std::map<FlowId, wire::Checkpoint> checkpoints;
+    Duration wire_lag{};  ///< Of all that goes to the controllers.
     bool passes_claims = true;
     bool valve_alive = true;
     /// What a receipt says of its command's delay: at least this, and at most `receipt_uncertainty` more.

@@ -453,6 +453,15 @@ TEST_F(Budgets, AnEscrowThatCouldNotBeWithdrawnIsChargedThoughNothingWasPromised
     EXPECT_EQ(left(second, pressure), 100 - 41);
 }
 
+TEST_F(Budgets, AControllerWhoseAnswersTakeHalfASecondPromises) {
+    directory.flows[number(pressure)].spec.deadline = 2s;
+    wire_lag = 500ms;
+    Seat& seat = add({pressure});
+    repeat(200, 250ms, [&](int) { sample(pressure); });
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+    EXPECT_TRUE(seat.marks(pressure).empty());
+}
+
 TEST_F(Budgets, OneLostGatewayOfThreeKeepsNoFlowOut) {
     gateways[2].running = false;
     Seat& seat = add({pressure, valve});

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
+#include "punctual/controller/gateway_links.hpp"
 #include "punctual/controller/standby/accounts.hpp"
 
 namespace punctual::controller_test {
@@ -111,6 +112,58 @@ TEST_F(LostCheckpoints, ThatAreOnAGatewayThatStaysAwayAgeOut) {
     expect_spent(seat, "bring back GW-3");
     run(seat, 100);
     expect_admitted(seat);
+}
+
+/// A standby has run for more than a window, and is then cut off for as long again.
+struct AwayStandby : LostCheckpoints {
+    AwayStandby() {
+        run(2100);
+        seat.deaf_to = seat.unheard_by = {LinkId{0}, LinkId{1}, LinkId{2}};
+        run(2100);
+    }
+    void run(int count) {
+        repeat(count, 50ms, [&](int) { sample(pressure); });
+    }
+    void come_back() {
+        seat.deaf_to = seat.unheard_by = {};
+        for (std::uint16_t link = 0; link < gateway_count; ++link) {
+            seat.controller.on_link_down(now, LinkId{link});
+            if (gateways[link].running) seat.controller.on_link_up(now, LinkId{link}, {.gateway = Address{link}});
+        }
+    }
+    [[nodiscard]] FlowStatus status() const { return seat.controller.status(pressure); }
+
+    Seat& seat = add({pressure}, {.role = ControllerRole::standby});
+};
+
+TEST_F(AwayStandby, HasToReadThePastAgain) {
+    gateways[0].running = false;
+    gateways[1].custody.whole = false;
+    come_back();
+    run(1000);
+    EXPECT_EQ(status().budget_left, 0);
+    EXPECT_THAT(status().reason, HasSubstr("bring back GW-1"));
+    gateways[0].running = true;
+    seat.controller.on_link_up(now, LinkId{0}, {.gateway = Address{0}});
+    run(400);
+    EXPECT_EQ(status().state, FlowState::admitted);
+}
+
+TEST_F(AwayStandby, PaysForALossInThatTime) {
+    for (FakeGateway& gateway : gateways) gateway.custody.loss = {1, 2};
+    come_back();
+    run(1000);
+    EXPECT_EQ(status().budget_left, 0);
+    EXPECT_THAT(status().reason, HasSubstr("was lost"));
+    run(1400);
+    EXPECT_EQ(status().state, FlowState::admitted);
+}
+
+TEST_F(LostCheckpoints, AreNotReadBeforeTheGatewaysAreListed) {
+    control::GatewayLinks links(add({}), true);
+    links.add(now, LinkId{0}, Address{0}, {});
+    links.on_pulse(now, *links.find(LinkId{0}), {});
+    EXPECT_FALSE(links.has_read_past());
 }
 
 TEST(Checkpoints, WithManyAccountsAreSmallEnoughToKeepAndLoseNoMiss) {

@@ -136,6 +136,60 @@ TEST_F(Custody, TwoNewMachinesThatMeetEachOtherFirstDoNotVouchForEachOther) {
     EXPECT_GT(custody(0).loss.count, 0);
 }
 
+TEST_F(Custody, ANewMachinesFirstWordDoesNotMakeAnEmptyDiskWhole) {
+    cluster.power_off(0);
+    lose_disks({1});
+    cluster.partition({2});
+    replace(0);
+    cluster.run_for(200ms);
+    cluster.partition({});
+    cluster.run_for(2s);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) EXPECT_GT(custody(gateway).loss.count, 0);
+}
+
+TEST_F(Custody, ANewMachineThatHasMetOnlyAnEmptyDiskIsNotWhole) {
+    for (const std::size_t gateway : {0, 2}) cluster.power_off(gateway);
+    lose_disks({1});
+    replace(0);
+    cluster.run_for(2s);
+    EXPECT_FALSE(custody(0).whole);
+}
+
+TEST_F(Custody, AGatewayThatIsAddedIsWholeOnlyWithTheCheckpointsOfEveryMajority) {
+    // A new plant, which has never known the third.
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
+    for (const std::size_t gateway : {0, 1}) replace(gateway);
+    cluster.run_for(2s);
+    cluster.send(0, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.run_for(200ms);
+    for (const std::size_t gateway : {0, 1}) cluster.power_off(gateway);
+    cluster.directory.past.named_from = Address{2};
+    ++cluster.directory.version;
+    replace(2);
+    cluster.start(1);
+    cluster.run_for(2s);
+    EXPECT_FALSE(custody(2).whole);
+    cluster.start(0);
+    cluster.run_for(500ms);
+    EXPECT_EQ(custody(2), wire::Custody{});
+    EXPECT_TRUE(gave(2, 9));
+}
+
+TEST_F(Custody, GatewaysThatAreAddedBeforeThePlantHasRunLoseNothing) {
+    for (const std::uint16_t first_added : {0, 1, 2}) {
+        std::array<std::size_t, 3> order{0, 1, 2};
+        for (int turn = 0; turn < 6; ++turn, std::ranges::next_permutation(order)) {
+            for (const std::size_t gateway : order) cluster.power_off(gateway);
+            cluster.directory.past.named_from = Address{first_added};
+            for (const std::size_t gateway : order) {
+                replace(gateway);
+                cluster.run_for(300ms);
+            }
+            for (const std::size_t gateway : order) EXPECT_EQ(custody(gateway), wire::Custody{}) << first_added << turn;
+        }
+    }
+}
+
 TEST_F(Custody, KnownIssueAMajorityOfNewMachinesLooksLikeANewPlant) {
     for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
     for (const std::size_t gateway : {0, 1}) replace(gateway);
@@ -185,6 +239,14 @@ TEST_F(Custody, AFailedDiskConfirmsNoCheckpoint) {
     for (const std::size_t gateway : {0, 1}) cluster.send(gateway, wire::CheckpointsKept{7});
     cluster.run_for(10ms);
     EXPECT_EQ(from<wire::CheckpointsKept>(0).size(), 1);
+    EXPECT_TRUE(from<wire::CheckpointsKept>(1).empty());
+}
+
+TEST_F(Custody, AHungDiskConfirmsNoCheckpoint) {
+    cluster[1].sync_time = 1h;
+    cluster.run_with_readings(6s, 50ms);
+    cluster.send(1, wire::CheckpointsKept{7});
+    cluster.run_for(10ms);
     EXPECT_TRUE(from<wire::CheckpointsKept>(1).empty());
 }
 

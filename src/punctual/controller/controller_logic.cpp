@@ -97,7 +97,12 @@ void Controller::Logic::on_message(LinkId link, ByteView bytes) {
 }
 
 void Controller::Logic::handle(GatewayLink& from, const wire::Pulse& pulse) {
-    around.gateways.on_pulse(around.now, from, pulse);
+    const bool had_read = around.gateways.has_read_past();
+    if (around.gateways.on_pulse(around.now, from, pulse)) flows.on_return();
+    if (around.gateways.has_read_past() != had_read && around.gateway_trouble == Cause::none) {
+        flows.save_all();
+        flows.review_all();
+    }
     // Clocks drift, and a second more or less is not worth a review.
     if (const Duration age = std::min<Duration>(pulse.running_for, 1h); age > around.now - around.cold_start + 1s) {
         around.cold_start = around.now - age;
@@ -170,8 +175,7 @@ void Controller::Logic::handle(GatewayLink& from, const wire::CheckpointsKept& k
 }
 
 void Controller::Logic::handle(GatewayLink& from, const wire::Custody& custody) {
-    const bool had_read = around.gateways.has_read_past();
-    around.gateways.on_custody(from, custody);
+    const bool had_read = around.gateways.on_custody(around.now, from, custody);
     flows.on_loss(custody.loss, had_read);
     // It may have come back without its disk, or taken this controller for stopped.
     flows.save_all();

@@ -64,6 +64,7 @@ public:
     void on_kept(std::uint64_t batch) { escrow_.on_kept(batch); }
     /// The gateways may have lost its checkpoints, which this controller may or may not have read before.
     void on_loss(std::uint32_t loss, bool had_read) { past_.on_loss(loss, had_read); }
+    void on_return() { past_.on_return(); }
     /// Whether more may have missed than a successor would charge, so that a checkpoint can't wait for the next beat.
     [[nodiscard]] bool outran_checkpoint() const {
         return at_risk() + escrow_.missed_since_saving() > escrow_.saved().if_stopped;

@@ -138,6 +138,12 @@ void FlowTable::on_loss(const wire::CheckpointLoss& loss, bool had_read) {
     }
 }
 
+void FlowTable::on_return() {
+    for (Slot& slot : slots_) {
+        if (slot.flow) slot.flow->on_return();
+    }
+}
+
 void FlowTable::pardon_all() {
     for (Slot& slot : slots_) {
         if (slot.flow) slot.flow->pardon();

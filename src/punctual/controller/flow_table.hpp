@@ -36,6 +36,8 @@ public:
     void on_checkpoint(const wire::Checkpoint& checkpoint);
     /// The gateways may have lost these flows' checkpoints.
     void on_loss(const wire::CheckpointLoss& loss, bool had_read);
+    /// The controller has a majority of the gateways again.
+    void on_return();
     /// A flow that is listed, or has been.
     [[nodiscard]] Flow& any(FlowId flow) const { return *slots_[number(flow)].flow; }
     [[nodiscard]] Instant next_review() const { return due_.empty() ? never : due_.top().at; }

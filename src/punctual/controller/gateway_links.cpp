@@ -13,6 +13,8 @@ constexpr Duration listening_gap = 450ms;
 constexpr Duration failover = 1250ms;
 // Shorter than a takeover waits, so a controller that is left with a minority takes a valve without saving.
 constexpr Duration lately = 450ms;
+// An answer that comes later than this after its beat has come by a long wire.
+constexpr Duration short_wire = 150ms;
 // A client that is turned away dials again several times a second.
 constexpr Duration refusal_life = 2s;
 // A gateway that has just started has this long to learn of a change from its peers.
@@ -25,7 +27,9 @@ void GatewayLinks::add(Instant now, LinkId link, Address gateway, wire::Hello he
     const auto place =
         std::find_if(links_.begin(), links_.end(), [&](const GatewayLink& other) { return other.gateway > gateway; });
     const auto added = links_.insert(
-        place, GatewayLink{.link = link, .gateway = gateway, .clock = PeerClock(worst_clock_ppm), .pulse_at = now});
+        place,
+        GatewayLink{
+            .link = link, .gateway = gateway, .clock = PeerClock(worst_clock_ppm), .linked_at = now, .pulse_at = now});
     hello.known_life = lives_[gateway];
     send(link, hello);
     send(link, added->clock.beat(now));
@@ -83,7 +87,7 @@ void GatewayLinks::on_directory(const Directory& directory) {
     }
 }
 
-void GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& pulse) {
+bool GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& pulse) {
     if (from.clock.on_beat(now, pulse.beat)) send(from.link, from.clock.beat(now));
     from.pulse_at = now;
     from.ready = pulse.ready;
@@ -97,23 +101,43 @@ void GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     if (now - answered_ > ready_lease) back_at_ = now;
     answered_ = std::max(answered_, answered);
     if (pulse.ready && from.gave_checkpoints) answered_ready_ = std::max(answered_ready_, answered);
+    forget_past_if_away(now);
+    read_past(now);
     answers_.clear();
     for (const GatewayLink& each : links_) {
         if (each.custody) answers_.push_back(each.clock.answered().value_or(long_ago));
     }
-    if (answers_.size() < majority()) return;
+    if (answers_.size() < majority()) return false;
     const auto last_of_majority = answers_.end() - static_cast<std::ptrdiff_t>(majority());
     std::ranges::nth_element(answers_, last_of_majority);
-    majority_answered_ = std::max(majority_answered_, *last_of_majority);
+    if (*last_of_majority <= majority_answered_) return false;
+    const bool was_away = now >= std::exchange(majority_answered_, *last_of_majority) + ready_lease;
+    if (now < majority_answered_ + ready_lease) majority_heard_ = std::max(majority_answered_, now - short_wire);
+    return was_away;
 }
 
-void GatewayLinks::on_custody(GatewayLink& from, const wire::Custody& custody) {
+bool GatewayLinks::on_custody(Instant now, GatewayLink& from, const wire::Custody& custody) {
+    forget_past_if_away(now);
+    const bool had_read = has_read_past_;
     from.custody = custody;
     // A machine that has replaced another takes its word back when a peer tells it so.
     if (from.vouched && !custody.whole) has_read_past_ = false;
-    if (has_read_past_) return;
-    const auto whole = [](const GatewayLink& each) { return each.custody && each.custody->whole; };
+    read_past(now);
+    return had_read;
+}
+
+void GatewayLinks::forget_past_if_away(Instant now) {
+    if (now >= std::max(majority_answered_, read_past_at_) + ready_lease) has_read_past_ = false;
+}
+
+void GatewayLinks::read_past(Instant now) {
+    // A pulse comes before the lists do.
+    if (has_read_past_ || listed_ == 0) return;
+    const auto whole = [&](const GatewayLink& each) {
+        return each.custody && each.custody->whole && now < each.current_to() + ready_lease;
+    };
     has_read_past_ = std::cmp_greater_equal(std::ranges::count_if(links_, whole), wire::meets_every_majority(listed_));
+    read_past_at_ = now;
     for (GatewayLink& each : links_) each.vouched = has_read_past_ && whole(each);
 }
 
@@ -122,7 +146,7 @@ std::vector<LinkId> GatewayLinks::custodians(Instant now) const {
     for (const GatewayLink& each : links_) {
         if (each.custody) found.push_back(each.link);
     }
-    if (found.size() < majority() || now > majority_answered_ + lately) found.clear();
+    if (found.size() < majority() || now > majority_heard_ + lately) found.clear();
     return found;
 }
 

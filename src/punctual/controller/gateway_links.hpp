@@ -17,6 +17,7 @@ struct GatewayLink {
     LinkId link{};
     Address gateway{};
     PeerClock clock;
+    Instant linked_at;
     Instant pulse_at;  ///< Or when the link came up.
     bool ready = false;
     bool gave_lists = false;
@@ -32,6 +33,8 @@ struct GatewayLink {
 
     /// The link has worked both ways within the last second.
     [[nodiscard]] bool answering(Instant now) const { return clock.answered().value_or(long_ago) + 1s > now; }
+    /// All that the gateway had by then, it has sent before its last message.
+    [[nodiscard]] Instant current_to() const { return clock.answered().value_or(linked_at); }
     /// Nothing has come for so long that nothing is to be expected.
     [[nodiscard]] bool dead(Instant now) const { return now - pulse_at > 1500ms; }
     /// It has not missed two pulses running.
@@ -53,8 +56,10 @@ public:
     void close(LinkId link);
     /// Closes it, with the reason that `refusal` then gives.
     void shun(Instant now, const GatewayLink& link, std::string why);
-    void on_pulse(Instant now, GatewayLink& from, const wire::Pulse& pulse);
-    void on_custody(GatewayLink& from, const wire::Custody& custody);
+    /// Returns true if a majority answers again, after so long that others may have promised without this controller.
+    bool on_pulse(Instant now, GatewayLink& from, const wire::Pulse& pulse);
+    /// Returns whether it had read the past before, and has not been away since.
+    bool on_custody(Instant now, GatewayLink& from, const wire::Custody& custody);
     void beat(Instant now);
 
     [[nodiscard]] GatewayLink* find(LinkId link);
@@ -70,7 +75,8 @@ public:
     [[nodiscard]] std::vector<LinkId> custodians(Instant now) const;
     /// A majority has answered beats that were sent no earlier than this.
     [[nodiscard]] Instant majority_answered() const { return majority_answered_; }
-    /// It has had the checkpoints of enough whole gateways to have met every one that was ever kept.
+    /// It has had the checkpoints of enough whole gateways to have met every one that was ever kept, and has not been
+    /// without a majority since.
     [[nodiscard]] bool has_read_past() const { return has_read_past_; }
 
     /// Whether any carries messages, if not enough of them to promise.
@@ -111,6 +117,8 @@ public:
 
 private:
     void remove(LinkId link);
+    void forget_past_if_away(Instant now);
+    void read_past(Instant now);
     [[nodiscard]] std::ptrdiff_t count_working(Instant now) const;
     [[nodiscard]] Cause which_trouble(Instant now) const;
 
@@ -118,7 +126,9 @@ private:
     bool promises_;
     std::size_t listed_ = 0;
     bool has_read_past_ = false;
+    Instant read_past_at_ = long_ago;
     Instant majority_answered_ = long_ago;
+    Instant majority_heard_ = long_ago;                            ///< The same, but for the delay of a long wire.
     std::vector<Instant> answers_;                                 ///< Kept only so that it need not be allocated.
     std::vector<GatewayLink> links_;                               ///< One a gateway, by address.
     std::map<Address, std::pair<std::string, Instant>> refusals_;  ///< Why, and when.

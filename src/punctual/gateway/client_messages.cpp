@@ -116,7 +116,7 @@ bool WiredSide::Parts::on_client_message(Instant now, Clients::Client& client, c
                    },
                    [&](const wire::CheckpointsKept& kept) {
                        client.saving = true;
-                       if (!log.error()) to_clients.send(client.link, kept);
+                       if (log.health_as_keeper(now) != wire::DiskHealth::failed) to_clients.send(client.link, kept);
                    },
                    [&](const wire::CheckpointsWithheld& /*word*/) { client.saving = false; },
                    [&](const wire::Notes& notes) {

@@ -27,7 +27,7 @@ public:
         Instant close_at;                ///< Never, while it has a place.
         std::string refusal;             ///< Why it is turned away.
         bool lacks_checkpoints = false;  ///< Some came while it did not listen.
-        bool saving = false;  ///< By its last word, it sends this gateway each of its checkpoints.
+        bool saving = false;             ///< By its last word, it sends this gateway each of its checkpoints.
         bool behind = false;             ///< It has yet to get what came while its link was down.
 
         /// A client that has stopped is sent nothing but pulses: all else would be stale when it went on.

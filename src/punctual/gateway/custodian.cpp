@@ -15,7 +15,8 @@ bool is_of_earlier_release(const Notes& notes, const BatchLog& log) {
 
 }  // namespace
 
-Custodian::Custodian(const GatewayConfig& config, const Notes& notes, BatchLog& log, const Ring& ring)
+Custodian::Custodian(const GatewayConfig& config, const Directory& directory, const Notes& notes, BatchLog& log,
+                     const Ring& ring)
     : log_(log), ring_(ring) {
     if (const auto kept = find_note<wire::Custody>(notes, custody_note)) {
         custody_ = *kept;
@@ -31,6 +32,11 @@ Custodian::Custodian(const GatewayConfig& config, const Notes& notes, BatchLog& 
         if (!name.starts_with(checkpoint_notes) || open_record(note)) continue;
         custody_.whole = new_ = false;
         log_.set_note(name, {});
+    }
+    if (new_) {
+        // Majorities of the earlier lists may have confirmed checkpoints without this gateway.
+        first_start_ = {config.address >= directory.past.named_from.value_or(broadcast)};
+        custody_.whole = !first_start_->added;
     }
     save();
 }
@@ -50,33 +56,64 @@ void Custodian::tick() {
 bool Custodian::on_earlier_life() {
     if (!std::exchange(new_, false)) return false;
     // Those that have spoken so far did not know of that life, so they may be replacements too.
-    for (auto& [peer, whole] : told_) whole = false;
+    for (auto& [peer, told] : told_) told = Told::lacking;
     custody_.whole = false;
+    first_start_.reset();
     save();
     return true;
 }
 
-bool Custodian::on_told(Address peer, const wire::Custody& theirs, const Directory& directory) {
+bool Custodian::on_told(Address peer, const Word& theirs, const Directory& directory) {
     const wire::Custody before = custody_;
-    told_[peer] = theirs.whole;
-    custody_.loss = std::max(custody_.loss, theirs.loss);
-    std::size_t told = 0;
-    std::size_t whole = 0;
-    for (const Ring::Member& member : ring_.others()) {
-        const auto found = told_.find(member.address);
-        told += found != told_.end() ? 1 : 0;
-        whole += found != told_.end() && found->second ? 1 : 0;
+    const bool was_first = first_start_.has_value();
+    Told& told = told_[peer];
+    if (const auto* custody = std::get_if<wire::Custody>(&theirs)) {
+        told = custody->whole ? Told::whole : Told::lacking;
+        custody_.loss = std::max(custody_.loss, custody->loss);
+    } else {
+        told = std::get<wire::FirstStart>(theirs).added ? Told::added : Told::founder;
     }
-    if (whole >= wire::meets_every_majority(ring_.others().size() + 1)) custody_.whole = true;
-    if (!custody_.whole && told == ring_.others().size()) {
-        custody_.whole = true;
+    if (first_start_ && !first_start_->added) judge_founder();
+    if (!custody_.whole) judge_copies(directory);
+    if (custody_ != before) {
+        save();
+        return true;
+    }
+    // An added gateway waits for more than a founder's first word.
+    return !first_start_ && (was_first ? count(Told::added) > 0 : told == Told::added);
+}
+
+std::size_t Custodian::count(Told told) const {
+    return std::ranges::count_if(ring_.others(), [&](const Ring::Member& member) {
+        const auto found = told_.find(member.address);
+        return found != told_.end() && found->second == told;
+    });
+}
+
+void Custodian::judge_founder() {
+    const std::size_t agreed = 1 + count(Told::whole) + count(Told::founder) + count(Told::added);
+    if (count(Told::lacking) > 0) {
+        custody_.whole = new_ = false;
+    } else if (agreed < wire::majority_of(ring_.others().size() + 1)) {
+        return;
+    }
+    first_start_.reset();
+}
+
+void Custodian::judge_copies(const Directory& directory) {
+    const std::size_t peers = ring_.others().size();
+    const std::size_t whole = count(Told::whole);
+    // Those that were added with it have confirmed nothing under the earlier lists.
+    const bool has_all = first_start_ && whole + count(Told::added) == peers;
+    if (!has_all && whole < wire::meets_every_majority(peers + 1)) {
+        const std::size_t founders = first_start_ ? 0 : count(Told::founder);
+        if (whole + count(Told::lacking) + count(Told::added) + founders < peers) return;
         ++custody_.loss.count;
         for (const FlowEntry& flow : directory.flows)
             custody_.loss.flows = std::max<std::uint32_t>(custody_.loss.flows, number(flow.spec.id) + 1U);
     }
-    if (custody_ == before) return false;
-    save();
-    return true;
+    custody_.whole = true;
+    first_start_.reset();
 }
 
 }  // namespace punctual

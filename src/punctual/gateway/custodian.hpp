@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <variant>
 
 #include "punctual/gateway/batch_log.hpp"
 #include "punctual/gateway/config.hpp"
@@ -12,12 +14,15 @@ inline constexpr const char* checkpoint_notes = "checkpoints/";
 
 /// Whether this gateway's checkpoints are whole: it has every one that it has ever confirmed, or a later one.
 ///
-/// That takes the word of its own disk, and not a copy's, or a gateway that has never run. Any other is whole once it
+/// That takes the word of its own disk, and not a copy's, or the first start of a new plant. Any other is whole once it
 /// has the checkpoints of enough whole peers to meet every majority. If all have told theirs and too few were whole,
 /// some may be gone for good, and that loss is kept on record.
 class Custodian {
 public:
-    Custodian(const GatewayConfig& config, const Notes& notes, BatchLog& log, const Ring& ring);
+    using Word = std::variant<wire::Custody, wire::FirstStart>;
+
+    Custodian(const GatewayConfig& config, const Directory& directory, const Notes& notes, BatchLog& log,
+              const Ring& ring);
 
     /// A disk with these is that of a gateway that has never run, whatever its boot counter says.
     static Notes notes_of_new_disk();
@@ -25,15 +30,25 @@ public:
     /// A peer knows of an earlier life under this address, as when a machine is replaced. Returns whether `custody`
     /// has changed.
     bool on_earlier_life();
-    /// The peer has sent all its checkpoints, and then this. Returns whether `custody` has changed.
-    bool on_told(Address peer, const wire::Custody& theirs, const Directory& directory);
+    /// The peer has sent all its checkpoints, and then this. Returns whether the others have to be told again.
+    bool on_told(Address peer, const Word& theirs, const Directory& directory);
     /// A peer has heard of this life, and will tell the next start so.
     void on_met() { met_ = true; }
     /// Notes that, in the same sync as the peers' boot counts.
     void tick();
     [[nodiscard]] const wire::Custody& custody() const { return custody_; }
+    /// What peers are told instead, until they have shown whether the plant has run before.
+    [[nodiscard]] const std::optional<wire::FirstStart>& first_start() const { return first_start_; }
 
 private:
+    /// How a peer stands, by its last word. A founder is on the plant's first list, and has never run as far as it
+    /// knows.
+    enum class Told : std::uint8_t { whole, lacking, founder, added };
+
+    [[nodiscard]] std::size_t count(Told told) const;
+    /// Takes the plant for a new one once a majority knows of no earlier life, unless a peer has lost checkpoints.
+    void judge_founder();
+    void judge_copies(const Directory& directory);
     void save();
 
     BatchLog& log_;
@@ -42,7 +57,8 @@ private:
     bool met_ = false;
     bool noted_new_ = false;
     wire::Custody custody_;
-    std::map<Address, bool> told_;  ///< Whether each was whole.
+    std::optional<wire::FirstStart> first_start_;
+    std::map<Address, Told> told_;
 };
 
 }  // namespace punctual

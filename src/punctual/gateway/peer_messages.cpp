@@ -41,6 +41,7 @@ void WiredSide::Parts::share_checkpoints(Address peer) {
     for (auto& list : checkpoints.all()) {
         if (!list.empty()) ring.send(peer, wire::Checkpoints{std::move(list)});
     }
+    if (const std::optional<wire::FirstStart>& first = custodian.first_start()) return ring.send(peer, *first);
     ring.send(peer, custodian.custody());
 }
 
@@ -50,7 +51,7 @@ void WiredSide::Parts::on_peer_checkpoints(Instant now, wire::Checkpoints& their
     if (!theirs.checkpoints.empty()) clients.share(now, theirs);
 }
 
-void WiredSide::Parts::on_custody(Instant now, Address peer, const wire::Custody& theirs) {
+void WiredSide::Parts::on_custody(Instant now, Address peer, const Custodian::Word& theirs) {
     if (!custodian.on_told(peer, theirs, directory.directory())) return;
     // The disk must not call itself whole before it has them.
     checkpoints.save_all();
@@ -88,6 +89,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                    },
                    [&](wire::Checkpoints& theirs) { on_peer_checkpoints(now, theirs); },
                    [&](const wire::Custody& theirs) { on_custody(now, peer, theirs); },
+                   [&](const wire::FirstStart& theirs) { on_custody(now, peer, theirs); },
                    [&](const wire::BootCounts& news) {
                        const auto earlier = [this](const wire::BootCount& boot) {
                            return boot.node == config.address && boot.life != config.life;

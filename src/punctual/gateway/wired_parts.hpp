@@ -42,7 +42,7 @@ struct WiredSide::Parts {
     /// Sends the peer all that this gateway keeps.
     void share_checkpoints(Address peer);
     void on_peer_checkpoints(Instant now, wire::Checkpoints& theirs);
-    void on_custody(Instant now, Address peer, const wire::Custody& theirs);
+    void on_custody(Instant now, Address peer, const Custodian::Word& theirs);
     void tell_custody(Instant now);
     /// Returns false if the message makes no sense.
     bool on_peer_message(Instant now, LinkId link, Address peer, wire::ToPeer& message);

@@ -23,7 +23,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       serial_blocks("serials/", notes_at_start, log),
       checkpoints(checkpoint_notes, notes_at_start, log),
       ring(config.address, to_peers),
-      custodian(config, notes_at_start, log, ring),
+      custodian(config, directory.directory(), notes_at_start, log, ring),
       boots(now, config, notes_at_start, log, ring, ports.mesh),
       clock(now, ports.wall_clock, config.clock_ppm),
       standing(config, clock.utc(now), notes_at_start, log, ring),

@@ -150,7 +150,7 @@ struct Checkpoints {
     static auto fields(auto& self) { return std::tie(self.checkpoints); }
 };
 
-/// Follows a controller's `Checkpoints`. The gateway sends it back, unless its disk has failed.
+/// Follows a controller's `Checkpoints`. The gateway sends it back, unless its disk has failed or hangs.
 struct CheckpointsKept {
     std::uint64_t batch = 0;
     static auto fields(auto& self) { return std::tie(self.batch); }

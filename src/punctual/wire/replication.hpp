@@ -193,8 +193,14 @@ struct Revoked {
     static auto fields(auto& self) { return std::tie(self.names, self.folder); }
 };
 
+/// Takes the place of `Custody` while the sender can't tell whether the plant has run before it.
+struct FirstStart {
+    bool added = false;  ///< It was not on the plant's first list.
+    static auto fields(auto& self) { return std::tie(self.added); }
+};
+
 using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
-                            BootCounts, Revoked, Checkpoints, Custody>;
+                            BootCounts, Revoked, Checkpoints, Custody, FirstStart>;
 
 }  // namespace punctual::wire
 

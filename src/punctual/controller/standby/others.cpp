@@ -42,9 +42,7 @@ bool Others::review(Instant now, Instant listening_since) {
     return changed;
 }
 
-void Others::set_gateways(std::size_t listed) {
-    witnesses_ = std::max<std::size_t>(2, wire::majority_of(listed));
-}
+void Others::set_gateways(std::size_t listed) { witnesses_ = std::max<std::size_t>(2, wire::majority_of(listed)); }
 
 bool Others::stopped(std::uint64_t controller) const {
     const auto lists_it = [&](const auto& word) { return std::ranges::count(word.second, controller) > 0; };

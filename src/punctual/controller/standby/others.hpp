@@ -12,8 +12,8 @@ namespace punctual::control {
 /// What is known of other controllers' lives, from their claims and from the gateways' word.
 class Others {
 public:
-    /// Takes a gateway's whole list of those whose links closed while they were talking and saving. Returns true if it has
-    /// changed.
+    /// Takes a gateway's whole list of those whose links closed while they were talking and saving. Returns true if it
+    /// has changed.
     bool on_word(Address gateway, const std::vector<std::uint64_t>& stopped);
     void on_claims(Instant now, std::uint64_t controller);
     /// Call it at each beat. Since `listening_since`, every running controller's claims have been getting through.

@@ -10,8 +10,8 @@ namespace punctual::control {
 /// Misses that no checkpoint shows may have spent a flow's whole budget, until a window of messages has followed them.
 class UnknownPast {
 public:
-    /// The gateways may have lost this flow's checkpoints. A controller that had read them before has lost nothing.
-    /// Both return true for a loss that is news.
+    /// The gateways may have lost this flow's checkpoints. A controller that had read them, and has not been away, has
+    /// lost nothing. Both return true for a loss that is news.
     bool on_loss(std::uint32_t loss, bool had_read) {
         if (loss <= since_.loss) return false;
         since_ = {loss, had_read ? since_.to_come : whole_window};
@@ -23,10 +23,12 @@ public:
         since_ = saved;
         return true;
     }
-    /// Returns true if that is progress worth saving.
+    /// While this controller had no majority, others may have promised.
+    void on_return() { unread_ = whole_window; }
+    /// Returns true if that is progress worth saving. A run of misses counts as one: it may be older than the unknown.
     bool on_messages(std::int64_t messages) {
         const auto less = [&](std::uint16_t left) {
-            return static_cast<std::uint16_t>(left - std::min<std::int64_t>(left, messages));
+            return static_cast<std::uint16_t>(left - std::min<std::int64_t>({left, messages, 1}));
         };
         const auto steps = [](std::uint16_t left) { return (left + saving_step - 1) / saving_step; };
         unread_ = less(unread_);
