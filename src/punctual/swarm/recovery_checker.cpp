@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "punctual/controller/status.hpp"
+#include "punctual/swarm/limits_of_promises.hpp"
 #include "punctual/swarm/owed_budget.hpp"
 
 namespace punctual::swarm {
@@ -94,6 +95,7 @@ bool RecoveryChecker::stays_marked_with_budget_left(const FlowSpec& flow) const 
         if (is_return && outruns_what_is_left(trial_, flow, ledger_, states_, back.until)) return false;
     }
     const std::string cause = states_.cause(flow.id, due);
+    if (cause == name(Cause::budget_spent) && may_pay_for_lost_disks(flow, due - longest_trial)) return false;
     const bool inherits = cause == name(Cause::budget_spent) && may_inherit_from_standby(flow);
     // The record lacks a standby's commands, so the primary is believed on a valve. A sensor's charge is worked out.
     const bool the_standbys =
@@ -104,6 +106,14 @@ bool RecoveryChecker::stays_marked_with_budget_left(const FlowSpec& flow) const 
     return !is_closed(flow) && !the_standbys &&
            !states_.admitted_for(flow.id, watched, {faults_.until, due + watched}) && has_budget(due - longest_trial) &&
            has_budget(due);
+}
+
+/// The loss of most disks spends a budget until a window of messages has followed (docs/promises.md).
+bool RecoveryChecker::may_pay_for_lost_disks(const FlowSpec& flow, TrueTime at) const {
+    const auto follows = [&](const Ledger::Message& message) {
+        return Span{faults_.until, at}.holds(message.sent) && on_time(flow, message);
+    };
+    return loses_two_disks(trial_) && std::ranges::count_if(ledger_.messages(flow.id), follows) < window_messages;
 }
 
 /// Whether the primary has had cause to take the standby's account of the flow (docs/promises.md).

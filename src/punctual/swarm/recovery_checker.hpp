@@ -27,6 +27,7 @@ private:
     [[nodiscard]] bool is_closed(const FlowSpec& flow) const;
     [[nodiscard]] bool carries_nothing_any_more(FlowId flow) const;
     [[nodiscard]] bool stays_marked_with_budget_left(const FlowSpec& flow) const;
+    [[nodiscard]] bool may_pay_for_lost_disks(const FlowSpec& flow, TrueTime at) const;
     [[nodiscard]] bool may_inherit_from_standby(const FlowSpec& flow) const;
     [[nodiscard]] Party commander_for(const FlowSpec& judged) const;
     bool excuse_as_shed(Party commander, const FlowSpec& flow, TrueTime at);
