@@ -16,4 +16,4 @@ Loss that a hop does see is marked in time: `time_to_mark.py --hops 4 --seeds 70
 would then be marked three times a minute. That was not built.
 
 **Test.** `Marks.KnownIssueALossOfAThirdThatNoHopSeesIsMarkedLate`, expected to fail, for a slow flow. The story passed only by its seed's luck, and is now two tests of `TheOnlyRelayLosesThirtyInAHundredUnseen`.
-One plays 100 futures, of which 60 must be in time, and is expected to fall short of 95. The other wants the flow marked for nine tenths of the fault, and passed on 200 seeds of 200.
+One plays 100 futures, of which 67 must be in time, and is expected to fall short of 95. The other wants the flow marked for nine tenths of the fault, and passed on 200 seeds of 200.

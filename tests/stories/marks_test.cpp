@@ -112,10 +112,10 @@ TEST_F(TheOnlyRelayLosesThirtyInAHundredUnseen, AndItsFlowIsMarkedForNineTenthsO
     EXPECT_LE(promised, 5800ms);
 }
 
-// Its mark is in time in about three futures of four.
+// Its mark is in time in about four futures of five.
 TEST_F(TheOnlyRelayLosesThirtyInAHundredUnseen, KnownIssueIsMarkedWithinTwoSecondsLessOftenThanNineteenTimesInTwenty) {
     const int in_time = marked_in_time();
-    EXPECT_GE(in_time, 60);
+    EXPECT_GE(in_time, 67);
     EXPECT_NONFATAL_FAILURE(EXPECT_GE(in_time, 95), "in_time");
 }
 
