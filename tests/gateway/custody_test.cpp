@@ -208,6 +208,21 @@ TEST_F(Custody, KnownIssueAnOlderDiskInAGatewaysOwnFolderCountsAsWhole) {
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(custody(0).whole), "whole");
 }
 
+TEST_F(Custody, KnownIssueAnEmptyDiskMayCopyTheOlderOfTwoCheckpointsWithOneSerial) {
+    cluster.send(2, wire::Checkpoints{{{valve, 9, {1}}}});
+    for (const std::size_t gateway : {0, 1}) cluster.send(gateway, wire::Checkpoints{{{valve, 9, {2}}}});
+    cluster.run_for(200ms);
+    cluster.power_off(0);
+    lose_disks({1});
+    cluster.start(0);
+    cluster.run_for(500ms);
+    cluster.received.clear();
+    restart(1);
+    ASSERT_TRUE(custody(1).whole);
+    const std::vector<std::uint8_t> state = from<wire::Checkpoints>(1).at(0).checkpoints.at(0).state;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state.at(0), 2), "state");
+}
+
 TEST_F(Custody, MachinesThatAreReplacedOneAtATimeKeepTheCheckpoints) {
     for (const std::size_t gateway : {0, 1}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
     cluster.run_for(200ms);
