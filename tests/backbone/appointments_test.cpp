@@ -53,6 +53,18 @@ TEST_F(Appointed, AWishThatIsGrantedCoversTheLoadOrTheMostThatANodeMayHold) {
     }
 }
 
+TEST_F(Appointed, TheFirstOnAWeakLinkIsAskedForOnTheBestChannelOfItsSurvey) {
+    constexpr Channel best = 23;
+    Neighbour parent{.channel = parents_home};
+    for (std::size_t i = 0; i < 2 * channel_count; ++i) {
+        const auto channel = static_cast<Channel>(first_channel + i % channel_count);
+        parent.link.band().add(channel, channel == best ? 9 : 1);
+    }
+    Appointments weak{start, parent, 14, ChannelSet().set(), random};
+    weak.on_contact(start, parents_home, 1);
+    EXPECT_EQ(weak.wish(start, 1).value().channel, best);
+}
+
 TEST_F(Appointed, NoneComesOfARefusalOrOfAnAnswerToNoRequest) {
     grant({20, 0});
     held.on_answer(now(), {.appointment = {20, 10}}, std::nullopt, position);

@@ -23,10 +23,10 @@ protected:
         hello(parent, {.rank = 4, .pulse = {own_gateway, 1}});
     }
 
-    void hello(Address from, Advert advert, WayOut way_out = {}, double margin_db = 25) {
+    void hello(Address from, Advert advert, WayOut way_out = {}, double margin_db = 25, Channel channel = home) {
         const Packet packet{.counter = ++counter,
                             .advert = advert,
-                            .hello = Hello{.channels = 1U << (home - first_channel), .way_out = way_out}};
+                            .hello = Hello{.channels = 1U << (channel - first_channel), .way_out = way_out}};
         neighbours.greet(now += 1ms, from, packet, now, margin_db, Need::none);
         neighbours.find(from)->advert = advert;
         neighbours.find(from)->heard_at = now;
@@ -111,6 +111,66 @@ TEST_F(WaysOut, TheNodeKeepsToItsWayThroughAFadeButNotThroughASilence) {
     EXPECT_EQ(uplinks.best()->address, child);
     fail_for(400ms);
     EXPECT_EQ(uplinks.best()->address, stranger);
+}
+
+TEST_F(WaysOut, ANeighbourThatMovesItsChannelKeepsItsSurvey) {
+    hello(stranger, {.rank = 4, .pulse = {other_gateway, 1}}, {}, 3);
+    run_for(40s, 3);
+    hello(stranger, {.rank = 4, .pulse = {other_gateway, 1}}, {}, 3, home + 2);
+    EXPECT_TRUE(neighbours.find(stranger)->link.band().is_sure());
+    EXPECT_GT(neighbours.find(stranger)->listens_out_until, now);
+}
+
+TEST_F(WaysOut, ANodeThatDependsOnAWeakLinkListensOutUnasked) {
+    run_for(3s);
+    EXPECT_LT(standby.listens_out_until(), now);
+    hello(stranger, {.rank = 4, .pulse = {other_gateway, 1}}, {}, 3);
+    run_for(10s, 3);
+    EXPECT_GT(standby.listens_out_until(), now);
+}
+
+TEST_F(WaysOut, ALinkThatIsNearlySolidIsUsedWhileItAwaitsItsSurvey) {
+    hello(child, {.rank = 12, .pulse = {own_gateway, 1}}, {other_gateway, 20, stranger}, 10);
+    hello(parent, {.rank = 4, .pulse = {own_gateway, 1}}, {other_gateway, 100, stranger});
+    run_for(2s);
+    EXPECT_EQ(standby.told().via, child);
+}
+
+TEST_F(WaysOut, AFaintGatewayLosesToALongerWay) {
+    hello(child, {.rank = 12, .pulse = {own_gateway, 1}}, {other_gateway, 60, Address{99}});
+    hello(stranger, {.rank = 0, .pulse = {other_gateway, 1}}, {}, 9);
+    run_for(3s);
+    EXPECT_EQ(standby.told().via, child);
+}
+
+TEST_F(WaysOut, AFarBetterWayThatWasHeardWhileThePlanRestedIsTakenAtTheDeath) {
+    hello(child, {.rank = 12, .pulse = {own_gateway, 1}}, {other_gateway, 150, Address{99}});
+    run_for(3s);
+    hello(stranger, {.rank = 8, .pulse = {own_gateway, 1}}, {other_gateway, 60, Address{98}});
+    gateway_dies();
+    ASSERT_TRUE(uplinks.attached());
+    EXPECT_EQ(uplinks.best()->address, stranger);
+}
+
+TEST_F(WaysOut, BothEndsOfAPlannedLinkThatCanFadeUseCallsAfterTheDeath) {
+    hello(child, {.rank = 12, .pulse = {own_gateway, 1}}, {other_gateway, 20, Address{99}}, 11);
+    hello(stranger, {.rank = 8, .pulse = {own_gateway, 1}}, {other_gateway, 40, device_address}, 11);
+    run_for(3s);
+    ASSERT_LT(std::max(neighbours.find(child)->listens_out_until, uplinks.turnover().listens_out_until()), now);
+    gateway_dies();
+    EXPECT_GT(neighbours.find(child)->listens_out_until, now);
+    EXPECT_GT(uplinks.turnover().listens_out_until(), now);
+}
+
+TEST(BandSamples, AFewLuckyChannelsDoNotEndASurvey) {
+    BandSamples lucky;
+    BandSamples strong;
+    for (Channel channel = first_channel; channel < first_channel + 4; ++channel) {
+        lucky.add(channel, 7.5);
+        strong.add(channel, 11);
+    }
+    EXPECT_FALSE(lucky.is_known());
+    EXPECT_TRUE(strong.is_sure());
 }
 
 TEST(Calls, ACallerMeetsANodeThatListensOutOnEveryChannelOfTheBand) {

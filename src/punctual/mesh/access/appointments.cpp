@@ -19,7 +19,7 @@ constexpr int time_gap = 12;
 constexpr int failures_to_give_up = 10;
 constexpr double chance_of_bad_luck = 1e-5;
 constexpr int failures_to_doubt = 4;
-/// On a weaker link, a first appointment is on the one channel that is known to work.
+/// On a weaker link that has not been surveyed, a first appointment is on the one channel that is known to work.
 constexpr double blind_start_db = 6;
 
 ChannelSet crowded_channels(const Neighbour& parent, ChannelSet band) {
@@ -39,7 +39,14 @@ std::size_t Appointments::bits_in(int length) {
 }
 
 Appointments::Appointments(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Random& random)
-    : home_(parent.channel), record_(band_margin_db_of(parent), band, crowded_channels(parent, band), random) {
+    : home_(parent.channel), surveyed_(parent.link.band().is_known()), record_(band_margin_db_of(parent), band, crowded_channels(parent, band), random) {
+    const BandSamples& surveyed = parent.link.band();
+    for (std::size_t bit = 0; bit < channel_count; ++bit) {
+        const auto channel = static_cast<Channel>(first_channel + bit);
+        const std::optional<double> margin_db = surveyed.channel_db(channel);
+        if (margin_db && surveyed.is_sure()) record_.on_success(now - 40s, channel, *margin_db);
+        if (margin_db) record_.on_success(now - 30s, channel, *margin_db);
+    }
     // These two have been measured over many fades.
     for (const Duration ago : {20s, 10s}) {
         record_.on_success(now - ago, home_, parent.link.margin_db());
@@ -155,7 +162,7 @@ std::optional<Request> Appointments::wish(Instant now, std::size_t bits) const {
     // The parent would take one that it has not seen kept to be unheard of, and give it again.
     if (bits <= capacity_bits() || held_.size() >= most || !std::ranges::all_of(held_, &Held::proven))
         return std::nullopt;
-    const bool wary = contact_ && held_.empty() && band_margin_db() < blind_start_db;
+    const bool wary = !surveyed_ && contact_ && held_.empty() && band_margin_db() < blind_start_db;
     return Request{.channel = wary ? *contact_ : record_.best(now, record_.band()).value_or(home_)};
 }
 

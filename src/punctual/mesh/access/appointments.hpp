@@ -104,6 +104,7 @@ private:
     Held* find(std::uint8_t start);
 
     Channel home_;
+    bool surveyed_;
     ChannelRecord record_;
     Few<Held, most + 1> held_;
     double failure_rate_ = 0;

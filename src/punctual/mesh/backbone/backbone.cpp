@@ -49,6 +49,8 @@ constexpr double failure_blame = 14;
 constexpr double load_doubt = 0.78;
 /// A link keeps its appointment down to this share of the load that earns one.
 constexpr double keeping_share = 0.75;
+/// After a gateway's death, a weaker link gets one whatever its load.
+constexpr double weak_detour_db = 6;
 constexpr double scarce_utilisation = 0.72;
 /// After so many failures of each appointment, messages contend.
 constexpr int failures_to_contend = 1;
@@ -245,6 +247,7 @@ void Backbone::plan_gateway(Instant now) {
 
 void Backbone::plan_device(Instant now) {
     if ((unsampled_ += now - planned_at_) > hop_memory) hop_ = first_hop;
+    radios_.listen_out(topology_.listens_out_until());
     Neighbour* parent = this->parent();
     const Turnover& turnover = topology_.uplinks().turnover();
     // After a gateway's death the tree turns over, and the way out may be through a child.
@@ -302,7 +305,10 @@ void Backbone::plan_appointments(Instant now, Neighbour& parent, Demand demand, 
     shared.enforce(bookings, lead_in_ticks());
     if (!leaving_ || !appointments.empty()) bookings.rearrange(now, lead_in_ticks());
 
-    const bool stranded = topology_.is_stranded(now, parent, !appointments.empty());
+    // The ways round a dead gateway are long and weak. Appointments pick their channels, and a second halves the waits.
+    const bool on_detour = !is_last_hop() && !topology_.uplinks().news().gone(now).empty();
+    const bool stranded = topology_.is_stranded(now, parent, !appointments.empty()) ||
+                          (on_detour && appointments.band_margin_db() < weak_detour_db);
     const bool appointed = stranded || load_ >= least_appointed_load() * (appointments.empty() ? 1 : keeping_share);
     scarce_ = is_last_hop() && parent.prospect.utilisation >= scarce_utilisation;
     // Prices count on slots that can be divided. Where messages queue for want of a whole one, load must go elsewhere.
@@ -312,7 +318,10 @@ void Backbone::plan_appointments(Instant now, Neighbour& parent, Demand demand, 
         std::max(static_cast<double>(bits_to_book(load_, scarce_)), queues ? measured * reading_bits : 0);
     const double with_retries = hop_size_ * bits / std::max(0.5, 1 - retry_room * appointments.failure_rate());
     const std::size_t most_bits = shared.own() * Appointments::bits_in(longest_appointment);
-    const std::size_t wanted = appointed ? std::min(most_bits, static_cast<std::size_t>(with_retries)) : 0;
+    const std::size_t least_bits =
+        on_detour && load_ >= least_appointed_load() ? Appointments::bits_in(longest_appointment) + 1 : 0;
+    const std::size_t wanted =
+        appointed ? std::min(most_bits, std::max(least_bits, static_cast<std::size_t>(with_retries))) : 0;
     short_since_ = wanted > appointments.capacity_bits(true) ? std::min(short_since_, now) : never;
     link_->plan(now, demand, wanted, scarce_, !bookings.empty());
     if (std::cmp_greater(appointments.size(), shared.own())) appointments.trim(most_bits);

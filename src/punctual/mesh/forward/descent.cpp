@@ -12,6 +12,8 @@ namespace {
 /// When every way down has faded, or has failed this often, a command goes back up.
 constexpr int dead_end_failures = 8;
 constexpr int most_tries_to_stranger = 3 * dead_end_failures;
+/// Just after a gateway's death, to a neighbour that does not answer.
+constexpr int tries_in_a_turnover = 2;
 /// A neighbour that has sent within this time is alive, so failed tries show only that it is busy.
 constexpr Duration busy_memory = 100ms;
 /// A relay is away for about this long after it has taken a command.
@@ -125,6 +127,10 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     };
     if (topology_.is_root()) waive(Waived::dispensable, gateway_patience);
     waive(Waived::all, topology_.is_root() ? longest_gateway_patience : 0us);
+    // A node is deaf while it tries, and a whole cell may be calling it.
+    if (way != nullptr && now < topology_.uplinks().turnover().listens_out_until() &&
+        item.tries >= tries_in_a_turnover && way->next->answered_at < now - busy_memory)
+        way = nullptr;
     if (way != nullptr && way->next->stranger && item.tries >= most_tries_to_stranger) way = nullptr;
     if (back == nullptr && way == nullptr) {
         queue_.give_up(place, found.empty() ? DropReason::no_route : DropReason::no_bound_fits);

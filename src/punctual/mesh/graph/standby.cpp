@@ -34,11 +34,17 @@ constexpr double repeat_growth = 1.05;
 constexpr Duration longest_repeat_gap = 60s;
 /// It also tells a neighbour whose way is worse by so much, which has probably not heard it.
 constexpr double hint_ranks = 24;
+/// A dearer way rests on a link that hardly ever works.
+constexpr int hopeless_ranks = 120;
 constexpr Duration hello_gap = 700ms;
 constexpr int most_hellos = 12;
 
 /// A link that has not been tried is known by one frame, which may have been lucky by this much.
 constexpr double luck_db = 4;
+/// A gateway is known by the best of its radios, each on one channel, and only by the frames that arrive.
+constexpr double gateway_luck_db = 7;
+/// A link that is nearly solid is used while it awaits its survey. To drop it would leave a whole cluster in a loop.
+constexpr double likely_db = 4.5;
 
 double margin_db_of(const Neighbour& neighbour) {
     const LinkEstimate& link = neighbour.link;
@@ -55,7 +61,7 @@ bool is_known(const Neighbour& neighbour) {
 
 /// With the benefit of the doubt, until it is known.
 double hoped_cost(const Neighbour& neighbour) {
-    if (neighbour.advert.rank == 0 && !is_solid(neighbour)) return band_cost(margin_db_of(neighbour) - luck_db);
+    if (neighbour.advert.rank == 0) return band_cost(margin_db_of(neighbour) - gateway_luck_db);
     if (is_known(neighbour)) return band_cost(neighbour);
     return band_cost(std::max<double>(neighbour.inward_margin_db, neighbour.link.margin_db()) - 1) +
            ranks_per_failure * neighbour.visits.failures;
@@ -99,6 +105,8 @@ Neighbour* Standby::choose(Instant now) {
         if (now < held_until_ && neighbour.address != held_via_ && beyond >= held_rank_ && !leads_out(neighbour))
             continue;
         consider(is_known(neighbour) ? best : hope, hoped_cost(neighbour));
+        if (!is_known(neighbour) && margin_db_of(neighbour) >= likely_db && !neighbour.link.broken())
+            consider(best, band_cost(margin_db_of(neighbour) - 1));
         // A first survey may have been unlucky.
         if (const BandSamples& band = neighbour.link.band(); band.is_known() && !band.is_sure())
             consider(hope, band_cost(band.hoped_db()) + ranks_per_failure * neighbour.visits.failures);
@@ -114,9 +122,12 @@ Neighbour* Standby::choose(Instant now) {
         if (wanted == nullptr) continue;
         wanted->way_out_until = now + place_time;
         if (is_solid(*wanted)) continue;
-        if (now - weak_since_ > (lonely ? lonely_patience : patience) || wanted->link.band().count() > 0)
-            survey_.want(now, *wanted, lonely || solid.rank > best.rank + ranks_to_depend);
+        if (now - weak_since_ <= (lonely ? lonely_patience : patience) && wanted->link.band().count() == 0) continue;
+        const bool depends = lonely || solid.rank > best.rank + ranks_to_depend;
+        survey_.want(now, *wanted, depends);
+        if (depends && wanted->advert.rank > 0) listens_out_until_ = now + place_time;
     }
+    if (lonely && best.next != nullptr && best.rank > hopeless_ranks) listens_out_until_ = now + place_time;
     way_ = {};
     if (best.next == nullptr) return nullptr;
     const double rank =
@@ -169,6 +180,10 @@ bool Standby::repeats(Instant now) {
     for (Neighbour& neighbour : neighbours_.all()) {
         const double offered =
             way_without(neighbour.advert.pulse.gateway, own_, told_).rank + band_cost(neighbour.inward_margin_db);
+        // Its own channel may be dead for this link, and a visit finds it on another.
+        if (neighbour.is_unaware && !leads_out(neighbour) && offered < hopeless_ranks &&
+            neighbour.way_out.rank > hopeless_ranks && neighbour.way_out.rank != no_rank)
+            survey_.want(now, neighbour, true);
         neighbour.is_unaware = offered + hint_ranks < neighbour.way_out.rank;
         if (neighbour.is_unaware) greet(now, neighbour);
     }

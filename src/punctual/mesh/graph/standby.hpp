@@ -17,6 +17,8 @@ public:
     /// Until `review` is next called.
     void rest() { due_ = never; }
     [[nodiscard]] WayOut told() const { return told_; }
+    /// A node that lives on weak links may be needed by one that can't reach it on its own channel.
+    [[nodiscard]] Instant listens_out_until() const { return listens_out_until_; }
 
     /// Beacons are lost, so those to whom the way matters get a hello of their own, until they acknowledge one.
     [[nodiscard]] Instant hello_due() const { return hello_at_; }
@@ -56,6 +58,7 @@ private:
     Instant due_ = never;
     Instant hello_at_ = never;
     Instant weak_since_ = never;  ///< Its best hope has been a weak link.
+    Instant listens_out_until_ = Instant::min();
     Duration repeat_gap_{};
     Instant repeat_at_ = Instant::min();
     bool greeting_ = false;

@@ -90,7 +90,8 @@ std::optional<Survey::Probe> Survey::take(Instant now) {
     }
     if (to == nullptr) return std::nullopt;
     visit_ = {channel_after(*to), to->visits.depends && to->link.band().is_known() && !to->link.band().is_hopeless()};
-    const bool calls = to->visits.failures % 2 == 1 && now < to->listens_out_until;
+    // It may be listening out unasked.
+    const bool calls = to->visits.failures % 2 == 1;
     return Probe{to,
                  kept_   ? kept_->channel
                  : calls ? call_channel(band_, now - to->lifetime.began)
@@ -104,7 +105,7 @@ bool Survey::on_try(Instant now, const Try& ended) {
     Neighbour& neighbour = *ended.to;
     Neighbour::Visits& visits = neighbour.visits;
     if (kept_ && ended.went && ended.started_at < kept_->from + meeting_time / 2)
-        neighbour.link.band().add(ended.arrived ? std::optional(ended.margin_db) : std::nullopt);
+        neighbour.link.band().add(kept_->channel, ended.arrived ? std::optional(ended.margin_db) : std::nullopt);
     if (ended.arrived) {
         visits.failures = 0;
         if (visit->depends) neighbour.listens_out_until = now + listening_out_life;
@@ -112,7 +113,7 @@ bool Survey::on_try(Instant now, const Try& ended) {
         const BandSamples& band = neighbour.link.band();
         const bool done = visits.depends ? band.is_sure() && visit->depends : band.is_known();
         visits.due = now + (done ? visit_gap : sample_gap);
-    } else if (!kept_ && ++visits.failures % 2 == 1 && now < neighbour.listens_out_until) {
+    } else if (!kept_ && ++visits.failures % 2 == 1) {
         visits.due = now + until_call(now - neighbour.lifetime.began);
     } else if (!kept_) {
         const int doublings = std::clamp(visits.failures / failures_to_double - 2, 0, 6);

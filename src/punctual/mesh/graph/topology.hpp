@@ -74,6 +74,10 @@ public:
     [[nodiscard]] bool is_stranded(Instant now, const Neighbour& parent, bool appointed) const;
     /// The parent in the backbone has long answered no try by contention.
     void on_parent_silent(Instant now, const Neighbour& parent);
+    /// Others may have to call it on any channel, and can't ask for that first.
+    [[nodiscard]] Instant listens_out_until() const {
+        return std::max(uplinks_.turnover().listens_out_until(), standby_.listens_out_until());
+    }
     Uplinks& uplinks() { return uplinks_; }
     Downlinks& downlinks() { return downlinks_; }
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "punctual/mesh/graph/survey.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -20,6 +22,16 @@ constexpr int most_rise = 12 * rank_per_hop;
 constexpr Duration turning_time = 150ms;
 /// Its old price leads to the dead gateway, so it counts as dear until it has told a new one.
 constexpr std::uint8_t unknown_price = 200;
+/// A child calls its planned parent on a weaker link. The parent measures a little differently, and allows for that.
+constexpr double unfading_db = 14;
+constexpr double unlike_ends_db = 2;
+/// A plan is dropped for a way that has a link of this margin, and is better by so many ranks.
+constexpr double solid_db = 6.5;
+constexpr int plain_gain = 6 * rank_per_hop;
+
+double margin_db_of(const Neighbour& neighbour) {
+    return std::min<double>(neighbour.inward_margin_db, neighbour.link.margin_db());
+}
 
 bool is_in(const GatewayNews::Names& names, GatewayName name) { return std::ranges::count(names, name) > 0; }
 
@@ -30,7 +42,21 @@ void Turnover::plan(GatewayName gateway, WayOut way) {
     way_ = way;
 }
 
+/// A plan rests while the air is crowded, but the neighbours' ways are still heard.
+void Turnover::amend_plan(const GatewayNews::Names& gone) {
+    WayOut best{.rank = static_cast<Rank>(std::max(way_.rank - plain_gain, 0))};
+    for (const Neighbour& neighbour : neighbours_.all()) {
+        const WayOut& way = neighbour.way_out;
+        const double rank = way.rank + band_cost(neighbour);
+        if (is_in(gone, neighbour.advert.pulse.gateway) && !is_in(gone, way.gateway) && way.via != self_ &&
+            margin_db_of(neighbour) >= solid_db && !neighbour.link.broken() && rank < best.rank)
+            best = {way.gateway, static_cast<Rank>(rank), neighbour.address};
+    }
+    if (best.gateway != 0) way_ = best;
+}
+
 bool Turnover::presume(Instant now, const GatewayNews::Names& gone) {
+    if (is_in(gone, gateway_)) amend_plan(gone);
     bool any = false;
     for (Neighbour& neighbour : gone.empty() ? std::span<Neighbour>() : neighbours_.all()) {
         if (neighbour.advert.rank == 0 || !is_in(gone, neighbour.advert.pulse.gateway)) continue;
@@ -40,6 +66,8 @@ bool Turnover::presume(Instant now, const GatewayNews::Names& gone) {
         if (!leads_out() && neighbour.address == way_.via && is_in(gone, gateway_))
             way = {way_.gateway, static_cast<Rank>(std::max<int>(way_.rank - 3 * rank_per_hop, rank_per_hop))};
         if (!leads_out()) continue;
+        if (way.via == self_ && margin_db_of(neighbour) < unfading_db + unlike_ends_db)
+            listens_out_until_ = now + turnover_time;
         neighbour.advert.rank = way.rank;
         neighbour.advert.hops = static_cast<std::uint8_t>(std::max(1, way.rank / (2 * rank_per_hop)));
         neighbour.advert.state[1] = unknown_price;
@@ -60,6 +88,8 @@ Neighbour* Turnover::parent(Instant now, const GatewayNews::Names& gone) {
         gateway_ = 0;
         began_ = hello_at_ = now;
         if (parent != nullptr) first_rank_ = parent->advert.rank;
+        if (parent != nullptr && first_rank_ > 0 && margin_db_of(*parent) < unfading_db)
+            parent->listens_out_until = std::max(parent->listens_out_until, now + turnover_time);
     }
     const auto is_silent = [&] {
         return parent->link.failures() >= failures_to_give_up &&

@@ -9,7 +9,7 @@ namespace punctual::mesh {
 /// that looks for ways at once makes loops, and follows whichever weak link happens to be up.
 class Turnover {
 public:
-    explicit Turnover(Neighbours& neighbours) : neighbours_(neighbours) {}
+    Turnover(Address self, Neighbours& neighbours) : self_(self), neighbours_(neighbours) {}
 
     /// What to do if `gateway` dies.
     void plan(GatewayName gateway, WayOut way);
@@ -30,12 +30,18 @@ public:
     [[nodiscard]] Instant began() const { return began_; }
     [[nodiscard]] bool is_under_way(Instant now) const;
     [[nodiscard]] bool keeps_to_plan(Instant now) const { return keeps_ && is_under_way(now); }
+    /// A planned link may be faded on the parent's own channel just then, so that one listens out for its new child.
+    [[nodiscard]] Instant listens_out_until() const { return listens_out_until_; }
 
 private:
+    void amend_plan(const GatewayNews::Names& gone);
+
+    Address self_;
     Neighbours& neighbours_;
     GatewayName gateway_ = 0;
     WayOut way_;
     Instant began_ = Instant::min();
+    Instant listens_out_until_ = Instant::min();
     bool keeps_ = false;
     int first_rank_ = 0;  ///< The parent's.
     Instant hello_at_ = never;

@@ -87,7 +87,7 @@ private:
     Address self_;
     Neighbours& neighbours_;
     Random& random_;
-    Turnover turnover_{neighbours_};
+    Turnover turnover_{self_, neighbours_};
     bool by_band_ = false;
     Rank rank_ = no_rank;
     std::uint8_t hops_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "punctual/mesh/frame/upkeep.hpp"
@@ -31,6 +32,7 @@ public:
     /// Whether a visitor is about to send, on the channel that it named.
     [[nodiscard]] bool meets(Instant now) const { return now < meets_until_; }
     void on_visit(Instant now, Visit visit);
+    void listen_out(Instant until) { listens_until_ = std::max(listens_until_, until); }
     [[nodiscard]] Tuning tuning(Instant now, std::span<const Channel> band, Duration uptime) const;
 
 private:

@@ -55,12 +55,15 @@ double hoped_rank_through(const Neighbour& neighbour) {
 bool Neighbours::greet(Instant now, Address sender, const Packet& packet, Instant built_at, double margin_db, Need need,
                        bool way_out) {
     const Hello& hello = *packet.hello;
+    std::optional<Neighbour> moved;
     if (const Neighbour* known = find(sender)) {
         // A restart may move the frame counter by any amount.
         const bool newer = hello.epoch == known->lifetime.epoch ? counter_after(packet.counter, known->hello_counter)
                                                                 : epoch_after(hello.epoch, known->lifetime.epoch);
         // If the later life no longer answers, this may be no old beacon but a node whose boot counter has gone back.
         if (!newer && !known->link.broken()) return false;
+        if (!known->stranger && known->advert.rank > 0 && !hello.channels[known->channel - first_channel])
+            moved = *known;
         // A stranger applies for a place again, with the claim that it had.
         if (known->stranger && known->way_down_until > now) need = Need::best_way_down;
         std::erase_if(strangers_, [&](const Neighbour& old) { return old.address == sender; });
@@ -88,6 +91,13 @@ bool Neighbours::greet(Instant now, Address sender, const Packet& packet, Instan
             neighbour.link = LinkEstimate(now, margin_db);
         neighbour.lifetime = lifetime;
         neighbour.doubted = false;
+        // What is known of the whole band holds wherever the neighbour listens.
+        if (moved) {
+            neighbour.link.band() = moved->link.band();
+            neighbour.listens_out_until = moved->listens_out_until;
+            neighbour.way_out_until = moved->way_out_until;
+            neighbour.inward_margin_db = moved->inward_margin_db;
+        }
         if (packet.advert.rank != no_rank && packet.offers.empty()) neighbour.way_out = hello.way_out;
         neighbour.root_channels = hello.root_channels;
         neighbour.hello_counter = packet.counter;

@@ -89,6 +89,8 @@ public:
 
     /// Calls back a device's frame if it is not on the air yet, unless it has an appointment.
     void call_back();
+    /// Until then, whether or not a visitor has asked for it.
+    void listen_out(Instant until) { call_ear_.listen_out(until); }
 
     /// Has the first radios listen on these channels.
     void listen(const std::vector<Channel>& channels);
