@@ -11,4 +11,4 @@ Found by the herding figure. A model that traced it saw the collapses where two 
 
 It was undone. Why it failed was not traced: the relays may not know each other, or their children may miss the news of a move.
 
-**Test.** None in the suite: seeds 2 and 8 of that plant show it.
+**Test.** `test_herding.py`, expected to fail.

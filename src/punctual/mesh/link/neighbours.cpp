@@ -62,8 +62,7 @@ bool Neighbours::greet(Instant now, Address sender, const Packet& packet, Instan
                                                                 : epoch_after(hello.epoch, known->lifetime.epoch);
         // If the later life no longer answers, this may be no old beacon but a node whose boot counter has gone back.
         if (!newer && !known->link.broken()) return false;
-        if (!known->stranger && known->advert.rank > 0 && !hello.channels[known->channel - first_channel])
-            moved = *known;
+        if (known->link.band().count() > 0 && !hello.channels[known->channel - first_channel]) moved = *known;
         // A stranger applies for a place again, with the claim that it had.
         if (known->stranger && known->way_down_until > now) need = Need::best_way_down;
         std::erase_if(strangers_, [&](const Neighbour& old) { return old.address == sender; });
@@ -156,6 +155,8 @@ void Neighbours::turn_away(Instant now, Neighbour neighbour) {
     neighbour.stranger = true;
     neighbour.link = LinkEstimate(now, strangers_margin_db);
     neighbour.inward_margin_db = strangers_margin_db;
+    // Doubling would take it past its limit.
+    if (2 * strangers_.size() > most_strangers_) strangers_.reserve(most_strangers_);
     strangers_.push_back(neighbour);
 }
 

@@ -1,0 +1,28 @@
+"""Three hundred sensors that see the same few relays, and all begin to send twice as fast."""
+import os
+import tempfile
+import unittest
+from pathlib import Path
+
+from figures.first_version import KeptFigures
+from figures.jobs import PUNCTUAL, Job
+from figures.lab import Lab
+from figures.study import Study
+from plantgen import scenarios
+from plantgen.files import read_plant
+
+
+class HerdingTest(unittest.TestCase):
+    @unittest.expectedFailure
+    def test_known_issue_busy_relays_collapse_when_their_load_doubles(self) -> None:
+        """About every second seed shows it, and the first that does ends the test."""
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        lab = Lab(Path(os.environ["PUNCTUAL"]), folder / "cache", KeptFigures(folder / "none.json"), cores=1)
+        study = Study(lab, folder, folder, [])
+        plant = study.make_plant("herd", "herd", "--period-ms=1000")
+        alarm = study.make_scenario(plant, "doubled", scenarios.scenario(
+            "The load doubles.", scenarios.alarms(read_plant(plant).flows, 60, 60, 500), until_s=120, tail_s=3))
+        for seed in range(1, 21):
+            jobs = [Job(PUNCTUAL, plant, alarm, seed)]
+            lab.run(jobs)
+            self.assertGreater(lab.runs(jobs)[0].summary["promised_share"], 0.99, f"seed {seed}")
