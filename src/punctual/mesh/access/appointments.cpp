@@ -39,7 +39,9 @@ std::size_t Appointments::bits_in(int length) {
 }
 
 Appointments::Appointments(Instant now, const Neighbour& parent, Channel home, ChannelSet band, Random& random)
-    : home_(parent.channel), surveyed_(parent.link.band().is_known()), record_(band_margin_db_of(parent), band, crowded_channels(parent, band), random) {
+    : home_(parent.channel),
+      surveyed_(parent.link.band().is_known()),
+      record_(band_margin_db_of(parent), band, crowded_channels(parent, band), random) {
     const BandSamples& surveyed = parent.link.band();
     for (std::size_t bit = 0; bit < channel_count; ++bit) {
         const auto channel = static_cast<Channel>(first_channel + bit);

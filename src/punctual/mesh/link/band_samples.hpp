@@ -16,8 +16,8 @@ public:
     /// Nothing if the frame was lost.
     void add(Channel channel, std::optional<double> margin_db) {
         const double sample_db = std::min(margin_db.value_or(lost_db), most_db);
-        channels_.at(channel - first_channel) =
-            static_cast<std::int8_t>(std::lround(sample_db + channel_db(channel).value_or(sample_db)) - unsampled_half_db);
+        channels_.at(channel - first_channel) = static_cast<std::uint8_t>(
+            std::lround(sample_db + channel_db(channel).value_or(sample_db)) - unsampled_half_db);
         ++count_;
         mean_db_ += static_cast<float>((margin_db.value_or(lost_db) - mean_db_) / std::min(count_, longest_memory));
     }
@@ -56,7 +56,7 @@ private:
     static constexpr std::uint32_t enough = 12;
     static constexpr std::uint32_t longest_memory = 32;
 
-    std::array<std::int8_t, channel_count> channels_{};
+    std::array<std::uint8_t, channel_count> channels_{};
     float mean_db_ = 0;
     std::uint32_t count_ = 0;
 };
