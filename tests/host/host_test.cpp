@@ -178,6 +178,65 @@ TEST_F(Wires, TakeRightsFromTheCertificate) {
     EXPECT_FALSE(gateway.peer.may_command || gateway.peer.gateway);
 }
 
+/// The fixture's client is a second gateway here.
+class PairedWires : public Wires {
+protected:
+    /// With no address, it dials a port on which nothing listens.
+    void pair(bool first_has_address, bool second_has_address) {
+        gateway.wire.pair("GW-1", "GW-2",
+                          net::tls_connector(loop, net::issue(authority, identity),
+                                             (first_has_address ? second_port : dead_port).endpoint(), second));
+        client.wire.pair("GW-2", "GW-1",
+                         net::tls_connector(loop, net::issue(authority, second),
+                                            (second_has_address ? port : dead_port).endpoint(), identity));
+    }
+    void expect_one_link() {
+        const auto links = [](const End& end) {
+            return std::ranges::count(end.log, "up") - std::ranges::count(end.log, "down");
+        };
+        const net::Ticker talk(loop, 10ms, [&] {
+            gateway.say("from 1");
+            client.say("from 2");
+        });
+        EXPECT_TRUE(loop.run_until(
+            [&] {
+                return links(gateway) == 1 && links(client) == 1 && gateway.log.back() == "from 2" &&
+                       client.log.back() == "from 1";
+            },
+            30s));
+    }
+
+    net::Identity second{"GW-2", net::Rights::gateway, Address{8}};
+    net::PortReservation second_port;
+    net::PortReservation dead_port;
+    std::function<void(std::unique_ptr<net::Link>)> at_second = [this](auto link) {
+        client.wire.accept(std::move(link));
+    };
+    std::unique_ptr<net::Pending> second_listener = net::listen_tls(
+        loop, net::issue(authority, second), second_port.endpoint(), [this](auto link) { at_second(std::move(link)); });
+};
+
+TEST_F(PairedWires, NeedOnlyTheFirstToKnowAnAddress) {
+    pair(true, false);
+    expect_one_link();
+}
+
+TEST_F(PairedWires, NeedOnlyTheSecondToKnowAnAddress) {
+    pair(false, true);
+    expect_one_link();
+}
+
+TEST_F(PairedWires, ThatCrossLeaveOne) {
+    std::unique_ptr<net::Link> slow;
+    at_second = [&](auto link) { slow = std::move(link); };
+    pair(true, true);
+    // The second has not seen the first's link, so it dials. The first turns that away.
+    ASSERT_TRUE(loop.run_until([&] { return slow && !client.log.empty(); }, 30s));
+    at_second = [this](auto link) { client.wire.accept(std::move(link)); };
+    at_second(std::move(slow));
+    expect_one_link();
+}
+
 TEST_F(Wires, AreNotForADeviceHost) {
     dial_as(net::Rights::device_host);
     ASSERT_TRUE(told(client, 2));

@@ -72,6 +72,19 @@ class RenamedGateways(LiveTest):
         (self.scratch / "backup").rename(folder)
         self.run_gateways()
 
+    def test_a_backup_links_to_a_newer_gateway_that_is_the_only_one_in_reach(self) -> None:
+        folder = self.state / "gateways/GW-2"
+        shutil.copytree(folder, self.scratch / "backup")
+        self.rename(0)
+        for gateway in self.run_gateways():
+            self.finish(gateway, interrupt=True)
+        shutil.rmtree(folder)
+        (self.scratch / "backup").rename(folder)
+        port = self.free_port()
+        self.start("gateway", folder, f"--metrics={port}")
+        self.start("gateway", self.state / "gateways" / self.names[0])
+        eventually(lambda: is_one("serving", port))
+
     def test_a_start_that_finds_its_port_taken_puts_nothing_in_doubt(self) -> None:
         with socket.create_server(("127.0.0.1", 0)) as taken:
             for name in GATEWAYS[:2]:
@@ -102,7 +115,12 @@ class RenamedGateways(LiveTest):
 
 
 def has_caught_up(port: int) -> bool:
+    return is_one("caught_up", port)
+
+
+def is_one(metric: str, port: int) -> bool:
+    name = f"punctual_gateway_{metric}".encode()
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with contextlib.suppress(OSError), opener.open(f"http://127.0.0.1:{port}/metrics", timeout=5) as page:
-        return any(line.startswith(b"punctual_gateway_caught_up") and float(line.split()[-1]) == 1 for line in page)
+        return any(line.startswith(name) and float(line.split()[-1]) == 1 for line in page)
     return False

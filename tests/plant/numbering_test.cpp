@@ -94,6 +94,15 @@ TEST_F(RunningPlant, NeverGivesARetiredNumberToAnotherName) {
     EXPECT_EQ(now.flows[0].spec.loop, 3);
 }
 
+TEST(Lineage, TakesOnlyAListedOrANewerAddressForAGateway) {
+    Directory lists;
+    lists.devices = {{.address = Address{0}, .role = Role::gateway}, {.address = Address{2}, .role = Role::sensor}};
+    lists.past.devices = {{.address = Address{3}}};
+    lists.past.departures = {{.address = Address{4}}};
+    for (std::uint16_t address = 0; address < 7; ++address)
+        EXPECT_EQ(may_be_a_gateway(lists, Address{address}), address == 0 || address > 4) << address;
+}
+
 TEST_F(RunningPlant, NeverBringsBackARevokedKey) {
     apply("A,sensor,1,1\n", "");
     EXPECT_THAT(apply("A,sensor,1,1,1\n", ""), ElementsAre("~ device A: hardware 0 -> 1"));

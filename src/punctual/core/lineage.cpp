@@ -135,6 +135,15 @@ void inherit_departures(Directory& next, const Directory& before) {
     add_departures(next.past.departures, gone);
 }
 
+bool may_be_a_gateway(const Directory& directory, Address address) {
+    const auto listed = std::ranges::find(directory.devices, address, &DeviceEntry::address);
+    if (listed != directory.devices.end()) return listed->role == Role::gateway;
+    // Addresses are given out in order, so a gap is one that was removed before the past was kept.
+    const auto earlier = [&](const auto& node) { return node.address < address; };
+    return std::ranges::all_of(directory.devices, earlier) && std::ranges::all_of(directory.past.devices, earlier) &&
+           std::ranges::all_of(directory.past.departures, earlier);
+}
+
 std::vector<std::string> replace_revoked_keys(Directory& next, const Directory& before) {
     std::unordered_map<Address, std::uint32_t> least;
     for (const DeviceEntry& device : before.devices) least.emplace(device.address, device.hardware);

@@ -17,6 +17,17 @@ constexpr std::size_t max_links = 768;
 constexpr std::size_t max_links_for_readers = 512;
 /// A peer of another version keeps dialling, and speaks first each time.
 constexpr Duration stranger_memory = 3s;
+/// About a second of the other's tries, so that links seldom cross.
+constexpr int turns_to_wait = 10;
+
+/// An attempt that is not made.
+struct Forgone final : net::Pending {
+    Forgone(net::Loop& loop, const net::OnConnect& answer)
+        : timer(loop, [answer] { answer(nullptr, "the other end is to dial"); }) {
+        timer.set_after(0us);
+    }
+    net::Timer timer;
+};
 
 Peer peer_of(const net::Identity& identity) {
     const bool commands = identity.rights == net::Rights::commander;
@@ -41,6 +52,7 @@ struct LinkWire::Connection {
     Peer peer;
     net::Link* link = nullptr;  ///< Null once it has closed.
     std::function<void()> hang_up;
+    bool dialled = false;
     bool held = true;
     bool announced = false;
     bool doomed = false;
@@ -61,7 +73,7 @@ void LinkWire::accept(std::unique_ptr<net::Link> link) {
     net::Link& kept = *(accepted_[id] = std::move(link));
     kept.start({[this, id](ByteView message) { on_message(id, message); },
                 [this, id](const std::string& /*reason*/) { on_close(id); }});
-    add(kept, [this, id] { on_close(id); });
+    add(kept, false, [this, id] { on_close(id); });
 }
 
 void LinkWire::dial(net::Connector connector) {
@@ -69,23 +81,57 @@ void LinkWire::dial(net::Connector connector) {
     const auto id = std::make_shared<LinkId>();
     dialer = std::make_unique<net::Dialer>(
         waker_.loop(), std::move(connector),
-        net::Dialer::Handlers{
-            [this, id, &dialer] { *id = add(*dialer->link(), [&dialer] { dialer->drop("closed from this end"); }); },
-            [this, id](ByteView message) { on_message(*id, message); }, [this, id] { on_close(*id); }});
+        net::Dialer::Handlers{[this, id, &dialer] {
+                                  *id = add(*dialer->link(), true, [&dialer] { dialer->drop("closed from this end"); });
+                              },
+                              [this, id](ByteView message) { on_message(*id, message); },
+                              [this, id] { on_close(*id); }});
 }
 
-LinkId LinkWire::add(net::Link& link, std::function<void()> hang_up) {
+void LinkWire::pair(const std::string& own_name, const std::string& name, net::Connector connector) {
+    dials_first_[name] = name < own_name;
+    if (own_name < name) return dial(std::move(connector));
+    dial([this, name, connector = std::move(connector),
+          waited = 0](net::OnConnect answer) mutable -> std::unique_ptr<net::Pending> {
+        waited = links_to(name).empty() ? std::min(waited + 1, turns_to_wait) : 0;
+        if (waited < turns_to_wait) return std::make_unique<Forgone>(waker_.loop(), answer);
+        return connector(std::move(answer));
+    });
+}
+
+std::vector<LinkId> LinkWire::links_to(const std::string& gateway) const {
+    return ids_where(connections_, [&](const Connection& connection) {
+        return connection.peer.gateway && connection.peer.name == gateway && connection.link != nullptr &&
+               !connection.doomed;
+    });
+}
+
+void LinkWire::keep_one(LinkId newest) {
+    const Connection& connection = *connections_.at(newest);
+    const auto partner = dials_first_.find(connection.peer.name);
+    if (!connection.peer.gateway || partner == dials_first_.end()) return;
+    for (const LinkId id : links_to(partner->first)) {
+        if (id == newest) continue;
+        const bool crossed = connections_.at(id)->dialled != connection.dialled;
+        close(crossed && connection.dialled == partner->second ? newest : id);
+    }
+}
+
+LinkId LinkWire::add(net::Link& link, bool dialled, std::function<void()> hang_up) {
     const LinkId id{++last_id_};
     connections_[id] =
-        std::make_unique<Connection>(Connection{peer_of(link.peer().value()), &link, std::move(hang_up)});
-    if (!cut_off_(connections_[id]->peer)) release(id);
+        std::make_unique<Connection>(Connection{peer_of(link.peer().value()), &link, std::move(hang_up), dialled});
+    keep_one(id);
+    if (!connections_[id]->doomed && !cut_off_(connections_[id]->peer)) release(id);
     return id;
 }
 
 void LinkWire::hold(std::function<bool(const Peer&)> cut_off) {
     cut_off_ = std::move(cut_off);
     for (const auto& [id, connection] : connections_) connection->held |= cut_off_(connection->peer);
-    const auto freed = [this](const Connection& connection) { return connection.held && !cut_off_(connection.peer); };
+    const auto freed = [this](const Connection& connection) {
+        return connection.held && !connection.doomed && !cut_off_(connection.peer);
+    };
     for (const LinkId id : ids_where(connections_, freed)) release(id);
 }
 

@@ -21,6 +21,9 @@ public:
     void accept(std::unique_ptr<net::Link> link);
     /// Keeps a link up for as long as this lives.
     void dial(net::Connector connector);
+    /// Keeps one link up between two gateways, of which either may lack the other's address. The one with the earlier
+    /// name dials, and the other if no call comes. Of two links, both keep the earlier name's.
+    void pair(const std::string& own_name, const std::string& name, net::Connector connector);
     /// Plays a partition: all that passes to or from these peers, their coming and going too, waits until a later
     /// call no longer names them.
     void hold(std::function<bool(const Peer&)> cut_off);
@@ -45,7 +48,10 @@ private:
         net::MachineTime heard_at;
     };
 
-    LinkId add(net::Link& link, std::function<void()> hang_up);
+    LinkId add(net::Link& link, bool dialled, std::function<void()> hang_up);
+    [[nodiscard]] std::vector<LinkId> links_to(const std::string& gateway) const;
+    /// Closes the link, or the others to its gateway.
+    void keep_one(LinkId newest);
     void on_message(LinkId id, ByteView message);
     void on_close(LinkId id);
     void keep(Connection& connection, std::vector<std::vector<std::uint8_t>>& queue, ByteView message);
@@ -60,6 +66,7 @@ private:
     std::map<LinkId, std::unique_ptr<net::Link>> accepted_;
     std::list<std::unique_ptr<net::Dialer>> dialers_;
     std::map<std::string, Stranger> strangers_;
+    std::map<std::string, bool> dials_first_;  ///< Of each gateway that it is paired with, whether that one does.
     net::Timer closer_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "punctual/core/lineage.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/live/folder_mark.hpp"
 #include "punctual/live/revoked_list.hpp"
@@ -21,15 +22,6 @@ constexpr std::string_view place_file = "place";
 constexpr std::size_t place_bytes = 1 << 20;
 /// The longest that it waits for its commands to go, and then for its readings to reach two disks.
 constexpr Duration parting_time = 20ms;
-
-/// Of each pair, the lower dials: the one that joined the plant later, since a backup of the other may lack its
-/// address. Otherwise the one with the earlier name.
-std::pair<int, std::string> dialling_order(const Directory& directory, const std::string& name) {
-    const auto node = std::ranges::find(directory.devices, name, &DeviceEntry::name);
-    const bool added =
-        node != directory.devices.end() && node->address >= directory.past.named_from.value_or(broadcast);
-    return {added ? -number(node->address) : 0, name};
-}
 
 }  // namespace
 
@@ -65,8 +57,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
     radios_.serve(gateway_);
     wire_.serve(gateway_);
     for (const auto& [name, endpoint] : access.addresses.gateways) {
-        if (dialling_order(setup.directory, name_) < dialling_order(setup.directory, name))
-            wire_.dial(client::gateway_connector(loop, access, name));
+        if (name != name_) wire_.pair(name_, name, client::gateway_connector(loop, access, name));
     }
     if (settings.metrics) metrics_ = std::make_unique<MetricsServer>(*settings.metrics, name_);
     report_disk();
@@ -236,11 +227,13 @@ void GatewayNode::post(SqliteStore::Answer answer) {
 
 void GatewayNode::admit(std::unique_ptr<net::Link> link) {
     const net::Identity peer = link->peer().value();
-    const auto is_peer = [&](const DeviceEntry& node) {
-        return node.role == Role::gateway && node.address == peer.address;
-    };
-    if (peer.rights != net::Rights::gateway || std::ranges::any_of(gateway_.directory().devices, is_peer)) {
+    if (peer.rights != net::Rights::gateway || may_be_a_gateway(gateway_.directory(), peer.address)) {
         wire_.accept(std::move(link));
+    } else if (turned_away_.insert(peer.name).second) {
+        say(fmt::format(
+            "it turns {} away, which its lists have as removed. If that has been put back since, start a gateway that "
+            "knows, or copy this one's files from the state folder again",
+            peer.name));
     }
 }
 

@@ -58,6 +58,7 @@ private:
     SetupWatch setup_;
     std::string list_trouble_;  ///< Why its list of revoked clients can't be read.
     std::string limit_trouble_;
+    std::set<std::string> turned_away_;
     bool putting_away_ = false;
     Duration clock_step_{};
     GatewayFigures figures_;
