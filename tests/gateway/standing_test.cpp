@@ -36,6 +36,34 @@ TEST(Standing, ARestoreCausesNoLossAndALaterCleanStopNoDoubt) {
     EXPECT_TRUE(called_whole(cluster));
 }
 
+TEST(Standing, ABackupThatIsOlderThanAPeersDiskCausesNoLoss) {
+    Cluster cluster(3);
+    cluster.run_with_readings(2s, 10ms);
+    const Backup backup = back_up(cluster, 0);
+    back_up(cluster, 1);
+    cluster.stop(1);
+    cluster[1].disk = {};
+    cluster.start(1);
+    cluster.run_for(5s);
+    back_up(cluster, 1);
+    restore(cluster, 0, backup);
+    cluster.start(0);
+    cluster.run_for(5s);
+    for (const std::size_t gateway : {0, 1, 2}) EXPECT_EQ(cluster[gateway].counters().possible_losses, 0);
+    EXPECT_TRUE(called_whole(cluster));
+}
+
+TEST(Standing, ABackupThatIsAHundredOfAPeersRestartsOldCausesNoLoss) {
+    Cluster cluster(3);
+    cluster.run_with_readings(2s, 10ms);
+    const Backup backup = back_up(cluster, 0);
+    for (int night = 0; night < 100; ++night) back_up(cluster, 1);
+    restore(cluster, 0, backup);
+    cluster.start(0);
+    cluster.run_for(5s);
+    EXPECT_TRUE(called_whole(cluster));
+}
+
 TEST(Standing, AStopOfTheWholePlantCausesNoDoubt) {
     Cluster cluster(5);
     cluster.run_with_readings(5s, 10ms);
@@ -176,6 +204,44 @@ TEST_P(DamageAndANewDisk, AreALossIfNoCopyIsLeft) {
     if (GetParam() == 2) return expect_a_loss_on_record(cluster);
     EXPECT_EQ(cluster.on_disk(1).size(), cluster.heard.size());
     EXPECT_TRUE(called_whole(cluster));
+}
+
+struct DamageOnEveryDisk : ::testing::Test {
+    DamageOnEveryDisk() {
+        cluster.run_with_readings(5s, 10ms);
+        flip_bits();
+        for (const std::size_t gateway : {0, 1}) cluster.history(gateway);
+        cluster.run_for(3s);
+    }
+    void flip_bits() {
+        for (const std::size_t gateway : {0, 1}) {
+            for (LogPosition entry = 10; entry < 100; ++entry) cluster[gateway].disk.entries.at(entry).at(8) ^= 1;
+        }
+    }
+    void expect_metrics(bool sound) {
+        for (const std::size_t gateway : {0, 1}) {
+            EXPECT_EQ(cluster[gateway].counters().caught_up, sound);
+            EXPECT_EQ(cluster[gateway].counters().possible_losses, sound ? 0 : 1);
+        }
+    }
+
+    Cluster cluster{2};
+};
+
+TEST_F(DamageOnEveryDisk, ShowsInTheMetrics) {
+    cluster.run_for(20s);
+    expect_metrics(false);
+    EXPECT_FALSE(called_whole(cluster));
+}
+
+TEST_F(DamageOnEveryDisk, ThatPassesLeavesNoTrace) {
+    flip_bits();
+    cluster.run_for(10s);
+    expect_metrics(true);
+    for (const std::size_t gateway : {0, 1}) back_up(cluster, gateway);
+    const Answer answer = ask_all(cluster);
+    EXPECT_TRUE(answer.whole);
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
 }
 
 class DamageFoundAtTheStart : public ::testing::TestWithParam<int> {

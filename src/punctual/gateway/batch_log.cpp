@@ -310,7 +310,31 @@ void BatchLog::on_read(Instant now, const std::vector<StoreEntry>& entries) {
         if (read.flow || read.extent.to != segment->to) return this->read(extent_of(*segment), {}, read.on_read);
         forget_unreadable(*segment, batches, bytes);
     }
+    if (!damage_.batches.empty() && !read.flow) {
+        const Segment* all = index_.last_below(read.extent.from + 1);
+        if (all != nullptr && all->from == read.extent.from && all->to == read.extent.to)
+            recall_readable(*all, batches, bytes);
+    }
     read.on_read(now, batches);
+}
+
+// A read may have failed for only a moment, and no peer may have another copy.
+void BatchLog::recall_readable(const Segment& listed, const std::vector<wire::Batch>& readable, std::uint64_t bytes) {
+    Holdings found;
+    for (const wire::Batch& batch : readable) {
+        if (damage_.batches.contains(batch.id) && !holdings_.contains(batch.id)) found.add(batch.id);
+    }
+    if (found.empty() || closed_) return;
+
+    holdings_.add(found);
+    damage_.batches.remove(found);
+    set_note(damage_note, damage_.batches.empty() ? Buffer{} : to_note(damage_));
+
+    Segment segment = index_.take(listed);
+    segment.batches.add(found);
+    segment.bytes = bytes;
+    set_note(note_name(segment), to_note(segment));
+    index_.add(std::move(segment));
 }
 
 // What this disk no longer claims, repair brings back.

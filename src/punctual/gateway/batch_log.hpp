@@ -119,6 +119,7 @@ private:
     void plan_trim();
     void start_write(Instant now, StoreWrite write);
     void start_read();
+    void recall_readable(const Segment& listed, const std::vector<wire::Batch>& readable, std::uint64_t bytes);
     void forget_unreadable(const Segment& listed, const std::vector<wire::Batch>& readable, std::uint64_t bytes);
     /// Segments are listed by their rows' earliest times, so one that holds part of `span` overlaps this.
     [[nodiscard]] wire::TimeSpan widened(wire::TimeSpan span) const;

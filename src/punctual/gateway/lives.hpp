@@ -6,8 +6,8 @@
 
 namespace punctual {
 
-/// The lives of this gateway that its disk accounts for, and the last life that it has known each peer in. A peer that
-/// has known a life that the disk does not list shows that the disk has been replaced or put back.
+/// The lives of this gateway that its disk accounts for, and those that it has known each peer in. A peer that
+/// has last known a life that the disk does not list shows that the disk has been replaced or put back.
 class Lives {
 public:
     Lives(std::uint64_t life, const Notes& notes, BatchLog& log);
@@ -17,19 +17,20 @@ public:
     void on_offer(Address peer, const wire::Offer& offer);
 
     [[nodiscard]] bool accounts_for(std::uint64_t life) const;
-    /// Call it once the doubt that covers this life is noted.
-    void account_for(std::uint64_t life);
+    /// Call it once the doubt that covers these lives is noted. A backup of a peer may name any of them, not just the
+    /// last.
+    void account_for(const std::vector<std::uint64_t>& lives);
     [[nodiscard]] bool saved() const;
 
 private:
-    struct PeersLife {
+    struct PeersLives {
         Address peer{};
-        std::uint64_t life = 0;
-        static auto fields(auto& self) { return std::tie(self.peer, self.life); }
+        std::vector<std::uint64_t> lives;
+        static auto fields(auto& self) { return std::tie(self.peer, self.lives); }
     };
     struct Kept {
         std::vector<std::uint64_t> own;  ///< This life is the last.
-        std::vector<PeersLife> peers;
+        std::vector<PeersLives> peers;
         static auto fields(auto& self) { return std::tie(self.own, self.peers); }
     };
 

@@ -119,7 +119,8 @@ void Standing::on_offer(Address from, const wire::Offer& offer) {
 
 void Standing::check_lives(Address from, const wire::Offer& offer) {
     lives_.on_offer(from, offer);
-    const bool unknown_life = offer.receivers_life && !lives_.accounts_for(*offer.receivers_life);
+    const bool knows_a_life = !offer.receivers_lives.empty();
+    const bool unknown_life = knows_a_life && !lives_.accounts_for(offer.receivers_lives.back());
     // A peer that has only just been upgraded knows no lives, but may hold their batches.
     const auto earlier_life = [&](const Holdings::Stream& stream) {
         return stream.id.origin == own_.origin && stream.id != own_;
@@ -128,12 +129,12 @@ void Standing::check_lives(Address from, const wire::Offer& offer) {
         begin_doubt();
     }
     // A closed disk takes no note, so the peer has to tell the next start too.
-    if (unknown_life && !closed_) lives_.account_for(*offer.receivers_life);
+    if (unknown_life && !closed_) lives_.account_for(offer.receivers_lives);
     if (trust_ != Trust::unconfirmed) return;
     done_with_.insert(from);
     met_whole_ = met_whole_ || offer.trust == Trust::whole;
     met_empty_ = met_empty_ || (offer.trust == Trust::in_doubt && offer.doubt && offer.doubt->from == UtcTime{});
-    if (offer.trust == Trust::whole && offer.receivers_life && one_witness_will_do_) end_doubt();
+    if (offer.trust == Trust::whole && knows_a_life && one_witness_will_do_) end_doubt();
     conclude();
 }
 
@@ -187,6 +188,20 @@ bool Standing::awaits_anyone() const {
     return std::ranges::any_of(ring_.others(), [&](const Ring::Member& member) { return awaits(member.address); });
 }
 
+bool Standing::awaits_mending() const {
+    return !log_.damaged().empty() && std::ranges::none_of(losses_, [&](const wire::PossibleLoss& loss) {
+        return loss.first == loss.second && loss.span.joined(log_.damage().times) == loss.span;
+    });
+}
+
+// It is not put on record, which is for good: either disk may yet be read again, or be mended.
+std::size_t Standing::possible_losses() const {
+    const auto shares = [&](const auto& peer) { return peer.second.damage.batches.overlaps(log_.damaged()); };
+    return losses_.size() + (awaits_mending() && std::ranges::any_of(heard_, shares) ? 1 : 0);
+}
+
+bool Standing::caught_up() const { return trust_ == Trust::whole && departures_.open().empty() && !awaits_mending(); }
+
 void Standing::end_doubt() {
     if (trust_ == Trust::in_doubt) {
         for (const auto& [peer, heard] : heard_) record_damage(peer, heard.damage, doubt_);
@@ -195,7 +210,7 @@ void Standing::end_doubt() {
         record({{UtcTime{}, doubt_.to}, own_.origin, broadcast});
     }
     for (const std::uint64_t life : std::exchange(unknown_lives_, {})) {
-        if (!lives_.accounts_for(life)) lives_.account_for(life);
+        if (!lives_.accounts_for(life)) lives_.account_for({life});
     }
     trust_ = Trust::whole;
     log_.set_note(doubt_note, {});

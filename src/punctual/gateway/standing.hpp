@@ -51,6 +51,10 @@ public:
 
     [[nodiscard]] Trust trust() const { return trust_; }
     [[nodiscard]] const std::vector<wire::PossibleLoss>& losses() const { return losses_; }
+    /// Those, and one more while rows that are damaged here are damaged on a peer's disk too.
+    [[nodiscard]] std::size_t possible_losses() const;
+    /// It lacks nothing but what is on record as lost, and no gateway has lately left.
+    [[nodiscard]] bool caught_up() const;
     [[nodiscard]] bool awaits(Address peer) const { return trust_ != Trust::whole && !done_with_.contains(peer); }
     /// The names of the gateways that have left, and whose copies may not all have been made again.
     [[nodiscard]] std::vector<std::string> departed() const;
@@ -84,6 +88,8 @@ private:
     void record_damage(Address gateway, wire::Damage damage, const wire::TimeSpan& lost);
     void record(const wire::PossibleLoss& loss);
     [[nodiscard]] std::string trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const;
+    /// Part of this disk is damaged, and no loss on record says so.
+    [[nodiscard]] bool awaits_mending() const;
     [[nodiscard]] bool awaits_anyone() const;
     [[nodiscard]] std::string past_retention() const;
     [[nodiscard]] std::string in_words(const wire::PossibleLoss& loss) const;

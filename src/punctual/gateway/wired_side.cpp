@@ -107,8 +107,8 @@ void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
     counters.disk_fails = log.error().has_value();
     counters.clients = clients.all().size();
     const std::vector<std::string> departed = standing.departed();
-    counters.caught_up = standing.trust() == Standing::Trust::whole && departed.empty();
-    counters.possible_losses = standing.losses().size();
+    counters.caught_up = standing.caught_up();
+    counters.possible_losses = standing.possible_losses();
     counters.trouble = not_ready.empty() ? standing.trouble_in({UtcTime::min(), UtcTime::max()}) : not_ready;
     if (!directory.trouble().empty()) counters.trouble = directory.trouble();
     if (counters.trouble.empty() && log.health(now) == wire::DiskHealth::slow) counters.trouble = "its disk is slow";
@@ -137,9 +137,17 @@ void WiredSide::Parts::adopt(Instant now, const Directory& newer) {
 
 void WiredSide::Parts::spread_directory(Instant now) {
     const Directory& newer = directory.directory();
+    std::vector<LinkId> ignored;
+    for (const auto& [link, peer] : peer_links) {
+        if (ring.find(peer) == nullptr) ignored.push_back(link);
+    }
     ring.set_directory(newer);
     standing.set_directory(newer);
     for (const auto& [link, peer] : peer_links) ring.on_link_up(now, link, peer);
+    // Boot counts and blocks of serials are told only as a link comes up.
+    for (const LinkId link : ignored) {
+        if (ring.find(peer_links.at(link)) != nullptr) ports.wire.close(link);
+    }
     ports.mesh.set_directory(newer);
     ring.send_to_all(directory.stamp());
     // A gateway that was not listed until now has been ignored, and may have ignored this one.

@@ -119,8 +119,8 @@ struct Offer {
     Trimmed trimmed;
     /// The sender's last lives that its disk accounts for, ending with this one.
     std::vector<std::uint64_t> lives;
-    /// The last life that the sender has known the receiver in.
-    std::optional<std::uint64_t> receivers_life;
+    /// The receiver's, ending with the last that the sender has known it in.
+    std::vector<std::uint64_t> receivers_lives;
     /// Whether the sender's disk is whole, may be an old one that only looks whole, or is being caught up.
     enum class Trust : std::uint8_t { whole, unconfirmed, in_doubt } trust = Trust::whole;
     Misdated misdated;
@@ -133,7 +133,7 @@ struct Offer {
     }
     static auto fields(auto& self) {
         return std::tie(self.batches, self.doubt, self.losses, self.damage, self.trimmed, self.lives,
-                        self.receivers_life, self.trust, self.misdated, self.handing_out, self.departed);
+                        self.receivers_lives, self.trust, self.misdated, self.handing_out, self.departed);
     }
 };
 
