@@ -56,5 +56,41 @@ TEST_F(SlowLink, AMarkThatLayInASocketIsNotBelieved) {
     EXPECT_EQ(shown(admitted), admitted);
 }
 
+/// The first keeper has admitted the flow, and gone.
+struct NextKeeper : SlowLink {
+    NextKeeper() {
+        hear(4s, {0ms}, {row(1, admitted)});
+        tell();
+    }
+    void tell() {
+        FlowStatus change{.flow = flow, .state = admitted};
+        if (mirror.tells(change)) told.emplace_back(change).since = now;
+    }
+    void says(Duration span, Serial serial, FlowState state) {
+        for (const Instant end = now + span; now < end; now += 100ms) {
+            mirror.heard(now, {.keeper = 2, .sent_after = now});
+            const bool taken = mirror.take(now, 2, {flow, serial, number(state)});
+            if (mirror.review(now, true) || taken) tell();
+        }
+    }
+
+    std::vector<FlowStatus> told;
+};
+
+TEST_F(NextKeeper, ThatHasYetToDecideIsAMarkThatLasts) {
+    says(1s, 1, pending);
+    says(3s, 2, admitted);
+    ASSERT_EQ(told.size(), 3);
+    EXPECT_EQ(told[1].state, degraded);
+    EXPECT_NE(told[1].reason, "");
+    EXPECT_EQ(told[2].state, admitted);
+    EXPECT_GE(told[2].since - told[1].since, shortest_mark);
+}
+
+TEST_F(NextKeeper, ThatRefusesTheFlowMarksIt) {
+    says(3s, 1, refused);
+    EXPECT_EQ(told.back().state, degraded);
+}
+
 }  // namespace
 }  // namespace punctual::control

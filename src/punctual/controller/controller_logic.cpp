@@ -62,7 +62,7 @@ void Controller::Logic::advance(Instant now) {
     flows.review_due();
     around.thawing = false;
     if (next_beat_ <= around.now) beat();
-    if (around.claim_is_new) send_claims();
+    if (around.claim_is_new) send_claims(gather_claims());
     if (std::exchange(reviewed_takeover_, around.took_over) != around.took_over) flows.review_all();
     if (checkpoints.due() <= around.now) checkpoints.send();
 }
@@ -142,6 +142,7 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Claims& claims
     // A controller takes even an old claim as a reason to hold back.
     if (around.observer() && !claim_order_.is_news(around.now, claims)) return;
     around.others.on_claims(around.now, claims.instance);
+    if (!around.observer()) last_words_.on_claims(around.now, claims);
     for (const wire::Claim& claim : claims.claims) {
         if (control::ValveFlow* found = flows.find_valve(claim.flow)) {
             found->on_claim(claims.controller, claim);
@@ -282,13 +283,18 @@ void Controller::Logic::beat() {
     if (around.observer()) return;
     const bool is_back = watch_majority();
     if (around.others.review(around.now, majority_since_)) flows.review_all();
-    const bool has_valve = send_claims();
+    std::vector<wire::Claim> valves = gather_claims();
+    const bool has_valve = !valves.empty();
     const bool primary = around.config.role == ControllerRole::primary;
     // If it still has a valve, either nobody has stood in for it, or it will have to take that valve again.
     if (is_back && !has_valve) around.took_over = around.now;
     around.stands_by = !has_valve && (!primary || has_been_away_);
     around.keeper = has_valve || primary || around.others.all_gone();
-    if (around.keeper) around.notes.take_over(around.time_of_day(around.now));
+    if (around.keeper) {
+        around.notes.take_over(around.time_of_day(around.now));
+        restate_statuses(valves);
+    }
+    send_claims(std::move(valves));
     checkpoints.send();
     around.grants.flush(around.gateways);
     send_statuses();
@@ -344,21 +350,35 @@ FlowStatus Controller::Logic::status(FlowId id) const {
     return mirror_ && flow(id).is_open() ? mirror_->shown(flow(id).status()) : flow(id).status();
 }
 
-bool Controller::Logic::send_claims() {
+std::vector<wire::Claim> Controller::Logic::gather_claims() {
     around.claim_is_new = false;
-    wire::Claims claims{around.config.name, {}, around.config.instance, ++claims_sent_};
+    std::vector<wire::Claim> valves;
     for (control::ValveFlow* each : flows.valves()) {
         if (const auto claim = each->claim()) {
-            claims.claims.push_back(*claim);
+            valves.push_back(*claim);
         } else if (each->is_open()) {
             // Whether it may be taken also depends on the gateways, which are no event of the flow's.
             flows.review(*each);
         }
     }
+    return valves;
+}
+
+void Controller::Logic::send_claims(std::vector<wire::Claim> valves) {
+    wire::Claims claims{around.config.name, std::move(valves), around.config.instance, ++claims_sent_};
+    claims.keeper = around.keeper;
+    claims.written = around.notes.statuses_on_their_way();
     // Even with no valve, they show that this controller runs.
-    const std::size_t copies = std::max(least_copies, around.gateways.majority());
-    send_dated(around, copies, claims);
-    return !claims.claims.empty();
+    send_dated(around, std::max(least_copies, around.gateways.majority()), claims);
+}
+
+void Controller::Logic::restate_statuses(const std::vector<wire::Claim>& valves) {
+    const auto status_of = [this](FlowId id) {
+        const control::Flow* found = flows.find(id);
+        return found != nullptr && found->is_open() ? std::optional(found->status()) : std::nullopt;
+    };
+    last_words_.review(around.now, around.others, around.notes, valves, status_of,
+                       [this](FlowId id, Serial after) { flow(id).restate(after); });
 }
 
 control::Flow& Controller::Logic::flow(FlowId id) const {

@@ -6,6 +6,7 @@
 #include "punctual/controller/explain/hearsay.hpp"
 #include "punctual/controller/flow_table.hpp"
 #include "punctual/controller/history/history_reader.hpp"
+#include "punctual/controller/history/last_words.hpp"
 #include "punctual/controller/standby/checkpoint_writer.hpp"
 
 namespace punctual {
@@ -63,8 +64,9 @@ private:
     void send_statuses();
     /// Returns true if a majority of the gateways has just begun to answer.
     bool watch_majority();
-    /// Returns whether there were any.
-    bool send_claims();
+    std::vector<wire::Claim> gather_claims();
+    void send_claims(std::vector<wire::Claim> valves);
+    void restate_statuses(const std::vector<wire::Claim>& valves);
     void finish_round();
     /// Returns false, having called nobody, for a reading that has expired.
     bool tell(ControlListener& listener, control::Notice& notice);
@@ -77,6 +79,7 @@ private:
     Instant next_culprit_review_ = control::long_ago;
     std::optional<control::Mirror> mirror_;
     control::ClaimOrder claim_order_;
+    control::LastWords last_words_;
     std::uint64_t claims_sent_ = 0;
     std::ptrdiff_t answering_ = 0;    ///< Gateways, at the last beat.
     Instant majority_since_ = never;  ///< Since when one has answered at every beat.

@@ -462,24 +462,30 @@ void Flow::announce() {
     FlowStatus now = status();
     save();
     // That a valve is another controller's is no event in its history.
-    if (now.state != FlowState::refused || now.cause != Cause::other_controller) {
-        const UtcTime at = around_.time_of_day(now.since);
-        // History keeps one row for each serial, and any two controllers may see a change at once. So each has a place
-        // of its own in every millisecond. A primary's is never its standby's.
-        const auto microsecond = static_cast<Serial>(std::max(at.time_since_epoch(), 0us).count());
-        const Serial parity = around_.config.role == ControllerRole::primary ? 0 : 1;
-        const Serial place = (2 * around_.config.instance + parity) % note_places;
-        last_note_ = std::max(last_note_ + note_places, microsecond) / note_places * note_places + place;
-        wire::HistoryRow row{.flow = spec_.id,
-                             .kind = RowKind::status,
-                             .serial = last_note_,
-                             .at = at,
-                             .code = number(now.state),
-                             .text = now.reason};
-        around_.note(std::move(row));
-    }
+    if (now.state != FlowState::refused || now.cause != Cause::other_controller) write_row(now, now.since);
     if (!around_.observer()) around_.feed.add(now, last_note_);
     around_.notices.emplace_back(std::move(now));
+}
+
+void Flow::restate(Serial after) {
+    last_note_ = std::max(last_note_, after);
+    write_row(status(), around_.now);
+}
+
+void Flow::write_row(const FlowStatus& status, Instant when) {
+    const UtcTime at = around_.time_of_day(when);
+    // History keeps one row for each serial, and any two controllers may see a change at once. So each has a place
+    // of its own in every millisecond. A primary's is never its standby's.
+    const auto microsecond = static_cast<Serial>(std::max(at.time_since_epoch(), 0us).count());
+    const Serial parity = around_.config.role == ControllerRole::primary ? 0 : 1;
+    const Serial place = (2 * around_.config.instance + parity) % note_places;
+    last_note_ = std::max(last_note_ + note_places, microsecond) / note_places * note_places + place;
+    around_.note({.flow = spec_.id,
+                  .kind = RowKind::status,
+                  .serial = last_note_,
+                  .at = at,
+                  .code = number(status.state),
+                  .text = status.reason});
 }
 
 void Flow::save() {

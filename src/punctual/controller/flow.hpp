@@ -50,6 +50,8 @@ public:
     Instant review();
     /// Call it now and then. A mark is stated again if what lies behind it has changed.
     void review_culprit();
+    /// Writes its present state into the history again, behind another controller's row with that serial.
+    void restate(Serial after);
 
     [[nodiscard]] virtual FlowStatus status() const;
     [[nodiscard]] const FlowSpec& spec() const { return spec_; }
@@ -181,6 +183,7 @@ private:
     [[nodiscard]] std::optional<Culprit> find_culprit() const;
     [[nodiscard]] Grounds find_grounds() const;
 
+    void write_row(const FlowStatus& status, Instant when);
     void adopt(const FlowSpec& spec);
     void add_to_window(std::int64_t messages, std::int64_t misses);
     [[nodiscard]] int spent() const {

@@ -98,6 +98,14 @@ struct Claim {
     }
 };
 
+/// A change of status that a controller is putting into the history.
+struct WrittenStatus {
+    FlowId flow{};
+    Serial serial = 0;
+    std::uint8_t state = 0;
+    static auto fields(auto& self) { return std::tie(self.flow, self.serial, self.state); }
+};
+
 /// Sent ten times a second. A gateway passes it to its other controllers and keeps nothing.
 struct Claims {
     std::string controller;
@@ -105,8 +113,11 @@ struct Claims {
     std::uint64_t instance = 0;  ///< As in its `Hello`.
     std::uint64_t number = 0;    ///< Counts its messages from 1.
     Instant sent_after;
+    bool keeper = false;  ///< It writes the history of status.
+    std::vector<WrittenStatus> written;
     static auto fields(auto& self) {
-        return std::tie(self.controller, self.claims, self.instance, self.number, self.sent_after);
+        return std::tie(self.controller, self.claims, self.instance, self.number, self.sent_after, self.keeper,
+                        self.written);
     }
 };
 

@@ -16,6 +16,8 @@ constexpr Duration listening_time = round_time + keeper_silence;
 constexpr Duration longest_stall = keeper_silence - 2 * beat_period;
 // A word that is late by no more than this may have come a slow way, rather than lain in a socket.
 constexpr Duration slowest_way = 2 * hearsay_life;
+// A mark is dated by the beat before it.
+constexpr Duration lasting_mark = shortest_mark + beat_period;
 
 int authority(const wire::StatedStatus& stated) {
     return stated.in_charge ? 2 : static_cast<int>(stated.state != number(FlowState::pending));
@@ -122,15 +124,45 @@ bool Mirror::review(Instant now, bool hears_gateways) {
         released_[flow] = now;
         return changed = true;
     });
-    return changed;
+    const auto has_lasted = [&](FlowId flow) { return now >= told_.at(flow).at + lasting_mark; };
+    return std::erase_if(young_marks_, has_lasted) > 0 || changed;
+}
+
+const Mirror::Taken* Mirror::believed(FlowId flow) const {
+    const auto found = taken_.find(flow);
+    if (found == taken_.end()) return nullptr;
+    return !found->second.doubted || found->second.stated.cause != number(Cause::none) ? &found->second : nullptr;
+}
+
+FlowStatus Mirror::stepped(FlowStatus next) const {
+    const auto found = told_.find(next.flow);
+    if (found == told_.end() || next.state == FlowState::degraded) return next;
+    const FlowStatus& told = found->second.status;
+    if (told.state != FlowState::admitted && told.state != FlowState::degraded) return next;
+    // A keeper's own mark has lasted by its clock.
+    const Taken* taken = believed(next.flow);
+    const bool cut_short =
+        young_marks_.contains(next.flow) && (taken == nullptr || found->second.keeper != taken->keeper);
+    if (next.state == FlowState::admitted && !cut_short) return next;
+
+    if (next.state != FlowState::refused && told.state == FlowState::degraded) {
+        next.cause = told.cause;
+        next.blame = told.blame;
+        next.reason = told.reason;
+        next.since = told.since;
+    } else if (next.state == FlowState::pending) {
+        next.cause = Cause::on_trial;
+        next.reason = "the controller that had promised it has gone, and no other has admitted it yet";
+    }
+    next.state = FlowState::degraded;
+    return next;
 }
 
 FlowStatus Mirror::shown(FlowStatus own) const {
     if (own.state == FlowState::closed) return own;
-    const auto found = taken_.find(own.flow);
-    const Taken* taken = found != taken_.end() ? &found->second : nullptr;
+    const Taken* taken = believed(own.flow);
     const bool marked_for_deafness = own.cause == Cause::no_gateway && own.since <= caught_up_ && hears_gateways_;
-    if (taken != nullptr && (!taken->doubted || taken->stated.cause != number(Cause::none))) {
+    if (taken != nullptr) {
         own.state = static_cast<FlowState>(taken->stated.state);
         own.cause = static_cast<Cause>(taken->stated.cause);
         own.blame = taken->stated.blame;
@@ -144,17 +176,27 @@ FlowStatus Mirror::shown(FlowStatus own) const {
         own.blame.reset();
         own.reason = caught_up_ == long_ago ? "" : "this observer fell behind, and does not know the flow's state yet";
         own.since = deaf_since_;
+        return own;
     } else {
         const auto released = released_.find(own.flow);
         own.since = std::max({own.since, listening_until_, released != released_.end() ? released->second : long_ago});
     }
-    return own;
+    return stepped(std::move(own));
 }
 
 bool Mirror::tells(FlowStatus& change) {
     change = shown(change);
-    const std::pair now{change.state, change.reason};
-    return std::exchange(told_[change.flow], now) != now;
+    Told& told = told_[change.flow];
+    if (told.status.state != change.state) {
+        const Taken* taken = believed(change.flow);
+        told.keeper.reset();
+        if (taken != nullptr && taken->stated.state == number(change.state)) told.keeper = taken->keeper;
+        told.at = reviewed_;
+        young_marks_.erase(change.flow);
+        if (change.state == FlowState::degraded) young_marks_.insert(change.flow);
+    }
+    const FlowStatus before = std::exchange(told.status, change);
+    return before.state != change.state || before.reason != change.reason;
 }
 
 }  // namespace punctual::control

@@ -30,6 +30,9 @@ private:
 /// An observer that has fallen behind knows nothing of the present, and its own marks are for its own deafness. So it
 /// listens afresh, as at its start: a keeper's marks stand until it is heard again, and other flows are pending.
 /// Behind a slow link it believes a keeper's marks, and judges the other flows for itself.
+///
+/// Each keeper's states follow one another by the allowed steps, but the next keeper's need not follow those. So where
+/// a flow changes hands, a promise that ends is a mark, and a mark lasts.
 class Mirror {
 public:
     explicit Mirror(Instant now);
@@ -61,7 +64,18 @@ private:
         Instant heard_late = long_ago;
     };
 
+    struct Told {
+        FlowStatus status{.state = FlowState::pending};
+        /// Whose word began this state. None if the observer began it.
+        std::optional<std::uint64_t> keeper;
+        Instant at;
+    };
+
     void listen_afresh(Instant now, Instant deaf_since);
+    /// Null if the observer has no word that it believes.
+    [[nodiscard]] const Taken* believed(FlowId flow) const;
+    /// What may be shown in place of `next`, after what has been told.
+    [[nodiscard]] FlowStatus stepped(FlowStatus next) const;
 
     Instant reviewed_;
     Instant deaf_since_;
@@ -74,7 +88,8 @@ private:
     std::map<FlowId, Taken> taken_;
     std::map<FlowId, Instant> released_;  ///< When the observer's own judgement began to count.
     std::set<FlowId> unopened_;
-    std::map<FlowId, std::pair<FlowState, std::string>> told_;
+    std::map<FlowId, Told> told_;
+    std::set<FlowId> young_marks_;
 };
 
 }  // namespace punctual::control

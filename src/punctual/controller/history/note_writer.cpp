@@ -1,5 +1,6 @@
 #include "punctual/controller/history/note_writer.hpp"
 
+#include <algorithm>
 #include <iterator>
 
 namespace punctual::control {
@@ -15,7 +16,23 @@ constexpr Duration takeover = 1500ms;
 
 void NoteWriter::add(wire::HistoryRow row) {
     if (waiting_.size() == capacity) waiting_.pop_front();
+    if (row.kind == wire::RowKind::status) last_statuses_[row.flow] = row.serial;
     waiting_.push_back(std::move(row));
+}
+
+Serial NoteWriter::last_status(FlowId flow) const {
+    const auto found = last_statuses_.find(flow);
+    return found != last_statuses_.end() ? found->second : 0;
+}
+
+std::vector<wire::WrittenStatus> NoteWriter::statuses_on_their_way() const {
+    std::vector<wire::WrittenStatus> statuses;
+    const auto list = [&](const wire::HistoryRow& row) {
+        if (row.kind == wire::RowKind::status) statuses.push_back({row.flow, row.serial, row.code});
+    };
+    std::ranges::for_each(sent_.rows, list);
+    if (sent_.rows.empty()) std::for_each_n(waiting_.begin(), std::min(std::ssize(waiting_), batch_rows), list);
+    return statuses;
 }
 
 void NoteWriter::set_aside(wire::HistoryRow row) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "punctual/controller/gateway_links.hpp"
@@ -20,11 +21,16 @@ public:
     /// Sends the next batch, or the last one again if its gateway has not answered or has gone.
     void flush(Instant now, GatewayLinks& gateways);
     void on_kept(const wire::NotesKept& kept);
+    /// The changes of status in the batch that `flush` has sent, or else will send.
+    [[nodiscard]] std::vector<wire::WrittenStatus> statuses_on_their_way() const;
+    /// The serial of the flow's last change of status that was added, or 0.
+    [[nodiscard]] Serial last_status(FlowId flow) const;
     [[nodiscard]] bool idle() const { return waiting_.empty() && sent_.rows.empty(); }
 
 private:
     std::deque<wire::HistoryRow> waiting_;
     std::deque<wire::HistoryRow> aside_;
+    std::map<FlowId, Serial> last_statuses_;
     wire::Notes sent_;
     std::optional<LinkId> sent_to_;  ///< If that gateway was prompt then.
     Instant retry_at_ = long_ago;
