@@ -37,6 +37,12 @@ class Mqtt(LiveTest):
         self.assertTrue(any("running" in line for line in broker.stderr))
         return broker
 
+    def start_bridge_with_its_log(self) -> subprocess.Popen[str]:
+        command = [os.environ["PUNCTUAL"], "mqtt", "--broker", self.port]
+        bridge = self.enterContext(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        self.addCleanup(bridge.kill)
+        return bridge
+
     def messages(self, topic: str, *options: str) -> dict[str, Any]:
         """The last on each topic within a second."""
         command = ["mosquitto_sub", "-h", "127.0.0.1", "-p", self.port, "-W", "1", "-F", "%t\t%p", "-t", topic]
@@ -99,6 +105,21 @@ class Mqtt(LiveTest):
                           f"keyfile {trusted.with_suffix('.key')}")
         refusal = self.punctual("mqtt", "--broker", self.port, "--ca-file", trusted, status=3)
         self.assertIn("client certificate", refusal)
+
+    def test_a_broker_that_gives_out_no_names_and_takes_only_small_packets_is_named(self) -> None:
+        self.start_broker("allow_anonymous true\nallow_zero_length_clientid false\nmax_packet_size 120")
+        bridge = self.start_bridge_with_its_log()
+        assert bridge.stderr
+        self.assertIn("size of packets", next((line for line in bridge.stderr if "dropped" in line), ""))
+
+    @unittest.expectedFailure
+    def test_known_issue_messages_that_the_broker_discards_count_as_dropped(self) -> None:
+        self.start_broker("allow_anonymous true\nmessage_size_limit 60")
+        bridge = self.start_bridge_with_its_log()
+        eventually(lambda: self.messages("punctual/bridge").get("punctual/bridge", {}).get("online"))
+        self.assertEqual(self.messages("punctual/readings/+"), {})
+        bridge.terminate()
+        self.assertNotIn(" 0 dropped", bridge.communicate()[1])
 
     def test_an_expired_certificate_is_named(self) -> None:
         self.call("openssl", "req", "-newkey", "ed25519", "-nodes", "-subj", "/CN=localhost", "-keyout", "broker.key",

@@ -9,6 +9,7 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 
+#include "punctual/host/entropy.hpp"
 #include "punctual/net/machine_clock.hpp"
 #include "punctual/plant/plant.hpp"
 
@@ -30,7 +31,9 @@ void require(int result, const std::string& what) {
 mosquitto* new_client(void* owner) {
     static const int started = mosquitto_lib_init();
     require(started, "libmosquitto");
-    mosquitto* client = mosquitto_new(nullptr, true, owner);
+    // A broker need not give out a name, but has to take one of up to 23 letters and digits.
+    const std::string name = fmt::format("punctual{:015x}", host::random_value<std::uint64_t>() >> 4);
+    mosquitto* client = mosquitto_new(name.c_str(), true, owner);
     require(client != nullptr ? MOSQ_ERR_SUCCESS : MOSQ_ERR_ERRNO, "libmosquitto");
     return client;
 }
@@ -130,7 +133,7 @@ std::string MqttLink::objection() const {
 }
 
 std::string MqttLink::trouble() const {
-    if (connected_) return "is too slow";
+    if (connected_) return too_large_ ? "has a limit on the size of packets that is too low" : "is too slow";
     const std::string why = objection();
     return why.empty() ? "is gone" : fmt::format("can't be used ({})", why);
 }
@@ -203,6 +206,7 @@ bool MqttLink::keeps_up() {
 
 void MqttLink::publish(const MqttMessage& message) {
     if (!connected_ || waiting_ >= most_waiting || !(keeps_up() || message.may_wait)) {
+        too_large_ = false;
         ++dropped_;
         return;
     }
@@ -210,8 +214,10 @@ void MqttLink::publish(const MqttMessage& message) {
     if (message.life) {
         mosquitto_property_add_int32(&properties, MQTT_PROP_MESSAGE_EXPIRY_INTERVAL, message.life->count());
     }
-    const bool queued = mosquitto_publish_v5(client_.get(), nullptr, message.topic.c_str(), size_of(message),
-                                             message.text.data(), 0, message.retained, properties) == MOSQ_ERR_SUCCESS;
+    const int result = mosquitto_publish_v5(client_.get(), nullptr, message.topic.c_str(), size_of(message),
+                                            message.text.data(), 0, message.retained, properties);
+    const bool queued = result == MOSQ_ERR_SUCCESS;
+    if (!queued) too_large_ = result == MOSQ_ERR_OVERSIZE_PACKET;
     mosquitto_property_free_all(&properties);
     waiting_ += queued ? 1 : 0;
     ++(queued ? published_ : dropped_);

@@ -78,6 +78,7 @@ private:
     BrokerLag lag_;
     std::uint64_t published_ = 0;
     std::uint64_t dropped_ = 0;
+    bool too_large_ = false;  ///< Of the last message that was dropped.
     std::jthread thread_;
 };
 
