@@ -116,7 +116,7 @@ class Mqtt(LiveTest):
     def test_known_issue_messages_that_the_broker_discards_count_as_dropped(self) -> None:
         self.start_broker("allow_anonymous true\nmessage_size_limit 60")
         bridge = self.start_bridge_with_its_log()
-        eventually(lambda: self.messages("punctual/bridge").get("punctual/bridge", {}).get("online"))
+        eventually(lambda: self.messages("punctual/bridge") == {"punctual/bridge": {"online": True}})
         self.assertEqual(self.messages("punctual/readings/+"), {})
         bridge.terminate()
         self.assertNotIn(" 0 dropped", bridge.communicate()[1])
