@@ -11,6 +11,8 @@ Found by the swarm, and traced by a model. Of the 29 seeds in 2,000 that failed 
 | a valve under `etx`, which sheds nothing, beside heavy traffic or on a weak link | 425, 617, 726, 1335 | open |
 | others | 92, 337, 1804 | not traced |
 
+[A later count](bug-K3-what-is-left.md) follows up the open ones.
+
 **Causes.** Such a reading can't wait for an appointment, and must contend.
 
 1. **A node's ration of tries by contention ran up a debt without limit.** Tries after a failure are free, but each still cost 200 ms of it. After a fault's hundreds, the node did not contend for over a minute.

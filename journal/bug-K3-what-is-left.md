@@ -1,0 +1,29 @@
+# What still keeps flows out in the swarm
+
+Found by the swarm, and read by a model. At 13f6a55, 13 of seeds 41 to 700 failed, one in 50. None broke a rule of safety.
+
+| cause | seeds | state |
+|---|---|---|
+| the checker did not know of a standby's misses | 62, 307, 467, 590, 676 | [checker replaced](bug-swarm-blind-to-standbys-misses.md) |
+| the checker asked a baseline to shed | 617 | [checker replaced](bug-swarm-asks-baselines-to-shed.md) |
+| a first start without a sync | 473 | [fixed](bug-simulated-first-start-looks-like-lost-disk.md) |
+| a 30 ms flow on quiet air | 77 | [fixed](bug-K3-ration-hides-quiet-air.md) |
+| shed, or missing, beside heavy flows | 246, 552, 643 | they pass with [the ration](bug-refused-commands-starve-valve.md), which also drew them anew. See also [stale levels](bug-K3-stale-level-keeps-flows-shed.md) |
+| a slow flow shed twice; a valve on a worse way | 248, 446 | open |
+
+So about half of the gain is the checkers', and not the product's.
+
+Afterwards, 9 of 1,028 new seeds failed: all among 2,001 to 2,738, and none of 3,001 to 3,291 a few commits later. Each was read from its record, and not traced further.
+
+| the flow that stayed out | seeds |
+|---|---|
+| missed nothing after a minute or more of corrupted frames. It looks like [the trial of four lulls](bug-K8-slow-return.md) | 2148, 2298, 2684 |
+| D = 30 ms, and left on a worse way | 2184, 2600 |
+| a fast valve on a long, weak path, whose spare commands were rationed | 2278 |
+| moved into a branch that was shedding, with one radio a gateway | 2472 |
+| `mta` called it too slow beside heavy flows | 2581 |
+| most disks and the controller were lost together, which rightly spends every budget | 2001 |
+
+**A lead.** In 446, a restarted gateway held its link to a relay at 1.3 dB, where it had measured 4.5 dB before. Commands then went by another gateway, over a link of 0.3 dB.
+
+**Tests.** Only the first kind has one that is expected to fail. The others are known only by their seeds, which any change draws anew.
