@@ -55,7 +55,9 @@ class RegressionTest(unittest.TestCase):
         self.assertGreater(min(self.alarm["held_by_priority"].values()), 0.8)
 
     def test_overload_is_a_plateau_and_valves_come_first(self) -> None:
-        self.assertLess(self.overload["promised_share"], 0.95, "this is no longer an overload")
+        self.assertGreater(self.overload["offered_per_s"], 1.7 * self.alarm["offered_per_s"])
+        for baseline in self.overloaded_baselines:
+            self.assertLess(baseline["promised_share"], 0.95, "this is no longer an overload")
         self.assertGreater(self.overload["promised_per_s"], 0.75 * self.alarm["promised_per_s"])
         self.assertGreater(self.overload["by_priority"]["0"], self.overload["by_priority"]["2"])
 
