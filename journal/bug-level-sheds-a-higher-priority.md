@@ -15,6 +15,14 @@ Found by the second fixer of priorities, a model, on drawn chains, grids and sta
 
 On 87 plants it went from 0.953 to 0.979. Waiting also for every lower priority to stop coming gave 0.982. I left that out: a relay's level can't stop commands, so lesser ones would have kept it from shedding anything.
 
-**Left.** Seven of the 87 are still under 0.95. In those that I read, a crowd's first second or its failed tries got a flow marked `missing` or `weak_link` for some seconds. On two channels with one radio, one was out for far longer.
+**Valves on trial.** Refused valves with a D of 10 or 15 ms got admitted flows of their own priority shed, since their trials' commands ran out of time at the gateway and counted as promised.
+Those now count a priority lower, and not at all at priority 3. On 38 plants with such flows, the others' mean share went from 0.924 to 0.971.
+I first capped the gateway's level and gained nothing, having taken trials to travel a priority lower. They don't.
 
-**Tests.** `Gate.ShedsNoFlowThatRanksAboveTheLateMessages` and `Gate.ALoneFlowThatIsLateStaysWhileItsParentShedsOnlyLowerOnes`.
+**Cost.** None that shows in marrowind-1000's `alarm`: 0.9956 before and after with 8 radios, and 0.9942 and 0.9975 on two seeds with 2. These are without the rule for trials.
+
+**Left.** Seven of the 87 are still under 0.95. In those that I read, a crowd's first second or its failed tries got a flow marked `missing` or `weak_link` for some seconds. On two channels with one radio, one was out for far longer.
+Beside refused flows 3 plants of 38 are under 0.95, and beside dead valves 6 of 39. Those were not traced to a cause.
+
+**Tests.** `Gate.ShedsNoFlowThatRanksAboveTheLateMessages`, the two after it, and `Queues.CountALateCommandOnTrialOnlyAgainstLowerPriorities`.
+`test_known_issue_priority_3_costs_a_promise_on_some_plants` is expected to fail.

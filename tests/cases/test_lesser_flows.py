@@ -76,3 +76,11 @@ class LesserFlows(ProgramTest):
         for seed in range(1, 41):
             shares = self.report(lesser_flows.FULL_LINE, seed, True)["by_priority"]
             self.assertLess(shares["3"] - shares["2"], CHANCE, f"seed {seed}")
+
+    @unittest.expectedFailure
+    def test_known_issue_priority_3_costs_a_promise_on_some_plants(self) -> None:
+        for seed in range(1, 201):
+            plant = draw(seed, refused=False)
+            share = self.share(plant, seed, True)
+            if share < 1 - CHANCE:
+                self.assertLess(self.share(plant, seed, False) - share, CHANCE, f"seed {seed}")

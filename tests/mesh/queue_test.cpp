@@ -61,6 +61,19 @@ TEST_F(Queues, WhenFullDropLesserCommandsAndReceiptsBeforeAReading) {
     EXPECT_THAT(drops.flows, ElementsAre(FlowId{1}, FlowId{2}));
 }
 
+TEST_F(Queues, CountALateCommandOnTrialOnlyAgainstLowerPriorities) {
+    const auto late = [&](std::uint8_t priority, bool on_trial) {
+        queue.push(start, {.kind = Kind::command, .priority = priority, .on_trial = on_trial, .expires = start}, start,
+                   broadcast);
+        queue.expire(start);
+        return queue.take_late_readings();
+    };
+    EXPECT_EQ(late(1, false).priority, 1);
+    EXPECT_EQ(late(1, true).priority, 2);
+    EXPECT_EQ(late(3, false).promised, 1);
+    EXPECT_EQ(late(3, true).promised, 0);
+}
+
 TEST_F(Queues, AnExpiredVitalReadingGoesOnAsLateWithItsTrueAgeAndIsCountedOnce) {
     push(1, Kind::vital_reading, 0ms);
     push(2, Kind::reading, 0ms);

@@ -69,6 +69,7 @@ public:
         // A flow on trial gets air, but after the promised ones of its priority.
         if (!handling.promised && command.priority < lowest_priority) ++command.priority;
         command.urgent = handling.urgent;
+        command.on_trial = !admitted_.contains(id);
         station_.forwarder().submit(now, command);
     }
 

@@ -54,6 +54,7 @@ struct Message {
     bool urgent = false;        ///< No hop waits for company for it, or for a command's receipt.
     bool brief = false;         ///< A reading with little of its serial.
     bool merged = false;        ///< In this frame, its tag is only part of the frame's `merged_tag`.
+    bool on_trial = false;      ///< A command of a valve that is not admitted. Only its gateway knows.
     /// A node on its way has found its own hop bad. Any relay may say so, since no promise can be gained by it.
     std::optional<Address> weak_hop;
     FlowId flow{};

@@ -12,6 +12,13 @@ namespace {
 constexpr Duration least_useful_time = 1500us;
 constexpr int most_tries_without_air = 2;
 
+/// A valve on trial may make lower priorities give way, but no flow that is admitted at its own.
+Late as_late(const Message& message) {
+    if (!message.on_trial) return {.promised = 1, .priority = message.priority};
+    if (message.priority == lowest_priority) return {};
+    return {.promised = 1, .priority = static_cast<std::uint8_t>(message.priority + 1)};
+}
+
 }  // namespace
 
 void Late::add(const Late& more) {
@@ -43,8 +50,7 @@ void Queue::push(Instant now, const Message& message, Instant turn, Address from
         return std::tuple(item.radio == Queued::waiting, held.is_spare(), ordinary, item.yields, held.priority,
                           item.turn);
     });
-    if (least->message.has_deadline() && !least->yields)
-        late_.add({.promised = 1, .priority = least->message.priority});
+    if (least->message.has_deadline() && !least->yields) late_.add(as_late(least->message));
     drops_.on_drop(least->message.flow, DropReason::queue_full);
     items_.erase(least);
 }
@@ -68,7 +74,7 @@ void Queue::give_up(std::size_t place, DropReason reason) {
     // A command that was tried often says more of its way than of the load, which only its gateway can hold back.
     const bool lacked_air = !message.goes_down() || (item.from == broadcast && item.tries <= most_tries_without_air);
     if (message.has_deadline() && lacked_air && !item.yields && reason != DropReason::no_route)
-        late_.add({.promised = 1, .priority = message.priority});
+        late_.add(as_late(message));
     if (message.kind == Kind::spare_reading && reason != DropReason::no_route) ++late_.spare;
     if (message.kind != Kind::proof && message.kind != Kind::late_reading) drops_.on_drop(message.flow, reason);
     if (message.kind == Kind::vital_reading) {
