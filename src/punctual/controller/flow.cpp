@@ -469,7 +469,11 @@ void Flow::announce() {
 
 void Flow::restate(Serial after) {
     last_note_ = std::max(last_note_, after);
-    write_row(status(), around_.now);
+    FlowStatus again = status();
+    again.since = around_.now;
+    write_row(again, again.since);
+    // History holds nothing that no application was told.
+    around_.notices.emplace_back(std::move(again));
 }
 
 void Flow::write_row(const FlowStatus& status, Instant when) {
