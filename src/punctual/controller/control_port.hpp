@@ -43,6 +43,7 @@ public:
     /// In order, once, and within its deadline, whatever the flow's state.
     virtual void on_reading(const Reading& /*reading*/) {}
     /// The flow's state, or the cause of its mark, changed at `status.since`.
+    /// It may also repeat a state, as that is written into the history again behind another controller's row.
     virtual void on_status(const FlowStatus& /*status*/) {}
     /// A gateway's state changed at `status.since`.
     virtual void on_gateway(const GatewayStatus& /*status*/) {}
