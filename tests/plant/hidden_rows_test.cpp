@@ -67,5 +67,15 @@ TEST_F(HiddenRows, NorALimitForTheWordsOfItsHeading) {
     EXPECT_THAT(mistakes_with("MAC,Max pressure rating"), ElementsAre());
 }
 
+TEST_F(HiddenRows, NorIsAShortWordOfTheUsersOwnTakenForLoop) {
+    const auto mistakes_with = [&](const std::string& heading) {
+        write("flows.csv", "flow,device,direction,period_ms,deadline_ms,q," + heading + "\nA,PT-1,up,100,100,0.9,x\n");
+        return mistakes();
+    };
+    for (const char* own : {"Room", "Load", "Floor", "Tool", "Loss"}) EXPECT_THAT(mistakes_with(own), ElementsAre());
+    for (const char* slip : {"Lop", "Loops", "Lopo", "Looop", "LoopNr"})
+        EXPECT_THAT(mistakes_with(slip), ElementsAre(HasSubstr("did you mean \"loop\"")));
+}
+
 }  // namespace
 }  // namespace punctual

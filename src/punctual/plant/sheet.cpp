@@ -122,7 +122,10 @@ void Sheet::read_header(const CsvRow& header, const Layout& layout) {
     for (const std::string& heading : others) {
         const std::string name = column_name(heading);
         std::vector<std::string_view> long_names = absent;
-        std::erase_if(long_names, [&](std::string_view column) { return has(layout.short_optional, column); });
+        std::erase_if(long_names, [&](std::string_view column) {
+            return has(layout.short_optional, column) ||
+                   (has(layout.optional, column) && is_another_word(name, column));
+        });
         std::optional<std::string> meant(nearest(name, long_names));
         for (const std::string& stem : {stem_of(heading.substr(0, heading.find_first_of("(["))), stem_of(heading)}) {
             if (has(absent, stem)) meant = stem;

@@ -50,6 +50,12 @@ std::optional<std::string_view> nearest(std::string_view word, std::span<const s
     return best;
 }
 
+bool is_another_word(std::string_view word, std::string_view name) {
+    constexpr std::size_t short_name = 4;
+    return name.size() <= short_name && edit_distance(word, name) > 1 && !word.starts_with(name) &&
+           !name.starts_with(word) && !std::ranges::is_permutation(word, name);
+}
+
 std::string advice(std::string_view word, std::span<const std::string_view> candidates) {
     constexpr std::size_t short_list = 24;
     if (const auto meant = nearest(word, candidates)) return fmt::format("; did you mean {}?", shown(*meant));

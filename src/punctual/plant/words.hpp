@@ -18,6 +18,10 @@ std::string shown(std::string_view text);
 /// The candidate that `word` is probably a misspelling or abbreviation of.
 std::optional<std::string_view> nearest(std::string_view word, std::span<const std::string_view> candidates);
 
+/// Whether `word` is too unlike a short `name` to be a slip for it, though `nearest` would offer it: two edits make
+/// `room` of `loop`.
+bool is_another_word(std::string_view word, std::string_view name);
+
 /// `; did you mean "X"?`, or else the list of choices if it is short, or else nothing.
 std::string advice(std::string_view word, std::span<const std::string_view> candidates);
 
