@@ -6,7 +6,7 @@ Found by the operator's tester, a model.
 
 **Cause.** Only the process knew that the row in force was on trial.
 
-**Fix.** The old rows are synced to `apply.trial` in the state folder before the trial, and the file goes once a gateway has the result. The next `apply` takes them for the rows in force, so it puts them back and tries again.
+**Fix.** The old rows are synced to `apply.trial` in the state folder before the trial, and the file goes once a gateway has the result. The next `apply` takes them for the rows in force, so it [tries the new ones again](bug-stale-trial-reverts-row.md).
 
 **Rejected.** Using the state's newer version, which has the row put back: a killed `apply` writes none. A second process that takes the row back when the first dies: it goes with the machine or the process group.
 

@@ -176,6 +176,21 @@ class Lists(ServingTest):
         self.assertNotIn("61.5", self.listed())
         self.assertFalse((self.state / "apply.trial").exists())
 
+    def test_a_row_that_was_left_on_trial_is_not_taken_back_while_it_works(self) -> None:
+        def version() -> int:
+            return int(json.loads((self.state / "numbering.json").read_text())["directory"]["version"])
+
+        self.run_plant()
+        self.kill_a_trial()
+        on_trial = version()
+        apply = self.start("apply", self.plant, "--watch", "3600")
+        eventually(lambda: self.readings("PT-1.PV"))
+        self.assertIn("61.5", self.listed())
+        self.assertEqual(version(), on_trial)
+        apply.send_signal(signal.SIGINT)
+        apply.communicate()
+        self.assertNotIn("61.5", self.listed())
+
     @unittest.expectedFailure
     def test_known_issue_a_killed_trial_leaves_the_old_row(self) -> None:
         self.run_plant()

@@ -67,8 +67,9 @@ void Change::discount_open_trial() {
     const Directory before = host::read_setup<OpenTrial>(file).before;
     for (const FlowEntry& old : before.flows) {
         const auto now = std::ranges::find(running_.flows, old.name, &FlowEntry::name);
-        if (now != running_.flows.end() && now->spec.id == old.spec.id && is_harder(old.spec, now->spec))
-            put_back(running_, static_cast<std::size_t>(now - running_.flows.begin()), before, old);
+        if (now == running_.flows.end() || now->spec.id != old.spec.id || !is_harder(old.spec, now->spec)) continue;
+        left_on_trial_[old.spec.id] = now->spec;
+        put_back(running_, static_cast<std::size_t>(now - running_.flows.begin()), before, old);
     }
 }
 
@@ -88,10 +89,16 @@ void Change::add_moves() {
 
 Outcome Change::apply(Duration watch) {
     std::vector<std::size_t> added;
+    std::vector<std::size_t> resumed;
     for (std::size_t row = 0; row < wanted_.flows.size(); ++row) {
         const FlowSpec& flow = wanted_.flows[row].spec;
         const auto old = before_.find(flow.id);
-        if (old != before_.end() && is_harder(old->second.spec, flow)) held_.insert(row);
+        if (old != before_.end() && is_harder(old->second.spec, flow)) {
+            // It may have worked for months since, so it goes back only if it fails.
+            const auto tried = left_on_trial_.find(flow.id);
+            const bool in_force = tried != left_on_trial_.end() && !is_harder(tried->second, flow);
+            in_force ? resumed.push_back(row) : void(held_.insert(row));
+        }
         // A valve is admitted by the controller that commands it, and it has none yet.
         if (old == before_.end() && flow.direction == Direction::up) added.push_back(row);
     }
@@ -99,9 +106,12 @@ Outcome Change::apply(Duration watch) {
     // A stolen device's removal must not wait for another row's trial.
     Outcome outcome;
     put_in_force(outcome);
-    close_trial();
+    resumed.empty() ? close_trial() : open_trial(resumed);
     live::write_load_limits(state_, loaded_);
-    try_out(screen(watch, outcome), watch, outcome);
+    trial_.await_admission(ids_of(resumed), watch);
+    std::vector<std::size_t> on_trial = screen(watch, outcome);
+    on_trial.insert(on_trial.end(), resumed.begin(), resumed.end());
+    try_out(std::move(on_trial), watch, outcome);
 
     trial_.await_admission(ids_of(added), watch);
     for (const std::size_t row : added) {

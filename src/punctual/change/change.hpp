@@ -55,7 +55,8 @@ private:
     Directory wanted_;   ///< Has the rows of `loaded_`, with the running plant's numbers.
     Directory running_;  ///< Before the change, and before any trial that was left open.
     std::map<FlowId, FlowEntry> before_;
-    std::set<std::size_t> held_;  ///< The rows that are put in force as they were before.
+    std::map<FlowId, FlowSpec> left_on_trial_;  ///< As they are in force.
+    std::set<std::size_t> held_;                ///< The rows that are put in force as they were before.
     std::vector<Difference> differences_;
     bool files_outdated_ = false;  ///< The parts' folders need writing even if the gateways' lists stay.
 };
