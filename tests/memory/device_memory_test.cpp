@@ -1,7 +1,9 @@
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "memory/heap.hpp"
+#include "punctual/plant/limits.hpp"
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
 
@@ -45,6 +47,18 @@ TEST(DeviceMemory, SufficesForSixteenValvesOnTheOnlyRelayOfACrowd) {
     flow.period = 2s;
     for (int i = 0; i < 110; ++i) builder.add_flow(builder.add_device(Role::actuator, {60, 0.1 * i}), flow);
     EXPECT_LE(largest_state(builder.plant, {}, 60s), device_memory);
+}
+
+TEST(DeviceMemory, KnownIssueDoesNotSufficeForAllTheValvesThatCheckAllows) {
+    PlantBuilder builder;
+    builder.add_device(Role::gateway, {0, 0});
+    builder.add_device(Role::gateway, {0, 5});
+    const std::size_t device = builder.add_device(Role::actuator, {5, 0});
+    const FlowSpec flow{
+        .direction = Direction::down, .period = 2s, .deadline = 2s, .q = 0.9, .payload_bytes = max_payload_bytes};
+    for (std::size_t i = 0; i < limits::flows_of_a_device / 2; ++i) builder.add_flow(device, flow);
+    const std::size_t largest = largest_state(builder.plant, {}, 60s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(largest, device_memory), "largest");
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
+#include "punctual/plant/limits.hpp"
+#include "punctual/plant/words.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -40,6 +42,20 @@ nlohmann::ordered_json as_read(const Plant& plant) {
     return json;
 }
 
+std::vector<std::string> overfull_devices(const Directory& directory) {
+    std::vector<std::size_t> counts(directory.devices.size());
+    for (const FlowEntry& flow : directory.flows)
+        counts[number(flow.spec.device)] += flow.spec.direction == Direction::down ? 2 : 1;
+    std::vector<std::string> mistakes;
+    for (std::size_t i = 0; i < counts.size(); ++i) {
+        if (counts[i] <= limits::flows_of_a_device) continue;
+        mistakes.push_back(fmt::format(
+            "flows.csv: device {} has {} flows, counting a valve's twice, but more than {} can't fit its 128 KiB",
+            shown(directory.devices[i].name), counts[i], limits::flows_of_a_device));
+    }
+    return mistakes;
+}
+
 class CheckCommand final : public Command {
 public:
     void declare(Arguments& arguments) override {
@@ -50,7 +66,7 @@ public:
 
     ExitStatus run() override {
         const Plant plant = plant_.load();
-        std::vector<std::string> mistakes;
+        std::vector<std::string> mistakes = overfull_devices(plant.directory);
         for (const std::string& file : scenarios_) {
             try {
                 load_scenario(file, plant);

@@ -10,6 +10,8 @@ inline constexpr std::size_t devices = 60'000;
 inline constexpr std::size_t flows = 60'000;
 inline constexpr std::size_t names_ever = 65'000;
 inline constexpr std::size_t gateways = 250;
+/// A valve's counts twice. More exceed a device's 128 KiB even if it relays nothing.
+inline constexpr std::size_t flows_of_a_device = 128;
 inline constexpr std::size_t events = 10'000;
 inline constexpr std::size_t name_bytes = 64;
 inline constexpr std::size_t file_bytes = std::size_t{64} << 20;
