@@ -16,4 +16,4 @@ Found by the page's tester, a model, in Chromium.
 
 **Cost.** Up to 1,000 changes are kept for each flow of a loop.
 
-**Left.** A change that only moves a device makes no new version, so it shows at the next start of `view`. A removed flow's past goes with it. A reason follows a gateway's return only at its next restatement, up to 3 s later.
+**Left.** A removed flow's past goes with it, as `LivePast.KnownIssue*` shows. A reason follows a gateway's return only at its next restatement, up to 3 s later.

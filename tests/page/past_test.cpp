@@ -1,5 +1,6 @@
 // What the page says of times gone by.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -7,6 +8,7 @@
 #include "punctual/page/documents.hpp"
 #include "punctual/page/live_source.hpp"
 #include "punctual/page/loop_outages.hpp"
+#include "punctual/scenario/status_rows.hpp"
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
 
@@ -152,6 +154,52 @@ TEST_F(LivePast, AMarkStaysInThePastWhenItsControllerStops) {
     run_for(5s);
     EXPECT_EQ(moment()["flows"][0]["state"], "admitted");
     EXPECT_EQ(moment(64)["flows"][0]["state"], "degraded");
+}
+
+TEST_F(LivePast, AMovedDeviceIsShownThoughTheListsKeepTheirVersion) {
+    begin({});
+    run_for(2s);
+    const json before = moment()["moves"];
+    live->note_moves();
+    EXPECT_EQ(moment()["moves"], before);
+    builder.plant.positions[3] = Position{7, 9};
+    live->note_moves();
+    const json plant = json::parse(plant_document(live->source()));
+    EXPECT_EQ(plant["devices"][3]["at"], json({7, 9}));
+    EXPECT_NE(plant["moves"], before);
+    EXPECT_EQ(moment()["moves"], plant["moves"]);
+}
+
+TEST_F(LivePast, KnownIssueARemovedFlowsOutageIsDenied) {
+    builder.add_flow(builder.add_device(Role::sensor, {7, 9}), {.period = 250ms, .deadline = 500ms, .q = 0.9});
+    begin({{40s, 10s, event::PowerOff{{4}}}});
+    run_for(60s);
+    ASSERT_EQ(moment(45)["alarms"].size(), 1U);
+    builder.plant.directory.flows.pop_back();
+    ++builder.plant.directory.version;
+    simulation->controller().act([&](ControlPort& port) { port.propose(builder.plant.directory); });
+    run_for(2s);
+    const std::size_t alarms = moment(45)["alarms"].size();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alarms, 1U), "alarms");
+}
+
+TEST(Load, KnownIssueOfARelayLacksWhatComesThroughARepeater) {
+    sim::PlantBuilder builder;
+    const std::size_t gateway = builder.add_device(Role::gateway, {});
+    const std::size_t relay = builder.add_device(Role::sensor, {});
+    const std::size_t repeater = builder.add_device(Role::repeater, {});
+    builder.add_flow(relay, {.period = 1s});
+    builder.add_flow(builder.add_device(Role::actuator, {}), {.direction = Direction::down, .period = 250ms});
+    Source source(builder.plant, Board(builder.plant.directory, 1s, 100));
+    source.started = UtcTime{};
+    source.board.advance(TrueTime{9s});
+    source.board.add_change(1, report::change_of({{}, TrueTime{1s}, "admitted"}));
+    // The repeater's only way is the relay.
+    source.board.add_path(0, path_row({.hops = 1, .parent = static_cast<Address>(gateway)}, TrueTime{2s}));
+    source.board.add_path(1, path_row({.hops = 3, .parent = static_cast<Address>(repeater)}, TrueTime{2s}));
+    const json devices = json::parse(moment_document(source, 2))["devices"];
+    ASSERT_EQ(devices[repeater]["load"], 4);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(devices[relay]["load"], 4), "relay");
 }
 
 }  // namespace

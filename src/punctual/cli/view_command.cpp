@@ -29,6 +29,7 @@ public:
         if (!record_ && exists(folder_ / terms_file)) return serve(loop, *page::saved_source({}, folder_));
         if (exists(folder_ / "sent.csv") && !exists(folder_ / "plant.toml") && !exists(folder_ / terms_file))
             throw BadInput(folder_.string() + " is a record that has no map: punctual view PLANT RECORD");
+        auto read_at = devices_saved();
         const Plant plant = load_plant(folder_);
         if (record_) return serve(loop, *page::saved_source(plant, *record_));
 
@@ -39,11 +40,19 @@ public:
         page::LiveSource live(plant, observer, net::utc_now(), [this] { return reread(); });
         const net::Ticker running(loop, page::LiveSource::running_gap, [&] { live.note_running(); });
         const net::Ticker paths(loop, 1s, [&] { live.note_paths(); });
+        const net::Ticker moves(loop, 1s, [&] {
+            if (const auto saved = devices_saved(); std::exchange(read_at, saved) != saved) live.note_moves();
+        });
         const RefusalNews refusals(loop, observer);
         return serve(loop, live.source());
     }
 
 private:
+    [[nodiscard]] std::filesystem::file_time_type devices_saved() const {
+        std::error_code absent;
+        return last_write_time(folder_ / "devices.csv", absent);
+    }
+
     [[nodiscard]] std::optional<Plant> reread() const {
         try {
             return load_plant(folder_);

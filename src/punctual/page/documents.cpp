@@ -201,6 +201,7 @@ std::string plant_document(const Source& source) {
     for (const LinkLoad& link : source.links) links.push_back({place_of(link.from), place_of(link.to), link.frames});
     return report::json_text({{"name", source.plant.name},
                               {"version", directory.version},
+                              {"moves", source.moves},
                               {"started_ms", started_json(source)},
                               {"step_s", to_seconds(source.board.step_length())},
                               {"summary", source.summary.empty() ? Json() : Json::parse(source.summary)},
@@ -241,6 +242,7 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
             devices.back().update({{"state", spell->state}, {"reason", spell->reason}});
     }
     return report::json_text({{"version", directory.version},
+                              {"moves", source.moves},
                               {"started_ms", started_json(source)},
                               {"step", step},
                               {"flows", flows},

@@ -36,6 +36,22 @@ void LiveSource::on_directory(const Directory& directory) {
     }
 }
 
+// The files may hold edits that are not in force, so nothing but the places is taken from them.
+void LiveSource::note_moves() {
+    const std::optional<Plant> saved = reread_ ? reread_() : std::nullopt;
+    if (!saved) return;
+    std::unordered_map<std::string_view, std::optional<Position>> places;
+    for (std::size_t i = 0; i < saved->positions.size(); ++i)
+        places.emplace(saved->directory.devices[i].name, saved->positions[i]);
+    const std::scoped_lock lock(source_.mutex);
+    for (std::size_t i = 0; i < source_.plant.positions.size(); ++i) {
+        const auto place = places.find(source_.plant.directory.devices[i].name);
+        if (place == places.end() || place->second == source_.plant.positions[i]) continue;
+        source_.plant.positions[i] = place->second;
+        ++source_.moves;
+    }
+}
+
 void LiveSource::note_running() {
     const Instant now = port_.now();
     if (std::exchange(ran_at_, now) < now - 3 * running_gap) resumed_ = now;

@@ -19,6 +19,8 @@ public:
 
     /// Call once a second.
     void note_paths();
+    /// Call when the list of devices has been saved.
+    void note_moves();
     /// Call at every `running_gap`. What this process misses while it is held up is not the plant's miss.
     void note_running();
     [[nodiscard]] Source& source() { return source_; }

@@ -18,6 +18,8 @@ struct Source {
 
     /// For its name and positions. The board has the directory that is in force.
     Plant plant;
+    /// Rises when a device of `plant` moves, which makes no new version of the directory.
+    std::size_t moves = 0;
     Board board;
     /// A live plant's time 0.
     std::optional<UtcTime> started;

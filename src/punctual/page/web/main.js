@@ -149,7 +149,8 @@ class Page {
         this.outdated = false;
         const step = this.step === null ? "newest" : Math.min(Math.max(0, this.step), LAST_STEP);
         const moment = await fetchJson(`moment/${step}.json`);
-        const changed = moment.version !== this.plant.version || moment.started_ms !== this.plant.started_ms;
+        const { version, started_ms, moves } = this.plant;
+        const changed = moment.version !== version || moment.started_ms !== started_ms || moment.moves !== moves;
         if (changed || !find("trouble", HTMLElement).hidden) return location.reload();
         this.moment = moment;
         if (this.flow < 0 && !this.unlisted) this.flow = this.flowsToShow().concat(-1)[0];

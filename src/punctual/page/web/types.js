@@ -11,7 +11,7 @@
  *            loops_in_scenario: string[]}} Limits
  * @typedef {{name: string, version: number, started_ms: number | null, step_s: number, summary: Summary | null,
  *            devices: Device[], flows: Flow[], links: [number, number, number][], has_gateway_states: boolean,
- *            limits: Limits | null}} Plant
+ *            limits: Limits | null, moves: number}} Plant
  *
  * @typedef {{state: string, reason: string, hops: number, bound_ms: number | null, budget_left: number | null,
  *            longest_ms: number | null, missed: number}} FlowNow
@@ -24,7 +24,7 @@
  * A device has a state and a reason only if it is a gateway, and not simply working.
  * @typedef {{via: number | null, load: number, state?: string, reason?: string}} DeviceNow
  * @typedef {{version: number, started_ms: number | null, step: number, flows: FlowNow[], devices: DeviceNow[],
- *            alarms: Alarm[], timeline: Timeline}} Moment
+ *            alarms: Alarm[], timeline: Timeline, moves: number}} Moment
  *
  * @typedef {{state: string, missed: number, mean_ms: number | null, longest_ms: number | null,
  *            bound_ms: number | null, budget_left: number | null}} FlowStep
