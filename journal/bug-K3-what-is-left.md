@@ -26,4 +26,4 @@ Afterwards, 9 of 1,028 new seeds failed: all among 2,001 to 2,738, and none of 3
 
 **A lead.** In 446, a restarted gateway held its link to a relay at 1.3 dB, where it had measured 4.5 dB before. Commands then went by another gateway, over a link of 0.3 dB.
 
-**Tests.** Only the first kind has one that is expected to fail. The others are known only by their seeds, which any change draws anew.
+**Tests.** Only the first kind has one that is expected to fail. The others are known only by their seeds, which any change draws anew. `punctual swarm --count 1000` shows about nine.

@@ -10,4 +10,4 @@ Found by the files' tester, a model.
 
 **Cost.** A rise that stays right at 250 ms, with probes on both sides of it, still costs some messages.
 
-**Test.** `Probes.*`.
+**Test.** `Probes.*`, of which `Probes.KnownIssue*` shows that cost.

@@ -12,4 +12,4 @@ counted as noise. After 16 of those, `KeyDoubt` wanted two fits running, and so 
 **Cost.** Those two blocks come out of the eight that a heartbeat may be in, so a forger gains nothing. A gateway that has restarted since the lost command, and so knows neither, waits for
 the valve's next report: a minute at most.
 
-**Test.** `LaggingValve.*`.
+**Test.** `LaggingValve.*`, of which `LaggingValve.KnownIssue*` shows that wait.

@@ -82,6 +82,8 @@ It was also blind at a gateway's relays, whose failed tries by contention made t
 | the list, told only after it has stood for 1 to 2 s, against the loop; 45 s alarms | 0.519 to 0.458 | no |
 | a shed flow keeps its place in the plan | 0.466 to 0.459, and 0.393 with larger bookings | no |
 
+`test_known_issue_an_overload_of_priority_0*` plays that case, which now gets about 0.25.
+
 **The list costs `priority0-overload` 0.07** (0.40 to 0.32, six seeds). Its nodes have one to three flows, and give one up on an estimate where the rest could have contended. Leaving nodes with under five
 flows to the loop gave 0.385. That is not in, since it was tried on no large site.
 

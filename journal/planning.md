@@ -101,3 +101,5 @@ The share of the fixed plant's alarm, under site seeds that the search never saw
 So the step that mends a plant for another seed is not known to have been needed by any of them. Loops are less sure than the share: `works` kept 37 and 39 of 40 under the
 other seeds. The search also buys too much. It asks for every loop in one run, and a few of 40 fall by chance, which is probably what bought the last gateways of `works`.
 Judging a loop by two runs, or taking additions away again, is the next thing to try.
+
+No quick test shows that, since it takes a large site or some hundred seeds. Run `punctual plan --fix` on a `works` site with 2 radios, and then `punctual sim FIXED FIXED/scenarios/alarm.toml --set radio.site_seed=N` for a few N.

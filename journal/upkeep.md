@@ -92,6 +92,7 @@ Now a report says which grant its sensor holds, so nothing is repeated blindly. 
 
 With no fault, two cells of Marrowind have from 1 to 20 such marks in a run. I guessed at lost heartbeats, and traced all 72,558 proofs of one run. Of the 722 that were lost or took over 600 ms, 457 were only slow and 203
 expired in a queue. Those that I followed had stood for about a second at a relay that had lost its appointments or its route. Few went round a loop and were taken for copies.
+`Marks.KnownIssueAHeartbeat*` shows what such a wait does to the controller.
 
 | on ten sites | mean share | silent marks, but for the halls' |
 |---|---|---|

@@ -1,5 +1,6 @@
 #include "punctual/bridge/broker_lag.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace punctual::bridge {
@@ -37,6 +38,16 @@ TEST_F(Probes, OfABrokerWhoseBacklogDroppingKeepsShortNeverRaiseTheAllowance) {
         EXPECT_FALSE(stalls_with(240ms));
         EXPECT_TRUE(stalls_with(270ms));
     }
+}
+
+TEST_F(Probes, KnownIssueOnARouteThatHasBecomeAQuarterSecondLongerKeepCountingAsStalled) {
+    EXPECT_FALSE(stalls_with(1ms));
+    bool stalled = false;
+    for (int i = 0; i < 1000; ++i) {
+        stalls_with(248ms);
+        stalled = stalls_with(254ms);
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stalled), "stalled");
 }
 
 }  // namespace

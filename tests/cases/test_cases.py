@@ -1,6 +1,7 @@
 """Small plants that each once broke a promise, or lost one needlessly. Every run must keep every promise."""
 import json
 import shutil
+import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -75,3 +76,7 @@ class Cases(ProgramTest):
         plant = CASES / "plan-ignores-late-fault"
         plan = json.loads(self.punctual("plan", plant, plant / "scenarios/s.toml", "--json"))
         self.assertEqual(plan["scenario"]["loops_held"], self.report(plant, 1)["loops_held"])
+
+    @unittest.expectedFailure
+    def test_known_issue_an_overload_of_priority_0_alone_keeps_half(self) -> None:
+        self.assertGreaterEqual(self.report(CASES / "priority0-overload", 1)["promised_share"], 0.5)

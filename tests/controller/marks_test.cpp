@@ -141,5 +141,34 @@ TEST_F(Marks, KnownIssueAFlowThatHasUsedUpItsAllowanceStaysOutForOverAMinute) {
     EXPECT_NONFATAL_FAILURE(EXPECT_LE(out_for, 60s), "out_for");
 }
 
+TEST_F(Marks, KnownIssueAHeartbeatThatStandsForASecondAtARelayMakesItsDeviceSilent) {
+    spec.period = 10s;
+    Seat& seat = add({pressure});
+    repeat(2000, 1s, [&](int i) { i % 10 == 0 ? sample(pressure) : prove(pressure); });
+    ASSERT_EQ(seat.state(pressure), FlowState::admitted);
+    sample(pressure);
+    const Instant sent = now + 1350ms;
+    run_for(2350ms);
+    tell(wire::Evidence{.proofs = {{.flow = pressure, .sent_after = sent}}});
+    ASSERT_EQ(seat.marks(pressure).size(), 1);
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(seat.marks(pressure).front().cause, Cause::device_silent), "device_silent");
+}
+
+TEST_F(Marks, KnownIssueAPathThatMissesInBurstsIsMarkedThreeTimesInAMinute) {
+    spec.period = spec.min_period = 100ms;
+    spec.q = 0.9;
+    Seat& seat = add({pressure});
+    readings(600);
+    ASSERT_EQ(seat.state(pressure), FlowState::admitted);
+    int marks = 0;
+    for (int burst = 0; burst < 3; ++burst) {
+        const bool admitted = seat.state(pressure) == FlowState::admitted;
+        readings(30, std::nullopt);
+        marks += admitted && seat.state(pressure) == FlowState::degraded ? 1 : 0;
+        readings(220);
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(marks, 3), "marks");
+}
+
 }  // namespace
 }  // namespace punctual::controller_test

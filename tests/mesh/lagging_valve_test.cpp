@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
@@ -50,6 +51,12 @@ TEST_F(LaggingValve, IsFoundByItsReportAfterAnyNumberOfHeartbeatsThatFitNothing)
     EXPECT_TRUE(proves({.report = ProofBody::Report{.next_serial = valves_serial}}));
     proves();
     EXPECT_TRUE(proves());
+}
+
+TEST_F(LaggingValve, KnownIssueIsNotHeardByAGatewayThatHasKnownOnlyTheNewTerm) {
+    sink.learn_serial(valve_flow.id, 2 * term);
+    const bool heard = proves();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heard), "heard");
 }
 
 }  // namespace

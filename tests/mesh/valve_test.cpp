@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "mesh/rig.hpp"
 #include "punctual/mesh/frame/message_key.hpp"
@@ -390,6 +391,17 @@ TEST_F(Watchdog, IsNotPutOffByAChangeAfterTheLastCommand) {
     open(flow);
     run_for(30s);
     EXPECT_THAT(watchdogs, ElementsAre(last + patience()));
+}
+
+// The rig's relay is on no list, as after its revocation, but has the hop keys.
+TEST_F(Commands, KnownIssueAreHandedOverLateIfARevokedRelayLiesAboutTheirAge) {
+    join();
+    Message held = issued(100);
+    run_for(4 * flow.deadline);
+    held.expires = now + flow.deadline / 2;
+    relay(held);
+    run_for(flow.deadline);
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(commands, ElementsAre()), "commands");
 }
 
 }  // namespace

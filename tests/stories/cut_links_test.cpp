@@ -1,4 +1,5 @@
 // The primary loses its link to one gateway, which still reaches the others and the standby.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "punctual/sim/plant_builder.hpp"
@@ -14,8 +15,8 @@ struct Readings final : ControlListener {
 
 class CutLink : public testing::Test {
 protected:
-    /// Gateway 2 stands this far from the others, with a sensor. Counts 200 readings, from 10 s after the cut.
-    void run(double distance) {
+    /// Gateway 2 stands this far from the others, with a sensor. Counts 200 readings, from `wait` after the cut.
+    void run(double distance, Duration wait = 10s) {
         sim::PlantBuilder builder;
         RadioSettings& radio = builder.plant.radio;
         radio.shadowing_db = radio.channel_spread_db = radio.fading_db = radio.receiver_spread_db = 0;
@@ -30,7 +31,7 @@ protected:
         standby.act([](ControlPort& port) { port.open(FlowId{0}); });
         std::ignore =
             simulation.network().partition({{&simulation.controller().port(), 0}, {&simulation.gateway(2).port(), 1}});
-        simulation.run_for(10s);
+        simulation.run_for(wait);
         simulation.controller().act([&](ControlPort& port) { port.subscribe(at_primary); });
         standby.act([&](ControlPort& port) { port.subscribe(at_standby); });
         simulation.run_for(20s);
@@ -51,6 +52,11 @@ TEST_F(CutLink, ACellWithAnotherGatewayMovesToThePrimaryAndStays) {
     run(15);
     EXPECT_GE(at_primary.count, 195);
     EXPECT_FALSE(serving);
+}
+
+TEST_F(CutLink, KnownIssueACellWithNoOtherGatewayFirstLosesSecondsOfReadings) {
+    run(500, 0s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_GE(at_standby.count, 195), "at_standby");
 }
 
 }  // namespace

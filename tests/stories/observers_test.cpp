@@ -1,5 +1,6 @@
 // An observer's own stall, and news that is old or second-hand, are no facts about the plant.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
@@ -232,6 +233,42 @@ TEST_F(Observers, ARepeaterIsBlamedOnlyWhenAllThatItCarriedFellSilentTogether) {
     simulation->run_until(TrueTime{145s});
     for (const FlowId flow : {FlowId{2}, FlowId{3}}) ASSERT_EQ(number(stated.of[flow].back().parent.value()), repeater);
     for (const FlowId flow : {FlowId{2}, FlowId{3}}) EXPECT_EQ(blamed_for(flow), repeater);
+}
+
+TEST_F(Observers, KnownIssueAValveThatDiesInACellThatTookDevicesInIsBlamedOnTheirGateway) {
+    const std::size_t next_door = builder.add_device(Role::gateway, {25, 0});
+    builder.add_flow(builder.add_device(Role::sensor, {27, 0}), {.period = 50ms, .deadline = 200ms, .q = 0.9});
+    begin({{60s, {}, event::PowerOff{{next_door}}},
+           {65s, {}, event::PowerOff{{valve_device}}},
+           {0s, {}, event::Obstruct{{1, 2}, 100}}});
+    simulation->run_until(TrueTime{69s});
+    const Cause cause = stated.of.at(valve).at(0).cause;
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(cause, Cause::gateway_lost), "cause");
+}
+
+TEST_F(Observers, KnownIssueADeadRepeaterIsBlamedOnTheOneDeviceBehindIt) {
+    const std::size_t repeater = builder.add_device(Role::repeater, {30, 0});
+    builder.add_flow(builder.add_device(Role::sensor, {60, 0}), {.period = 1s, .deadline = 500ms, .q = 0.9});
+    begin({{60s, {}, event::PowerOff{{repeater}}}});
+    simulation->run_until(TrueTime{75s});
+    const std::size_t blamed = blamed_for(FlowId{2});
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blamed, repeater), "blamed");
+}
+
+TEST_F(Observers, KnownIssueDevicesThatFailTogetherAreBlamedOnTheirRepeater) {
+    const std::size_t repeater = builder.add_device(Role::repeater, {30, 0});
+    event::PowerOff cut;
+    for (int i = 0; i < 6; ++i) {
+        cut.devices.push_back(builder.add_device(Role::sensor, {58, 0.1 * i}));
+        builder.add_flow(cut.devices.back(), {.period = 1s, .deadline = 500ms, .q = 0.9});
+    }
+    begin({{60s, {}, cut}});
+    simulation->run_until(TrueTime{75s});
+    std::vector<std::size_t> blamed;
+    for (const auto& [flow, told] : stated.of) {
+        if (told.back().blame) blamed.push_back(blamed_for(flow));
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(blamed, testing::Not(testing::Contains(repeater))), "blamed");
 }
 
 }  // namespace

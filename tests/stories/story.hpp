@@ -23,6 +23,7 @@ protected:
     std::size_t repeater(double x, double y) { return builder_.add_device(Role::repeater, at_steps(x, y)); }
     /// A new device with one flow.
     FlowId flow(double x, double y, const FlowSpec& spec);
+    RadioSettings& radio() { return builder_.plant.radio; }
     Hardware& hardware() { return builder_.plant.radio.hardware; }
     /// Two gateways at (0, 0).
     void two_gateways();

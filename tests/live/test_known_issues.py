@@ -1,0 +1,52 @@
+"""Open bugs that need real parts to show. Each test fails at its last line."""
+import shutil
+import unittest
+
+from live_plant import DEVICES, FLOWS, GATEWAYS, ServingTest, eventually
+
+
+class KnownIssues(ServingTest):
+    def provision_again(self) -> None:
+        self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state")
+
+    def start_gateways(self) -> None:
+        for name in GATEWAYS:
+            self.start("gateway", self.state / "gateways" / name)
+        eventually(lambda: self.start("modbus", "--map").communicate()[0])
+
+    @unittest.expectedFailure
+    def test_known_issue_a_restart_keeps_the_old_row_of_one_that_was_not_granted(self) -> None:
+        self.start("air", self.plant, "--folder", self.provision() / "air")
+        self.start_gateways()
+        (self.plant / "flows.csv").write_text(FLOWS.replace("PT-1,up,200,500", "PT-1,up,200,2"))
+        device = self.state / "devices/PT-1.device"
+        granted = device.read_bytes()
+        self.punctual("apply", self.plant, "--watch", "6", status=1)
+        self.assertEqual(device.read_bytes(), granted)
+        self.provision_again()
+        self.assertEqual(device.read_bytes(), granted, "after provisioning")
+
+    @unittest.expectedFailure
+    def test_known_issue_an_air_that_plays_events_hears_a_new_device(self) -> None:
+        self.scenario.write_text('duration_s = 600\n[[event]]\nat_s = 500\ntype = "loss"\ndrop = 0.1\n')
+        self.start("air", self.plant, self.scenario, "--folder", self.provision() / "air")
+        self.start_gateways()
+        self.start("devices", self.state / "devices", "PT-1")
+        eventually(self.readings)
+        (self.plant / "devices.csv").write_text(DEVICES + "PT-5,sensor,4,4\n")
+        (self.plant / "flows.csv").write_text(FLOWS + "PT-5.PV,PT-5,up,200,500,0.9\n")
+        self.provision_again()
+        self.start("devices", self.state / "devices", "PT-5")
+        eventually(lambda: self.readings("PT-5.PV"), patience_s=5)
+
+    @unittest.expectedFailure
+    def test_known_issue_a_backup_on_another_machine_knows_of_later_revocations(self) -> None:
+        self.provision()
+        self.punctual("credential", "dcs", "--command")
+        backup = shutil.copytree(self.state, self.scratch / "backup")
+        self.punctual("credential", "dcs", "--revoke")
+        shutil.rmtree(self.state)
+        shutil.rmtree(self.scratch / "home")
+        shutil.copytree(backup, self.state)
+        self.provision_again()
+        self.assertTrue((self.state / "revoked.txt").exists())
