@@ -11,6 +11,7 @@ The cell's way out is a chain of two or three links of 0 to 3 dB. Another model 
 | A survey ended after four lucky channels, and a link of 2 dB passed for solid | it ends early only if the mean is strong beyond its error |
 | A neighbour that moved its channel lost its survey, and the plan fell into a loop | the survey is kept |
 | A link near the limit of solid dropped out of the plan while it awaited a survey, with the same result | it is used meanwhile |
+| A neighbour that was heard once, loud by interference, passed for solid or nearly so. The fix above made that worse | one that answers none of three tries counts as faint. With it, and with the charge for held frames, 2.3% and 1.5% are late, on 300 and 180 deaths |
 | A gateway that one lucky radio had made look near drew a whole cell | 7 dB are taken off its margin |
 | A survey could not begin where the neighbour's own channel was dead | a node that depends on a weak link listens out unasked, and visitors call blindly |
 | A node in alarm kept a hopeless plan, though it had heard of a good one | it takes the better at the death |

@@ -136,6 +136,17 @@ TEST_F(WaysOut, ALinkThatIsNearlySolidIsUsedWhileItAwaitsItsSurvey) {
     EXPECT_EQ(standby.told().via, child);
 }
 
+TEST_F(WaysOut, ANeighbourThatSoundedLoudOnceAndNeverAnswersIsNoWay) {
+    hello(child, {.rank = 12, .pulse = {own_gateway, 1}}, {other_gateway, 60, Address{99}});
+    hello(stranger, {.rank = 4, .pulse = {other_gateway, 1}}, {}, 14);
+    for (int second = 0; second < 10; ++second) {
+        run_for(1s);
+        if (Neighbour* to = standby.take_hello(now))
+            standby.on_try({.to = to, .went = true, .arrived = to->address != stranger});
+    }
+    EXPECT_EQ(standby.told().via, child);
+}
+
 TEST_F(WaysOut, AFaintGatewayLosesToALongerWay) {
     hello(child, {.rank = 12, .pulse = {own_gateway, 1}}, {other_gateway, 60, Address{99}});
     hello(stranger, {.rank = 0, .pulse = {other_gateway, 1}}, {}, 9);

@@ -46,9 +46,19 @@ constexpr double gateway_luck_db = 7;
 /// A link that is nearly solid is used while it awaits its survey. To drop it would leave a whole cluster in a loop.
 constexpr double likely_db = 4.5;
 
+/// A frame's strength counts interference too. So a neighbour that has answered none of so many tries is taken to be
+/// this faint, however loud it was.
+constexpr int failures_of_the_mute = 3;
+constexpr double mute_db = 1;
+
+bool is_mute(const Neighbour& neighbour) {
+    return neighbour.answered_at == Instant::min() && neighbour.visits.failures >= failures_of_the_mute;
+}
+
 double margin_db_of(const Neighbour& neighbour) {
     const LinkEstimate& link = neighbour.link;
     if (link.band().is_known()) return link.band().mean_db();
+    if (is_mute(neighbour)) return mute_db;
     return std::min<double>(link.margin_db(), neighbour.inward_margin_db) - (link.samples() < 1 ? luck_db : 0);
 }
 
@@ -63,7 +73,8 @@ bool is_known(const Neighbour& neighbour) {
 double hoped_cost(const Neighbour& neighbour) {
     if (neighbour.advert.rank == 0) return band_cost(margin_db_of(neighbour) - gateway_luck_db);
     if (is_known(neighbour)) return band_cost(neighbour);
-    return band_cost(std::max<double>(neighbour.inward_margin_db, neighbour.link.margin_db()) - 1) +
+    const double heard = std::max<double>(neighbour.inward_margin_db, neighbour.link.margin_db());
+    return band_cost((is_mute(neighbour) ? std::min(heard, likely_db) : heard) - 1) +
            ranks_per_failure * neighbour.visits.failures;
 }
 
@@ -223,6 +234,9 @@ Neighbour* Standby::take_hello(Instant now) {
 bool Standby::on_try(const Try& ended) {
     if (!std::exchange(greeting_, false)) return false;
     if (ended.arrived) ended.to->hellos = most_hellos;
+    if (!ended.arrived && ended.went && ended.to != nullptr && is_solid(*ended.to) &&
+        ended.to->answered_at == Instant::min())
+        ++ended.to->visits.failures;
     return !ended.arrived;
 }
 
