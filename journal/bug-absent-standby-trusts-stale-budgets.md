@@ -8,6 +8,6 @@
 - **Cost.** A controller that runs on while most disks are lost now waits 2,000 messages too, and so does one that comes back to too few whole gateways, unless another returns.
   To spare a controller that has never heard of another is not sound: an operator starts a second one just because the first is cut off.
   Seed 37 of the swarm loses all three disks under a controller that runs on, and was called `not_readmitted`. That controller can't tell a gateway that is off from one that serves another,
-  so the swarm's model now has the same rule: after two lost disks, `budget_spent` is right until 2,000 messages have followed. That check is weaker than it was for those trials.
+  so the swarm's model now has the same rule: after the loss of most disks, `budget_spent` is right until 2,000 messages have followed. That check is weaker than it was for those trials.
 - **What failed.** The first version also looked at each pulse, which on real links comes before the lists, when none of no gateways is enough. Every test of the parts passed; two of the tester's scripts showed it.
 - **Test.** `LostCheckpoints.AreNotReadBeforeTheGatewaysAreListed`, `AwayStandby.HasToReadThePastAgain`, `AwayStandby.PaysForALossInThatTime`.

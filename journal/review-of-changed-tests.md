@@ -1,7 +1,7 @@
 # Review of changed tests
 
 A fault test may change only if it was wrong, and then for one as strict. The reviewer, a model, wrote none of these changes.
-It read what was changed or removed in `tests`, `tools/check`, `tools/audit.py` and `src/punctual/swarm` from f5a17a5 to 5802239, and the older changes that were known to be looser.
+It read what was changed or removed in `tests`, `tools/check`, `tools/audit.py` and `src/punctual/swarm` from f5a17a5 to 63d3c12, and the older changes that were known to be looser.
 
 | change | verdict | done |
 |---|---|---|
@@ -9,6 +9,7 @@ It read what was changed or removed in `tests`, `tools/check`, `tools/audit.py` 
 | swarm: `unreplicated` where two disks are lost or rows are trimmed | Stricter: the rule was skipped, and now each row is judged. Only new trials trim | |
 | swarm: one more outage's charge if a controller stops without its gateways | Looser, and forced by [the escrow](budgets-by-majority.md). Wider than its cause, which the record can't show. It can excuse a late return, never `window` | |
 | swarm: what a primary takes over from its standby | Stricter where it was believed, looser after a split. A miss of both controllers is counted twice | not narrowed |
+| swarm: `budget_spent` is excused after two lost disks | Looser, and forced by [a fix](bug-absent-standby-trusts-stale-budgets.md), but wider than the manual's limit. Its 2,000 messages count from the last fault, which is generous | only if most disks are lost, with a test |
 | swarm: baselines keep heavy flows in their calm runs | Looser for the baselines alone, which shed nothing. Their priority 3 is now judged | |
 | swarm, older: no return under lasting loss, nor beside heavy flows of the same priority; a mishap ends a stretch; time for long answers | Right, but for the heavy flows, which is an open issue | |
 | swarm, older: four rules are skipped if the controller stops | A gap, and more trials now stop it. The outside check judges `bad_state`, `flicker` and `undecided` across restarts | not narrowed |
@@ -21,6 +22,9 @@ It read what was changed or removed in `tests`, `tools/check`, `tools/audit.py` 
 | outside check, older: `pending` after a restart, `unfenced` by tenure, a crash at the end of a repair | Right. The last two also catch more. CI's short run still judges no return and no grant | |
 | `LostPasts` has two rounds, not four; a story of a stepped clock was replaced | The rounds are harsher, and four pass too. The old story passes | story put back |
 | the figure with eight radios: 0.8 of a baseline | It binds again, but the first release asked for 1.1. Ten seeds gave 0.98 to 1.28, so that aim is missed on four | floor 0.9 |
+| the figures' overload is told by the baselines; the chain's contention by a median of five seeds | Right: both show that the load is hard, and the limits on the default router are the same | |
+| `CutOff.TheNextReading...` has perfect clocks | Looser, and forced by [a fix](bug-K12a-held-frames.md) for the cuts of 164 s alone | the short cuts drift again |
+| `Guard`, `DeafenedSensor`, `Stops` | Stricter, but for a longest wait of 4 ms less, which follows the stamp | |
 | three pacing tests (795097d) | They pin no promise, and the first limits fail: the values are 45, 7 and 495 ms | limits at those values |
 | a forecast that gets much worse need not mark | **The test was changed to fit [a bug](bug-refuted-forecast-gets-worse.md)** | put back, expected to fail |
 | `AReadingThatWaitsBehindAGap...` | Looser for no reason | asks for the state again |

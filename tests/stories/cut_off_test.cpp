@@ -20,7 +20,7 @@ protected:
 
 TEST_P(CutOff, TheNextReadingIsDelivered) {
     // A deadline within the period keeps the count exact. In the longest cut, clocks of 40 ppm may part by more.
-    hardware().clock_ppm = 0;
+    if (cut > 1min) hardware().clock_ppm = 0;
     two_gateways();
     const FlowId sensor = flow(1, 0, {.period = period, .deadline = 9ms, .q = 0.5});
     // One reading decides, so no sync may take longer by chance. Each takes the mean.

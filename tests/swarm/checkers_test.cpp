@@ -253,6 +253,18 @@ TEST_F(Recovery, WhatASensorSentBeforeARestartThatTheControllerSleptThroughIsCha
     EXPECT_THAT(failures_if(lost), HasSubstr("not_readmitted"));
 }
 
+TEST_F(Recovery, OnlyTheLossOfMostDisksExcusesABudgetInWhichNothingMissed) {
+    becomes("degraded", 40s, "budget_spent");
+    trial.scenario.events.push_back({30s, 5s, event::PowerOff{{0, 1}, event::PowerOff::Disk::empty}});
+    sim::PlantBuilder builder{trial.plant};
+    builder.add_device(Role::gateway, {});
+    trial.plant = builder.plant;
+    EXPECT_EQ(failures_if(), "");
+    builder.add_device(Role::gateway, {});
+    trial.plant = builder.plant;
+    EXPECT_THAT(failures_if(), HasSubstr("not_readmitted"));
+}
+
 TEST_F(Recovery, APrimaryThatHasBeenAwayMayBeChargedWhatItsStandbyWasPromisedAndMissed) {
     trial.standby = true;
     becomes("degraded", 40s, "budget_spent");

@@ -1,6 +1,7 @@
 #include "punctual/swarm/limits_of_promises.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "punctual/swarm/owed_budget.hpp"
 
@@ -58,9 +59,8 @@ Span unheard(const FlowSpec& flow, const std::vector<Ledger::Message>& messages,
     return span;
 }
 
-}  // namespace
-
-bool loses_two_disks(const Trial& trial) {
+/// When each gateway loses its disk or part of it, in order.
+std::vector<std::pair<TrueTime, std::size_t>> disk_losses(const Trial& trial) {
     std::vector<std::pair<TrueTime, std::size_t>> losses;
     for (const Event& event : trial.scenario.events) {
         const auto* off = std::get_if<event::PowerOff>(&event.what);
@@ -71,6 +71,13 @@ bool loses_two_disks(const Trial& trial) {
         if (fault.kind != FolderFault::Kind::backed_up) losses.emplace_back(fault.at, fault.gateway);
     }
     std::ranges::sort(losses);
+    return losses;
+}
+
+}  // namespace
+
+bool loses_two_disks(const Trial& trial) {
+    const auto losses = disk_losses(trial);
     const std::vector<Span> troubles = joined(gateway_troubles(trial));
     const auto too_close = [&](const auto& first, const auto& second) {
         const auto calm_between = [&](const Span& before, const Span& after) {
@@ -80,6 +87,16 @@ bool loses_two_disks(const Trial& trial) {
         return first.second != second.second && std::ranges::adjacent_find(troubles, calm_between) == troubles.end();
     };
     return std::ranges::adjacent_find(losses, too_close) != losses.end();
+}
+
+bool loses_most_disks(const Trial& trial) {
+    const auto& devices = trial.plant.directory.devices;
+    std::set<std::size_t> losers;
+    for (const auto& [at, device] : disk_losses(trial)) {
+        if (devices[device].role == Role::gateway) losers.insert(device);
+    }
+    return loses_two_disks(trial) &&
+           2 * std::ssize(losers) > std::ranges::count(devices, Role::gateway, &DeviceEntry::role);
 }
 
 bool overdrawn_only_by_its_excess(const Trial& trial, std::string_view name, const Ledger& ledger,

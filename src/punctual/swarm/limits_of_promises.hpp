@@ -18,5 +18,7 @@ bool overdrawn_only_by_its_excess(const Trial& trial, std::string_view name, con
 
 /// Whether two gateways lose their disks, or part of them, without ten calm seconds in between.
 bool loses_two_disks(const Trial& trial);
+/// Whether that happens, and over half of the gateways lose theirs at some time.
+bool loses_most_disks(const Trial& trial);
 
 }  // namespace punctual::swarm

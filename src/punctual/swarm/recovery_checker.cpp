@@ -113,7 +113,7 @@ bool RecoveryChecker::may_pay_for_lost_disks(const FlowSpec& flow, TrueTime at) 
     const auto follows = [&](const Ledger::Message& message) {
         return Span{faults_.until, at}.holds(message.sent) && on_time(flow, message);
     };
-    return loses_two_disks(trial_) && std::ranges::count_if(ledger_.messages(flow.id), follows) < window_messages;
+    return loses_most_disks(trial_) && std::ranges::count_if(ledger_.messages(flow.id), follows) < window_messages;
 }
 
 /// Whether the primary has had cause to take the standby's account of the flow (docs/promises.md).
