@@ -1,7 +1,7 @@
 # Review of changed tests
 
 A fault test may change only if it was wrong, and then for one as strict. The reviewer, a model, wrote none of these changes.
-It read what was changed or removed in `tests`, `tools/check`, `tools/audit.py` and `src/punctual/swarm` from f5a17a5 to 63d3c12, and the older changes that were known to be looser.
+It read what was changed or removed in `tests`, `tools/check`, `tools/audit.py` and `src/punctual/swarm` from f5a17a5 to bf9a33b, and the older changes that were known to be looser.
 
 | change | verdict | done |
 |---|---|---|
