@@ -8,4 +8,4 @@
 - **The same rule marked valves** at a planned restart, with one gateway of four off: two closed links were witnesses enough, so the controller kept to the smaller escrow. A stop now takes a majority of witnesses, which a controller that promises always has.
   With one of three off, the restart of another still leaves only the smaller escrow.
 - **Cost.** One new message. A controller that dies just after a loss of its majority is charged its whole escrow.
-- **Test.** `Budgets.AControllerThatIsHeardButCannotSaveIsNotSeenToStop`, `Stops.AreToldOnlyOfAControllerThatWasTalkingAndSavingToTheEndAndHasNotComeBack`, `Budgets.WithOneGatewayOfFourOffTheRestartOfAnotherMarksNoValve`.
+- **Test.** `Budgets.AControllerThatIsHeardButCannotSaveIsNotSeenToStop`, `Stops.AreToldOnlyOfAControllerThatWasTalkingAndSavingToTheEndAndHasNotComeBack`, `Budgets.WithOneGatewayOfFourOffTheRestartOfAnotherMarksNoValve`. `Budgets.KnownIssueWithOneGatewayOfThreeOff*` shows what is left.

@@ -5,4 +5,4 @@
 - **Cause.** Checkpoints went out only if a majority had answered a beat that was *sent* in the last 450 ms, which such a link never does.
 - **Fix.** The 450 ms are to end saving before a takeover can begin, and a takeover counts from when claims last *came*. So a new answer within the lease counts from 150 ms before it came, if that is later than its beat. Short wires are as they were.
 - **Still so.** A checkpoint has 1 s to be confirmed, so a longer round trip gives no promise.
-- **Test.** `Budgets.AControllerWhoseAnswersTakeHalfASecondPromises`.
+- **Test.** `Budgets.AControllerWhoseAnswersTakeHalfASecondPromises`. `Budgets.KnownIssueAControllerWhoseAnswers*` shows what is left.

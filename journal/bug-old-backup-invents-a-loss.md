@@ -7,4 +7,4 @@
 **Fix:** a gateway keeps each peer's whole list and offers it back, and a disk that is in doubt takes over all of it. A list has 512 lives, where 64 nightly restarts did the same harm.
 **Thought of and dropped:** not believing a peer once a whole one has confirmed the start (that one may have been cut off through the lost life), and ordering lives by boot count or by a counter (a new machine's starts low, so a lost life would pass for an old one). Both turn a false alarm into a silent loss.
 **Cost:** 16 bytes in each offer for each restart, up to 8 KiB. A backup that is over 512 of a peer's starts old still gives the false alarm.
-**Tests:** `Standing.ABackupThatIsOlderThanAPeersDiskCausesNoLoss`, `Standing.ABackupThatIsAHundredOfAPeersRestartsOldCausesNoLoss`.
+**Tests:** `Standing.ABackupThatIsOlderThanAPeersDiskCausesNoLoss`, `Standing.ABackupThatIsAHundredOfAPeersRestartsOldCausesNoLoss`. `Standing.KnownIssueABackup*` shows what is left.

@@ -8,4 +8,4 @@
 **Wrong at first:** the script passed, but the restored gateway stayed off the air: it had ignored the boot counts that its peer sent before the lists named it. It now closes that link once they do, and the two greet each other anew.
 **Thought of and dropped:** the earlier name not dialling while the other's link is up. That saves one change of link, but the next planned restart would then wait up to 100 ms for it.
 **Cost:** a gateway that is off is now dialled by all its peers. A backup from while a gateway was off the list can't tell its return from a removed gateway's call, so with no third in reach it turns it away, and says what to do.
-**Tests:** `PairedWires.*`, `Lineage.TakesOnlyAListedOrANewerAddressForAGateway`, `RenamedGateways.test_a_backup_links_to_a_newer_gateway_that_is_the_only_one_in_reach`.
+**Tests:** `PairedWires.*`, `Lineage.TakesOnlyAListedOrANewerAddressForAGateway`, `RenamedGateways.test_a_backup_links_to_a_newer_gateway_that_is_the_only_one_in_reach`. `test_known_issue_a_gateways_backup*` shows what is left.

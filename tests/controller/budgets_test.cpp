@@ -409,6 +409,21 @@ TEST_F(Budgets, WithOneGatewayOfFourOffTheRestartOfAnotherMarksNoValve) {
     EXPECT_TRUE(seat.marks(valve).empty());
 }
 
+TEST_F(Budgets, KnownIssueWithOneGatewayOfThreeOffTheRestartOfAnotherMarksAValve) {
+    receipt_delay = [] { return 230ms; };
+    Seat& seat = add({valve});
+    gateways[1].running = false;
+    seat.controller.on_link_down(now, LinkId{1});
+    admit(seat, valve);
+    commands(seat, 400);
+    ASSERT_TRUE(seat.marks(valve).empty());
+    seat.controller.on_link_down(now, LinkId{2});
+    commands(seat, 1);
+    seat.controller.on_link_up(now, LinkId{2}, {.gateway = Address{2}});
+    commands(seat, 10);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(seat.marks(valve).empty()), "marks");
+}
+
 TEST_F(Budgets, AnAlarmThatBeginsAsItsControllerIsCutOffStaysWithinTheCharge) {
     directory.flows[number(valve)].spec.min_period = 20ms;
     Seat& first = add({valve});
@@ -460,6 +475,14 @@ TEST_F(Budgets, AControllerWhoseAnswersTakeHalfASecondPromises) {
     repeat(200, 250ms, [&](int) { sample(pressure); });
     EXPECT_EQ(seat.state(pressure), FlowState::admitted);
     EXPECT_TRUE(seat.marks(pressure).empty());
+}
+
+TEST_F(Budgets, KnownIssueAControllerWhoseAnswersTakeOverASecondPromisesNothing) {
+    directory.flows[number(pressure)].spec.deadline = 5s;
+    wire_lag = 1200ms;
+    Seat& seat = add({pressure});
+    repeat(400, 250ms, [&](int) { sample(pressure); });
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seat.state(pressure), FlowState::admitted), "state");
 }
 
 TEST_F(Budgets, OneLostGatewayOfThreeKeepsNoFlowOut) {

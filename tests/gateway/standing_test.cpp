@@ -206,6 +206,19 @@ TEST_P(DamageAndANewDisk, AreALossIfNoCopyIsLeft) {
     EXPECT_TRUE(called_whole(cluster));
 }
 
+TEST(Standing, KnownIssueABackupThatIsOver512OfAPeersRestartsOldPutsALossOnRecord) {
+    Cluster cluster(3);
+    cluster.run_with_readings(2s, 10ms);
+    const Backup backup = back_up(cluster, 0);
+    for (int night = 0; night < 520; ++night) back_up(cluster, 1);
+    restore(cluster, 0, backup);
+    cluster.start(0);
+    cluster.run_for(5s);
+    const Answer answer = ask_all(cluster);
+    ASSERT_EQ(answer.serials.size(), cluster.heard.size());
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answer.whole), "whole");
+}
+
 struct DamageOnEveryDisk : ::testing::Test {
     DamageOnEveryDisk() {
         cluster.run_with_readings(5s, 10ms);

@@ -3,6 +3,7 @@ import shutil
 import unittest
 
 from live_plant import DEVICES, FLOWS, GATEWAYS, ServingTest, eventually
+from test_renamed_gateways import is_one
 
 
 class KnownIssues(ServingTest):
@@ -50,3 +51,20 @@ class KnownIssues(ServingTest):
         shutil.copytree(backup, self.state)
         self.provision_again()
         self.assertTrue((self.state / "revoked.txt").exists())
+
+    @unittest.expectedFailure
+    def test_known_issue_a_gateways_backup_links_to_one_that_has_come_back(self) -> None:
+        self.provision()
+        lists = {file: file.read_text() for file in (self.scratch / "addresses.toml", self.plant / "devices.csv")}
+        for file, text in lists.items():
+            file.write_text("\n".join(line for line in text.splitlines() if "GW-3" not in line))
+        self.provision_again()
+        backup = shutil.copytree(self.state / "gateways/GW-1", self.scratch / "backup")
+        for file, text in lists.items():
+            file.write_text(text)
+        self.provision_again()
+        port = self.free_port()
+        self.start("air", self.plant, "--folder", self.state / "air")
+        self.start("gateway", backup, f"--metrics={port}")
+        self.start("gateway", self.state / "gateways/GW-3")
+        eventually(lambda: is_one("serving", port), patience_s=4)
