@@ -177,16 +177,12 @@ class Lists(ServingTest):
         self.assertFalse((self.state / "apply.trial").exists())
 
     def test_a_row_that_was_left_on_trial_is_not_taken_back_while_it_works(self) -> None:
-        def version() -> int:
-            return int(json.loads((self.state / "numbering.json").read_text())["directory"]["version"])
-
         self.run_plant()
         self.kill_a_trial()
-        on_trial = version()
+        self.edit((self.plant / "flows.csv").read_text().replace("PT-2.PV,PT-2,up,200,500,0.9\n", ""))
         apply = self.start("apply", self.plant, "--watch", "3600")
-        eventually(lambda: self.readings("PT-1.PV"))
+        eventually(lambda: "PT-2" not in self.listed())
         self.assertIn("61.5", self.listed())
-        self.assertEqual(version(), on_trial)
         apply.send_signal(signal.SIGINT)
         apply.communicate()
         self.assertNotIn("61.5", self.listed())
