@@ -1,5 +1,6 @@
 #include "punctual/mesh/graph/clock_corrections.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace punctual::mesh {
@@ -25,6 +26,12 @@ TEST(ClockCorrections, ASmallLagBringsNoneUnlessAPromiseIsShortOfTime) {
     EXPECT_EQ(beacons_for(3ms, Kind::reading, 1s), 0);
     EXPECT_EQ(beacons_for(3ms, Kind::spare_reading, 100ms), 0);
     EXPECT_GT(beacons_for(13ms, Kind::spare_reading, 1s), 0);
+}
+
+// journal/bug-valve-marked-in-a-lower-alarm.md
+TEST(ClockCorrections, KnownIssueAHopThatCostsCommandsATenthOfTheirTimeGetsABeaconEveryFewSeconds) {
+    const int beacons = beacons_for(6ms, Kind::command, 60ms);
+    EXPECT_NONFATAL_FAILURE(EXPECT_GE(beacons, 20), "beacons");
 }
 
 }  // namespace
