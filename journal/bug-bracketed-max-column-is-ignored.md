@@ -11,3 +11,5 @@ Found by the tester of clients and connectors, a model.
 **Cost.** A column of one's own with such a heading has to be renamed. One that is further off, such as `Upper limit`, is still the user's own.
 
 **Test.** `HiddenRows.NorALimitForTheWordsOfItsHeading`.
+
+**A second try.** The tester of these fixes, a model, got `Max %`, `Max. value` and `Max:` through. A stem now has only letters, and a word of up to three after `min` or `max` counts as a unit.

@@ -11,3 +11,5 @@ Found by the tester of clients and connectors, a model. It came with the wait fo
 **Cost.** A listener that calls `exit` straight after `finish` does not wait.
 
 **Test.** `Loop.SeesALastDutyThatAHandlerBeginsThroughOnceThatHasReturned`.
+
+**A second try.** The tester of these fixes, a model, had the listener throw after `finish`, which left `run` without the duty. An exception now waits for it too: `Loop.SeesALastDutyThroughThoughItsHandlerThenThrows`.

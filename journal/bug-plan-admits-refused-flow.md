@@ -11,3 +11,5 @@ Found by the files' tester, a model.
 That was not enough. The tester of clients, a model, opened the valve for only 8 s, in which it is still `pending` and has no mark. A flow that sends must also have been admitted at some time.
 
 **Test.** `tests/planner/test_against_sim.py`.
+
+That in turn called a sound flow lost if it opened just before the score ended, as the tester of that fix, a model, found. The rule now holds only for a flow that has closed again.

@@ -4,8 +4,10 @@ Found by the operator's tester, a model.
 
 **Cause.** The check before a restart opens the store only to read. A gateway can run on with such a store, but can't start with it.
 
-**Fix.** A restart waits until the disk takes writes again, and the gateway says so. A stop does not wait.
+**Fix.** A gateway whose disk has failed refuses to restart, and says why. If the disk fails within the restart, that waits for as long as it takes. A stop does not wait.
 
-**Left.** A disk that fails within the restart itself still ends the gateway, as a crash would.
+**What failed.** At first every such restart waited. The tester of that fix, a model, showed that it gave up after 24 h and ended the gateway, and that it went off unchecked when the disk came back, though `restart` had reported a failure.
 
-**Test.** `test_failed_disk.py`, `test_a_restart_waits_for_a_store_that_takes_no_writes`.
+**Left.** A restart that is caught by a failure still goes on later, without a new check of the program. A disk that fails after the old program has closed it ends the gateway, as a crash would.
+
+**Test.** `test_failed_disk.py`, `test_a_restart_is_refused_while_the_store_takes_no_writes`.

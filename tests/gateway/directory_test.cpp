@@ -104,6 +104,22 @@ TEST_F(Lists, ANewDiskLearnsTheFormerDeadlinesThatItsFilesLack) {
     }
 }
 
+TEST_F(Lists, AGatewayThatHasMissedSomeChangesPushesNoLaterDeadlineOut) {
+    Directory changed = first;
+    const auto lengthen = [&] {
+        ++changed.version;
+        changed.flows[0].spec.deadline += 1s;
+        propose(changed);
+    };
+    lengthen();
+    cluster.power_off(2);
+    for (int i = 0; i < 4; ++i) lengthen();
+    const std::vector<FormerDeadline> latest = cluster[0].mesh_directory.past.deadlines;
+    cluster.start(2);
+    cluster.run_for(3s);
+    for (std::size_t i = 0; i < 3; ++i) EXPECT_EQ(cluster[i].mesh_directory.past.deadlines, latest);
+}
+
 TEST_F(Lists, NewOnesInAGatewaysFolderReachTheOthers) {
     const Directory second = with_valve(first, "PV-202", 2);
     cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, second); });

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <sys/inotify.h>
+#include <unistd.h>
 
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/delays.hpp"
@@ -88,6 +90,19 @@ TEST(BootCounterFile, KnownIssueKeepsAFenceOrRefusesToStartWhenItsFileIsDeleted)
         }
     };
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fences_the_old_controller()), "");
+}
+
+TEST(BootCounterFile, WritesAFenceWithoutSyncingItsFolderAgain) {
+    const ScratchFolder scratch;
+    BootCounterFile counter(scratch.path() / "1.boot");
+    EXPECT_EQ(counter.read_fence(FlowId{3}), 0);
+    const net::Descriptor watch(inotify_init1(IN_NONBLOCK));
+    ASSERT_GE(inotify_add_watch(watch.number(), scratch.path().c_str(), IN_OPEN), 0);
+    counter.write_fence(FlowId{3}, 90000);
+    alignas(inotify_event) std::array<char, 1024> events{};
+    const ssize_t bytes = read(watch.number(), events.data(), events.size());
+    const auto* first = reinterpret_cast<const inotify_event*>(events.data());
+    EXPECT_EQ(bytes, sizeof(inotify_event) + first->len) << "only the fence's file is opened";
 }
 
 TEST(BootCounterFile, SaysWhenAFenceIsNotKept) {

@@ -1,5 +1,6 @@
 """One gateway serves on with a disk that takes no writes."""
 import os
+import re
 import resource
 import signal
 import subprocess
@@ -24,15 +25,15 @@ class FailedDisk(ServingTest):
 
     def await_words(self, words: str) -> None:
         assert self.gateway.stdout
-        self.assertTrue(any(words in line for line in self.gateway.stdout))
+        self.assertTrue(any(re.search(words, line) for line in self.gateway.stdout))
 
-    def test_a_restart_waits_for_a_store_that_takes_no_writes(self) -> None:
+    def test_a_restart_is_refused_while_the_store_takes_no_writes(self) -> None:
         self.fail_writes_beyond(1000)
         self.await_words("disk has failed")
-        self.gateway.send_signal(signal.SIGUSR2)
-        self.await_words("waits for its disk")
+        self.assertIn("goes on as it was", self.attempt("restart", self.folder)[0]["text"])
         self.fail_writes_beyond(resource.RLIM_INFINITY)
-        self.await_words("kept its place")
+        self.await_words("all is well again")
+        self.assertIn("kept its place", self.punctual("restart", self.folder))
 
     def test_commands_go_by_the_lists_of_the_others(self) -> None:
         self.fail_writes_beyond(0)
@@ -44,11 +45,14 @@ class FailedDisk(ServingTest):
         self.assertIn("GW-1 has not confirmed", applied)
 
     def test_a_restart_that_waits_for_the_disk_keeps_its_metrics_and_follows_revocations(self) -> None:
-        self.fail_writes_beyond(0)
         client = self.punctual("credential", "dcs").strip()
         eventually(lambda: self.readings("--access", client))
+        # The disk fails as the restart is asked for. Rarely the gateway learns of that first, and refuses.
+        self.gateway.send_signal(signal.SIGSTOP)
+        self.fail_writes_beyond(0)
         self.gateway.send_signal(signal.SIGUSR2)
-        self.await_words("waits for its disk")
+        self.gateway.send_signal(signal.SIGCONT)
+        self.await_words("waits for its disk|goes on as it was")
         (self.folder / "revoked.txt").write_text("dcs\n")
         eventually(lambda: not self.readings("--access", client))
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

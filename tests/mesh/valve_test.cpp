@@ -152,6 +152,13 @@ TEST_F(Commands, OfTheOldControllerDoNotUndoAFenceWhoseCommandASlowFlashHasCost)
     EXPECT_THAT(commands, ElementsAre(numbered(100), numbered(successor + 1)));
 }
 
+TEST_F(Commands, KnownIssueTheOnlyCommandOfANewControllerIsLostOnASlowFlash) {
+    join();
+    device_flash.before_fence = [&] { now += flow.deadline + 1ms; };
+    relay(issued(5 * serial_block));
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(commands.size(), 1), "");
+}
+
 TEST_F(Commands, AreNotHandedOverAgainAfterARestart) {
     join();
     const Message message = issued(100);

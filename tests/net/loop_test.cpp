@@ -34,6 +34,20 @@ TEST(Loop, SeesALastDutyThatAHandlerBeginsThroughOnceThatHasReturned) {
     }
 }
 
+TEST(Loop, SeesALastDutyThroughThoughItsHandlerThenThrows) {
+    for (const bool until : {true, false}) {
+        Loop loop;
+        bool written = false;
+        loop.post([&] {
+            loop.post([&] { written = true; });
+            loop.see_through([&] { return written; }, 30s);
+            throw std::invalid_argument("trip");
+        });
+        EXPECT_THROW(until ? void(loop.run_until([] { return false; }, 30s)) : loop.run(), std::invalid_argument);
+        EXPECT_TRUE(written);
+    }
+}
+
 TEST(Loop, SeesALastDutyThroughExceptionsAndThrowsTheFirst) {
     Loop loop;
     int turns = 0;

@@ -42,6 +42,11 @@ class AgainstSim(ProgramTest):
             flows = self.answer("plan", plant, batch, "--no-headroom")["flows"]
             self.assertEqual([flow["scenario"]["admitted"] for flow in flows], [True, False])
 
+    def test_a_sound_flow_that_is_still_pending_as_the_score_ends_is_not_lost(self) -> None:
+        plant = self.plant(["PV,actuator,5,0"], ["PV.OUT,PV,down,250,,200,0.9,B"])
+        late = self.scenario('type = "open"\nat_s = 89.5\nflows = ["PV.OUT"]')
+        self.assertEqual(self.answer("plan", plant, late, "--no-headroom")["scenario"]["not_admitted"], 0)
+
     def test_a_flow_that_opens_later_plays_no_part(self) -> None:
         plant = self.plant(["PV,actuator,900,0"], ["PV.OUT,PV,down,250,,200,0.9,B"])
         later = self.scenario('type = "open"\nat_s = 110\nflows = ["PV.OUT"]')

@@ -58,7 +58,8 @@ TEST_F(HiddenRows, NorALimitForTheWordsOfItsHeading) {
               "flow,device,direction,period_ms,deadline_ms,q," + headings + "\nA,PT-1,up,100,100,0.9,0,9\n");
         return mistakes();
     };
-    for (const char* headings : {"Min (%),Max [bar]", "Min.,Max value", "Minimum,Maximum"}) {
+    for (const char* headings : {"Min (%),Max [bar]", "Min.,Max value", "Minimum,Maximum", "Min %,Max. value",
+                                 "Min:,Max*", "Min °C,Max bar"}) {
         EXPECT_THAT(mistakes_with(headings),
                     ElementsAre(HasSubstr("did you mean \"min\""), HasSubstr("did you mean \"max\"")));
     }

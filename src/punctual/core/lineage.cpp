@@ -104,7 +104,9 @@ void inherit(Directory& next, const Directory& before) {
     keep_removed(past.flows, flow_names(next), &RemovedFlow::id);
 
     std::vector<FormerDeadline> deadlines;
-    deadlines.reserve(before.flows.size());
+    // After several changes, `next` knows later ones than those that `before` has in force.
+    if (next.version > before.version + 1) deadlines = past.deadlines;
+    deadlines.reserve(deadlines.size() + before.flows.size());
     for (const FlowEntry& flow : before.flows) deadlines.push_back({flow.spec.id, flow.spec.deadline});
     deadlines.insert(deadlines.end(), past.deadlines.begin(), past.deadlines.end());
     deadlines.insert(deadlines.end(), before.past.deadlines.begin(), before.past.deadlines.end());

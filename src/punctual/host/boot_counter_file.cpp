@@ -85,14 +85,16 @@ Serial BootCounterFile::read_fence(FlowId flow) const {
     const std::filesystem::path path = fence_path(path_, flow);
     const std::string text = std::filesystem::exists(path) ? net::read_file(path) : "";
     // A loss of power before its first sync leaves it empty, or full of zeros.
-    if (text.find_first_not_of('\0') == std::string::npos) {
-        try {
-            overwrite(net::open_file(path, O_WRONLY | O_CREAT | O_TRUNC), fence_line(0), path);
-        } catch (const std::system_error&) {
-            // The first command tries again.
-        }
-        return 0;
+    const bool blank = text.find_first_not_of('\0') == std::string::npos;
+    try {
+        if (blank) overwrite(net::open_file(path, O_WRONLY | O_CREAT | O_TRUNC), fence_line(0), path);
+        if (blank || !named_.contains(flow)) net::sync_folder_of(path);
+        named_.insert(flow);
+    } catch (const std::system_error&) {
+        // The first command tries again.
+        named_.erase(flow);
     }
+    if (blank) return 0;
     Serial serial = 0;
     std::from_chars(text.data() + std::min(fence_heading.size(), text.size()), text.data() + text.size(), serial);
     if (text != fence_line(serial) && text != fmt::format("{}{}\n", fence_heading, serial)) {
@@ -106,10 +108,12 @@ Serial BootCounterFile::read_fence(FlowId flow) const {
 void BootCounterFile::write_fence(FlowId flow, Serial serial) {
     const std::filesystem::path path = fence_path(path_, flow);
     try {
+        if (!std::filesystem::exists(path)) named_.erase(flow);
         const net::Descriptor file = net::open_file(path, O_WRONLY | O_CREAT);
         overwrite(file, fence_line(serial), path);
         net::require_success(fdatasync(file.number()) == 0, path.native());
-        net::sync_folder_of(path);
+        if (!named_.contains(flow)) net::sync_folder_of(path);
+        named_.insert(flow);
         fence_failed_ = false;
     } catch (const std::system_error& error) {
         if (!std::exchange(fence_failed_, true))

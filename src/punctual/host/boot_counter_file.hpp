@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "punctual/mesh/station_config.hpp"
 #include "punctual/net/files.hpp"
@@ -42,6 +43,7 @@ private:
     std::uint64_t value_ = 0;
     std::uint64_t stored_ = 0;
     bool fence_failed_ = false;
+    mutable std::set<FlowId> named_;  ///< Whose fences' files have durable names, so that a write takes one sync.
 };
 
 }  // namespace punctual::host

@@ -98,7 +98,7 @@ bool GatewayNode::put_away(Duration patience) {
         follow_folder();
     });
     // The next start could not open a store that takes no writes.
-    const auto may_go = [this] { return supervisor_.finishing() || !gateway_.counters().disk_fails; };
+    const auto may_go = [this] { return supervisor_.finishing() || !disk_fails(); };
     if (!loop.run_until(may_go, patience)) return false;
     if (!loop.run_until([this] { return boot_counter_.give_back(); }, patience)) return false;
     boot_file_.let_go();

@@ -30,6 +30,7 @@ public:
     void count(Tally& tally);
     /// As of the last count.
     [[nodiscard]] bool at_work() const;
+    [[nodiscard]] bool disk_fails() const { return gateway_.counters().disk_fails; }
     void say(const std::string& text);
 
     /// Frees all that the next start needs in order to load, and ends every other thread. It serves meanwhile, and

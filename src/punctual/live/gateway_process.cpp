@@ -18,7 +18,7 @@ namespace {
 
 /// A stop that is cut short is an ordinary crash. A restart serves on for as long as its disk takes.
 constexpr Duration stop_patience = 3s;
-constexpr Duration restart_patience = 24h;
+constexpr Duration restart_patience = std::chrono::years{100};
 
 RestartOutcome outcome_of(const Gateway::Resumption& resumption) {
     if (!resumption.obstacle.empty()) return {false, "it has joined the mesh afresh, as " + resumption.obstacle};
@@ -66,8 +66,12 @@ private:
     }
 
     bool may_restart(GatewayNode& node) {
-        if (succession_.rehearse(loop_, std::string(check_option)) || supervisor_.finishing()) return true;
-        const std::string why = "it goes on as it was, since the installed program can't start with its folder";
+        const bool has_disk = !node.disk_fails();
+        if ((has_disk && succession_.rehearse(loop_, std::string(check_option))) || supervisor_.finishing())
+            return true;
+        const std::string why =
+            fmt::format("it goes on as it was, since {}", has_disk ? "the installed program can't start with its folder"
+                                                                   : "it could not start with a disk that has failed");
         node.say(why);
         report_restart(folder_, {false, why});
         return false;

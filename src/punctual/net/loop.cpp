@@ -39,21 +39,28 @@ Loop::Loop() : parts_(std::make_unique<Parts>()) {}
 Loop::~Loop() = default;
 
 void Loop::run() {
-    parts_->context.run();
-    see_duties_through();
+    then_duties([this] { parts_->context.run(); });
     parts_->context.restart();
 }
 
 bool Loop::run_until(const std::function<bool()>& done, Duration patience) {
     const auto limit = std::chrono::steady_clock::now() + patience;
-    while (!done() && parts_->context.run_one_until(limit) > 0) {
-    }
-    see_duties_through();
+    then_duties([&] {
+        while (!done() && parts_->context.run_one_until(limit) > 0) {
+        }
+    });
     return done();
 }
 
-void Loop::see_duties_through() {
+void Loop::then_duties(const std::function<void()>& running) {
+    std::exception_ptr thrown;
+    try {
+        running();
+    } catch (...) {
+        thrown = std::current_exception();
+    }
     for (const auto& [done, limit] : std::exchange(parts_->duties, {})) see_through(done, limit - machine_now());
+    if (thrown) std::rethrow_exception(thrown);
 }
 
 void Loop::see_through(const std::function<bool()>& done, Duration patience) {

@@ -44,7 +44,8 @@ public:
     asio::io_context& context();
 
 private:
-    void see_duties_through();
+    /// Sees through what handlers have begun meanwhile, even if one throws.
+    void then_duties(const std::function<void()>& running);
 
     struct Parts;
     std::unique_ptr<Parts> parts_;

@@ -15,7 +15,8 @@ Trial trial_of(const sim::Simulation& simulation, report::Findings findings) {
         const report::FlowFindings& found = trial.findings.flows[i];
         // A flow that opens or closes while it is watched can't be admitted throughout.
         const bool comes_and_goes = !events_of(simulation.plant().directory, trial.scenario, i).opens.empty();
-        trial.admitted.push_back(found.held || (comes_and_goes && !found.mark && !found.never_admitted));
+        const bool in_vain = found.never_admitted && found.last.state == report::State::closed;
+        trial.admitted.push_back(found.held || (comes_and_goes && !found.mark && !in_vain));
     }
     return trial;
 }

@@ -23,11 +23,16 @@ bool has(const std::vector<std::string_view>& names, std::string_view name) {
 
 // "Priority (0-255)", "Loop ID" and "Maximum value" may well mean priority, loop and max.
 std::string stem_of(std::string_view heading) {
-    std::string name = column_name(heading);
-    for (const std::string_view suffix : {".", "_id", "_name", "_tag", "_level", "_value"}) {
+    std::string letters = folded(heading);
+    std::ranges::replace_if(
+        letters, [](char letter) { return letter < 'a' || letter > 'z'; }, ' ');
+    std::string name = column_name(letters);
+    for (const std::string_view suffix : {"_id", "_name", "_tag", "_level", "_value"}) {
         if (name.ends_with(suffix)) name.resize(name.size() - suffix.size());
     }
     if (name.starts_with("minimum") || name.starts_with("maximum")) name.erase(3, 4);
+    // A word so short is a unit.
+    if ((name.starts_with("min_") || name.starts_with("max_")) && name.size() <= 7) name.resize(3);
     return name;
 }
 
