@@ -190,6 +190,68 @@ TEST_F(Custody, GatewaysThatAreAddedBeforeThePlantHasRunLoseNothing) {
     }
 }
 
+/// Only GW-1 and GW-2 have a checkpoint. All are stopped, and GW-2 is taken off the list.
+struct ShorterList : Custody {
+    ShorterList() {
+        cluster.power_off(0);
+        for (const std::size_t gateway : {1, 2}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
+        cluster.run_for(200ms);
+        cluster.power_off(1);
+        cluster.remove(2);
+        cluster.received.clear();
+    }
+
+    Directory longer = cluster.directory;
+};
+
+TEST_F(ShorterList, BesideAnEmptyDiskIsALossBeforeAnyGatewayVouches) {
+    restart(0);
+    lose_disks({1});
+    for (const std::size_t gateway : {0, 1}) {
+        EXPECT_TRUE(custody(gateway).whole);
+        for (const wire::Custody& word : from<wire::Custody>(gateway)) EXPECT_EQ(word.whole, word.loss.count > 0);
+    }
+}
+
+TEST_F(ShorterList, BesideAnEmptyDiskIsALossIfTheOtherLearnsOfItLate) {
+    std::swap(cluster.directory, longer);
+    restart(0);
+    std::swap(cluster.directory, longer);
+    lose_disks({1});
+    for (const std::size_t gateway : {0, 1}) EXPECT_GT(custody(gateway).loss.count, 0);
+}
+
+TEST_F(ShorterList, IsWholeOnceTheOthersHaveMergedTheirCheckpoints) {
+    restart(0);
+    EXPECT_FALSE(custody(0).whole);
+    restart(1);
+    for (const std::size_t gateway : {0, 1}) EXPECT_EQ(custody(gateway), wire::Custody{});
+    EXPECT_TRUE(gave(0, 9));
+
+    cluster.power_off(1);
+    restart(0);
+    EXPECT_EQ(custody(0), wire::Custody{});
+    lose_disks({1});
+    EXPECT_EQ(custody(1), wire::Custody{});
+}
+
+TEST_F(Custody, SoundGatewaysThatLeaveOneAtATimeLoseNothing) {
+    cluster.remove(2);
+    cluster.run_for(500ms);
+    for (const std::size_t gateway : {0, 1}) EXPECT_EQ(custody(gateway), wire::Custody{});
+    cluster.remove(1);
+    cluster.run_for(500ms);
+    EXPECT_EQ(custody(0), wire::Custody{});
+}
+
+TEST_F(Custody, APlantWhoseListShrankBeforeItRanLosesNothing) {
+    for (const std::size_t gateway : {0, 1}) cluster.power_off(gateway);
+    cluster.remove(2);
+    for (const std::size_t gateway : {0, 1}) replace(gateway);
+    cluster.run_for(2s);
+    for (const std::size_t gateway : {0, 1}) EXPECT_EQ(custody(gateway), wire::Custody{});
+}
+
 TEST_F(Custody, KnownIssueAMajorityOfNewMachinesLooksLikeANewPlant) {
     for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
     for (const std::size_t gateway : {0, 1}) replace(gateway);

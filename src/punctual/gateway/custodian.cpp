@@ -6,6 +6,7 @@ namespace {
 constexpr const char* custody_note = "custody";
 /// There until a peer has met a gateway on this disk.
 constexpr const char* new_note = "new";
+constexpr const char* merged_note = "merged";
 
 /// Releases that kept no note of custody left rows, or notes in their own format.
 bool is_of_earlier_release(const Notes& notes, const BatchLog& log) {
@@ -17,7 +18,7 @@ bool is_of_earlier_release(const Notes& notes, const BatchLog& log) {
 
 Custodian::Custodian(const GatewayConfig& config, const Directory& directory, const Notes& notes, BatchLog& log,
                      const Ring& ring)
-    : log_(log), ring_(ring) {
+    : log_(log), ring_(ring), merged_(find_note<std::uint32_t>(notes, merged_note).value_or(0)) {
     if (const auto kept = find_note<wire::Custody>(notes, custody_note)) {
         custody_ = *kept;
         new_ = notes.contains(new_note);
@@ -47,6 +48,26 @@ void Custodian::save() {
     log_.set_note(custody_note, to_note(custody_));
     noted_new_ = new_ && !met_;
     log_.set_note(new_note, noted_new_ ? to_note(true) : Buffer{});
+    if (merged_ > 0) log_.set_note(merged_note, to_note(merged_));
+}
+
+Custodian::Word Custodian::word() const {
+    if (first_start_) return *first_start_;
+    if (custody_.whole && has_to_merge()) return wire::FormerCustody{custody_.loss};
+    return custody_;
+}
+
+bool Custodian::set_directory(const Directory& directory) {
+    std::uint32_t departures = 0;
+    for (const Departure& gone : directory.past.departures) departures += gone.count;
+    if (departures <= departures_) return false;
+    departures_ = departures;
+    if (!custody_.whole || first_start_) return true;
+    // Checkpoints may have been confirmed since these were sent. They are sent again in answer to the next word.
+    std::erase_if(told_, [](const auto& peer) { return peer.second == Told::whole || peer.second == Told::former; });
+    judge_copies(directory);
+    save();
+    return true;
 }
 
 void Custodian::tick() {
@@ -64,23 +85,28 @@ bool Custodian::on_earlier_life() {
 }
 
 bool Custodian::on_told(Address peer, const Word& theirs, const Directory& directory) {
-    const wire::Custody before = custody_;
+    const std::pair before{custody_, merged_};
     const bool was_first = first_start_.has_value();
     Told& told = told_[peer];
     if (const auto* custody = std::get_if<wire::Custody>(&theirs)) {
         told = custody->whole ? Told::whole : Told::lacking;
         custody_.loss = std::max(custody_.loss, custody->loss);
+    } else if (const auto* former = std::get_if<wire::FormerCustody>(&theirs)) {
+        told = Told::former;
+        custody_.loss = std::max(custody_.loss, former->loss);
     } else {
         told = std::get<wire::FirstStart>(theirs).added ? Told::added : Told::founder;
     }
     if (first_start_ && !first_start_->added) judge_founder();
-    if (!custody_.whole) judge_copies(directory);
-    if (custody_ != before) {
+    judge_copies(directory);
+    if (std::pair{custody_, merged_} != before) {
         save();
         return true;
     }
-    // An added gateway waits for more than a founder's first word.
-    return !first_start_ && (was_first ? count(Told::added) > 0 : told == Told::added);
+    if (first_start_) return false;
+    // An added gateway waits for more than a founder's first word, and so does one that has to merge.
+    if (was_first) return count(Told::added) > 0 || count(Told::former) > 0 || has_to_merge();
+    return told == Told::added || (told == Told::former && custody().whole);
 }
 
 std::size_t Custodian::count(Told told) const {
@@ -91,7 +117,7 @@ std::size_t Custodian::count(Told told) const {
 }
 
 void Custodian::judge_founder() {
-    const std::size_t agreed = 1 + count(Told::whole) + count(Told::founder) + count(Told::added);
+    const std::size_t agreed = 1 + count(Told::whole) + count(Told::former) + count(Told::founder) + count(Told::added);
     if (count(Told::lacking) > 0) {
         custody_.whole = new_ = false;
     } else if (agreed < wire::majority_of(ring_.others().size() + 1)) {
@@ -101,18 +127,23 @@ void Custodian::judge_founder() {
 }
 
 void Custodian::judge_copies(const Directory& directory) {
+    const bool merging = custody_.whole;
+    if (merging && (first_start_ || !has_to_merge())) return;
     const std::size_t peers = ring_.others().size();
-    const std::size_t whole = count(Told::whole);
+    const std::size_t whole = count(Told::whole) + count(Told::former);
+    // Gateways leave one at a time.
+    const std::size_t listed = peers + (merging || count(Told::former) > 0 ? 2 : 1);
     // Those that were added with it have confirmed nothing under the earlier lists.
-    const bool has_all = first_start_ && whole + count(Told::added) == peers;
-    if (!has_all && whole < wire::meets_every_majority(peers + 1)) {
-        const std::size_t founders = first_start_ ? 0 : count(Told::founder);
+    const bool has_all = (first_start_ || merging) && whole + count(Told::added) == peers;
+    if (!has_all && whole + (merging ? 1 : 0) < wire::meets_every_majority(listed)) {
+        const std::size_t founders = first_start_ || merging ? 0 : count(Told::founder);
         if (whole + count(Told::lacking) + count(Told::added) + founders < peers) return;
         ++custody_.loss.count;
         for (const FlowEntry& flow : directory.flows)
             custody_.loss.flows = std::max<std::uint32_t>(custody_.loss.flows, number(flow.spec.id) + 1U);
     }
     custody_.whole = true;
+    merged_ = std::max(merged_, departures_);
     first_start_.reset();
 }
 

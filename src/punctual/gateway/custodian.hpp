@@ -17,9 +17,12 @@ inline constexpr const char* checkpoint_notes = "checkpoints/";
 /// That takes the word of its own disk, and not a copy's, or the first start of a new plant. Any other is whole once it
 /// has the checkpoints of enough whole peers to meet every majority. If all have told theirs and too few were whole,
 /// some may be gone for good, and that loss is kept on record.
+///
+/// When a gateway leaves the list, majorities of the longer list have to be met too. So each of the others vouches to
+/// no controller until it has merged the checkpoints of enough disks for that, its own included.
 class Custodian {
 public:
-    using Word = std::variant<wire::Custody, wire::FirstStart>;
+    using Word = std::variant<wire::Custody, wire::FirstStart, wire::FormerCustody>;
 
     Custodian(const GatewayConfig& config, const Directory& directory, const Notes& notes, BatchLog& log,
               const Ring& ring);
@@ -27,6 +30,8 @@ public:
     /// A disk with these is that of a gateway that has never run, whatever its boot counter says.
     static Notes notes_of_new_disk();
 
+    /// Follows the ring's. Returns whether a gateway has left the list.
+    bool set_directory(const Directory& directory);
     /// A peer knows of an earlier life under this address, as when a machine is replaced. Returns whether `custody`
     /// has changed.
     bool on_earlier_life();
@@ -36,15 +41,17 @@ public:
     void on_met() { met_ = true; }
     /// Notes that, in the same sync as the peers' boot counts.
     void tick();
-    [[nodiscard]] const wire::Custody& custody() const { return custody_; }
-    /// What peers are told instead, until they have shown whether the plant has run before.
-    [[nodiscard]] const std::optional<wire::FirstStart>& first_start() const { return first_start_; }
+    /// What controllers are told.
+    [[nodiscard]] wire::Custody custody() const { return {custody_.whole && !has_to_merge(), custody_.loss}; }
+    /// What peers are told.
+    [[nodiscard]] Word word() const;
 
 private:
     /// How a peer stands, by its last word. A founder is on the plant's first list, and has never run as far as it
-    /// knows.
-    enum class Told : std::uint8_t { whole, lacking, founder, added };
+    /// knows. A former one is whole by the list before a departure.
+    enum class Told : std::uint8_t { whole, lacking, founder, added, former };
 
+    [[nodiscard]] bool has_to_merge() const { return merged_ < departures_; }
     [[nodiscard]] std::size_t count(Told told) const;
     /// Takes the plant for a new one once a majority knows of no earlier life, unless a peer has lost checkpoints.
     void judge_founder();
@@ -56,6 +63,8 @@ private:
     bool new_ = false;  ///< As far as it knows, it has never run before.
     bool met_ = false;
     bool noted_new_ = false;
+    std::uint32_t departures_ = 0;  ///< How often a gateway has left the list.
+    std::uint32_t merged_ = 0;      ///< How many of those times the checkpoints here make up for.
     wire::Custody custody_;
     std::optional<wire::FirstStart> first_start_;
     std::map<Address, Told> told_;

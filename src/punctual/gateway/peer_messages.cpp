@@ -41,8 +41,7 @@ void WiredSide::Parts::share_checkpoints(Address peer) {
     for (auto& list : checkpoints.all()) {
         if (!list.empty()) ring.send(peer, wire::Checkpoints{std::move(list)});
     }
-    if (const std::optional<wire::FirstStart>& first = custodian.first_start()) return ring.send(peer, *first);
-    ring.send(peer, custodian.custody());
+    std::visit([&](const auto& word) { ring.send(peer, word); }, custodian.word());
 }
 
 void WiredSide::Parts::on_peer_checkpoints(Instant now, wire::Checkpoints& theirs) {
@@ -90,6 +89,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                    [&](wire::Checkpoints& theirs) { on_peer_checkpoints(now, theirs); },
                    [&](const wire::Custody& theirs) { on_custody(now, peer, theirs); },
                    [&](const wire::FirstStart& theirs) { on_custody(now, peer, theirs); },
+                   [&](const wire::FormerCustody& theirs) { on_custody(now, peer, theirs); },
                    [&](const wire::BootCounts& news) {
                        const auto earlier = [this](const wire::BootCount& boot) {
                            return boot.node == config.address && boot.life != config.life;

@@ -36,6 +36,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
     notes_at_start.clear();
     ring.set_directory(directory.directory());
     standing.set_directory(directory.directory());
+    custodian.set_directory(directory.directory());
     revocations.settle(ring);
     ports.mesh.set_directory(directory.directory());
     for (const auto& blocks : serial_blocks.all()) {
@@ -143,6 +144,10 @@ void WiredSide::Parts::spread_directory(Instant now) {
     }
     ring.set_directory(newer);
     standing.set_directory(newer);
+    if (custodian.set_directory(newer)) {
+        checkpoints.save_all();
+        clients.share(now, custodian.custody());
+    }
     for (const auto& [link, peer] : peer_links) ring.on_link_up(now, link, peer);
     // Boot counts and blocks of serials are told only as a link comes up.
     for (const LinkId link : ignored) {

@@ -199,8 +199,15 @@ struct FirstStart {
     static auto fields(auto& self) { return std::tie(self.added); }
 };
 
+/// Takes the place of `Custody` from a disk that is whole, but may lack what was confirmed with a gateway that has
+/// left.
+struct FormerCustody {
+    CheckpointLoss loss;
+    static auto fields(auto& self) { return std::tie(self.loss); }
+};
+
 using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
-                            BootCounts, Revoked, Checkpoints, Custody, FirstStart>;
+                            BootCounts, Revoked, Checkpoints, Custody, FirstStart, FormerCustody>;
 
 }  // namespace punctual::wire
 
