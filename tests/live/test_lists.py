@@ -38,7 +38,8 @@ class Lists(ServingTest):
             shutil.copytree(backup, state)
 
         copy_out()
-        self.start("air", self.plant, "--folder", site / "air")
+        # The air reads its own copy, since the lists are rewritten while it starts.
+        self.start("air", shutil.copytree(self.plant, self.scratch / "as built"), "--folder", site / "air")
         gateways = [self.start("gateway", site / "gateways" / name) for name in GATEWAYS]
         self.add_sensors("PT-5")
         provision_again()
