@@ -485,6 +485,15 @@ TEST_F(Budgets, KnownIssueAControllerWhoseAnswersTakeOverASecondPromisesNothing)
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seat.state(pressure), FlowState::admitted), "state");
 }
 
+TEST_F(Budgets, KnownIssueADistantControllerNeverAdmitsASlowSensor) {
+    directory.flows[number(pressure)].spec.deadline = 2s;
+    wire_lag = 800ms;
+    Seat& seat = add({pressure});
+    repeat(100, 1s, [&](int) { sample(pressure); });
+    ASSERT_GE(seat.readings.size(), 95);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seat.state(pressure), FlowState::admitted), "state");
+}
+
 TEST_F(Budgets, OneLostGatewayOfThreeKeepsNoFlowOut) {
     gateways[2].running = false;
     Seat& seat = add({pressure, valve});
