@@ -80,6 +80,48 @@ TEST_F(Marks, AfterAChangeACalmSensorReturnsWithTheBudgetForAnOutageAtItsOwnPace
     EXPECT_LE(missed, left) << "in an alarm that is lost whole";
 }
 
+/// Two outages in an alarm have left a sensor too little for a third, and the alarm has ended.
+struct SpentInAnAlarm : Marks {
+    SpentInAnAlarm() {
+        spec.period = 250ms;
+        gateways[2].running = false;
+        seat = &add({pressure});
+        readings(100);
+        for (int outage = 0; outage < 2; ++outage) {
+            alarm(400);
+            alarm(50, std::nullopt);
+        }
+        alarm(100);
+        readings(200);
+    }
+    void alarm(int count, std::optional<Duration> delay = 10ms) {
+        repeat(count, spec.min_period, [&](int) { sample(pressure, delay); });
+    }
+
+    Seat* seat = nullptr;
+};
+
+TEST_F(SpentInAnAlarm, ASensorWaitsForTheBudgetOfItsNextAlarm) {
+    const FlowStatus status = seat->controller.status(pressure);
+    ASSERT_GE(status.budget_left, 10) << "enough for its calm pace";
+    EXPECT_EQ(status.cause, Cause::budget_spent);
+}
+
+TEST_F(SpentInAnAlarm, KnownIssueAfterAGatewaysReturnAShortStallOverdrawsWhatIsLeft) {
+    gateways[2].running = true;
+    readings(40);
+    alarm(40);
+    ASSERT_EQ(seat->state(pressure), FlowState::admitted);
+    const int left = seat->controller.status(pressure).budget_left;
+    const std::size_t handed_over = seat->readings.size();
+    seat->running = false;
+    alarm(34);
+    seat->running = true;
+    run_for(1ms);
+    const int missed = 34 - static_cast<int>(seat->readings.size() - handed_over);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, left), "missed");
+}
+
 /// A valve is sent a command every second, and for 8 s a hop warns and every third is lost.
 struct SlowValveBehindAWeakLink : Marks {
     SlowValveBehindAWeakLink() { directory.flows[number(valve)].spec.period = 1s; }

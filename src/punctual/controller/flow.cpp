@@ -66,11 +66,15 @@ void Flow::close() {
 }
 
 void Flow::pardon() {
+    forget_relapses();
+    pardoned_ = admission_.state() == FlowState::degraded;
+}
+
+void Flow::forget_relapses() {
     ledger_.pardon();
     // To a controller that has just started, the gateways and the pace are new, though nothing has changed.
     if (admission_.has_promised() || around_.now >= around_.started + notice) stretches_.clear();
     trial_.forget();
-    pardoned_ = admission_.state() == FlowState::degraded;
 }
 
 void Flow::change(const FlowSpec& wanted) {
@@ -333,7 +337,7 @@ void Flow::heard(const Proof& proof) {
 void Flow::follow_pace(Instant sent, std::int64_t messages) {
     if (pace_.follow(sent, messages)) {
         // An alarm has begun or ended.
-        if (pace_.changed_sharply()) pardon();
+        if (pace_.changed_sharply()) forget_relapses();
         save();
     }
     if (pace_.in_alarm()) ledger_.on_alarm();

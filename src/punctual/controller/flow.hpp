@@ -38,7 +38,7 @@ public:
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
     /// Why the last change that this controller proposed was left out.
     void set_change_refused(std::string why) { change_refused_ = std::move(why); }
-    /// The plant or the flow's pace has changed, so the flow's relapses are not held against it.
+    /// The plant has changed, so the flow's relapses are not held against it.
     void pardon();
 
     virtual void on_arrival(Address gateway, const Arrival& arrival) = 0;
@@ -177,6 +177,7 @@ private:
     /// The allowance without which news could not come in time to keep the flow admitted.
     [[nodiscard]] int least_allowance() const;
     void on_marked();
+    void forget_relapses();
     /// Whether a flow that is not promised, and has this trouble, should use only air that no other flow needs.
     bool is_spare(Lookout& lookout, Cause trouble) const;
     void review_grant();
