@@ -758,6 +758,55 @@ TEST_F(Budgets, AnAlarmThatBeginsUnheardInAControllersLastPeriodIsCharged) {
     EXPECT_LE(left(second, pressure), 100 - 18);
 }
 
+/// A calm sensor at 250 ms. The gateways see no controller stop.
+struct CalmAcrossRestarts : Budgets {
+    CalmAcrossRestarts() { directory.flows[number(pressure)].spec.period = 250ms; }
+
+    void calm(int seconds) {
+        repeat(4 * seconds, 250ms, [&](int) { sample(pressure); });
+    }
+    Seat& start() {
+        Seat& seat = add({pressure});
+        calm(20);
+        EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+        return seat;
+    }
+    void wind_up(Seat& seat) {
+        seat.controller.advance(now);
+        seat.controller.wind_up(now + 1s);
+        for (int i = 0; i < 200 && !seat.controller.history_kept(); ++i) run_for(10ms);
+    }
+    /// The sensor sends more than any escrow before the next controller starts.
+    Seat& succeed(Seat& seat) {
+        seat.running = false;
+        calm(15);
+        return start();
+    }
+};
+
+TEST_F(CalmAcrossRestarts, APlannedExitIsNotChargedForAnAlarm) {
+    Seat* seat = &start();
+    for (int restarts = 1; restarts <= 4; ++restarts) {
+        wind_up(*seat);
+        seat = &succeed(*seat);
+        EXPECT_GE(left(*seat, pressure), 100 - 9 * restarts);
+    }
+}
+
+TEST_F(CalmAcrossRestarts, AnAlarmThatBeganUnheardBeforeAPlannedExitIsCharged) {
+    Seat& first = start();
+    readings(7, std::nullopt);
+    wind_up(first);
+    EXPECT_LE(left(succeed(first), pressure), 100 - 12);
+}
+
+TEST_F(CalmAcrossRestarts, AControllerThatRunsOnAfterWindingUpAnswersForAlarmsAgain) {
+    Seat& first = start();
+    wind_up(first);
+    calm(5);
+    EXPECT_EQ(left(succeed(first), pressure), 100 - 41);
+}
+
 /// A calm sensor whose whole budget an unheard alarm could spend.
 struct CalmAndStrict : Budgets {
     CalmAndStrict() { directory.flows[number(pressure)].spec.q = 0.99; }

@@ -204,6 +204,7 @@ void ReadingFlow::settle(Lookout& lookout) {
             first_offered_ = std::exchange(last_offered_, std::nullopt);
         } else {
             if (succession_.settle()) save_again();
+            follow_exit(lookout);
             if (!admission().has_promised()) {
                 window() = succession_.worst();
             } else if (admission().admitted() || settled_until_ > admission().admitted_until()) {
@@ -220,6 +221,12 @@ void ReadingFlow::settle(Lookout& lookout) {
             return;
         }
     }
+}
+
+void ReadingFlow::follow_exit(Lookout& lookout) {
+    // A program that runs on after all must answer for alarms again.
+    const bool leaving = around().last_receipt != never && !lookout.passed(around().last_receipt + notice);
+    if (std::exchange(leaving_, leaving) != leaving && may_speed_up() && may_promise()) save();
 }
 
 bool ReadingFlow::is_settled(const Offered& offered, Lookout& lookout) const {
@@ -465,8 +472,13 @@ std::optional<Serial> ReadingFlow::complete(SavedBudget& saving) {
     // A new life's first reading may come at once.
     saving.own.if_calm =
         static_cast<std::uint16_t>(std::min(notice / pace().declared() + 2 + many_waiting(), window_messages));
-    if (may_speed_up())
-        saving.own.if_alarm = static_cast<std::uint16_t>(std::min(unsaved_at(spec().min_period).if_cut_off, budget()));
+    if (may_speed_up()) {
+        // A planned exit ends the promise now, and not with the lease.
+        const std::int64_t before_exit =
+            leaving_ && next_ ? std::max(around().now - settled_until_, 0us) / fastest_pace() + 2 : window_messages;
+        saving.own.if_alarm = static_cast<std::uint16_t>(
+            std::min<std::int64_t>({unsaved_at(spec().min_period).if_cut_off, budget(), before_exit}));
+    }
     saved_from_ = next_.value_or(0);
     return succession_.complete(saving, saved_from_);
 }

@@ -74,6 +74,8 @@ private:
     [[nodiscard]] bool shows_calm(const Proof& report, Serial from) const;
     /// From when a silence may hide the start of an alarm that a checkpoint has to allow for.
     [[nodiscard]] Instant silent_too_long_at() const;
+    /// Saves when a planned exit begins, and again if it does not come.
+    void follow_exit(Lookout& lookout);
     /// As `unsaved`, if readings are this far apart.
     [[nodiscard]] Unsaved unsaved_at(Duration spacing) const;
     /// The readings that wait behind a gap, if they are enough to be worth a checkpoint.
@@ -130,6 +132,7 @@ private:
     std::optional<Steady> steady_;
     SteadyRun steady_run_;
     Serial saved_from_ = 0;  ///< `next_`, as of the last checkpoint.
+    bool leaving_ = false;   ///< The controller is about to exit as planned.
     Succession succession_{around()};
 };
 
