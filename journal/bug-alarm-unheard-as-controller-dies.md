@@ -6,6 +6,6 @@
 - **Fix.** A calm sensor's account also has what an alarm could cost, and that counts until the serials, a standby's own gaps or the device's report rule it out. A report clears it only if no short gap has followed the checkpoint,
   which may be hours old. So a controller saves again when a report shows one.
 - **Not taken.** To put the whole escrow at the fastest rate: a report settles that only to 2 s of readings, so each clean stop would cost 10 misses at 250 ms where it costs 3. To charge only once the successor sees an alarm: that misses one that has ended, and takes the unknown to be fine.
-- **Cost.** After a controller dies with no standby, a calm sensor is charged up to 41 misses at 50 ms. With q = 0.95 it is admitted as before, and if that is before its report, the charge stays for the window. With q = 0.99 it is refused until that report, up to a minute later.
+- **Cost.** After a controller dies with no standby, a calm sensor is charged up to 41 misses at 50 ms. With q = 0.95 it is admitted as before, and [is refunded](bug-clean-restarts-spend-sensor-budget.md) by its report unless it has missed by then. With q = 0.99 it is refused until that report, up to a minute later.
   If the report can't rule an alarm out, as after a late timer in the last minute or a power cut of a host that kept no note, it is charged for the readings since the checkpoint, and may stay out for 2,000 messages.
 - **Test.** `Budgets.AnAlarmThatBeginsUnheardInAControllersLastPeriodIsCharged`, and `CalmAndStrict.*` for the way back.

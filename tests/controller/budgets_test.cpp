@@ -16,6 +16,13 @@ struct Budgets : testing::Test, Bench {
     void commands(Seat& seat, int count, Duration period = 100ms) {
         repeat(count, period, [&](int) { command(seat); });
     }
+    void report(std::uint16_t steady_readings) {
+        tell(wire::Evidence{.proofs = {{.flow = pressure,
+                                        .next_serial = next_serial[pressure],
+                                        .sent_after = now,
+                                        .path = PathReport{},
+                                        .steady_readings = steady_readings}}});
+    }
     /// The gateways list only this controller as stopped, or none.
     void see_stop(const std::vector<std::uint64_t>& controllers) {
         for (FakeGateway& gateway : gateways) gateway.saw_stop = controllers;
@@ -807,19 +814,33 @@ TEST_F(CalmAcrossRestarts, AControllerThatRunsOnAfterWindingUpAnswersForAlarmsAg
     EXPECT_EQ(left(succeed(first), pressure), 100 - 41);
 }
 
+TEST_F(CalmAcrossRestarts, AReportRefundsAnAlarmAfterTheAdmission) {
+    Seat& second = succeed(start());
+    ASSERT_EQ(left(second, pressure), 100 - 41);
+    report(220);
+    calm(1);
+    EXPECT_EQ(left(second, pressure), 100 - 9);
+    wind_up(second);
+    EXPECT_EQ(left(succeed(second), pressure), 100 - 18);
+}
+
+TEST_F(CalmAcrossRestarts, KnownIssueAMissBeforeTheReportKeepsTheChargeForAnAlarm) {
+    Seat& second = succeed(start());
+    sample(pressure, std::nullopt);
+    run_for(250ms);
+    calm(5);
+    report(241);
+    calm(1);
+    ASSERT_LE(left(second, pressure), 100 - 10);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(left(second, pressure), 100 - 10), "second");
+}
+
 /// A calm sensor whose whole budget an unheard alarm could spend.
 struct CalmAndStrict : Budgets {
     CalmAndStrict() { directory.flows[number(pressure)].spec.q = 0.99; }
 
     void calm(int seconds) {
         repeat(4 * seconds, 250ms, [&](int i) { i % 4 == 0 ? sample(pressure) : prove(pressure); });
-    }
-    void report(std::uint16_t steady_readings) {
-        tell(wire::Evidence{.proofs = {{.flow = pressure,
-                                        .next_serial = next_serial[pressure],
-                                        .sent_after = now,
-                                        .path = PathReport{},
-                                        .steady_readings = steady_readings}}});
     }
     /// Kills the controller, and runs the next for 10 s.
     Seat& restart(Seat& first) {

@@ -402,6 +402,7 @@ void Flow::refund(std::int64_t position, std::int64_t misses) {
 void Flow::add_to_window(std::int64_t messages, std::int64_t misses) {
     const int before = window_.misses();
     window_.add(messages, misses);
+    has_missed_ = has_missed_ || misses > 0;
     escrow_.on_missed(misses);
     if (past_.on_messages(messages) || misses > 0 || window_.misses() != before) save();
 }

@@ -145,6 +145,8 @@ protected:
     [[nodiscard]] int budget_left() const { return budget_ - spent(); }
     /// Whether it has been pardoned during its present mark.
     [[nodiscard]] bool pardoned() const { return pardoned_; }
+    /// Whether this controller has ever counted a promised miss of its own.
+    [[nodiscard]] bool has_missed() const { return has_missed_; }
     [[nodiscard]] std::uint64_t stamp() const { return stamp_; }
 
     [[nodiscard]] Surroundings& around() const { return around_; }
@@ -199,6 +201,7 @@ private:
     bool forced_ = false;
     bool marked_ = false;  ///< Its last promise ended in a mark, which leaves aside the misses that are found later.
     bool pardoned_ = false;
+    bool has_missed_ = false;
     Admission admission_;
     Lease lease_;
     MissWindow window_;

@@ -98,7 +98,8 @@ void ReadingFlow::on_proof(const Proof& proof) {
     if (proof.steady_from) steady_ = {*proof.steady_from, proof.next_serial};
     if (proof.steady_readings > 0) steady_run_ = {proof.next_serial - proof.steady_readings, proof.next_serial};
     if (proof.path || proof.steady_from) settle_estimates();
-    if (proof.path) succession_.on_report(proof.sent_after, [&](Serial from) { return shows_calm(proof, from); });
+    if (proof.path && succession_.on_report(proof.sent_after, [&](Serial from) { return shows_calm(proof, from); }))
+        refund_inherited();
     // A successor can rule an alarm out only if no short gap has followed the checkpoint.
     if (proof.path && may_speed_up() && may_promise() && saved_from_ + proof.steady_readings < proof.next_serial)
         save();
@@ -168,6 +169,15 @@ void ReadingFlow::settle_estimates() {
         if (too_many > 0) refund(estimate.position, too_many);
         estimate.charged -= too_many;
     }
+}
+
+void ReadingFlow::refund_inherited() {
+    // A window does not say whose its misses are, so it can be taken anew only while none is this controller's.
+    if (!admission().has_promised() || has_missed()) return;
+    MissWindow inherited = succession_.worst();
+    if (inherited.misses() >= window().misses()) return;
+    window() = std::move(inherited);
+    save();
 }
 
 bool ReadingFlow::shows_calm(const Proof& report, Serial from) const {

@@ -74,6 +74,8 @@ private:
     [[nodiscard]] bool shows_calm(const Proof& report, Serial from) const;
     /// From when a silence may hide the start of an alarm that a checkpoint has to allow for.
     [[nodiscard]] Instant silent_too_long_at() const;
+    /// A report has lowered what the controllers before this one are charged.
+    void refund_inherited();
     /// Saves when a planned exit begins, and again if it does not come.
     void follow_exit(Lookout& lookout);
     /// As `unsaved`, if readings are this far apart.

@@ -43,13 +43,15 @@ void Succession::on_lost(Serial until, std::int64_t readings) {
     gaps_.erase(gaps_.begin());
 }
 
-void Succession::on_report(Instant sent_after, const std::function<bool(Serial)>& calm) {
-    if (sent_after < promises_ended_) return;
+bool Succession::on_report(Instant sent_after, const std::function<bool(Serial)>& calm) {
+    if (sent_after < promises_ended_) return false;
     const auto most = [&](const Account& account) -> int {
         if (account.open_from == 0 || !calm(account.open_from)) return window_messages;
         return std::min(account.if_calm, account.if_cut_off);
     };
-    settled_ = accounts_.limit(most) || settled_;
+    if (!accounts_.limit(most)) return false;
+    settled_ = true;
+    return true;
 }
 
 void Succession::on_replaced() {

@@ -18,7 +18,8 @@ public:
     /// It was not handed this many of the readings just below `until`, whether it had promised them or not.
     void on_lost(Serial until, std::int64_t readings);
     /// A report of the device, which shows that it has kept its `period` since those serials for which `calm` holds.
-    void on_report(Instant sent_after, const std::function<bool(Serial)>& calm);
+    /// Returns true if that has lowered a charge.
+    bool on_report(Instant sent_after, const std::function<bool(Serial)>& calm);
     void on_replaced();
     /// Returns true if an account has been settled, which should be saved.
     bool settle();
