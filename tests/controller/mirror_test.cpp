@@ -1,5 +1,6 @@
 #include "punctual/controller/explain/mirror.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace punctual::control {
@@ -85,6 +86,13 @@ TEST_F(NextKeeper, ThatHasYetToDecideIsAMarkThatLasts) {
     EXPECT_NE(told[1].reason, "");
     EXPECT_EQ(told[2].state, admitted);
     EXPECT_GE(told[2].since - told[1].since, shortest_mark);
+}
+
+TEST_F(NextKeeper, KnownIssueThatWasMarkedAlreadyIsAMarkThatLasts) {
+    says(1s, 1, degraded);
+    says(3s, 2, admitted);
+    ASSERT_EQ(told.size(), 3);
+    EXPECT_NONFATAL_FAILURE(EXPECT_GE(told[2].since - told[1].since, shortest_mark), "");
 }
 
 TEST_F(NextKeeper, ThatRefusesTheFlowMarksIt) {

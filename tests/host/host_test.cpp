@@ -234,11 +234,39 @@ protected:
 TEST_F(PairedWires, NeedOnlyTheFirstToKnowAnAddress) {
     pair(true, false);
     expect_one_link();
+    EXPECT_TRUE(gateway.wire.dialled_out_of_turn().empty() && client.wire.dialled_out_of_turn().empty());
 }
 
 TEST_F(PairedWires, NeedOnlyTheSecondToKnowAnAddress) {
     pair(false, true);
     expect_one_link();
+    EXPECT_EQ(client.wire.dialled_out_of_turn(), std::vector<std::string>{"GW-1"});
+}
+
+TEST_F(PairedWires, WaitForNoCallThatDidNotComeBefore) {
+    std::vector<std::string> dialled;
+    for (const std::string name : {"GW-0", "GW-1"}) {
+        const auto connector = [&dialled, name](const net::OnConnect& /*answer*/) {
+            dialled.push_back(name);
+            return std::unique_ptr<net::Pending>();
+        };
+        client.wire.pair("GW-2", name, connector, name == "GW-1");
+    }
+    EXPECT_EQ(dialled, std::vector<std::string>{"GW-1"});
+}
+
+TEST_F(PairedWires, KeepTheirLinkThroughCallsForAnOldName) {
+    pair(true, false);
+    expect_one_link();
+    const auto downs = std::ranges::count(client.log, "down");
+    const net::Connector for_old_name = net::tls_connector(loop, net::issue(authority, identity),
+                                                           second_port.endpoint(), {"GW-OLD", net::Rights::gateway});
+    std::string failure;
+    const auto call = for_old_name([&](auto /*link*/, const std::string& reason) { failure = reason; });
+    ASSERT_TRUE(loop.run_until([&] { return !failure.empty(); }, 30s));
+    EXPECT_TRUE(failure.ends_with("GW-2 instead of GW-OLD")) << failure;
+    let_time_pass();
+    EXPECT_EQ(std::ranges::count(client.log, "down"), downs);
 }
 
 TEST_F(PairedWires, ThatCrossLeaveOne) {

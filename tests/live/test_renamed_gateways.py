@@ -82,8 +82,11 @@ class RenamedGateways(LiveTest):
         (self.scratch / "backup").rename(folder)
         port = self.free_port()
         self.start("gateway", folder, f"--metrics={port}")
-        self.start("gateway", self.state / "gateways" / self.names[0])
+        newer_folder = self.state / "gateways" / self.names[0]
+        newer = self.start("gateway", newer_folder)
         eventually(lambda: is_one("serving", port))
+        self.finish(newer, interrupt=True)
+        self.assertEqual((newer_folder / "dialled").read_text(), "GW-2\n")
 
     def test_a_start_that_finds_its_port_taken_puts_nothing_in_doubt(self) -> None:
         with socket.create_server(("127.0.0.1", 0)) as taken:

@@ -88,15 +88,24 @@ void LinkWire::dial(net::Connector connector) {
                               [this, id] { on_close(*id); }});
 }
 
-void LinkWire::pair(const std::string& own_name, const std::string& name, net::Connector connector) {
+void LinkWire::pair(const std::string& own_name, const std::string& name, net::Connector connector, bool at_once) {
     dials_first_[name] = name < own_name;
     if (own_name < name) return dial(std::move(connector));
     dial([this, name, connector = std::move(connector),
-          waited = 0](net::OnConnect answer) mutable -> std::unique_ptr<net::Pending> {
+          waited = at_once ? turns_to_wait : 0](net::OnConnect answer) mutable -> std::unique_ptr<net::Pending> {
         waited = links_to(name).empty() ? std::min(waited + 1, turns_to_wait) : 0;
         if (waited < turns_to_wait) return std::make_unique<Forgone>(waker_.loop(), answer);
         return connector(std::move(answer));
     });
+}
+
+std::vector<std::string> LinkWire::dialled_out_of_turn() const {
+    const auto dialled = [this](LinkId id) { return connections_.at(id)->dialled; };
+    std::vector<std::string> names;
+    for (const auto& [name, dials_first] : dials_first_) {
+        if (dials_first && std::ranges::any_of(links_to(name), dialled)) names.push_back(name);
+    }
+    return names;
 }
 
 std::vector<LinkId> LinkWire::links_to(const std::string& gateway) const {

@@ -23,7 +23,10 @@ public:
     void dial(net::Connector connector);
     /// Keeps one link up between two gateways, of which either may lack the other's address. The one with the earlier
     /// name dials, and the other if no call comes. Of two links, both keep the earlier name's.
-    void pair(const std::string& own_name, const std::string& name, net::Connector connector);
+    /// With `at_once` it waits for no first call.
+    void pair(const std::string& own_name, const std::string& name, net::Connector connector, bool at_once = false);
+    /// The gateways that were to dial, and to which it has a link only because it did.
+    [[nodiscard]] std::vector<std::string> dialled_out_of_turn() const;
     /// Plays a partition: all that passes to or from these peers, their coming and going too, waits until a later
     /// call no longer names them.
     void hold(std::function<bool(const Peer&)> cut_off);

@@ -1,8 +1,9 @@
 #include "punctual/live/gateway_node.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "punctual/core/lineage.hpp"
 #include "punctual/host/entropy.hpp"
@@ -22,6 +23,26 @@ constexpr std::string_view place_file = "place";
 constexpr std::size_t place_bytes = 1 << 20;
 /// The longest that it waits for its commands to go, and then for its readings to reach two disks.
 constexpr Duration parting_time = 20ms;
+/// The peers that did not dial it in its last run, a name a line. A hint: without it, it waits a second for their call.
+constexpr std::string_view dialled_file = "dialled";
+
+void keep_dialled(const fs::path& file, const std::vector<std::string>& names) {
+    if (names.empty()) return;
+    try {
+        net::write_private_file(file, fmt::format("{}\n", fmt::join(names, "\n")), net::Sync::no);
+    } catch (const std::system_error&) {
+        return;
+    }
+}
+
+std::set<std::string> take_dialled(const fs::path& file) {
+    std::set<std::string> names;
+    std::ifstream lines(file);
+    for (std::string name; std::getline(lines, name);) names.insert(name);
+    std::error_code ignored;
+    fs::remove(file, ignored);
+    return names;
+}
 
 }  // namespace
 
@@ -57,7 +78,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
     radios_.serve(gateway_);
     wire_.serve(gateway_);
     for (const auto& [name, endpoint] : access.addresses.gateways) {
-        if (name != name_) wire_.pair(name_, name, client::gateway_connector(loop, access, name));
+        if (name != name_) peers_[name] = client::gateway_connector(loop, access, name);
     }
     if (settings.metrics) metrics_ = std::make_unique<MetricsServer>(*settings.metrics, name_);
     report_disk();
@@ -73,6 +94,8 @@ Gateway::Resumption GatewayNode::begin() {
     place.clear();
     place.reserve(place_bytes);
     read_revocations();
+    const std::set<std::string> dialled = take_dialled(folder_ / dialled_file);
+    for (const auto& [name, connector] : peers_) wire_.pair(name_, name, connector, dialled.contains(name));
     listener_ = net::listen_tls(waker_.loop(), credential_, endpoint_,
                                 [this](std::unique_ptr<net::Link> link) { admit(std::move(link)); });
     waker_.settle();
@@ -123,6 +146,7 @@ void GatewayNode::leave() {
     const Buffer place = gateway_.leave(waker_.clock().now());
     loop.run_until([this] { return gateway_.drained(); }, parting_time);
     loop.poll();
+    keep_dialled(folder_ / dialled_file, wire_.dialled_out_of_turn());
     // It is of no use after a power cut, so it needs no sync.
     net::ReservedFile(folder_ / place_file).write(std::string(place.begin(), place.end()));
 }

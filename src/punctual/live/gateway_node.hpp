@@ -54,6 +54,7 @@ private:
     Path folder_;
     std::string name_;
     net::Credential credential_;
+    std::map<std::string, net::Connector> peers_;
     net::Endpoint endpoint_;
     SupervisorLink& supervisor_;
     SetupWatch setup_;

@@ -136,23 +136,31 @@ private:
 
     void shake_hands() {
         tune(stream_->next_layer());
+        stream_->set_verify_callback([this](bool trusted, asio::ssl::verify_context& chain) {
+            return trusted && is_expected(X509_STORE_CTX_get0_cert(chain.native_handle()));
+        });
         stream_->async_handshake(Stream::client, [self = shared_from_this()](std::error_code error) {
             if (self->trusts_peer() && self->goes_on(error)) self->finish();
         });
     }
 
-    void finish() {
-        const Identity peer = peer_of(*stream_);
-        if (peer.name != expected_.name || peer.rights != expected_.rights) {
-            return fail(fmt::format("answered by {} {} instead of {}", name(peer.rights), peer.name, expected_.name));
+    /// Asked within the handshake, so that another who answers never gets a link, which it would take for the newest.
+    bool is_expected(const X509* certificate) {
+        try {
+            const Identity peer = identity_of(certificate);
+            if (peer.name == expected_.name && peer.rights == expected_.rights) return true;
+            distrust_ = fmt::format("answered by {} {} instead of {}", name(peer.rights), peer.name, expected_.name);
+        } catch (const std::exception& error) {  // It must not pass through OpenSSL.
+            distrust_ = error.what();
         }
-        std::exchange(on_connect_, nullptr)(link_over(stream_), "");
+        return false;
     }
+
+    void finish() { std::exchange(on_connect_, nullptr)(link_over(stream_), ""); }
 
     /// The handshake fails by itself otherwise, but in words that help nobody.
     bool trusts_peer() {
-        if (on_connect_ && SSL_get_verify_result(stream_->native_handle()) != X509_V_OK)
-            fail("its certificate is another plant's");
+        if (on_connect_ && SSL_get_verify_result(stream_->native_handle()) != X509_V_OK) fail(distrust_);
         return on_connect_ != nullptr;
     }
 
@@ -170,6 +178,7 @@ private:
     std::shared_ptr<Stream> stream_;
     Endpoint endpoint_;
     Identity expected_;
+    std::string distrust_ = "its certificate is another plant's";
     OnConnect on_connect_;
 };
 

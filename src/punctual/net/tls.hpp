@@ -15,7 +15,7 @@ using OnTlsAccept = std::function<void(std::unique_ptr<Link> link)>;
 std::unique_ptr<Pending> listen_tls(Loop& loop, const Credential& credential, const Endpoint& endpoint,
                                     OnTlsAccept on_accept);
 
-/// Connects only to a peer that proves to have the name and rights of `expected`.
+/// Connects only to a peer that proves to have the name and rights of `expected`. Another that answers accepts no link.
 Connector tls_connector(Loop& loop, const Credential& credential, const Endpoint& endpoint, const Identity& expected);
 
 }  // namespace punctual::net
