@@ -1,6 +1,5 @@
 #include "punctual/controller/explain/mirror.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace punctual::control {
@@ -88,11 +87,11 @@ TEST_F(NextKeeper, ThatHasYetToDecideIsAMarkThatLasts) {
     EXPECT_GE(told[2].since - told[1].since, shortest_mark);
 }
 
-TEST_F(NextKeeper, KnownIssueThatWasMarkedAlreadyIsAMarkThatLasts) {
+TEST_F(NextKeeper, ThatWasMarkedAlreadyIsAMarkThatLasts) {
     says(1s, 1, degraded);
     says(3s, 2, admitted);
     ASSERT_EQ(told.size(), 3);
-    EXPECT_NONFATAL_FAILURE(EXPECT_GE(told[2].since - told[1].since, shortest_mark), "");
+    EXPECT_GE(told[2].since - told[1].since, shortest_mark);
 }
 
 TEST_F(NextKeeper, ThatRefusesTheFlowMarksIt) {

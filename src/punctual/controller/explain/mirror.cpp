@@ -187,10 +187,12 @@ FlowStatus Mirror::shown(FlowStatus own) const {
 bool Mirror::tells(FlowStatus& change) {
     change = shown(change);
     Told& told = told_[change.flow];
+    const Taken* taken = believed(change.flow);
+    const auto spoke_before = std::exchange(told.speaker, taken ? std::optional(taken->keeper) : std::nullopt);
     if (told.status.state != change.state) {
-        const Taken* taken = believed(change.flow);
-        told.keeper.reset();
-        if (taken != nullptr && taken->stated.state == number(change.state)) told.keeper = taken->keeper;
+        const bool keepers_own =
+            taken != nullptr && spoke_before == taken->keeper && taken->stated.state == number(change.state);
+        told.keeper = keepers_own ? told.speaker : std::nullopt;
         told.at = reviewed_;
         young_marks_.erase(change.flow);
         if (change.state == FlowState::degraded) young_marks_.insert(change.flow);

@@ -66,8 +66,9 @@ private:
 
     struct Told {
         FlowStatus status{.state = FlowState::pending};
-        /// Whose word began this state. None if the observer began it.
+        /// Whose change began this state. None if the observer began it, or if that keeper had it already.
         std::optional<std::uint64_t> keeper;
+        std::optional<std::uint64_t> speaker;  ///< Whose word was last believed.
         Instant at;
     };
 
