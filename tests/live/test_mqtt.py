@@ -97,10 +97,21 @@ class Mqtt(LiveTest):
         self.start("mqtt", "--broker", self.port, "--ca-file", trusted)
         eventually(lambda: self.messages("punctual/readings/PT-1.PV", "--cafile", str(trusted)))
 
-    def test_a_broker_that_demands_a_client_certificate_is_named(self) -> None:
+    def brokers_certificate(self) -> Path:
         self.call("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=broker", "-addext",
                   "subjectAltName=IP:127.0.0.1", "-keyout", "broker.key", "-out", "broker.pem")
-        trusted = self.scratch / "broker.pem"
+        return self.scratch / "broker.pem"
+
+    def test_a_broker_of_tls_1_2_that_demands_a_client_certificate_is_named(self) -> None:
+        trusted = self.brokers_certificate()
+        # Mosquitto can't be held to TLS 1.2, and the refusal comes before any MQTT.
+        self.start("s_server", "-www", "-tls1_2", "-Verify", "1", "-accept", f"127.0.0.1:{self.port}",
+                   "-cert", trusted, "-key", trusted.with_suffix(".key"), program=Path("openssl"))
+        refusal = self.punctual("mqtt", "--broker", self.port, "--ca-file", trusted, status=3)
+        self.assertIn("client certificate", refusal)
+
+    def test_a_broker_that_demands_a_client_certificate_is_named(self) -> None:
+        trusted = self.brokers_certificate()
         self.start_broker(f"require_certificate true\ncafile {trusted}\ncertfile {trusted}\n"
                           f"keyfile {trusted.with_suffix('.key')}")
         refusal = self.punctual("mqtt", "--broker", self.port, "--ca-file", trusted, status=3)

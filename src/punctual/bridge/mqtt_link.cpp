@@ -5,6 +5,7 @@
 #include <mqtt_protocol.h>
 #include <openssl/ssl.h>
 
+#include <array>
 #include <asio/connect.hpp>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
@@ -23,6 +24,11 @@ constexpr Duration retry_delay = 500ms;
 constexpr int turn_ms = 100;
 /// A broker answers an UNSUBSCRIBE in its turn, and it changes nothing. libmosquitto offers no ping.
 constexpr const char* probe_topic = "punctual-probe";
+// The broker's alerts, as OpenSSL words them. TLS 1.2 has none for a missing certificate.
+constexpr std::array<std::pair<std::string_view, const char*>, 2> tls_refusals{{
+    {"alert certificate required", "it demands a client certificate, and the bridge has none: let it in by password"},
+    {"alert handshake failure", "it refuses the TLS handshake: it demands a client certificate, or other ciphers"},
+}};
 
 void require(int result, const std::string& what) {
     if (result != MOSQ_ERR_SUCCESS) throw std::runtime_error(fmt::format("{}: {}", what, mosquitto_strerror(result)));
@@ -126,7 +132,7 @@ std::string MqttLink::objection() const {
                                                                  ? "it is for another host"
                                                                  : X509_verify_cert_error_string(error));
     }
-    if (wants_certificate_) return "it demands a client certificate, and the bridge has none: let it in by password";
+    if (const char* refusal = tls_refusal_) return refusal;
     const int answer = answer_;
     const bool may_pass = answer == MQTT_RC_SERVER_UNAVAILABLE || answer == MQTT_RC_SERVER_BUSY;
     return answer > 0 && !may_pass ? mosquitto_reason_string(answer) : "";
@@ -168,7 +174,7 @@ void MqttLink::set_callbacks() {
         // A new connection starts with nothing queued.
         link.waiting_ = 0;
         link.certificate_error_ = X509_V_OK;
-        link.wants_certificate_ = false;
+        link.tls_refusal_ = nullptr;
         const std::scoped_lock lock(link.lag_mutex_);
         link.lag_ = {};
         link.connected_ = reason == 0;
@@ -187,8 +193,10 @@ void MqttLink::set_callbacks() {
     });
     // Its errors say only that the check failed, and it frees the session that knows why before it returns.
     mosquitto_log_callback_set(client_.get(), [](mosquitto* client, void* owner, int level, const char* text) {
-        if (std::string_view(text).find("alert certificate required") != std::string_view::npos)
-            static_cast<MqttLink*>(owner)->wants_certificate_ = true;
+        for (const auto& [alert, refusal] : tls_refusals) {
+            if (std::string_view(text).find(alert) != std::string_view::npos)
+                static_cast<MqttLink*>(owner)->tls_refusal_ = refusal;
+        }
         const auto* session = level == MOSQ_LOG_ERR ? static_cast<const SSL*>(mosquitto_ssl_get(client)) : nullptr;
         if (session != nullptr) static_cast<MqttLink*>(owner)->certificate_error_ = SSL_get_verify_result(session);
     });

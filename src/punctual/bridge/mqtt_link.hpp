@@ -73,7 +73,7 @@ private:
     std::atomic<bool> connected_ = false;
     std::atomic<std::int64_t> waiting_ = 0;
     std::atomic<long> certificate_error_ = 0;  ///< OpenSSL's, since the last connection that was accepted.
-    std::atomic<bool> wants_certificate_ = false;
+    std::atomic<const char*> tls_refusal_ = nullptr;
     std::mutex lag_mutex_;
     BrokerLag lag_;
     std::uint64_t published_ = 0;
