@@ -81,6 +81,14 @@ TEST_F(Provisioning, NamesEveryMistakeInTheAddresses) {
                 ThrowsMessage<BadInput>(HasSubstr("typed.toml:2")));
 }
 
+TEST_F(Provisioning, MakesAClientWhoseFirstMakingFailed) {
+    const Path obstacle = state.client("historian") / client::addresses_file;
+    fs::create_directories(obstacle / "in the way");
+    EXPECT_ANY_THROW(add_client(state, "historian", net::Rights::reader));
+    fs::remove_all(obstacle);
+    EXPECT_NO_THROW(client::read_access(add_client(state, "historian", net::Rights::reader)));
+}
+
 TEST_F(Provisioning, NeverReusesAClientsName) {
     add_client(state, "historian", net::Rights::reader);
     EXPECT_THROW(add_client(state, "historian", net::Rights::commander), BadInput);

@@ -89,11 +89,12 @@ void check_addresses(const Directory& directory, const client::Addresses& addres
 /// Keeps the folder's credential if it is the right one.
 void write_access(const StateFolder& state, const Path& folder, const net::Identity& identity) {
     net::make_private_folder(folder);
+    refresh(folder / client::addresses_file, net::read_file(state.root / client::addresses_file));
+    // Last, since it is what makes the client exist.
     const Path file = folder / client::credential_file;
     if (!fs::exists(file) || net::identity_of(net::Credential{net::read_file(file)}) != identity) {
         net::write_private_file(file, net::issue({net::read_file(state.authority())}, identity).pem);
     }
-    refresh(folder / client::addresses_file, net::read_file(state.root / client::addresses_file));
 }
 
 Path folder_of(const StateFolder& state, const DeviceEntry& node) {
