@@ -567,6 +567,30 @@ TEST_F(Status, AFlowThatWasShedKeepsThatReasonBetweenItsReports) {
     EXPECT_EQ(seat.statuses.back().cause, Cause::device_silent);
 }
 
+TEST_F(Status, AFlowOfPriority0ThatWasShedIsNotToldOfHigherOnes) {
+    admit(seat, pressure);
+    prove(pressure, PathReport{.verdict = Verdict::shed});
+    run_for(1ms);
+    expect_one_mark(Cause::shed, now);
+    EXPECT_THAT(seat.statuses.back().reason, HasSubstr("has no room for all its flows"));
+    EXPECT_THAT(seat.statuses.back().reason, testing::Not(HasSubstr("higher")));
+}
+
+TEST(Reason, ForMissesNamesTheRationOnlyIfTheValveCanHaveOne) {
+    for (const std::uint8_t priority : {0, 3}) {
+        Bench bench;
+        bench.directory.flows.at(number(valve)).spec.priority = priority;
+        Seat& seat = bench.add({valve});
+        bench.admit(seat, valve);
+        bench.receipt_delay = [] { return std::nullopt; };
+        bench.repeat(12, 250ms, [&](int) { bench.command(seat); });
+        ASSERT_FALSE(seat.marks(valve).empty());
+        const FlowStatus mark = seat.marks(valve).front();
+        EXPECT_EQ(name(mark.cause), name(Cause::missing));
+        EXPECT_EQ(mark.reason.find("rationed") != std::string::npos, priority != 0) << mark.reason;
+    }
+}
+
 TEST_F(Status, ADeadRelayIsBlamedForTheDevicesBehindIt) {
     seat.controller.open(level);
     prove(pressure, PathReport{.hops = 2, .via = level_device});

@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "mesh/rig.hpp"
 
@@ -31,10 +31,7 @@ protected:
 
 TEST_F(BurstOfCommands, OfTheSamePriorityArrivesWhole) { EXPECT_EQ(delivered_at(0), burst); }
 
-TEST_F(BurstOfCommands, KnownIssueOfALowerPriorityIsDroppedThoughItHasTimeToWait) {
-    const std::size_t delivered = delivered_at(3);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivered, burst), "delivered");
-}
+TEST_F(BurstOfCommands, OfALowerPriorityWaitsForItsRationAndArrivesWhole) { EXPECT_EQ(delivered_at(3), burst); }
 
 }  // namespace
 }  // namespace punctual::mesh

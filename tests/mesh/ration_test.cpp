@@ -85,6 +85,26 @@ TEST(Ration, TakesACommandThatIsHeldUpForStrainAndAReadingOnlyNearItsEnd) {
     EXPECT_FALSE(is_strained(Kind::spare_reading, 0ms, 10ms));
 }
 
+/// Of ten seconds' commands of priority 3, beside one of priority 2 that is strained with so much time `left`.
+int admitted_beside(Duration left, Duration pace) {
+    Ration ration;
+    Message higher = message(Kind::command, 2, 9);
+    const Message lesser = message(Kind::command, 3);
+    int count = 0;
+    for (Instant now = start; now < start + 10s; now += pace) {
+        higher.expires = now + left;
+        ration.on_strain(now, higher, broadcast);
+        count += ration.admits(now, lesser, broadcast) ? 1 : 0;
+    }
+    return count;
+}
+
+TEST(Ration, LeavesModestCommandsWholeBesideAPromiseThatIsOnlyHeldUp) {
+    EXPECT_EQ(admitted_beside(110ms, 40ms), 250);
+    EXPECT_LT(admitted_beside(20ms, 40ms), 200) << "that promise is short of time";
+    EXPECT_LT(admitted_beside(110ms, 10ms), 200) << "they ask for too much";
+}
+
 TEST(Ration, AFastFlowDoesNotStarveASlowOne) {
     Ration ration;
     for (Instant now = start; now < start + 10s; now += 10ms) {

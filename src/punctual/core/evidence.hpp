@@ -31,7 +31,7 @@ enum class Verdict : std::uint8_t {
     path_too_slow,  ///< Even an idle path's bound is over D.
     weak_link,      ///< The device's own links lose too much.
     busy_relay,     ///< The path's bound is over D because of other traffic.
-    shed,           ///< It gave way to flows of higher priority.
+    shed,           ///< Its path has no room for all flows, and it gave way.
     over_rate,      ///< The application sends faster than the flow's `min_period`.
 };
 

@@ -11,6 +11,7 @@ namespace {
 /// A gateway's queue and memory of messages, against a device's.
 constexpr std::size_t root_scale = 16;
 constexpr std::size_t seen_messages = 256;
+constexpr std::size_t waiting_commands = 16;
 /// Below this chance of a signal, a failed try counts less and less as a sign of load.
 constexpr double load_signal_chance = 0.33;
 /// Two turns and a bare acknowledgement.
@@ -39,6 +40,7 @@ Forwarder::Forwarder(const StationConfig& config, Router& router, Topology& topo
       ration_(router.ration()),
       queue_(config.hardware.queue_messages * (topology.is_root() ? root_scale : 1), drops,
              [&watch](const Message& lost) { watch.on_loss(lost); }),
+      anteroom_(waiting_commands * (topology.is_root() ? root_scale : 1), drops),
       seen_(seen_messages * (topology.is_root() ? root_scale : 1)),
       descent_(topology, radios, watch, *router_, queue_) {}
 
@@ -126,8 +128,25 @@ bool Forwarder::is_copy(Instant now, const Message& message, Address sender, con
 void Forwarder::enqueue(Instant now, const Message& message, Address from) {
     if (message.has_deadline()) on_promise(now, message.flow, message.priority);
     const bool lesser = is_lesser(now, message);
-    if (lesser && !ration_->admits(now, message, branch_of(now, message)))
-        return drops_.on_drop(message.flow, DropReason::shed);
+    const bool may_wait = message.kind == Kind::command;
+    if (may_wait && anteroom_.holds(message.flow)) {
+        if (lesser) ration_->on_offer(now, message, branch_of(now, message));
+        return anteroom_.add(now, message, from);
+    }
+    if (!lesser || ration_->admits(now, message, branch_of(now, message))) return push(now, message, from);
+    may_wait ? anteroom_.add(now, message, from) : drops_.on_drop(message.flow, DropReason::shed);
+}
+
+void Forwarder::admit_waiting(Instant now) {
+    anteroom_.release(now, [&](const Anteroom::Guest& guest) {
+        const Message& command = guest.command;
+        if (is_lesser(now, command) && !ration_->admits_waiting(now, command, branch_of(now, command))) return false;
+        push(now, command, guest.from);
+        return true;
+    });
+}
+
+void Forwarder::push(Instant now, const Message& message, Address from) {
     queue_.push(now, message, router_->turn(now, message), from, router_->yields(message));
     router_->on_arrival(now, message, from == broadcast);
     if (backbone_ != nullptr) {
@@ -139,7 +158,7 @@ void Forwarder::enqueue(Instant now, const Message& message, Address from) {
             backbone_->on_message(now, message, mergeable);
         }
     }
-    if (message.goes_down() && !lesser && !topology_.is_root()) radios_.make_way_for_command();
+    if (message.goes_down() && !is_lesser(now, message) && !topology_.is_root()) radios_.make_way_for_command();
 }
 
 void Forwarder::expire(Instant now) {
@@ -148,6 +167,7 @@ void Forwarder::expire(Instant now) {
 }
 
 bool Forwarder::send(Instant now, const Advert& advert) {
+    admit_waiting(now);
     held_until_ = never;
     bool holds_readings = topology_.rank() == no_rank || yields(now);
     for (std::size_t place = 0; place < queue_.size(); ++place) {

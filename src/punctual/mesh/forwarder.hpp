@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "punctual/mesh/admission/anteroom.hpp"
 #include "punctual/mesh/backbone/backbone.hpp"
 #include "punctual/mesh/evidence/hop_watch.hpp"
 #include "punctual/mesh/forward/descent.hpp"
@@ -49,8 +50,9 @@ public:
     void on_try(Instant now, const Try& ended);
 
     /// When the messages that the last `send` held back are due.
-    [[nodiscard]] Instant held_until() const { return held_until_; }
+    [[nodiscard]] Instant held_until() const { return std::min(held_until_, anteroom_.due()); }
     [[nodiscard]] std::size_t queued() const { return queue_.size(); }
+    [[nodiscard]] bool idle() const { return queue_.size() + anteroom_.size() == 0; }
     /// Whether a message of this flow has been waiting here since before then.
     [[nodiscard]] bool has_waiting(FlowId flow, Instant since) {
         return std::ranges::any_of(
@@ -85,6 +87,8 @@ private:
     Address branch_of(Instant now, const Message& message);
     void drop_unaffordable(Instant now, std::uint8_t radio);
     void enqueue(Instant now, const Message& message, Address from);
+    void admit_waiting(Instant now);
+    void push(Instant now, const Message& message, Address from);
     Ways ways_for(Instant now, Direction direction, FlowId flow);
     Outlook outlook(Instant now, Direction direction, const Ways& ways);
     Step send_up(Instant now, std::size_t place, const Advert& advert);
@@ -103,6 +107,7 @@ private:
     Instant released_at_ = never;  ///< Since when the readings have been trying to go by contention.
     SpillRation spills_;
     Queue queue_;
+    Anteroom anteroom_;
     SeenMessages seen_;
     Descent descent_;
     Vigil vigil_;

@@ -186,7 +186,7 @@ void Root::set_serving(Instant now, bool serving) {
 
 bool Root::cell_is_stranded(Instant since) const { return logic_->census().is_stranded(since); }
 
-bool Root::idle() const { return logic_->station().forwarder().queued() == 0; }
+bool Root::idle() const { return logic_->station().forwarder().idle(); }
 
 Place Root::place() const {
     Station& station = logic_->station();

@@ -19,7 +19,7 @@ inline std::string_view cause_title(std::string_view cause) {
         Entry{"path_too_slow", "deadline below the path's best"},
         Entry{"weak_link", "weak link"},
         Entry{"busy_relay", "busy relay"},
-        Entry{"shed", "gave way to higher priorities"},
+        Entry{"shed", "gave way to other flows"},
         Entry{"over_rate", "sending too fast"},
         Entry{"missing", "too many misses"},
         Entry{"budget_spent", "miss budget too low"},

@@ -36,6 +36,12 @@ std::string path_of(const FlowStatus& status, const FlowSpec& spec, const Surrou
     return status.hops == 1 ? "its direct link to " + via : fmt::format("its {}-hop path through {}", status.hops, via);
 }
 
+/// No relay tells of the commands that its ration turns away.
+std::string_view ration_note(const FlowSpec& spec) {
+    if (spec.direction != Direction::down || spec.priority == 0) return {};
+    return "; beside higher priorities its commands are rationed, so a longer period or a higher priority may do";
+}
+
 std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroundings& around, std::string_view rival) {
     const std::string device = around.roster.name(spec.device);
     const std::string blamed = around.roster.name(status.blame.value_or(spec.device));
@@ -89,16 +95,16 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
             return fmt::format("{} is too busy for {:g} ms: slow other flows there, or add a gateway or repeater", path,
                                deadline_ms);
         case Cause::shed:
-            return fmt::format("gave way to flows of higher priority on {}: slow other flows there, or add a gateway",
-                               path);
+            return fmt::format(
+                "{} has no room for all its flows, and this one gave way: slow others there, or add a gateway", path);
         case Cause::over_rate:
             return fmt::format("{} has messages more often than every {:g} ms: fix the sender, or lower min_period_ms",
                                device, to_ms(spec.min_period));
         case Cause::missing:
             return fmt::format(
                 "more than {:g}% of its messages miss {:g} ms on {}: look for interference or overload, or add a "
-                "repeater",
-                100 * (1 - spec.q), deadline_ms, path);
+                "repeater{}",
+                100 * (1 - spec.q), deadline_ms, path, ration_note(spec));
         case Cause::budget_spent:
             if (status.budget_left * 4 >= status.budget * 3) {
                 return fmt::format(
@@ -146,7 +152,7 @@ std::string aftermath(Cause symptom, const FlowSpec& spec, const Surroundings& a
         case Cause::busy_relay:
             return fmt::format("the path that is left is too busy for {:g} ms", deadline_ms);
         case Cause::shed:
-            return "this flow gave way to higher priorities in the room that is left";
+            return "this flow gave way to others in the room that is left";
         case Cause::budget_spent:
             return "this flow has too few allowed misses left for that";
         default:

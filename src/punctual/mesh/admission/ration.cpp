@@ -11,7 +11,8 @@ namespace {
 constexpr double spare_share = 0.08;
 constexpr double lower_share = 0.15;
 /// At a gateway, while such a promise is strained only on other branches. They share its radios and the band.
-constexpr double other_branch_share = 0.3;
+/// Also for commands that ask for no more, while that promise still has time. To thin those would fail them for little.
+constexpr double middle_share = 0.3;
 /// While no promise that ranks higher is strained.
 constexpr double ample_share = 0.5;
 constexpr Duration promise_memory = 10s;
@@ -22,6 +23,7 @@ constexpr double most_for_a_hop = 0.2;
 /// One slow message may be a fade, and must not get lesser flows marked.
 constexpr Duration shortest_strain = 1s;
 constexpr Duration longest_strain = 20s;
+constexpr Duration longest_shortage = 3s;
 constexpr int claim_growth = 4;
 
 /// So much of a ration's time may be spent ahead. A fast flow gets only half, so that it can't starve a slow one.
@@ -37,6 +39,9 @@ constexpr int readings_per_frame = 4;
 Duration air_of_try(const Message& message) {
     return air_of(message.payload.size()) + frame_time / (message.goes_down() ? 1 : readings_per_frame);
 }
+
+/// A command's receipt is as long as itself.
+Duration air_of_first_try(const Message& message) { return air_of_try(message) * (message.goes_down() ? 2 : 1); }
 
 bool spend(Instant now, Instant& paid_until, Duration cost, Duration credit) {
     if (paid_until > now + credit) return false;
@@ -75,22 +80,30 @@ bool Ration::is_strained(Instant now, const Message& message, Instant arrived) {
 void Ration::on_strain(Instant now, const Message& message, Address branch) {
     for (Claims* claims : {&strained_, &strained_on_[branch]})
         claims->add(now, message.flow, message.priority, shortest_strain, longest_strain);
+    if (message.expires - now < scant_time)
+        short_of_time_.add(now, message.flow, message.priority, shortest_strain, longest_shortage);
 }
 
 bool Ration::is_lesser(Instant now, const Message& message) const {
     return (message.is_spare() || message.goes_down()) && promised_.outrank(now, message);
 }
 
+void Ration::on_offer(Instant now, const Message& message, Address branch) {
+    account_of(message, branch).asked_ms.add(now, to_ms(air_of_first_try(message)));
+}
+
 bool Ration::admits(Instant now, const Message& message, Address branch) {
+    on_offer(now, message, branch);
     std::erase_if(admitted_at_, [&](const auto& entry) { return entry.second <= now - fast_pace; });
-    // A command's receipt is as long as itself.
-    const Duration air = air_of_try(message) * (message.goes_down() ? 2 : 1);
-    if (!pay(now, message, branch, air, most_credit / (admitted_at_.contains(message.flow) ? 2 : 1))) return false;
-    admitted_at_[message.flow] = now;
-    return true;
+    return pay_first_try(now, message, branch, admitted_at_.contains(message.flow));
+}
+
+bool Ration::admits_waiting(Instant now, const Message& command, Address branch) {
+    return pay_first_try(now, command, branch, true);
 }
 
 bool Ration::admits_retry(Instant now, const Message& message, Address branch) {
+    account_of(message, branch).asked_ms.add(now, to_ms(air_of_try(message)));
     return pay(now, message, branch, air_of_try(message), most_credit);
 }
 
@@ -98,18 +111,27 @@ bool Ration::admits_given_up(Instant now, const Message& reading) {
     return spend(now, given_up_paid_until_, scaled(air_of_try(reading), 1 / spare_share), most_credit);
 }
 
-double Ration::share_for(Instant now, const Message& message, Address branch) const {
+double Ration::share_for(Instant now, const Message& message, Address branch) {
     if (message.kind != Kind::spare_command && !strained_.outrank(now, message)) return ample_share;
     if (message.is_spare()) return spare_share;
+    const bool modest = account_of(message, branch).asked_ms.at(now) <= middle_share;
+    if (modest && !short_of_time_.outrank(now, message)) return middle_share;
     const auto here = strained_on_.find(branch);
-    return here != strained_on_.end() && here->second.outrank(now, message) ? lower_share : other_branch_share;
+    return here != strained_on_.end() && here->second.outrank(now, message) ? lower_share : middle_share;
+}
+
+bool Ration::pay_first_try(Instant now, const Message& message, Address branch, bool fast) {
+    if (!pay(now, message, branch, air_of_first_try(message), most_credit / (fast ? 2 : 1))) return false;
+    admitted_at_[message.flow] = now;
+    return true;
 }
 
 bool Ration::pay(Instant now, const Message& message, Address branch, Duration air, Duration credit) {
-    Instant& paid_until =
-        paid_until_.try_emplace({branch, message.is_spare() ? lowest_priority + 1 : message.priority}, now)
-            .first->second;
-    return spend(now, paid_until, scaled(air, 1 / share_for(now, message, branch)), credit);
+    return spend(now, account_of(message, branch).paid_until, scaled(air, 1 / share_for(now, message, branch)), credit);
+}
+
+Ration::Account& Ration::account_of(const Message& message, Address branch) {
+    return accounts_[{branch, message.is_spare() ? lowest_priority + 1 : message.priority}];
 }
 
 }  // namespace punctual::mesh

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "punctual/mesh/forward/fading_rate.hpp"
 #include "punctual/mesh/frame/message.hpp"
 
 namespace punctual::mesh {
@@ -29,6 +30,10 @@ public:
 
     /// Whether the message may be queued. If so, its first try is paid for. A gateway has a ration for each `branch`.
     bool admits(Instant now, const Message& message, Address branch);
+    /// In place of `admits`, for a message that must wait whatever the answer.
+    void on_offer(Instant now, const Message& message, Address branch);
+    /// Like `admits`, for a command that has been offered before. It counts as of a fast flow.
+    bool admits_waiting(Instant now, const Message& command, Address branch);
     /// Likewise for a further try.
     bool admits_retry(Instant now, const Message& message, Address branch);
     /// At their source, the readings of flows that have been given up always have the small share.
@@ -53,14 +58,22 @@ private:
         std::array<OfPriority, lowest_priority + 1> claims_;
     };
 
-    [[nodiscard]] double share_for(Instant now, const Message& message, Address branch) const;
+    struct Account {
+        Instant paid_until = Instant::min();
+        FadingRate asked_ms{1s};  ///< For every try, paid or not.
+    };
+
+    Account& account_of(const Message& message, Address branch);
+    double share_for(Instant now, const Message& message, Address branch);
+    bool pay_first_try(Instant now, const Message& message, Address branch, bool fast);
     bool pay(Instant now, const Message& message, Address branch, Duration air, Duration credit);
 
     Claims promised_;
     Claims strained_;
+    Claims short_of_time_;                   ///< Strained, and not merely held up.
     std::map<Address, Claims> strained_on_;  ///< Each branch.
     /// For each branch and priority. Spare messages have one ration, as if of the next priority down.
-    std::map<std::pair<Address, int>, Instant> paid_until_;
+    std::map<std::pair<Address, int>, Account> accounts_;
     Instant given_up_paid_until_ = Instant::min();
     std::map<FlowId, Instant> admitted_at_;  ///< Only of the last moment.
 };
