@@ -68,8 +68,9 @@ TEST(Ration, IsSmallForOnlyAMomentAfterOneSlowMessage) {
 
 TEST(Ration, IsLargerOnABranchWhosePromisesAreNotStrained) {
     Ration ration = strained(0);
-    EXPECT_LT(admitted(ration, message(Kind::command, 3), 40ms), 200);
+    EXPECT_LT(admitted(ration, message(Kind::command, 3), 20ms), 200);
     EXPECT_EQ(admitted(ration, message(Kind::command, 3), 40ms, Address{7}), 250);
+    EXPECT_GT(admitted(ration, message(Kind::command, 3), 20ms, Address{8}), 300);
 }
 
 TEST(Ration, TakesACommandThatIsHeldUpForStrainAndAReadingOnlyNearItsEnd) {
