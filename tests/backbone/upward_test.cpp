@@ -18,10 +18,11 @@ protected:
     }
     const Neighbour* chosen_with(Duration left) {
         const Way* way =
-            upward::choose(outlook, {.from = broadcast, .message = {.q_class = 1, .expires = start + left}});
+            router->choose(outlook, {.from = broadcast, .message = {.q_class = 1, .expires = start + left}});
         return way != nullptr ? way->next : nullptr;
     }
 
+    std::unique_ptr<Router> router = make_router("backbone", {});
     Neighbour slow = neighbour(50, 20);
     Neighbour quick = neighbour(20, 200);
     std::array<Way, 2> ways{{{.next = &slow, .advert = slow.advert}, {.next = &quick, .advert = quick.advert}}};
@@ -35,7 +36,24 @@ TEST_F(Upward, AMessageGoesTheCheapestWayWhoseBoundFitsHoweverCheapAnotherIs) {
 
 TEST_F(Upward, ANeighbourThatIsDearerThanTheNodeItselfIsNotTakenOnItsBoundAlone) {
     outlook.place.price = 30;
-    EXPECT_EQ(chosen_with(50ms), &slow);
+    EXPECT_EQ(chosen_with(55ms), &slow);
+}
+
+TEST_F(Upward, ADearerNeighbourIsTakenIfOnlyItsBoundFits) {
+    outlook.place.price = 30;
+    EXPECT_EQ(chosen_with(50ms), &quick);
+}
+
+TEST_F(Upward, AQuietRelaysBoundLeavesOutTheWaitsForAppointmentsAndNothingElse) {
+    const auto bound_of = [](double mean_ms, float utilisation) {
+        Neighbour relay = neighbour(mean_ms, 20);
+        relay.advert.hops = 3;
+        relay.prospect.utilisation = utilisation;
+        return upward::bound_from({.next = &relay, .advert = relay.advert});
+    };
+    EXPECT_LT(bound_of(45, 0.1F), 25ms);
+    EXPECT_GT(bound_of(45, 0.5F), 45ms);
+    EXPECT_GT(bound_of(100, 0.1F), 65ms);
 }
 
 TEST_F(Upward, AMessageWithNoChanceByAnyWayIsGivenUp) { EXPECT_EQ(chosen_with(8ms), nullptr); }

@@ -179,5 +179,17 @@ TEST(Replication, TheMeshIsToldWhatTheDisksTake) {
     EXPECT_FALSE(cluster[0].wired_time);
 }
 
+TEST(Replication, TheFirstReadingAfterALullIsNotMeasuredWithAStallBeforeIt) {
+    Cluster cluster(2);
+    const Duration usual = std::exchange(cluster[0].sync_time, 60ms);
+    cluster.run_with_readings(2s, 3ms);
+    EXPECT_GT(cluster[0].wired_time.value().mean, 50ms);
+    cluster[0].sync_time = usual;
+    cluster.run_for(6s);
+    cluster.run_with_readings(1s, 1s);
+    EXPECT_LT(cluster[0].wired_time.value().mean, 5ms);
+    EXPECT_LT(cluster[0].wired_time.value().deviation, 5ms);
+}
+
 }  // namespace
 }  // namespace punctual::testing

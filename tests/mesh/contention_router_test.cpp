@@ -52,6 +52,8 @@ TEST_F(ContentionRouting, GivesUpAReadingOnlyIfNoWayIsQuickEnough) {
     tell(1, {.mean_ms = 60});
     EXPECT_EQ(choose(1, 25ms), nullptr);
     tell(1, {.mean_ms = 15});
+    EXPECT_EQ(choose(1, 25ms), nullptr);
+    tell(1, {.mean_ms = 8});
     EXPECT_EQ(choose(1, 25ms), second);
 }
 

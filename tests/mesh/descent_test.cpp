@@ -142,6 +142,28 @@ TEST_F(CommandRelay, InsistsOnItsOnlyWayFromTheLastStretchOnAndOnBothChannels) {
     EXPECT_EQ(tried, (std::set{first_channel, second_channel(config.hardware.channels, first_channel)}));
 }
 
+TEST_F(CommandRelay, AnOfferThatIsTooSlowKeepsCommandsAwayOnlyUntilItLapses) {
+    offer(relay, valve, 60);
+    const auto step_with = [&](Duration life) {
+        queue_command(valve, life);
+        return send().kind;
+    };
+    now += 4s;
+    EXPECT_EQ(step_with(40ms), Step::Kind::given_up);
+    now += 2s;
+    EXPECT_EQ(step_with(8ms), Step::Kind::given_up);
+    EXPECT_EQ(step_with(40ms), Step::Kind::sent);
+}
+
+TEST_F(CommandRelay, DoesNotInsistOnItsOnlySoundWayIfOnlyAWeakOneFits) {
+    offer(relay, valve, 60);
+    offer(other_relay, valve, 7);
+    topology.neighbours().find(other_relay)->link = {now, safe_margin_db - 1};
+    queue_command(valve, 40ms);
+    ASSERT_EQ(send().kind, Step::Kind::sent);
+    EXPECT_EQ(radio.last.frame.destination, other_relay);
+}
+
 TEST_F(CommandRelay, StopsListeningOutOnceItCarriesManyCommands) {
     radios.listen({12});
     radios.on_frame(now, {.channel = 12}, {.upkeep = Upkeep{.visit = Visit{.next = 12, .depends = true}}});

@@ -127,6 +127,8 @@ void Replicator::on_synced(Instant now, const BatchId& batch, Address disk) {
     }
     if (flight.first_disk == disk) return;
     flight.ended = true;
+    // A stall that is over must not go on keeping hurried readings away.
+    if (now > measured_until_) std::tie(mean_wait_, wait_variance_ms2_) = std::pair(now - flight.sealed_at, 0.0);
     const Duration surprise = now - flight.sealed_at - mean_wait_;
     mean_wait_ += surprise / 8;
     wait_variance_ms2_ += (to_ms(surprise) * to_ms(surprise) - wait_variance_ms2_) / 32;

@@ -19,11 +19,8 @@ constexpr Duration acknowledging_time = 736us;
 constexpr Duration ordering_time = 400us;
 /// An opening must hold this many bits of messages, if so many wait.
 constexpr std::size_t least_opening_bits = 250;
-/// At a departure, a message with under this share of the mean ahead is given up. One with under the second goes last.
-constexpr double hopeless_share = 0.53;
+/// At a departure, a message with under this share of the mean ahead, the wait at the parent included, goes last.
 constexpr double unfit_share = 0.76;
-/// The longest frame. A spare message must have time for that and the whole mean.
-constexpr double frame_ms = 4;
 /// A frame may survey a channel if its messages would still have this much to spare after failing.
 constexpr Duration waiting_margin = 45ms;
 
@@ -216,7 +213,7 @@ Step Forwarder::send_up(Instant now, std::size_t place, const Advert& advert) {
                   .home = topology_.listening().front()};
     if (backbone_ != nullptr) backbone_->fill(now, next, false, false, packet);
     const std::size_t first_bytes = bytes_for(encoded_bits(packet) + encoded_bits(item.message) + 28);
-    pack(now, next, place, chance->radio, std::max(chance->opening.body_bytes, first_bytes), packet);
+    pack(now, *way, place, chance->radio, std::max(chance->opening.body_bytes, first_bytes), packet);
     radios_.transmit(now, chance->radio, channel, &next, packet);
     return {Step::Kind::sent};
 }
@@ -239,14 +236,14 @@ std::size_t Forwarder::bits_going_up() {
     return bits;
 }
 
-void Forwarder::depart(Instant now, const Advert& advert, const Neighbour& to) {
-    const double ahead_ms = delay_of(to).mean;
+void Forwarder::depart(Instant now, const Advert& advert, Neighbour& to) {
+    const Way way{.next = &to, .advert = to.advert};
+    // One that only another neighbour fits stays, and may contend.
+    const Ways others = ways_up(now);
     for (std::size_t index = 0; index < queue_.size();) {
         const Message& message = queue_.items()[index].message;
-        const Duration least =
-            from_ms(message.is_spare() ? ahead_ms + frame_ms : hopeless_share * ahead_ms + frame_ms / 2);
-        const bool hopeless =
-            !message.goes_down() && (message.has_deadline() || message.is_spare()) && message.expires - now < least;
+        const auto fits = [&](const Way& by) { return router_->fits(now, by, message); };
+        const bool hopeless = !message.goes_down() && !fits(way) && std::ranges::none_of(others, fits);
         hopeless ? queue_.give_up(index, DropReason::no_bound_fits) : void(++index);
     }
     const BackbonePlace place = backbone_->place(now);
@@ -267,17 +264,19 @@ void Forwarder::depart(Instant now, const Advert& advert, const Neighbour& to) {
     });
     const auto first =
         std::ranges::find_if(queue_.items(), [](const Queued& item) { return !item.message.goes_down(); });
-    if (first != queue_.items().end()) pack(now, to, first - queue_.items().begin(), 0, departure.body_bytes, packet);
+    if (first != queue_.items().end()) pack(now, way, first - queue_.items().begin(), 0, departure.body_bytes, packet);
     radios_.transmit(now, 0, departure.appointed.channel, &to, packet, departure.appointed);
 }
 
-/// Packs the message at `first`, and as many after it that go up as fit.
-void Forwarder::pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, std::size_t body_bytes,
+/// Packs the messages from `first` on that may go this way, while there is room.
+void Forwarder::pack(Instant now, const Way& way, std::size_t first, std::uint8_t radio, std::size_t body_bytes,
                      Packet& packet) {
+    const Neighbour& to = *way.next;
     const std::size_t body_bits = std::min(byte_bits * body_bytes, max_body_bits);
     packet.last_hop = to.advert.rank == 0;
     for (Queued& item : queue_.items().subspan(first)) {
-        if (item.radio != Queued::waiting || item.message.goes_down()) continue;
+        if (item.radio != Queued::waiting || item.message.goes_down() || !router_->fits(now, way, item.message))
+            continue;
         Message message = item.message;
         watch_.stamp(now, message);
         message.merged = packet.last_hop && merging_.allows(now, to.address, message);

@@ -29,7 +29,7 @@ public:
     [[nodiscard]] bool plans() const { return router_->plans(); }
     void use(Backbone& backbone) { backbone_ = &backbone; }
     /// Sends what fits in an appointment, if only an empty frame.
-    void depart(Instant now, const Advert& advert, const Neighbour& to);
+    void depart(Instant now, const Advert& advert, Neighbour& to);
     [[nodiscard]] bool has_readings();
     Vigil& vigil() { return vigil_; }
     /// Whether a command that is here or overdue needs the radio, so that nothing else may be sent.
@@ -92,7 +92,7 @@ private:
     Ways ways_for(Instant now, Direction direction, FlowId flow);
     Outlook outlook(Instant now, Direction direction, const Ways& ways);
     Step send_up(Instant now, std::size_t place, const Advert& advert);
-    void pack(Instant now, const Neighbour& to, std::size_t first, std::uint8_t radio, std::size_t body_bytes,
+    void pack(Instant now, const Way& way, std::size_t first, std::uint8_t radio, std::size_t body_bytes,
               Packet& packet);
     [[nodiscard]] std::size_t bits_going_up();
 

@@ -170,12 +170,13 @@ void Root::go_on_air(Instant now, std::uint64_t first_count) { logic_->go_on_air
 
 void Root::set_grant(const Grant& grant) { logic_->set_grant(grant); }
 
-void Root::set_wired_time(const std::optional<WiredTime>& time) {
-    if (!time) return;
+void Root::set_wired_time(const std::optional<WiredTime>& measured) {
+    // An old measure would keep away the very readings that could correct it.
+    const WiredTime time = measured.value_or(WiredTime{.mean = 3200us, .deviation = 1ms});
     // More is a fault of the disks or the wire, for which the mesh should neither blame its paths nor drop readings.
     constexpr Duration longest_mean = 20ms;
-    const double deviation_ms = to_ms(std::min(time->deviation, longest_mean / 2));
-    logic_->station().set_wired_time({to_ms(std::min(time->mean, longest_mean)) + 0.3, deviation_ms * deviation_ms});
+    const double deviation_ms = to_ms(std::min(time.deviation, longest_mean / 2));
+    logic_->station().set_wired_time({to_ms(std::min(time.mean, longest_mean)) + 0.3, deviation_ms * deviation_ms});
 }
 
 void Root::set_serving(Instant now, bool serving) {

@@ -62,8 +62,8 @@ public:
     [[nodiscard]] bool cell_is_stranded(Instant since) const;
     /// It stands until the next. A sensor is told when it is next heard.
     void set_grant(const Grant& grant);
-    /// Nothing while the gateway has no recent measure of it.
-    void set_wired_time(const std::optional<WiredTime>& time);
+    /// Nothing while the gateway has no recent measure of it. It then tells the usual time.
+    void set_wired_time(const std::optional<WiredTime>& measured);
     void learn_serial(FlowId flow, Serial serial);
     /// The valve hands it over only before `expires`, and only if it has seen no higher serial.
     void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,

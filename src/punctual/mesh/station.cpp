@@ -185,7 +185,7 @@ void Station::keep_appointment(Instant now) {
     backbone_->plan(now);
     watch_.set_appointed(radios_.calendar().page(0).sends != 0);
     if (forwarder_.yields(now)) return;
-    if (const Neighbour* to = backbone_->due_departure(now, forwarder_.has_readings()))
+    if (Neighbour* to = backbone_->due_departure(now, forwarder_.has_readings()))
         radios_.all_idle() ? forwarder_.depart(now, acknowledgements_.advert(), *to) : radios_.call_back();
 }
 

@@ -114,7 +114,8 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     const bool lesser = is_lesser(now, item.message);
     lesser ? void(lesser_.insert(flow)) : void(lesser_.erase(flow));
     const Way* sole = way != nullptr && !lesser ? sole_way(now, found, *way) : nullptr;
-    if (sole != nullptr && keeps_vigils(*sole->next) && radios_.paused_until(Direction::down) <= now) {
+    if (sole != nullptr && router_.fits(now, *sole, item.message) && keeps_vigils(*sole->next) &&
+        radios_.paused_until(Direction::down) <= now) {
         const Instant last_stretch = item.message.expires - Vigil::last_stretch;
         if (now >= last_stretch) return insist(now, place, advert, *sole);
         if (now + sole->wait > last_stretch) return {Step::Kind::held, last_stretch};

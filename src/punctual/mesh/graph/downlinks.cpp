@@ -259,7 +259,8 @@ Ways Downlinks::ways(Instant now, const Route& route, Address avoid) const {
                       .detour = hop.sideways || !is_fresh(now, hop) || hop.shunned_until > now,
                       .sideways = hop.sideways,
                       .shunned = hop.shunned_until > now,
-                      .visited = hop.visited};
+                      .visited = hop.visited,
+                      .age = now - hop.offered_at};
         const auto order = [](const Way& w) { return std::tuple(w.visited, w.shunned, w.detour, rank_through(w)); };
         found.insert(std::ranges::upper_bound(found, order(way), {}, order), way);
     }

@@ -17,6 +17,7 @@ struct Way {
     bool shunned = false;   ///< It has just returned a command.
     bool visited = false;   ///< The command in hand has been there.
     Duration wait{};        ///< Until both ends are free of appointments.
+    Duration age{};         ///< Of the offer of a way down.
 
     /// Whether its signal is probably too weak just now.
     [[nodiscard]] bool is_faded(Instant now) const { return next->link.signal_chance(now) < least_signal_chance; }

@@ -5,8 +5,7 @@
 namespace punctual::mesh::downward {
 namespace {
 
-/// A command is given up when its time left is under this share of the quickest path's.
-constexpr double hopeless_share = 0.7;
+/// What a spare command must have left for the shortest way.
 constexpr double hop_ms = 4;
 constexpr double crowded_hop_ms = 4.5;
 constexpr double last_hop_ms = 1.5;
@@ -20,6 +19,8 @@ constexpr double frame_share = 0.3;
 constexpr double waited_share = 0.3;
 /// Each hop also takes air from others.
 constexpr double hop_toll_ms = 2;
+/// Only commands measure a way down. So an offer that keeps them away could not be corrected, if it did not lapse.
+constexpr Duration measure_life = 5s;
 
 struct Choice {
     const Way* way = nullptr;
@@ -62,12 +63,15 @@ double fair_chance(const Way& way) {
 
 }  // namespace
 
+Duration bound_from(const Way& way) {
+    const Duration measured = gamma_bound(measured_beyond(way), forwarding_q);
+    return way.age <= measure_life ? measured : std::min(measured, gamma_bound(usual_beyond(way), forwarding_q));
+}
+
 const Way* choose(const Outlook& outlook, const Queued& item, bool crowded) {
-    const bool spare = item.message.is_spare();
-    // The mean of a way down says little of how quick it can be.
     const int hops = std::ranges::min(outlook.ways, {}, [](const Way& way) { return way.advert.hops; }).advert.hops;
-    const double least_ms = hops * (!spare ? hopeless_share * hop_ms : crowded ? crowded_hop_ms : hop_ms) + last_hop_ms;
-    if (item.message.expires - outlook.now < from_ms(least_ms)) return nullptr;
+    const double least_ms = hops * (crowded ? crowded_hop_ms : hop_ms) + last_hop_ms;
+    if (item.message.is_spare() && item.message.expires - outlook.now < from_ms(least_ms)) return nullptr;
     return cheapest(
                outlook, [&](const LinkEstimate& link) { return link.chance(outlook.now); },
                [](const Way& way) { return to_ms(way.wait); })
@@ -77,8 +81,13 @@ const Way* choose(const Outlook& outlook, const Queued& item, bool crowded) {
 RouterState summarise(const Outlook& outlook) {
     const Choice usual = usual_choice(outlook);
     const double tolls_ms = toll_ms(*usual.way) + leaving_ms(*usual.way);
-    return encode(mean_through(*usual.way, fair_chance(*usual.way)) + waited_share * tolls_ms,
-                  cost_through(*usual.way, usual.chance) + tolls_ms + hop_toll_ms);
+    const LinkEstimate& link = usual.way->next->link;
+    const double wait_ms = waited_share * tolls_ms;
+    // The wait is taken to be uniform.
+    const Moments delay = until_success({link.try_ms(), link.try_variance()}, fair_chance(*usual.way)) +
+                          Moments{wait_ms, wait_ms * wait_ms / 3} + measured_beyond(*usual.way).moments;
+    return encode(delay.mean, cost_through(*usual.way, usual.chance) + tolls_ms + hop_toll_ms,
+                  std::sqrt(delay.variance));
 }
 
 PathReport forecast(const Outlook& outlook, const FlowSpec& flow) {

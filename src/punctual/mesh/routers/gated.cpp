@@ -1,6 +1,7 @@
 #include "punctual/mesh/routers/gated.hpp"
 
 #include <algorithm>
+#include <iterator>
 
 #include "punctual/mesh/routers/downward.hpp"
 
@@ -51,11 +52,23 @@ Instant GatedRouter::hold_until(const Outlook& outlook) {
     return holding_.release(outlook, time_needed(outlook), is_crowded());
 }
 
+bool GatedRouter::fits(Instant now, const Way& way, const Message& message) const {
+    if (!message.has_deadline() && !message.is_spare()) return true;
+    return now + (message.goes_down() ? downward::bound_from(way) : bound_up(way, message)) <= message.expires;
+}
+
 const Way* GatedRouter::choose(const Outlook& outlook, const Queued& item) {
-    if (outlook.direction == Direction::up) return choose_up(outlook, item);
+    const Message& message = item.message;
     // Only a gateway holds commands back. Further on, a drop would waste the air that they have had.
-    if (item.message.is_spare() && item.from == broadcast && !gate_.has_room(item.message.flow)) return nullptr;
-    return downward::choose(outlook, item, is_crowded());
+    if (message.kind == Kind::spare_command && item.from == broadcast && !gate_.has_room(message.flow)) return nullptr;
+    Ways fitting;
+    std::ranges::copy_if(outlook.ways, std::back_inserter(fitting),
+                         [&](const Way& way) { return fits(outlook.now, way, message); });
+    if (fitting.empty()) return nullptr;
+    Outlook narrowed = outlook;
+    narrowed.ways = {fitting.data(), fitting.size()};
+    const Way* way = message.goes_down() ? downward::choose(narrowed, item, is_crowded()) : choose_up(narrowed, item);
+    return way == nullptr ? nullptr : &*std::ranges::find(outlook.ways, way->next, &Way::next);
 }
 
 RouterState GatedRouter::summarise(const Outlook& outlook) {

@@ -22,6 +22,8 @@ public:
     [[nodiscard]] bool is_crowded() const final { return gate_.is_crowded(); }
 
     Instant hold_until(const Outlook& outlook) override;
+    /// Only if the neighbour's bound, at `forwarding_q`, is within the time that the message has left.
+    [[nodiscard]] bool fits(Instant now, const Way& way, const Message& message) const final;
     const Way* choose(const Outlook& outlook, const Queued& item) final;
     RouterState summarise(const Outlook& outlook) final;
     RouterState summarise_end(Instant now, std::size_t radios) final;
@@ -35,7 +37,9 @@ private:
     [[nodiscard]] virtual Duration time_needed(const Outlook& outlook) const = 0;
     /// The neighbour whose level is that of the path ahead.
     [[nodiscard]] virtual const Neighbour& leader(const Outlook& outlook) const { return *outlook.ways.front().next; }
-    /// None if the message has no chance.
+    /// From `way`'s neighbour until the controller has the message.
+    [[nodiscard]] virtual Duration bound_up(const Way& way, const Message& message) const = 0;
+    /// All of the outlook's ways fit.
     virtual const Way* choose_up(const Outlook& outlook, const Queued& item) = 0;
     /// The gate adds the last byte, and the top bit of the first.
     virtual RouterState summarise_up(const Outlook& outlook) = 0;

@@ -19,12 +19,13 @@ constexpr double byte_ms = 0.032;
 /// Estimates of `chance` are noisy, and taking them at face value scatters commands over too many relays.
 constexpr double chance_belief = 0.7;
 constexpr double detour_ms = 8;
+constexpr double sideways_tries = 1.3;
 /// A weak link loses most collisions, and its sender hears few of its rivals.
 constexpr double weak_link_ms = 1.5;
 constexpr double strong_margin_db = 15;
 
 double time_beyond(const Way& way, std::uint8_t code) {
-    return to_ms(ByteTime::decode(code)) + (way.sideways ? 1.3 * usual_try_ms : 0);
+    return to_ms(ByteTime::decode(code)) + (way.sideways ? sideways_tries * usual_try_ms : 0);
 }
 
 double weighted_beyond(const Way& way) { return time_beyond(way, way.advert.state[1]); }
@@ -35,17 +36,26 @@ double normal_quantile(double q) {
     return t - (2.30753 + 0.27061 * t) / (1 + t * (0.99229 + 0.04481 * t));
 }
 
+/// Time that a long frame explains is not put down to failed tries, which would give it a long tail.
+double try_ms_for(std::size_t payload_bytes) {
+    return quickest_try_ms + byte_ms * (static_cast<double>(payload_bytes) - usual_payload_bytes);
+}
+
+Delay delay_beyond(const Way& way, double beyond_ms, double try_ms) {
+    const int hops = way.advert.hops;
+    const double hop_ms = std::max(beyond_ms / std::max(hops, 1), try_ms);
+    return {.moments = hops * until_success({try_ms, try_variance}, try_ms / hop_ms), .least_ms = hops * try_ms};
+}
+
 }  // namespace
 
-RouterState encode(double mean_ms, double cost_ms) {
-    return {to_byte_time(from_ms(mean_ms)), to_byte_time(from_ms(cost_ms))};
+RouterState encode(double mean_ms, double cost_ms, double deviation_ms) {
+    return {to_byte_time(from_ms(mean_ms)), to_byte_time(from_ms(cost_ms)), to_byte_time(from_ms(deviation_ms))};
 }
 
 double cost_through(const Way& way, double chance) { return weighted_beyond(way) + way.next->link.try_ms() / chance; }
 
 double mean_beyond(const Way& way) { return time_beyond(way, way.advert.state[0]); }
-
-double mean_through(const Way& way, double chance) { return mean_beyond(way) + way.next->link.try_ms() / chance; }
 
 double cost_beyond(const Way& way) {
     return (way.detour ? detour_ms : 0) +
@@ -56,14 +66,28 @@ double cost_beyond(const Way& way) {
 double cost_of_hop(double chance) { return (1 + (1 / chance - 1) * chance_belief) * frame_ms; }
 
 Delay delay_through(const Way& way, double chance, double beyond_ms, std::size_t payload_bytes) {
-    // Time that a long frame explains is not put down to failed tries, which would give it a long tail.
-    const double own_try_ms = quickest_try_ms + byte_ms * (static_cast<double>(payload_bytes) - usual_payload_bytes);
+    const double own_try_ms = try_ms_for(payload_bytes);
     const LinkEstimate& link = way.next->link;
     const Moments first = until_success({std::max(own_try_ms, link.try_ms()), link.try_variance()}, chance);
-    const int more_hops = way.advert.hops;
-    const double hop_ms = std::max(beyond_ms / std::max(more_hops, 1), own_try_ms);
-    return {.moments = first + more_hops * until_success({own_try_ms, try_variance}, own_try_ms / hop_ms),
-            .least_ms = (1 + more_hops) * own_try_ms};
+    const Delay beyond = delay_beyond(way, beyond_ms, own_try_ms);
+    return {.moments = first + beyond.moments, .least_ms = own_try_ms + beyond.least_ms};
+}
+
+Delay measured_beyond(const Way& way) {
+    const double deviation_ms = to_ms(ByteTime::decode(way.advert.state[2]));
+    const double aside = way.sideways ? until_success({usual_try_ms, try_variance}, 1 / sideways_tries).variance : 0;
+    return {.moments = {mean_beyond(way), deviation_ms * deviation_ms + aside},
+            .least_ms = (way.advert.hops + (way.sideways ? 1 : 0)) * quickest_try_ms};
+}
+
+Delay usual_beyond(const Way& way) {
+    const int hops = way.advert.hops + (way.sideways ? 1 : 0);
+    return {.moments = hops * until_success({quickest_try_ms, try_variance}, quickest_try_ms / usual_try_ms),
+            .least_ms = hops * quickest_try_ms};
+}
+
+Duration bound_beyond(const Way& way, double beyond_ms, std::size_t payload_bytes) {
+    return gamma_bound(delay_beyond(way, beyond_ms, try_ms_for(payload_bytes)), forwarding_q);
 }
 
 Duration gamma_bound(const Delay& path, double q) {

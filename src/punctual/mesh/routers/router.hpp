@@ -69,6 +69,10 @@ public:
     [[nodiscard]] virtual bool is_crowded() const { return true; }
     /// Until when the messages that go up should wait for others to share their frame.
     virtual Instant hold_until(const Outlook& outlook) { return outlook.now; }
+    /// Whether the message may go through this neighbour now. No frame takes one that may not, whoever chose the way.
+    [[nodiscard]] virtual bool fits(Instant /*now*/, const Way& /*way*/, const Message& /*message*/) const {
+        return true;
+    }
     /// Where the next try of `item` goes. Nothing gives the message up.
     virtual const Way* choose(const Outlook& outlook, const Queued& item) = 0;
     /// What this node tells others of its path.

@@ -16,6 +16,9 @@ public:
 
 private:
     [[nodiscard]] Duration time_needed(const Outlook& outlook) const override { return upward::time_needed(outlook); }
+    [[nodiscard]] Duration bound_up(const Way& way, const Message& /*message*/) const override {
+        return upward::bound_from(way);
+    }
     const Way* choose_up(const Outlook& outlook, const Queued& item) override { return upward::choose(outlook, item); }
     RouterState summarise_up(const Outlook& outlook) override { return upward::summarise(outlook); }
     [[nodiscard]] PathReport forecast_up(const Outlook& outlook, const FlowSpec& flow) const override {

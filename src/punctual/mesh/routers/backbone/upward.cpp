@@ -8,7 +8,6 @@ namespace {
 
 /// A frame, from its order to its acknowledgement.
 constexpr double try_ms = 3;
-constexpr double hopeless_share = 0.5;
 constexpr double queue_ms_per_message = 0.8;
 /// The share of a path's mean delay that no luck saves.
 constexpr double least_share = 0.4;
@@ -29,6 +28,8 @@ constexpr Duration spare_spill_gap = 800ms;
 constexpr std::size_t header_bits = 150;
 /// A gateway's disks and wire.
 constexpr Moments wired_delay{3.5, 1};
+/// The mean wait for a relay's only appointment.
+constexpr double appointment_wait_ms = 16;
 /// Holding leaves a message this quantile of the delay ahead, and a margin.
 constexpr double holding_q = 0.99;
 constexpr Duration holding_margin = 55ms;
@@ -55,13 +56,18 @@ Moments delay_by(const Outlook& outlook, const Way& way) {
            wait_for_departure(way.next->prospect.departures, outlook.place.cycle) + delay_of(*way.next);
 }
 
+/// Of so many hops by contention, each try of which may wait so long, and then the gateways.
+Moments contending(int hops, double most_wait_ms, double chance) {
+    const Moments one_try{try_ms + most_wait_ms / 2, most_wait_ms * most_wait_ms / 12};
+    return hops * until_success(one_try, chance) + wired_delay;
+}
+
 /// Of a message that leaves every appointment on its way. Each try may still wait for its ends to be free, and the hops
 /// further on are taken to be like the first.
 Moments delay_by_contention(const Neighbour& parent, Duration cycle) {
     const double most_wait_ms = std::max(long_wait_ms, parent.busy_share() * parent.busy_share() * to_ms(cycle));
-    const Moments one_try{try_ms + most_wait_ms / 2, most_wait_ms * most_wait_ms / 12};
     const double chance = std::max(parent.link.free_chance() * (1 - parent.link.outage()), 0.02);
-    return (parent.advert.hops + 1) * until_success(one_try, chance) + wired_delay;
+    return contending(parent.advert.hops + 1, most_wait_ms, chance);
 }
 
 /// A try by contention goes to whichever radio of a gateway is best, though another is the parent.
@@ -124,17 +130,27 @@ bool should_spill(const Outlook& outlook) {
 
 Duration time_needed(const Outlook& outlook) { return bound(outlook.place.delay, holding_q) + holding_margin; }
 
+Duration bound_from(const Way& way) {
+    const Neighbour& next = *way.next;
+    const Moments told = delay_of(next);
+    const int relays_beyond = next.advert.hops - 1;
+    const bool quiet = next.prospected_at != Instant::min() && next.prospect.utilisation < quiet_utilisation;
+    if (!quiet || relays_beyond <= 0) return bound(told, forwarding_q);
+    // The delay that it tells includes waits for appointments, which a hurried message leaves where the air is quiet.
+    Moments hurried = contending(next.advert.hops, try_ms, quiet_chance);
+    hurried.mean = std::max(hurried.mean, told.mean - relays_beyond * appointment_wait_ms);
+    return std::min(bound(told, forwarding_q), bound(hurried, forwarding_q));
+}
+
 const Way* choose(const Outlook& outlook, const Queued& item) {
     const Message& message = item.message;
     const double left_ms = to_ms(message.expires - outlook.now);
     const bool timed = message.has_deadline() || message.is_spare();
     const Way* best = nullptr;
     double least = std::numeric_limits<double>::max();
-    bool hopeful = false;
     bool fits = false;
     for (const Way& way : outlook.ways) {
         const Neighbour& next = *way.next;
-        hopeful |= !timed || left_ms > (message.is_spare() ? 1 : hopeless_share) * delay_of(next).mean + 2;
         const double price = price_of(way.advert);
         const bool is_parent = &next == outlook.place.parent;
         const bool no_nearer = way.detour || price >= outlook.place.price;
@@ -149,7 +165,7 @@ const Way* choose(const Outlook& outlook, const Queued& item) {
         const bool serves = late_ms <= 0 && (is_parent || !no_nearer);
         if (serves == fits ? cost < least : serves) std::tie(best, least, fits) = std::tuple(&way, cost, serves);
     }
-    return hopeful ? best : nullptr;
+    return best;
 }
 
 RouterState summarise(const Outlook& outlook) {

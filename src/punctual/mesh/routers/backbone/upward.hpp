@@ -10,8 +10,9 @@ namespace punctual::mesh::upward {
 bool should_spill(const Outlook& outlook);
 /// What a message needs from when this node lets it go.
 Duration time_needed(const Outlook& outlook);
-/// The cheapest way whose bound fits, or if none does, the one that comes nearest for its cost. None if the message has
-/// no chance.
+/// From `way`'s neighbour until the controller has the message.
+Duration bound_from(const Way& way);
+/// The cheapest way whose bound fits even with the hop to it, or else the one that comes nearest for its cost.
 const Way* choose(const Outlook& outlook, const Queued& item);
 RouterState summarise(const Outlook& outlook);
 PathReport forecast(const Outlook& outlook, const FlowSpec& flow);

@@ -12,9 +12,6 @@ namespace {
 using funnel::Path;
 using funnel::path_beyond;
 
-/// A message is given up when its time left is under this share of the quickest path's mean, plus its own hop.
-constexpr double hopeless_share = 0.7;
-constexpr double last_hop_ms = 4;
 /// With less time than this, on a path with less waste than this, a message takes the quickest way.
 constexpr Duration short_time = 35ms;
 constexpr double roomy_waste = 0.186;
@@ -135,14 +132,12 @@ private:
         return outdated ? latest : best;
     }
 
+    [[nodiscard]] Duration bound_up(const Way& way, const Message& message) const override {
+        return bound_beyond(way, path_beyond(way).mean_ms, message.payload.size()) + wired_time;
+    }
+
     const Way* choose_up(const Outlook& outlook, const Queued& item) override {
         const Message& message = item.message;
-        if (message.is_spare() || message.has_deadline()) {
-            double quickest_ms = std::numeric_limits<double>::max();
-            for (const Way& way : outlook.ways) quickest_ms = std::min(quickest_ms, path_beyond(way).mean_ms);
-            const double least_ms = (message.is_spare() ? 1 : hopeless_share) * quickest_ms + last_hop_ms;
-            if (message.expires - outlook.now < from_ms(least_ms)) return nullptr;
-        }
         if (item.tries == 0) load_ = std::min(outlook.queue.size(), most_messages);
         const double messages = load_to_price(outlook.queue.size(), message.expires - item.arrived);
         const auto chance_now = [&](const LinkEstimate& link) { return link.chance(outlook.now); };
