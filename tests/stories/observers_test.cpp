@@ -116,6 +116,23 @@ TEST_F(Observers, AWatcherThatStalledStillHearsOfARealMark) {
     EXPECT_EQ(seen.of[sensor].back().reason, stated.of[sensor].back().reason);
 }
 
+TEST_F(Observers, AFlowThatReturnsIsNotAdmittedOnItsKeepersWordFromBefore) {
+    begin();
+    sim::ControllerNode& watcher = observe(true);
+    const auto put_in_force = [&](Directory lists) {
+        lists.version = watcher.controller().directory().version + 1;
+        simulation->controller().act([&](ControlPort& port) { port.propose(lists); });
+        simulation->run_for(1s);
+    };
+    const Directory whole = watcher.controller().directory();
+    Directory without = whole;
+    without.flows.erase(without.flows.begin());
+    put_in_force(without);
+    put_in_force(whole);
+    watcher.act([&](ControlPort& port) { port.open(sensor); });
+    EXPECT_EQ(watcher.controller().status(sensor).state, pending);
+}
+
 TEST_F(Observers, WhatWasStatedBeforeAFlowWasOpenedIsToldAtOnce) {
     for (int i = 0; i < 18; ++i)
         builder.add_flow(builder.add_device(Role::sensor, {-3, 1. + i / 2.}), {.period = 1s, .deadline = 1s, .q = 0.9});

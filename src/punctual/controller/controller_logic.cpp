@@ -215,6 +215,9 @@ void Controller::Logic::put_in_force(Directory next) {
     around.gateways.on_directory(directory);
     if (proposed_ && proposed_->directory.version <= directory.version) proposed_.reset();
     flows.set_directory(directory);
+    if (mirror_) {
+        for (const RemovedFlow& removed : directory.past.flows) mirror_->forget(removed.id);
+    }
     around.gateway_states.set_directory(around.now, directory);
     around.notices.emplace_back(control::DirectoryChange{});
 }

@@ -44,6 +44,8 @@ public:
     bool take(Instant now, std::uint64_t keeper, const wire::StatedStatus& stated);
     /// Call at each beat. Returns whether what is shown of any flow may have changed.
     bool review(Instant now, bool hears_gateways);
+    /// Call when a flow leaves the lists. If it returns, what was said of it is no longer so.
+    void forget(FlowId flow) { taken_.erase(flow); }
     /// The flows that were taken before they were opened. The caller tells of each when it is.
     std::set<FlowId>& unopened() { return unopened_; }
 
