@@ -254,7 +254,7 @@ TEST(Directory, AChangeReachesAGatewayThatWasOffAndSurvivesABlackout) {
     cluster.power_off(2);
     cluster.send(0, wire::DirectoryUpdate{changed});
     cluster.run_for(10ms);
-    changed.past.deadlines = {{sensor, 120ms}};
+    changed.past.deadlines = {{sensor, 120ms, 1}};
     EXPECT_EQ(last_from<wire::DirectoryUpdate>(cluster, 1).value().directory, changed);
 
     cluster.power_off(0);

@@ -100,7 +100,7 @@ TEST_F(Lists, ANewDiskLearnsTheFormerDeadlinesThatItsFilesLack) {
         cluster.start(2);
         cluster.run_for(3s);
         EXPECT_THAT(in_force().past.deadlines,
-                    ::testing::ElementsAre(FormerDeadline{first.flows[0].spec.id, first.flows[0].spec.deadline}));
+                    ::testing::ElementsAre(FormerDeadline{first.flows[0].spec.id, first.flows[0].spec.deadline, 1}));
     }
 }
 
@@ -118,6 +118,54 @@ TEST_F(Lists, AGatewayThatHasMissedSomeChangesPushesNoLaterDeadlineOut) {
     cluster.start(2);
     cluster.run_for(3s);
     for (std::size_t i = 0; i < 3; ++i) EXPECT_EQ(cluster[i].mesh_directory.past.deadlines, latest);
+}
+
+struct FormerDeadlines : Lists {
+    /// Its deadline goes to so many seconds.
+    void change(int seconds, std::uint64_t versions = 1) {
+        changed = cluster[0].mesh_directory;
+        changed.version += versions;
+        changed.flows[0].spec.deadline = seconds * 1s;
+        propose(changed);
+    }
+    void expect_former(const std::vector<Duration>& expected) {
+        for (std::size_t i = 0; i < 3; ++i) {
+            std::vector<Duration> former;
+            for (const FormerDeadline& one : cluster[i].mesh_directory.past.deadlines) former.push_back(one.deadline);
+            EXPECT_EQ(former, expected) << "gateway " << i;
+        }
+    }
+
+    Directory changed;
+};
+
+TEST_F(FormerDeadlines, AreTheLatestThoughAProposalSkipsAVersion) {
+    for (const int seconds : {1, 2, 3}) change(seconds);
+    change(4, 2);
+    expect_former({3s, 2s, 1s});
+}
+
+TEST_F(FormerDeadlines, AreTheLatestThoughAGatewayThatMissedSomeStartsFromNewFiles) {
+    for (const int seconds : {1, 2, 3}) change(seconds);
+    cluster.power_off(2);
+    for (const int seconds : {4, 5}) change(seconds);
+    cluster.directory = changed;
+    cluster.directory.past.deadlines.clear();
+    cluster.start(2);
+    cluster.run_for(3s);
+    expect_former({4s, 3s, 2s});
+}
+
+TEST_F(FormerDeadlines, OutlastAFlowsRemoval) {
+    change(1);
+    Directory without = in_force();
+    ++without.version;
+    without.flows.erase(without.flows.begin());
+    propose(without);
+    changed.version = without.version + 1;
+    changed.past = {};
+    propose(changed);
+    expect_former({first.flows[0].spec.deadline});
 }
 
 TEST_F(Lists, NewOnesInAGatewaysFolderReachTheOthers) {

@@ -73,6 +73,7 @@ struct HardwareColumn {
 struct FormerDeadline {
     FlowId flow{};
     Duration deadline{};
+    std::uint64_t until = 0;  ///< The last version that is known to have had it.
 
     auto operator<=>(const FormerDeadline&) const = default;
 };

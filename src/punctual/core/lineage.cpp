@@ -48,8 +48,14 @@ void keep_removed(std::vector<Entry>& entries, const Names& listed, auto Entry::
     entries.erase(std::unique(entries.begin(), entries.end(), same), entries.end());
 }
 
-std::vector<FormerDeadline> former_deadlines(const Directory& next, const std::vector<FormerDeadline>& candidates) {
+/// The latest of the candidates, for each sensor's flow of `next` and each that may come back.
+std::vector<FormerDeadline> former_deadlines(const Directory& next, const std::vector<RemovedFlow>& removed,
+                                             std::vector<FormerDeadline> candidates) {
+    std::ranges::sort(candidates, std::greater{}, [](const FormerDeadline& one) { return std::pair(one.until, one); });
     std::unordered_map<FlowId, std::vector<Duration>> known;
+    for (const RemovedFlow& flow : removed) {
+        if (flow.owner && flow.owner->direction == Direction::up) known[flow.id] = {};
+    }
     for (const auto& [name, loop, spec] : next.flows) {
         if (spec.direction == Direction::up) known[spec.id] = {spec.deadline};
     }
@@ -103,14 +109,10 @@ void inherit(Directory& next, const Directory& before) {
     past.flows.insert(past.flows.end(), before.past.flows.begin(), before.past.flows.end());
     keep_removed(past.flows, flow_names(next), &RemovedFlow::id);
 
-    std::vector<FormerDeadline> deadlines;
-    // After several changes, `next` knows later ones than those that `before` has in force.
-    if (next.version > before.version + 1) deadlines = past.deadlines;
-    deadlines.reserve(deadlines.size() + before.flows.size());
-    for (const FlowEntry& flow : before.flows) deadlines.push_back({flow.spec.id, flow.spec.deadline});
-    deadlines.insert(deadlines.end(), past.deadlines.begin(), past.deadlines.end());
-    deadlines.insert(deadlines.end(), before.past.deadlines.begin(), before.past.deadlines.end());
-    past.deadlines = former_deadlines(next, deadlines);
+    for (const FlowEntry& flow : before.flows)
+        past.deadlines.push_back({flow.spec.id, flow.spec.deadline, before.version});
+    past.deadlines.insert(past.deadlines.end(), before.past.deadlines.begin(), before.past.deadlines.end());
+    past.deadlines = former_deadlines(next, past.flows, std::move(past.deadlines));
 
     if (!past.named_from) past.named_from = before.past.named_from;
     add_departures(past.departures, before.past.departures);

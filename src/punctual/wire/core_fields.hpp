@@ -93,8 +93,8 @@ struct Fields<HardwareColumn> {
 template <>
 struct Fields<FormerDeadline> {
     static auto of(auto& self) {
-        auto& [flow, deadline] = self;
-        return std::tie(flow, deadline);
+        auto& [flow, deadline, until] = self;
+        return std::tie(flow, deadline, until);
     }
 };
 

@@ -35,7 +35,7 @@ void Sink::set_directory(const Directory& directory) {
         learn_serial(spec.id, 0);
     }
     former_deadlines_.clear();
-    for (const auto& [flow, deadline] : directory.past.deadlines) former_deadlines_.emplace(flow, deadline);
+    for (const auto& [flow, deadline, until] : directory.past.deadlines) former_deadlines_.emplace(flow, deadline);
 }
 
 const Sink::Flow* Sink::find(FlowId flow) { return is_listed(flow) ? find_known(flow) : nullptr; }
