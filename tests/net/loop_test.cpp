@@ -48,6 +48,27 @@ TEST(Loop, SeesALastDutyThroughThoughItsHandlerThenThrows) {
     }
 }
 
+TEST(Loop, EndsThoughEveryTickBeginsALastDutyThatCannotBeDone) {
+    Loop loop;
+    int turns = 0;
+    const Ticker watchdog(loop, 1ms, [&] {
+        if (++turns < 1000) loop.see_through([] { return false; }, 50ms);
+        loop.stop();
+    });
+    loop.run();
+    EXPECT_LT(turns, 100);
+}
+
+TEST(Loop, SeesThroughADutyThatBeginsDuringAnother) {
+    Loop loop;
+    int turns = 0;
+    const Ticker work(loop, 1ms, [&] {
+        if (++turns == 1) loop.see_through([&] { return turns == 4; }, 30s);
+    });
+    loop.see_through([&] { return turns >= 2; }, 30s);
+    EXPECT_EQ(turns, 4);
+}
+
 TEST(Loop, SeesALastDutyThroughExceptionsAndThrowsTheFirst) {
     Loop loop;
     int turns = 0;

@@ -26,13 +26,18 @@ bool is_ignored(int signal) {
     return sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
 }
 
+struct Duty {
+    std::function<bool()> done;
+    MachineTime limit;
+};
+
 }  // namespace
 
 struct Loop::Parts {
     asio::io_context context{1};
     asio::executor_work_guard<asio::io_context::executor_type> keep_running = asio::make_work_guard(context);
     std::list<asio::signal_set> signals;
-    std::vector<std::pair<std::function<bool()>, MachineTime>> duties;  ///< Begun by handlers, each with its limit.
+    std::list<Duty> duties;
 };
 
 Loop::Loop() : parts_(std::make_unique<Parts>()) {}
@@ -59,30 +64,31 @@ void Loop::then_duties(const std::function<void()>& running) {
     } catch (...) {
         thrown = std::current_exception();
     }
-    for (const auto& [done, limit] : std::exchange(parts_->duties, {})) see_through(done, limit - machine_now());
-    if (thrown) std::rethrow_exception(thrown);
-}
-
-void Loop::see_through(const std::function<bool()>& done, Duration patience) {
-    const MachineTime limit = machine_now() + patience;
-    // A loop that ran inside a handler would get neither what that has posted, nor anything more from its link.
-    if (parts_->context.get_executor().running_in_this_thread()) {
-        parts_->duties.emplace_back(done, limit);
-        return;
-    }
+    auto& duties = parts_->duties;
+    // A duty that begins meanwhile does not prolong the wait: a ticker may begin one at every tick.
+    MachineTime end = MachineTime::min();
+    for (const Duty& duty : duties) end = std::max(end, duty.limit);
     bool told_to_stop = false;
-    std::exception_ptr thrown;
-    while (!done() && machine_now() < limit) {
+    while (machine_now() < end) {
+        while (!duties.empty() && (duties.front().done() || machine_now() >= duties.front().limit)) duties.pop_front();
+        if (duties.empty()) break;
         told_to_stop = told_to_stop || stopped();
         parts_->context.restart();
         try {
-            run_until(done, limit - machine_now());
+            parts_->context.run_one_for(std::min(end, duties.front().limit) - machine_now());
         } catch (...) {
             if (!thrown) thrown = std::current_exception();
         }
     }
+    duties.clear();
     if (told_to_stop) stop();
     if (thrown) std::rethrow_exception(thrown);
+}
+
+void Loop::see_through(const std::function<bool()>& done, Duration patience) {
+    parts_->duties.push_back({done, machine_now() + patience});
+    // A loop that ran inside a handler would get neither what that has posted, nor anything more from its link.
+    if (!parts_->context.get_executor().running_in_this_thread()) then_duties([] {});
 }
 
 void Loop::poll() { parts_->context.poll(); }
