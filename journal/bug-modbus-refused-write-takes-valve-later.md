@@ -13,6 +13,6 @@ Opening and closing again was rejected: each refused write would put `closed` in
 **The same in the library.** A `take_over` that no gateway could serve stayed armed, and ousted whoever had the valve when they were back. It now lapses after 2 s, and `punctual send` repeats it while it waits.
 A `take_over` by a controller that had been frozen, and still believed that it had the valve, was ignored. It now stands until that controller has listened for 250 ms.
 
-**Cost.** A client that keeps writing to a valve without a route opens and closes it each time, once the watchdog is past.
+**Cost.** A client that kept writing to a valve without a route opened and closed it each time, which was [a bug of its own](bug-modbus-dead-valve-is-never-marked.md).
 
 **Tests.** `Writes.*`, `Valve.ATakeoverThatCouldNotBeMadeIsNotMadeLater`, `Valve.AControllerThatHasYetToHearThatItWasReplacedCanTakeOver`.

@@ -100,6 +100,15 @@ TEST_F(Writes, OnlyOneThatWasSentHoldsTheValve) {
     EXPECT_TRUE(port.opened);
 }
 
+TEST_F(Writes, ThatGoOnKeepADeadValveOpenSoThatItIsMarked) {
+    for (std::size_t command = 0; command < 5; ++command) {
+        write();
+        port.fail_to_send(command);
+        bank.release_idle_valves();
+        EXPECT_EQ(port.opened, command > 0);
+    }
+}
+
 TEST(MqttPublisher, LeavesNoPromiseWithTheBroker) {
     OneValve port;
     MqttMessage last;

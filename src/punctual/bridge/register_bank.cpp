@@ -49,10 +49,10 @@ void RegisterBank::on_reading(const Reading& reading) { keep(reading.flow, readi
 void RegisterBank::on_command_result(const CommandResult& result) {
     if (find(result.flow) == nullptr) return;
     Tag& tag = tags_[number(result.flow)];
-    // Its write is refused, and so keeps the valve from nobody.
+    // One refused write keeps the valve from nobody. Writes that go on keep it open, so that it is marked.
     if (const auto held = holds_.find(result.flow);
-        result.outcome == CommandOutcome::not_sent && held != holds_.end() && held->second.command == result.id)
-        held->second.until = held->second.until_before;
+        result.outcome == CommandOutcome::not_sent && held != holds_.end() && held->second.lone == result.id)
+        held->second.until = Instant::min();
     if (result.outcome != CommandOutcome::confirmed) return tag.writes.on_unconfirmed(result.issued);
     // Receipts may overtake each other, and writes that were received together are issued at the same time.
     if (result.id < tag.confirmed) return;
@@ -133,9 +133,10 @@ Refusal RegisterBank::write(RegisterPlace first, std::span<const std::uint16_t> 
 
     port_.open(flow.id);
     tags_[number(flow.id)].writes.on_sent(reception, flow);
-    Hold& hold = holds_[flow.id];
-    hold.until_before = std::exchange(hold.until, port_.now() + 3 * flow.period + flow.deadline + release_delay);
-    hold.command = port_.send(flow.id, client::value_payload(value, flow.payload_bytes), reception.earliest);
+    const Instant until = port_.now() + 3 * flow.period + flow.deadline + release_delay;
+    const bool lone = std::exchange(tags_[number(flow.id)].written_until, until) <= port_.now();
+    const CommandId command = port_.send(flow.id, client::value_payload(value, flow.payload_bytes), reception.earliest);
+    holds_[flow.id] = {until, lone ? std::optional(command) : std::nullopt};
     return Refusal::none;
 }
 

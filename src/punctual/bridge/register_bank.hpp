@@ -47,12 +47,12 @@ private:
         Instant sent_after = Instant::min();
         CommandId confirmed{};
         ValveWrites writes;
+        Instant written_until = Instant::min();  ///< How long the last write would hold the valve.
     };
 
     struct Hold {
         Instant until = Instant::min();
-        CommandId command{};  ///< The last, which extended it.
-        Instant until_before = Instant::min();
+        std::optional<CommandId> lone;  ///< The one command that it rests on, if no write came shortly before.
     };
 
     void on_reading(const Reading& reading) override;
