@@ -58,13 +58,17 @@ TEST_F(HiddenRows, NorALimitForTheWordsOfItsHeading) {
               "flow,device,direction,period_ms,deadline_ms,q," + headings + "\nA,PT-1,up,100,100,0.9,0,9\n");
         return mistakes();
     };
-    for (const char* headings : {"Min (%),Max [bar]", "Min.,Max value", "Minimum,Maximum", "Min %,Max. value",
-                                 "Min:,Max*", "Min °C,Max bar"}) {
+    for (const char* headings :
+         {"Min (%),Max [bar]", "Min.,Max value", "Minimum,Maximum", "Min %,Max. value", "Min:,Max*", "Min °C,Max bar",
+          "MinValue,MaxVal", "Min kg/h,Max psig", "Min degC,Max kPa"}) {
         EXPECT_THAT(mistakes_with(headings),
                     ElementsAre(HasSubstr("did you mean \"min\""), HasSubstr("did you mean \"max\"")));
     }
     EXPECT_THAT(mistakes_with("Minimum period (ms),Loop name"),
                 ElementsAre(HasSubstr("did you mean \"min_period_ms\""), HasSubstr("did you mean \"loop\"")));
+    EXPECT_THAT(mistakes_with("MinPeriod,Payload size"),
+                ElementsAre(HasSubstr("did you mean \"min_period_ms\""), HasSubstr("did you mean \"payload_bytes\"")));
+    EXPECT_THAT(mistakes_with("Min SNR,Max age"), ElementsAre());
     EXPECT_THAT(mistakes_with("MAC,Max pressure rating"), ElementsAre());
 }
 

@@ -21,18 +21,27 @@ bool has(const std::vector<std::string_view>& names, std::string_view name) {
     return std::ranges::find(names, name) != names.end();
 }
 
-// "Priority (0-255)", "Loop ID" and "Maximum value" may well mean priority, loop and max.
+// Units, and words that say nothing.
+constexpr std::string_view fillers =
+    " id name tag level val value limit out output size ms bytes eu pct percent bar bara barg mbar psi psia psig pa "
+    "kpa mpa k deg degc degf c f a m ma v mv rpm hz g kg t l h hr s min mm cm gpm lpm ";
+
+// "Priority (0-255)", "Loop ID", "MaxValue" and "Max kg/h" may well mean priority, loop and max. "Max age" does not.
 std::string stem_of(std::string_view heading) {
-    std::string letters = folded(heading);
-    std::ranges::replace_if(
-        letters, [](char letter) { return letter < 'a' || letter > 'z'; }, ' ');
+    const auto is_small = [](char letter) { return letter >= 'a' && letter <= 'z'; };
+    std::string letters;
+    for (char before = ' '; const char letter : heading) {
+        const bool capital = letter >= 'A' && letter <= 'Z';
+        if (capital && is_small(before)) letters += ' ';
+        letters += capital || is_small(letter) ? letter : ' ';
+        before = letter;
+    }
     std::string name = column_name(letters);
-    for (const std::string_view suffix : {"_id", "_name", "_tag", "_level", "_value"}) {
-        if (name.ends_with(suffix)) name.resize(name.size() - suffix.size());
+    for (auto last = name.rfind('_'); last != std::string::npos; last = name.rfind('_')) {
+        if (fillers.find(fmt::format(" {} ", name.substr(last + 1))) == std::string_view::npos) break;
+        name.resize(last);
     }
     if (name.starts_with("minimum") || name.starts_with("maximum")) name.erase(3, 4);
-    // A word so short is a unit.
-    if ((name.starts_with("min_") || name.starts_with("max_")) && name.size() <= 7) name.resize(3);
     return name;
 }
 
@@ -133,7 +142,7 @@ void Sheet::read_header(const CsvRow& header, const Layout& layout) {
         });
         std::optional<std::string> meant(nearest(name, long_names));
         for (const std::string& stem : {stem_of(heading.substr(0, heading.find_first_of("(["))), stem_of(heading)}) {
-            if (has(absent, stem)) meant = stem;
+            if (const auto same = std::ranges::find(absent, stem, stem_of); same != absent.end()) meant = *same;
         }
         if (meant) {
             place.blame(fmt::format("unknown column {}; did you mean {}?", shown(name), shown(*meant)));
