@@ -151,6 +151,12 @@ TEST_F(Issuer, InsistsLessAndLessToASensorThatDoesNotHear) {
     EXPECT_EQ(sent_in(1min, Kind::reading), 0);
 }
 
+TEST_F(Issuer, AsksLessAndLessForTheSerialOfADeviceWithAnOutdatedKey) {
+    int asks = 0;
+    for (const Instant end = now + 1min; now < end; now += 100ms) asks += issuer.on_refused(now, flow) ? 1 : 0;
+    EXPECT_EQ(asks, 6);
+}
+
 TEST_F(Issuer, RationsStatesButNeverWordOfSpareness) {
     int sent = 0;
     for (int change = 0; change < 600; ++change) {

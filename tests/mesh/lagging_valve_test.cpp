@@ -1,7 +1,6 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "mesh/fakes.hpp"
+#include "mesh/rig.hpp"
 #include "punctual/mesh/ends/sink.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
 
@@ -53,10 +52,22 @@ TEST_F(LaggingValve, IsFoundByItsReportAfterAnyNumberOfHeartbeatsThatFitNothing)
     EXPECT_TRUE(proves());
 }
 
-TEST_F(LaggingValve, KnownIssueIsNotHeardByAGatewayThatHasKnownOnlyTheNewTerm) {
-    sink.learn_serial(valve_flow.id, 2 * term);
-    const bool heard = proves();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heard), "heard");
+class UnknownSerial : public testing::Test, protected Rig {};
+
+/// Routine reports have become rare by then, and could not meet each of three restarts.
+TEST_F(UnknownSerial, IsAskedForByAGatewayThatHasKnownOnlyTheNewTerm) {
+    open(valve_flow);
+    run_for(5s);
+    command(valve_flow, valves_serial);
+    run_for(2min);
+    ASSERT_EQ(commands.size(), 1);
+    for (int restart = 0; restart < 3; ++restart) {
+        restart_gateway();
+        root->learn_serial(valve_flow.id, 2 * term);
+        gateway.proofs.clear();
+        run_for(5s);
+        EXPECT_FALSE(gateway.proofs.empty()) << restart;
+    }
 }
 
 }  // namespace

@@ -100,9 +100,10 @@ private:
 
     bool take_grant(Instant now, const Grant& grant) {
         const auto source = sources_.find(grant.flow);
-        if (source == sources_.end()) return false;
-        source->second.end->on_grant(now, grant);
-        return true;
+        if (source != sources_.end()) source->second.end->on_grant(now, grant);
+        const auto valve = valves_.find(grant.flow);
+        if (valve != valves_.end()) valve->second.end->on_grant(now);
+        return source != sources_.end() || valve != valves_.end();
     }
 
     void call_roll(Instant now) {

@@ -91,11 +91,16 @@ public:
 
 private:
     void on_message(Instant now, const Message& message) {
-        sink_.on_message(now, message);
+        const bool taken = sink_.on_message(now, message);
+        if (const std::optional<Grant> grant = answer_to(now, message, taken)) station_.grants().carry(now, *grant);
+    }
+
+    std::optional<Grant> answer_to(Instant now, const Message& message, bool taken) {
         const Sink::Flow* flow = sink_.find(message.flow);
-        if (flow != nullptr && flow->spec.direction != Direction::up) return;
-        const auto grant = flow != nullptr ? grants_.on_message(now, message) : grants_.on_stray(now, message.flow);
-        if (grant) station_.grants().carry(now, *grant);
+        if (flow == nullptr) return grants_.on_stray(now, message.flow);
+        const auto grant = flow->spec.direction == Direction::up ? grants_.on_message(now, message) : std::nullopt;
+        // A brief reading is followed by one that is not, whose window is wide.
+        return grant || taken || message.brief ? grant : grants_.on_refused(now, message.flow);
     }
 
     [[nodiscard]] bool is_too_heavy_for_a_trial(Instant now, const FlowSpec& valve) {

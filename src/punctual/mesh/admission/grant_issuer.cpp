@@ -40,6 +40,7 @@ Grant GrantIssuer::grant(FlowId flow) const {
 
 void GrantIssuer::on_held(Instant now, const Grant& held) {
     Entry& flow = entry(held.flow);
+    flow.asks = 0;
     // It may have crossed the last grant.
     if (now < flow.sent_at + time_to_obey) return;
     flow.held = held;
@@ -70,6 +71,15 @@ std::optional<Grant> GrantIssuer::on_stray(Instant now, FlowId flow) {
     if (now < stray_at_ + stray_gap) return std::nullopt;
     stray_at_ = now;
     return Grant{flow, grant(flow).state == FlowState::closed ? FlowState::closed : FlowState::pending};
+}
+
+std::optional<Grant> GrantIssuer::on_refused(Instant now, FlowId flow) {
+    Entry& asked = entry(flow);
+    if (now < asked.may_ask_at || !take_turn(now)) return std::nullopt;
+    // A device with an outdated key never gives an answer that fits.
+    asked.may_ask_at = now + time_to_obey * (1 << asked.asks);
+    asked.asks = std::min<std::uint8_t>(asked.asks + 1, most_doublings);
+    return asked.grant;
 }
 
 bool GrantIssuer::take_turn(Instant now) {

@@ -26,6 +26,8 @@ public:
     std::optional<Grant> on_message(Instant now, const Message& message);
     /// Likewise for a flow that is not in the directory, which must not go on signing its device's heartbeats.
     std::optional<Grant> on_stray(Instant now, FlowId flow);
+    /// Likewise for a sensor's or valve's message that fitted no serial. The report that answers has the whole of it.
+    std::optional<Grant> on_refused(Instant now, FlowId flow);
 
 private:
     struct Entry {
@@ -37,6 +39,8 @@ private:
         Instant sent_at = Instant::min();
         Instant doubted_from = never;  ///< When to send it for want of a report.
         bool sent = false;             ///< Since it last changed.
+        std::uint8_t asks = 0;         ///< For a report, since the last one came.
+        Instant may_ask_at = Instant::min();
     };
 
     Entry& entry(FlowId flow);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "punctual/mesh/admission/grant_issuer.hpp"
-
 namespace punctual::mesh {
 namespace {
 
@@ -85,8 +83,6 @@ void Reporter::hurry(Instant now) {
     routine_ = false;
     report_at_ = std::min(report_at_, std::max(now, reported_at_ + shortest_report_gap));
 }
-
-void Reporter::answer_grant(Instant now) { report_at_ = std::min(report_at_, now + grant_answer_wait); }
 
 bool Reporter::joins_roll(Instant now, Instant expected) const {
     if (now >= std::min(heartbeat_due(), follow_up_.earliest)) return true;

@@ -34,8 +34,8 @@ public:
     void on_verdict(Instant now, Verdict verdict);
     /// Reports as soon as it may.
     void hurry(Instant now);
-    /// Reports with the flow's first message after a moment, which lets one report answer two grants.
-    void answer_grant(Instant now);
+    /// Reports with the flow's first message from then on.
+    void report_from(Instant then) { report_at_ = std::min(report_at_, then); }
 
     /// A routine report waits for a message of the flow, or takes the place of a heartbeat.
     [[nodiscard]] bool wants_company(Instant now) const { return now >= report_at_; }

@@ -101,12 +101,13 @@ void Sink::match_deadline(Instant now, const Message& reading) {
     for (auto former = first; former != end && !fits(former->second);) ++former;
 }
 
-void Sink::on_message(Instant now, const Message& message) {
+bool Sink::on_message(Instant now, const Message& message) {
     if (message.is_reading()) match_deadline(now, message);
     const Flow* flow = message.kind == Kind::proof ? find_known(message.flow) : find(message.flow);
     const auto take = message.kind == Kind::proof ? &Sink::take_proof : &Sink::take_payload;
-    if (flow == nullptr || !(this->*take)(now, *flow, message, flow->key.open(message, flow->spec)))
-        drops_.on_drop(message.flow, DropReason::bad_tag);
+    const bool taken = flow != nullptr && (this->*take)(now, *flow, message, flow->key.open(message, flow->spec));
+    if (!taken) drops_.on_drop(message.flow, DropReason::bad_tag);
+    return taken;
 }
 
 std::optional<Tag> Sink::expected_tag(const Message& reading) {

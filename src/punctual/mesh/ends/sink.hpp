@@ -33,7 +33,8 @@ public:
     void learn_serial(FlowId flow, Serial serial);
     /// Learns a serial of a listed flow, and tells the listener if other gateways need it.
     void note_serial(FlowId flow, Serial serial);
-    void on_message(Instant now, const Message& message);
+    /// False if it is refused.
+    bool on_message(Instant now, const Message& message);
     std::optional<Tag> expected_tag(const Message& reading) override;
 
     [[nodiscard]] const Flow* find(FlowId flow);

@@ -123,7 +123,8 @@ void Source::send(Instant now, const Payload& payload) {
 void Source::on_grant(Instant now, const Grant& grant) {
     grant_ = grant;
     grant_expires_ = now + grant_life;
-    reporter_.answer_grant(now);
+    // The wait lets one report answer two grants.
+    reporter_.report_from(now + grant_answer_wait);
 }
 
 void Source::on_bad_hop(Instant now) {

@@ -21,6 +21,8 @@ public:
     void close(Instant now);
     /// Takes a command in. `on_wakeup` hands it over.
     void on_command(Instant now, Message command);
+    /// A valve is sent one only if a gateway can't make out its messages.
+    void on_grant(Instant now) { reporter_.report_from(now); }
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
 
