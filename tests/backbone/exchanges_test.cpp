@@ -24,6 +24,11 @@ Ack through_the_air(const Ack& ack) {
     return got;
 }
 
+TEST(Acks, CarryAGrantForOneChild) {
+    const Ack ack{.grant = ChildGrant{Address{0xabcd}, {FlowId{0x1234}, FlowState::refused, true}}};
+    EXPECT_EQ(through_the_air(ack), ack);
+}
+
 TEST(LogCodes, ComeBackAsThemselvesAndStopAtTheirEnds) {
     for (std::uint32_t code = 0; code <= DemandCode::largest; ++code) {
         ASSERT_EQ(DemandCode::encode(DemandCode::decode(code)), code);

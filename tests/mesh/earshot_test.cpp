@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "mesh/rig.hpp"
 
@@ -22,6 +21,7 @@ TEST_F(DeafSensor, IsToldItsStateWithinAMinute) {
     root->set_grant({sensor_flow.id, FlowState::admitted});
     run_for(1min);
     ASSERT_NE(dead_channel, 0);
+    EXPECT_NE(device_channel(), dead_channel);
     EXPECT_THAT(states, testing::ElementsAre(FlowState::admitted));
 }
 
@@ -36,15 +36,43 @@ protected:
     }
 };
 
-TEST_F(DeafenedSensor, IsToldItsStateOnceItsClockMayHaveDrifted) {
+TEST_F(DeafenedSensor, MovesOnceItsClockMayHaveDrifted) {
     run_for(3min);
+    EXPECT_NE(device_channel(), dead_channel);
     EXPECT_THAT(states, testing::ElementsAre(FlowState::admitted));
 }
 
-TEST_F(DeafenedSensor, KnownIssueIsNotToldItsStateWithinAMinute) {
-    run_for(1min);
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(states, testing::ElementsAre(FlowState::admitted)), "states");
+TEST_F(DeafenedSensor, IsToldItsStateByAcknowledgementsLongBeforeThat) {
+    run_for(10s);
+    EXPECT_EQ(device_channel(), dead_channel);
+    EXPECT_THAT(states, testing::ElementsAre(FlowState::admitted));
 }
+
+class BusyDeafenedSensor : public testing::TestWithParam<std::string_view> {};
+
+/// Its acknowledgements are mostly bare, and under the backbone they come in appointments.
+TEST_P(BusyDeafenedSensor, IsToldEachStateWithinSeconds) {
+    using enum FlowState;
+    Rig::Settings settings;
+    settings.router = GetParam();
+    Rig rig(settings);
+    FlowSpec flow = sensor_flow;
+    flow.period = flow.min_period = 50ms;
+    rig.open(flow);
+    const auto send_for = [&](Duration time) {
+        for (const Instant end = rig.now + time; rig.now < end; rig.run_for(flow.period))
+            rig.device->send(rig.now, flow.id, numbered(1));
+    };
+    send_for(30s);
+    rig.dead_channel = rig.device_channel();
+    for (const FlowState state : {admitted, degraded, admitted}) {
+        rig.root->set_grant({flow.id, state});
+        send_for(3s);
+    }
+    EXPECT_THAT(rig.states, testing::ElementsAre(admitted, degraded, admitted));
+}
+
+INSTANTIATE_TEST_SUITE_P(Routers, BusyDeafenedSensor, testing::ValuesIn(router_names()));
 
 }  // namespace
 }  // namespace punctual::mesh

@@ -37,7 +37,9 @@ Station::Station(Instant now, const StationConfig& config, Role role, const Devi
       next_second_(now),
       next_survey_(topology_.to_survey() ? now : never),
       wakeup_(now) {
-    if (router_->plans()) forwarder_.use(backbone_.emplace(now, config, topology_, radios_, guard_, random_));
+    if (!router_->plans()) return;
+    forwarder_.use(backbone_.emplace(now, config, topology_, radios_, guard_, random_));
+    backbone_->use(grants_.unheard());
 }
 
 void Station::set_on_air(Instant now, bool on_air) {
@@ -74,9 +76,8 @@ void Station::on_frame(Instant now, std::size_t radio, const Reception& receptio
         census_->on_hello(now, reception.frame.source, packet.advert.rank != no_rank);
     if (backbone_) backbone_->on_frame(now, radio, reception, packet);
     if (reception.frame.destination != broadcast && !topology_.is_root()) radios_.on_frame(now, reception, packet);
-    for (const Grant& grant : packet.grants) {
-        if (take_grant_ && !take_grant_(now, grant)) grants_.carry(now, grant);
-    }
+    if (reception.frame.destination != broadcast) grants_.unheard().on_frame(now, radio, reception.frame.source);
+    for (const Grant& grant : packet.grants) on_grant(now, grant);
     for (const Message& message : packet.messages) {
         if (!message.goes_down() && band_[packet.home - first_channel])
             grants_.on_message(message.flow, {reception.frame.source, packet.home});
@@ -88,6 +89,10 @@ void Station::on_frame(Instant now, std::size_t radio, const Reception& receptio
     if (objections_ == nullptr) return;
     objections_->look_for_blame(now, reception.frame.source, packet);
     load_acks(now, false);
+}
+
+void Station::on_grant(Instant now, const Grant& grant) {
+    if (take_grant_ && !take_grant_(now, grant)) grants_.carry(now, grant);
 }
 
 /// The radio has acknowledged it. Its sender may not know that this node has restarted.
@@ -108,6 +113,7 @@ void Station::on_damaged(Instant now, const Reception& reception, const Packet& 
 void Station::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
     const Try ended = radios_.on_done(now, radio, result, topology_.neighbours());
     if (backbone_) backbone_->on_try(now, ended);
+    if (ended.grant) on_grant(now, *ended.grant);
     const bool acknowledged = result.outcome == TransmitResult::Outcome::acknowledged;
     if (ended.load == Try::Load::grants) return grants_.on_try(now, acknowledged);
     if (ended.load == Try::Load::request) return requests_.on_try(acknowledged);
@@ -272,13 +278,15 @@ void Station::advertise(Instant now, bool new_second) {
 /// The backbone loads its own, for each appointment.
 void Station::load_acks(Instant now, bool changed) {
     if (backbone_) return;
-    changed |= std::exchange(objecting_, false);
+    changed |= std::exchange(addresses_one_, false);
     for (std::size_t radio = 0; radio < topology_.listening().size(); ++radio) {
-        const Ack ack{.advert = acknowledgements_.advert(),
-                      .objection = objections_ != nullptr ? objections_->load(now, radio, std::nullopt) : std::nullopt};
-        objecting_ |= ack.objection.has_value();
-        if (changed || ack.objection)
-            radios_.load_ack(radio, acknowledgements_.bare() && !ack.objection ? AckBody() : guard_.make_ack(now, ack));
+        Ack ack{.advert = acknowledgements_.advert(),
+                .objection = objections_ != nullptr ? objections_->load(now, radio, std::nullopt) : std::nullopt};
+        ack.grant = grants_.unheard().load(now, radio, !ack.objection && !acknowledgements_.with_pulse(), std::nullopt);
+        const bool addressed = ack.objection || ack.grant;
+        addresses_one_ |= addressed;
+        if (changed || addressed)
+            radios_.load_ack(radio, acknowledgements_.bare() && !addressed ? AckBody() : guard_.make_ack(now, ack));
     }
 }
 

@@ -66,6 +66,7 @@ private:
     Channel channel_for(Instant now, const Neighbour& to, Packet& packet) const;
     bool send_errand(Instant now);
     void send_grants(Instant now);
+    void on_grant(Instant now, const Grant& grant);
     void on_damaged(Instant now, const Reception& reception, const Packet& packet);
     /// To a node whose life this one may not know.
     void send_back(Instant now, Address address, Channel channel, Packet& packet);
@@ -88,7 +89,7 @@ private:
     ChannelSet band_;
     Acknowledgements acknowledgements_;
     Objections* objections_ = nullptr;
-    bool objecting_ = false;  ///< Without a backbone: some radio is loaded with an objection.
+    bool addresses_one_ = false;  ///< Without a backbone: some radio is loaded with an objection or a grant.
     Instant next_second_;
     Instant next_survey_;
     Instant wakeup_;

@@ -8,7 +8,7 @@ namespace {
 /// Between frames. It keeps grants to a few percent of a radio's time, and lets them gather.
 constexpr Duration frame_gap = 60ms;
 constexpr Duration retry_gap = 30ms;
-/// A child that misses these is faded or away, and its gateway will see that the grant is still wanted.
+/// A child that misses these is faded or away.
 constexpr int most_tries = 3;
 
 }  // namespace
@@ -27,6 +27,7 @@ void GrantCarrier::on_message(FlowId flow, Child from) {
 void GrantCarrier::carry(Instant now, const Grant& grant) {
     const auto way = std::ranges::lower_bound(ways_back_, grant.flow, {}, &WayBack::flow);
     if (way == ways_back_.end() || way->flow != grant.flow) return;
+    unheard_.drop(grant.flow);
     if (waiting_.empty()) due_ = std::max(due_, now + random_.between(0ms, frame_gap));
     std::erase_if(waiting_, [&](const Waiting& old) { return old.grant.flow == grant.flow; });
     if (waiting_.size() == capacity_) waiting_.erase(waiting_.begin());
@@ -49,6 +50,9 @@ void GrantCarrier::on_try(Instant now, bool arrived) {
     due_ = now + (over ? frame_gap : random_.between(retry_gap / 2, retry_gap));
     if (!over) return;
     tries_ = 0;
+    for (const Waiting& waiting : waiting_) {
+        if (waiting.in_flight && !arrived) unheard_.add(now, {waiting.child.address, waiting.grant});
+    }
     std::erase_if(waiting_, [](const Waiting& waiting) { return waiting.in_flight; });
 }
 

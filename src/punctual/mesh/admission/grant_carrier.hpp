@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "punctual/core/random.hpp"
-#include "punctual/mesh/frame/packet.hpp"
+#include "punctual/mesh/admission/unheard_grants.hpp"
 
 namespace punctual::mesh {
 
@@ -28,6 +28,7 @@ public:
     /// Puts the oldest grant into `packet`, with the others for the same child.
     Child fill(Packet& packet);
     void on_try(Instant now, bool arrived);
+    UnheardGrants& unheard() { return unheard_; }
 
 private:
     struct WayBack {
@@ -45,6 +46,7 @@ private:
     std::vector<WayBack> ways_back_;  ///< By flow.
     std::size_t next_evicted_ = 0;
     std::vector<Waiting> waiting_;
+    UnheardGrants unheard_;
     Instant due_ = Instant::min();
     bool in_flight_ = false;
     int tries_ = 0;

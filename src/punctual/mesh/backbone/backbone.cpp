@@ -461,11 +461,14 @@ Instant Backbone::load_ack(Instant now, std::size_t radio) {
     if (form == bare && urgent_) form = any;
     const std::optional<Objection> objection =
         objections_ != nullptr ? objections_->load(now, radio, wanted.child) : std::nullopt;
-    if (objection) form = any;
+    // What was asked for comes first, and a share of the rest tells that the gateway lives.
+    const bool has_room = !objection && !urgent_ && (wanted.form == any ? !with_pulse_ : wanted.form == bare);
+    const std::optional<ChildGrant> grant = grants_->load(now, radio, has_room, wanted.child);
+    if (objection || grant) form = any;
     const Loaded loaded{form, form == answer ? wanted.answer.ticket : std::uint16_t{},
-                        form == bare ? 0 : advert_number_, objection};
+                        form == bare ? 0 : advert_number_, objection, grant};
     if (std::exchange(loaded_[radio], loaded) == loaded) return wanted.until;
-    Ack ack{.advert = advert_, .objection = objection};
+    Ack ack{.advert = advert_, .objection = objection, .grant = grant};
     if (form == answer) ack.answer = wanted.answer;
     if (form == prospect) {
         const double own = std::popcount(calendar_.page(radio).sends);

@@ -2,6 +2,7 @@
 
 #include "punctual/mesh/access/backlogs.hpp"
 #include "punctual/mesh/access/host_lateness.hpp"
+#include "punctual/mesh/admission/unheard_grants.hpp"
 #include "punctual/mesh/backbone/cell_plan.hpp"
 #include "punctual/mesh/backbone/child_links.hpp"
 #include "punctual/mesh/backbone/costs.hpp"
@@ -44,6 +45,8 @@ public:
     void set_wired_time(Moments time) { hop_ = time; }
     /// At a gateway, these take the place of what acknowledgements would say.
     void use(Objections& objections) { objections_ = &objections; }
+    /// So do these, at any node.
+    void use(UnheardGrants& grants) { grants_ = &grants; }
     HostLateness& lateness() { return lateness_; }
 
     /// Reviews the parent and the appointments if that is due.
@@ -72,6 +75,7 @@ private:
         std::uint16_t ticket = 0;
         std::uint32_t advert = 0;
         std::optional<Objection> objection;
+        std::optional<ChildGrant> grant;
 
         bool operator==(const Loaded&) const = default;
     };
@@ -105,6 +109,7 @@ private:
     std::vector<Backlogs> backlogs_;    ///< The same, at a gateway that has no radio to spare for commands.
     std::vector<Loaded> loaded_;
     Objections* objections_ = nullptr;
+    UnheardGrants* grants_ = nullptr;
     std::vector<float> utilisations_;
     std::optional<ParentLink> link_;
     std::optional<ParentLink> leaving_;  ///< The last parent, until the new one's appointments can take the load.

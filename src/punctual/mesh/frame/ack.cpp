@@ -4,7 +4,9 @@ namespace punctual::mesh {
 namespace {
 
 constexpr std::size_t pulse_form_bytes = 6 + gateway_name_bytes;
-constexpr std::size_t objection_form_bytes = 10;
+/// Of an objection or a grant, which are for one node.
+constexpr std::size_t addressed_form_bytes = 10;
+constexpr std::size_t state_bits = 3;
 constexpr std::size_t backbone_form_bytes = 13;
 constexpr std::size_t wait_bits = 4;
 constexpr int wait_unit = 4;
@@ -71,6 +73,17 @@ Answer take_answer(BitReader& in) {
             .wait = static_cast<std::uint8_t>(in.take(wait_bits) * wait_unit + wait_unit / 2)};
 }
 
+bool take_addressed(BitReader& in, Ack& ack) {
+    const auto node = in.take<Address>(16);
+    const std::optional<FlowId> flow = in.take_flag() ? std::optional(in.take<FlowId>(16)) : std::nullopt;
+    if (!flow || !in.take_flag()) {
+        ack.objection = {node, flow};
+        return true;
+    }
+    ack.grant = {node, {.flow = *flow, .state = in.take<FlowState>(state_bits), .spare = in.take_flag()}};
+    return ack.grant->grant.state <= FlowState::closed;
+}
+
 }  // namespace
 
 AckBody encode(const Ack& ack, std::int64_t second) {
@@ -84,6 +97,13 @@ AckBody encode(const Ack& ack, std::int64_t second) {
         out.put(number(ack.objection->relay), 16);
         out.put_flag(ack.objection->flow.has_value());
         out.put(number(ack.objection->flow.value_or(FlowId{})), 16);
+    } else if (ack.grant) {
+        out.put(number(ack.grant->child), 16);
+        out.put_flag(true);
+        out.put(number(ack.grant->grant.flow), 16);
+        out.put_flag(true);
+        out.put(number(ack.grant->grant.state), state_bits);
+        out.put_flag(ack.grant->grant.spare);
     } else if (ack.answer || ack.prospect) {
         out.put_flag(ack.answer.has_value());
         ack.answer ? put(out, *ack.answer) : put(out, *ack.prospect);
@@ -96,7 +116,7 @@ AckBody encode(const Ack& ack, std::int64_t second) {
 }
 
 std::optional<Ack> decode_ack(ByteView body, std::int64_t& second) {
-    if (body.size() != pulse_form_bytes && body.size() != objection_form_bytes && body.size() != backbone_form_bytes)
+    if (body.size() != pulse_form_bytes && body.size() != addressed_form_bytes && body.size() != backbone_form_bytes)
         return std::nullopt;
     BitReader in(body);
     Ack ack{.advert = {.rank = in.take_byte()}};
@@ -106,9 +126,8 @@ std::optional<Ack> decode_ack(ByteView body, std::int64_t& second) {
     if (body.size() == pulse_form_bytes) {
         ack.advert.pulse.tick = in.take_byte();
         ack.advert.pulse.gateway = in.take<GatewayName>(byte_bits * gateway_name_bytes);
-    } else if (body.size() == objection_form_bytes) {
-        ack.objection = {in.take<Address>(16)};
-        if (in.take_flag()) ack.objection->flow = in.take<FlowId>(16);
+    } else if (body.size() == addressed_form_bytes) {
+        if (!take_addressed(in, ack)) return std::nullopt;
     } else if (in.take_flag()) {
         ack.answer = take_answer(in);
     } else {

@@ -5,13 +5,21 @@
 
 namespace punctual::mesh {
 
-/// What an acknowledgement with state says. It has room for one of the advert's pulse, a prospect, an answer
-/// and an objection.
+struct ChildGrant {
+    Address child{};
+    Grant grant;
+
+    bool operator==(const ChildGrant&) const = default;
+};
+
+/// What an acknowledgement with state says. It has room for one of the advert's pulse, a prospect, an answer,
+/// an objection and a grant.
 struct Ack {
     Advert advert;
     std::optional<Prospect> prospect;
     std::optional<Answer> answer;
     std::optional<Objection> objection;
+    std::optional<ChildGrant> grant;
 
     bool operator==(const Ack&) const = default;
 };

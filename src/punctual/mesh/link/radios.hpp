@@ -29,6 +29,7 @@ struct Try {
     std::optional<Advert> advert;  ///< What the acknowledgement said, if it was not a bare one.
     std::optional<Answer> answer;
     std::optional<Objection> objection;  ///< Only if it is meant for this node.
+    std::optional<Grant> grant;          ///< Likewise.
     bool appointed = false;
     bool too_late = false;  ///< The radio had its order too late for the appointment.
     std::uint16_t ticket = 0;
