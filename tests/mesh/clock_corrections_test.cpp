@@ -1,6 +1,5 @@
 #include "punctual/mesh/graph/clock_corrections.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace punctual::mesh {
@@ -28,10 +27,9 @@ TEST(ClockCorrections, ASmallLagBringsNoneUnlessAPromiseIsShortOfTime) {
     EXPECT_GT(beacons_for(13ms, Kind::spare_reading, 1s), 0);
 }
 
-// journal/bug-valve-marked-in-a-lower-alarm.md
-TEST(ClockCorrections, KnownIssueAHopThatCostsCommandsATenthOfTheirTimeGetsABeaconEveryFewSeconds) {
-    const int beacons = beacons_for(6ms, Kind::command, 60ms);
-    EXPECT_NONFATAL_FAILURE(EXPECT_GE(beacons, 20), "beacons");
+TEST(ClockCorrections, AHopThatCostsCommandsATenthOfTheirTimeGetsABeaconEveryFewSeconds) {
+    EXPECT_GE(beacons_for(6ms, Kind::command, 60ms), 20);
+    EXPECT_EQ(beacons_for(3ms, Kind::command, 60ms), 8);
 }
 
 }  // namespace

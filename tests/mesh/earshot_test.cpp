@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "mesh/rig.hpp"
+#include "punctual/mesh/graph/ear_check.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -46,6 +47,40 @@ TEST_F(DeafenedSensor, IsToldItsStateByAcknowledgementsLongBeforeThat) {
     run_for(10s);
     EXPECT_EQ(device_channel(), dead_channel);
     EXPECT_THAT(states, testing::ElementsAre(FlowState::admitted));
+}
+
+/// A relay that sends readings to its parent, and now and then by a short cut. It hears neither on its own channel.
+class DeafRelay : public testing::Test {
+protected:
+    static constexpr Address parent{10};
+    static constexpr Address short_cut{11};
+
+    DeafRelay() {
+        for (const Address address : {parent, short_cut})
+            neighbours.greet(start, address, {.advert = {.rank = 0}, .hello = Hello{.channels = 1}}, start, 3, {});
+    }
+
+    bool moves_for(Address address, bool is_sent_commands) {
+        EarCheck check(neighbours, 40);
+        for (Instant now = start; now < start + 1min; now += 1s) {
+            if (is_sent_commands) neighbours.find(parent)->commanded_at = now;
+            const bool asks = now >= check.due() && check.take(now) != nullptr;
+            const Try ended{.load = asks ? Try::Load::other : Try::Load::readings,
+                            .to = neighbours.find(address),
+                            .arrived = true};
+            if (check.on_try(now, ended, first_channel + 1, neighbours.find(parent))) return true;
+        }
+        return false;
+    }
+
+    Neighbours neighbours{4};
+};
+
+TEST_F(DeafRelay, MovesForAShortCut) { EXPECT_TRUE(moves_for(short_cut, false)); }
+
+TEST_F(DeafRelay, ThatIsSentCommandsMovesOnlyForItsParent) {
+    EXPECT_FALSE(moves_for(short_cut, true));
+    EXPECT_TRUE(moves_for(parent, true));
 }
 
 class BusyDeafenedSensor : public testing::TestWithParam<std::string_view> {};

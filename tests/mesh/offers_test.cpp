@@ -90,6 +90,16 @@ TEST_F(Relay, RepeatsNewsThatNobodyHasAcknowledged) {
     EXPECT_THAT(told_within(2s), testing::Contains(Pair(valve, 24)));
 }
 
+TEST_F(Relay, SoonRepeatsARoundThatOnlyTheSenderOfItsCommandsHasMissed) {
+    hear(Address{20}, {.advert = {.rank = rank_per_hop}});
+    now = offers.round_due();
+    neighbours.find(parent)->commanded_at = now;
+    Packet packet;
+    for (; const Neighbour* to = offers.fill(now, packet); packet = {}) offers.on_try(now, to->address != parent);
+    EXPECT_THAT(told_within(10s), testing::Not(IsEmpty()));
+    EXPECT_THAT(told_within(30s), IsEmpty());
+}
+
 TEST_F(Relay, PassesOnACheaperRouteWithinASecond) {
     offer(other_child, valve, 0);
     EXPECT_THAT(told_within(1010ms), ElementsAre(Pair(valve, 4)));

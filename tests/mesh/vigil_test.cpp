@@ -15,10 +15,9 @@ protected:
     /// Command `serial` comes 3 ms after it was sent.
     void come(int serial, bool only_way = true, FlowId flow = FlowId{1}, Duration jitter = {}) {
         const Instant sent = start + serial * period + jitter;
-        vigil.on_command(
-            sent + 3ms,
-            {.kind = Kind::command, .flow = flow, .serial = static_cast<Serial>(serial), .expires = sent + deadline},
-            only_way);
+        const Message command{
+            .kind = Kind::command, .flow = flow, .serial = static_cast<Serial>(serial), .expires = sent + deadline - lag};
+        vigil.on_command(sent + 3ms, command, only_way, lag);
     }
 
     bool is_kept(int serial, Duration left) {
@@ -27,6 +26,7 @@ protected:
     }
 
     Vigil vigil;
+    Duration lag{};  ///< Of the sender, behind the receiver's clock.
 };
 
 TEST_F(Vigils, OneIsKeptFromACommandsLastStretchUntilItComes) {
@@ -47,6 +47,23 @@ TEST_F(Vigils, TheReceiverListensWhereTheSenderTries) {
         on_second += Vigil::is_second_turn(left) ? 1 : 0;
     }
     EXPECT_EQ(on_second, 24);
+}
+
+TEST_F(Vigils, ASendersLagPutsNoTurnOutOfStep) {
+    lag = 4ms;
+    for (const int serial : {0, 1, 2}) come(serial);
+    for (Duration left = 43500us; left > 0us; left -= 1ms) {
+        ASSERT_TRUE(is_kept(3, left));
+        EXPECT_EQ(vigil.on_second(start + 3 * period + deadline - left), Vigil::is_second_turn(left));
+    }
+}
+
+TEST_F(Vigils, ABeaconThatEndsALagIsNoChangeOfPeriod) {
+    lag = 3ms;
+    for (const int serial : {0, 1, 2}) come(serial);
+    lag = 0ms;
+    come(3);
+    EXPECT_TRUE(is_kept(4, 20ms));
 }
 
 TEST_F(Vigils, AFlowThatHasStoppedIsSoonGivenUp) {

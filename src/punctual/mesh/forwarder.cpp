@@ -98,7 +98,7 @@ void Forwarder::take_in(Instant now, const Reception& reception, const Packet& p
         const Downlinks::Route* route = message.goes_down() ? topology_.downlinks().find(message.flow) : nullptr;
         note_strain(now, message, now, sender);
         if (message.goes_down() && !packet.returned && !descent_.is_lesser(now, message))
-            vigil_.on_command(now, message, packet.only_way);
+            vigil_.on_command(now, message, packet.only_way, packet.lag);
         if (is_copy(now, message, sender, packet)) {
             drops_.on_drop(message.flow, DropReason::duplicate);
         } else if (message.goes_down() ? route != nullptr && route->own : topology_.is_root()) {

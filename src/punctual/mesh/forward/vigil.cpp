@@ -23,7 +23,8 @@ constexpr Duration shortest_memory = 2s;
 
 bool Vigil::is_second_turn(Duration left) { return left / turn % 2 == 0; }
 
-void Vigil::on_command(Instant now, const Message& command, bool only_way) {
+void Vigil::on_command(Instant now, const Message& command, bool only_way, Duration lag) {
+    const Instant expires = command.expires + lag;
     const auto has_left = [&](const Flow& flow) {
         return flow.expires + std::max(2 * flow.period, shortest_memory) < now;
     };
@@ -31,18 +32,18 @@ void Vigil::on_command(Instant now, const Message& command, bool only_way) {
     auto flow = std::ranges::find(flows_, command.flow, &Flow::id);
     if (flow == flows_.end()) {
         if (flows_.size() == flows_.capacity()) flows_.erase(std::ranges::min_element(flows_, {}, &Flow::expires));
-        flows_.push_back({.id = command.flow, .serial = command.serial, .expires = command.expires});
+        flows_.push_back({.id = command.flow, .serial = command.serial, .expires = expires});
         return;
     }
     const auto steps = static_cast<int>((command.serial - flow->serial) % serial_block);
-    if (steps == 0 || command.expires <= flow->expires) return;
-    const Duration period = (command.expires - flow->expires) / steps;
+    if (steps == 0 || expires <= flow->expires) return;
+    const Duration period = (expires - flow->expires) / steps;
     const bool steady = std::chrono::abs(period - flow->period) <= period_tolerance;
     *flow = {.id = command.flow,
              .serial = command.serial,
-             .expires = command.expires,
+             .expires = expires,
              .period = period,
-             .usual_left = std::max(command.expires - now, flow->usual_left - forgotten_left),
+             .usual_left = std::max(expires - now, flow->usual_left - forgotten_left),
              .awaits = steady && watches() && only_way ? most_missed : 0};
     next_change_ = now;
 }

@@ -17,8 +17,9 @@ public:
     /// Whether a command with this much left is awaited on the second channel.
     static bool is_second_turn(Duration left);
 
-    /// A command has come. With `only_way`, its sender had no other sound link for it.
-    void on_command(Instant now, const Message& command, bool only_way);
+    /// A command has come. With `only_way`, its sender had no other sound link for it. It has lost `lag` on this hop,
+    /// which its sender does not know and so takes no account of in its turns.
+    void on_command(Instant now, const Message& command, bool only_way, Duration lag);
     /// Whether commands pass here, of few enough flows.
     [[nodiscard]] bool watches() const { return !flows_.empty() && flows_.size() <= most_watched; }
     /// Call this before the three below.
@@ -33,7 +34,7 @@ private:
     struct Flow {
         FlowId id{};
         Serial serial = 0;
-        Instant expires;  ///< Of the last that came.
+        Instant expires;  ///< Of the last that came, as its sender reckoned.
         Duration period{};
         Duration usual_left{};
         int awaits = 0;  ///< How many more are worth waiting for.

@@ -117,6 +117,8 @@ struct Packet {
     /// The XOR of the tags of its `merged` messages. Only `decode` sets it, and it leaves their own tags zero.
     Tag merged_tag = 0;
     Messages messages;
+    /// What they have lost of their time since their sender lags behind this node's clock. Only `FrameGuard` sets it.
+    Duration lag{};
     /// The receiver's last frame was damaged. This goes alone too, and is sealed as grants are.
     bool asks_again = false;
 

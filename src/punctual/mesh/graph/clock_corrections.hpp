@@ -23,15 +23,21 @@ public:
         if (!channel || clock_error > tolerated) return channel;
         const auto is_hurried = [&](const Message& one) { return one.has_deadline() && one.expires - now < hurry; };
         Rest& rest = rests_.at(*channel - first_channel);
+        const auto is_robbed = [&](const Message& one) {
+            return one.kind == Kind::command && one.expires - now <= time_per_lag * clock_error;
+        };
+        if (std::ranges::any_of(packet.messages, is_robbed)) rest.until = std::min(rest.until, rest.from + robbed_gap);
         if (now < rest.until || std::ranges::none_of(packet.messages, is_hurried)) return std::nullopt;
         // A sender that asks again at once has not heard, and may never.
         rest.gap = now < rest.until + first_gap ? std::min(2 * rest.gap, longest_gap_) : first_gap;
+        rest.from = now;
         rest.until = now + rest.gap;
         return channel;
     }
 
 private:
     struct Rest {
+        Instant from = Instant::min();
         Instant until = Instant::min();
         Duration gap{};
     };
@@ -40,6 +46,9 @@ private:
     static constexpr Duration tolerated = 12ms;
     static constexpr Duration hurry = 250ms;
     static constexpr Duration first_gap = 1s;
+    /// Commands that lose one part in so many of their time wait no longer than this for the next.
+    static constexpr int time_per_lag = 10;
+    static constexpr Duration robbed_gap = 2s;
 
     static std::optional<Channel> listens_on(const Packet& packet) {
         if (!packet.hello) return packet.home;

@@ -19,6 +19,7 @@ constexpr int worth_of_word = 3;
 /// One faint frame may be luck.
 constexpr int first_doubt = worth_of_word + 1;
 constexpr int doubt_to_move = first_doubt + 7;
+constexpr Duration command_memory = 1min;
 
 }  // namespace
 
@@ -38,7 +39,12 @@ bool EarCheck::wants_word(Instant now, const Neighbour::Word& word) const {
     return word.doubt > 0 || now > word.since + (word.heard ? patience_if_heard_ : patience_);
 }
 
-std::optional<Channel> EarCheck::on_try(Instant now, const Try& ended, Channel own) {
+bool EarCheck::is_sent_commands(Instant now) const {
+    return std::ranges::any_of(neighbours_.all(),
+                               [&](const Neighbour& one) { return one.commanded_at > now - command_memory; });
+}
+
+std::optional<Channel> EarCheck::on_try(Instant now, const Try& ended, Channel own, const Neighbour* parent) {
     const bool asked = std::exchange(under_way_, false);
     if (ended.to == nullptr || !ended.arrived || !(asked || ended.load == Try::Load::readings)) return std::nullopt;
     const Address address = ended.to->address;
@@ -54,7 +60,8 @@ std::optional<Channel> EarCheck::on_try(Instant now, const Try& ended, Channel o
             // A move costs the node's children a moment, and two neighbours may need different channels.
             patience_ = std::min(2 * patience_, longest_patience);
             set({.since = now, .channel = own});
-            return ended.to->channel != own ? std::optional(ended.to->channel) : std::nullopt;
+            const bool may_move = (parent != nullptr && parent->address == address) || !is_sent_commands(now);
+            return may_move && ended.to->channel != own ? std::optional(ended.to->channel) : std::nullopt;
         }
         set(word);
     }

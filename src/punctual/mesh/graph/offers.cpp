@@ -40,6 +40,8 @@ constexpr Duration vital_weariness = 500ms;
 /// One that sends commands this way keeps its offers, or it would go on choosing by costs that are ever older.
 constexpr double commander_ranks = 8;
 constexpr Duration commander_memory = 5s;
+/// If it misses two routine rounds, the way that is in use goes stale. So a round that it misses is repeated.
+constexpr Duration commanders_gap = 8s;
 constexpr double tolerated_ranks = 3;
 constexpr int most_tries = 4;
 /// The margin of frames heard from a parent rests on about this many.
@@ -214,7 +216,7 @@ void Offers::begin_round(Instant now) {
     if (only_news_) return;
     choose_targets(now);
     add_former_targets();
-    repeats_ = false;
+    repeats_ = missed_by_commander_ = false;
     began_ = now;
 }
 
@@ -228,7 +230,8 @@ void Offers::next_target(Instant now) {
     // Its routes count as told, and nobody has them.
     if (std::exchange(tried_, false) && !heard_) repeat(now);
     if (only_news_) return;
-    const Duration gap = std::max(repeats_ ? shortest_gap : gap_, weariness());
+    const Duration longest = repeats_ ? shortest_gap : missed_by_commander_ ? commanders_gap : longest_gap;
+    const Duration gap = std::max(std::min(gap_, longest), weariness());
     due_ = now + random_.between(gap * 3 / 4, gap);
     gap_ = std::clamp(3 * gap_, shortest_gap, longest_gap);
 }
@@ -278,6 +281,11 @@ void Offers::on_try(Instant now, bool acknowledged) {
     heard_ |= acknowledged;
     rests_until_ = now + random_.between(frame_spacing / 2, frame_spacing);
     if (!acknowledged && ++failures_ < most_tries) return;
+    if (!acknowledged) {
+        neighbours_.for_each(targets_[target_].address, [&](const Neighbour& deaf) {
+            missed_by_commander_ |= deaf.commanded_at > now - longest_gap;
+        });
+    }
     for (const FlowId flow : std::exchange(ending_, {})) downlinks_.set_holder(flow, targets_[target_].address, false);
     if (acknowledged && sent_until_flow_ != past_last_flow) {
         from_flow_ = sent_until_flow_;

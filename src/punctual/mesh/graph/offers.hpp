@@ -85,6 +85,7 @@ private:
     bool only_news_ = false;
     bool tried_ = false;  ///< A frame of this round.
     bool heard_ = false;  ///< One has been acknowledged.
+    bool missed_by_commander_ = false;
     Duration gap_{};
     Instant began_ = Instant::min();
     bool repeats_ = false;

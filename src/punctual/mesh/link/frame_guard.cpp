@@ -104,7 +104,8 @@ std::optional<FrameGuard::Opened> FrameGuard::open(Instant now, const Reception&
     const Duration lateness = built_at - (life->began + clock * clock_unit);
     if (abs(lateness) > most_clock_error || !is_new(now, frame.source, packet.counter)) return std::nullopt;
     // Both clocks were read to the microsecond. Nothing tells a frame that was held up from a sender that lags.
-    const Duration age = *waited + 2us + std::max(lateness, 0us);
+    packet.lag = std::max(lateness, 0us);
+    const Duration age = *waited + 2us + packet.lag;
     for (Message& message : packet.messages) message.expires -= age;
     return Opened{.built_at = built_at, .clock_error = packet.is_for_senders_life() ? 0us : abs(lateness)};
 }
