@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "mesh/rig.hpp"
+#include "punctual/mesh/admission/grant_carrier.hpp"
 #include "punctual/mesh/admission/grant_issuer.hpp"
 #include "punctual/mesh/admission/listening_reserve.hpp"
 
@@ -100,6 +101,25 @@ TEST_F(Grants, ASensorThatRestartsIsToldAgainAtOnce) {
     restart_device();
     run_for(5s);
     EXPECT_THAT(states, ElementsAre(admitted, admitted));
+}
+
+TEST(GrantCarrier, PassesOnEachChangeAndEachRepeatButNoGrantThatHasGoneRoundACircle) {
+    Random random(1);
+    GrantCarrier carrier(8, random);
+    carrier.on_message(sensor_flow.id, {device_address, first_channel});
+    const auto is_passed_on = [&](Duration after, FlowState state) {
+        carrier.pass_on(start + after, {sensor_flow.id, state});
+        if (carrier.due() == never) return false;
+        Packet packet;
+        carrier.fill(packet);
+        carrier.on_try(start + after, true);
+        return true;
+    };
+    EXPECT_TRUE(is_passed_on(0ms, admitted));
+    EXPECT_FALSE(is_passed_on(100ms, admitted));
+    EXPECT_TRUE(is_passed_on(200ms, degraded));
+    EXPECT_TRUE(is_passed_on(300ms, admitted));
+    EXPECT_TRUE(is_passed_on(1800ms, admitted));
 }
 
 struct Issuer : testing::Test {

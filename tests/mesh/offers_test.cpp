@@ -167,6 +167,16 @@ TEST_F(Relay, UsesAWayForAFewSecondsAfterItsLastOffer) {
     EXPECT_THAT(downlinks.ways(now, *downlinks.find(valve)), IsEmpty());
 }
 
+TEST_F(Relay, KeepsOfferingAValveThatTakesItsCommandsButNoRelayThatDoes) {
+    offer(other_child, valve, 0);
+    for (const Instant end = now + 5min; now < end; now += 1s) {
+        downlinks.on_taken(now, valve, other_child);
+        downlinks.on_taken(now, other_valve, child);
+    }
+    EXPECT_THAT(downlinks.ways_to_offer(now, *downlinks.find(valve), parent), testing::SizeIs(1));
+    EXPECT_THAT(downlinks.ways_to_offer(now, *downlinks.find(other_valve), parent), IsEmpty());
+}
+
 TEST_F(Relay, DoesNotKeepARouteCirclingAmongNodesOfItsOwnRank) {
     const auto reaches_peer = [&](std::uint8_t level_steps) {
         hear(child, {.offers = {{.flow = valve, .advert = {.rank = 8}, .slack = 20, .level_steps = level_steps}}});

@@ -92,7 +92,7 @@ void Station::on_frame(Instant now, std::size_t radio, const Reception& receptio
 }
 
 void Station::on_grant(Instant now, const Grant& grant) {
-    if (take_grant_ && !take_grant_(now, grant)) grants_.carry(now, grant);
+    if (take_grant_ && !take_grant_(now, grant)) grants_.pass_on(now, grant);
 }
 
 /// The radio has acknowledged it. Its sender may not know that this node has restarted.

@@ -10,6 +10,9 @@ constexpr Duration frame_gap = 60ms;
 constexpr Duration retry_gap = 30ms;
 /// A child that misses these is faded or away.
 constexpr int most_tries = 3;
+/// A gateway repeats no grant so soon.
+constexpr Duration passing_memory = 1s;
+constexpr std::size_t most_passed = 64;
 
 }  // namespace
 
@@ -32,6 +35,16 @@ void GrantCarrier::carry(Instant now, const Grant& grant) {
     std::erase_if(waiting_, [&](const Waiting& old) { return old.grant.flow == grant.flow; });
     if (waiting_.size() == capacity_) waiting_.erase(waiting_.begin());
     waiting_.push_back({grant, way->child});
+}
+
+void GrantCarrier::pass_on(Instant now, const Grant& grant) {
+    std::erase_if(passed_, [&](const Passed& old) {
+        return old.at < now - passing_memory || (old.grant.flow == grant.flow && old.grant != grant);
+    });
+    if (std::ranges::count(passed_, grant, &Passed::grant) > 0) return;
+    if (passed_.size() == most_passed) passed_.erase(passed_.begin());
+    passed_.push_back({grant, now});
+    carry(now, grant);
 }
 
 GrantCarrier::Child GrantCarrier::fill(Packet& packet) {

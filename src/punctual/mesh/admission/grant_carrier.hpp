@@ -24,6 +24,8 @@ public:
     void on_message(FlowId flow, Child from);
     /// Drops a grant whose way back is not known.
     void carry(Instant now, const Grant& grant);
+    /// The same for one from a neighbour, unless it has just been here. The ways back may form a circle.
+    void pass_on(Instant now, const Grant& grant);
     [[nodiscard]] Instant due() const { return in_flight_ || waiting_.empty() ? never : due_; }
     /// Puts the oldest grant into `packet`, with the others for the same child.
     Child fill(Packet& packet);
@@ -40,12 +42,17 @@ private:
         Child child;
         bool in_flight = false;
     };
+    struct Passed {
+        Grant grant;
+        Instant at;
+    };
 
     std::size_t capacity_;
     Random& random_;
     std::vector<WayBack> ways_back_;  ///< By flow.
     std::size_t next_evicted_ = 0;
     std::vector<Waiting> waiting_;
+    std::vector<Passed> passed_;  ///< The last of each flow, oldest first.
     UnheardGrants unheard_;
     Instant due_ = Instant::min();
     bool in_flight_ = false;

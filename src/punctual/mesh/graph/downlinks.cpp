@@ -212,6 +212,14 @@ void Downlinks::on_forwarded(FlowId flow, Address to) {
     if (Route* route = edit(flow)) route->went_to = to;
 }
 
+/// A relay's acknowledgement shows nothing of the rest of the way, and would keep a dead route circling.
+void Downlinks::on_taken(Instant now, FlowId flow, Address by) {
+    Route* route = edit(flow);
+    if (route == nullptr) return;
+    const auto hop = std::ranges::find(route->hops, by, &Hop::next);
+    if (hop != route->hops.end() && hop->advert.rank == 0 && is_fresh(now, *hop)) hop->offered_at = now;
+}
+
 void Downlinks::tidy(Instant now) {
     for (Neighbour& neighbour : neighbours_.all()) neighbour.need = Need::spare_way_down;
     for (Route& route : routes_) {

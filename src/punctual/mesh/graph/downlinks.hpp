@@ -59,6 +59,8 @@ public:
     /// Avoids this way for a while.
     void shun(Instant now, FlowId flow, Address next);
     void on_forwarded(FlowId flow, Address to);
+    /// A command has been acknowledged. If that was the valve, it is as good as a new offer, which may never get here.
+    void on_taken(Instant now, FlowId flow, Address by);
     /// Forgets old offers, and tells the neighbour table which entries are needed. Call it once a second.
     void tidy(Instant now);
 

@@ -245,6 +245,7 @@ void Topology::on_try(Instant now, const Try& ended) {
         move_to(now, *channel);
     uplinks_.turnover().on_try(ended.arrived);
     if (ended.arrived) ended.to->answered_at = now;
+    if (ended.arrived && ended.valve) downlinks_.on_taken(now, *ended.valve, ended.to->address);
     if (survey_.on_try(now, ended) || standby_.on_try(ended)) return;
     if (ended.to == nullptr || ended.to->stranger) return;
     // The neighbour may not have been listening there.
