@@ -8,7 +8,7 @@ namespace {
 /// Between frames. It keeps grants to a few percent of a radio's time, and lets them gather.
 constexpr Duration frame_gap = 60ms;
 constexpr Duration retry_gap = 30ms;
-/// A child that misses these is faded or away.
+/// For a frame of several grants. Acknowledgements take over then, and at once for a lone one: they have room for one.
 constexpr int most_tries = 3;
 /// A gateway repeats no grant so soon.
 constexpr Duration passing_memory = 1s;
@@ -59,7 +59,8 @@ GrantCarrier::Child GrantCarrier::fill(Packet& packet) {
 
 void GrantCarrier::on_try(Instant now, bool arrived) {
     in_flight_ = false;
-    const bool over = arrived || ++tries_ == most_tries;
+    const bool lone = std::ranges::count_if(waiting_, &Waiting::in_flight) <= 1;
+    const bool over = arrived || lone || ++tries_ == most_tries;
     due_ = now + (over ? frame_gap : random_.between(retry_gap / 2, retry_gap));
     if (!over) return;
     tries_ = 0;

@@ -6,7 +6,7 @@
 namespace punctual::mesh {
 namespace {
 
-/// It leaves time to ask, move and get a repeated grant within a minute.
+/// A node that has just chosen its channel may well have chosen a dead one.
 constexpr Duration first_patience = 20s;
 /// One that has been heard is asked once the two clocks may have drifted this far apart.
 constexpr Duration most_drift = 10ms;
