@@ -1,4 +1,4 @@
-# K7: a sensor listens on a channel on which it can't hear its parent (partly fixed)
+# K7: a sensor listens on a channel on which it can't hear its parent
 
 Found by the mesh tester, a model, on live processes: a flow was admitted for 75 s and its sensor was never told. With `clock_ppm = 1000`, 40 of 40 readings reached the disks and none was handed over, and the audit's `silent` broke in 5 plants of 18.
 
@@ -29,11 +29,31 @@ so the controller dated a miss to before the admission. It now covers that, and 
 **Live.** In the script that found it, the longest wait for a grant is now 29 s. `silent` broke in 0 of 14 plants and then in 0 of 19, and six plants of six handed over their last 40 readings.
 The runs that failed to start were the script's doing: it draws 60 ports from 190 before it binds any. Seed 701 of `check_promises.py`, with a full disk and two radios, once broke `wrong_grant`, and in one new run kept every promise.
 
-**Left.**
+## The rest: grants in acknowledgements
 
-- A channel that fades after the parent has been heard on it is checked only after 2 minutes at 40 ppm, and one lucky frame counts as being heard. `DeafenedSensor.KnownIssueIsNotToldItsStateWithinAMinute` shows it.
-  The parent knows that its grants fail. It could say so in an acknowledgement, or spread its three tries over more than 60 ms.
-- That `wrong_grant` was not traced. Its sensor had heard four grants and then no more, which fits either a new parent or the first item.
+The record tester's script, which restarts slow sensors on the pilot with two radios, still found a wait of 173 s. The same in the simulator gave 3 waits over 60 s in 6 runs of 400 s, the longest 130 s. Traces showed three causes:
+
+- One lucky beacon counted as being heard, on a channel where 40 tries of a grant then failed.
+- On a weak link the asks for beacons failed too, so the check took a minute.
+- A grant's three tries fell within one fade, and a sensor with several weak parents had another way back at each repeat.
+
+**Fix.** What a child always hears is the acknowledgement of its own frames. So a grant whose frame fails goes in the acknowledgements, addressed to that child, until the child has sent again or 6 s have passed (`UnheardGrants`).
+It takes the objection's form, in bits that were padding. It never displaces an answer or a prospect that was asked for, nor the quarter of acknowledgements that carry the gateway's pulse.
+In 8 such runs, with 3,700 changes of state, the longest wait was 9 s.
+
+**What it exposed.** Two relays whose ways back pointed at each other passed one grant to and fro 418 times in 15 s. Three failed tries used to end that in time, and now nothing did. A relay no longer passes on the same grant twice within a second.
+
+**Cost.** Control's share of the air on the regression test's 860 devices, whose limit is 0.11. One run has a deviation of 0.003.
+
+| variant | seeds | control | promised share |
+|---|---|---|---|
+| before | 12 | 0.1054 | 0.978 |
+| acknowledgements after three tries | 12 | 0.1072 | 0.980 |
+| that, with no circling and [the fixes for valves](bug-valve-marked-in-a-lower-alarm.md) | 12 | 0.1082 | 0.984 |
+| that, and no asks for beacons after the first 20 s | 12 | 0.1072 | 0.981 |
+| **kept:** acknowledgements after one try, unless the frame has several grants | 18 | 0.1052 | 0.982 |
+
+The test's own seed was red on a build between the second and the third, which is why the others were tried. A grant that waits at a relay can come after a newer one that took another way. The sensor's report then has it corrected, some 4 s later.
 
 **Test.** `DeafSensor.IsToldItsStateWithinAMinute`, `DeadChannel.DoesNotLetASensorsClockDriftUntilItsReadingsAreLate` and `Delivery.AReadingThatLooksLateAndOlderThanItsAdmissionIsAPromisedMiss` failed before the fixes.
-`DeafenedSensor.IsToldItsStateOnceItsClockMayHaveDrifted` covers the longer patience.
+`DeafenedSensor.MovesOnceItsClockMayHaveDrifted` covers the longer patience. `DeafenedSensor.IsToldItsStateByAcknowledgementsLongBeforeThat`, `BusyDeafenedSensor.*` and `GrantCarrier.*` cover the rest.

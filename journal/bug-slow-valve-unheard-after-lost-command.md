@@ -9,7 +9,10 @@ counted as noise. After 16 of those, `KeyDoubt` wanted two fits running, and so 
 
 **Fix.** A valve's heartbeat may also be where this gateway last heard it, or in the block in which the term before ended. Reports have a `KeyDoubt` of their own.
 
-**Cost.** Those two blocks come out of the eight that a heartbeat may be in, so a forger gains nothing. A gateway that has restarted since the lost command, and so knows neither, waits for
-the valve's next report: a minute at most.
+**Cost.** Those two blocks come out of the eight that a heartbeat may be in, so a forger gains nothing.
 
-**Test.** `LaggingValve.*`, of which `LaggingValve.KnownIssue*` shows that wait.
+**After a gateway's restart.** One that has restarted since the lost command knows neither block, and waited up to a minute for the valve's next report. It now asks: a message that fits no serial is answered with the flow's grant,
+and a valve or sensor answers a grant with a report. The asks to one flow come ever more seldom, down to one in 24 s, since a device with an outdated key never gives an answer that fits.
+Having the valve report whenever its gateway's life changes was not built. A planned restart keeps that life, and still forgets the blocks.
+
+**Test.** `LaggingValve.*`, and `UnknownSerial.*` for the restart.

@@ -65,9 +65,8 @@ protected:
         for (Instant now = start; now < start + 1min; now += 1s) {
             if (is_sent_commands) neighbours.find(parent)->commanded_at = now;
             const bool asks = now >= check.due() && check.take(now) != nullptr;
-            const Try ended{.load = asks ? Try::Load::other : Try::Load::readings,
-                            .to = neighbours.find(address),
-                            .arrived = true};
+            const Try ended{
+                .load = asks ? Try::Load::other : Try::Load::readings, .to = neighbours.find(address), .arrived = true};
             if (check.on_try(now, ended, first_channel + 1, neighbours.find(parent))) return true;
         }
         return false;

@@ -92,6 +92,7 @@ TEST_F(Relay, RepeatsNewsThatNobodyHasAcknowledged) {
 
 TEST_F(Relay, SoonRepeatsARoundThatOnlyTheSenderOfItsCommandsHasMissed) {
     hear(Address{20}, {.advert = {.rank = rank_per_hop}});
+    hear(child, {.offers = {{.flow = valve, .advert = {.rank = 8}, .slack = 20}}});
     now = offers.round_due();
     neighbours.find(parent)->commanded_at = now;
     Packet packet;

@@ -15,8 +15,10 @@ protected:
     /// Command `serial` comes 3 ms after it was sent.
     void come(int serial, bool only_way = true, FlowId flow = FlowId{1}, Duration jitter = {}) {
         const Instant sent = start + serial * period + jitter;
-        const Message command{
-            .kind = Kind::command, .flow = flow, .serial = static_cast<Serial>(serial), .expires = sent + deadline - lag};
+        const Message command{.kind = Kind::command,
+                              .flow = flow,
+                              .serial = static_cast<Serial>(serial),
+                              .expires = sent + deadline - lag};
         vigil.on_command(sent + 3ms, command, only_way, lag);
     }
 

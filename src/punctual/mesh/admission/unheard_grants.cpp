@@ -24,7 +24,8 @@ void UnheardGrants::drop(FlowId flow) {
     std::erase_if(waiting_, [&](const Waiting& old) { return old.unheard.grant.flow == flow; });
 }
 
-std::optional<ChildGrant> UnheardGrants::load(Instant now, std::size_t radio, bool has_room, std::optional<Address> child) {
+std::optional<ChildGrant> UnheardGrants::load(Instant now, std::size_t radio, bool has_room,
+                                              std::optional<Address> child) {
     if (waiting_.empty()) return std::nullopt;
     loaded_.erase(radio);
     std::erase_if(waiting_, [&](const Waiting& old) { return now > old.until; });

@@ -241,7 +241,8 @@ void Topology::learn_from(Instant now, const Reception& reception, const Packet&
 void Topology::on_try(Instant now, const Try& ended) {
     if (ended.load == Try::Load::offers && ended.went) offers_.on_try(now, ended.arrived);
     if (std::exchange(greeting_.under_way, false) && ended.arrived) greeting_ = {};
-    if (const auto channel = is_root_ ? std::nullopt : ear_check_.on_try(now, ended, listening_.front(), uplinks_.best()))
+    if (const auto channel =
+            is_root_ ? std::nullopt : ear_check_.on_try(now, ended, listening_.front(), uplinks_.best()))
         move_to(now, *channel);
     uplinks_.turnover().on_try(ended.arrived);
     if (ended.arrived) ended.to->answered_at = now;

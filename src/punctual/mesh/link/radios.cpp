@@ -45,7 +45,8 @@ void take(Instant now, Address self, const Ack& ack, Try& ended) {
     ended.answer = ack.answer;
     if (ack.objection && ack.objection->relay == self) ended.objection = ack.objection;
     if (ack.grant && ack.grant->child == self) ended.grant = ack.grant->grant;
-    if (ack.answer || ack.prospect || ack.objection || ack.grant) ended.advert->pulse = {ended.to->advert.pulse.gateway};
+    if (ack.answer || ack.prospect || ack.objection || ack.grant)
+        ended.advert->pulse = {ended.to->advert.pulse.gateway};
     if (!ack.prospect) return;
     ended.to->prospect = *ack.prospect;
     ended.to->prospected_at = now;
