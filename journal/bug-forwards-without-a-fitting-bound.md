@@ -98,4 +98,4 @@ All three were found by the model that made the fix, on lines of one to six devi
 | the same with 2 radios | 0.9946, 0.9886, 14 | 0.9950, 0.9920, 13 |
 | `works`, site 100 | 0.9770, 0.9340, 23 | 0.9691, 0.8697, 20 |
 
-On `works` the valves' share ran from 0.87 to 0.97 among the variants, in no order of their quantile, so one seed does not say what they lose.
+The [herding plant](bug-K1-relays-share-a-channel.md), which collapses on most seeds either way, went from 0.62 to 0.56 on twelve. On `works` the valves' share ran from 0.87 to 0.97 among the variants, in no order of their quantile, so one seed does not say what they lose.
