@@ -257,6 +257,69 @@ TEST_F(DamageOnEveryDisk, ThatPassesLeavesNoTrace) {
     EXPECT_EQ(answer.serials.size(), cluster.heard.size());
 }
 
+/// The parameter is how many gateways there are. With six, most never hold the damaged rows.
+class DamageAndACrash : public ::testing::TestWithParam<std::size_t> {
+protected:
+    DamageAndACrash() {
+        for (int count = 0; count < 500; ++count, cluster.run_for(10ms)) cluster.hear(0);
+        flip_bits();
+        for (const std::size_t gateway : homes) cluster.history(gateway);
+        cluster.run_for(100ms);
+        crash();
+    }
+    void flip_bits() {
+        for (const std::size_t gateway : homes) {
+            for (LogPosition entry = 10; entry < 400; ++entry) cluster[gateway].disk.entries.at(entry).at(8) ^= 1;
+        }
+    }
+    void crash() {
+        cluster.power_off(0);
+        cluster.start(0);
+        cluster.run_for(8s);
+    }
+
+    static constexpr std::array<std::size_t, 3> homes{0, 1, 2};
+    Cluster cluster{GetParam()};
+};
+INSTANTIATE_TEST_SUITE_P(Standing, DamageAndACrash, ::testing::Values(3, 6));
+
+TEST_P(DamageAndACrash, AreALossOnlyUntilTheRowsAreReadAgain) {
+    EXPECT_THAT(cluster.history(1).loss, HasSubstr("were damaged"));
+    // The last gateway misses the news, and comes back with the loss on its disk.
+    const std::size_t last = GetParam() - 1;
+    cluster.stop(last);
+    flip_bits();
+    cluster.run_for(20s);
+    cluster.start(last);
+    cluster.run_for(10s);
+    for (std::size_t gateway = 0; gateway <= last; ++gateway) EXPECT_EQ(cluster[gateway].counters().possible_losses, 0);
+    const Answer answer = ask_all(cluster);
+    EXPECT_TRUE(answer.whole);
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
+}
+
+TEST_P(DamageAndACrash, ThatComeAgainAreALossAgain) {
+    flip_bits();
+    cluster.run_for(20s);
+    ASSERT_TRUE(called_whole(cluster));
+    flip_bits();
+    for (const std::size_t gateway : homes) cluster.history(gateway);
+    crash();
+    EXPECT_THAT(cluster.history(GetParam() - 1).loss, HasSubstr("were damaged"));
+}
+
+TEST_P(DamageAndACrash, StayALossWhenTheDamagedDisksHaveBeenReplaced) {
+    for (const std::size_t gateway : homes) {
+        cluster.stop(gateway);
+        cluster[gateway].disk = {};
+        cluster.start(gateway);
+        cluster.run_for(8s);
+    }
+    for (std::size_t gateway = 0; gateway < GetParam(); ++gateway) back_up(cluster, gateway);
+    for (std::size_t gateway = 0; gateway < GetParam(); ++gateway)
+        EXPECT_THAT(cluster.history(gateway).loss, HasSubstr("were damaged"));
+}
+
 class DamageFoundAtTheStart : public ::testing::TestWithParam<int> {
 protected:
     static void harm(DiskImage& disk) {

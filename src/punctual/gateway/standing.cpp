@@ -41,8 +41,10 @@ Standing::Standing(const GatewayConfig& config, UtcTime started, const Notes& no
       relived_(notes, log),
       lives_(config.life, notes, log),
       departures_(notes, log, ring),
+      damage_losses_(config.life, notes, log),
       new_(config.first_start && !log.newest_time()) {
-    if (auto kept = find_note<std::vector<wire::PossibleLoss>>(notes, losses_note)) losses_ = std::move(*kept);
+    if (auto kept = find_note<std::vector<wire::PossibleLoss>>(notes, losses_note)) lasting_losses_ = std::move(*kept);
+    list_losses();
     const std::optional<UtcTime> newest = log.newest_time();
     // Rows that are dated after the start don't show how far the disk goes.
     const std::optional<UtcTime> reached = log.newest_time(started);
@@ -53,8 +55,8 @@ Standing::Standing(const GatewayConfig& config, UtcTime started, const Notes& no
 
     // Every start raises the boot counter, so this folder has seen no other between that stop and this start.
     const bool stopped = find_note<std::uint64_t>(notes, stop_note) == config.boot_count;
-    const bool losses_damaged = is_damaged_note(notes, losses_note);
-    if (losses_damaged) log_.set_note(losses_note, {});
+    const bool losses_damaged = is_damaged_note(notes, losses_note) || DamageLosses::is_damaged(notes);
+    if (is_damaged_note(notes, losses_note)) log_.set_note(losses_note, {});
     if (log.flawed() || (stopped && log.ended_torn()) || losses_damaged || is_damaged_note(notes, doubt_note)) {
         doubt_.from = UtcTime{};
     } else if (new_ || (stopped && config.folder != wire::Folder::copied)) {
@@ -93,7 +95,8 @@ void Standing::close(std::uint64_t boot_count) {
 void Standing::describe(Address peer, wire::Offer& offer) const {
     if (awaits(peer)) offer.doubt = doubt_;
     offer.trust = trust_;
-    offer.losses = losses_;
+    offer.losses = lasting_losses_;
+    offer.damage_losses = damage_losses_.all();
     offer.misdated = log_.misdating().known();
     offer.damage = log_.damage();
     offer.trimmed = log_.expiry().trimmed();
@@ -109,6 +112,10 @@ void Standing::on_offer(Address from, const wire::Offer& offer) {
     check_lives(from, offer);
     log_.learn(offer.misdated);
     for (const wire::PossibleLoss& loss : offer.losses) record(loss);
+    if (damage_losses_.on_offer(offer)) {
+        for (const wire::PossibleLoss& loss : damage_losses_.take_surplus()) record(loss);
+        list_losses();
+    }
     const bool in_doubt = trust_ == Trust::in_doubt;
     const bool copied = !offer.handing_out || *offer.handing_out > doubt_.to;
     heard_[from] = {life_.to, offer.damage, offer.trimmed, in_doubt && copied && offer.trust != Trust::unconfirmed};
@@ -232,24 +239,39 @@ std::vector<std::string> Standing::departed() const {
 
 void Standing::record_damage(Address gateway, wire::Damage damage, const wire::TimeSpan& lost) {
     damage.batches.remove(log_.holdings());
-    if (!damage.batches.empty() && damage.times.overlaps(lost)) record({damage.times, gateway, gateway});
+    if (damage.batches.empty() || !damage.times.overlaps(lost)) return;
+    damage_losses_.add({damage.times, gateway, gateway}, std::move(damage.batches));
+    list_losses();
 }
 
 void Standing::record(const wire::PossibleLoss& loss) {
+    if (!add_to(lasting_losses_, loss)) return;
+    log_.set_note(losses_note, to_note(lasting_losses_));
+    list_losses();
+}
+
+void Standing::list_losses() {
+    losses_ = lasting_losses_;
+    for (const wire::DamageLoss& each : damage_losses_.all()) {
+        if (!each.unseen.empty()) add_to(losses_, each.loss);
+    }
+}
+
+bool Standing::add_to(std::vector<wire::PossibleLoss>& list, const wire::PossibleLoss& loss) const {
     const auto trimmed = [&](const wire::PossibleLoss& any) { return any.span.to <= log_.expiry().trimmed().for_good; };
     const auto known = [&](const wire::PossibleLoss& old) { return relived_.covers(old.span, loss.span); };
-    if (trimmed(loss) || std::any_of(losses_.begin(), losses_.end(), known)) return;
-    std::erase_if(losses_, [&](const wire::PossibleLoss& old) {
+    if (trimmed(loss) || std::any_of(list.begin(), list.end(), known)) return false;
+    std::erase_if(list, [&](const wire::PossibleLoss& old) {
         return loss.span.joined(old.span) == loss.span || trimmed(old);
     });
-    losses_.push_back(loss);
-    if (losses_.size() > max_losses) {
+    list.push_back(loss);
+    if (list.size() > max_losses) {
         // Joining the two oldest doubts more than is needed, and forgets nothing.
-        std::sort(losses_.begin(), losses_.end(), [](const auto& a, const auto& b) { return a.span.to < b.span.to; });
-        losses_[1].span = losses_[1].span.joined(losses_[0].span);
-        losses_.erase(losses_.begin());
+        std::sort(list.begin(), list.end(), [](const auto& a, const auto& b) { return a.span.to < b.span.to; });
+        list[1].span = list[1].span.joined(list[0].span);
+        list.erase(list.begin());
     }
-    log_.set_note(losses_note, to_note(losses_));
+    return true;
 }
 
 std::string Standing::trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "punctual/gateway/batch_log.hpp"
+#include "punctual/gateway/damage_losses.hpp"
 #include "punctual/gateway/departures.hpp"
 #include "punctual/gateway/lives.hpp"
 #include "punctual/gateway/relived.hpp"
@@ -50,8 +51,7 @@ public:
     void on_level_with(Address peer);
 
     [[nodiscard]] Trust trust() const { return trust_; }
-    [[nodiscard]] const std::vector<wire::PossibleLoss>& losses() const { return losses_; }
-    /// Those, and one more while rows that are damaged here are damaged on a peer's disk too.
+    /// Those on record, and one more while rows that are damaged here are damaged on a peer's disk too.
     [[nodiscard]] std::size_t possible_losses() const;
     /// It lacks nothing but what is on record as lost, and no gateway has lately left.
     [[nodiscard]] bool caught_up() const;
@@ -87,6 +87,9 @@ private:
     /// What is damaged on that gateway's disk, and is not here, may have had its other copy on one that was lost.
     void record_damage(Address gateway, wire::Damage damage, const wire::TimeSpan& lost);
     void record(const wire::PossibleLoss& loss);
+    /// Returns false if the list needs no change for it.
+    bool add_to(std::vector<wire::PossibleLoss>& list, const wire::PossibleLoss& loss) const;
+    void list_losses();
     [[nodiscard]] std::string trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const;
     /// Part of this disk is damaged, and no loss on record says so.
     [[nodiscard]] bool awaits_mending() const;
@@ -102,6 +105,7 @@ private:
     Relived relived_;
     Lives lives_;
     Departures departures_;
+    DamageLosses damage_losses_;
     /// As far as it knows, this gateway has never run before.
     bool new_;
     Trust trust_ = Trust::in_doubt;
@@ -117,7 +121,8 @@ private:
     std::optional<wire::PossibleLoss> met_;  ///< The last that this start itself was part of.
     std::set<Address> done_with_;            ///< Those that have confirmed it or, in doubt, that it is level with.
     std::map<Address, Heard> heard_;
-    std::vector<wire::PossibleLoss> losses_;
+    std::vector<wire::PossibleLoss> lasting_losses_;
+    std::vector<wire::PossibleLoss> losses_;  ///< Those, and the losses by damage that have not been withdrawn.
 };
 
 }  // namespace punctual

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "punctual/wire/control.hpp"
 #include "punctual/wire/holdings.hpp"
 
@@ -66,6 +68,17 @@ struct PossibleLoss {
     static auto fields(auto& self) { return std::tie(self.span, self.first, self.second); }
 };
 
+/// A possible loss of damaged batches. It is withdrawn once none of them is unseen.
+struct DamageLoss {
+    std::uint64_t life = 0;  ///< Of the gateway that put it on record. With the number, this names it.
+    std::uint64_t number = 0;
+    PossibleLoss loss;
+    Holdings unseen;  ///< Those that have not been on two disks since.
+
+    bool operator==(const DamageLoss&) const = default;
+    static auto fields(auto& self) { return std::tie(self.life, self.number, self.loss, self.unseen); }
+};
+
 /// What a disk has found damaged, and has not fetched again.
 struct Damage {
     Holdings batches;
@@ -127,13 +140,15 @@ struct Offer {
     /// The earliest time of what others may still have to fetch from the sender, if the receiver is not offered all.
     std::optional<UtcTime> handing_out;
     Departed departed;
+    std::vector<DamageLoss> damage_losses;
 
     [[nodiscard]] bool well_formed() const {
-        return batches.well_formed() && damage.batches.well_formed() && trimmed.batches.well_formed();
+        return batches.well_formed() && damage.batches.well_formed() && trimmed.batches.well_formed() &&
+ std::ranges::all_of(damage_losses, &Holdings::well_formed, &DamageLoss::unseen);
     }
     static auto fields(auto& self) {
         return std::tie(self.batches, self.doubt, self.losses, self.damage, self.trimmed, self.lives,
-                        self.receivers_lives, self.trust, self.misdated, self.handing_out, self.departed);
+                        self.receivers_lives, self.trust, self.misdated, self.handing_out, self.departed, self.damage_losses);
     }
 };
 
