@@ -206,17 +206,32 @@ TEST_P(DamageAndANewDisk, AreALossIfNoCopyIsLeft) {
     EXPECT_TRUE(called_whole(cluster));
 }
 
-TEST(Standing, KnownIssueABackupThatIsOver512OfAPeersRestartsOldPutsALossOnRecord) {
+TEST(Standing, ABackupThatIsHundredsOfAPeersRestartsOldCausesNoLossThoughEveryDiskIsNewSince) {
     Cluster cluster(3);
     cluster.run_with_readings(2s, 10ms);
     const Backup backup = back_up(cluster, 0);
     for (int night = 0; night < 520; ++night) back_up(cluster, 1);
+    for (const std::size_t gateway : {0, 2, 1}) {
+        cluster.stop(gateway);
+        cluster[gateway].disk = {};
+        cluster.start(gateway);
+        cluster.run_for(5s);
+    }
+    back_up(cluster, 1);
     restore(cluster, 0, backup);
     cluster.start(0);
     cluster.run_for(5s);
     const Answer answer = ask_all(cluster);
-    ASSERT_EQ(answer.serials.size(), cluster.heard.size());
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answer.whole), "whole");
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
+    EXPECT_TRUE(answer.whole);
+
+    // It still notices a life that the peer has lost.
+    const Backup later = back_up(cluster, 1);
+    cluster.power_off(2);
+    restore(cluster, 1, later);
+    cluster.start(1);
+    cluster.run_for(5s);
+    EXPECT_FALSE(cluster[1].counters().caught_up);
 }
 
 struct DamageOnEveryDisk : ::testing::Test {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "punctual/gateway/batch_log.hpp"
@@ -12,13 +13,14 @@ class Lives {
 public:
     Lives(std::uint64_t life, const Notes& notes, BatchLog& log);
 
-    void describe(Address peer, wire::Offer& offer) const;
+    /// An offer has only the latest lives, unless the peer's last showed that it may lack earlier ones.
+    void describe(Address peer, wire::Offer& offer);
     /// A peer's earlier life is forgotten only once its disk accounts for it.
     void on_offer(Address peer, const wire::Offer& offer);
 
     [[nodiscard]] bool accounts_for(std::uint64_t life) const;
-    /// Call it once the doubt that covers these lives is noted. A backup of a peer may name any of them, not just the
-    /// last.
+    /// Call it once the doubt that covers these lives is noted, or if it accounts for the last. A backup of a peer may
+    /// name any of them.
     void account_for(const std::vector<std::uint64_t>& lives);
     [[nodiscard]] bool saved() const;
 
@@ -38,6 +40,7 @@ private:
 
     BatchLog& log_;
     Kept kept_;
+    std::set<Address> owed_all_;
 };
 
 }  // namespace punctual

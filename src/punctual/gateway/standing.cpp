@@ -92,7 +92,7 @@ void Standing::close(std::uint64_t boot_count) {
     if (trust_ != Trust::in_doubt) log_.set_note(stop_note, to_note(boot_count));
 }
 
-void Standing::describe(Address peer, wire::Offer& offer) const {
+void Standing::describe(Address peer, wire::Offer& offer) {
     if (awaits(peer)) offer.doubt = doubt_;
     offer.trust = trust_;
     offer.losses = lasting_losses_;
@@ -136,7 +136,7 @@ void Standing::check_lives(Address from, const wire::Offer& offer) {
         begin_doubt();
     }
     // A closed disk takes no note, so the peer has to tell the next start too.
-    if (unknown_life && !closed_) lives_.account_for(offer.receivers_lives);
+    if (!closed_) lives_.account_for(offer.receivers_lives);
     if (trust_ != Trust::unconfirmed) return;
     done_with_.insert(from);
     met_whole_ = met_whole_ || offer.trust == Trust::whole;

@@ -40,7 +40,7 @@ public:
     void close(std::uint64_t boot_count);
 
     /// Fills in all of an offer but its batches.
-    void describe(Address peer, wire::Offer& offer) const;
+    void describe(Address peer, wire::Offer& offer);
     /// Takes in what a peer says of this gateway's lives, of what it lacks itself, and of earlier losses.
     void on_offer(Address from, const wire::Offer& offer);
     /// A controller has known this gateway in that life. If no gateway does, all that did have lost their disks.
