@@ -452,12 +452,12 @@ TEST(Standing, ALossIsWarnedOfAtTheTimesOfRowsThatHadWaitedForAGateway) {
     EXPECT_NE(cluster.ask(2, request).loss, "");
 }
 
-TEST(Standing, ALossIsWarnedOfAtTheTimesOfRowsThatHadWaitedForMinutesKnownIssue) {
+TEST(Standing, ALossIsWarnedOfAtTheTimesOfRowsThatHadWaitedForMinutes) {
     Cluster cluster(3);
     wire::HistoryRequest request;
     lose_both_disks_after(cluster, [&] { request = write_late_row(cluster, 5min); });
-    const wire::HistoryReply reply = cluster.ask(2, request);
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(reply.loss, ""), "reply.loss");
+    EXPECT_THAT(cluster.ask(2, request).loss, HasSubstr("Rows with earlier times"));
+    EXPECT_EQ(cluster.ask(2, {1, valve, wire::RowKind::command, cluster.utc() - 1s, cluster.utc(), 0, 10}).loss, "");
 }
 
 TEST(Standing, AnOldDiskDoubtsRowsThatHadWaitedForAnyTime) {
@@ -500,6 +500,13 @@ TEST(Standing, ADiskThatHangsSaysSoInsteadOfKeepingAQueryWaiting) {
     cluster.run_for(2min);
     EXPECT_EQ(cluster.history(0).gap, "");
     EXPECT_EQ(cluster.history(0).rows.size(), cluster.heard.size());
+}
+
+TEST(Standing, ADiskWhoseSyncHangsIsNotFitForARestart) {
+    Cluster cluster(3);
+    cluster[0].sync_time = 10s;
+    cluster.run_with_readings(6s, 100ms);
+    EXPECT_TRUE(cluster[0].counters().disk_fails);
 }
 
 constexpr int seeds_without_removals = 20;

@@ -74,5 +74,13 @@ TEST_F(ReservedCount, SharesNoValueWithTheNextStartOnceItIsGivenBack) {
     EXPECT_THROW(counter.write(10), std::runtime_error);
 }
 
+TEST_F(ReservedCount, HasItsReserveAgainOnceItIsTakenBack) {
+    counter.write(8);
+    ASSERT_TRUE(eventually([&] { return counter.give_back(); }));
+    counter.take_back();
+    counter.write(10);
+    EXPECT_TRUE(eventually([&] { return disk.value == 10 + ReservedBootCounter::reserve; }));
+}
+
 }  // namespace
 }  // namespace punctual::host

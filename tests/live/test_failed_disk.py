@@ -1,9 +1,11 @@
 """One gateway serves on with a disk that takes no writes."""
+import contextlib
 import os
 import re
 import resource
 import signal
 import subprocess
+import unittest
 import urllib.request
 from pathlib import Path
 
@@ -23,9 +25,17 @@ class FailedDisk(ServingTest):
     def fail_writes_beyond(self, size: int) -> None:
         resource.prlimit(self.gateway.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
-    def await_words(self, words: str) -> None:
+    def await_words(self, words: str) -> str:
         assert self.gateway.stdout
-        self.assertTrue(any(re.search(words, line) for line in self.gateway.stdout))
+        found = next((line for line in self.gateway.stdout if re.search(words, line)), "")
+        self.assertTrue(found)
+        return found
+
+    def has_metric(self, name: str) -> bool:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with contextlib.suppress(OSError), opener.open(f"http://127.0.0.1:{self.port}/metrics", timeout=5) as page:
+            return re.search(rf"^punctual_gateway_{name}\S* 1$", page.read().decode(), re.MULTILINE) is not None
+        return False
 
     def test_a_restart_is_refused_while_the_store_takes_no_writes(self) -> None:
         self.fail_writes_beyond(1000)
@@ -34,6 +44,26 @@ class FailedDisk(ServingTest):
         self.fail_writes_beyond(resource.RLIM_INFINITY)
         self.await_words("all is well again")
         self.assertIn("kept its place", self.punctual("restart", self.folder))
+
+    def fail_once_it_is_checked(self) -> Path:
+        """The check finds no store there, and the new program can't make one. Returns where the store is."""
+        eventually(lambda: self.has_metric("serving"))
+        away = (self.folder / "disk").rename(self.folder / "away")
+        (self.folder / "disk").touch()
+        self.gateway.send_signal(signal.SIGUSR2)
+        self.await_words("deputy serves on")
+        return away
+
+    def test_a_restart_outlasts_a_short_failure_after_the_store_is_closed(self) -> None:
+        away = self.fail_once_it_is_checked()
+        (self.folder / "disk").unlink()
+        away.rename(self.folder / "disk")
+        self.await_words("kept its place")
+
+    @unittest.expectedFailure
+    def test_known_issue_a_restart_outlasts_a_long_failure_after_the_store_is_closed(self) -> None:
+        self.fail_once_it_is_checked()
+        self.assertRaises(subprocess.TimeoutExpired, self.gateway.wait, 60)
 
     def test_commands_go_by_the_lists_of_the_others(self) -> None:
         self.fail_writes_beyond(0)
@@ -44,15 +74,15 @@ class FailedDisk(ServingTest):
             self.assertEqual(done.returncode, 0, done.stderr)
         self.assertIn("GW-1 has not confirmed", applied)
 
-    def test_a_restart_that_waits_for_the_disk_keeps_its_metrics_and_follows_revocations(self) -> None:
+    def test_a_restart_that_is_caught_by_a_failure_is_given_up_and_the_gateway_serves_on(self) -> None:
         client = self.punctual("credential", "dcs").strip()
         eventually(lambda: self.readings("--access", client))
-        # The disk fails as the restart is asked for. Rarely the gateway learns of that first, and refuses.
+        # The disk fails as the restart is asked for.
         self.gateway.send_signal(signal.SIGSTOP)
         self.fail_writes_beyond(0)
         self.gateway.send_signal(signal.SIGUSR2)
         self.gateway.send_signal(signal.SIGCONT)
-        self.await_words("waits for its disk|goes on as it was")
+        self.assertIn("goes on as it was", self.await_words("waits for its disk|goes on as it was"))
         (self.folder / "revoked.txt").write_text("dcs\n")
         eventually(lambda: not self.readings("--access", client))
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -98,6 +98,19 @@ class RenamedGateways(LiveTest):
         answer = self.history()
         self.assertEqual(answer.returncode, 0, answer.stderr)
 
+    def test_a_start_that_fails_later_puts_nothing_in_doubt(self) -> None:
+        (self.scratch / "file").touch()
+        for name in GATEWAYS[:2]:
+            folder = self.state / "gateways" / name
+            self.punctual("gateway", folder, "--disk", self.scratch / "file/disk", status=3)
+            (folder / "place").unlink()
+            (folder / "place").mkdir()
+            self.punctual("gateway", folder, status=3)
+            (folder / "place").rmdir()
+        self.run_gateways()
+        answer = self.history()
+        self.assertEqual(answer.returncode, 0, answer.stderr)
+
     def test_a_gateway_that_has_left_keeps_its_rows(self) -> None:
         gateways = self.run_gateways()
         controller = self.start("controller", "--access", self.access)

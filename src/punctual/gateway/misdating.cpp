@@ -8,8 +8,6 @@ namespace {
 constexpr const char* misdated_note = "misdated";
 // A doubt begins 2 s early, which covers less.
 constexpr Duration least_step = 1s;
-// A controller's rows may also have waited for a gateway.
-constexpr Duration least_lag = 1min;
 constexpr Duration most{codec::max_ticks};
 
 }  // namespace
@@ -30,22 +28,19 @@ void Misdating::tick(Instant now, UtcTime utc, std::optional<Duration> error) {
 void Misdating::on_controllers_rows(const wire::TimeSpan& times) {
     if (!last_) return;
     const Duration ahead = times.to - last_->utc;
-    const Duration behind = last_->utc - times.from;
-    // Each is rounded up, so that a clock that creeps is not noted at every row.
+    // It is rounded up, so that a clock that creeps is not noted at every row.
     if (ahead > std::max(known_.ahead, least_step + last_->error)) add({.ahead = ahead + least_step});
-    if (behind > std::max(known_.behind, least_lag + last_->error)) add({.behind = behind + least_step});
 }
 
 void Misdating::add(const wire::Misdated& news) {
-    const wire::Misdated joined{std::clamp(news.step, known_.step, most), std::clamp(news.ahead, known_.ahead, most),
-                                std::clamp(news.behind, known_.behind, most)};
+    const wire::Misdated joined{std::clamp(news.step, known_.step, most), std::clamp(news.ahead, known_.ahead, most)};
     if (std::exchange(known_, joined) != joined) changes_[misdated_note] = to_note(known_);
 }
 
 wire::TimeSpan Misdating::stored_in(const wire::TimeSpan& asked, wire::RowKind kind) const {
     if (kind == wire::RowKind::arrival) return {asked.from, asked.to + known_.step};
-    const Duration unnoted = least_lag + (last_ ? last_->error : 0us);
-    return {asked.from - known_.ahead, asked.to + known_.step + std::max(known_.behind, unnoted)};
+    // A controller's rows may have waited for any time, and only the disks that lack them may have known.
+    return {asked.from - known_.ahead, UtcTime::max()};
 }
 
 }  // namespace punctual

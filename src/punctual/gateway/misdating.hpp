@@ -15,7 +15,7 @@ public:
 
     /// Notes a step of the plant's time of day.
     void tick(Instant now, UtcTime utc, std::optional<Duration> error);
-    /// Notes how far a live batch of a controller's rows is from that time.
+    /// Notes how far a live batch of a controller's rows is ahead of that time.
     void on_controllers_rows(const wire::TimeSpan& times);
     void add(const wire::Misdated& news);
 

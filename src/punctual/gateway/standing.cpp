@@ -291,17 +291,15 @@ std::string Standing::trouble_in(const wire::TimeSpan& dated, const wire::TimeSp
 }
 
 std::string Standing::gap_in(const wire::TimeSpan& span, wire::RowKind kind) const {
-    wire::TimeSpan stored = log_.misdating().stored_in(span, kind);
-    // A controller's rows may have waited for any time, and only the part of the disk that is in doubt may have known.
-    if (kind != wire::RowKind::arrival) stored.to = UtcTime::max();
-    const std::string trouble = trouble_in(span, stored);
+    const std::string trouble = trouble_in(span, log_.misdating().stored_in(span, kind));
     return trouble.empty() && log_.is_past_retention(span.from) ? past_retention() : trouble;
 }
 
 std::string Standing::loss_in(const wire::TimeSpan& span, wire::RowKind kind) const {
     const wire::TimeSpan stored = log_.misdating().stored_in(span, kind);
     for (const wire::PossibleLoss& loss : losses_) {
-        if (loss.span.overlaps(stored) && !relived_.excuses(loss.span, {stored.from, span.to})) return in_words(loss);
+        if (!loss.span.overlaps(stored) || relived_.excuses(loss.span, {stored.from, span.to})) continue;
+        return in_words(loss) + (span.to < loss.span.from ? ". Rows with earlier times may have been stored then" : "");
     }
     const auto trimmed_there = [&](const auto& peer) {
         return abs(life_.to - peer.second.at) < news_life && log_.expiry().is_past(peer.second.trimmed, span.from);

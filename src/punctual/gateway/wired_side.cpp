@@ -105,7 +105,7 @@ void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
     counters.load = 1000 * load.at(now + beat_period / 2);
     counters.working_peers = std::count_if(ring.others().begin(), ring.others().end(),
                                            [&](const Ring::Member& member) { return member.works(now); });
-    counters.disk_fails = log.error().has_value();
+    counters.disk_fails = log.health_as_keeper(now) == wire::DiskHealth::failed;
     counters.clients = clients.all().size();
     const std::vector<std::string> departed = standing.departed();
     counters.caught_up = standing.caught_up();

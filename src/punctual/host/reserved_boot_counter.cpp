@@ -29,6 +29,11 @@ bool ReservedBootCounter::give_back() {
     return given_back_;
 }
 
+void ReservedBootCounter::take_back() {
+    giving_back_ = given_back_ = false;
+    renew();
+}
+
 bool ReservedBootCounter::idle() {
     if (!storing_.valid()) return true;
     if (storing_.wait_for(0s) != std::future_status::ready) return false;

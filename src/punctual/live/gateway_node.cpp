@@ -9,6 +9,7 @@
 #include "punctual/host/entropy.hpp"
 #include "punctual/live/folder_mark.hpp"
 #include "punctual/live/revoked_list.hpp"
+#include "punctual/live/succession.hpp"
 #include "punctual/net/tls.hpp"
 #include "punctual/plant/mistakes.hpp"
 #include "punctual/plant/plant.hpp"
@@ -55,15 +56,16 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
       endpoint_(settings.listen.value_or(access.addresses.gateways.at(name_))),
       supervisor_(supervisor),
       setup_(folder_, setup),
-      boot_file_(host::boot_counter_path(folder_, setup.gateway.address)),
-      marked_(read_folder_mark(folder_, boot_counter_.read() > 0)),
       waker_(loop, clock,
              {[this] { return gateway_.next_wakeup(); }, [this](Instant now) { gateway_.on_wakeup(now); }}),
       wire_(waker_),
-      store_(
-          settings.disk.value_or(folder_ / disk_folder),
-          [this](SqliteStore::Answer answer) { post(std::move(answer)); }, opening),
+      store_(Succession::patiently([&] {
+          return SqliteStore(settings.disk.value_or(folder_ / disk_folder),
+                             std::bind_front(&GatewayNode::post, this), opening);
+      })),
       radios_(waker_, std::move(air), setup.gateway.address, setup.radios, setup.hardware),
+      boot_file_(Succession::patiently([&] { return host::BootCounterFile(host::boot_counter_path(folder_, setup.gateway.address)); })),
+      marked_(read_folder_mark(folder_, boot_counter_.read() > 0)),
       gateway_(
           clock.now(),
           {.directory = std::make_shared<const Directory>(setup.directory),
@@ -110,19 +112,29 @@ void GatewayNode::suffer(const Faults& faults) {
     });
 }
 
+bool GatewayNode::free_boot_counter(Duration patience) {
+    net::Loop& loop = waker_.loop();
+    const net::Ticker look_again(loop, 1ms, [] {});
+    const net::Ticker watch(loop, 1s, [this] {
+        boot_counter_.renew();
+        follow_folder();
+    });
+    if (loop.run_until([this] { return disk_fails() || boot_counter_.give_back(); }, patience) && !disk_fails())
+        return true;
+    boot_counter_.take_back();
+    return false;
+}
+
 bool GatewayNode::put_away(Duration patience) {
     net::Loop& loop = waker_.loop();
     const net::Ticker look_again(loop, 1ms, [] {});
     const auto closed = [this] { return closing_.wait_for(0s) == std::future_status::ready; };
-    // A failed disk can hold it here for good, and it serves meanwhile.
+    // A disk that hangs can hold it here for good, and it serves meanwhile.
     putting_away_ = true;
     const net::Ticker watch(loop, 1s, [this] {
         boot_counter_.renew();
         follow_folder();
     });
-    // The next start could not open a store that takes no writes.
-    const auto may_go = [this] { return supervisor_.finishing() || !disk_fails(); };
-    if (!loop.run_until(may_go, patience)) return false;
     if (!loop.run_until([this] { return boot_counter_.give_back(); }, patience)) return false;
     boot_file_.let_go();
     waker_.enter([this](Instant now) { gateway_.close_disk(now); });

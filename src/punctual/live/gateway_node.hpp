@@ -33,6 +33,8 @@ public:
     [[nodiscard]] bool disk_fails() const { return gateway_.counters().disk_fails; }
     void say(const std::string& text);
 
+    /// The last step of a restart that can be undone. False, and all is as it was, if a disk fails or takes longer.
+    bool free_boot_counter(Duration patience);
     /// Frees all that the next start needs in order to load, and ends every other thread. It serves meanwhile, and
     /// can go on afterwards with its peers' disks. False if `patience` ran out, or the loop was stopped.
     bool put_away(Duration patience);
@@ -65,15 +67,16 @@ private:
     Duration clock_step_{};
     GatewayFigures figures_;
     std::string trouble_;
+    host::Waker waker_;
+    host::LinkWire wire_;
+    SqliteStore store_;
+    host::RemoteRadios radios_;
+    // After all that may fail to open: a start that has raised the counter counts as a life.
     host::BootCounterFile boot_file_;
     host::ReservedBootCounter boot_counter_{boot_file_};
     wire::Revoked marked_;                  ///< What the folder's mark said at the start.
     std::optional<wire::Revoked> marking_;  ///< What it says now, or will once `mark_written_` is ready.
     std::future<bool> mark_written_;
-    host::Waker waker_;
-    host::LinkWire wire_;
-    SqliteStore store_;
-    host::RemoteRadios radios_;
     Gateway gateway_;
     std::unique_ptr<net::Pending> listener_;
     std::unique_ptr<MetricsServer> metrics_;

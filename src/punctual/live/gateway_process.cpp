@@ -16,7 +16,9 @@
 namespace punctual::live {
 namespace {
 
-/// A stop that is cut short is an ordinary crash. A restart serves on for as long as its disk takes.
+/// A restart is given up if the boot counter's disk takes longer.
+constexpr Duration disk_patience = 5s;
+/// A stop that is cut short is an ordinary crash. A restart serves on for as long as its store takes to close.
 constexpr Duration stop_patience = 3s;
 constexpr Duration restart_patience = std::chrono::years{100};
 
@@ -33,12 +35,18 @@ public:
         loop.on_signals({restart_signal}, [this] {
             if (std::exchange(serving_, false)) loop_.stop();
         });
-        claim_ = claim_gateway(folder_);
+        claim_ = Succession::patiently([this] { return claim_gateway(folder_); });
     }
 
     [[noreturn]] void run(GatewayNode& node) {
         Succession::complete();
-        unreported_ = outcome_of(node.begin());
+        try {
+            unreported_ = outcome_of(node.begin());
+        } catch (const std::runtime_error&) {
+            // Otherwise the next start would take it for a crash, and doubt the history.
+            node.put_away(stop_patience);
+            throw;
+        }
         if (unreported_->kept_place) node.say(unreported_->text);
         do serve(node);
         while (!supervisor_.finishing() && !may_restart(node));
@@ -66,11 +74,11 @@ private:
     }
 
     bool may_restart(GatewayNode& node) {
-        const bool has_disk = !node.disk_fails();
-        if ((has_disk && succession_.rehearse(loop_, std::string(check_option))) || supervisor_.finishing())
-            return true;
+        const bool bad_program = !node.disk_fails() && !succession_.rehearse(loop_, std::string(check_option));
+        const bool free = !bad_program && !supervisor_.finishing() && node.free_boot_counter(disk_patience);
+        if (free || supervisor_.finishing()) return true;
         const std::string why =
-            fmt::format("it goes on as it was, since {}", has_disk ? "the installed program can't start with its folder"
+            fmt::format("it goes on as it was, since {}", bad_program ? "the installed program can't start with its folder"
                                                                    : "it could not start with a disk that has failed");
         node.say(why);
         report_restart(folder_, {false, why});
@@ -105,7 +113,7 @@ struct GatewayFiles {
     DiskOwner owner;
 };
 
-/// A start that failed later would count as a life that had ended in a crash, and put the history in doubt.
+/// So that a start whose port is taken changes nothing.
 void try_ports(const GatewaySettings& settings, const GatewayFiles& files) {
     net::Loop loop;
     const auto listener = net::listen_tls(loop, files.access.credential, settings.listen.value_or(files.address()), {});
@@ -129,7 +137,7 @@ void check_gateway(const GatewaySettings& settings) {
 void run_gateway(const GatewaySettings& given) {
     if (given.only_check) return check_gateway(given);
     umask(S_IRWXG | S_IRWXO);  // The store holds the plant's history.
-    const GatewayFiles files(given);
+    const GatewayFiles files = Succession::patiently([&] { return GatewayFiles(given); });
     const auto& [access, setup, owner] = files;
     const bool takes_over = has_predecessor();
     const GatewaySettings settings = introduce_gateway(given, files.address());

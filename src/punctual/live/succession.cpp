@@ -1,5 +1,6 @@
 #include "punctual/live/succession.hpp"
 
+#include <fmt/core.h>
 #include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -8,6 +9,7 @@
 #include <sstream>
 #include <thread>
 
+#include "punctual/host/log_line.hpp"
 #include "punctual/live/child_process.hpp"
 #include "punctual/live/orders.hpp"
 #include "punctual/live/process_settings.hpp"
@@ -19,6 +21,8 @@ namespace {
 constexpr const char* deputy_variable = "PUNCTUAL_DEPUTY";
 constexpr Duration rehearsal_limit = 20s;
 constexpr Duration deputy_limit = 1s;
+// A deputy has no metrics, does not read its folder, and can't raise the boot counter.
+constexpr Duration opening_limit = 10s;
 
 /// They wait while there is no handler for them.
 void mask_signals(int how) {
@@ -29,6 +33,13 @@ void mask_signals(int how) {
 }
 
 bool has_ended(pid_t child, int* status = nullptr) { return waitpid(child, status, WNOHANG) != 0; }
+
+/// Also nothing if it is no child of this process.
+std::optional<pid_t> living_deputy() {
+    const char* named = std::getenv(deputy_variable);
+    const pid_t deputy = named != nullptr ? std::stoi(named) : 0;
+    return deputy > 0 && !has_ended(deputy) ? std::optional(deputy) : std::nullopt;
+}
 
 void end(pid_t child) {
     kill(child, SIGKILL);
@@ -73,14 +84,24 @@ void Succession::begin(net::Loop& loop) const {
     std::_Exit(3);
 }
 
+bool Succession::wait_after(const std::runtime_error& error) {
+    static std::optional<net::MachineTime> limit;
+    if (!living_deputy()) return false;
+    if (!limit) {
+        limit = net::machine_now() + opening_limit;
+        host::log_line(fmt::format("its deputy serves on while it tries its disk again: {}", error.what()));
+    }
+    std::this_thread::sleep_for(100ms);
+    return net::machine_now() < *limit;
+}
+
 void Succession::complete() {
     mask_signals(SIG_UNBLOCK);
-    const char* named = std::getenv(deputy_variable);
-    const pid_t deputy = named != nullptr ? std::stoi(named) : 0;
-    if (deputy <= 0 || has_ended(deputy)) return;  // Also if it is no child of this process.
-    kill(deputy, SIGTERM);
-    for (const net::MachineTime limit = net::machine_now() + deputy_limit; !has_ended(deputy);) {
-        if (net::machine_now() > limit) return end(deputy);
+    const std::optional<pid_t> deputy = living_deputy();
+    if (!deputy) return;
+    kill(*deputy, SIGTERM);
+    for (const net::MachineTime limit = net::machine_now() + deputy_limit; !has_ended(*deputy);) {
+        if (net::machine_now() > limit) return end(*deputy);
         std::this_thread::sleep_for(200us);
     }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -24,8 +25,21 @@ public:
     void begin(net::Loop& loop) const;
     /// For the new program, once it has loaded and handles its signals. Returns when the deputy, if any, has ended.
     static void complete();
+    /// For the new program. Its disk may have failed since the check, so while the deputy serves, what throws is tried
+    /// again for some seconds.
+    static auto patiently(const auto& open) {
+        for (;;) {
+            try {
+                return open();
+            } catch (const std::runtime_error& error) {
+                if (!wait_after(error)) throw;
+            }
+        }
+    }
 
 private:
+    static bool wait_after(const std::runtime_error& error);
+
     std::string program_;
     std::vector<std::string> words_;
 };

@@ -104,14 +104,13 @@ struct Trimmed {
     }
 };
 
-/// The most that the plant's time of day has been seen to step, and a controller's to be ahead of it or behind.
+/// The most that the plant's time of day has been seen to step, and a controller's to be ahead of it.
 struct Misdated {
     Duration step{};
     Duration ahead{};
-    Duration behind{};
 
     bool operator==(const Misdated&) const = default;
-    static auto fields(auto& self) { return std::tie(self.step, self.ahead, self.behind); }
+    static auto fields(auto& self) { return std::tie(self.step, self.ahead); }
 };
 
 /// The gateways that the sender knows to have left the plant.
