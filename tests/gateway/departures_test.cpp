@@ -57,6 +57,36 @@ TEST_F(Departure, OfOneWhileTheOtherIsInDoubtIsALoss) {
     expect_a_loss_on_record(cluster);
 }
 
+/// The parameter is whether the copies of the gateway that comes back had been made again.
+class NameThatComesBack : public ::testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Departures, NameThatComesBack, ::testing::Bool());
+
+TEST_P(NameThatComesBack, InPlaceOfAnotherIsALossOnlyIfItsCopiesWereNotMade) {
+    Cluster cluster(3);
+    cluster.run_with_readings(2s, 10ms);
+    const DeviceEntry entry = cluster.directory.devices.at(1);
+    if (!GetParam()) cluster.stop(2);
+    cluster.remove(1);
+    cluster.run_with_readings(8s, 10ms);
+    for (const std::size_t gateway : {0, 2}) cluster.stop(gateway);
+    cluster.directory.devices.insert(cluster.directory.devices.begin() + 1, entry);
+    cluster.remove(2);
+    replace_machine(cluster, 1);
+    cluster.known_lives.clear();
+    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
+    cluster.run_for(10s);
+    EXPECT_TRUE(cluster[1].counters().caught_up);
+    EXPECT_EQ(called_whole(cluster), GetParam());
+
+    // Its new life counts like any other.
+    replace_machine(cluster, 1);
+    cluster.known_lives.clear();
+    cluster[1].sync_time = 1min;
+    cluster.start(1);
+    cluster.run_for(3s);
+    EXPECT_FALSE(cluster[1].counters().caught_up);
+}
+
 TEST_F(Departure, BesideDamageIsALoss) {
     cluster[1].disk.entries.at(10).at(8) ^= 1;
     cluster.remove(0);

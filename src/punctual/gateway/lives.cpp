@@ -6,6 +6,7 @@ namespace punctual {
 namespace {
 
 constexpr const char* lives_note = "lives";
+constexpr const char* left_note = "left-in";
 // A start every night for over 40 years. A backup that is older causes a needless doubt.
 constexpr std::size_t most_lives = 16'384;
 constexpr std::size_t usual_lives_in_offer = 512;
@@ -29,7 +30,7 @@ bool ends_with(const List& lives, const List& end) { return last_of(lives, end.s
 }  // namespace
 
 Lives::Lives(std::uint64_t life, const Notes& notes, BatchLog& log)
-    : log_(log), kept_(find_note<Kept>(notes, lives_note).value_or(Kept{})) {
+    : log_(log), kept_(find_note<Kept>(notes, lives_note).value_or(Kept{})), left_in_(find_note<List>(notes, left_note).value_or(List{})) {
     kept_.own = joined(kept_.own, {life});
     save();
 }
@@ -51,6 +52,19 @@ void Lives::on_offer(Address peer, const wire::Offer& offer) {
     if (ends_with(lives, offer.lives) || (!lives.empty() && std::ranges::count(offer.lives, lives.back()) == 0)) return;
     lives = joined(lives, offer.lives);
     save();
+}
+
+void Lives::follow(const Ring& ring) {
+    for (const auto& [peer, lives] : kept_.peers) {
+        if (lives.empty() || ring.find(peer) != nullptr || had_left(peer)) continue;
+        left_in_.push_back(lives.back());
+        log_.set_note(left_note, to_note(left_in_));
+    }
+}
+
+bool Lives::had_left(Address peer) const {
+    const auto known = std::ranges::find(kept_.peers, peer, &PeersLives::peer);
+    return known != kept_.peers.end() && !known->lives.empty() && std::ranges::count(left_in_, known->lives.back()) > 0;
 }
 
 bool Lives::accounts_for(std::uint64_t life) const { return std::ranges::count(kept_.own, life) > 0; }

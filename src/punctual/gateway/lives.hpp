@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "punctual/gateway/batch_log.hpp"
+#include "punctual/gateway/ring.hpp"
 
 namespace punctual {
 
@@ -17,6 +18,11 @@ public:
     void describe(Address peer, wire::Offer& offer);
     /// A peer's earlier life is forgotten only once its disk accounts for it.
     void on_offer(Address peer, const wire::Offer& offer);
+
+    /// Notes the last lives of the peers that are no longer listed.
+    void follow(const Ring& ring);
+    /// Whether it has been off the lists since the last life that is known of it.
+    [[nodiscard]] bool had_left(Address peer) const;
 
     [[nodiscard]] bool accounts_for(std::uint64_t life) const;
     /// Call it once the doubt that covers these lives is noted, or if it accounts for the last. A backup of a peer may
@@ -40,6 +46,7 @@ private:
 
     BatchLog& log_;
     Kept kept_;
+    std::vector<std::uint64_t> left_in_;
     std::set<Address> owed_all_;
 };
 

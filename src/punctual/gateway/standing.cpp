@@ -77,6 +77,11 @@ void Standing::tick(const wire::TimeSpan& life) {
     if (trust_ == Trust::whole && departures_.repaired()) settle_departures();
 }
 
+void Standing::set_directory(const Directory& directory) {
+    departures_.learn(directory.past.departures);
+    lives_.follow(ring_);
+}
+
 void Standing::correct_start(UtcTime started) {
     if (met_ && started > started_ + clock_step) {
         // The loss was put on record by a time of day that was behind.
@@ -102,6 +107,10 @@ void Standing::describe(Address peer, wire::Offer& offer) {
     offer.trimmed = log_.expiry().trimmed();
     offer.departed = departures_.describe();
     lives_.describe(peer, offer);
+    const auto names_peer = [&](const std::vector<Departure>& list) {
+        return std::ranges::count(list, peer, &Departure::address) > 0;
+    };
+    offer.receiver_had_left = lives_.had_left(peer) && names_peer(offer.departed.settled) && !names_peer(offer.departed.open);
 }
 
 void Standing::on_offer(Address from, const wire::Offer& offer) {
@@ -126,11 +135,13 @@ void Standing::on_offer(Address from, const wire::Offer& offer) {
 
 void Standing::check_lives(Address from, const wire::Offer& offer) {
     lives_.on_offer(from, offer);
-    const bool knows_a_life = !offer.receivers_lives.empty();
+    // A name that comes back is a new gateway, which nobody counts on for what the old one held.
+    if (new_ && offer.receiver_had_left && !closed_) lives_.account_for(offer.receivers_lives);
+    const bool knows_a_life = !offer.receivers_lives.empty() && !(new_ && offer.receiver_had_left);
     const bool unknown_life = knows_a_life && !lives_.accounts_for(offer.receivers_lives.back());
     // A peer that has only just been upgraded knows no lives, but may hold their batches.
     const auto earlier_life = [&](const Holdings::Stream& stream) {
-        return stream.id.origin == own_.origin && stream.id != own_;
+        return stream.id.origin == own_.origin && !lives_.accounts_for(stream.id.life);
     };
     if (presumed_ && (unknown_life || (new_ && std::ranges::any_of(offer.batches.streams(), earlier_life)))) {
         begin_doubt();

@@ -34,7 +34,8 @@ public:
     /// From the start until now, by the time of day as it is now that the peers' clocks have had their say.
     void tick(const wire::TimeSpan& life);
 
-    void set_directory(const Directory& directory) { departures_.learn(directory.past.departures); }
+    /// Call it after the ring's.
+    void set_directory(const Directory& directory);
 
     /// Notes that this disk is the whole of a life that ended at `boot_count`.
     void close(std::uint64_t boot_count);

@@ -140,6 +140,8 @@ struct Offer {
     std::optional<UtcTime> handing_out;
     Departed departed;
     std::vector<DamageLoss> damage_losses;
+    /// The receiver has left the plant since the last of `receivers_lives`, and its copies have been made again.
+    bool receiver_had_left = false;
 
     [[nodiscard]] bool well_formed() const {
         return batches.well_formed() && damage.batches.well_formed() && trimmed.batches.well_formed() &&
@@ -147,7 +149,7 @@ struct Offer {
     }
     static auto fields(auto& self) {
         return std::tie(self.batches, self.doubt, self.losses, self.damage, self.trimmed, self.lives,
-                        self.receivers_lives, self.trust, self.misdated, self.handing_out, self.departed, self.damage_losses);
+                        self.receivers_lives, self.trust, self.misdated, self.handing_out, self.departed, self.damage_losses, self.receiver_had_left);
     }
 };
 
