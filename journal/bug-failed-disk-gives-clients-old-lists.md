@@ -8,6 +8,9 @@ Found by the operator's tester, a model, as two bugs.
 
 **Fix.** It waits up to a second for the lists of all gateways that it reaches, or in a controller for those of a majority. `apply` no longer says that such a gateway "does not answer".
 
-**Cost.** A controller that starts while most gateways hang is a second later. A client that reaches only the gateway that is behind still gets its lists.
+That left a client which reaches only the failed gateway with its old lists. Now each pong names the lists on its sender's disk, and a gateway whose disk has failed gives out those in force once a peer has saved them.
+They are marked as unsaved, so `apply` still does not count that gateway. Giving them out with no such word would confirm a change that a power cut can take back.
 
-**Test.** `test_failed_disk.py`, `test_commands_go_by_the_lists_of_the_others`.
+**Cost.** A controller that starts while most gateways hang is a second later.
+
+**Test.** `test_failed_disk.py`, `test_commands_go_by_the_lists_of_the_others`; `Directory.AGatewayWhoseDiskHasFailed*`.

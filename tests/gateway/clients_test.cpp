@@ -265,6 +265,27 @@ TEST(Directory, AChangeReachesAGatewayThatWasOffAndSurvivesABlackout) {
     EXPECT_EQ(cluster[2].mesh_directory, changed);
 }
 
+TEST(Directory, AGatewayWhoseDiskHasFailedGivesClientsAChangeOnceAPeerHasSavedIt) {
+    Cluster cluster(2);
+    Directory changed = cluster.directory;
+    changed.version = 2;
+    changed.flows[0].spec.q = 0.99;
+    const auto given = [&] {
+        const auto update = last_from<wire::DirectoryUpdate>(cluster, 0).value();
+        return std::pair{update.directory.version, update.unsaved};
+    };
+    for (const std::size_t gateway : {0, 1}) cluster[gateway].disk_full = true;
+    cluster.send(0, wire::DirectoryUpdate{changed});
+    cluster.run_for(3s);
+    EXPECT_THAT(given(), ::testing::Pair(1, false));
+    cluster[1].disk_full = false;
+    cluster.run_for(3s);
+    EXPECT_THAT(given(), ::testing::Pair(2, true));
+    cluster[0].disk_full = false;
+    cluster.run_for(3s);
+    EXPECT_THAT(given(), ::testing::Pair(2, false));
+}
+
 TEST(Directory, TwoChangesWithOneVersionEndTheSameEverywhere) {
     Cluster cluster(4);
     cluster.partition({0, 1});

@@ -73,6 +73,10 @@ class FailedDisk(ServingTest):
             done = subprocess.run([os.environ["PUNCTUAL"], "history", "PT-1.T"], capture_output=True, text=True)
             self.assertEqual(done.returncode, 0, done.stderr)
         self.assertIn("GW-1 has not confirmed", applied)
+        addresses = Path(self.punctual("credential", "near").strip()) / "addresses.toml"
+        addresses.write_text(re.sub(r".*GW-[23].*\n", "", addresses.read_text()))
+        ask = [os.environ["PUNCTUAL"], "history", "--access", str(addresses.parent), "PT-1.T"]
+        eventually(lambda: "GW-2 did not answer" in subprocess.run(ask, capture_output=True, text=True).stderr)
 
     def test_a_restart_that_is_caught_by_a_failure_is_given_up_and_the_gateway_serves_on(self) -> None:
         client = self.punctual("credential", "dcs").strip()

@@ -93,7 +93,7 @@ Rollout roll_out(net::Loop& loop, const live::StateFolder& state, const client::
         const bool told = gateway.directory().version >= rollout.version;
         if (told && !same_lists(gateway.directory(), loaded.directory))
             throw std::runtime_error(fmt::format("{} has taken another change at the same time. Run this again", name));
-        (told ? rollout.told : rollout.silent).push_back(name);
+        (told && !gateway.lists_unsaved() ? rollout.told : rollout.silent).push_back(name);
     }
     return rollout;
 }

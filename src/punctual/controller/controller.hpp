@@ -58,10 +58,11 @@ public:
     void wind_up(Instant last_receipt);
     /// Whether every command has ended, and the gateways have confirmed all history. Wait for it after `wind_up`.
     [[nodiscard]] bool history_kept() const;
-    /// Whose directories it has had. Any one may be behind: its disk has failed, or it is cut off from the others.
+    /// Whose directories it has had. Any one may be behind, if it is cut off from the others.
     struct ListsHeard {
         bool from_majority = false;
         bool from_all_links = false;
+        bool some_unsaved = false;
     };
     [[nodiscard]] ListsHeard lists_heard() const;
     /// Why the gateways turn this controller away. Empty while any serves it, and if none has done so lately.

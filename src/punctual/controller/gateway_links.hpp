@@ -21,6 +21,7 @@ struct GatewayLink {
     Instant pulse_at;  ///< Or when the link came up.
     bool ready = false;
     bool gave_lists = false;
+    bool lists_unsaved = false;
     bool gave_checkpoints = false;
     std::optional<wire::Custody> custody;  ///< Once it has given them all.
     bool vouched = false;                  ///< The past was read on its word.

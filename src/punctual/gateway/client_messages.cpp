@@ -143,7 +143,7 @@ void WiredSide::Parts::on_hello(Instant now, Clients::Client& client, const wire
         return Clients::turn_away(now, client, directory.trouble());
     if (!clients.place(now, client, hello)) return;
     if (hello.known_life && client.peer.may_command) standing.on_known_life(*hello.known_life);
-    to_clients.send(client.link, wire::DirectoryUpdate{directory.saved()});
+    to_clients.send(client.link, directory.for_clients());
     give_checkpoints(client);
 }
 

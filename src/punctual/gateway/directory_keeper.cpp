@@ -73,7 +73,8 @@ DirectoryKeeper::DirectoryKeeper(const std::shared_ptr<const Directory>& given, 
         // Every later version descends from the first.
         if (stamp_.version > 1) save();
     }
-    saved_ = directory_;
+    safe_ = directory_;
+    safe_stamp_ = saved_stamp_ = stamp_;
 }
 
 bool DirectoryKeeper::adopt(const Directory& directory) {
@@ -143,8 +144,16 @@ void DirectoryKeeper::save() {
 }
 
 bool DirectoryKeeper::note_saving() {
-    if (saved_ == directory_ || !log_.has_saved(directory_note)) return false;
-    saved_ = directory_;
+    if ((safe_ == directory_ && saved_stamp_ == stamp_) || !log_.has_saved(directory_note)) return false;
+    safe_ = directory_;
+    safe_stamp_ = saved_stamp_ = stamp_;
+    return true;
+}
+
+bool DirectoryKeeper::rely_on_peer(const wire::DirectoryStamp& saved) {
+    if (saved != stamp_ || safe_stamp_ == stamp_) return false;
+    safe_ = directory_;
+    safe_stamp_ = stamp_;
     return true;
 }
 

@@ -18,8 +18,10 @@ public:
     bool adopt(const Directory& directory);
     /// The same for the one in the gateway's own folder. If that is new and can't be put in force, there is `trouble`.
     bool follow(const Directory& given);
-    /// Returns true if `saved` has changed. Call it after each write.
+    /// Returns true if `for_clients` has changed. Call it after each write.
     bool note_saving();
+    /// This disk has failed, and a peer's has that directory. Returns true if `for_clients` has changed.
+    bool rely_on_peer(const wire::DirectoryStamp& saved);
 
     /// Returns true on first finding that this peer's numbers mean other names.
     bool finds_clash(Address peer, const Directory& theirs);
@@ -30,7 +32,9 @@ public:
     [[nodiscard]] const std::string& trouble() const;
 
     /// The newest that a power cut can't take back. Clients hear of no other, since they take it for confirmed.
-    [[nodiscard]] const Directory& saved() const { return *saved_; }
+    [[nodiscard]] wire::DirectoryUpdate for_clients() const { return {*safe_, safe_stamp_ != saved_stamp_}; }
+    /// Of the one on this disk.
+    [[nodiscard]] const wire::DirectoryStamp& saved_stamp() const { return saved_stamp_; }
     [[nodiscard]] const Directory& directory() const { return *directory_; }
     [[nodiscard]] const wire::DirectoryStamp& stamp() const { return stamp_; }
     /// Null for a flow that is not listed.
@@ -47,7 +51,9 @@ private:
     BatchLog& log_;
     Buffer names_;  ///< The note of every flow's name, in its stored form, which is the smallest.
     std::shared_ptr<const Directory> directory_;
-    std::shared_ptr<const Directory> saved_;
+    std::shared_ptr<const Directory> safe_;
+    wire::DirectoryStamp safe_stamp_;
+    wire::DirectoryStamp saved_stamp_;
     wire::DirectoryStamp stamp_;
     wire::DirectoryStamp followed_;  ///< Of the last given one that was in force. Later changes may have come by wire.
     std::string given_trouble_;

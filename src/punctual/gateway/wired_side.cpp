@@ -161,8 +161,7 @@ void WiredSide::Parts::spread_directory(Instant now) {
 }
 
 void WiredSide::Parts::confirm_directory() {
-    if (!directory.note_saving()) return;
-    const wire::DirectoryUpdate update{directory.saved()};
+    const wire::DirectoryUpdate update = directory.for_clients();
     for (const Clients::Client& client : clients.all()) {
         if (client.hello) to_clients.send(client.link, update);
     }
@@ -242,7 +241,7 @@ void WiredSide::on_link_down(Instant now, LinkId link) {
 
 void WiredSide::on_written(Instant now, const std::optional<std::string>& error) {
     parts_->log.on_written(now, error);
-    parts_->confirm_directory();
+    if (parts_->directory.note_saving()) parts_->confirm_directory();
     parts_->advance(now);
 }
 

@@ -270,7 +270,8 @@ struct StillSearching {
 /// From a gateway, the directory in force. To a gateway, a change, which counts if its version is higher.
 struct DirectoryUpdate {
     Directory directory;
-    static auto fields(auto& self) { return std::tie(self.directory); }
+    bool unsaved = false;  ///< The gateway's disk has failed, and only a peer's has it.
+    static auto fields(auto& self) { return std::tie(self.directory, self.unsaved); }
 };
 
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,

@@ -48,12 +48,23 @@ struct HeardController {
     static auto fields(auto& self) { return std::tie(self.instance, self.claims); }
 };
 
+/// Names the sender's directory. Whichever end has the higher one sends it.
+struct DirectoryStamp {
+    std::uint64_t version = 0;
+    /// Settles two different changes that were given one version.
+    std::uint32_t checksum = 0;
+
+    auto operator<=>(const DirectoryStamp&) const = default;
+    static auto fields(auto& self) { return std::tie(self.version, self.checksum); }
+};
+
 struct Pong {
     Instant ping_sent_at;
     UtcTime utc;  ///< The sender's own time of day, uncorrected.
     DiskHealth disk = DiskHealth::good;
     std::vector<HeardController> controllers;
-    static auto fields(auto& self) { return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers); }
+    DirectoryStamp saved;  ///< Of the directory on its disk.
+    static auto fields(auto& self) { return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers, self.saved); }
 };
 
 /// Two gateways lacked this span of the past at once, before either had been repaired. If both are the same, its
@@ -171,16 +182,6 @@ struct Page {
 struct SerialBlocks {
     std::vector<Checkpoint> blocks;
     static auto fields(auto& self) { return std::tie(self.blocks); }
-};
-
-/// Names the sender's directory. Whichever end has the higher one sends it.
-struct DirectoryStamp {
-    std::uint64_t version = 0;
-    /// Settles two different changes that were given one version.
-    std::uint32_t checksum = 0;
-
-    auto operator<=>(const DirectoryStamp&) const = default;
-    static auto fields(auto& self) { return std::tie(self.version, self.checksum); }
 };
 
 /// How far a node's boot counter has come. The life is random, and differs at each start.
