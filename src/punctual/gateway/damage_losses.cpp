@@ -43,9 +43,8 @@ bool DamageLosses::on_offer(const wire::Offer& offer) {
     }
     for (wire::DamageLoss& each : losses_)
         each.unseen.remove(common_to(common_to(each.unseen, offer.batches), log_.holdings()));
-    std::erase_if(losses_, [&](const wire::DamageLoss& each) {
-        return each.loss.span.to <= log_.expiry().trimmed().for_good;
-    });
+    std::erase_if(losses_,
+                  [&](const wire::DamageLoss& each) { return each.loss.span.to <= log_.expiry().trimmed().for_good; });
     if (losses_ == before) return false;
     save();
     return true;

@@ -30,7 +30,9 @@ bool ends_with(const List& lives, const List& end) { return last_of(lives, end.s
 }  // namespace
 
 Lives::Lives(std::uint64_t life, const Notes& notes, BatchLog& log)
-    : log_(log), kept_(find_note<Kept>(notes, lives_note).value_or(Kept{})), left_in_(find_note<List>(notes, left_note).value_or(List{})) {
+    : log_(log),
+      kept_(find_note<Kept>(notes, lives_note).value_or(Kept{})),
+      left_in_(find_note<List>(notes, left_note).value_or(List{})) {
     kept_.own = joined(kept_.own, {life});
     save();
 }
@@ -72,7 +74,8 @@ bool Lives::accounts_for(std::uint64_t life) const { return std::ranges::count(k
 void Lives::account_for(const std::vector<std::uint64_t>& lives) {
     if (lives.empty() || ends_with(kept_.own, lives)) return;
     // New ones go to the end, so that they are not the first to be forgotten.
-    List all = accounts_for(lives.back()) ? joined(lives, kept_.own) : joined(joined(kept_.own, lives), {kept_.own.back()});
+    List all =
+        accounts_for(lives.back()) ? joined(lives, kept_.own) : joined(joined(kept_.own, lives), {kept_.own.back()});
     if (all == kept_.own) return;
     kept_.own = std::move(all);
     save();
@@ -80,8 +83,6 @@ void Lives::account_for(const std::vector<std::uint64_t>& lives) {
 
 bool Lives::saved() const { return log_.has_saved(lives_note); }
 
-void Lives::save() {
-    log_.set_note(lives_note, to_note(kept_));
-}
+void Lives::save() { log_.set_note(lives_note, to_note(kept_)); }
 
 }  // namespace punctual

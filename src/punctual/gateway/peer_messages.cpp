@@ -73,13 +73,14 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                    [&](const wire::Batch& batch) { log.append(batch, BatchLog::Source::peer); },
                    [&](const wire::Synced& synced) { replicator.on_synced(now, synced.id, peer); },
                    [&](const wire::Ping& ping) {
-                       to_peers.send(link, wire::Pong{ping.sent_at, ports.wall_clock.utc(now),
-                                                      log.health_as_keeper(now), clients.controllers(now), directory.saved_stamp()});
+                       to_peers.send(link,
+                                     wire::Pong{ping.sent_at, ports.wall_clock.utc(now), log.health_as_keeper(now),
+                                                clients.controllers(now), directory.saved_stamp()});
                    },
                    [&](const wire::Pong& pong) {
- ring.on_pong(now, peer, pong);
- if (counters.disk_fails && directory.rely_on_peer(pong.saved)) confirm_directory();
-},
+                       ring.on_pong(now, peer, pong);
+                       if (counters.disk_fails && directory.rely_on_peer(pong.saved)) confirm_directory();
+                   },
                    [&](const wire::Offer& offer) { repair.on_offer(now, peer, offer); },
                    [&](wire::Want& want) { repair.on_want(peer, std::move(want)); },
                    [&](const wire::Page& page) { repair.on_page(now, peer, page); },

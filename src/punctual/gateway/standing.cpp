@@ -110,7 +110,8 @@ void Standing::describe(Address peer, wire::Offer& offer) {
     const auto names_peer = [&](const std::vector<Departure>& list) {
         return std::ranges::count(list, peer, &Departure::address) > 0;
     };
-    offer.receiver_had_left = lives_.had_left(peer) && names_peer(offer.departed.settled) && !names_peer(offer.departed.open);
+    offer.receiver_had_left =
+        lives_.had_left(peer) && names_peer(offer.departed.settled) && !names_peer(offer.departed.open);
 }
 
 void Standing::on_offer(Address from, const wire::Offer& offer) {
@@ -272,9 +273,8 @@ bool Standing::add_to(std::vector<wire::PossibleLoss>& list, const wire::Possibl
     const auto trimmed = [&](const wire::PossibleLoss& any) { return any.span.to <= log_.expiry().trimmed().for_good; };
     const auto known = [&](const wire::PossibleLoss& old) { return relived_.covers(old.span, loss.span); };
     if (trimmed(loss) || std::any_of(list.begin(), list.end(), known)) return false;
-    std::erase_if(list, [&](const wire::PossibleLoss& old) {
-        return loss.span.joined(old.span) == loss.span || trimmed(old);
-    });
+    std::erase_if(
+        list, [&](const wire::PossibleLoss& old) { return loss.span.joined(old.span) == loss.span || trimmed(old); });
     list.push_back(loss);
     if (list.size() > max_losses) {
         // Joining the two oldest doubts more than is needed, and forgets nothing.

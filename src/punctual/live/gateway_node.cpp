@@ -60,11 +60,12 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
              {[this] { return gateway_.next_wakeup(); }, [this](Instant now) { gateway_.on_wakeup(now); }}),
       wire_(waker_),
       store_(Succession::patiently([&] {
-          return SqliteStore(settings.disk.value_or(folder_ / disk_folder),
-                             std::bind_front(&GatewayNode::post, this), opening);
+          return SqliteStore(settings.disk.value_or(folder_ / disk_folder), std::bind_front(&GatewayNode::post, this),
+                             opening);
       })),
       radios_(waker_, std::move(air), setup.gateway.address, setup.radios, setup.hardware),
-      boot_file_(Succession::patiently([&] { return host::BootCounterFile(host::boot_counter_path(folder_, setup.gateway.address)); })),
+      boot_file_(Succession::patiently(
+          [&] { return host::BootCounterFile(host::boot_counter_path(folder_, setup.gateway.address)); })),
       marked_(read_folder_mark(folder_, boot_counter_.read() > 0)),
       gateway_(
           clock.now(),

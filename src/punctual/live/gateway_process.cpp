@@ -77,9 +77,9 @@ private:
         const bool bad_program = !node.disk_fails() && !succession_.rehearse(loop_, std::string(check_option));
         const bool free = !bad_program && !supervisor_.finishing() && node.free_boot_counter(disk_patience);
         if (free || supervisor_.finishing()) return true;
-        const std::string why =
-            fmt::format("it goes on as it was, since {}", bad_program ? "the installed program can't start with its folder"
-                                                                   : "it could not start with a disk that has failed");
+        const std::string why = fmt::format("it goes on as it was, since {}",
+                                            bad_program ? "the installed program can't start with its folder"
+                                                        : "it could not start with a disk that has failed");
         node.say(why);
         report_restart(folder_, {false, why});
         return false;

@@ -64,7 +64,9 @@ struct Pong {
     DiskHealth disk = DiskHealth::good;
     std::vector<HeardController> controllers;
     DirectoryStamp saved;  ///< Of the directory on its disk.
-    static auto fields(auto& self) { return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers, self.saved); }
+    static auto fields(auto& self) {
+        return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers, self.saved);
+    }
 };
 
 /// Two gateways lacked this span of the past at once, before either had been repaired. If both are the same, its
@@ -156,11 +158,12 @@ struct Offer {
 
     [[nodiscard]] bool well_formed() const {
         return batches.well_formed() && damage.batches.well_formed() && trimmed.batches.well_formed() &&
- std::ranges::all_of(damage_losses, &Holdings::well_formed, &DamageLoss::unseen);
+               std::ranges::all_of(damage_losses, &Holdings::well_formed, &DamageLoss::unseen);
     }
     static auto fields(auto& self) {
         return std::tie(self.batches, self.doubt, self.losses, self.damage, self.trimmed, self.lives,
-                        self.receivers_lives, self.trust, self.misdated, self.handing_out, self.departed, self.damage_losses, self.receiver_had_left);
+                        self.receivers_lives, self.trust, self.misdated, self.handing_out, self.departed,
+                        self.damage_losses, self.receiver_had_left);
     }
 };
 
