@@ -1,7 +1,9 @@
 // Gateways that are taken out of the plant, with whatever only they and one other had.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "gateway/lost_disks.hpp"
+#include "punctual/gateway/stored_format.hpp"
 
 namespace punctual::testing {
 namespace {
@@ -55,6 +57,68 @@ TEST_F(Departure, OfOneWhileTheOtherIsInDoubtIsALoss) {
     cluster.remove(0);
     for (int step = 0; step < 200; ++step, cluster.run_for(37ms)) ASSERT_FALSE(called_whole(cluster));
     expect_a_loss_on_record(cluster);
+}
+
+/// GW-2 goes and comes back in the lists, and GW-3 leaves.
+struct UndoneDeparture : ::testing::Test {
+    UndoneDeparture() {
+        for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
+        cluster.run_with_readings(2s, 10ms);
+        for (const std::size_t gateway : {2, 3}) cluster.stop(gateway);
+        const DeviceEntry entry = cluster.directory.devices.at(2);
+        cluster.remove(2);
+        cluster.directory.devices.insert(cluster.directory.devices.begin() + 2, entry);
+        cluster.remove(3);
+    }
+    Answer run() {
+        for (const std::size_t gateway : {0, 1, 2}) cluster.start(gateway);
+        cluster.run_for(10s);
+        return ask_all(cluster);
+    }
+
+    Cluster cluster{4};
+};
+
+TEST_F(UndoneDeparture, IsNoneIfTheGatewayHasItsDisk) {
+    const Answer answer = run();
+    EXPECT_TRUE(answer.whole);
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
+}
+
+TEST_F(UndoneDeparture, CountsIfItIsBackOnANewMachineThatHasRunAndThatNoPeerKnows) {
+    for (const std::size_t gateway : {0, 1, 2}) replace_machine(cluster, gateway);
+    cluster.known_lives.clear();
+    for (const std::size_t gateway : {0, 2}) cluster.start(gateway);
+    cluster.run_for(2s);
+    cluster.run_with_readings(2s, 10ms);
+    for (const std::size_t gateway : {0, 2}) cluster.stop(gateway);
+    EXPECT_FALSE(run().whole);
+}
+
+TEST(Departures, KnownIssueOfTwoGatewaysThatNeverRanAreALoss) {
+    Cluster cluster(4);
+    for (const std::size_t gateway : {0, 1, 2, 3}) replace_machine(cluster, gateway);
+    cluster.known_lives.clear();
+    for (const std::size_t gateway : {2, 3}) cluster.remove(gateway);
+    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
+    cluster.run_for(10s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(called_whole(cluster)), "called_whole");
+}
+
+TEST(Departures, AreNotReadFromTheOldListsOfAnEarlierReleasesStore) {
+    Cluster cluster(4);
+    cluster.run_with_readings(2s, 10ms);
+    cluster.run_for(5s);
+    for (const std::size_t gateway : {0, 1, 2, 3}) cluster.stop(gateway);
+    cluster.directory.version = 2;
+    for (const std::size_t gateway : {0, 1}) cluster[gateway].disk.notes["directory"] = to_note(cluster.directory);
+    for (const std::size_t gateway : {2, 3}) cluster.remove(gateway);
+    cluster.directory.past.departures.clear();
+    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
+    cluster.run_for(10s);
+    const Answer answer = ask_all(cluster);
+    EXPECT_TRUE(answer.whole);
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
 }
 
 /// The parameter is whether the copies of the gateway that comes back had been made again.

@@ -6,6 +6,7 @@ namespace punctual {
 namespace {
 
 constexpr const char* settled_note = "departed";
+constexpr const char* before_disk_note = "left-before-disk";
 
 std::vector<Departure> listed(const std::set<Departure>& departures) { return {departures.begin(), departures.end()}; }
 
@@ -15,13 +16,19 @@ void set_member(std::set<Address>& peers, Address peer, bool is_in) {
 
 }  // namespace
 
-Departures::Departures(const Notes& notes, BatchLog& log, const Ring& ring) : log_(log), ring_(ring) {
+Departures::Departures(Address own, const Notes& notes, BatchLog& log, const Ring& ring)
+    : own_(own), new_disk_(!log.newest_time() || is_damaged_note(notes, before_disk_note)),
+      left_before_disk_(find_note<std::uint32_t>(notes, before_disk_note).value_or(0)), log_(log), ring_(ring) {
     if (const auto kept = find_note<std::vector<Departure>>(notes, settled_note))
         settled_ = {kept->begin(), kept->end()};
 }
 
 void Departures::learn(const std::vector<Departure>& departures) {
     for (const Departure& departure : departures) {
+        if (new_disk_ && departure.address == own_ && departure.count > left_before_disk_) {
+            left_before_disk_ = departure.count;
+            log_.set_note(before_disk_note, to_note(left_before_disk_));
+        }
         if (settled_.contains(departure) || !open_.insert(departure).second) continue;
         informed_ = level_with_ = level_ = {};
     }
@@ -43,6 +50,14 @@ void Departures::on_level_with(Address peer) {
 }
 
 bool Departures::repaired() const { return !open_.empty() && is_everyone(level_with_) && is_everyone(level_); }
+
+void Departures::settle_own() {
+    std::vector<Departure> undone;
+    std::ranges::copy_if(open_, std::back_inserter(undone), [&](const Departure& departure) {
+        return departure.address == own_ && departure.count > left_before_disk_;
+    });
+    settle(undone);
+}
 
 void Departures::settle(const std::vector<Departure>& departures) {
     const std::size_t known = settled_.size();

@@ -11,7 +11,7 @@ namespace punctual {
 /// each departure is open, and counts as an absent gateway, until all the others have had all that each other offers.
 class Departures {
 public:
-    Departures(const Notes& notes, BatchLog& log, const Ring& ring);
+    Departures(Address own, const Notes& notes, BatchLog& log, const Ring& ring);
 
     void learn(const std::vector<Departure>& departures);
     [[nodiscard]] wire::Departed describe() const;
@@ -22,6 +22,9 @@ public:
     [[nodiscard]] const std::set<Departure>& open() const { return open_; }
     /// Every gateway has made its copies, so the open ones can be settled.
     [[nodiscard]] bool repaired() const;
+    /// Call it while this disk is whole, or as it becomes so. A gateway that is back with the disk that it left with
+    /// has taken nothing away.
+    void settle_own();
     void settle(const std::vector<Departure>& departures);
     /// Empty for a gateway that has never left.
     [[nodiscard]] std::string name_of(Address gateway) const;
@@ -29,6 +32,9 @@ public:
 private:
     [[nodiscard]] bool is_everyone(const std::set<Address>& peers) const;
 
+    Address own_;
+    bool new_disk_;
+    std::uint32_t left_before_disk_;  ///< How often this gateway had left before this disk had rows.
     BatchLog& log_;
     const Ring& ring_;
     std::set<Departure> open_;

@@ -66,8 +66,10 @@ DirectoryKeeper::DirectoryKeeper(const std::shared_ptr<const Directory>& given, 
         with_past_flows(kept ? std::make_shared<const Directory>(std::move(*kept)) : given, flow_names_in(names_)));
     if (kept) {
         // An earlier release did not note which it had followed.
+        knows_who_leaves_ = followed_.version > 0;
         if (followed_.version == 0 && given->version < stamp_.version) followed_ = stamp_of(*given);
         follow(*given);
+        knows_who_leaves_ = true;
     } else {
         followed_ = stamp_;
         // Every later version descends from the first.
@@ -132,7 +134,7 @@ const std::string& DirectoryKeeper::trouble() const {
 void DirectoryKeeper::succeed(Directory next) {
     // That is a change of its own, which has to reach the others.
     if (!replace_revoked_keys(next, *directory_).empty()) ++next.version;
-    inherit_departures(next, *directory_);
+    if (knows_who_leaves_) inherit_departures(next, *directory_);
     inherit(next, *directory_);
     put_in_force(std::make_shared<const Directory>(std::move(next)));
     save();

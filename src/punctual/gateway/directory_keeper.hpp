@@ -56,6 +56,8 @@ private:
     wire::DirectoryStamp saved_stamp_;
     wire::DirectoryStamp stamp_;
     wire::DirectoryStamp followed_;  ///< Of the last given one that was in force. Later changes may have come by wire.
+    /// Not while it has an earlier release's lists, which may name gateways that left long ago.
+    bool knows_who_leaves_ = true;
     std::string given_trouble_;
     std::map<Address, std::string> clashes_;
     std::vector<const FlowSpec*> specs_;  ///< By flow number, into `directory_`.

@@ -40,7 +40,7 @@ Standing::Standing(const GatewayConfig& config, UtcTime started, const Notes& no
       life_{started, started},
       relived_(notes, log),
       lives_(config.life, notes, log),
-      departures_(notes, log, ring),
+      departures_(config.address, notes, log, ring),
       damage_losses_(config.life, notes, log),
       new_(config.first_start && !log.newest_time()) {
     if (auto kept = find_note<std::vector<wire::PossibleLoss>>(notes, losses_note)) lasting_losses_ = std::move(*kept);
@@ -74,7 +74,9 @@ void Standing::tick(const wire::TimeSpan& life) {
     correct_start(life.from);
     relived_.tick(life.to, losses_);
     conclude();
-    if (trust_ == Trust::whole && departures_.repaired()) settle_departures();
+    if (trust_ != Trust::whole) return;
+    departures_.settle_own();
+    if (departures_.repaired()) settle_departures();
 }
 
 void Standing::set_directory(const Directory& directory) {
@@ -222,6 +224,7 @@ std::size_t Standing::possible_losses() const {
 bool Standing::caught_up() const { return trust_ == Trust::whole && departures_.open().empty() && !awaits_mending(); }
 
 void Standing::end_doubt() {
+    departures_.settle_own();
     if (trust_ == Trust::in_doubt) {
         for (const auto& [peer, heard] : heard_) record_damage(peer, heard.damage, doubt_);
         for (const Departure& gone : departures_.open()) record({doubt_, own_.origin, gone.address});
