@@ -17,8 +17,11 @@ void set_member(std::set<Address>& peers, Address peer, bool is_in) {
 }  // namespace
 
 Departures::Departures(Address own, const Notes& notes, BatchLog& log, const Ring& ring)
-    : own_(own), new_disk_(!log.newest_time() || is_damaged_note(notes, before_disk_note)),
-      left_before_disk_(find_note<std::uint32_t>(notes, before_disk_note).value_or(0)), log_(log), ring_(ring) {
+    : own_(own),
+      new_disk_(!log.newest_time() || is_damaged_note(notes, before_disk_note)),
+      left_before_disk_(find_note<std::uint32_t>(notes, before_disk_note).value_or(0)),
+      log_(log),
+      ring_(ring) {
     if (const auto kept = find_note<std::vector<Departure>>(notes, settled_note))
         settled_ = {kept->begin(), kept->end()};
 }
