@@ -92,3 +92,5 @@ class FailedDisk(ServingTest):
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(f"http://127.0.0.1:{self.port}/metrics", timeout=5) as page:
             self.assertIn(b"punctual_gateway_caught_up", page.read())
+        self.fail_writes_beyond(resource.RLIM_INFINITY)
+        eventually(lambda: "kept its place" in self.attempt("restart", self.folder)[0]["text"])
