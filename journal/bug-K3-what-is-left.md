@@ -24,6 +24,15 @@ Afterwards, 9 of 1,028 new seeds failed: all among 2,001 to 2,738, and none of 3
 | `mta` called it too slow beside heavy flows | 2581 |
 | most disks and the controller were lost together, which rightly spends every budget | 2001 |
 
+At 2101d58, 8 of about 470 seeds from 41 on failed. Three of them were traced frame by frame, and the rest read from their records. None of these causes is fixed.
+
+| the flow that stayed out | seeds |
+|---|---|
+| D = 30 ms, under the backbone. In 419 a fault had moved its node from a gateway to a relay, and it stayed there. In 62 its node had become a relay with appointments, and a quarter of its readings missed. In 509 its readings had become spare, and expired while they waited for an appointment | 62, 419, 509 |
+| D of 5 or 10 s in a crowded plant, and no miss for a minute. It had been marked three times before, and a fault then ended a lull of over 30 s, which fits [the trial of four lulls](bug-K8-slow-return.md) | 56, 312 |
+| a valve on a poor way, in one case under `mta` in a crowded plant | 72, 302 |
+| 64 bytes every 50 ms, shed with one radio a gateway | 443 |
+
 **A lead.** In 446, a restarted gateway held its link to a relay at 1.3 dB, where it had measured 4.5 dB before. Commands then went by another gateway, over a link of 0.3 dB.
 
 **Tests.** Only the first kind has one that is expected to fail. The others are known only by their seeds, which any change draws anew. `punctual swarm --count 1000` shows about nine.

@@ -1,25 +1,33 @@
-# A valve is marked in an alarm of the lowest priority
+# A valve is marked in an alarm of the lowest priority (mostly fixed)
 
-Open. Found by `cases.test_cases`, whose `priority-inversion` failed on one seed after changes to the mesh.
+Found by `cases.test_cases`, whose `priority-inversion` failed on one seed after changes to the mesh.
 The valve misses a few commands and is marked for 5 to 15 s, so its share is 0.87 to 0.96 where the test asks for 0.99. The audit finds no broken promise.
+It failed on 4 of 200 seeds at 934408a, and on none of 160 at 13f6a55 or of 100 at f5a17a5.
 
-**How often.** On 4 of 200 seeds at 934408a, and on none of 160 at 13f6a55. The valve also misses more commands (0.27 a run on 92 seeds, against 0.03 on 60), so it is probably a regression.
-The test runs 20 seeds, so a change that draws them anew turns it red about one time in three.
+**Wrong guesses.** The time that [K12a](bug-K12a-held-frames.md) takes from a command for its sender's lag was blamed, and with it the back-off of beacons. Ending that back-off left 2 of 200, and a tighter reserve cost a fifth of the share.
+The ration and the level's ceiling played no part. Tracing every frame of the failing seeds showed three other causes.
 
-**Cause, in part.** Since [K12a](bug-K12a-held-frames.md), a command loses at each hop what its sender's idea of the receiver's clock lags by. The case is sensitive to that: with no beacons for lags under 12 ms, 6 of 22 seeds fail.
-In seed 32, N1's lag behind N2 grew for over 30 s, to 6 ms at the mark. Beacons did not correct it, and `ClockCorrections` sends ever fewer to a sender that does not hear. Why N1 heard none is not traced.
-In seeds 87 and 95 that hop lagged by only 2 ms, and in 190 by less. Commands ran out of time there while six to eight sensors in alarm used the relays. That is not traced further.
+| cause | fix |
+|---|---|
+| A vigil's two ends take turns of 8 ms by the command's time left. Since K12a the receiver's reckoning is less by the lag, so the turns were out of step. A beacon that ended a lag also looked like a change of period, which stopped the vigil | The vigil adds the lag back |
+| The middle relay could not hear a gateway that it reached now and then by luck, and [moved to its channel](bug-K7-deaf-sensor.md). The relay before it started a new estimate of the link, and tried hopeless ones for a second | A node that is sent commands moves only for its parent |
+| The valve's offers to the relay that delivered every command failed twice running in the crowd, or were no longer made, since its own link up looked broken. After 124 s the relay withdrew the route, for up to a minute | The valve's acknowledgement renews its offer. At any hop, a round that a sender of commands has missed is repeated after 8 s |
 
-**Tried, and not kept.**
+Commands that lose a tenth of their time to a lag also get a beacon every 2 s. That was not measured alone.
 
-| variant | seeds that fail | share of all flows |
+| variant, each on top of the last | seeds that fail | commands missed in a run |
 |---|---|---|
-| none | 4 of 200 | 0.30 |
-| no back-off of beacons for commands | 2 of 200, seed 32 among them | 0.30 |
-| readings of priority 3 get 30% of a relay, not 38%, for 5 s after a command comes with under 30 ms left | 0 of 92 | 0.24 |
-| both | 3 of 200 | 0.23 |
+| f5a17a5 | 0 of 100 | 0.03 |
+| before | 2 of 260 | 0.18 |
+| the vigil | 0 of 258 | 0.07 |
+| no move | 2 of 300, both for a stale offer | 0.32 |
+| rounds are repeated, and the beacons | 3 of 200, one for a stale offer | 0.34 |
+| offers are renewed, with later changes to grants and the ration | 0 of 150 | 0.06 |
 
-None of these differs from the first by more than chance. The ration and the level's ceiling were suspected, but seem to play no part: 22 seeds give the same means with the one off as with the other.
+The share of all flows stayed at 0.29 to 0.30. A stale offer costs up to 60 commands, which is what raises two of the means.
 
-**Test.** `ClockCorrections.KnownIssueAHopThatCostsCommandsATenthOfTheirTimeGetsABeaconEveryFewSeconds` is an expected failure. It shows only the back-off.
-The mark itself is too rare for a quick test: run `punctual sim` on the case with seeds 1 to 200.
+**Left.** Two of the 908 seeds since the vigil's fix failed because the valve's receipts were stuck on their way up, one at the alarm's start. In one, a single late command then met a hop's warning.
+That is too rare for a quick test: run `punctual sim` on the case with some hundreds of seeds.
+
+**Tests.** `Vigils.ASendersLagPutsNoTurnOutOfStep`, `Vigils.ABeaconThatEndsALagIsNoChangeOfPeriod`, `DeafRelay.ThatIsSentCommandsMovesOnlyForItsParent`, `Relay.KeepsOfferingAValveThatTakesItsCommandsButNoRelayThatDoes`
+and `Relay.SoonRepeatsARoundThatOnlyTheSenderOfItsCommandsHasMissed` fail without their fixes.
