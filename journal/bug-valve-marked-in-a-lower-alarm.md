@@ -23,10 +23,11 @@ Commands that lose a tenth of their time to a lag also get a beacon every 2 s. T
 | no move | 2 of 300, both for a stale offer | 0.32 |
 | rounds are repeated, and the beacons | 3 of 200, one for a stale offer | 0.34 |
 | offers are renewed, with later changes to grants and the ration | 0 of 150 | 0.06 |
+| forwarding only by bounds, at 44b9634 | 1 of 150, not traced | 0.14 |
 
 The share of all flows stayed at 0.29 to 0.30. A stale offer costs up to 60 commands, which is what raises two of the means.
 
-**Left.** Two of the 908 seeds since the vigil's fix failed because the valve's receipts were stuck on their way up, one at the alarm's start. In one, a single late command then met a hop's warning.
+**Left.** Stale offers apart, three of the 1,058 seeds since the vigil's fix failed. In the two that were traced, the valve's receipts were stuck on their way up: at the alarm's start, and while one command came late.
 That is too rare for a quick test: run `punctual sim` on the case with some hundreds of seeds.
 
 **Tests.** `Vigils.ASendersLagPutsNoTurnOutOfStep`, `Vigils.ABeaconThatEndsALagIsNoChangeOfPeriod`, `DeafRelay.ThatIsSentCommandsMovesOnlyForItsParent`, `Relay.KeepsOfferingAValveThatTakesItsCommandsButNoRelayThatDoes`
