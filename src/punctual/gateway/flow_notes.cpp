@@ -7,12 +7,21 @@ namespace {
 
 constexpr std::size_t notes_per_save = 4;
 
+struct Format1Checkpoint : wire::Checkpoint {
+    static auto fields(auto& self) { return std::tie(self.flow, self.next_serial, self.state); }
+};
+
+std::vector<wire::Checkpoint> checkpoints_in(ByteView note) {
+    if (auto group = from_note<wire::Checkpoints>(note); group && note[0] > 1) return std::move(group->checkpoints);
+    const auto old = from_note<std::vector<Format1Checkpoint>>(note).value_or(std::vector<Format1Checkpoint>{});
+    return {old.begin(), old.end()};
+}
+
 }  // namespace
 
 FlowNotes::FlowNotes(std::string prefix, const Notes& notes, BatchLog& log) : prefix_(std::move(prefix)), log_(log) {
     for (auto note = notes.lower_bound(prefix_); note != notes.end() && note->first.starts_with(prefix_); ++note) {
-        const auto group = from_note<wire::Checkpoints>(note->second).value_or(wire::Checkpoints{});
-        for (const wire::Checkpoint& checkpoint : group.checkpoints) keep(checkpoint);
+        for (const wire::Checkpoint& checkpoint : checkpoints_in(note->second)) keep(checkpoint);
     }
     changed_groups_.clear();
 }
@@ -21,8 +30,8 @@ bool FlowNotes::keep(const wire::Checkpoint& checkpoint) {
     if (checkpoint.state.size() > wire::max_checkpoint_bytes) return false;
     const std::size_t group = number(checkpoint.flow) / flows_per_note;
     std::optional<wire::Checkpoint>& old = kept_[group][number(checkpoint.flow) % flows_per_note];
-    if (old && checkpoint.next_serial < old->next_serial) return false;
-    if (old && checkpoint.next_serial == old->next_serial && checkpoint.state == old->state) return false;
+    if (old && checkpoint.precedes(*old)) return false;
+    if (old && !old->precedes(checkpoint) && checkpoint.state == old->state) return false;
     old = checkpoint;
     changed_groups_.insert(group);
     return true;
@@ -30,7 +39,7 @@ bool FlowNotes::keep(const wire::Checkpoint& checkpoint) {
 
 bool FlowNotes::keep_if_later(const wire::Checkpoint& checkpoint) {
     const auto& old = kept_[number(checkpoint.flow) / flows_per_note][number(checkpoint.flow) % flows_per_note];
-    return (!old || checkpoint.next_serial > old->next_serial) && keep(checkpoint);
+    return (!old || old->precedes(checkpoint)) && keep(checkpoint);
 }
 
 void FlowNotes::save_some() {
@@ -57,7 +66,7 @@ std::vector<std::vector<wire::Checkpoint>> FlowNotes::all() const {
                 lists.emplace_back();
                 bytes = 0;
             }
-            bytes += 16 + checkpoint->state.size();
+            bytes += 32 + checkpoint->state.size();
             lists.back().push_back(*checkpoint);
         }
     }

@@ -10,15 +10,15 @@
 
 namespace punctual {
 
-/// For each flow, the checkpoint with the highest serial, in memory and a little later on the disk.
+/// For each flow, the checkpoint with the highest serial and revision, in memory and a little later on the disk.
 class FlowNotes {
 public:
     /// Loads the notes whose names start with `prefix`.
     FlowNotes(std::string prefix, const Notes& notes, BatchLog& log);
 
-    /// Of equal serials, the later call counts. Returns whether anything changed.
+    /// Of equals, the later call counts. Returns whether anything changed.
     bool keep(const wire::Checkpoint& checkpoint);
-    /// Takes another gateway's, which may be the earlier of two with one serial. Returns whether it was news.
+    /// Takes another gateway's, which may be the earlier of two equals. Returns whether it was news.
     bool keep_if_later(const wire::Checkpoint& checkpoint);
     /// Writes a few of the changes, so that no sync gets much longer.
     void save_some();

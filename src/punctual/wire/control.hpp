@@ -150,12 +150,17 @@ struct Checkpoint {
     FlowId flow{};
     Serial next_serial = 0;
     std::vector<std::uint8_t> state;  ///< Opaque to gateways; at most `max_checkpoint_bytes`.
-    static auto fields(auto& self) { return std::tie(self.flow, self.next_serial, self.state); }
+    std::uint64_t revision = 0;       ///< Orders a valve's, whose serial stands still while it is sent no command.
+
+    [[nodiscard]] bool precedes(const Checkpoint& other) const {
+        return std::tie(next_serial, revision) < std::tie(other.next_serial, other.revision);
+    }
+    static auto fields(auto& self) { return std::tie(self.flow, self.next_serial, self.state, self.revision); }
 };
 inline constexpr std::size_t max_checkpoint_bytes = 12288;
 
-/// A gateway passes these to its other controllers, and keeps on disk each flow's with the highest serial
-/// (of equals, the last to come).
+/// A gateway passes these to its other controllers, and keeps on disk each flow's with the highest serial and
+/// revision (of equals, the last to come).
 struct Checkpoints {
     std::vector<Checkpoint> checkpoints;
     static auto fields(auto& self) { return std::tie(self.checkpoints); }

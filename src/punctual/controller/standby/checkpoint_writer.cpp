@@ -5,7 +5,7 @@ namespace {
 
 // Keeps a message under the wire's limit.
 constexpr std::size_t most_in_a_batch = 800;
-static_assert(most_in_a_batch * (wire::max_checkpoint_bytes + 16) < max_wire_message_bytes);
+static_assert(most_in_a_batch * (wire::max_checkpoint_bytes + 32) < max_wire_message_bytes);
 // Flows that are ready for a promise within this time of each other share a message.
 constexpr Duration shortest_gap = 10ms;
 constexpr Duration patience = 1s;
