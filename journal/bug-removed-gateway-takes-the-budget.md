@@ -6,7 +6,7 @@
 - **Fix.** A gateway that learns of a departure vouches to no controller until it has merged the checkpoints of enough whole disks for a list that is one longer. Meanwhile it tells its peers `FormerCustody`,
   and an empty disk counts by the longer list too. If all have been heard and too few were whole, the loss goes on record. A note keeps the merge, so later restarts and new disks count by the new list.
 - **Not built.** To count by the longer list only on the empty disk is simpler. But the controller could still read the past from GW-1 alone, and a plant of two would record a loss at every later change of a disk.
-- **Cost.** One more peer message, sent only after a departure. Renaming one of four gateways while another loses its disk records a loss that may be none.
+- **Cost.** One more peer message, sent only after a departure. [A renaming needs no merge](bug-renaming-counted-as-a-shorter-list.md).
 - **Limits.** It relies on gateways leaving one at a time, which provisioning demands. A gateway that starts from files with the old list can make an empty disk whole for a moment, until it learns of the departure and records the loss.
 - **Result.** The script gives 78. A sound plant that removes or renames a gateway has its flow admitted 2 s after the restart.
 - **Tests.** `ShorterList.*`, which fail if departures are ignored. `Custody.SoundGatewaysThatLeaveOneAtATimeLoseNothing` and `Custody.APlantWhoseListShrankBeforeItRanLosesNothing` guard the sound plant.

@@ -2,13 +2,16 @@
 #include <gtest/gtest-spi.h>
 
 #include "gateway/cluster.hpp"
+#include "punctual/core/lineage.hpp"
 #include "punctual/gateway/stored_format.hpp"
 
 namespace punctual::testing {
 namespace {
 
 struct Custody : ::testing::Test {
-    Cluster cluster{3};
+    explicit Custody(std::size_t gateways = 3) : cluster(gateways) {}
+
+    Cluster cluster;
 
     /// What the client has had of this kind from a gateway.
     template <class Message>
@@ -235,6 +238,100 @@ TEST_F(ShorterList, IsWholeOnceTheOthersHaveMergedTheirCheckpoints) {
     EXPECT_EQ(custody(1), wire::Custody{});
 }
 
+/// A new plant of this many gateways, which is stopped. The next address is free.
+struct Renaming : Custody {
+    explicit Renaming(std::size_t gateways) : Custody(gateways + 1) {
+        for (std::size_t gateway = 0; gateway <= gateways; ++gateway) cluster.power_off(gateway);
+        cluster.directory.devices.erase(cluster.directory.devices.begin() + static_cast<std::ptrdiff_t>(gateways));
+        cluster.directory.past.named_from = static_cast<Address>(gateways);
+        for (std::size_t gateway = 0; gateway < gateways; ++gateway) replace(gateway);
+        cluster.run_for(2s);
+    }
+
+    /// Stops the plant, and starts only the new one.
+    void rename(std::size_t old, std::size_t next, bool keeps_its_disk = false) {
+        for (const DeviceEntry& node : cluster.directory.devices) {
+            if (node.role == Role::gateway) cluster.power_off(number(node.address));
+        }
+        Directory lists = cluster.directory;
+        *std::ranges::find(lists.devices, static_cast<Address>(old), &DeviceEntry::address) = {
+            "GW-" + std::to_string(next), static_cast<Address>(next), Role::gateway};
+        ++lists.version;
+        inherit_departures(lists, cluster.directory);
+        cluster.directory = lists;
+        cluster.received.clear();
+        keeps_its_disk ? cluster.start(next) : replace(next);
+    }
+};
+
+struct RenamingOneOfFour : Renaming {
+    RenamingOneOfFour() : Renaming(4) {
+        for (const std::size_t gateway : {0, 2, 3}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
+        cluster.run_for(200ms);
+        rename(3, 4);
+    }
+};
+
+TEST_F(RenamingOneOfFour, NeedsTwoOfTheOthers) {
+    restart(1);
+    EXPECT_FALSE(custody(4).whole);
+    restart(2);
+    for (const std::size_t gateway : {1, 2, 4}) EXPECT_EQ(custody(gateway), wire::Custody{}) << gateway;
+    EXPECT_TRUE(gave(4, 9));
+}
+
+TEST_F(RenamingOneOfFour, BesideAnEmptyDiskLosesNothing) {
+    lose_disks({0});
+    for (const std::size_t gateway : {1, 2}) restart(gateway);
+    for (const std::size_t gateway : {0, 1, 2, 4}) EXPECT_EQ(custody(gateway), wire::Custody{}) << gateway;
+    EXPECT_TRUE(gave(0, 9));
+}
+
+TEST_F(RenamingOneOfFour, BesideTwoEmptyDisksIsALoss) {
+    lose_disks({0, 2});
+    restart(1);
+    for (const std::size_t gateway : {0, 1, 2, 4}) EXPECT_GT(custody(gateway).loss.count, 0) << gateway;
+}
+
+struct RenamingOneOfThree : Renaming {
+    RenamingOneOfThree() : Renaming(3) {}
+};
+
+TEST_F(RenamingOneOfThree, OneThatComesBackWithItsOwnDiskIsNotWhole) {
+    rename(2, 3);
+    for (const std::size_t gateway : {0, 1}) restart(gateway);
+    cluster.power_off(0);
+    for (const std::size_t gateway : {1, 3}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.run_for(200ms);
+    rename(3, 2, true);
+    restart(0);
+    restart(2);
+    EXPECT_FALSE(custody(2).whole);
+    restart(1);
+    EXPECT_EQ(custody(2), wire::Custody{});
+    EXPECT_TRUE(gave(2, 9));
+    for (const std::size_t gateway : {0, 1}) cluster.power_off(gateway);
+    restart(2);
+    EXPECT_EQ(custody(2), wire::Custody{});
+}
+
+struct RenamingOneOfTwo : Renaming {
+    RenamingOneOfTwo() : Renaming(2) {}
+};
+
+TEST_F(RenamingOneOfTwo, AndBackLosesNothing) {
+    rename(1, 2);
+    restart(0);
+    for (const std::size_t gateway : {0, 2}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.run_for(200ms);
+    rename(2, 1);
+    cluster.run_for(500ms);
+    EXPECT_FALSE(custody(1).whole);
+    restart(0);
+    for (const std::size_t gateway : {0, 1}) EXPECT_EQ(custody(gateway), wire::Custody{}) << gateway;
+    EXPECT_TRUE(gave(1, 9));
+}
+
 TEST_F(Custody, SoundGatewaysThatLeaveOneAtATimeLoseNothing) {
     cluster.remove(2);
     cluster.run_for(500ms);
@@ -270,9 +367,9 @@ TEST_F(Custody, KnownIssueAnOlderDiskInAGatewaysOwnFolderCountsAsWhole) {
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(custody(0).whole), "whole");
 }
 
-TEST_F(Custody, KnownIssueAnEmptyDiskMayCopyTheOlderOfTwoCheckpointsWithOneSerial) {
-    cluster.send(2, wire::Checkpoints{{{valve, 9, {1}}}});
-    for (const std::size_t gateway : {0, 1}) cluster.send(gateway, wire::Checkpoints{{{valve, 9, {2}}}});
+TEST_F(Custody, AnEmptyDiskEndsWithTheLaterOfTwoCheckpointsWithOneSerial) {
+    cluster.send(2, wire::Checkpoints{{{valve, 9, {1}, 1}}});
+    for (const std::size_t gateway : {0, 1}) cluster.send(gateway, wire::Checkpoints{{{valve, 9, {2}, 2}}});
     cluster.run_for(200ms);
     cluster.power_off(0);
     lose_disks({1});
@@ -282,7 +379,7 @@ TEST_F(Custody, KnownIssueAnEmptyDiskMayCopyTheOlderOfTwoCheckpointsWithOneSeria
     restart(1);
     ASSERT_TRUE(custody(1).whole);
     const std::vector<std::uint8_t> state = from<wire::Checkpoints>(1).at(0).checkpoints.at(0).state;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state.at(0), 2), "state");
+    EXPECT_EQ(state.at(0), 2);
 }
 
 TEST_F(Custody, MachinesThatAreReplacedOneAtATimeKeepTheCheckpoints) {

@@ -83,6 +83,7 @@ struct Departure {
     Address address{};
     std::uint32_t count = 1;  ///< It may come back, and go again.
     std::string name;
+    std::uint32_t replaced = 0;  ///< At so many of those times another took its place, so the list got no shorter.
 
     auto operator<=>(const Departure&) const = default;
 };

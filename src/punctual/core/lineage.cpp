@@ -127,6 +127,10 @@ std::string merge(Directory& all, Directory other) {
 }
 
 void inherit_departures(Directory& next, const Directory& before) {
+    const auto gateways = [](const Directory& lists) {
+        return std::ranges::count(lists.devices, Role::gateway, &DeviceEntry::role);
+    };
+    const std::uint32_t replaced = gateways(next) >= gateways(before) ? 1 : 0;
     std::vector<Departure> gone = before.past.departures;
     for (const DeviceEntry& node : before.devices) {
         const auto stays = [&](const DeviceEntry& other) {
@@ -134,7 +138,8 @@ void inherit_departures(Directory& next, const Directory& before) {
         };
         if (node.role != Role::gateway || std::ranges::any_of(next.devices, stays)) continue;
         const auto last = std::ranges::find(gone, node.address, &Departure::address);
-        gone.push_back({node.address, last == gone.end() ? 1 : last->count + 1, node.name});
+        const Departure earlier = last != gone.end() ? *last : Departure{.count = 0};
+        gone.push_back({node.address, earlier.count + 1, node.name, earlier.replaced + replaced});
     }
     add_departures(next.past.departures, gone);
 }

@@ -7,6 +7,7 @@ constexpr const char* custody_note = "custody";
 /// There until a peer has met a gateway on this disk.
 constexpr const char* new_note = "new";
 constexpr const char* merged_note = "merged";
+constexpr const char* left_note = "left";
 
 /// Releases that kept no note of custody left rows, or notes in their own format.
 bool is_of_earlier_release(const Notes& notes, const BatchLog& log) {
@@ -18,7 +19,11 @@ bool is_of_earlier_release(const Notes& notes, const BatchLog& log) {
 
 Custodian::Custodian(const GatewayConfig& config, const Directory& directory, const Notes& notes, BatchLog& log,
                      const Ring& ring)
-    : log_(log), ring_(ring), merged_(find_note<std::uint32_t>(notes, merged_note).value_or(0)) {
+    : log_(log),
+      ring_(ring),
+      address_(config.address),
+      left_(find_note<std::uint32_t>(notes, left_note).value_or(0)),
+      merged_(find_note<std::uint32_t>(notes, merged_note).value_or(0)) {
     if (const auto kept = find_note<wire::Custody>(notes, custody_note)) {
         custody_ = *kept;
         new_ = notes.contains(new_note);
@@ -36,7 +41,8 @@ Custodian::Custodian(const GatewayConfig& config, const Directory& directory, co
     }
     if (new_) {
         // Majorities of the earlier lists may have confirmed checkpoints without this gateway.
-        first_start_ = {config.address >= directory.past.named_from.value_or(broadcast)};
+        first_start_ = {config.address >= directory.past.named_from.value_or(broadcast) ||
+                        std::ranges::count(directory.past.departures, config.address, &Departure::address) > 0};
         custody_.whole = !first_start_->added;
     }
     save();
@@ -49,6 +55,7 @@ void Custodian::save() {
     noted_new_ = new_ && !met_;
     log_.set_note(new_note, noted_new_ ? to_note(true) : Buffer{});
     if (merged_ > 0) log_.set_note(merged_note, to_note(merged_));
+    if (left_ > 0) log_.set_note(left_note, to_note(left_));
 }
 
 Custodian::Word Custodian::word() const {
@@ -58,8 +65,27 @@ Custodian::Word Custodian::word() const {
 }
 
 bool Custodian::set_directory(const Directory& directory) {
+    const bool has_left = follow_own_departures(directory);
+    return follow_shorter_lists(directory) || has_left;
+}
+
+bool Custodian::follow_own_departures(const Directory& directory) {
+    const auto own = std::ranges::find(directory.past.departures, address_, &Departure::address);
+    if (own == directory.past.departures.end() || own->count <= left_) return false;
+    left_ = own->count;
+    // Majorities have confirmed checkpoints without it.
+    if (!first_start_ || !first_start_->added) {
+        custody_.whole = new_ = false;
+        first_start_.reset();
+        if (!told_.empty()) judge_copies(directory);
+    }
+    save();
+    return true;
+}
+
+bool Custodian::follow_shorter_lists(const Directory& directory) {
     std::uint32_t departures = 0;
-    for (const Departure& gone : directory.past.departures) departures += gone.count;
+    for (const Departure& gone : directory.past.departures) departures += gone.count - gone.replaced;
     if (departures <= departures_) return false;
     departures_ = departures;
     if (!custody_.whole || first_start_) return true;

@@ -18,7 +18,7 @@ inline constexpr const char* checkpoint_notes = "checkpoints/";
 /// has the checkpoints of enough whole peers to meet every majority. If all have told theirs and too few were whole,
 /// some may be gone for good, and that loss is kept on record.
 ///
-/// When a gateway leaves the list, majorities of the longer list have to be met too. So each of the others vouches to
+/// When the list gets shorter, majorities of the longer list have to be met too. So each of the others vouches to
 /// no controller until it has merged the checkpoints of enough disks for that, its own included.
 class Custodian {
 public:
@@ -30,7 +30,7 @@ public:
     /// A disk with these is that of a gateway that has never run, whatever its boot counter says.
     static Notes notes_of_new_disk();
 
-    /// Follows the ring's. Returns whether a gateway has left the list.
+    /// Follows the ring's. Returns whether the list has got shorter, or has been without this gateway.
     bool set_directory(const Directory& directory);
     /// A peer knows of an earlier life under this address, as when a machine is replaced. Returns whether `custody`
     /// has changed.
@@ -51,6 +51,8 @@ private:
     /// knows. A former one is whole by the list before a departure.
     enum class Told : std::uint8_t { whole, lacking, founder, added, former };
 
+    bool follow_own_departures(const Directory& directory);
+    bool follow_shorter_lists(const Directory& directory);
     [[nodiscard]] bool has_to_merge() const { return merged_ < departures_; }
     [[nodiscard]] std::size_t count(Told told) const;
     /// Takes the plant for a new one once a majority knows of no earlier life, unless a peer has lost checkpoints.
@@ -60,10 +62,12 @@ private:
 
     BatchLog& log_;
     const Ring& ring_;
-    bool new_ = false;  ///< As far as it knows, it has never run before.
+    Address address_;
+    std::uint32_t left_ = 0;  ///< How often it knows that it has left the list itself.
+    bool new_ = false;        ///< As far as it knows, it has never run before.
     bool met_ = false;
     bool noted_new_ = false;
-    std::uint32_t departures_ = 0;  ///< How often a gateway has left the list.
+    std::uint32_t departures_ = 0;  ///< How often a gateway has left the list with none in its place.
     std::uint32_t merged_ = 0;      ///< How many of those times the checkpoints here make up for.
     wire::Custody custody_;
     std::optional<wire::FirstStart> first_start_;

@@ -101,8 +101,8 @@ struct Fields<FormerDeadline> {
 template <>
 struct Fields<Departure> {
     static auto of(auto& self) {
-        auto& [address, count, name] = self;
-        return std::tie(address, count, name);
+        auto& [address, count, name, replaced] = self;
+        return std::tie(address, count, name, replaced);
     }
 };
 
