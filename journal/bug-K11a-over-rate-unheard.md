@@ -4,6 +4,9 @@
 - **Showed as** 173 promised misses of 100.
 - **Cause.** Silence is charged at `min_period_ms`.
 - **Fix.** None is possible in the controller. Until the mark, it sees the same silence from a sensor that keeps its rate and from one that sends any number of readings, so it would have to mark every flow at once. The device knows its rate but has no way to say so.
+  Exactly: a flow with b misses left that may stay admitted through any silence at all is overdrawn by a sensor that offers b + 1 readings in it.
+- **Tried in the controller.** To charge a silence at five times the stated rate, which is what the tester's sensor sent. 100 misses then last 1 s, no longer than the gap between a calm sensor's heartbeats, and 77 of the bench's 315 tests failed.
+  A sensor at six times its rate would still overdraw. It was undone.
 - **Tried at the device.** To hold the excess back or refuse it does not help: a reading counts from when its application offers it, accepted or not. The device can tell that application, though, which went on holding `admitted`
   while its readings were dropped. It now says `degraded` from the fifth reading too many (`Grants.ASensorOverItsRateMarksItselfWithoutTheControllersWord`). The controller's window is overdrawn as before.
 - **Test.** `Budgets.KnownIssueASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHeard`, expected to fail.

@@ -67,6 +67,18 @@ TEST_F(Budgets, AStopThatWasSeenStaysSettledWhenTheGatewaysForgetIt) {
     EXPECT_EQ(left(third, valve), 20 - 2);
 }
 
+TEST_F(Budgets, AValvesCheckpointsWithOneSerialAreOrdered) {
+    Seat& first = add({valve});
+    admit(first, valve);
+    valve_alive = false;
+    commands(first, 3);
+    const wire::Checkpoint open = checkpoints[valve];
+    run_for(3s);
+    ASSERT_NE(checkpoints[valve].state, open.state);
+    ASSERT_EQ(checkpoints[valve].next_serial, open.next_serial);
+    EXPECT_TRUE(open.precedes(checkpoints[valve]));
+}
+
 TEST_F(Budgets, AStandbyWithoutAValveSavesItsSensorsBudgets) {
     const ControllerConfig standby{.role = ControllerRole::standby};
     Seat& first = add({pressure}, standby);
@@ -187,6 +199,26 @@ TEST_F(Absence, AStandbyHasThoseOfAControllerThatItNeverHeard) {
     come_back();
     readings(60);
     expect_same_budget();
+}
+
+TEST_F(Absence, AReportRefundsNoneOfWhatEitherHasMissed) {
+    begin({pressure, valve}, ControllerRole::standby);
+    const Instant cut = now - 100 * 50ms;
+    other->running = false;
+    other = &add({pressure, valve});
+    readings(200);
+    const Instant failed = now;
+    outage();
+    other->running = false;
+    come_back();
+    readings(60);
+    report(1000);
+    readings(20);
+    const auto promised_since = [](Instant from, const Seat& seat) {
+        return (seat.marks(pressure).at(0).since - from) / 50ms + 1;
+    };
+    const std::int64_t missed = promised_since(cut, *absent) + promised_since(failed, *other);
+    EXPECT_LE(left(*absent, pressure), 100 - missed);
 }
 
 /// A standby has had the sensor closed while it spent most of its budget under the primary.
@@ -492,13 +524,73 @@ TEST_F(Budgets, KnownIssueAControllerWhoseAnswersTakeOverASecondPromisesNothing)
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seat.state(pressure), FlowState::admitted), "state");
 }
 
-TEST_F(Budgets, KnownIssueADistantControllerNeverAdmitsASlowSensor) {
+/// The parameter is the controller's round trip to the gateways, in ms.
+struct Distant : Budgets, testing::WithParamInterface<int> {
+    Distant() {
+        for (FlowEntry& flow : directory.flows) flow.spec.deadline = 2s;
+        wire_lag = 1ms * GetParam();
+    }
+};
+
+TEST_P(Distant, AControllerPromisesSlowSensors) {
+    Seat& seat = add({pressure, level});
+    repeat(100, 1s, [&](int i) {
+        sample(pressure);
+        i % 4 == 0 ? sample(level) : prove(level);
+    });
+    for (const FlowId flow : {pressure, level}) {
+        EXPECT_EQ(seat.state(flow), FlowState::admitted) << seat.controller.status(flow).reason;
+        EXPECT_TRUE(seat.marks(flow).empty()) << seat.marks(flow).at(0).reason;
+    }
+}
+
+TEST_P(Distant, AControllerTakesAndPromisesAValve) {
+    Seat& seat = add({valve});
+    commands(seat, 400, 250ms);
+    EXPECT_EQ(seat.results.back().outcome, CommandOutcome::confirmed);
+    EXPECT_EQ(seat.state(valve), FlowState::admitted) << seat.controller.status(valve).reason;
+    EXPECT_TRUE(seat.marks(valve).empty()) << seat.marks(valve).at(0).reason;
+}
+
+TEST_P(Distant, AStandbyLeavesTheValveAloneThroughItsOwnPausesAndDeafness) {
+    Seat& primary = add({valve});
+    run_for(3s);
+    Seat& standby = add({valve}, {.role = ControllerRole::standby});
+    run_for(5s);
+    for (Duration away = 100ms; away < 2s; away += 100ms) {
+        standby.running = false;
+        run_for(away);
+        standby.running = true;
+        run_for(3s);
+        standby.deaf_to = {LinkId{0}, LinkId{1}, LinkId{2}};
+        run_for(away);
+        standby.deaf_to.clear();
+        run_for(3s);
+        ASSERT_TRUE(primary.controller.status(valve).in_charge) << to_ms(away);
+    }
+}
+
+TEST_P(Distant, ControllersTakeAValveInTurn) {
+    std::vector<Seat*> seats{&add({valve})};
+    for (int standby = 0; standby < 2; ++standby) seats.push_back(&add({valve}, {.role = ControllerRole::standby}));
+    const auto in_charge = [](const Seat* seat) { return seat->running && seat->controller.status(valve).in_charge; };
+    for (int death = 0; death < 2; ++death) {
+        repeat(800, 10ms, [&](int) { ASSERT_LE(std::ranges::count_if(seats, in_charge), 1) << death; });
+        const auto holder = std::ranges::find_if(seats, in_charge);
+        ASSERT_NE(holder, seats.end());
+        (*holder)->running = false;
+    }
+}
+
+INSTANTIATE_TEST_SUITE_P(RoundTripMs, Distant, testing::Values(500, 600, 700, 800));
+
+TEST_F(Budgets, KnownIssueAControllerWhoseAnswersTakeNearlyASecondMarksASlowSensor) {
     directory.flows[number(pressure)].spec.deadline = 2s;
-    wire_lag = 800ms;
+    wire_lag = 900ms;
     Seat& seat = add({pressure});
     repeat(100, 1s, [&](int) { sample(pressure); });
     ASSERT_GE(seat.readings.size(), 95);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seat.state(pressure), FlowState::admitted), "state");
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(seat.marks(pressure).empty()), "marks");
 }
 
 TEST_F(Budgets, OneLostGatewayOfThreeKeepsNoFlowOut) {
@@ -800,6 +892,35 @@ TEST_F(CalmAcrossRestarts, APlannedExitIsNotChargedForAnAlarm) {
     }
 }
 
+TEST_F(CalmAcrossRestarts, APlannedExitCostsOnlyTheReadingThatMayBeOnItsWay) {
+    directory.flows[number(pressure)].spec.q = 0.99;
+    Seat* seat = &start();
+    for (int restarts = 1; restarts <= 4; ++restarts) {
+        sample(pressure);
+        run_for(200ms);
+        wind_up(*seat);
+        seat->running = false;
+        run_for(250ms);
+        calm(15);
+        seat = &add({pressure});
+        calm(5);
+        report(static_cast<std::uint16_t>(next_serial[pressure]));
+        calm(10);
+        ASSERT_EQ(seat->state(pressure), FlowState::admitted) << restarts;
+        EXPECT_EQ(left(*seat, pressure), 20 - restarts);
+    }
+}
+
+TEST_F(CalmAcrossRestarts, ReadingsThatWereLostBeforeAPlannedExitAreCharged) {
+    Seat& first = start();
+    repeat(5, 250ms, [&](int) { sample(pressure, std::nullopt); });
+    wind_up(first);
+    Seat& second = succeed(first);
+    report(225);
+    calm(1);
+    EXPECT_THAT(left(second, pressure), testing::AllOf(testing::Ge(100 - 7), testing::Le(100 - 5)));
+}
+
 TEST_F(CalmAcrossRestarts, AnAlarmThatBeganUnheardBeforeAPlannedExitIsCharged) {
     Seat& first = start();
     readings(7, std::nullopt);
@@ -821,18 +942,65 @@ TEST_F(CalmAcrossRestarts, AReportRefundsAnAlarmAfterTheAdmission) {
     calm(1);
     EXPECT_EQ(left(second, pressure), 100 - 9);
     wind_up(second);
-    EXPECT_EQ(left(succeed(second), pressure), 100 - 18);
+    EXPECT_EQ(left(succeed(second), pressure), 100 - 9 - 7);
 }
 
-TEST_F(CalmAcrossRestarts, KnownIssueAMissBeforeTheReportKeepsTheChargeForAnAlarm) {
+TEST_F(CalmAcrossRestarts, AReportRefundsAnAlarmAndKeepsAMissOfTheNewController) {
     Seat& second = succeed(start());
     sample(pressure, std::nullopt);
     run_for(250ms);
     calm(5);
     report(241);
     calm(1);
-    ASSERT_LE(left(second, pressure), 100 - 10);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(left(second, pressure), 100 - 10), "second");
+    EXPECT_EQ(left(second, pressure), 100 - 10);
+}
+
+TEST_F(CalmAcrossRestarts, AReportRefundsTheAlarmsOfTwoDeaths) {
+    succeed(start()).running = false;
+    calm(15);
+    Seat& third = add({pressure});
+    calm(20);
+    ASSERT_NE(third.state(pressure), FlowState::admitted);
+    report(360);
+    calm(10);
+    EXPECT_EQ(left(third, pressure), 100 - 2 * 9);
+    EXPECT_EQ(third.state(pressure), FlowState::admitted);
+}
+
+TEST_F(CalmAcrossRestarts, KnownIssueAPlannedExitIsChargedThoughNothingMissed) {
+    Seat& first = start();
+    sample(pressure);
+    run_for(20ms);
+    wind_up(first);
+    first.running = false;
+    run_for(250ms);
+    Seat& second = start();
+    report(161);
+    calm(1);
+    ASSERT_GE(left(second, pressure), 99);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(left(second, pressure), 100), "second");
+}
+
+TEST_F(CalmAcrossRestarts, AReportRefundsAnAlarmToAPrimaryAndItsStandby) {
+    start().running = false;
+    calm(15);
+    Seat& standby = add({pressure}, {.role = ControllerRole::standby});
+    Seat& primary = start();
+    ASSERT_EQ(left(standby, pressure), 100 - 41);
+    report(220);
+    calm(1);
+    EXPECT_EQ(left(primary, pressure), 100 - 9);
+    EXPECT_EQ(left(standby, pressure), 100 - 9);
+}
+
+TEST_F(Takeover, KeepsTheMissesOfAPrimaryThatRunsOnThroughAReport) {
+    standby.controller.take_over(valve);
+    readings(200);
+    const int before = left(standby, pressure);
+    ASSERT_LE(before, 62);
+    report(1000);
+    readings(1);
+    EXPECT_EQ(left(standby, pressure), before);
 }
 
 /// A calm sensor whose whole budget an unheard alarm could spend.

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "controller/bench.hpp"
+#include "punctual/controller/delivery/pause_watch.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -107,10 +108,34 @@ TEST_F(SpentInAnAlarm, ASensorWaitsForTheBudgetOfItsNextAlarm) {
     EXPECT_EQ(status.cause, Cause::budget_spent);
 }
 
-TEST_F(SpentInAnAlarm, KnownIssueAfterAGatewaysReturnAShortStallOverdrawsWhatIsLeft) {
+TEST_F(SpentInAnAlarm, AStallOfTheControllerIsNoGatewaysReturn) {
+    seat->running = false;
+    readings(6);
+    seat->running = true;
+    readings(100);
+    EXPECT_EQ(seat->controller.status(pressure).cause, Cause::budget_spent);
+}
+
+TEST_F(SpentInAnAlarm, OneThatAGatewaysReturnLetBackIsMarkedAsItsNextAlarmBegins) {
     gateways[2].running = true;
     readings(40);
-    alarm(40);
+    ASSERT_EQ(seat->state(pressure), FlowState::admitted);
+    alarm(10);
+    EXPECT_EQ(seat->controller.status(pressure).cause, Cause::budget_spent);
+}
+
+TEST_F(SpentInAnAlarm, OneWhoseMissesHaveAgedSinceThenKeepsItsPromiseInAnAlarm) {
+    gateways[2].running = true;
+    readings(2000);
+    seat->statuses.clear();
+    alarm(400);
+    EXPECT_TRUE(seat->statuses.empty());
+    EXPECT_EQ(seat->state(pressure), FlowState::admitted);
+}
+
+TEST_F(SpentInAnAlarm, KnownIssueAfterAGatewaysReturnAnAlarmThatBeginsInAStallOverdrawsWhatIsLeft) {
+    gateways[2].running = true;
+    readings(40);
     ASSERT_EQ(seat->state(pressure), FlowState::admitted);
     const int left = seat->controller.status(pressure).budget_left;
     const std::size_t handed_over = seat->readings.size();
@@ -163,24 +188,64 @@ TEST_F(Marks, KnownIssueALossOfAThirdThatNoHopSeesIsMarkedLate) {
     EXPECT_NONFATAL_FAILURE(EXPECT_LE(took, 2s), "took");
 }
 
-TEST_F(Marks, KnownIssueAFlowThatHasUsedUpItsAllowanceStaysOutForOverAMinute) {
-    spec.period = spec.min_period = 100ms;
-    spec.q = 0.9;
-    Seat& seat = add({pressure});
-    const auto await_admission = [&] {
-        const Instant from = now;
-        while (seat.state(pressure) != FlowState::admitted && now < from + 300s) readings(1);
-        return now - from;
-    };
-    for (int outage = 0; outage < 4; ++outage) {
-        await_admission();
-        readings(30, std::nullopt);
+/// Four outages of 3 s, each as soon as the flow is admitted, then 20 s of calm and a fifth.
+struct FiveOutages : Marks {
+    FiveOutages() {
+        spec.period = spec.min_period = 100ms;
+        spec.q = 0.9;
     }
-    readings(200);
-    readings(30, std::nullopt);
-    const Duration out_for = await_admission();
-    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+
+    Duration stays_out_after(const std::function<void()>& outage) {
+        Seat& seat = add({pressure});
+        const auto await_admission = [&] {
+            const Instant from = now;
+            while (seat.state(pressure) != FlowState::admitted && now < from + 300s) readings(1);
+            EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+            return now - from;
+        };
+        for (int i = 0; i < 4; ++i) {
+            await_admission();
+            outage();
+        }
+        readings(200);
+        outage();
+        return await_admission();
+    }
+};
+
+TEST_F(FiveOutages, ASensorThatFrozeIsBackWithinAMinute) {
+    EXPECT_LE(stays_out_after([&] { run_for(3s); }), 60s);
+}
+
+TEST_F(FiveOutages, ASensorThatRestartedIsBackWithinAMinute) {
+    const auto restart = [&] {
+        run_for(3s);
+        next_serial[pressure] = (next_serial[pressure] / serial_block + 1) * serial_block;
+    };
+    EXPECT_LE(stays_out_after(restart), 60s);
+}
+
+TEST_F(FiveOutages, KnownIssueOneWhosePathFailedStaysOutForOverAMinute) {
+    const Duration out_for = stays_out_after([&] { readings(30, std::nullopt); });
     EXPECT_NONFATAL_FAILURE(EXPECT_LE(out_for, 60s), "out_for");
+}
+
+TEST(PauseWatch, NeitherLossNorANewBlockNorASlowSenderIsAStop) {
+    const FlowSpec spec{.period = 100ms, .min_period = 50ms};
+    control::PauseWatch watch;
+    Serial serial = serial_block - 50;
+    Instant sent{1s};
+    const auto next = [&](Serial readings, Duration gap) {
+        return watch.on_reading(serial += readings, sent += gap, spec);
+    };
+    EXPECT_FALSE(next(1, 100ms));
+    EXPECT_FALSE(next(1, 100ms));
+    EXPECT_FALSE(next(30, 3s));
+    EXPECT_FALSE(next(60, 3s));
+    EXPECT_FALSE(next(600, 63s));
+    EXPECT_TRUE(next(2, 3s));
+    EXPECT_FALSE(next(1, 1s));
+    EXPECT_FALSE(next(3, 3s));
 }
 
 TEST_F(Marks, KnownIssueAHeartbeatThatStandsForASecondAtARelayMakesItsDeviceSilent) {

@@ -226,9 +226,19 @@ TEST_F(RefutedForecast, MarksAgainOnceTheFlowMisses) {
     EXPECT_EQ(seat.marks(pressure).size(), 2);
 }
 
-TEST_F(RefutedForecast, KnownIssueMarksNothingWhenItGetsMuchWorse) {
+TEST_F(RefutedForecast, MarksAgainWhenItGetsMuchWorseUntilThatIsRefutedToo) {
     run_under(2, 200ms);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seat.marks(pressure).size(), 2), "marks");
+    EXPECT_EQ(seat.marks(pressure).size(), 2);
+    run_under(10, 200ms);
+    EXPECT_EQ(seat.state(pressure), FlowState::degraded);
+    run_under(60, 200ms);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+    EXPECT_EQ(seat.marks(pressure).size(), 2);
+}
+
+TEST_F(RefutedForecast, MarksNothingWhileItOnlyWavers) {
+    run_under(10, 160ms);
+    EXPECT_EQ(seat.marks(pressure).size(), 1);
 }
 
 TEST_F(Status, ASuccessorAnswersOnlyForWhatWasSentBeforeAMark) {

@@ -18,6 +18,8 @@ constexpr int rounds_at_once = 4;
 constexpr Duration rest_between_rounds = 1ms;
 // After a listener has taken this long, it is worth looking through all the notices that wait.
 constexpr Duration blocking = 1ms;
+// After a break, the gateways' answers come one after another.
+constexpr Duration all_answer_within = 1s;
 
 template <class Message>
 void send_dated(control::Surroundings& around, std::size_t copies, Message& message) {
@@ -275,11 +277,13 @@ void Controller::Logic::beat() {
     review_gateways();
     const auto answering = std::ranges::count_if(around.gateways.all(),
                                                  [&](const GatewayLink& link) { return link.answering(around.now); });
-    if (answering > std::exchange(answering_, answering)) {
-        // A gateway has come. There are new paths, and it may have missed checkpoints, or bring another controller.
-        flows.pardon_all();
-        flows.save_all();
-    }
+    // Gateways that only this controller has missed, in a stall or a break of its own, bring no new paths.
+    const bool listening = around.gateways.listening_since(around.now) <= around.now - all_answer_within;
+    const bool new_paths = listening && answering > std::exchange(answering_while_listening_, answering);
+    const bool has_come = answering > std::exchange(answering_, answering);
+    if (has_come || (new_paths && around.now > around.started + control::notice)) flows.pardon_all(new_paths);
+    // It may have missed checkpoints, or bring another controller.
+    if (has_come) flows.save_all();
     history.poll(around.now);
     if (const auto other = around.gateways.other_lists(around.now)) put_in_force(*other);
     send_proposal();

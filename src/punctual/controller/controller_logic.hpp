@@ -81,7 +81,8 @@ private:
     control::ClaimOrder claim_order_;
     control::LastWords last_words_;
     std::uint64_t claims_sent_ = 0;
-    std::ptrdiff_t answering_ = 0;    ///< Gateways, at the last beat.
+    std::ptrdiff_t answering_ = 0;  ///< Gateways, at the last beat.
+    std::ptrdiff_t answering_while_listening_ = 0;
     Instant majority_since_ = never;  ///< Since when one has answered at every beat.
     bool has_been_away_ = false;
     Instant reviewed_takeover_ = control::long_ago;

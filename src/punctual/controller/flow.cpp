@@ -77,6 +77,13 @@ void Flow::forget_relapses() {
     trial_.forget();
 }
 
+void Flow::on_device_stopped(Instant after) {
+    // A promise since then belongs to the stretch that followed.
+    if (admission_.state() != FlowState::degraded || admission_.admitted_from() > after) return;
+    stretches_.clear();
+    save();
+}
+
 void Flow::change(const FlowSpec& wanted) {
     change_waiting_ = obstacle(wanted);
     wanted_.reset();
@@ -145,7 +152,8 @@ void Flow::judge(Lookout& lookout) {
         if (std::exchange(was, admission_.admitted())) {
             on_marked();
         } else if (was) {
-            marked_ = pardoned_ = false;
+            calm_only_ = std::exchange(pardoned_, false);
+            marked_ = false;
             ready_until_ = long_ago;
             test_.restart();
             ledger_.admitted(around_.now, trial_.earned());
@@ -189,7 +197,8 @@ Cause Flow::await_escrow(Lookout& lookout) {
         around_.checkpoint_awaited = true;
     }
     if (escrow_.room(false) > 0 && !around_.gateways.custodians(around_.now).empty()) return Cause::none;
-    ready_until_ = around_.now + stays_ready;
+    // A slow flow is ready only while its news is fresh, and a distant gateway's answer may come between such times.
+    ready_until_ = std::max(around_.now + stays_ready, lease_.end());
     return around_.saving_since != never && lookout.passed(around_.saving_since + cut_off_after) ? Cause::no_replica
                                                                                                  : Cause::on_trial;
 }
@@ -223,9 +232,12 @@ Cause Flow::own_trouble(Lookout& lookout) {
     if (failing_over) test_.restart();
     const Cause verdict = path_.trouble(lookout, spec_.direction, admitted, failing_over);
     if (verdict == Cause::no_route && admission_.state() == FlowState::pending) warnings_.await_path(around_.now);
+    if (admitted && is_forecast(verdict) && pace_.last() > telling_pace && path_.has_leapt()) path_.believe();
     if (verdict != Cause::none && !refutes(verdict)) return verdict;
     if (warnings_.at_bad_hop(lookout, silence_.accounted_until(), around_.config.lateness)) return Cause::weak_link;
-    if (budget_left() < (admitted ? 1 : reserve(budget_))) return Cause::budget_spent;
+    calm_only_ = calm_only_ && admitted && budget_left() < reserve(budget_);
+    const bool needs_reserve = !admitted || (calm_only_ && pace_.declared() < spec_.period);
+    if (budget_left() < (needs_reserve ? reserve(budget_) : 1)) return Cause::budget_spent;
     if (may_overdraw(lookout)) return overdraws_by_its_rate() ? Cause::over_rate : Cause::budget_spent;
     return admitted && misses_too_often(lookout) ? Cause::missing : Cause::none;
 }
@@ -345,7 +357,7 @@ void Flow::follow_pace(Instant sent, std::int64_t messages) {
 }
 
 void Flow::count_on_time(Instant sent, Duration delay) {
-    path_.on_time(spec_.q);
+    path_.on_time(spec_.q, admission_.admitted());
     add_to_window(1, 0);
     delays_.add(around_.now, spec_, delay);
     if (admission_.promised(sent)) {
@@ -402,7 +414,6 @@ void Flow::refund(std::int64_t position, std::int64_t misses) {
 void Flow::add_to_window(std::int64_t messages, std::int64_t misses) {
     const int before = window_.misses();
     window_.add(messages, misses);
-    has_missed_ = has_missed_ || misses > 0;
     escrow_.on_missed(misses);
     if (past_.on_messages(messages) || misses > 0 || window_.misses() != before) save();
 }
@@ -535,7 +546,8 @@ std::optional<wire::Checkpoint> Flow::take_checkpoint(std::uint64_t batch) {
     stamp_ = saving.own.stamp;
     account_changed_ = false;
     escrow_.on_sent(batch, open);
-    return wire::Checkpoint{spec_.id, *serial, encoded(saving)};
+    // A serial of a valve has one writer, and each checkpoint of a sensor has a new serial.
+    return wire::Checkpoint{spec_.id, *serial, encoded(saving), spec_.direction == Direction::down ? batch : 0};
 }
 
 void Flow::inherit_ledger(const SavedBudget& saved) {

@@ -40,6 +40,8 @@ public:
     void set_change_refused(std::string why) { change_refused_ = std::move(why); }
     /// The plant has changed, so the flow's relapses are not held against it.
     void pardon();
+    /// The same for a change that mends no path, and so leaves the budget that a return needs as it is.
+    void forget_relapses();
 
     virtual void on_arrival(Address gateway, const Arrival& arrival) = 0;
     virtual void on_proof(const Proof& proof) = 0;
@@ -128,6 +130,8 @@ protected:
     void take_back(Instant sent, bool promised);
     /// This many of the misses that were counted at `position` in the window never happened.
     void refund(std::int64_t position, std::int64_t misses);
+    /// The device froze or restarted at some time after this. For `relapsing`, that is a change.
+    void on_device_stopped(Instant after);
     /// Takes on the ledger and the stretches of a controller that had the flow before.
     void inherit_ledger(const SavedBudget& saved);
     /// Call it for every checkpoint.
@@ -145,8 +149,6 @@ protected:
     [[nodiscard]] int budget_left() const { return budget_ - spent(); }
     /// Whether it has been pardoned during its present mark.
     [[nodiscard]] bool pardoned() const { return pardoned_; }
-    /// Whether this controller has ever counted a promised miss of its own.
-    [[nodiscard]] bool has_missed() const { return has_missed_; }
     [[nodiscard]] std::uint64_t stamp() const { return stamp_; }
 
     [[nodiscard]] Surroundings& around() const { return around_; }
@@ -179,7 +181,6 @@ private:
     /// The allowance without which news could not come in time to keep the flow admitted.
     [[nodiscard]] int least_allowance() const;
     void on_marked();
-    void forget_relapses();
     /// Whether a flow that is not promised, and has this trouble, should use only air that no other flow needs.
     bool is_spare(Lookout& lookout, Cause trouble) const;
     void review_grant();
@@ -201,7 +202,7 @@ private:
     bool forced_ = false;
     bool marked_ = false;  ///< Its last promise ended in a mark, which leaves aside the misses that are found later.
     bool pardoned_ = false;
-    bool has_missed_ = false;
+    bool calm_only_ = false;  ///< A pardon let it back, and it has not had the budget for an alarm's outage since.
     Admission admission_;
     Lease lease_;
     MissWindow window_;

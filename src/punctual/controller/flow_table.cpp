@@ -27,7 +27,7 @@ void FlowTable::set_directory(const Directory& directory) {
         }
     }
     // A repeater may have been added, or load taken off.
-    pardon_all();
+    pardon_all(true);
 }
 
 void FlowTable::list(const FlowSpec& spec) {
@@ -59,7 +59,7 @@ void FlowTable::on_checkpoint(const wire::Checkpoint& checkpoint) {
         found->on_checkpoint(checkpoint);
         review(*found);
     } else if (wire::Checkpoint& kept = unlisted_[{checkpoint.flow, !checkpoint.state.empty()}];
-               checkpoint.next_serial >= kept.next_serial) {
+               !checkpoint.precedes(kept)) {
         kept = checkpoint;
     }
 }
@@ -144,9 +144,9 @@ void FlowTable::on_return() {
     }
 }
 
-void FlowTable::pardon_all() {
+void FlowTable::pardon_all(bool new_paths) {
     for (Slot& slot : slots_) {
-        if (slot.flow) slot.flow->pardon();
+        if (slot.flow) new_paths ? slot.flow->pardon() : slot.flow->forget_relapses();
     }
     review_all();
 }

@@ -20,6 +20,12 @@ constexpr Duration refusal_life = 2s;
 // A gateway that has just started has this long to learn of a change from its peers.
 constexpr Duration catch_up_time = 2s;
 
+/// The time of a new answer to the beat of `answered`, but for the delay of a long wire. A stale one counts for
+/// nothing.
+Instant as_if_near(Instant now, Instant answered, Instant before) {
+    return now < answered + ready_lease ? std::max(answered, now - short_wire) : before;
+}
+
 }  // namespace
 
 void GatewayLinks::add(Instant now, LinkId link, Address gateway, wire::Hello hello) {
@@ -97,8 +103,9 @@ bool GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     if (pulse.life) lives_[from.gateway] = pulse.life;
     // A pulse may have lain in a socket. It is only as fresh as the beat of ours that it answers.
     const Instant answered = from.clock.answered().value_or(long_ago);
-    if (now - answered_ > listening_gap) listening_since_ = now;
+    if (now - heard_ > listening_gap) listening_since_ = now;
     if (now - answered_ > ready_lease) back_at_ = now;
+    if (answered > answered_) heard_ = as_if_near(now, answered, heard_);
     answered_ = std::max(answered_, answered);
     if (pulse.ready && from.gave_checkpoints) answered_ready_ = std::max(answered_ready_, answered);
     forget_past_if_away(now);
@@ -112,7 +119,7 @@ bool GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     std::ranges::nth_element(answers_, last_of_majority);
     if (*last_of_majority <= majority_answered_) return false;
     const bool was_away = now >= std::exchange(majority_answered_, *last_of_majority) + ready_lease;
-    if (now < majority_answered_ + ready_lease) majority_heard_ = std::max(majority_answered_, now - short_wire);
+    majority_heard_ = as_if_near(now, majority_answered_, majority_heard_);
     return was_away;
 }
 
@@ -216,7 +223,7 @@ const GatewayLink* GatewayLinks::troubled(Instant now) const {
 }
 
 Instant GatewayLinks::listening_since(Instant now) const {
-    return now - answered_ > listening_gap ? never : listening_since_;
+    return now - heard_ > listening_gap ? never : listening_since_;
 }
 
 }  // namespace punctual::control

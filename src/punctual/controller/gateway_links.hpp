@@ -76,6 +76,8 @@ public:
     [[nodiscard]] std::vector<LinkId> custodians(Instant now) const;
     /// A majority has answered beats that were sent no earlier than this.
     [[nodiscard]] Instant majority_answered() const { return majority_answered_; }
+    /// By how much the last answer was slower than one by a short wire can be.
+    [[nodiscard]] Duration long_wire() const { return std::max(heard_ - answered_, 0us); }
     /// It has had the checkpoints of enough whole gateways to have met every one that was ever kept, and has not been
     /// without a majority since.
     [[nodiscard]] bool has_read_past() const { return has_read_past_; }
@@ -140,6 +142,7 @@ private:
     Instant lost_at_ = long_ago;
     Instant first_lost_at_ = long_ago;  ///< Of losses that each came while `lost_one`.
     Instant answered_ = long_ago;
+    Instant heard_ = long_ago;  ///< The same, but for the delay of a long wire.
     Instant answered_ready_ = long_ago;
     Instant back_at_ = long_ago;
     Instant listening_since_ = never;

@@ -13,7 +13,7 @@ constexpr int random_bits = 16;
 // Six claims in a row are missing, which leaves 400 ms of the second that a takeover may take.
 constexpr Duration claim_life = 600ms;
 // Time for a new holder's first claim to be heard.
-constexpr Duration turn = 150ms;
+constexpr Duration short_turn = 150ms;
 // A rival that is known only through the valve shows itself no more often than the valve is heard.
 constexpr Duration unheard_rival_life = 2500ms;
 
@@ -50,10 +50,11 @@ void Charge::on_valve(Instant now, Serial next_serial) {
     if (fenced || (rival_at_work && term_of(next_serial) != claimed_term_)) rival_until_ = now + unheard_rival_life;
 }
 
-bool Charge::vacant(Lookout& lookout, Instant listening_since, const Others& others) const {
+bool Charge::vacant(Lookout& lookout, Instant listening_since, const Others& others, Duration long_wire) const {
     if (listening_since == never) return false;
+    const Duration turn = short_turn + 2 * long_wire;
     // One that has only begun to listen goes last, and of the rest the lowest instance first.
-    const std::optional<std::uint64_t> lowest = others.lowest_heard_since(lookout.now() - 2 * turn);
+    const std::optional<std::uint64_t> lowest = others.lowest_heard_since(lookout.now() - 2 * short_turn);
     const Instant after_rival = rival_until_ + (lowest && *lowest < instance_ ? turn : 0us);
     const Instant after_listening = listening_since + claim_life + (lowest ? 2 * turn : 0us);
     // Who is heard may have changed by the earliest that the valve can be free.

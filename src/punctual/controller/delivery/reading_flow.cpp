@@ -98,8 +98,10 @@ void ReadingFlow::on_proof(const Proof& proof) {
     if (proof.steady_from) steady_ = {*proof.steady_from, proof.next_serial};
     if (proof.steady_readings > 0) steady_run_ = {proof.next_serial - proof.steady_readings, proof.next_serial};
     if (proof.path || proof.steady_from) settle_estimates();
-    if (proof.path && succession_.on_report(proof.sent_after, [&](Serial from) { return shows_calm(proof, from); }))
+    if (proof.path) {
+        succession_.on_report(proof.sent_after, [&](Serial from) { return shows_calm(proof, from); });
         refund_inherited();
+    }
     // A successor can rule an alarm out only if no short gap has followed the checkpoint.
     if (proof.path && may_speed_up() && may_promise() && saved_from_ + proof.steady_readings < proof.next_serial)
         save();
@@ -172,11 +174,10 @@ void ReadingFlow::settle_estimates() {
 }
 
 void ReadingFlow::refund_inherited() {
-    // A window does not say whose its misses are, so it can be taken anew only while none is this controller's.
-    if (!admission().has_promised() || has_missed()) return;
-    MissWindow inherited = succession_.worst();
-    if (inherited.misses() >= window().misses()) return;
-    window() = std::move(inherited);
+    if (!admission().has_promised() || window().misses() == window().own_misses()) return;
+    MissWindow refunded = window().own_on_top_of(succession_.owed_for_others());
+    if (refunded.misses() >= window().misses()) return;
+    window() = std::move(refunded);
     save();
 }
 
@@ -234,9 +235,11 @@ void ReadingFlow::settle(Lookout& lookout) {
 }
 
 void ReadingFlow::follow_exit(Lookout& lookout) {
-    // A program that runs on after all must answer for alarms again.
+    // A program that runs on after all must answer for a whole lease again.
     const bool leaving = around().last_receipt != never && !lookout.passed(around().last_receipt + notice);
-    if (std::exchange(leaving_, leaving) != leaving && may_speed_up() && may_promise()) save();
+    if (leaving == left_.has_value()) return;
+    left_ = leaving ? std::optional(Between{settled_until_, around().now}) : std::nullopt;
+    if (may_promise()) save();
 }
 
 bool ReadingFlow::is_settled(const Offered& offered, Lookout& lookout) const {
@@ -268,6 +271,8 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
         told_of_gap(arrival.sent_after, longest_gap);
     skip_to(arrival.serial, sent, Witness::reading);
     last_arrived_ = arrival.sent_after;
+    if (const auto stopped = pauses_.on_reading(arrival.serial, arrival.sent_after, spec()))
+        on_device_stopped(*stopped);
     // A promised reading may be missed, but none that was sampled after closing may be handed over.
     if (now > expires || (!is_open() && arrival.sent_after + arrival.uncertainty > admission().since())) {
         around().drops.on_drop(arrival.flow, DropReason::late_at_handover);
@@ -459,10 +464,20 @@ Instant ReadingFlow::silent_too_long_at() const { return settled_until_ + pace()
 
 std::int64_t ReadingFlow::many_waiting() const { return waiting_.size() > briefly_waiting ? std::ssize(waiting_) : 0; }
 
+std::int64_t ReadingFlow::before_exit(Duration spacing) const {
+    if (!left_) return window_messages;
+    // An alarm's first reading may come at once.
+    const int at_once = spacing < pace().declared() ? 1 : 0;
+    const Duration closest = spacing == spec().min_period ? fastest_pace() : spacing;
+    const Duration open = std::max(left_->latest - left_->earliest, 0us);
+    return std::min(open / scaled(closest, untold_gap) + 1 + at_once, window_messages);
+}
+
 Unsaved ReadingFlow::unsaved() const {
     // An alarm may have begun unheard, and may be why it was marked.
     const bool marked = admission().state() == FlowState::degraded && !may_promise();
-    const bool unheard = marked || std::min(around().now, admission().admitted_until()) >= silent_too_long_at();
+    const Instant promised_until = std::min(left_ ? left_->latest : around().now, admission().admitted_until());
+    const bool unheard = marked || promised_until >= silent_too_long_at();
     return unsaved_at(unheard ? spec().min_period : pace().declared());
 }
 
@@ -472,7 +487,7 @@ Unsaved ReadingFlow::unsaved_at(Duration spacing) const {
     const std::int64_t before_mark =
         may_promise() ? window_messages : (admission().admitted_until() - settled_until_) / fastest_pace() + 2;
     const auto lost_in = [&](Duration silence) {
-        return static_cast<int>(std::min({window_messages, silence / spacing + 1 + many_waiting(), before_mark}));
+        return static_cast<int>(std::min({before_exit(spacing), silence / spacing + 1 + many_waiting(), before_mark}));
     };
     return {lost_in(notice),
             lost_in(around().now < settled_until_ + usual_silence ? usual_silence + beat_period : notice)};
@@ -480,15 +495,11 @@ Unsaved ReadingFlow::unsaved_at(Duration spacing) const {
 
 std::optional<Serial> ReadingFlow::complete(SavedBudget& saving) {
     // A new life's first reading may come at once.
-    saving.own.if_calm =
-        static_cast<std::uint16_t>(std::min(notice / pace().declared() + 2 + many_waiting(), window_messages));
-    if (may_speed_up()) {
-        // A planned exit ends the promise now, and not with the lease.
-        const std::int64_t before_exit =
-            leaving_ && next_ ? std::max(around().now - settled_until_, 0us) / fastest_pace() + 2 : window_messages;
-        saving.own.if_alarm = static_cast<std::uint16_t>(
-            std::min<std::int64_t>({unsaved_at(spec().min_period).if_cut_off, budget(), before_exit}));
-    }
+    saving.own.if_calm = static_cast<std::uint16_t>(
+        std::min(notice / pace().declared() + 2 + many_waiting(), before_exit(pace().declared())));
+    if (may_speed_up())
+        saving.own.if_alarm = static_cast<std::uint16_t>(std::min(unsaved_at(spec().min_period).if_cut_off, budget()));
+    saving.own.own_misses = static_cast<std::uint16_t>(window().own_misses());
     saved_from_ = next_.value_or(0);
     return succession_.complete(saving, saved_from_);
 }

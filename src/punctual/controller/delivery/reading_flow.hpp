@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/controller/delivery/pause_watch.hpp"
 #include "punctual/controller/flow.hpp"
 #include "punctual/controller/standby/succession.hpp"
 
@@ -74,10 +75,12 @@ private:
     [[nodiscard]] bool shows_calm(const Proof& report, Serial from) const;
     /// From when a silence may hide the start of an alarm that a checkpoint has to allow for.
     [[nodiscard]] Instant silent_too_long_at() const;
-    /// A report has lowered what the controllers before this one are charged.
+    /// A report, to this controller or to another, may have lowered what the controllers before this one are charged.
     void refund_inherited();
     /// Saves when a planned exit begins, and again if it does not come.
     void follow_exit(Lookout& lookout);
+    /// The most readings this far apart that a planned exit has left open.
+    [[nodiscard]] std::int64_t before_exit(Duration spacing) const;
     /// As `unsaved`, if readings are this far apart.
     [[nodiscard]] Unsaved unsaved_at(Duration spacing) const;
     /// The readings that wait behind a gap, if they are enough to be worth a checkpoint.
@@ -133,8 +136,10 @@ private:
     std::vector<Estimate> estimates_;
     std::optional<Steady> steady_;
     SteadyRun steady_run_;
+    PauseWatch pauses_;
     Serial saved_from_ = 0;  ///< `next_`, as of the last checkpoint.
-    bool leaving_ = false;   ///< The controller is about to exit as planned.
+    /// While the controller is about to exit as planned: the last of its promise, which was not settled as it ended.
+    std::optional<Between> left_;
     Succession succession_{around()};
 };
 

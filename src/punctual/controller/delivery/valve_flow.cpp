@@ -126,10 +126,10 @@ void ValveFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
     const bool news = accounts_.merge(*saved, around().config.instance);
     // Gateways keep only the checkpoint of the controller in charge, so that one has to hold every account.
     if (news && charge_.held()) save();
-    if (charge_.held() ||
-        checkpoint.next_serial < std::max(reached_, predecessor_ ? std::optional(predecessor_->first) : std::nullopt))
+    if (charge_.held() || checkpoint.next_serial < reached_ ||
+        (predecessor_ && checkpoint.precedes(predecessor_->first)))
         return;
-    predecessor_ = {checkpoint.next_serial, *saved};
+    predecessor_ = {checkpoint, *saved};
     on_own_account(copy_in(*saved, around().config.instance));
 }
 
@@ -230,11 +230,12 @@ bool ValveFlow::may_take(Lookout& lookout) const {
     if (charge_.held() || around().observer() || around().last_receipt != never ||
         !around().gateways.serve(around().now))
         return false;
-    const bool may =
-        around().config.role == ControllerRole::primary || lookout.passed(around().started + standby_courtesy);
-    return insisting()
-               ? has_listened(lookout)
-               : may && charge_.vacant(lookout, around().gateways.listening_since(around().now), around().others);
+    const Duration long_wire = around().gateways.long_wire();
+    const bool may = around().config.role == ControllerRole::primary ||
+                     lookout.passed(around().started + standby_courtesy + 2 * long_wire);
+    const Instant listening_since = around().gateways.listening_since(around().now);
+    return insisting() ? has_listened(lookout)
+                       : may && charge_.vacant(lookout, listening_since, around().others, long_wire);
 }
 
 void ValveFlow::review_charge(Lookout& lookout) {
@@ -254,9 +255,10 @@ void ValveFlow::review_charge(Lookout& lookout) {
 
 void ValveFlow::take_charge() {
     if (predecessor_) {
-        const auto& [serial, saved] = *predecessor_;
-        accounts_.age_by_writer(saved.own.writer, charge_.sent_since(serial));
-        window().add(charge_.sent_since(serial), 0);
+        const auto& [checkpoint, saved] = *predecessor_;
+        const std::int64_t sent_since = charge_.sent_since(checkpoint.next_serial);
+        accounts_.age_by_writer(saved.own.writer, sent_since);
+        window().add(sent_since, 0);
         inherit_ledger(saved);
         predecessor_.reset();
     }
@@ -344,7 +346,8 @@ int ValveFlow::reserve(int budget) const {
 
 Unsaved ValveFlow::unsaved() const {
     if (!may_promise()) return {at_risk(), at_risk()};
-    const int in_flight = std::max(at_risk(), usually_in_flight);
+    const auto on_the_wire = static_cast<int>(around().gateways.long_wire() / pace().declared());
+    const int in_flight = std::max(at_risk(), usually_in_flight + on_the_wire);
     const auto while_cut_off = static_cast<int>(time_to_save / pace().declared() + 1);
     return {in_flight + std::max(least_while_cut_off, while_cut_off), in_flight};
 }

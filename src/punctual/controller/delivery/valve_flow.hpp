@@ -90,7 +90,7 @@ private:
     Accounts accounts_{Direction::down};
     std::int64_t aged_since_saving_ = 0;  ///< By the commands of other controllers.
     /// The checkpoint of the last other controller to have been in charge, until this one is.
-    std::optional<std::pair<Serial, SavedBudget>> predecessor_;
+    std::optional<std::pair<wire::Checkpoint, SavedBudget>> predecessor_;
     std::string rival_name_;
     wire::Claim rival_claim_;
     Instant rival_heard_ = long_ago;

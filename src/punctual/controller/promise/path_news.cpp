@@ -11,6 +11,8 @@ constexpr Duration verdict_life = 2500ms;
 // Messages under a forecast earn and cost as they do in the ledger. At 1 they have refuted it, and they keep enough
 // more to pay for one miss.
 constexpr double most_credit = 2;
+// A bound that is higher by no more than this is the same forecast.
+constexpr double bound_wavers = 1.25;
 
 }  // namespace
 
@@ -59,8 +61,16 @@ void PathNews::on_sign_of_life(Instant at) {
     if (at > verdict_at_ + verdict_life) cause_ = Cause::none;
 }
 
-void PathNews::on_time(double q) {
-    if (is_forecast(cause_)) credit_ = std::min(credit_ + 1 - q, most_credit);
+void PathNews::on_time(double q, bool admitted) {
+    if (!is_forecast(cause_)) return;
+    // Under a promise, one message that gets through must not vouch for a bound that has leapt.
+    if (report_ && report_->bound && (!admitted || !refuted()))
+        refuted_bound_ = std::max(credit_ > 0 ? refuted_bound_ : 0us, *report_->bound);
+    credit_ = std::min(credit_ + 1 - q, most_credit);
+}
+
+bool PathNews::has_leapt() const {
+    return report_ && refuted_bound_ > 0us && report_->bound > scaled(refuted_bound_, bound_wavers);
 }
 
 void PathNews::missed(std::int64_t count) { credit_ = std::max(0.0, credit_ - static_cast<double>(count)); }

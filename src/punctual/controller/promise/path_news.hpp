@@ -26,10 +26,14 @@ public:
     void on_sign_of_life(Instant at);
 
     /// Keeps the score of forecasts against the flow's messages.
-    void on_time(double q);
+    void on_time(double q, bool admitted);
     void missed(std::int64_t count);
     /// Whether 1 / (1 - q) messages have been on time in spite of forecasts, in whatever spells those held.
     [[nodiscard]] bool refuted() const { return credit_ >= 1; }
+    /// Whether the bound is now much higher than those under which they were.
+    [[nodiscard]] bool has_leapt() const;
+    /// The forecast has to be refuted anew.
+    void believe() { credit_ = 0; }
 
     /// An admitted flow is given a moment for the verdict to change back, as it often does when a load begins.
     /// While a gateway is `failing_over`, the word on links is of ways that have not been in use.
@@ -45,6 +49,7 @@ private:
     Instant verdict_at_ = long_ago;
     Instant unfit_since_;
     double credit_ = 0;
+    Duration refuted_bound_{};  ///< The highest under which that was earned.
 };
 
 }  // namespace punctual::control

@@ -148,6 +148,22 @@ MissWindow Accounts::worst(const std::function<std::optional<int>(const Account&
     return worst;
 }
 
+MissWindow Accounts::without_copies(const std::function<bool(const Account&)>& whole,
+                                    const std::function<int(const Account&)>& charge) const {
+    const auto if_whole = [&](const Account& account) {
+        return whole(account) ? std::optional(charge(account)) : std::nullopt;
+    };
+    std::vector<std::uint16_t> ages = worst(if_whole).ages();
+    for (Account account : accounts_) {
+        if (whole(account)) continue;
+        // It does not say which are its own, so they are the newest.
+        std::ranges::sort(account.miss_ages);
+        account.miss_ages.resize(std::min<std::size_t>(account.miss_ages.size(), account.own_misses));
+        std::ranges::copy(ages_in(account, direction_, charge(account)), std::back_inserter(ages));
+    }
+    return {ages, 0};
+}
+
 void Accounts::pass_on(SavedBudget& saving) {
     saving.others = accounts_;
     while (accounts_.size() > 1 && encoded(saving).size() > wire::max_checkpoint_bytes) {

@@ -37,6 +37,10 @@ public:
     /// Of a sensor: the worst of the windows. Each has as many of its further misses as `charge` allows, and is left
     /// out if that gives nothing.
     [[nodiscard]] MissWindow worst(const std::function<std::optional<int>(const Account&)>& charge) const;
+    /// Another bound, which holds no copy of an estimate: the worst of those that are taken `whole`, and on top what
+    /// each of the others has counted itself.
+    [[nodiscard]] MissWindow without_copies(const std::function<bool(const Account&)>& whole,
+                                            const std::function<int(const Account&)>& charge) const;
     /// Adds them all to a checkpoint. The oldest are made one, until it is small enough for a gateway to keep.
     void pass_on(SavedBudget& saving);
 

@@ -28,10 +28,12 @@ struct Account {
     std::uint16_t if_calm = UINT16_MAX;
     /// For a sensor, the most that they can be if an alarm began unheard. It counts until that is ruled out.
     std::uint16_t if_alarm = 0;
+    /// For a sensor, the most of `miss_ages` that its writer counted itself. It took the rest from other accounts.
+    std::uint16_t own_misses = UINT16_MAX;
 
     static auto fields(auto& self) {
         return std::tie(self.writer, self.stamp, self.miss_ages, self.if_cut_off, self.if_stopped, self.later,
-                        self.counted_to, self.gone_for, self.open_from, self.if_calm, self.if_alarm);
+                        self.counted_to, self.gone_for, self.open_from, self.if_calm, self.if_alarm, self.own_misses);
     }
 };
 

@@ -43,15 +43,14 @@ void Succession::on_lost(Serial until, std::int64_t readings) {
     gaps_.erase(gaps_.begin());
 }
 
-bool Succession::on_report(Instant sent_after, const std::function<bool(Serial)>& calm) {
-    if (sent_after < promises_ended_) return false;
+void Succession::on_report(Instant sent_after, const std::function<bool(Serial)>& calm) {
+    if (sent_after < promises_ended_) return;
+    reported_ = true;
     const auto most = [&](const Account& account) -> int {
         if (account.open_from == 0 || !calm(account.open_from)) return window_messages;
         return std::min(account.if_calm, account.if_cut_off);
     };
-    if (!accounts_.limit(most)) return false;
-    settled_ = true;
-    return true;
+    settled_ = accounts_.limit(most) || settled_;
 }
 
 void Succession::on_replaced() {
@@ -83,7 +82,21 @@ int Succession::lost_in(const Account& account, const std::function<bool(Instant
 }
 
 MissWindow Succession::worst() const {
-    return accounts_.worst([this](const Account& account) { return most_unaccounted(account); });
+    return or_sum(accounts_.worst([this](const Account& account) { return most_unaccounted(account); }));
+}
+
+MissWindow Succession::owed_for_others() const {
+    return or_sum(without_copies([this](const Account& account) { return around_.others.gone(account.writer); }));
+}
+
+MissWindow Succession::without_copies(const std::function<bool(const Account&)>& whole) const {
+    return accounts_.without_copies(whole, [this](const Account& account) { return most_unaccounted(account); });
+}
+
+MissWindow Succession::or_sum(const MissWindow& bound, const MissWindow& own) const {
+    if (!reported_ || bound.misses() == 0) return bound;
+    const MissWindow sum = own.own_on_top_of(without_copies([](const Account& /*account*/) { return false; }));
+    return sum.misses() < bound.misses() ? sum : bound;
 }
 
 bool Succession::succeeds(std::uint64_t writer) const {
@@ -101,13 +114,15 @@ void Succession::take_in(MissWindow& window) {
     }
     if (!std::exchange(changed_, false) && !took_over) return;
     // What was open before this controller began to watch has been in its window from the start.
-    window.merge(accounts_.worst([this](const Account& account) {
+    const MissWindow theirs = accounts_.worst([this](const Account& account) {
         // A writer that has outlived a gap has saved its own count of it.
         const auto unsaved = [&](Instant found) {
             return around_.now >= found + gap_patience && !around_.others.ran_after(account.writer, found);
         };
         return succeeds(account.writer) ? std::optional(lost_in(account, unsaved)) : std::nullopt;
-    }));
+    });
+    // Theirs may hold a copy of this controller's own misses.
+    window.merge(or_sum(theirs, window));
 }
 
 Serial Succession::complete(SavedBudget& saving, Serial next) {

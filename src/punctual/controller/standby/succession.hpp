@@ -18,13 +18,15 @@ public:
     /// It was not handed this many of the readings just below `until`, whether it had promised them or not.
     void on_lost(Serial until, std::int64_t readings);
     /// A report of the device, which shows that it has kept its `period` since those serials for which `calm` holds.
-    /// Returns true if that has lowered a charge.
-    bool on_report(Instant sent_after, const std::function<bool(Serial)>& calm);
+    void on_report(Instant sent_after, const std::function<bool(Serial)>& calm);
     void on_replaced();
     /// Returns true if an account has been settled, which should be saved.
     bool settle();
     /// The window of a controller that has yet to promise.
     [[nodiscard]] MissWindow worst() const;
+    /// The most that one which has promised can owe for the others. Those that run may hold copies of an estimate
+    /// that has been settled since.
+    [[nodiscard]] MissWindow owed_for_others() const;
     /// The window of one that has promised takes in those of the controllers that it succeeds.
     void take_in(MissWindow& window);
     /// Adds the others' accounts. Returns a place after that of every checkpoint so far, whatever the sensor's serials
@@ -42,6 +44,10 @@ private:
     [[nodiscard]] int most_unaccounted(const Account& account) const;
     /// Of the readings that can be among those, how many were in the gaps that count by when they were found.
     [[nodiscard]] int lost_in(const Account& account, const std::function<bool(Instant)>& counts) const;
+    [[nodiscard]] MissWindow without_copies(const std::function<bool(const Account&)>& whole) const;
+    /// The sum of what each writer has counted itself or left open, with those in `own`, if that is lower. It is once
+    /// a report has settled an estimate that some had copied.
+    [[nodiscard]] MissWindow or_sum(const MissWindow& bound, const MissWindow& own = {}) const;
     [[nodiscard]] bool succeeds(std::uint64_t writer) const;
 
     const Surroundings& around_;
@@ -57,8 +63,9 @@ private:
     /// When it had settled all that was sent before its last takeover, if that is no earlier than the takeover.
     Instant caught_up_ = long_ago;
     std::uint64_t others_version_ = 0;
-    bool settled_ = false;  ///< An account has been, since `settle`.
-    bool changed_ = false;  ///< Since `take_in`.
+    bool settled_ = false;   ///< An account has been, since `settle`.
+    bool reported_ = false;  ///< A report may have settled one.
+    bool changed_ = false;   ///< Since `take_in`.
 };
 
 }  // namespace punctual::control
