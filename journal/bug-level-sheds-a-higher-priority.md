@@ -24,5 +24,9 @@ I first capped the gateway's level and gained nothing, having taken trials to tr
 **Left.** Seven of the 87 are still under 0.95. In those that I read, a crowd's first second or its failed tries got a flow marked `missing` or `weak_link` for some seconds. On two channels with one radio, one was out for far longer.
 Beside refused flows 3 plants of 38 are under 0.95, and beside dead valves 6 of 39. Those were not traced to a cause.
 
+Of 300 lines beside heavy flows of priority 3, 12 to 19 are under 0.96, depending on the draw. Most of the 13 bad runs that I read began with a mark of `weak_link` or `missing` in the crowd's first seconds, and most such marks were of valves.
+A quarter to a half of all tries found their receiver busy or on another channel, which a hop takes for a bad link. A valve then waits up to 35 s for that warning to end.
+Shedding priority 3 wherever a higher message is lost, commands included, did not help: 16 of 300 against 17.
+
 **Tests.** `Gate.ShedsNoFlowThatRanksAboveTheLateMessages`, the two after it, and `Queues.CountALateCommandOnTrialOnlyAgainstLowerPriorities`.
 `test_known_issue_priority_3_costs_a_promise_on_some_plants` is expected to fail.

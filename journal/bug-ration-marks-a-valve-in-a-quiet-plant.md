@@ -24,5 +24,6 @@ The reason for a `missing` valve below priority 0 names the ration. It can't say
 The last column varies by about 0.004 by chance. Leaving lesser commands their vigils until something is strained did not help this plant, and made more of the drawn ones fail (8 of 100 against 4).
 
 **Left.** While a higher promise really is short of time, a node can't tell whether the lesser commands are to blame or a weak link is. They give way, and are marked if they need over 15%.
+That plant still loses the valve for a while on about one simulated seed in ten, and did in one live run of four (two of four before). That run was not traced.
 
 **Tests.** `Ration.LeavesModestCommandsWholeBesideAPromiseThatIsOnlyHeldUp`, whose second line shows what is left, and `Reason.ForMissesNamesTheRationOnlyIfTheValveCanHaveOne`.

@@ -40,6 +40,12 @@ class LesserFlows(ProgramTest):
             costs = list(pool.map(cost, range(1, len(plants) + 1)))
         self.assertLess(mean(costs), CHANCE, [round(one, 2) for one in costs])
 
+    def expect_no_cost_on_any(self, plants: list[Plant]) -> None:
+        for seed, plant in enumerate(plants, 1):
+            share = self.share(plant, seed, True)
+            if share < 1 - CHANCE:
+                self.assertLess(self.share(plant, seed, False) - share, CHANCE, f"seed {seed}")
+
     def test_refused_flows_on_drawn_plants(self) -> None:
         self.expect_no_cost([draw(seed, refused=True) for seed in range(1, 51)])
 
@@ -69,18 +75,14 @@ class LesserFlows(ProgramTest):
 
     @unittest.expectedFailure
     def test_known_issue_many_sensors_on_trial_at_the_same_priority(self) -> None:
-        self.expect_no_cost([lesser_flows.MANY_SENSORS_ON_TRIAL] * 30)
+        self.expect_no_cost_on_any([lesser_flows.MANY_SENSORS_ON_TRIAL] * 60)
 
     @unittest.expectedFailure
     def test_known_issue_priority_3_outlasts_priority_2_on_one_path(self) -> None:
-        for seed in range(1, 41):
+        for seed in range(1, 101):
             shares = self.report(lesser_flows.FULL_LINE, seed, True)["by_priority"]
             self.assertLess(shares["3"] - shares["2"], CHANCE, f"seed {seed}")
 
     @unittest.expectedFailure
     def test_known_issue_priority_3_costs_a_promise_on_some_plants(self) -> None:
-        for seed in range(1, 201):
-            plant = draw(seed, refused=False)
-            share = self.share(plant, seed, True)
-            if share < 1 - CHANCE:
-                self.assertLess(self.share(plant, seed, False) - share, CHANCE, f"seed {seed}")
+        self.expect_no_cost_on_any([draw(seed, refused=False) for seed in range(1, 201)])

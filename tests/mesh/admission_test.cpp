@@ -256,6 +256,31 @@ TEST(Gate, ShedsNoFlowThatRanksAboveTheLateMessages) {
     EXPECT_EQ(shed_by(relay, 0), 0);
 }
 
+/// For 3 s, a relay with room in its appointments has one message in ten late, of this priority.
+Gate appointed_relay_after_lateness(std::uint8_t late_priority) {
+    Gate relay;
+    relay.set_outlet({.capacity = 10}, false);
+    const Neighbour parent{.link = LinkEstimate(start, 30)};
+    for (Instant now = start; now < start + 3s; now += step) {
+        for (std::uint16_t flow = 0; flow < 20; ++flow) {
+            const std::uint8_t priority = flow == 0 ? 3 : 2;
+            relay.on_message(now, {.priority = priority, .flow = FlowId{flow}, .expires = now});
+        }
+        relay.on_late({.promised = 2, .priority = late_priority});
+        RouterState state{};
+        relay.advertise(now, &parent, state);
+    }
+    return relay;
+}
+
+TEST(Gate, WithAppointmentsShedsPriority3ForTheLatenessThatGetsAHigherOneMarked) {
+    Gate relay = appointed_relay_after_lateness(2);
+    EXPECT_GT(shed_by(relay, 3), 30);
+    EXPECT_EQ(shed_by(relay, 2), 0);
+    Gate faded = appointed_relay_after_lateness(3);
+    EXPECT_EQ(shed_by(faded, 3), 0);
+}
+
 TEST(Gate, AGatewayShedsNoFlowThatRanksAboveItsLateCommands) {
     Gate gateway;
     for (Instant now = start; now < start + 3s; now += step) {

@@ -38,6 +38,8 @@ constexpr double loaded_utilisation = 0.4;
 /// Where the capacity is known, lateness that it does not explain is mostly from fades and moves, which shedding can't
 /// cure.
 constexpr double appointed_late_weight = 0.1;
+/// A node that has carried no reading of the lowest priority for this long has none to shed.
+constexpr Duration lowest_memory = 10s;
 
 }  // namespace
 
@@ -49,6 +51,9 @@ void Gate::on_message(Instant now, const Message& message) {
     if (message.is_spare()) {
         spare_.add(now, 1);
         level_.on_spare(now);
+    } else {
+        lowest_level_.on_message(now, message.priority);
+        if (message.priority == lowest_priority && !message.goes_down()) lowest_until_ = now + lowest_memory;
     }
     if (std::exchange(last_flow_, message.flow) != message.flow) rivals_.add(now, 1);
 }
@@ -118,11 +123,14 @@ void Gate::advertise(Instant now, const Neighbour* parent, RouterState& state) {
     intake_.follow(now, for_load ? outlet_ : Intake::Outlet{outlet_.capacity}, ahead_);
     if (const Late late = std::exchange(late_, {}); for_load && !grows_) {
         level_.on_late(now, (appointed ? appointed_late_weight : 1) * static_cast<double>(late.promised));
+        if (appointed && late.priority < lowest_priority && now < lowest_until_ && rivals_.at(now) >= loaded_rate)
+            lowest_level_.on_late(now, static_cast<double>(late.promised));
         // A few spare readings take only the room that an appointment has left, and crowd nobody out.
         const bool few = appointed && spare_.at(now) < loaded_rate;
         spare_level_.on_late(now, few ? 0 : static_cast<double>(late.spare));
     }
     spare_level_.follow(now, 0, loaded);
+    lowest_level_.follow(now, 0, loaded, band_of(lowest_priority).to);
     const double waste = wasted_ms_.at(now);
     // Under a backbone, readings keep to their appointments, and shedding them would spare a gateway no failed try.
     const double gateway_strain = heeds_jams_ ? waste - most_waste_per_radio * static_cast<double>(radios_) : 0;
@@ -147,7 +155,7 @@ bool Gate::is_shed(Instant now, const FlowSpec& flow, Offered offered) {
 /// Spare flows that crowd one another out pass no trial, so some must stop. That never sheds a flow with a promise.
 double Gate::path_level() const {
     const double spare_shed = std::min(1.0, spare_level_.value() / band_of(lowest_priority).to);
-    return std::max({level_.value(), told_intake_, spare_shed * spare_band.to, ahead_});
+    return std::max({level_.value(), lowest_level_.value(), told_intake_, spare_shed * spare_band.to, ahead_});
 }
 
 bool Gate::has_room(FlowId flow) const { return level_.value() <= standing_of({.id = flow}, true); }

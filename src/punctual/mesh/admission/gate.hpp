@@ -60,6 +60,10 @@ private:
     Intake intake_;
     Level level_;
     Level spare_level_;  ///< Of spare readings among themselves, as if they had the lowest priority.
+    /// With appointments, `level_` rises only once a controller would have marked the late flows. This one rises
+    /// sooner, and sheds only the lowest priority.
+    Level lowest_level_;
+    Instant lowest_until_ = Instant::min();
     Shedding shedding_;
     ListeningReserve reserve_;
     double ahead_ = 0;

@@ -17,6 +17,8 @@ constexpr int readings_before_brief = 16;
 constexpr int brief_life_periods = most_overtakers - burst_messages - 1;
 /// A flow that has been given up books no appointments if it takes more, since they keep commands waiting.
 constexpr double most_booked_in_vain = 0.02;
+/// A few trials that take more can overload a path together, so they rank a priority lower, as a valve's does.
+constexpr double most_for_a_trial_in_rank = 0.02;
 
 }  // namespace
 
@@ -54,11 +56,18 @@ bool Source::is_spare() const {
     return is_given_up() || (grant_.state != FlowState::admitted && takes_over(most_for_a_trial));
 }
 
+std::uint8_t Source::priority() const {
+    const bool lower = grant_.state != FlowState::admitted && !is_spare() && takes_over(most_for_a_trial_in_rank);
+    return std::min<std::uint8_t>(flow_.priority + (lower ? 1 : 0), lowest_priority);
+}
+
 std::optional<PathReport> Source::assess(Instant now) {
     if (now < assess_at_ && path_) return path_;
     assess_at_ = now + assess_gap;
+    FlowSpec ranked = flow_;
+    ranked.priority = priority();
     path_ =
-        context_.forwarder.assess(now, flow_,
+        context_.forwarder.assess(now, ranked,
                                   Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
                                           is_given_up() && takes_over(most_booked_in_vain)});
     if (!path_) return path_;
@@ -113,6 +122,7 @@ void Source::send(Instant now, const Payload& payload) {
     // The clocks that count its life down may all run slow.
     const Duration life = scaled(life_of(kind, flow_), 1 - 2e-6 * context_.clock_ppm);
     Message reading = make_message(kind, flow_, serial, payload, now + life, context_.key);
+    reading.priority = priority();
     reading.urgent = reporter_.urgent() && !reading.is_spare();
     reading.brief = kind == Kind::reading && steady_readings_ == readings_before_brief &&
                     life <= brief_life_periods * flow_.min_period;

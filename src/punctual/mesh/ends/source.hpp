@@ -43,6 +43,7 @@ private:
     [[nodiscard]] bool is_given_up() const;
     [[nodiscard]] bool is_spare() const;
     [[nodiscard]] bool takes_over(double share) const;  ///< Of a radio's time.
+    [[nodiscard]] std::uint8_t priority() const;        ///< That its readings have in the mesh.
     std::optional<PathReport> assess(Instant now);
     void report(Instant now, Serial next_serial, const std::optional<PathReport>& path);
 
