@@ -50,6 +50,29 @@ TEST_F(HeldFrames, OnEachOfEightHopsMakeNoCommandLate) {
     EXPECT_LE(slowest(valve), 60ms);
 }
 
+/// Between a slow flow's messages, the clocks along its eight hops have time to part.
+class SlowFlow : public Story {
+protected:
+    double share_that_arrives(const FlowSpec& spec) {
+        two_gateways();
+        for (int i = 1; i < 8; ++i) repeater(i, 0);
+        const FlowId slow = flow(8, 0, spec);
+        const Duration last = 60s + 30 * spec.period;
+        begin(last + 4s);
+        run_until(last + 1s);
+        return arrived(slow, 60s, last);
+    }
+};
+
+TEST_F(SlowFlow, OfReadingsIsNotDroppedForDoubtOfClocks) {
+    EXPECT_GT(share_that_arrives({.period = 60s, .deadline = 60ms, .q = 0.9}), 0.89);
+}
+
+TEST_F(SlowFlow, OfCommandsIsNotDroppedForDoubtOfClocks) {
+    hardware().clock_ppm = 200;
+    EXPECT_GT(share_that_arrives({.direction = Direction::down, .period = 20s, .deadline = 60ms, .q = 0.9}), 0.89);
+}
+
 /// The sensor's host gets nothing on the channel that it has settled on.
 class DeadChannel : public Story {
 protected:

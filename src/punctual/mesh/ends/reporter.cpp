@@ -91,10 +91,15 @@ bool Reporter::joins_roll(Instant now, Instant expected) const {
     return !proves_itself && !too_early && now > proved_at_ && heartbeat_due() < now + usual_silence;
 }
 
-void Reporter::send_heartbeat(Instant now, Serial next_serial, ProofBody body, bool urgent) {
+Haste Reporter::haste(Verdict verdict) const {
+    if (verdict != Verdict::fits) return {};
+    return {.urgent = urgent_, .close_clocks = flow_.direction == Direction::up && flow_.deadline <= hurry_time};
+}
+
+void Reporter::send_heartbeat(Instant now, Serial next_serial, ProofBody body, Haste siblings) {
     on_proof_sent(now, body.verdict);
-    urgent |= urgent_ && body.verdict == Verdict::fits;
-    submit(now, next_serial, std::move(body), urgent);
+    const Haste all = siblings | haste(body.verdict);
+    submit(now, next_serial, std::move(body), all);
 }
 
 void Reporter::send(Instant now, Serial next_serial, const std::optional<PathReport>& path, const SensorWord& word) {
@@ -110,7 +115,7 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     report_gap_ = std::min(2 * report_gap_, longest_report_gap);
     const ProofBody::Report report{
         *path, next_serial, word.steady_from, word.steady_readings, blocks_.report(), word.held.state, word.held.spare};
-    submit(now, next_serial, {.report = report}, urgent_ && path->verdict == Verdict::fits);
+    submit(now, next_serial, {.report = report}, haste(path->verdict));
 }
 
 void Reporter::tell_of_gap(Instant now, Serial serial, Duration gap) {
@@ -118,14 +123,15 @@ void Reporter::tell_of_gap(Instant now, Serial serial, Duration gap) {
     // A busy host may make every other gap a little short.
     if (gap >= flow_.min_period * 3 / 4 && now < gap_told_at_ + short_gap_repeat) return;
     gap_told_at_ = now;
-    submit(now, serial, {.short_gap = gap}, time_for(miss_budget(flow_.q), flow_, gap) <= urgent_budget);
+    submit(now, serial, {.short_gap = gap}, {.urgent = time_for(miss_budget(flow_.q), flow_, gap) <= urgent_budget});
 }
 
-void Reporter::submit(Instant now, Serial next_serial, ProofBody body, bool urgent) {
+void Reporter::submit(Instant now, Serial next_serial, ProofBody body, Haste haste) {
     sent_at_ = now;
     body.beat = ++beat_;
     Message proof = make_message(Kind::proof, flow_, next_serial, encode(body, next_serial), now + notice_life, key_);
-    proof.urgent = urgent;
+    proof.urgent = haste.urgent;
+    proof.life = haste.close_clocks ? Life::to_256_ms : Life::any;
     forwarder_.submit(now, proof);
 }
 

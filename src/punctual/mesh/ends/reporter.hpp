@@ -6,6 +6,14 @@
 
 namespace punctual::mesh {
 
+/// What a proof asks of the hops on its way.
+struct Haste {
+    bool urgent = false;        ///< None holds it for company.
+    bool close_clocks = false;  ///< Each is kept ready for readings that are short of time.
+
+    Haste operator|(Haste other) const { return {urgent || other.urgent, close_clocks || other.close_clocks}; }
+};
+
 /// What only a sensor's report has. See `Proof`.
 struct SensorWord {
     std::optional<Serial> steady_from;
@@ -45,7 +53,7 @@ public:
     /// Whether a heartbeat that goes now should speak for this flow, whose next proof by a reading is `expected` then.
     [[nodiscard]] bool joins_roll(Instant now, Instant expected) const;
 
-    void send_heartbeat(Instant now, Serial next_serial, ProofBody body, bool urgent = false);
+    void send_heartbeat(Instant now, Serial next_serial, ProofBody body, Haste siblings = {});
     /// Sends a report. Without a path there is nobody to tell, and it is tried again shortly.
     void send(Instant now, Serial next_serial, const std::optional<PathReport>& path, const SensorWord& word = {});
     /// Call it just before a reading is submitted, so that the two share their frames. Times reach the controller too
@@ -54,12 +62,13 @@ public:
 
     /// Whether the flow's budget is too small for its news to be held on the way.
     [[nodiscard]] bool urgent() const { return urgent_; }
+    [[nodiscard]] Haste haste(Verdict verdict) const;
     [[nodiscard]] FlowId flow() const { return flow_.id; }
     /// When a proof last went under this flow's own number.
     [[nodiscard]] Instant sent_at() const { return sent_at_; }
 
 private:
-    void submit(Instant now, Serial next_serial, ProofBody body, bool urgent);
+    void submit(Instant now, Serial next_serial, ProofBody body, Haste haste);
 
     struct Window {
         Instant earliest = never;

@@ -20,14 +20,14 @@ void RollCall::send(Instant now) {
     const std::size_t heartbeats = (answers_.size() + ProofBody::most_siblings) / (ProofBody::most_siblings + 1);
     for (std::size_t first = 0; first < heartbeats; ++first) {
         ProofBody body{.verdict = answers_[first].verdict};
-        bool urgent = false;
+        Haste haste;
         for (std::size_t place = first + heartbeats; place < answers_.size(); place += heartbeats) {
             const auto& [reporter, next_serial, verdict, grant] = answers_[place];
             body.siblings.push_back({reporter->flow(), next_serial, verdict});
             reporter->on_proof_sent(now, verdict);
-            urgent |= reporter->urgent() && verdict == Verdict::fits;
+            haste = haste | reporter->haste(verdict);
         }
-        answers_[first].reporter->send_heartbeat(now, answers_[first].next_serial, body, urgent);
+        answers_[first].reporter->send_heartbeat(now, answers_[first].next_serial, body, haste);
     }
 }
 

@@ -39,7 +39,11 @@ inline constexpr Serial most_overtakers = 12;
 /// A merged tag leaves it one guess, and so only the rest of the page to look ahead.
 inline constexpr Serial most_merged_ahead = serial_page - most_overtakers - 1;
 
-/// Of a flow. Unless it is `any`, a brief reading's time left goes in 8 or 9 bits of `brief_time_unit`.
+/// With less time than this, a message can't afford the lag of clocks that have been left alone.
+inline constexpr Duration hurry_time = 250ms;
+
+/// Of a flow. Unless it is `any`, a brief reading's time left goes in 8 or 9 bits of `brief_time_unit`, and a proof
+/// speaks for readings that will be in a hurry.
 enum class Life : std::uint8_t { any, to_128_ms, to_256_ms };
 inline constexpr Duration brief_time_unit = 500us;
 
@@ -73,6 +77,10 @@ struct Message {
     [[nodiscard]] bool is_patient() const { return kind == Kind::proof || bundled; }
     /// Whether a promise rests on its arriving within its flow's D.
     [[nodiscard]] bool has_deadline() const { return kind <= Kind::vital_reading || kind == Kind::command; }
+    /// Whether the clocks on its way must be kept close: for its own sake, or for the readings that will follow it.
+    [[nodiscard]] bool needs_close_clocks(Instant now) const {
+        return kind == Kind::proof ? life != Life::any : has_deadline() && expires - now < hurry_time;
+    }
 };
 
 /// The time that a message of this kind has when it sets out.

@@ -4,13 +4,13 @@
 #include <array>
 #include <bit>
 
-#include "punctual/mesh/frame/packet.hpp"
+#include "punctual/mesh/link/neighbours.hpp"
 
 namespace punctual::mesh {
 
 /// Decides who gets a beacon because its idea of this node's clock is off. Messages lose what their sender lags by, so
-/// a hop is kept close while it carries some that are short of time. Others may wait, since a beacon takes this node
-/// off its own channel.
+/// a hop is kept close while it carries some that are short of time, or the heartbeats between them. Others may wait,
+/// since a beacon takes this node off its own channel.
 class ClockCorrections {
 public:
     explicit ClockCorrections(double clock_ppm)
@@ -21,7 +21,7 @@ public:
         if (clock_error <= tolerated_in_use) return std::nullopt;
         const std::optional<Channel> channel = listens_on(packet);
         if (!channel || clock_error > tolerated) return channel;
-        const auto is_hurried = [&](const Message& one) { return one.has_deadline() && one.expires - now < hurry; };
+        const auto is_hurried = [&](const Message& one) { return one.needs_close_clocks(now); };
         Rest& rest = rests_.at(*channel - first_channel);
         const auto is_robbed = [&](const Message& one) {
             return one.kind == Kind::command && one.expires - now <= time_per_lag * clock_error;
@@ -35,6 +35,19 @@ public:
         return channel;
     }
 
+    /// No frame comes down between a slow valve's commands, so nothing shows the lag of those who will send the next.
+    /// Call this once a second. True if it is time for their beacons.
+    bool on_second() {
+        unrenewed_ += 1s;
+        if (unrenewed_ + 1s <= longest_gap_) return false;
+        unrenewed_ = {};
+        return true;
+    }
+    /// Whether the neighbour's commands come often enough to show its lag in time.
+    [[nodiscard]] bool is_watched(Instant now, const Neighbour& neighbour) const {
+        return neighbour.commanded_at > now - longest_gap_ / 4;
+    }
+
 private:
     struct Rest {
         Instant from = Instant::min();
@@ -44,7 +57,6 @@ private:
 
     static constexpr Duration tolerated_in_use = 2ms;
     static constexpr Duration tolerated = 12ms;
-    static constexpr Duration hurry = 250ms;
     static constexpr Duration first_gap = 1s;
     /// Commands that lose one part in so many of their time wait no longer than this for the next.
     static constexpr int time_per_lag = 10;
@@ -57,6 +69,7 @@ private:
     }
 
     Duration longest_gap_;  ///< A beacon that is heard lasts at least so long.
+    Duration unrenewed_{};
     std::array<Rest, channel_count> rests_;
 };
 

@@ -19,6 +19,8 @@ constexpr Duration shortest_news_gap = 200ms;
 /// A wider corridor gives commands more ways round a fade, and costs more offers.
 constexpr Rank corridor_slack = 24;
 static_assert(corridor_slack <= most_slack);
+/// Commands seldom take a way that is further than this from the best.
+constexpr int usual_stray = 4;
 constexpr double relay_targets = 3;
 /// Further out than this a corridor would take in a whole cell, so it is a single path. These are the backbone's hops,
 /// which for a valve are often many more than its commands take.
@@ -111,6 +113,19 @@ void Offers::check_expectation(Instant now, Address sender, FlowId flow, Rank ex
     if (ways.empty() || rank_through(ways.front()) > expected + tolerated_ranks) {
         correction_ = {.to = sender, .flow = flow, .due = now + random_.between(30ms, 60ms)};
     }
+}
+
+Few<Address, 12> Offers::likely_commanders() const {
+    int slack = 0;
+    for (const Downlinks::Route& route : downlinks_.routes()) {
+        if (route.own) slack = corridor_slack;
+        for (const Downlinks::Hop& hop : route.hops) slack = std::max<int>(slack, hop.slack);
+    }
+    Few<Address, 12> found;
+    for (const Target& target : targets_) {
+        if (!target.former && corridor_slack - slack + target.stray <= usual_stray) found.push_back(target.address);
+    }
+    return found;
 }
 
 Neighbour* Offers::fill_correction(Instant now, Packet& packet) {

@@ -35,6 +35,9 @@ public:
     /// is told, so the commands themselves weed out stale routes.
     void check_expectation(Instant now, Address sender, FlowId flow, Rank expected);
 
+    /// Those who hold an offer on the best way to some valve, or on one nearly as good.
+    [[nodiscard]] Few<Address, 12> likely_commanders() const;
+
     [[nodiscard]] Instant due() const { return std::min(round_due(), correction_.due); }
     [[nodiscard]] Instant round_due() const { return std::max(std::min(due_, news_due_), rests_until_); }
     /// Puts a correction into `packet` if one is due, and says who to send it to. It gets one try.

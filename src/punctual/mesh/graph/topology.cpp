@@ -156,6 +156,13 @@ void Topology::check_earshot(Instant now) {
     if (step == Earshot::Step::move) move_channel(now);
 }
 
+void Topology::tell_commanders_the_time(Instant now) {
+    for (const Address address : offers_.likely_commanders()) {
+        const Neighbour* commander = neighbours_.likeliest(now, address);
+        if (commander != nullptr && !corrections_.is_watched(now, *commander)) beacons_.answer(now, commander->channel);
+    }
+}
+
 void Topology::move_channel(Instant now) {
     choice_.dislike(listening_.front());
     move_to(now, choice_.choose(neighbours_.all(), uplinks_.best()));
@@ -300,6 +307,7 @@ void Topology::on_second(Instant now, bool crowded) {
         move_channel(now);
     }
     check_earshot(now);
+    if (corrections_.on_second() && announced_) tell_commanders_the_time(now);
     if (unrest_.on_second(now, crowded) && announced_) {
         if (uplinks_.rank() > rank_per_hop + 1) beacons_.solicit_once(now);
         probes_.restart(now);

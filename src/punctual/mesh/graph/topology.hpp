@@ -91,6 +91,7 @@ private:
     void deny_death(Instant now, const Hello& hello);
     void return_home(Channel home);
     void check_earshot(Instant now);
+    void tell_commanders_the_time(Instant now);
     void move_channel(Instant now);
     void move_to(Instant now, Channel channel);
     [[nodiscard]] Hello hello(Instant now, const Lifetime& lifetime) const;
