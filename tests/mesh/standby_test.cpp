@@ -129,6 +129,18 @@ TEST_F(WaysOut, ANodeThatDependsOnAWeakLinkListensOutUnasked) {
     EXPECT_GT(standby.listens_out_until(), now);
 }
 
+TEST_F(WaysOut, ANodeThatNobodyCallsSoonListensOutOnlyNowAndThen) {
+    hello(stranger, {.rank = 4, .pulse = {other_gateway, 1}}, {}, 3);
+    run_for(150s, 3);
+    int seconds = 0;
+    for (int i = 0; i < 300; ++i) {
+        run_for(1s, 3);
+        seconds += standby.listens_out_until() > now ? 1 : 0;
+    }
+    EXPECT_GT(seconds, 0);
+    EXPECT_LT(seconds, 20);
+}
+
 TEST_F(WaysOut, ALinkThatIsNearlySolidIsUsedWhileItAwaitsItsSurvey) {
     hello(child, {.rank = 12, .pulse = {own_gateway, 1}}, {other_gateway, 20, stranger}, 10);
     hello(parent, {.rank = 4, .pulse = {own_gateway, 1}}, {other_gateway, 100, stranger});

@@ -36,6 +36,10 @@ constexpr Duration longest_repeat_gap = 60s;
 constexpr double hint_ranks = 24;
 /// A dearer way rests on a link that hardly ever works.
 constexpr int hopeless_ranks = 120;
+/// Listening out unasked costs the node's senders a try in four. Those who could help it have mostly called within this
+/// time, and from then on it listens only for a moment in each `search_gap`.
+constexpr Duration search_time = 2min;
+constexpr Duration search_gap = 1min;
 constexpr Duration hello_gap = 700ms;
 constexpr int most_hellos = 12;
 
@@ -136,15 +140,21 @@ Neighbour* Standby::choose(Instant now) {
         if (now - weak_since_ <= (lonely ? lonely_patience : patience) && wanted->link.band().count() == 0) continue;
         const bool depends = lonely || solid.rank > best.rank + ranks_to_depend;
         survey_.want(now, *wanted, depends);
-        if (depends && wanted->advert.rank > 0) listens_out_until_ = now + place_time;
+        if (depends && wanted->advert.rank > 0) listen_out(now);
     }
-    if (lonely && best.next != nullptr && best.rank > hopeless_ranks) listens_out_until_ = now + place_time;
+    if (lonely && best.next != nullptr && best.rank > hopeless_ranks) listen_out(now);
     way_ = {};
     if (best.next == nullptr) return nullptr;
     const double rank =
         best.rank + (leads_out(*best.next) ? border_ranks : 0) - (best.next->address == told_.via ? 0 : change_ranks);
     way_ = {way_by(now, *best.next).gateway, static_cast<Rank>(std::min(rank, no_rank - 1.0)), best.next->address};
     return best.next;
+}
+
+void Standby::listen_out(Instant now) {
+    if (now > listens_out_until_ + search_time) searching_since_ = now;
+    if (now < searching_since_ + search_time || now > listens_out_until_ + search_gap)
+        listens_out_until_ = now + place_time;
 }
 
 bool Standby::review(Instant now, const Advert& own) {

@@ -32,6 +32,7 @@ public:
 
 private:
     Neighbour* choose(Instant now);
+    void listen_out(Instant now);
     /// Whether it is in another cell.
     [[nodiscard]] bool leads_out(const Neighbour& neighbour) const;
     [[nodiscard]] WayOut way_by(Instant now, const Neighbour& neighbour) const;
@@ -59,6 +60,7 @@ private:
     Instant hello_at_ = never;
     Instant weak_since_ = never;  ///< Its best hope has been a weak link.
     Instant listens_out_until_ = Instant::min();
+    Instant searching_since_;
     Duration repeat_gap_{};
     Instant repeat_at_ = Instant::min();
     bool greeting_ = false;
