@@ -27,6 +27,13 @@ TEST(ClockCorrections, ASmallLagBringsNoneUnlessAPromiseIsShortOfTime) {
     EXPECT_GT(beacons_for(13ms, Kind::spare_reading, 1s), 0);
 }
 
+TEST(ClockCorrections, OnlyAHeartbeatThatSpeaksForHurriedReadingsKeepsItsHopClose) {
+    Packet packet{.messages = {{.kind = Kind::proof, .expires = Instant{100ms}}}};
+    EXPECT_FALSE(ClockCorrections(40).on_packet({}, packet, 3ms));
+    packet.messages.front().life = Life::to_256_ms;
+    EXPECT_TRUE(ClockCorrections(40).on_packet({}, packet, 3ms));
+}
+
 TEST(ClockCorrections, AHopThatCostsCommandsATenthOfTheirTimeGetsABeaconEveryFewSeconds) {
     EXPECT_GE(beacons_for(6ms, Kind::command, 60ms), 20);
     EXPECT_EQ(beacons_for(3ms, Kind::command, 60ms), 8);

@@ -115,13 +115,13 @@ void Offers::check_expectation(Instant now, Address sender, FlowId flow, Rank ex
     }
 }
 
-Few<Address, 12> Offers::likely_commanders() const {
+Few<Address, Offers::target_places> Offers::likely_commanders() const {
     int slack = 0;
     for (const Downlinks::Route& route : downlinks_.routes()) {
         if (route.own) slack = corridor_slack;
         for (const Downlinks::Hop& hop : route.hops) slack = std::max<int>(slack, hop.slack);
     }
-    Few<Address, 12> found;
+    Few<Address, target_places> found;
     for (const Target& target : targets_) {
         if (!target.former && corridor_slack - slack + target.stray <= usual_stray) found.push_back(target.address);
     }

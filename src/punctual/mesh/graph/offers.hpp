@@ -13,6 +13,8 @@ namespace punctual::mesh {
 /// In between, it passes on at once the routes whose cost has changed much.
 class Offers {
 public:
+    static constexpr std::size_t target_places = 12;
+
     /// What to say about a set of ways down.
     using Summarise = std::function<Advert(Instant now, const Ways& ways)>;
 
@@ -36,7 +38,7 @@ public:
     void check_expectation(Instant now, Address sender, FlowId flow, Rank expected);
 
     /// Those who hold an offer on the best way to some valve, or on one nearly as good.
-    [[nodiscard]] Few<Address, 12> likely_commanders() const;
+    [[nodiscard]] Few<Address, target_places> likely_commanders() const;
 
     [[nodiscard]] Instant due() const { return std::min(round_due(), correction_.due); }
     [[nodiscard]] Instant round_due() const { return std::max(std::min(due_, news_due_), rests_until_); }
@@ -93,7 +95,7 @@ private:
     Instant began_ = Instant::min();
     bool repeats_ = false;
     bool first_may_fade_ = false;
-    Few<Target, 12> targets_;
+    Few<Target, target_places> targets_;
     Few<FlowId, most_offers> ending_;  ///< The routes that the frame under way takes from the present target.
     std::size_t target_ = 0;           ///< The round is over when this is past the last.
     std::uint32_t from_flow_ = 0;      ///< The first flow that the present target has not had.
