@@ -31,7 +31,7 @@ So the ordinary lag of the hops in use mattered, with the beacons that fought it
 
 Putting the clock in acknowledgements was not built. They are loaded beforehand, so their clock is as old as the loading, and the longest has no bit to spare.
 
-**Cost.** A hop in use takes 0.7 ms more of a deadline, on average. The first frames over an idle one can lose 0.16 ms for each second since its last beacon, at 40 ppm.
+**Cost.** A hop in use takes 0.7 ms more of a deadline, on average. The first frames over an idle one can lose 0.16 ms for each second since its last beacon, at 40 ppm. That [cost slow flows dearly](bug-slow-flows-dropped-for-clock-doubt.md).
 In `herd`, 6.6% of the dead gateway's flows are not back in 5 s (100 seeds), against 4.4% (250 seeds). Its ways out have up to eight hops, and beacons often fail on their weak links.
 
 | `marrowind-1000`'s `alarm`, seeds 1 and 2: promised share (valves') | 8 radios | 2 radios |

@@ -42,7 +42,7 @@ What acts after the death was switched at random on forks of the same runs. In p
 
 The fixes to the plan were measured only together.
 
-**Cost.** More nodes listen out, and are then away 15% of the time. A neighbour's entry is 16 bytes larger. After a death, more slots are booked for 30 s.
+**Cost.** More nodes listen out, and are then away 15% of the time, which is now [limited](bug-slow-flows-dropped-for-clock-doubt.md). A neighbour's entry is 16 bytes larger. After a death, more slots are booked for 30 s.
 
 **Wrong guess.** That a change to the check of a node's ear had tripled the rate. It was a stale object file in the trial build.
 

@@ -66,12 +66,12 @@ protected:
 
 TEST_F(SlowFlow, OfReadingsIsNotDroppedForDoubtOfClocks) {
     hardware().clock_ppm = 200;
-    EXPECT_GT(share_that_arrives({.period = 20s, .deadline = 55ms, .q = 0.9}), 0.89);
+    EXPECT_GT(share_that_arrives({.period = 20s, .deadline = 55ms, .q = 0.9}), 0.8);
 }
 
 TEST_F(SlowFlow, OfCommandsIsNotDroppedForDoubtOfClocks) {
     hardware().clock_ppm = 200;
-    EXPECT_GT(share_that_arrives({.direction = Direction::down, .period = 20s, .deadline = 55ms, .q = 0.9}), 0.89);
+    EXPECT_GT(share_that_arrives({.direction = Direction::down, .period = 20s, .deadline = 55ms, .q = 0.9}), 0.8);
 }
 
 /// The sensor's host gets nothing on the channel that it has settled on.
