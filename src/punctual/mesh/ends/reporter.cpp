@@ -93,7 +93,9 @@ bool Reporter::joins_roll(Instant now, Instant expected) const {
 
 Haste Reporter::haste(Verdict verdict) const {
     if (verdict != Verdict::fits) return {};
-    return {.urgent = urgent_, .close_clocks = flow_.direction == Direction::up && flow_.deadline <= hurry_time};
+    // A faster flow's own readings show each hop's lag in time.
+    const bool is_slow_sensor = flow_.direction == Direction::up && flow_.period > usual_silence;
+    return {.urgent = urgent_, .close_clocks = is_slow_sensor && flow_.deadline <= hurry_time};
 }
 
 void Reporter::send_heartbeat(Instant now, Serial next_serial, ProofBody body, Haste siblings) {
