@@ -31,7 +31,7 @@ The tester's live chain went from 23 of 58 messages to 57.
 - Beacons from nodes within three hops' cost of the best way. The last row's commands rose to 0.97, but control's share of the air in `test_regression.py` rose from 0.107 to 0.113.
 - A life in the proofs of fast sensors too. The herd of 300 sensors at 1 Hz, which [suffers from these beacons](bug-K1-relays-share-a-channel.md), had 0.26 against 0.41. That is within chance, but their readings already show the lag.
 
-**Cost.** Control's share of the air in `test_regression.py` did not move by more than chance: 0.107 against 0.108, on 12 seeds. With `herd`'s death at 290 s, 3.0% of flows are not back in 5 s, against 2.3% with listening out unlimited. Each is of 60 deaths, and good to about a point.
+**Cost.** Control's share of the air in `test_regression.py` has probably risen by about 0.002, and its limit is 0.11. Two comparisons of 12 seeds gave 0.107 against 0.108, and 0.109 against 0.105, the second with another change to the mesh in between. With `herd`'s death at 290 s, 3.0% of flows are not back in 5 s, against 2.3% with listening out unlimited. Each is of 60 deaths, and good to about a point.
 
 **Left.** A way that is seldom used is still not kept close, which is the guess for the last row. For its first 2 minutes, a chain still listens out.
 
