@@ -8,6 +8,7 @@
 #include "punctual/swarm/owed_budget.hpp"
 #include "punctual/swarm/recovery_checker.hpp"
 #include "punctual/swarm/shared_budget.hpp"
+#include "punctual/swarm/state_checker.hpp"
 
 namespace punctual::swarm {
 namespace {
@@ -106,7 +107,35 @@ TEST(LimitsOfPromises, ExcuseLostCopiesOnlyWithoutTenCalmSecondsBetweenTwoLostDi
     EXPECT_FALSE(loses_two_disks(trial));
     events.push_back({40s, 1s, event::Pause{{2}}});
     EXPECT_TRUE(loses_two_disks(trial));
-    EXPECT_TRUE(applies(report::Rule::late, trial));
+    EXPECT_TRUE(applies(report::Rule::late, trial.plant.directory.flows[0].name, trial));
+    EXPECT_EQ(wired_side_is_whole(trial), TrueTime{49s});
+    events.push_back({60s, 1s, event::Pause{{3}}});
+    EXPECT_EQ(wired_side_is_whole(trial), TrueTime{49s}) << "that is a device";
+}
+
+TEST(LimitsOfPromises, AControllerThatStopsExcusesMissingCommandsButNotMissingReadings) {
+    Trial trial{three_gateways_and_a_valve()};
+    trial.mishaps = {{Mishap::Kind::controller_off, 30s, 1s}};
+    const auto& flows = trial.plant.directory.flows;
+    EXPECT_TRUE(applies(report::Rule::bad_record, flows[number(reading)].name, trial));
+    EXPECT_FALSE(applies(report::Rule::bad_record, flows[number(command)].name, trial));
+}
+
+/// Each state comes a second after the last.
+std::string failures_of_states(const std::vector<FlowState>& states) {
+    Failures failures;
+    StateChecker checker("primary", failures);
+    Instant now;
+    for (const FlowState state : states) checker.on_status({.state = state, .since = now += 1s});
+    return failures.text();
+}
+
+TEST(StateChecker, CatchesAShortMarkAndAStateThatMayNotFollow) {
+    using enum FlowState;
+    EXPECT_EQ(failures_of_states({refused, admitted, degraded, degraded, admitted, closed, pending}), "");
+    EXPECT_THAT(failures_of_states({admitted, degraded, admitted}), HasSubstr("flicker"));
+    EXPECT_THAT(failures_of_states({admitted, refused}), HasSubstr("bad_state"));
+    EXPECT_THAT(failures_of_states({admitted, degraded, pending}), HasSubstr("bad_state"));
 }
 
 TEST_F(LedgerTest, ExcusesOnlyTheFirstExcessOfASensorThatOutrunsItsDeclaredRate) {
@@ -206,6 +235,12 @@ TEST_F(Recovery, AMarkMustStopBlamingGatewaysThatAreBack) {
     EXPECT_THAT(failures_if(), HasSubstr("stale_cause"));
 }
 
+TEST_F(Recovery, AControllerThatHasRestartedMustDecide) {
+    EXPECT_THAT(failures_if(), Not(HasSubstr("undecided")));
+    becomes("pending", 35s);
+    EXPECT_THAT(failures_if(), HasSubstr("undecided"));
+}
+
 TEST_F(Recovery, OnlyAFlowThatIsClosedByThenMayStillBlameThem) {
     becomes("refused", 33s, "no_replica");
     trial.scenario.events.push_back({5s, {}, event::Open{{0}}});
@@ -276,6 +311,18 @@ TEST_F(Recovery, APrimaryThatHasBeenAwayMayBeChargedWhatItsStandbyWasPromisedAnd
     EXPECT_EQ(failures_if(), "");
     standbys_states.add(StatusRow{reading, TrueTime{12s}, "degraded"});
     EXPECT_THAT(failures_if(), HasSubstr("not_readmitted")) << "few of those were promised";
+}
+
+TEST_F(Recovery, AReadingThatBothControllersMissedIsChargedOnce) {
+    trial.standby = true;
+    standbys_states.add(StatusRow{reading, TrueTime{5s}, "admitted"});
+    standbys_states.add(StatusRow{reading, TrueTime{31s}, "degraded"});
+    becomes("degraded", 41s, "no_replica");
+    becomes("degraded", 43s, "budget_spent");
+    const Span lost{TrueTime{22s}, TrueTime{35s}};
+    EXPECT_THAT(failures_if(lost), HasSubstr("not_readmitted"));
+    standby_loses = {TrueTime{10s}, TrueTime{19s}};
+    EXPECT_EQ(failures_if(lost), "");
 }
 
 TEST_F(Recovery, ARestartBesideAStandbyThatMissedNothingIsNoExcuse) {

@@ -12,10 +12,10 @@ namespace punctual::swarm {
 
 CheckedRun::CheckedRun(Trial trial) : trial_(std::move(trial)) {
     if (trial_.standby) {
-        standby_ = &simulation_.add_controller(
-            {.name = "standby", .role = ControllerRole::standby},
-            witness_.watch(Party::standby, shared_budget_.watch(trial_.standby_only_reads ? reading_standby_program
-                                                                                          : standby_program)));
+        const sim::MakeControlProgram program =
+            standbys_lives_.watch(trial_.standby_only_reads ? reading_standby_program : standby_program);
+        standby_ = &simulation_.add_controller({.name = "standby", .role = ControllerRole::standby},
+                                               witness_.watch(Party::standby, shared_budget_.watch(program)));
     }
     for (const Mishap& mishap : trial_.mishaps) schedule(mishap);
     for (const FolderFault& fault : trial_.folder_faults)
@@ -29,7 +29,7 @@ sim::Options CheckedRun::watched_options() {
     options.taps.insert(options.taps.end(), {&ledger_, &nonces_, &replayer_});
     options.row_sinks.push_back(&states_);
     options.device_program = witness_.watch(options.device_program);
-    options.control_program = witness_.watch(Party::primary, options.control_program);
+    options.control_program = witness_.watch(Party::primary, primarys_lives_.watch(options.control_program));
     return options;
 }
 
@@ -136,7 +136,7 @@ Outcome CheckedRun::finish() {
     for (std::uint8_t rule = 0; rule < number(report::Rule::count); ++rule) {
         const report::Breach& breach = findings.breaches.of(report::Rule{rule});
         for (const std::string& subject : breach.subjects) {
-            if (!applies(report::Rule{rule}, trial_)) continue;
+            if (!applies(report::Rule{rule}, subject, trial_)) continue;
             if (report::Rule{rule} == report::Rule::unreplicated && may_lack_rows && history_.found_short(subject))
                 continue;
             if (report::Rule{rule} == report::Rule::window &&

@@ -5,6 +5,7 @@
 #include "punctual/swarm/nonce_checker.hpp"
 #include "punctual/swarm/replayer.hpp"
 #include "punctual/swarm/shared_budget.hpp"
+#include "punctual/swarm/state_checker.hpp"
 #include "punctual/swarm/state_log.hpp"
 #include "punctual/swarm/trial.hpp"
 #include "punctual/swarm/witness.hpp"
@@ -43,6 +44,8 @@ private:
     Failures failures_;
     Ledger ledger_{trial_.plant.directory, failures_};
     StateLog states_;
+    StateChecker primarys_lives_{"primary", failures_};
+    StateChecker standbys_lives_{"standby", failures_};
     NonceChecker nonces_{failures_};
     Replayer replayer_{trial_.scenario.seed};
     Witness witness_{ledger_, [this] { return simulation_.now(); }};

@@ -99,6 +99,16 @@ bool loses_most_disks(const Trial& trial) {
            2 * std::ssize(losers) > std::ranges::count(devices, Role::gateway, &DeviceEntry::role);
 }
 
+TrueTime wired_side_is_whole(const Trial& trial) {
+    TrueTime whole{};
+    for (const Span& trouble : gateway_troubles(trial)) whole = std::max(whole, trouble.until);
+    for (const Mishap& mishap : trial.mishaps) {
+        if (mishap.kind != Mishap::Kind::replays && mishap.kind != Mishap::Kind::replaced)
+            whole = std::max(whole, mishap.span().until);
+    }
+    return whole;
+}
+
 bool overdrawn_only_by_its_excess(const Trial& trial, std::string_view name, const Ledger& ledger,
                                   const StateLog& states) {
     const auto& flows = trial.plant.directory.flows;
@@ -127,11 +137,15 @@ bool overdrawn_only_by_its_excess(const Trial& trial, std::string_view name, con
     return !unforeseen.empty();
 }
 
-bool applies(report::Rule rule, const Trial& trial) {
+bool applies(report::Rule rule, std::string_view name, const Trial& trial) {
     using report::Rule;
-    // These four describe one unbroken life of a controller: one that stops sends no commands, and starts from pending.
+    const auto is_that_valve = [&](const FlowEntry& flow) {
+        return flow.name == name && flow.spec.direction == Direction::down;
+    };
+    // A controller that stops sends no commands, and starts from pending. Other checkers judge the states of each life.
     const bool needs_one_life =
-        rule == Rule::bad_record || rule == Rule::flicker || rule == Rule::bad_state || rule == Rule::undecided;
+        rule == Rule::flicker || rule == Rule::bad_state || rule == Rule::undecided ||
+        (rule == Rule::bad_record && std::ranges::any_of(trial.plant.directory.flows, is_that_valve));
     return !needs_one_life || std::ranges::none_of(trial.mishaps, &Mishap::stops_the_controller);
 }
 

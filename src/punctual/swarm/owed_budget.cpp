@@ -107,12 +107,24 @@ std::int64_t outage_reserve(const FlowSpec& flow) {
     return std::min({most_in_an_outage(flow), budget, std::max(budget * 3 / 4, unseen)});
 }
 
+/// What may be charged for the time between two messages that arrived. One such span does not touch the next.
+struct Charge {
+    Span span;
+    std::int64_t misses = 0;
+};
+
+std::int64_t total_in(const std::vector<Charge>& charges, Span span = {TrueTime::min(), TrueTime::max()}) {
+    std::int64_t total = 0;
+    for (const Charge& charge : charges) total += span.holds(charge.span.from) ? charge.misses : 0;
+    return total;
+}
+
 /// The most promised misses that a careful controller may hold against a flow. That is more than really missed: lost
 /// readings have no time stamps, and nobody knows what was sent just before a restart.
 /// A standby's are of a sensor, and as the primary sees them: it charges its own losses to an escrow that it can't
 /// settle.
-std::int64_t chargeable_misses(const Trial& trial, const FlowSpec& flow, const Ledger& ledger, Party party,
-                               const StateLog& states, TrueTime now) {
+std::vector<Charge> chargeable_misses(const Trial& trial, const FlowSpec& flow, const Ledger& ledger, Party party,
+                                      const StateLog& states, TrueTime now) {
     const std::vector<Ledger::Message>& messages = ledger.messages(flow.id);
     const auto had = [&](const Ledger::Message& message) {
         return party == Party::primary ? on_time(flow, message) : message.handed_over.at(number(party)).has_value();
@@ -125,7 +137,7 @@ std::int64_t chargeable_misses(const Trial& trial, const FlowSpec& flow, const L
         return promised(message) && states.admitted(flow.id, message.sent + notice);
     };
     auto gap_end = std::make_reverse_iterator(std::ranges::lower_bound(messages, now, {}, &Ledger::Message::sent));
-    std::int64_t charged = 0;
+    std::vector<Charge> charges;
     // Back through the window, from each message that was on time to the one before it.
     for (std::int64_t age = 0; age < window_messages; ++age) {
         const auto before = std::find_if(gap_end, messages.rend(), arrived);
@@ -136,14 +148,15 @@ std::int64_t chargeable_misses(const Trial& trial, const FlowSpec& flow, const L
                       std::count_if(gap_end, before, early),
                       std::ssize(states.admissions(flow.id, span)),
                       restarts(trial, flow, party, span)};
-        charged += most_charged(trial, flow, party, gap);
+        std::int64_t charged = most_charged(trial, flow, party, gap);
         if (gap.admissions == 0 && strands_escrow(trial, flow, party, states, span)) charged += most_in_an_outage(flow);
+        if (charged > 0) charges.push_back({{span.from, span.until - 1us}, charged});
         if (before == messages.rend()) break;
         age += gap.restarts > 0 ? 0 : gap.lost;
         now = before->sent;
         gap_end = std::next(before);
     }
-    return charged;
+    return charges;
 }
 
 }  // namespace
@@ -159,8 +172,15 @@ bool on_time(const FlowSpec& flow, const Ledger::Message& message) {
 
 bool has_budget_left(const Trial& trial, const FlowSpec& flow, const Ledger& ledger, const StateLog& states,
                      TrueTime now, const StateLog* inherited) {
-    std::int64_t charged = chargeable_misses(trial, flow, ledger, Party::primary, states, now);
-    if (inherited != nullptr) charged += chargeable_misses(trial, flow, ledger, Party::standby, *inherited, now);
+    const std::vector<Charge> own = chargeable_misses(trial, flow, ledger, Party::primary, states, now);
+    std::vector<Charge> others;
+    if (inherited != nullptr) others = chargeable_misses(trial, flow, ledger, Party::standby, *inherited, now);
+    Spans outages;
+    for (const Charge& charge : own) outages.push_back(charge.span);
+    for (const Charge& charge : others) outages.push_back(charge.span);
+    // A reading that both controllers missed is one miss.
+    std::int64_t charged = 0;
+    for (const Span& outage : joined(outages)) charged += std::max(total_in(own, outage), total_in(others, outage));
     return miss_budget(flow) - charged >= outage_reserve(flow);
 }
 
@@ -171,7 +191,7 @@ bool outruns_what_is_left(const Trial& trial, const FlowSpec& flow, const Ledger
         return message.sent <= now && on_time(flow, message) && message.acknowledged > now;
     });
     return awaited < miss_budget(flow) &&
-           awaited >= miss_budget(flow) - chargeable_misses(trial, flow, ledger, Party::primary, states, now);
+           awaited >= miss_budget(flow) - total_in(chargeable_misses(trial, flow, ledger, Party::primary, states, now));
 }
 
 }  // namespace punctual::swarm

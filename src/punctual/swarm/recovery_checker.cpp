@@ -10,6 +10,7 @@ namespace punctual::swarm {
 namespace {
 
 constexpr Duration time_to_return = 60s;
+constexpr Duration time_to_decide = 10s;
 constexpr Duration watched = 10s;
 constexpr Duration longest_trial = 20s;
 // A marginal flow is often held in one run by luck.
@@ -49,6 +50,9 @@ void RecoveryChecker::check() {
         if (blames_gateways && std::ranges::any_of(lives, [&](Span life) { return life.holds(due); }))
             failures_.add("stale_cause",
                           fmt::format("{} blames gateways that work, {}: {}", flow.name, at_time(due), cause));
+        const auto open_for_long = [&](Span life) { return life.holds(due - time_to_decide) && life.holds(due); };
+        if (states_.pending(flow.spec.id, due) && std::ranges::any_of(lives, open_for_long))
+            failures_.add("undecided", fmt::format("{} is still pending {}", flow.name, at_time(due)));
         // A heavy flow that does fit is its equal.
         if (trial_.must_shed_heavy_flows() && flow.spec.priority == lowest_priority) continue;
         const FlowId id = flow.spec.id;
@@ -110,8 +114,9 @@ bool RecoveryChecker::stays_marked_with_budget_left(const FlowSpec& flow) const 
 
 /// The loss of most disks spends a budget until a window of messages has followed (docs/promises.md).
 bool RecoveryChecker::may_pay_for_lost_disks(const FlowSpec& flow, TrueTime at) const {
+    const Span since_the_loss{wired_side_is_whole(trial_), at};
     const auto follows = [&](const Ledger::Message& message) {
-        return Span{faults_.until, at}.holds(message.sent) && on_time(flow, message);
+        return since_the_loss.holds(message.sent) && on_time(flow, message);
     };
     return loses_most_disks(trial_) && std::ranges::count_if(ledger_.messages(flow.id), follows) < window_messages;
 }

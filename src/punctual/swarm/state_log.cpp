@@ -7,10 +7,13 @@
 namespace punctual::swarm {
 
 void StateLog::add(const StatusRow& row) {
-    changes_[row.flow].push_back({row.at, row.state == name(FlowState::admitted), std::string(row.cause)});
+    changes_[row.flow].push_back({row.at, row.state == name(FlowState::admitted), std::string(row.cause),
+                                  row.state == name(FlowState::pending)});
 }
 
 bool StateLog::admitted(FlowId flow, TrueTime at) const { return in_force(flow, at).admitted; }
+
+bool StateLog::pending(FlowId flow, TrueTime at) const { return in_force(flow, at).pending; }
 
 std::string StateLog::cause(FlowId flow, TrueTime at) const { return in_force(flow, at).cause; }
 

@@ -18,6 +18,7 @@ public:
     void add(const StoredRow& /*row*/) override {}
 
     [[nodiscard]] bool admitted(FlowId flow, TrueTime at) const;
+    [[nodiscard]] bool pending(FlowId flow, TrueTime at) const;
     /// The name of the mark's cause, if there is one.
     [[nodiscard]] std::string cause(FlowId flow, TrueTime at) const;
     [[nodiscard]] bool was_marked_for(FlowId flow, std::string_view cause) const;
@@ -31,6 +32,7 @@ private:
         TrueTime at;
         bool admitted = false;
         std::string cause;
+        bool pending = false;
     };
 
     [[nodiscard]] Change in_force(FlowId flow, TrueTime at) const;
