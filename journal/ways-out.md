@@ -68,7 +68,7 @@ Such a mesh is crowded even before its alarm. On that plant of 860 devices, ten 
 | **and it puts off its third sweep of beacons** | 0.987 | 10.2% | 0.706 | 15.1% |
 
 On the pilot, not planning in a crowd changed `herd` by +0.002 and `crash-in-alarm` by +0.013. Putting off the sweep cost `herd` 0.010, with an error of 0.006.
-Dropping one kind of frame at a time (repeats, visits, sweeps, further hellos) saved no more than 1.4 points of air each. The price is that a large, busy mesh has few planned ways.
+Dropping one kind of frame at a time (repeats, visits, sweeps, further hellos) saved no more than 1.4 points of air each. The price is that a large, busy mesh has few planned ways, as `PlannedWay.KnownIssueIsNeverMadeInACrowdedMesh` shows.
 
 ## Wrong guesses
 

@@ -1,5 +1,6 @@
 #include "punctual/mesh/link/frame_guard.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -119,6 +120,14 @@ TEST_F(Guard, AJammedFrameThatIsSentAgainGainsNothingHoweverTheClocksHaveDrifted
             ASSERT_TRUE(expires || delay > 1s);
         }
     }
+}
+
+// journal/bug-K12a-held-frames.md
+TEST_F(Guard, KnownIssueAJammedFrameGainsTheTimeByWhichAHostDatedAHelloTooEarly) {
+    known.began = start - 2ms;
+    life = 60ms;
+    const Instant expires = hear(send(), 2ms).value();
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(expires, now + life), "expires");
 }
 
 TEST_F(Guard, ASenderWhoseIdeaOfTheClockIsOffIsNoticedAndGainsNothing) {
