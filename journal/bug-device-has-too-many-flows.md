@@ -11,4 +11,4 @@ Known from [the first measurement](receive-windows.md#memory), and measured agai
 
 **Still open.** The only relay of a crowd has room for about 16 valves, and the files don't say who will relay. A limit of 16 would refuse devices that fit well.
 
-**Tests.** `test_check.py`. `DeviceMemory.KnownIssue*` shows what is left.
+**Tests.** `test_check_command.py`. `DeviceMemory.KnownIssue*` shows what is left.

@@ -7,12 +7,12 @@ It read what was changed or removed in `tests`, `tools/check`, `tools/audit.py` 
 |---|---|---|
 | `tools/audit.py` | Same rules. Only the reading of a plant's files changed | |
 | swarm: `unreplicated` where two disks are lost or rows are trimmed | Stricter: the rule was skipped, and now each row is judged. Only new trials trim | |
-| swarm: one more outage's charge if a controller stops without its gateways | Looser, and forced by [the escrow](budgets-by-majority.md). Wider than its cause, which the record can't show. It can excuse a late return, never `window` | |
-| swarm: what a primary takes over from its standby | Stricter where it was believed, looser after a split. A miss of both controllers is counted twice | not narrowed |
+| swarm: one more outage's charge if a controller stops without its gateways | Looser, and forced by [the escrow](budgets-by-majority.md). Wider than its cause, which the record can't show. It can excuse a late return, never `window` | kept, see below |
+| swarm: what a primary takes over from its standby | Stricter where it was believed, looser after a split. A miss of both controllers is counted twice | narrowed, see below |
 | swarm: `budget_spent` is excused after two lost disks | Looser, and forced by [a fix](bug-absent-standby-trusts-stale-budgets.md), but wider than the manual's limit. Its 2,000 messages count from the last fault, which is generous | only if most disks are lost, with a test |
 | swarm: baselines keep heavy flows in their calm runs | Looser for the baselines alone, which shed nothing. Their priority 3 is now judged | |
 | swarm, older: no return under lasting loss, nor beside heavy flows of the same priority; a mishap ends a stretch; time for long answers | Right, but for the heavy flows, which is an open issue | |
-| swarm, older: four rules are skipped if the controller stops | A gap, and more trials now stop it. The outside check judges `bad_state`, `flicker` and `undecided` across restarts | not narrowed |
+| swarm, older: four rules are skipped if the controller stops | A gap, and more trials now stop it. The outside check judges `bad_state`, `flicker` and `undecided` across restarts | closed, see below |
 | `TheOnlyRelayLoses...` is a rate, and may be promised for a tenth of the fault | Looser. One seed hid [an open bug](bug-K6-attempt-fixed-window.md), now expected to fail. 40 seeds gave 69 to 86 in time. On 4 of 100 the flow also returns for up to 3 s, which `relapsing` allows | floor 60 to 67 |
 | `WorseLink`: counted from the first miss, which may come until 88 s | Looser, and right: the promise counts from there, and says nothing of when it comes | |
 | `Serving` waits 16 s, not 5 | It was expected to fail, and now binds. The README lists the 15 to 20 s | |
@@ -26,10 +26,50 @@ It read what was changed or removed in `tests`, `tools/check`, `tools/audit.py` 
 | `CutOff.TheNextReading...` has perfect clocks | Looser, and forced by [a fix](bug-K12a-held-frames.md) for the cuts of 164 s alone | the short cuts drift again |
 | `Guard`, `DeafenedSensor`, `Stops` | Stricter, but for a longest wait of 4 ms less, which follows the stamp | |
 | three pacing tests (795097d) | They pin no promise, and the first limits fail: the values are 45, 7 and 495 ms | limits at those values |
-| a forecast that gets much worse need not mark | **The test was changed to fit [a bug](bug-refuted-forecast-gets-worse.md)** | put back, expected to fail |
+| a forecast that gets much worse need not mark | **The test was changed to fit [a bug](bug-refuted-forecast-gets-worse.md)** | put back; passes since the fix |
 | `AReadingThatWaitsBehindAGap...` | Looser for no reason | asks for the state again |
 | `ASuccessorAnswersForTheReadings...` loses reading 235 | Right: a gap is now awaited for 1 s, so nothing would wait behind reading 200 | charge of 55, not 51 |
 | young flows' 50 marks; a successor's 13 | Looser, and forced by `overpromised` and `window` ([why](status-core.md)) | |
-| `miss_rate_test`, `shedding_test` and `strain_test` deleted | `Pool` asks the same of the ledger. `Neck`, `Gate` and `Shedding` cover priorities, loops and return, by their names; they were not compared limit by limit | |
+| `miss_rate_test`, `shedding_test` and `strain_test` deleted | `Pool` asks the same of the ledger. `Neck`, `Gate` and `Shedding` cover priorities, loops and return, by their names. See below for the limits | |
 
-No checker was found to excuse a bug that is fixed.
+## After bf9a33b
+
+A second reviewer, a model, wrote none of these changes either. It read to acc96a9.
+
+| change | verdict | done |
+|---|---|---|
+| live tests run three at a time | The same tests and limits, and all still run in `make test` | the manual said that `make ctest` runs them |
+| `test_lists`: the air reads a copy of the plant | As strict: the test is of the gateways' lists | |
+| `test_lists`: a row left on trial is judged by `apply`'s first change, not by a version | Stricter: the old check could come before `apply` had done anything | |
+| `test_failed_disk`: a restart is refused or given up, where it waited | Follows [the fix](bug-restart-on-failed-store-kills-gateway.md). For a while nothing checked the end of a restart that a failure had caught | checked again, by its author |
+| `PairedWires`, `Directory`, `Lists`, `HiddenRows`, `test_mqtt`, `test_renamed_gateways`, `DeafSensor`, `Vigils` | Stricter, or only their set-up changed | |
+| `Upward` has 55 ms for 50; `ContentionRouting` 8 ms for 15 | Forced by [forwarding by bounds](bug-forwards-without-a-fitting-bound.md). The old values are kept, with their new outcomes | |
+| `Ration.IsLargerOnABranch...` offers twice as many commands | Right: the old pace now passes on purpose, which a new test pins. The limit is the same | |
+| `AReportRefundsAnAlarmAfterTheAdmission`: 84 left, not 82 | As exact. Two new tests show that real losses before an exit are still charged | |
+| expected failures that became plain tests | Each asks at least what it did, `LaggingValve`'s on a whole node. That of a backup of 520 starts gained new disks | the case without them is put back |
+| expected failures that moved: a distant controller, an alarm in a stall, five outages, two in `test_lesser_flows` | Each shows what its fix left. The first three have plain tests of what was fixed | |
+
+### The swarm's four wider excuses
+
+| excuse | now |
+|---|---|
+| four rules were skipped if the controller stopped | `bad_state` and `flicker` are checked in each life of both controllers, `undecided` 60 s after the last fault, and `bad_record` for sensors |
+| a miss of both controllers counted twice | Each outage counts once, for whichever lost more in it |
+| after the loss of most disks, 2,000 messages counted from any last fault | They count from the last fault of a gateway, a controller or the wires. The loss goes on record only once all gateways are heard |
+| a controller that stops without its gateways may cost one more outage | Kept. [The manual](../docs/promises.md#across-restarts-takeovers-and-splits) states that charge. Whether the flow was about to return is known only inside the controller, which a checker must not ask |
+
+With these, 1,000 trials on three commits broke none of the new rules on states. Nine had a late return, eight of them by rules that did not change.
+The ninth, seed 5210 at 779a1bb, the old sum would have excused: two controllers that started together had each charged a slow sensor for the other's escrow, and never refunded it.
+That seed passes since [the refund beside a standby](bug-clean-restarts-spend-sensor-budget.md). A sensor that restarts before its first report may still show it.
+
+### Older changes
+
+- The deleted shedding tests, against `Neck`: priority 0 is never shed, a loop goes as a whole, and nothing is shed where there is room, as before. All flows are back in 17 s, where 31 s were allowed. The rest pinned the inner workings of a design that is gone.
+- Still weaker than at first, and stated as such: the chain's load of 467 a second is judged by a median of five seeds, and eight radios must reach 0.9 of a baseline, not 1.1.
+- `failover.herd` and the swarm's 40 seeds are not looser, but a new draw can fail them, as [the manual](../docs/testing.md) says. The outside check's short run still judges no return and no grant.
+
+Neither reviewer found a checker that excuses a bug that is fixed.
+
+## Known issues without a test
+
+These need a large site or some hundred seeds, and their journal files say how to show them: an alarm after a gateway's return, one crash in 200 of a loaded relay, a valve in one lower alarm of 300, a loop lost after `plan --fix`, and most kinds of late return in the swarm.

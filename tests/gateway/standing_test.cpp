@@ -54,14 +54,16 @@ TEST(Standing, ABackupThatIsOlderThanAPeersDiskCausesNoLoss) {
 }
 
 TEST(Standing, ABackupThatIsAHundredOfAPeersRestartsOldCausesNoLoss) {
-    Cluster cluster(3);
-    cluster.run_with_readings(2s, 10ms);
-    const Backup backup = back_up(cluster, 0);
-    for (int night = 0; night < 100; ++night) back_up(cluster, 1);
-    restore(cluster, 0, backup);
-    cluster.start(0);
-    cluster.run_for(5s);
-    EXPECT_TRUE(called_whole(cluster));
+    for (const int nights : {100, 520}) {
+        Cluster cluster(3);
+        cluster.run_with_readings(2s, 10ms);
+        const Backup backup = back_up(cluster, 0);
+        for (int night = 0; night < nights; ++night) back_up(cluster, 1);
+        restore(cluster, 0, backup);
+        cluster.start(0);
+        cluster.run_for(5s);
+        EXPECT_TRUE(called_whole(cluster)) << nights;
+    }
 }
 
 TEST(Standing, AStopOfTheWholePlantCausesNoDoubt) {
