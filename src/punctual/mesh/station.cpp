@@ -235,7 +235,8 @@ bool Station::send_chore(Instant now) {
     advertise(now, false);
     if (!chore) return topology_.chore_due() > now && send_chore(now);
     packet.advert = acknowledgements_.advert();
-    packet.has_advert = packet.hello.has_value();
+    packet.has_advert = packet.hello && chore->kind != Chore::Kind::time;
+    if (chore->kind == Chore::Kind::time) packet.advert.pulse = {};
     const Channel channel = chore->kind == Chore::Kind::probe ? channel_for(now, *chore->to, packet) : chore->channel;
     radios_.transmit(now, radios_.chance_for(now, channel, nullptr, usual_chore_bytes).value().radio, channel,
                      chore->to, packet);

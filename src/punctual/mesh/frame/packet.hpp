@@ -123,6 +123,8 @@ struct Packet {
     bool asks_again = false;
 
     [[nodiscard]] bool is_for_senders_life() const { return asks_again || !grants.empty(); }
+    /// Such a beacon corrects the clock of those who know its sender. It invites nobody.
+    [[nodiscard]] bool tells_only_time() const { return hello && !has_advert; }
 };
 
 /// The size of the body, seal included.

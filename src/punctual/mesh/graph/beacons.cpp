@@ -60,6 +60,7 @@ void Beacons::alert(Instant now) {
 
 void Beacons::sweep_once(Instant now) {
     pending_ = channels_;
+    only_time_.reset();
     next_beacon_ = now;
 }
 
@@ -72,6 +73,16 @@ void Beacons::put_off(Duration time) {
 }
 
 void Beacons::answer(Instant now, Channel channel) {
+    only_time_.reset(channel - first_channel);
+    add(now, channel);
+}
+
+void Beacons::tell_time(Instant now, Channel channel) {
+    if (!pending_[channel - first_channel]) only_time_.set(channel - first_channel);
+    add(now, channel);
+}
+
+void Beacons::add(Instant now, Channel channel) {
     if (pending_.none()) next_beacon_ = now + random_.between(search_time, answer_spread);
     pending_ |= channels_ & ChannelSet().set(channel - first_channel);
 }
@@ -80,11 +91,12 @@ Instant Beacons::due() const {
     return std::max(pending_.any() ? std::min(next_beacon_, next_sweep_) : next_sweep_, paid_until_);
 }
 
-Channel Beacons::take(Instant now) {
+Beacons::Beacon Beacons::take(Instant now) {
     const Duration cost = ration_time / static_cast<int>(channels_.count());
     paid_until_ = std::max(paid_until_, now - saved_rations * ration_time) + cost;
     if (now >= next_sweep_ || pending_.none()) {
         pending_ = channels_;
+        only_time_.reset();
         swept_at_ = now;
         cursor_ = random_.below(channel_count);
         next_sweep_ = now + random_.between(gap_ * 2 / 3, gap_ * 4 / 3);
@@ -95,7 +107,7 @@ Channel Beacons::take(Instant now) {
     next_beacon_ = urgent_ || searching_ ? now : now + random_.between(beacon_spacing / 2, beacon_spacing);
     urgent_ = urgent_ && pending_.any();
     asking_ = asking_ && pending_.any();
-    return static_cast<Channel>(first_channel + cursor_);
+    return {.channel = static_cast<Channel>(first_channel + cursor_), .only_time = only_time_[cursor_] && !searching_};
 }
 
 }  // namespace punctual::mesh

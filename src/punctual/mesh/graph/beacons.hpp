@@ -9,6 +9,11 @@ namespace punctual::mesh {
 /// takes a sweep: one beacon on every channel. Sweeps are frequent after a change, then rare, as in Trickle (RFC 6206).
 class Beacons {
 public:
+    struct Beacon {
+        Channel channel = 0;
+        bool only_time = false;
+    };
+
     Beacons(ChannelSet channels, Random& random) : channels_(channels), random_(random) {}
 
     /// Sweeps soon, and then at growing intervals.
@@ -31,18 +36,23 @@ public:
     void put_off(Duration time);
     /// Sends one beacon to a node that solicited on this channel.
     void answer(Instant now, Channel channel);
+    /// Sends one that tells only the time, unless a whole one is due on that channel anyway.
+    void tell_time(Instant now, Channel channel);
 
     [[nodiscard]] Instant due() const;
     /// Whether the next beacon goes before messages.
     [[nodiscard]] bool urgent() const { return urgent_; }
     [[nodiscard]] bool solicits() const { return (searching_ || asking_) && !urgent_; }
-    /// The channel of the beacon that is due.
-    Channel take(Instant now);
+    /// The one that is due.
+    Beacon take(Instant now);
 
 private:
+    void add(Instant now, Channel channel);
+
     ChannelSet channels_;
     Random& random_;
     ChannelSet pending_;
+    ChannelSet only_time_;  ///< Of those.
     std::size_t cursor_ = 0;
     Instant next_beacon_ = never;
     Instant next_sweep_ = never;

@@ -35,6 +35,10 @@ constexpr int greeting_tries = 4;
 constexpr double stranding_outage = 0.3;
 constexpr double rescuing_outage = 0.05;
 
+Hello bare_hello(Instant now, const Lifetime& lifetime) {
+    return {.epoch = lifetime.epoch, .uptime = std::chrono::floor<std::chrono::milliseconds>(now - lifetime.began)};
+}
+
 }  // namespace
 
 Topology::Topology(Instant now, const StationConfig& config, std::size_t root_radios, bool plans, Random& random,
@@ -159,7 +163,7 @@ void Topology::check_earshot(Instant now) {
 void Topology::tell_commanders_the_time(Instant now) {
     for (const Address address : offers_.likely_commanders()) {
         const Neighbour* commander = neighbours_.likeliest(now, address);
-        if (commander != nullptr && !corrections_.is_watched(now, *commander)) beacons_.answer(now, commander->channel);
+        if (commander != nullptr && !corrections_.is_watched(now, *commander)) beacons_.tell_time(now, commander->channel);
     }
 }
 
@@ -195,7 +199,8 @@ void Topology::learn_from(Instant now, const Reception& reception, const Packet&
                           const FrameGuard::Opened& opened) {
     const Address sender = reception.frame.source;
     if (packet.expected_rank ? !packet.returned : packet.advert.rank < uplinks_.rank()) earshot_.on_heard_from_above();
-    if (const auto channel = corrections_.on_packet(now, packet, opened.clock_error)) beacons_.answer(now, *channel);
+    if (const auto channel = corrections_.on_packet(now, packet, opened.clock_error)) beacons_.tell_time(now, *channel);
+    if (packet.tells_only_time()) return neighbours_.on_time(sender, packet, opened.built_at);
     if (packet.hello) {
         const double margin_db = signal_margin_db(reception.rssi_dbm, sensitivity_dbm_);
         // One that has a route wants to hear only of a better one.
@@ -382,13 +387,13 @@ Pulse Topology::pulse(Instant now, const Lifetime& lifetime) const {
 Hello Topology::hello(Instant now, const Lifetime& lifetime) const {
     const ChannelSet channels = to_set(listening_);
     const Neighbour* parent = uplinks_.best();
-    return {.channels = channels,
-            .root_channels = is_root_ ? channels : (parent != nullptr ? parent->root_channels : ChannelSet()),
-            .epoch = lifetime.epoch,
-            .uptime = std::chrono::floor<std::chrono::milliseconds>(now - lifetime.began),
-            .suspicion = uplinks_.news().own_suspicion(now),
-            .gone = uplinks_.news().to_pass_on(now),
-            .way_out = standby_.told()};
+    Hello whole = bare_hello(now, lifetime);
+    whole.channels = channels;
+    whole.root_channels = is_root_ ? channels : (parent != nullptr ? parent->root_channels : ChannelSet());
+    whole.suspicion = uplinks_.news().own_suspicion(now);
+    whole.gone = uplinks_.news().to_pass_on(now);
+    whole.way_out = standby_.told();
+    return whole;
 }
 
 std::optional<Chore> Topology::take_chore(Instant now, const Lifetime& lifetime, Packet& packet) {
@@ -420,9 +425,11 @@ std::optional<Chore> Topology::take_chore(Instant now, const Lifetime& lifetime,
         beacons_.leave_to_others(now);
     }
     if (now >= beacons_.due()) {
-        packet.solicits = beacons_.solicits() && !is_root_;
-        packet.hello = hello(now, lifetime);
-        return Chore{.channel = beacons_.take(now)};
+        const bool solicits = beacons_.solicits() && !is_root_;
+        const Beacons::Beacon beacon = beacons_.take(now);
+        packet.solicits = solicits && !beacon.only_time;
+        packet.hello = beacon.only_time ? bare_hello(now, lifetime) : hello(now, lifetime);
+        return Chore{.kind = beacon.only_time ? Chore::Kind::time : Chore::Kind::beacon, .channel = beacon.channel};
     }
     if (now >= greeting_.due) {
         Neighbour* to = announced_ ? neighbours_.find(greeting_.to) : nullptr;

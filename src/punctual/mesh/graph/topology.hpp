@@ -16,9 +16,9 @@
 
 namespace punctual::mesh {
 
-/// A frame that keeps the graph up: a beacon, an offer of routes, a probe or a survey's visit.
+/// A frame that keeps the graph up: a beacon, one with only the time, an offer of routes, a probe or a survey's visit.
 struct Chore {
-    enum class Kind : std::uint8_t { beacon, offer, probe, visit };
+    enum class Kind : std::uint8_t { beacon, time, offer, probe, visit };
     Kind kind = Kind::beacon;
     Channel channel = 0;
     Neighbour* to = nullptr;  ///< None for a beacon.

@@ -120,6 +120,15 @@ bool Neighbours::on_fresh_hello(Address sender, const Packet& packet, Instant bu
     return true;
 }
 
+void Neighbours::on_time(Address sender, const Packet& packet, Instant built_at) {
+    for_each(sender, [&](Neighbour& neighbour) {
+        if (packet.hello->epoch != neighbour.lifetime.epoch || !counter_after(packet.counter, neighbour.hello_counter))
+            return;
+        neighbour.lifetime = lifetime_in(*packet.hello, built_at);
+        neighbour.hello_counter = packet.counter;
+    });
+}
+
 void Neighbours::on_heard(Instant now, Address sender, double margin_db) {
     for_each(sender, [&](Neighbour& neighbour) {
         if (neighbour.stranger || neighbour.measured_at > now - inward_gap) return;

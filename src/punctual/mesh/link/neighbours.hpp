@@ -103,6 +103,9 @@ public:
     /// sender is in another life than the known one, though its boot counter has not gone on: it is new hardware.
     bool on_fresh_hello(Address sender, const Packet& packet, Instant built_at);
 
+    /// Takes in a packet that tells only the time.
+    void on_time(Address sender, const Packet& packet, Instant built_at);
+
     /// Any other frame has come on this node's own channel.
     void on_heard(Instant now, Address sender, double margin_db);
 
