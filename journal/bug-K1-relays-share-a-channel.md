@@ -11,7 +11,9 @@ Found by the herding figure. A model that traced it saw the collapses where two 
 
 It was undone. Why it failed was not traced: the relays may not know each other, or their children may miss the news of a move.
 
-**It is much worse than in f5a17a5.** A model found that while measuring [forwarding by bounds](bug-forwards-without-a-fitting-bound.md). The cause is the beacons that [K12a's fix](bug-K12a-held-frames.md) sends to a sender whose idea of the clock lags by 2 to 12 ms.
+## A regression, now fixed
+
+**It became much worse than in f5a17a5.** A model found that while measuring [forwarding by bounds](bug-forwards-without-a-fitting-bound.md). The cause is the beacons that [K12a's fix](bug-K12a-held-frames.md) sends to a sender whose idea of the clock lags by 2 to 12 ms.
 
 | the same plant and alarm, seeds 1 to 12 | mean share | worst |
 |---|---|---|
@@ -23,8 +25,26 @@ It was undone. Why it failed was not traced: the relays may not know each other,
 | with none at a device whose path is crowded (six seeds) | 0.55 | 0.20 |
 | with eight, and then one in 2 s or in 8 s, at each node (six seeds) | 0.51, 0.66 | 0.15, 0.42 |
 
-The first guess was that a busy relay is away too often, but a cap for each node helps little. Most of the 300 sensors go through another sensor, so it may be those sensors' beacons. That was not traced.
+**Wrong guesses.** That a busy relay is away too often, and then that the sensors' own beacons fill the air. The corrections are about 5 beacons a second from all relays together, beside 100 that the sensors send anyway.
 
-The fifth row is not in the product, for want of time to judge it. It left `marrowind-1000` at 0.9975, and the failovers at 98.7% (`herd`) and 96.5% (`crash-in-alarm`). But the alarm of `test_regression.py` had 0.92 to 0.98 on four seeds, where that test asks for 0.93.
+**Cause.** A correction was a whole beacon, so it introduced its sender to every device on that channel. The busiest relays have the most senders to correct, so they kept applying for places in the tables of all 300 sensors.
+In the runs that were traced, the relays took about a tenth more frames before the alarm, and the sensors that relay for others a quarter fewer. These variants are on a later commit, with the same beacons on the air in all but the second:
 
-**Test.** `test_herding.py`, expected to fail.
+| those who hear a correction; seeds 1 to 12 | mean share |
+|---|---|
+| all take in all of it | 0.35 |
+| there are none for lags under 12 ms | 0.70 |
+| those who know its sender take only the time, and the others take it as a neighbour | 0.25 |
+| those who know its sender take all of it, and the others nothing | 0.81 |
+| those who know its sender take only the time, and the others nothing | 0.79 |
+| the fix, which is the last with a shorter frame | 0.95 (worst 0.83) |
+
+Single seeds run from 0.05 to 1, so the gap between the last two rows may be chance. Correcting only where the lag is an eighth of the time left gave 0.49 on eight seeds, against 0.46.
+
+**Fix.** A correction tells only the time, and only to those who know its sender. What a message is charged is as it was, so none can be late.
+It keeps a frame of its own, because [acknowledgements can't carry the clock](bug-K12a-held-frames.md).
+
+**Cost.** The alarm of `test_regression.py` had 0.965 to 0.980 on four seeds, with control at 0.096 to 0.107 of the air. Six earlier runs had 0.955 to 0.990, and 0.099 to 0.111.
+The failovers had 99.5% (`herd`, 40 seeds) and 97.3% (`crash-in-alarm`, 30 seeds).
+
+**Tests.** `Correction.DrawsNoDeviceThatOverhearsItToItsSender` shows the regression. `test_herding.py` shows the collapse that is left, and is expected to fail.

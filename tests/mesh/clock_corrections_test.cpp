@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "mesh/fakes.hpp"
+#include "punctual/mesh/graph/topology.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -37,6 +40,74 @@ TEST(ClockCorrections, OnlyAHeartbeatThatSpeaksForHurriedReadingsKeepsItsHopClos
 TEST(ClockCorrections, AHopThatCostsCommandsATenthOfTheirTimeGetsABeaconEveryFewSeconds) {
     EXPECT_GE(beacons_for(6ms, Kind::command, 60ms), 20);
     EXPECT_EQ(beacons_for(3ms, Kind::command, 60ms), 8);
+}
+
+/// A gateway that has finished its first sweeps, and a device that listens where its beacons go.
+class Correction : public testing::Test {
+protected:
+    Correction() {
+        gateway.set_serving(now, true);
+        while (now < start + 1min || gateway.chore_due() < now + 1s) whole = next_beacon();
+    }
+
+    Packet next_beacon() {
+        for (;;) {
+            now = std::max(now, gateway.chore_due());
+            Packet packet{.counter = ++counter, .advert = {.rank = 0}};
+            const std::optional<Chore> chore = gateway.take_chore(now, life, packet);
+            if (!chore) continue;
+            packet.has_advert = chore->kind != Chore::Kind::time;
+            return packet;
+        }
+    }
+    void lag() {
+        const Packet packet{.messages = {{.kind = Kind::reading, .expires = now + 100ms}}};
+        gateway.on_packet(now, {.frame = {.source = Address{20}, .destination = gateway_address}, .rssi_dbm = -60},
+                          packet, {.built_at = now, .clock_error = 3ms});
+    }
+    void hear(const Packet& beacon, Instant at) {
+        device.on_packet(at, {.frame = {.source = gateway_address, .destination = broadcast}, .rssi_dbm = -60}, beacon,
+                         {.built_at = at});
+    }
+
+    Instant now = start;
+    Random random{1};
+    Lifetime life{.epoch = 1, .began = start - 1h};
+    Topology gateway{now, {.address = gateway_address}, 1, false, random, {}};
+    Topology device{now, {.address = device_address}, 0, false, random, {}};
+    std::uint32_t counter = 0;
+    Packet whole;
+};
+
+TEST_F(Correction, DrawsNoDeviceThatOverhearsItToItsSender) {
+    lag();
+    const Packet correction = next_beacon();
+    hear(correction, now);
+    EXPECT_EQ(device.neighbours().find(gateway_address), nullptr);
+}
+
+TEST_F(Correction, SetsTheClockOfADeviceThatKnowsItsSenderButNotTwice) {
+    hear(whole, now + 5ms);
+    ASSERT_NE(device.neighbours().find(gateway_address), nullptr);
+    lag();
+    const Packet correction = next_beacon();
+    for (const Instant at : {now, now + 1s}) {
+        hear(correction, at);
+        const Neighbour* known = device.neighbours().find(gateway_address);
+        ASSERT_NE(known, nullptr);
+        EXPECT_LT(abs(known->lifetime.began - life.began), 1ms);
+    }
+}
+
+TEST(Beacons, AnAnswerIsWholeThoughTheTimeIsToldOnItsChannelToo) {
+    Random random{1};
+    Beacons beacons(ChannelSet().set(), random);
+    beacons.answer(start, first_channel);
+    beacons.tell_time(start, first_channel);
+    EXPECT_FALSE(beacons.take(beacons.due()).only_time);
+    beacons.tell_time(start, first_channel);
+    beacons.answer(start, first_channel);
+    EXPECT_FALSE(beacons.take(beacons.due()).only_time);
 }
 
 }  // namespace

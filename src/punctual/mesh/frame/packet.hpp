@@ -124,7 +124,7 @@ struct Packet {
 
     [[nodiscard]] bool is_for_senders_life() const { return asks_again || !grants.empty(); }
     /// Such a beacon corrects the clock of those who know its sender. It invites nobody.
-    [[nodiscard]] bool tells_only_time() const { return hello && !has_advert; }
+    [[nodiscard]] bool tells_only_time() const { return hello && !has_advert && hello->channels.none(); }
 };
 
 /// The size of the body, seal included.
