@@ -163,7 +163,8 @@ void Topology::check_earshot(Instant now) {
 void Topology::tell_commanders_the_time(Instant now) {
     for (const Address address : offers_.likely_commanders()) {
         const Neighbour* commander = neighbours_.likeliest(now, address);
-        if (commander != nullptr && !corrections_.is_watched(now, *commander)) beacons_.tell_time(now, commander->channel);
+        if (commander != nullptr && !corrections_.is_watched(now, *commander))
+            beacons_.tell_time(now, commander->channel);
     }
 }
 
