@@ -45,6 +45,7 @@ Single seeds run from 0.05 to 1, so the gap between the last two rows may be cha
 It keeps a frame of its own, because [acknowledgements can't carry the clock](bug-K12a-held-frames.md).
 
 **Cost.** The alarm of `test_regression.py` had 0.965 to 0.980 on four seeds, with control at 0.096 to 0.107 of the air. Six earlier runs had 0.955 to 0.990, and 0.099 to 0.111.
-The failovers had 99.5% (`herd`, 40 seeds) and 97.3% (`crash-in-alarm`, 30 seeds).
+`marrowind-1000`'s alarm had 0.9986, and the failover `herd` 99.5% on 40 seeds.
+`crash-in-alarm` went from 96.6% to 98.2% on 120 seeds. But its seed 2 now has eight flows [late](bug-herd-way-out-unknown.md), so the test's five seeds gave 92.7%, where it asks for 95%.
 
 **Tests.** `Correction.DrawsNoDeviceThatOverhearsItToItsSender` shows the regression. `test_herding.py` shows the collapse that is left, and is expected to fail.
