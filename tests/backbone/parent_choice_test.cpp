@@ -89,6 +89,20 @@ TEST_F(Choice, AnOldPriceIsAskedForAgainAndOnlyAFewTimes) {
     EXPECT_EQ(review().move_to, rival);
 }
 
+TEST_F(Choice, AHurriedNodeTakesARivalThatHasAnsweredIfABetterOneDoesNot) {
+    const Packet packet{.counter = 1, .advert = {.rank = rank_per_hop}, .hello = Hello{.channels = 1, .epoch = 1}};
+    topology.neighbours().greet(now, Address{12}, packet, now, 30, Need::none);
+    parent = topology.neighbours().find(Address{10});
+    rival = topology.neighbours().find(Address{11});
+    offers(*topology.neighbours().find(Address{12}), 10);
+    now += 5s;
+    offers(*rival, 30);
+    demands.on_own_flow(now, {.period = 1s, .min_period = 1s, .deadline = 30ms}, 1s);
+    ParentChoice::Verdict verdict = review();
+    for (int questions = 0; questions < 100 && verdict.ask != nullptr; ++questions) verdict = review();
+    EXPECT_EQ(verdict.move_to, rival);
+}
+
 TEST_F(Choice, ANeighbourThatMayBeADescendantIsNeverTaken) {
     demands.on_child(now, rival->address, 0, {1, 0});
     offers(*rival, 1);

@@ -387,6 +387,7 @@ Advert Forwarder::summarise(Instant now, Direction direction, const Ways& ways) 
     router_->on_late(queue_.take_late_readings());
     Outlook seen = outlook(now, direction, ways);
     seen.gateway_died = !topology_.uplinks().news().gone(now).empty();
+    if (backbone_ != nullptr) backbone_->set_needed_capacity(router_->needed_capacity());
     return {.rank = static_cast<Rank>(std::min(std::round(rank_through(ways.front())), no_rank - 1.0)),
             .hops = std::min<std::uint8_t>(ways.front().advert.hops + 1, max_hops),
             .state = router_->summarise(seen)};

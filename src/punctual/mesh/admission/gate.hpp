@@ -41,6 +41,7 @@ public:
     [[nodiscard]] bool is_crowded() const { return crowded_; }
     /// Whether other traffic is what makes the path slow.
     [[nodiscard]] bool is_busy() const { return path_level() > 0; }
+    [[nodiscard]] const Intake& intake() const { return intake_; }
     /// Whether there is recent news of a gateway's death.
     void on_news(Instant now, bool gateway_died);
     /// For a router whose frames all contend.

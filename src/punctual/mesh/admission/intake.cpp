@@ -38,6 +38,9 @@ constexpr double gross_fill = 0.86;
 /// Flows return only as far as they leave this much more free, unless all of them fit and the queue is calm.
 constexpr double return_room = 0.13;
 constexpr Duration calm_time = 400ms;
+/// A node that sheds, and uses under this share of its capacity for so long, lets the shed flows try again.
+constexpr double idle_fill = 0.5;
+constexpr Duration longest_idling = 15s;
 
 }  // namespace
 
@@ -77,6 +80,17 @@ std::pair<double, double> Intake::fit(Instant now, double room, double ahead) co
     return {level, load};
 }
 
+/// Nothing tells a node that a shed flow's alarm is over, and the memory of one fast flow can fill it for minutes.
+void Intake::forget_shed_if_idle(Instant now, double capacity) {
+    const auto is_shed = [&](const Flow& flow) { return flow.standing < level_; };
+    double passing = others_.at(now);
+    for (const Flow& flow : flows_) passing += is_shed(flow) ? 0 : flow.rate(now);
+    if (passing >= idle_fill * capacity) busy_at_ = now;
+    if (now < std::max(busy_at_, backlog_at_) + longest_idling) return;
+    std::erase_if(flows_, is_shed);
+    level_ = 0;
+}
+
 void Intake::follow(Instant now, Outlet outlet, double ahead) {
     std::erase_if(flows_, [&](const Flow& flow) { return now > std::max(flow.seen_at, flow.shed_at) + flow_memory; });
     const double bearable = backlog_messages + std::max(backlog_ms, to_ms(outlet.least_left) / 2) * outlet.capacity;
@@ -84,7 +98,8 @@ void Intake::follow(Instant now, Outlet outlet, double ahead) {
     const bool backlog = now < backlog_at_ + backlog_memory;
     if (level_ == 0 && !backlog) return;
     if (outlet.capacity > 0) {
-        const double overload = fit(now, std::numeric_limits<double>::max(), ahead).second / outlet.capacity;
+        offered_ = fit(now, std::numeric_limits<double>::max(), ahead).second;
+        const double overload = offered_ / outlet.capacity;
         const double fill =
             std::lerp(slight_fill, gross_fill,
                       std::clamp((overload - slight_overload) / (gross_overload - slight_overload), 0.0, 1.0));
@@ -92,6 +107,7 @@ void Intake::follow(Instant now, Outlet outlet, double ahead) {
         level_ =
             needed > level_ ? needed : std::min(level_, fit(now, (fill - return_room) * outlet.capacity, ahead).first);
         if (overload <= 1 && now >= backlog_at_ + calm_time) level_ = 0;
+        forget_shed_if_idle(now, outlet.capacity);
     } else if (now >= backlog_at_ + rebooking_time) {
         level_ = 0;
     }

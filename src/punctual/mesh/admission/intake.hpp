@@ -25,6 +25,8 @@ public:
     void follow(Instant now, Outlet outlet, double ahead);
 
     [[nodiscard]] double level() const { return level_; }
+    /// While it sheds, the messages a millisecond that would come if it did not. Else 0.
+    [[nodiscard]] double needs() const { return level_ > 0 ? offered_ : 0; }
 
 private:
     struct Flow {
@@ -41,11 +43,14 @@ private:
 
     /// The level above which flows take no more than `room` messages a millisecond, and what all of them would take.
     [[nodiscard]] std::pair<double, double> fit(Instant now, double room, double ahead) const;
+    void forget_shed_if_idle(Instant now, double capacity);
 
     std::vector<Flow> flows_;  ///< From the highest standing down.
     FadingRate others_{3s};    ///< Receipts and proofs, which come in bursts and can't be shed.
     double level_ = 0;
+    double offered_ = 0;
     Instant backlog_at_ = Instant::min();
+    Instant busy_at_ = Instant::min();
 };
 
 }  // namespace punctual::mesh

@@ -323,7 +323,12 @@ void Backbone::plan_appointments(Instant now, Neighbour& parent, Demand demand, 
     const std::size_t wanted =
         appointed ? std::min(most_bits, std::max(least_bits, static_cast<std::size_t>(with_retries))) : 0;
     short_since_ = wanted > appointments.capacity_bits(true) ? std::min(short_since_, now) : never;
-    link_->plan(now, demand, wanted, scarce_, !bookings.empty());
+    // A shed flow tells no demand, so it would stay shed for want of the appointment that it alone could earn.
+    const double carried = appointments.carried(message_bits_) / to_ms(calendar_.clock().cycle());
+    const bool has_room = parent.prospect.utilisation < scarce_utilisation && carried > 0;
+    const auto for_shed = static_cast<std::size_t>(
+        has_room ? static_cast<double>(appointments.capacity_bits()) * needed_capacity_ / carried : 0);
+    link_->plan(now, demand, std::max(wanted, std::min(most_bits, for_shed)), scarce_, !bookings.empty());
     if (std::cmp_greater(appointments.size(), shared.own())) appointments.trim(most_bits);
     if (leaving_) {
         const std::size_t needed = std::min(wanted, static_cast<std::size_t>(hop_size_ * load_ * reading_bits));

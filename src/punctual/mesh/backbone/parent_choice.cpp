@@ -132,28 +132,37 @@ Neighbour* ParentChoice::follow_ranks(Instant now, Neighbour* parent, bool answe
 }
 
 ParentChoice::Verdict ParentChoice::review(Instant now, const Case& asked) {
-    Neighbour* rival = nullptr;
-    double least = std::numeric_limits<double>::max();
-    for (Neighbour& neighbour : topology_.neighbours().all()) {
-        if (&neighbour == asked.parent || !is_sound(neighbour) || !is_feasible(neighbour, asked)) continue;
-        if (const double cost = cost_through(now, neighbour, asked); cost < least)
-            std::tie(rival, least) = std::pair(&neighbour, cost);
+    const auto is_fresh = [&](const Neighbour& neighbour) {
+        return neighbour.prospected_at > now - fresh_time || asked.parent == nullptr;
+    };
+    const auto best_gain = [&](bool only_fresh) -> Neighbour* {
+        Neighbour* best = nullptr;
+        double least = std::numeric_limits<double>::max();
+        for (Neighbour& neighbour : topology_.neighbours().all()) {
+            if (&neighbour == asked.parent || !is_sound(neighbour) || !is_feasible(neighbour, asked)) continue;
+            if (only_fresh && !is_fresh(neighbour)) continue;
+            if (const double cost = cost_through(now, neighbour, asked); cost < least)
+                std::tie(best, least) = std::pair(&neighbour, cost);
+        }
+        const double hurdle = least * gain_factor + gain_per_reading + gain_ticks / std::max(asked.load, 0.02);
+        return asked.parent == nullptr || hurdle < cost_through(now, *asked.parent, asked) ? best : nullptr;
+    };
+    Neighbour* rival = best_gain(false);
+    if (rival != nullptr && !is_fresh(*rival)) {
+        if (questions_ < most_questions) {
+            ++questions_;
+            due_ = now + random_.between(question_gap, 2 * question_gap);
+            return {.ask = rival};
+        }
+        blame(now, *rival, mute_blame);
+        // Among a gateway's many radios, one that has not answered always looks best. Hurried readings can't wait for it.
+        rival = demands_.is_hurried() ? best_gain(true) : nullptr;
     }
-    const bool gains = rival != nullptr && (asked.parent == nullptr || least * gain_factor + gain_per_reading +
-                                                                               gain_ticks / std::max(asked.load, 0.02) <
-                                                                           cost_through(now, *asked.parent, asked));
-    const bool fresh = gains && (rival->prospected_at > now - fresh_time || asked.parent == nullptr);
-    if (gains && !fresh && questions_ < most_questions) {
-        ++questions_;
-        due_ = now + random_.between(question_gap, 2 * question_gap);
-        return {.ask = rival};
-    }
-    if (gains && !fresh) blame(now, *rival, mute_blame);
     questions_ = 0;
-    gap_ = fresh || asked.parent == nullptr ? shortest_gap : std::min(scaled(gap_, gap_growth), longest_gap);
+    gap_ = rival != nullptr || asked.parent == nullptr ? shortest_gap : std::min(scaled(gap_, gap_growth), longest_gap);
     due_ = now + random_.between(gap_ / 2, gap_ * 3 / 2);
     reviewed_price_ = lowest_price_;
-    return {.move_to = fresh ? rival : nullptr};
+    return {.move_to = rival};
 }
 
 }  // namespace punctual::mesh

@@ -20,6 +20,7 @@ public:
     void on_wasted(Instant now, Duration time) override { gate_.on_wasted(now, time); }
     [[nodiscard]] bool must_listen(Instant now) const final { return gate_.reserve().is_hurried(now); }
     [[nodiscard]] bool is_crowded() const final { return gate_.is_crowded(); }
+    [[nodiscard]] double needed_capacity() const final { return gate_.intake().needs(); }
 
     Instant hold_until(const Outlook& outlook) override;
     /// Only if the neighbour's bound, at `forwarding_q`, is within the time that the message has left.

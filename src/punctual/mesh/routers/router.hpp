@@ -67,6 +67,8 @@ public:
     virtual void on_delivered(Instant /*now*/, const Message& /*command*/) {}
     /// Whether air is short on the way up, so that receipts should wait for one another.
     [[nodiscard]] virtual bool is_crowded() const { return true; }
+    /// While it sheds for want of appointments, the messages a millisecond that they would have to carry. Else 0.
+    [[nodiscard]] virtual double needed_capacity() const { return 0; }
     /// Until when the messages that go up should wait for others to share their frame.
     virtual Instant hold_until(const Outlook& outlook) { return outlook.now; }
     /// Whether the message may go through this neighbour now. No frame takes one that may not, whoever chose the way.
