@@ -33,6 +33,17 @@ At 2101d58, 8 of about 470 seeds from 41 on failed. Three of them were traced fr
 | a valve on a poor way, in one case under `mta` in a crowded plant | 72, 302 |
 | 64 bytes every 50 ms, shed with one radio a gateway | 443 |
 
+**Forwarding by bounds is not shown to be a cause.** At 44b9634, 6 of 11 crowded seeds failed with that rule and 1 without. On new crowded seeds, 184 to 568, it was 1 of 24 with it and 1 of 25 without, and the same seed. Five of the six were read, and none was kept out by a bound that did not fit.
+
+| seed | the flow that stayed out | state |
+|---|---|---|
+| 136 | shed for want of an appointment that it alone could earn | [fixed](bug-shed-long-after-an-alarm.md) |
+| 552, of the new ones | D = 30 ms, behind a relay after its gateway had come back | [a cause fixed](bug-hurried-node-waits-for-a-mute-rival.md) |
+| 24 | shed by turns in an overloaded plant with three channels, and out for the last 10 s | open |
+| 40 | a valve whose commands need 17% of a radio, and wait 1.5 s for a smaller ration. Runs of them also arrived out of order | open |
+| 88 | a rationed valve of priority 3 that missed about 3% | open |
+| 56 | D = 60 s and every reading on time, but a bound of 3 s from the cold start took two minutes to fall | open |
+
 **A lead.** In 446, a restarted gateway held its link to a relay at 1.3 dB, where it had measured 4.5 dB before. Commands then went by another gateway, over a link of 0.3 dB.
 
 **Tests.** Only the first kind has one that is expected to fail. The others are known only by their seeds, which any change draws anew. `punctual swarm --count 1000` shows about nine.
