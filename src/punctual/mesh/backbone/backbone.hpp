@@ -33,7 +33,8 @@ public:
     void on_own_flow(Instant now, const FlowSpec& flow, std::optional<Duration> pace);
     /// A flow of this node's is shed. It sends nothing, so the parent must be asked whether its level has fallen.
     void on_shed(Instant now);
-    /// In messages a millisecond, with those of flows that this node sheds for want of appointments. 0 if it sheds none.
+    /// In messages a millisecond, with those of flows that this node sheds for want of appointments. 0 if it sheds
+    /// none.
     void set_needed_capacity(double messages) { needed_capacity_ = messages; }
     /// A message that goes up has been queued here. If it is `mergeable`, it needs no tag of its own.
     void on_message(Instant now, const Message& message, bool mergeable);

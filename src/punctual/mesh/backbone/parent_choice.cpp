@@ -155,7 +155,8 @@ ParentChoice::Verdict ParentChoice::review(Instant now, const Case& asked) {
             return {.ask = rival};
         }
         blame(now, *rival, mute_blame);
-        // Among a gateway's many radios, one that has not answered always looks best. Hurried readings can't wait for it.
+        // Among a gateway's many radios, one that has not answered always looks best. Hurried readings can't wait for
+        // it.
         rival = demands_.is_hurried() ? best_gain(true) : nullptr;
     }
     questions_ = 0;
