@@ -44,6 +44,8 @@ At 2101d58, 8 of about 470 seeds from 41 on failed. Three of them were traced fr
 | 88 | a rationed valve of priority 3 that missed about 3% | open |
 | 56 | D = 60 s and every reading on time, but a bound of 3 s from the cold start took two minutes to fall | open |
 
+At c5c8a41, two more failed, and neither cause is fixed. In 39, one burst of lateness raised a node's level, which then took over 19 s to fall. In 23, a 30 ms flow was marginal on its two hops.
+
 **A lead.** In 446, a restarted gateway held its link to a relay at 1.3 dB, where it had measured 4.5 dB before. Commands then went by another gateway, over a link of 0.3 dB.
 
 **Tests.** Only the first kind has one that is expected to fail. The others are known only by their seeds, which any change draws anew. `punctual swarm --count 1000` shows about nine.

@@ -12,6 +12,6 @@ A node that sheds, and has used under half its capacity for 15 s, forgets the sh
 
 **Test.** `ShedFlows.ReturnOnceAnAlarmIsOver`. Of 40 seeds, it fails on 40 with neither change, on 40 without the booking, on 38 without the forgetting, and on none with both.
 
-**Cost.** A lone flow that never fits is tried again after 15 s, and each try takes room from others until it is shed. The booking alone left Marrowind's alarm with two radios at 0.9981. On `works-100` the mean of three seeds went from 0.964 to 0.963.
+**Cost.** A lone flow that never fits is tried again after 15 s, and each try takes room from others until it is shed. The booking alone left Marrowind's alarm with two radios at 0.9981. On `works-100` the mean of three seeds went from 0.964 to 0.963. The forgetting changed nothing in one run of its overload.
 
 **Left.** A node whose parent is over 72% used asks for no more, and one that is over half used forgets nothing. With the booking alone, a flow behind a full relay was still out 30 s after the alarm in 6 of 24 seeds. That plant was the first test, and was not run with both changes.
