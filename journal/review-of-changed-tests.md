@@ -34,7 +34,7 @@ It read what was changed or removed in `tests`, `tools/check`, `tools/audit.py` 
 
 ## After bf9a33b
 
-A second reviewer, a model, wrote none of these changes either. It read to acc96a9.
+A second reviewer, a model, wrote none of these changes either. It read to 533c04b.
 
 | change | verdict | done |
 |---|---|---|
