@@ -37,7 +37,7 @@ At 2101d58, 8 of about 470 seeds from 41 on failed. Three of them were traced fr
 
 | seed | the flow that stayed out | state |
 |---|---|---|
-| 136 | shed for want of an appointment that it alone could earn | [fixed](bug-shed-long-after-an-alarm.md) |
+| 136 | shed for want of an appointment that it alone could earn | [a cause fixed](bug-shed-long-after-an-alarm.md). At ce98cc1 the same flow still stays shed, now on a way of three hops, which was not traced |
 | 552, of the new ones | D = 30 ms, behind a relay after its gateway had come back | [a cause fixed](bug-hurried-node-waits-for-a-mute-rival.md) |
 | 24 | shed by turns in an overloaded plant with three channels, and out for the last 10 s | open |
 | 40 | a valve whose commands need 17% of a radio, and wait 1.5 s for a smaller ration. Runs of them also arrived out of order | open |
@@ -45,6 +45,8 @@ At 2101d58, 8 of about 470 seeds from 41 on failed. Three of them were traced fr
 | 56 | D = 60 s and every reading on time, but a bound of 3 s from the cold start took two minutes to fall | open |
 
 At c5c8a41, two more failed, and neither cause is fixed. In 39, one burst of lateness raised a node's level, which then took over 19 s to fall. In 23, a 30 ms flow was marginal on its two hops.
+
+At ce98cc1, seeds 1 to 40 pass, and 2 of the 24 crowded seeds from 56 to 424 fail: 136, and 216 with a 30 ms flow. That shows no gain in the rate.
 
 **A lead.** In 446, a restarted gateway held its link to a relay at 1.3 dB, where it had measured 4.5 dB before. Commands then went by another gateway, over a link of 0.3 dB.
 
