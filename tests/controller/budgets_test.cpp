@@ -689,6 +689,25 @@ TEST_F(Budgets, APrimaryThatIsRestartedAtOnceLeavesTheValveToTheStandby) {
     }
 }
 
+TEST_F(Budgets, APrimaryThatIsRestartedAtOnceMakesNoTwoStandbysTakeTheValve) {
+    std::vector<Seat*> seats{&add({valve})};
+    run_for(1s);
+    for (int i = 0; i < 2; ++i) seats.push_back(&add({valve}, {.role = ControllerRole::standby}));
+    const auto in_charge = [](const Seat* seat) { return seat->controller.status(valve).in_charge; };
+    for (int i = 0; i < 20; ++i) {
+        run_for(3s + 7ms * i);
+        Seat*& holder = *std::ranges::find_if(seats, in_charge);
+        holder->running = false;
+        holder = &add({valve});
+        wire_lag = 5ms;
+        for (int step = 0; step < 1200; ++step) {
+            run_for(1ms);
+            ASSERT_LE(std::ranges::count_if(seats, in_charge), 1) << i;
+        }
+        ASSERT_EQ(std::ranges::count_if(seats, in_charge), 1) << i;
+    }
+}
+
 TEST_F(Budgets, OfTwoStandbysOnlyOneTakesTheValve) {
     Seat& primary = add({valve});
     run_for(37ms);

@@ -124,6 +124,30 @@ TEST_F(CommandedValve, GetsNoDeadlineFromAStandbyThatItsControllerCannotKeep) {
     EXPECT_EQ(propose(standby, 50ms), 50ms);
 }
 
+TEST_F(CommandedValve, KeepsItsDeviceAndDirection) {
+    Directory changed = directory;
+    ++changed.version;
+    FlowSpec& spec = changed.flows[number(valve)].spec;
+    spec.direction = Direction::up;
+    EXPECT_THROW(primary.controller.propose(changed), std::invalid_argument);
+    spec.direction = Direction::down;
+    spec.device = pressure_device;
+    EXPECT_THROW(primary.controller.propose(changed), std::invalid_argument);
+}
+
+TEST_F(CommandedValve, GivesACommandNoMoreLifeThanTheAirCanExpress) {
+    ASSERT_EQ(propose(primary, 60s), 60s);
+    for (FakeGateway& gateway : gateways) gateway.commands.clear();
+    const Instant issued = now;
+    command(primary);
+    run_for(10ms);
+    std::vector<Duration> lives;
+    for (const FakeGateway& gateway : gateways) {
+        for (const wire::Command& sent : gateway.commands) lives.push_back(sent.expires - issued);
+    }
+    EXPECT_THAT(lives, testing::ElementsAre(testing::AllOf(testing::Gt(longest_life - 50ms), testing::Le(longest_life))));
+}
+
 TEST_F(CommandedValve, GetsNoneFromAToolThatHasOnlyJustConnected) {
     Directory changed = directory;
     ++changed.version;

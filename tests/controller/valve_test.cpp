@@ -21,6 +21,21 @@ struct Valve : testing::Test, Bench {
     }
 };
 
+TEST_F(Valve, ThatIsSeldomMovedIsBackWithinAMinuteOfALostCommand) {
+    ++directory.version;
+    directory.flows[number(valve)].spec.period = 100s;
+    tell(wire::DirectoryUpdate{directory});
+    valve_alive = false;
+    while (primary.state(valve) == FlowState::admitted) run_for(10ms);
+    command(primary);
+    run_for(3s);
+    valve_alive = true;
+    run_for(20s);
+    EXPECT_EQ(primary.state(valve), FlowState::degraded);
+    run_for(35s);
+    EXPECT_EQ(primary.state(valve), FlowState::admitted);
+}
+
 TEST_F(Valve, EachCommandEndsOnce) {
     for (const std::optional<Duration> delay :
          std::vector<std::optional<Duration>>{30ms, 1050ms, 1070ms, std::nullopt}) {

@@ -182,14 +182,17 @@ TEST_F(Commands, WithAMinutesDeadlineAreNotRepeatedByAGatewayThatWasHeldUp) {
     flow.deadline = 60s;
     join();
     run_for(60s);
-    const Instant expires = now + flow.deadline;
+    const Instant expires = now + longest_life;
     command(flow, 100);
-    run_for(1s);
+    run_for(500ms);
     restart_device();
-    run_for(10s);
+    run_for(2500ms);
     root->send_command(now, flow.id, 100, numbered(100), expires, {.promised = true});
     run_for(1s);
     EXPECT_EQ(commands.size(), 1);
+    command(flow, 101);
+    run_for(1s);
+    EXPECT_EQ(commands.size(), 2);
 }
 
 TEST_F(Commands, FindTheirWayWithinSecondsOfAGatewaysQuickRestart) {

@@ -232,6 +232,8 @@ void Controller::Logic::propose(Directory wanted) {
     }
     if (const std::string words = clash(directory, wanted); !words.empty())
         throw std::invalid_argument(words + ", and no number is given out twice");
+    if (const FlowEntry* moved = moved_flow(wanted, directory))
+        throw std::invalid_argument(fmt::format("{} has run with another device or direction", moved->name));
     if (const auto names = replace_revoked_keys(wanted, directory); !names.empty())
         throw std::invalid_argument(fmt::format("{}'s key has been revoked: raise its hardware number", names.front()));
     // Devices drop what misses their deadline, so the old promise stands only if they never hear of the new one.

@@ -10,6 +10,9 @@ namespace punctual {
 
 enum class Direction : std::uint8_t { up, down };
 
+/// The longest life that the air can express. A flow with a longer deadline gets this much of it in the mesh.
+inline constexpr Duration longest_life = 4s;
+
 /// In a crowded mesh, a valve keeps a receipt this long at most, to send it with the next ones.
 inline constexpr Duration longest_receipt_hold = 560ms;
 

@@ -96,6 +96,19 @@ std::string clash(const Directory& ours, const Directory& theirs) {
     return device.empty() ? clash("flow", flow_names(ours), flow_names(theirs)) : device;
 }
 
+const FlowEntry* moved_flow(const Directory& next, const Directory& before) {
+    std::unordered_map<FlowId, FlowOwner> owners;
+    for (const auto& [name, loop, spec] : before.flows) owners.emplace(spec.id, FlowOwner{spec.device, spec.direction});
+    for (const RemovedFlow& flow : before.past.flows) {
+        if (flow.owner) owners.emplace(flow.id, *flow.owner);
+    }
+    const auto moved = std::ranges::find_if(next.flows, [&](const FlowEntry& flow) {
+        const auto known = owners.find(flow.spec.id);
+        return known != owners.end() && known->second != FlowOwner{flow.spec.device, flow.spec.direction};
+    });
+    return moved != next.flows.end() ? &*moved : nullptr;
+}
+
 void inherit(Directory& next, const Directory& before) {
     Past past = std::exchange(next.past, {});
     for (const DeviceEntry& device : before.devices)

@@ -14,6 +14,8 @@ bool same_lists(const Directory& one, const Directory& other);
 
 /// A number that the two give or gave to different names, in words. Empty if there is none.
 std::string clash(const Directory& ours, const Directory& theirs);
+/// A flow that `next` gives another device or direction than `before` knows of. Null if there is none.
+const FlowEntry* moved_flow(const Directory& next, const Directory& before);
 
 /// Adds to `next`'s past all that only `before` lists or remembers. The two must not clash.
 void inherit(Directory& next, const Directory& before);

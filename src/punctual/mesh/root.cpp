@@ -57,9 +57,6 @@ public:
             return;
         }
         sink_.note_serial(id, serial);
-        // A valve works out from the time left whether a command is older than its own start, so the part of a long
-        // deadline that the air can't express is taken off the end.
-        expires -= flow->spec.deadline - life_of(Kind::command, flow->spec);
         // The clocks that count its life down may all run slow.
         const Duration life = scaled(std::min(expires - now, longest_life), 1 - 2e-6 * clock_ppm_);
         const bool spare = (grants_.grant(id).spare && !handling.promised) || is_too_heavy_for_a_trial(now, flow->spec);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "punctual/mesh/frame/message.hpp"
 
 namespace punctual::planner {
 namespace {
@@ -10,7 +9,7 @@ namespace {
 /// Up to a figure that an engineer would write. No message lives beyond `longest_life`, so more gains nothing.
 Duration longer_deadline(const FlowSpec& flow, Duration least) {
     const Duration step = least <= 200ms ? 10ms : least <= 1s ? 50ms : 500ms;
-    return std::max(flow.deadline, std::min((least + step - 1us) / step * step, mesh::longest_life));
+    return std::max(flow.deadline, std::min((least + step - 1us) / step * step, longest_life));
 }
 
 double next_lower(double q) {
@@ -26,7 +25,7 @@ std::array<Terms, offer_steps> terms_to_try(const FlowSpec& flow, const report::
     // More time is no help to a flow whose window is too small to see an outage out.
     const bool short_of_budget = found.mark && found.mark->cause == "budget_spent" && found.counts.promised == 0;
     const Duration needed = std::max(flow.deadline, bound);
-    const Terms nearest = short_of_budget || flow.deadline >= mesh::longest_life
+    const Terms nearest = short_of_budget || flow.deadline >= longest_life
                               ? Terms{flow.deadline, next_lower(flow.q)}
                               : Terms{longer_deadline(flow, scaled(needed, 1.5)), flow.q};
     return {nearest, Terms{longer_deadline(flow, 4 * needed), next_lower(nearest.q)}};

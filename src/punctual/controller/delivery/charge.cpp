@@ -54,9 +54,10 @@ bool Charge::vacant(Lookout& lookout, Instant listening_since, const Others& oth
     if (listening_since == never) return false;
     const Duration turn = short_turn + 2 * long_wire;
     // One that has only begun to listen goes last, and of the rest the lowest instance first.
-    const std::optional<std::uint64_t> lowest = others.lowest_heard_since(lookout.now() - 2 * short_turn);
+    const Instant lately = lookout.now() - 2 * short_turn;
+    const std::optional<std::uint64_t> lowest = others.lowest_heard_since(lately, rival_until_ - claim_life);
     const Instant after_rival = rival_until_ + (lowest && *lowest < instance_ ? turn : 0us);
-    const Instant after_listening = listening_since + claim_life + (lowest ? 2 * turn : 0us);
+    const Instant after_listening = listening_since + claim_life + (others.lowest_heard_since(lately) ? 2 * turn : 0us);
     // Who is heard may have changed by the earliest that the valve can be free.
     return lookout.passed(std::max(rival_until_, listening_since + claim_life)) &&
            lookout.passed(std::max(after_rival, after_listening));

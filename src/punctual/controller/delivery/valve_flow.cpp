@@ -38,6 +38,9 @@ constexpr Duration insistence = 2s;
 // commands.
 constexpr Duration receipt_rounding = 6ms;
 
+// A sound flow has to be back within a minute, whatever its period.
+constexpr Duration longest_wait_for_a_command = 45s;
+
 }  // namespace
 
 void ValveFlow::send(CommandId id, const Payload& payload, Instant issued) {
@@ -61,7 +64,10 @@ void ValveFlow::send(CommandId id, const Payload& payload, Instant issued) {
     Sent& sent = sent_.emplace_back(command);
     ++around().commands_in_flight;
 
-    const Instant expires = issued + spec().deadline - drift_over(spec().deadline);
+    // A valve works out from the time left whether a command is older than its own start, so the part of a long
+    // deadline that the air can't express is taken off the end.
+    const Duration life = std::min(spec().deadline, longest_life);
+    const Instant expires = issued + life - drift_over(life);
     const auto route = review_route();
     if (!route) {
         around().drops.on_drop(spec().id, around().gateways.serve(now) ? DropReason::no_route : DropReason::no_gateway);
@@ -332,8 +338,8 @@ std::int64_t ValveFlow::doubted(Lookout& lookout) const {
 
 bool ValveFlow::up_to_date() const {
     // A miss is found only after the shortest trial would be over. So a later command must show that the way works.
-    if (last_missed_issued_ > last_confirmed_issued_ && around().now <= pace().expected(1) + spec().period)
-        return false;
+    const Instant next_command = std::min(pace().expected(1) + spec().period, last_issued_ + longest_wait_for_a_command);
+    if (last_missed_issued_ > last_confirmed_issued_ && around().now <= next_command) return false;
     // The oldest command without an outcome may be a miss that has yet to be counted.
     const Duration patience = spec().deadline + std::max(spec().period, bundled_receipt);
     return at_risk() == 0 && (sent_.empty() || around().now <= sent_.front().issued + patience);

@@ -25,8 +25,6 @@ enum class Kind : std::uint8_t {
 inline constexpr Duration late_life = 1s;
 /// How long proofs and receipts live.
 inline constexpr Duration notice_life = 1500ms;
-/// The longest life that the air can express. A flow with a longer deadline gets this much of it in the mesh.
-inline constexpr Duration longest_life = 4s;
 
 /// The probabilities that relays can tell apart. A flow's q is rounded up to the next.
 inline constexpr std::array<double, 4> q_classes{0.9, 0.95, 0.99, 0.999};
