@@ -74,6 +74,17 @@ class SizingTest(ProgramTest):
         self.assertFalse(any("L-NEAR" in loss["loops_lost"] for loss in losses))
         self.assertRegex(self.punctual("plan", plant, "--any-one-loss"), r"Without repeater RP.*\n.*lost.*: L-FAR\n")
 
+    def test_a_relay_does_not_carry_a_load_that_loses_a_loop(self) -> None:
+        sensors = range(24)
+        plant = self.plant(["G1,gateway,0,0", "G2,gateway,0,4", "G3,gateway,0,-4", "R,repeater,32,0", "V,actuator,62,0",
+                            *(f"S{i},sensor,{60 + i % 4},{i // 4 - 2}" for i in sensors)], [], "shadowing_db = 0")
+        (plant / "flows.csv").write_text(
+            "flow,device,direction,period_ms,min_period_ms,deadline_ms,q,priority,loop\n"
+            "V.OUT,V,down,250,250,60,0.99,2,L\n" + "".join(f"S{i}.PV,S{i},up,1000,20,500,0.9,1,\n" for i in sensors))
+        room = self.plan(plant, self.alarm(len(sensors)))["headroom"]
+        self.assertEqual(room["too_large"]["loops_lost"], ["L"])
+        self.assertLess(room["relay_carried"], room["too_large"]["messages_per_s"])
+
     def test_a_loss_is_watched_as_the_simulator_would_play_it_whatever_the_jobs(self) -> None:
         one, three = (self.punctual("plan", PILOT, "--any-one-loss", "--json", "--jobs", jobs) for jobs in "13")
         self.assertEqual(one, three)

@@ -38,16 +38,20 @@ public:
     Sizing(const Plant& plant, const Trial& quiet, const Trial& given)
         : plant_(plant), quiet_(quiet), given_(given), broken_(lost_loops(plant, quiet)) {}
 
+    [[nodiscard]] bool loses_its_loop(const Trial& trial, std::size_t flow) const {
+        const std::string& loop = plant_.directory.flows[flow].loop;
+        return !trial.admitted[flow] && !loop.empty() && !broken_.contains(loop);
+    }
+
     /// Of the whole plant, or of one gateway's cell.
     [[nodiscard]] AlarmSize outcome(const Trial& trial, std::optional<std::size_t> gateway = {}) const {
         AlarmSize size;
         report::Counts counts;
         for (std::size_t i = 0; i < trial.admitted.size(); ++i) {
             if (!quiet_.admitted[i] || (gateway && quiet_.traffic.ways[i].back() != *gateway)) continue;
-            const std::string& loop = plant_.directory.flows[i].loop;
             counts += trial.findings.flows[i].counts;
             size.sensors += trial.findings.flows[i].alarmed ? 1 : 0;
-            if (!trial.admitted[i] && !loop.empty() && !broken_.contains(loop)) size.loops_lost.insert(loop);
+            if (loses_its_loop(trial, i)) size.loops_lost.insert(plant_.directory.flows[i].loop);
         }
         size.load = static_cast<double>(counts.sent) / trial.watched_s();
         size.share = promised_share(counts);
@@ -87,9 +91,11 @@ private:
 };
 
 /// The highest load first.
-std::vector<RelayLoad> relay_loads(const Plant& plant, const Trial& trial) {
+std::vector<RelayLoad> relay_loads(const Plant& plant, const Sizing& sizing, const Trial& trial) {
     std::map<std::size_t, report::Counts> relayed;
+    std::set<std::size_t> losing;
     for (std::size_t i = 0; i < trial.traffic.ways.size(); ++i) {
+        if (sizing.loses_its_loop(trial, i)) losing.insert(trial.traffic.ways[i].begin(), trial.traffic.ways[i].end());
         for (const std::size_t hop : std::span(trial.traffic.ways[i]).subspan(1)) {
             if (plant.directory.devices[hop].role != Role::gateway) relayed[hop] += trial.findings.flows[i].counts;
         }
@@ -102,7 +108,7 @@ std::vector<RelayLoad> relay_loads(const Plant& plant, const Trial& trial) {
     relays.reserve(relayed.size());
     for (const auto& [device, counts] : relayed) {
         relays.push_back({device, trial.traffic.on_air[device], static_cast<double>(counts.sent) / trial.watched_s(),
-                          promised_share(counts)});
+                          promised_share(counts), losing.contains(device)});
     }
     std::ranges::stable_sort(relays, std::greater{}, &RelayLoad::load);
     return relays;
@@ -112,7 +118,7 @@ LoadLimits::Limit limit_of(std::vector<RelayLoad> relays) {
     std::ranges::sort(relays, std::greater{}, &RelayLoad::load);
     LoadLimits::Limit limit;
     for (const RelayLoad& relay : relays) {
-        if (relay.share >= enough_share) return {relay.load, limit.failed};
+        if (relay.share >= enough_share && !relay.loses_a_loop) return {relay.load, limit.failed};
         limit.failed = relay.load;
     }
     return limit;
@@ -145,12 +151,12 @@ Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& give
         try_sizes("Alarms near the limit", {between(1), between(2), between(3)});
     }
 
-    Headroom headroom{.relays = relay_loads(plant, given),
+    Headroom headroom{.relays = relay_loads(plant, sizing, given),
                       .left_out = static_cast<std::size_t>(std::ranges::count(quiet.admitted, false)),
                       .can_burst = all,
                       .loops_lost = sizing.outcome(given).loops_lost};
     std::vector<RelayLoad> seen = headroom.relays;
-    for (const auto& [sensors, trial] : alarms) std::ranges::copy(relay_loads(plant, trial), std::back_inserter(seen));
+    for (const auto& [sensors, trial] : alarms) std::ranges::copy(relay_loads(plant, sizing, trial), std::back_inserter(seen));
     headroom.relay_limit = limit_of(std::move(seen));
     headroom.relays.resize(std::min(headroom.relays.size(), most_relays));
     std::tie(headroom.largest, headroom.too_large) = sizing.limit(alarms);

@@ -21,6 +21,7 @@ struct RelayLoad {
     double on_air = 0;
     double load = 0;   ///< Its own messages and those that it passes on.
     double share = 1;  ///< Of those.
+    bool loses_a_loop = false;
 };
 
 struct AlarmSize {
