@@ -97,6 +97,20 @@ class Mqtt(LiveTest):
         self.start("mqtt", "--broker", self.port, "--ca-file", trusted)
         eventually(lambda: self.messages("punctual/readings/PT-1.PV", "--cafile", str(trusted)))
 
+    def test_a_bridge_that_is_started_again_is_not_overtaken_by_its_old_connection(self) -> None:
+        self.start_broker()
+        old = self.start("mqtt", "--broker", self.port)
+        eventually(lambda: self.messages("punctual/readings/+"))
+        old.send_signal(signal.SIGSTOP)
+        self.start("mqtt", "--broker", self.port)
+        eventually(lambda: self.messages("punctual/readings/+"))
+        listen = ["mosquitto_sub", "-h", "127.0.0.1", "-p", self.port, "-W", "2", "-t", "punctual/bridge"]
+        with subprocess.Popen(listen, stdout=subprocess.PIPE, text=True) as listener:
+            assert listener.stdout
+            self.assertIn("true", listener.stdout.readline())
+            old.kill()
+            self.assertNotIn("false", listener.stdout.read())
+
     def brokers_certificate(self) -> Path:
         self.call("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=broker", "-addext",
                   "subjectAltName=IP:127.0.0.1", "-keyout", "broker.key", "-out", "broker.pem")

@@ -10,7 +10,7 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 
-#include "punctual/host/entropy.hpp"
+#include "punctual/air/mixing.hpp"
 #include "punctual/net/machine_clock.hpp"
 #include "punctual/plant/plant.hpp"
 
@@ -34,11 +34,12 @@ void require(int result, const std::string& what) {
     if (result != MOSQ_ERR_SUCCESS) throw std::runtime_error(fmt::format("{}: {}", what, mosquitto_strerror(result)));
 }
 
-mosquitto* new_client(void* owner) {
+mosquitto* new_client(void* owner, std::string_view own_topic) {
     static const int started = mosquitto_lib_init();
     require(started, "libmosquitto");
     // A broker need not give out a name, but has to take one of up to 23 letters and digits.
-    const std::string name = fmt::format("punctual{:015x}", host::random_value<std::uint64_t>() >> 4);
+    // It ends an older connection of the same name, whose backlog and will would otherwise come after this one's.
+    const std::string name = fmt::format("punctual{:015x}", mix(0, own_topic) >> 4);
     mosquitto* client = mosquitto_new(name.c_str(), true, owner);
     require(client != nullptr ? MOSQ_ERR_SUCCESS : MOSQ_ERR_ERRNO, "libmosquitto");
     return client;
@@ -83,7 +84,7 @@ void check_password_is_safe(const BrokerSettings& settings) {
 
 MqttLink::MqttLink(const BrokerSettings& settings, const MqttMessage& will,
                    const std::function<void(const std::string&)>& on_wait)
-    : client_(new_client(this), mosquitto_destroy) {
+    : client_(new_client(this, will.topic), mosquitto_destroy) {
     check_password_is_safe(settings);
     mosquitto* client = client_.get();
     require(mosquitto_int_option(client, MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5), "MQTT 5");
