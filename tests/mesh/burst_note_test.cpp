@@ -1,5 +1,6 @@
 #include "punctual/mesh/evidence/burst_note.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
@@ -64,6 +65,14 @@ TEST_F(Bursts, ASlowFlowDoesNotVouchForAFastOneOfTheSameDevice) {
     send(50ms, 1s);
     send(1s, 120s);
     EXPECT_EQ(restart(), first_steady);
+}
+
+TEST_F(Bursts, KnownIssueACalmFlowIsVouchedForInAnothersBurst) {
+    constexpr FlowSpec calm{.id = FlowId{1}, .period = 60s, .min_period = 50ms};
+    note->on_reading(now += 60s, calm, next, 60s);
+    send(50ms, 10s);
+    const std::optional<Serial> told = restart();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(told), "told");
 }
 
 TEST_F(Bursts, TheFlashIsWrittenLessThanOnceAMinuteHoweverOftenTheyCome) {
