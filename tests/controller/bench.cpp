@@ -69,7 +69,7 @@ Bench::Bench() {
 }
 
 Seat& Bench::add(const std::vector<FlowId>& flows, ControllerConfig config) {
-    config.instance = seats_.size() + 1;
+    if (config.instance == 0) config.instance = seats_.size() + 1;
     config.clock = {[this] { return now; }};
     Seat& seat = seats_.emplace_back(*this, config);
     for (std::uint16_t i = 0; i < gateway_count; ++i)

@@ -690,15 +690,15 @@ TEST_F(Budgets, APrimaryThatIsRestartedAtOnceLeavesTheValveToTheStandby) {
 }
 
 TEST_F(Budgets, APrimaryThatIsRestartedAtOnceMakesNoTwoStandbysTakeTheValve) {
-    std::vector<Seat*> seats{&add({valve})};
+    std::vector<Seat*> seats{&add({valve}, {.instance = 100})};
     run_for(1s);
-    for (int i = 0; i < 2; ++i) seats.push_back(&add({valve}, {.role = ControllerRole::standby}));
+    for (const std::uint64_t instance : {101, 102}) seats.push_back(&add({valve}, {.instance = instance}));
     const auto in_charge = [](const Seat* seat) { return seat->controller.status(valve).in_charge; };
     for (int i = 0; i < 20; ++i) {
         run_for(3s + 7ms * i);
         Seat*& holder = *std::ranges::find_if(seats, in_charge);
         holder->running = false;
-        holder = &add({valve});
+        holder = &add({valve}, {.instance = static_cast<std::uint64_t>(99 - i)});
         wire_lag = 5ms;
         for (int step = 0; step < 1200; ++step) {
             run_for(1ms);
