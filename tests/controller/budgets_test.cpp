@@ -806,6 +806,27 @@ TEST_F(Budgets, KnownIssueASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHea
 }
 
 /// The sensor's own `period` is 50 ms. It sends at that pace only as an outage begins.
+TEST_F(Budgets, ASlowSensorThatSamplesAsItStartsIsNotTakenToBeInAlarm) {
+    directory.flows[number(pressure)].spec.period = 60s;
+    Seat& seat = add({pressure});
+    const auto report = [&](int) {
+        tell(wire::Evidence{.proofs = {{.flow = pressure,
+                                        .next_serial = next_serial[pressure],
+                                        .sent_after = now,
+                                        .path = PathReport{},
+                                        .steady_from = 1}}});
+    };
+    for (int life = 1; life <= 10; ++life) {
+        next_serial[pressure] = life * serial_block;
+        sample(pressure);
+        run_for(100ms);
+        repeat(50, 500ms, report);
+        run_for(4s);
+    }
+    ASSERT_FALSE(seat.marks(pressure).empty());
+    EXPECT_GE(left(seat, pressure), 80);
+}
+
 struct OlderPeriod : Budgets {
     int left_after_outage(Duration then_quiet_for) {
         Seat& seat = add({pressure});

@@ -11,9 +11,11 @@ constexpr int alarm_gaps = 8;
 
 }  // namespace
 
-bool Pace::follow(Instant sent, std::int64_t messages) {
+bool Pace::follow(Instant sent, std::int64_t messages, bool first_of_life) {
     const Duration before = declared();
-    last_ = (sent - std::exchange(last_sent_, sent)) / messages;
+    const Duration gap = (sent - std::exchange(last_sent_, sent)) / messages;
+    if (first_of_life && gap < spec_.period) return false;
+    last_ = gap;
     // Jitter about one limit would pass for an alarm that keeps beginning and ending.
     const bool fast = last_ < (hurry_ > 0 ? spec_.period * 7 / 8 : spec_.period * 3 / 4);
     const auto votes = static_cast<int>(std::min<std::int64_t>(messages, pace_votes));

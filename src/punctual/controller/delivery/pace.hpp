@@ -11,7 +11,8 @@ public:
     explicit Pace(const FlowSpec& spec) : spec_(spec) {}
 
     /// The last of this many further messages was sent at about `sent`. Returns true if `declared` has changed.
-    bool follow(Instant sent, std::int64_t messages);
+    /// The first of a device's life may come at any time, so it shows no faster pace.
+    bool follow(Instant sent, std::int64_t messages, bool first_of_life = false);
     /// Messages were only this far apart. The device was last heard at `heard`.
     void told_of_gap(Instant at, Duration gap, Instant heard);
 
