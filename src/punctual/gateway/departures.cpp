@@ -27,7 +27,9 @@ Departures::Departures(Address own, const Notes& notes, BatchLog& log, const Rin
 }
 
 void Departures::learn(const std::vector<Departure>& departures) {
-    for (const Departure& departure : departures) {
+    for (Departure departure : departures) {
+        // Gateways that missed different versions disagree on that, and it is still one departure.
+        departure.replaced = 0;
         if (new_disk_ && departure.address == own_ && departure.count > left_before_disk_) {
             left_before_disk_ = departure.count;
             log_.set_note(before_disk_note, to_note(left_before_disk_));
