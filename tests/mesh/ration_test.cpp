@@ -86,10 +86,10 @@ TEST(Ration, TakesACommandThatIsHeldUpForStrainAndAReadingOnlyNearItsEnd) {
     EXPECT_FALSE(is_strained(Kind::spare_reading, 0ms, 10ms));
 }
 
-/// Of ten seconds' commands of priority 3, beside one of priority 2 that is strained with so much time `left`.
-int admitted_beside(Duration left, Duration pace) {
+/// Of ten seconds' commands of priority 3, beside one that is strained with so much time `left`.
+int admitted_beside(Duration left, Duration pace, std::uint8_t priority = 2) {
     Ration ration;
-    Message higher = message(Kind::command, 2, 9);
+    Message higher = message(Kind::command, priority, 9);
     const Message lesser = message(Kind::command, 3);
     int count = 0;
     for (Instant now = start; now < start + 10s; now += pace) {
@@ -104,6 +104,7 @@ TEST(Ration, LeavesModestCommandsWholeBesideAPromiseThatIsOnlyHeldUp) {
     EXPECT_EQ(admitted_beside(110ms, 40ms), 250);
     EXPECT_LT(admitted_beside(20ms, 40ms), 200) << "that promise is short of time";
     EXPECT_LT(admitted_beside(110ms, 10ms), 200) << "they ask for too much";
+    EXPECT_LT(admitted_beside(110ms, 40ms, 0), 200) << "priority 0 need not be short of time";
 }
 
 TEST(Ration, AFastFlowDoesNotStarveASlowOne) {

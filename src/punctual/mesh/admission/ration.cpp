@@ -80,8 +80,12 @@ bool Ration::is_strained(Instant now, const Message& message, Instant arrived) {
 void Ration::on_strain(Instant now, const Message& message, Address branch) {
     for (Claims* claims : {&strained_, &strained_on_[branch]})
         claims->add(now, message.flow, message.priority, shortest_strain, longest_strain);
-    if (message.expires - now < scant_time)
+    // Priority 0 is not left to run short first: its budgets are too small for the misses by which that shows.
+    if (message.priority == 0) {
+        short_of_time_.add(now, message.flow, message.priority, shortest_strain, longest_strain);
+    } else if (message.expires - now < scant_time) {
         short_of_time_.add(now, message.flow, message.priority, shortest_strain, longest_shortage);
+    }
 }
 
 bool Ration::is_lesser(Instant now, const Message& message) const {
