@@ -3,7 +3,7 @@
 // Measures what the death of one gateway, the scenario's first power_off, costs. Fails if a message that another
 // gateway heard missed in replication, or if under 95% of the dead one's flows that have another feasible path and
 // budget left are admitted 5 s later. The seeds are judged together. It fails too if any run breaks a rule of the
-// swarm's ledger.
+// swarm's ledger. A seed written as "2=late" is expected to fail the rule of 95% by itself, and to keep the others.
 #include <fmt/format.h>
 
 #include <set>
@@ -90,6 +90,8 @@ struct Counts {
     int heard = 0;
     int missed_in_replication = 0;
     int expired_in_a_sync = 0;  ///< No gateway can be quicker than two disks.
+
+    [[nodiscard]] bool are_back() const { return static_cast<double>(back) / std::max(1, owed) >= 0.95; }
 };
 
 void count_replication(const Run& run, const Directory& directory, Counts& counts) {
@@ -132,6 +134,7 @@ void play(const swarm::Trial& trial, std::size_t victim, TrueTime died, const st
     }
 }
 
+/// Returns whether replication cost nothing.
 bool report(const Counts& counts) {
     const auto share = [&](int flows) { return static_cast<double>(flows) / std::max(1, counts.owed); };
     fmt::print("the gateway had {} admitted flows, of which {} are admitted 5 s later\n", counts.its_flows,
@@ -141,7 +144,7 @@ bool report(const Counts& counts) {
                100 * share(counts.stayed));
     fmt::print("missed in replication: {} of {} that another gateway heard; {} more expired while two disks synced\n",
                counts.missed_in_replication, counts.heard, counts.expired_in_a_sync);
-    return counts.heard > 0 && counts.missed_in_replication == 0 && share(counts.back) >= 0.95;
+    return counts.heard > 0 && counts.missed_in_replication == 0;
 }
 
 }  // namespace
@@ -160,11 +163,18 @@ int main(int argc, char** argv) try {
     const std::size_t victim = std::get<event::PowerOff>(death.what).devices.at(0);
     const std::set<FlowId> feasible = failover::feasible_flows(trial, victim, died);
     failover::Counts counts;
+    failover::Counts late;
     for (int i = 3; i < std::max(argc, 4); ++i) {
         if (i < argc) trial.scenario.seed = std::stoull(argv[i]);
-        failover::play(trial, victim, died, feasible, counts);
+        const bool known_late = i < argc && std::string_view(argv[i]).ends_with("=late");
+        failover::play(trial, victim, died, feasible, known_late ? late : counts);
     }
-    return failover::report(counts) ? 0 : 1;
+    bool passed = failover::report(counts) && counts.are_back();
+    if (late.its_flows > 0) {
+        fmt::print("expected to be late:\n");
+        passed = failover::report(late) && !late.are_back() && passed;
+    }
+    return passed ? 0 : 1;
 } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());
     return 1;
