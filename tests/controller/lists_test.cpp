@@ -145,7 +145,8 @@ TEST_F(CommandedValve, GivesACommandNoMoreLifeThanTheAirCanExpress) {
     for (const FakeGateway& gateway : gateways) {
         for (const wire::Command& sent : gateway.commands) lives.push_back(sent.expires - issued);
     }
-    EXPECT_THAT(lives, testing::ElementsAre(testing::AllOf(testing::Gt(longest_life - 50ms), testing::Le(longest_life))));
+    EXPECT_THAT(lives,
+                testing::ElementsAre(testing::AllOf(testing::Gt(longest_life - 50ms), testing::Le(longest_life))));
 }
 
 TEST_F(CommandedValve, GetsNoneFromAToolThatHasOnlyJustConnected) {

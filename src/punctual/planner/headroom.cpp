@@ -156,7 +156,8 @@ Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& give
                       .can_burst = all,
                       .loops_lost = sizing.outcome(given).loops_lost};
     std::vector<RelayLoad> seen = headroom.relays;
-    for (const auto& [sensors, trial] : alarms) std::ranges::copy(relay_loads(plant, sizing, trial), std::back_inserter(seen));
+    for (const auto& [sensors, trial] : alarms)
+        std::ranges::copy(relay_loads(plant, sizing, trial), std::back_inserter(seen));
     headroom.relay_limit = limit_of(std::move(seen));
     headroom.relays.resize(std::min(headroom.relays.size(), most_relays));
     std::tie(headroom.largest, headroom.too_large) = sizing.limit(alarms);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-
 namespace punctual::planner {
 namespace {
 

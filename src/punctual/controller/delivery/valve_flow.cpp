@@ -338,7 +338,8 @@ std::int64_t ValveFlow::doubted(Lookout& lookout) const {
 
 bool ValveFlow::up_to_date() const {
     // A miss is found only after the shortest trial would be over. So a later command must show that the way works.
-    const Instant next_command = std::min(pace().expected(1) + spec().period, last_issued_ + longest_wait_for_a_command);
+    const Instant next_command =
+        std::min(pace().expected(1) + spec().period, last_issued_ + longest_wait_for_a_command);
     if (last_missed_issued_ > last_confirmed_issued_ && around().now <= next_command) return false;
     // The oldest command without an outcome may be a miss that has yet to be counted.
     const Duration patience = spec().deadline + std::max(spec().period, bundled_receipt);
