@@ -8,3 +8,5 @@
 **Cost:** a note.
 **Still open:** two gateways that are renamed before the plant has ever run. The folders and disks are then just as if those two had run alone on other machines and been taken away, which is a real loss. Only the operator can tell. Provisioning into a new state folder avoids it.
 **Tests:** `UndoneDeparture.*`. `Departures.KnownIssueOfTwoGatewaysThatNeverRanAreALoss` is expected to fail.
+
+**Also left,** as a tester of this fix, a model, showed: a gateway takes any departure of its own for one from before its disk, all through a life that began with that disk empty. Ending that once it is whole should do, and is not yet tried. `Relisted.KnownIssue*` shows it.

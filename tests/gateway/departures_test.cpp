@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "gateway/lost_disks.hpp"
+#include "punctual/core/lineage.hpp"
 #include "punctual/gateway/stored_format.hpp"
 
 namespace punctual::testing {
@@ -149,6 +150,51 @@ TEST_P(NameThatComesBack, InPlaceOfAnotherIsALossOnlyIfItsCopiesWereNotMade) {
     cluster.start(1);
     cluster.run_for(3s);
     EXPECT_FALSE(cluster[1].counters().caught_up);
+}
+
+/// GW-2 runs on while the lists lose it and get it back.
+struct Relisted : ::testing::Test {
+    Relisted() { cluster.run_with_readings(2s, 10ms); }
+    void put_in_force(Directory lists, Duration time) {
+        lists.version = ++version;
+        cluster.directory = lists;
+        cluster.send(0, wire::DirectoryUpdate{lists});
+        cluster.run_for(time);
+    }
+    Directory without_it() {
+        Directory lists = all;
+        lists.devices.erase(lists.devices.begin() + 2);
+        inherit_departures(lists, all);
+        return lists;
+    }
+
+    Cluster cluster{3};
+    const Directory all = cluster.directory;
+    std::uint64_t version = all.version;
+};
+
+TEST_F(Relisted, CountsAgainSoThatTheLossOfItsDiskIsNoticed) {
+    cluster.partition({2});
+    put_in_force(without_it(), 8s);
+    put_in_force(all, 1s);
+    cluster.partition({});
+    cluster.run_for(10s);
+    ASSERT_TRUE(called_whole(cluster));
+
+    cluster.stop(0);
+    cluster.run_with_readings(2s, 10ms);
+    for (const std::size_t gateway : {1, 2}) replace_machine(cluster, gateway);
+    cluster.known_lives.clear();
+    for (const std::size_t gateway : {0, 1, 2}) cluster.start(gateway);
+    cluster.run_for(10s);
+    EXPECT_FALSE(called_whole(cluster));
+}
+
+TEST_F(Relisted, KnownIssueInItsFirstLifeIsALossThoughItNeverLeft) {
+    Directory undone = all;
+    undone.past.departures = {{Address{2}, 1, "GW-2"}, {Address{9}, 1, "GW-9"}};
+    put_in_force(undone, 10s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(called_whole(cluster)), "called_whole");
 }
 
 TEST_F(Departure, BesideDamageIsALoss) {

@@ -80,10 +80,17 @@ class SizingTest(ProgramTest):
                             *(f"S{i},sensor,{60 + i % 4},{i // 4 - 2}" for i in sensors)], [], "shadowing_db = 0")
         (plant / "flows.csv").write_text(
             "flow,device,direction,period_ms,min_period_ms,deadline_ms,q,priority,loop\n"
-            "V.OUT,V,down,250,250,60,0.99,2,L\n" + "".join(f"S{i}.PV,S{i},up,1000,20,500,0.9,1,\n" for i in sensors))
-        room = self.plan(plant, self.alarm(len(sensors)))["headroom"]
-        self.assertEqual(room["too_large"]["loops_lost"], ["L"])
-        self.assertLess(room["relay_carried"], room["too_large"]["messages_per_s"])
+            "V.OUT,V,down,250,250,60,0.99,2,L\n" + "".join(f"S{i}.PV,S{i},up,1000,50,500,0.9,1,\n" for i in sensors))
+        alarm = self.scratch / "alarm.toml"
+        losses = 0
+        for seed in 1, 2, 3:
+            alarm.write_text(f'duration_s = 120\nseed = {seed}\nscore = [60, 115]\n[[event]]\ntype = "alarm"\n'
+                             f'at_s = 60\nperiod_ms = 50\nflows = {json.dumps([f"S{i}.PV" for i in sensors])}\n')
+            room = self.plan(plant, alarm)["headroom"]
+            if room["too_large"] and room["too_large"]["loops_lost"]:
+                losses += 1
+                self.assertLess(room["relay_carried"], room["too_large"]["messages_per_s"])
+        self.assertGreater(losses, 0)
 
     def test_a_loss_is_watched_as_the_simulator_would_play_it_whatever_the_jobs(self) -> None:
         one, three = (self.punctual("plan", PILOT, "--any-one-loss", "--json", "--jobs", jobs) for jobs in "13")

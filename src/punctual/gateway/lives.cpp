@@ -46,6 +46,8 @@ void Lives::describe(Address peer, wire::Offer& offer) {
 
 void Lives::on_offer(Address peer, const wire::Offer& offer) {
     if (offer.lives.empty()) return;
+    // It is back in the life in which it left, and is counted on again.
+    if (std::erase(left_in_, offer.lives.back()) > 0) log_.set_note(left_note, to_note(left_in_));
     auto known = std::ranges::find(kept_.peers, peer, &PeersLives::peer);
     if (known == kept_.peers.end()) known = kept_.peers.insert(known, {peer});
     List& lives = known->lives;
