@@ -73,3 +73,11 @@ Neither reviewer found a checker that excuses a bug that is fixed.
 ## Known issues without a test
 
 These need a large site or some hundred seeds, and their journal files say how to show them: an alarm after a gateway's return, one crash in 200 of a loaded relay, a valve in one lower alarm of 300, a loop lost after `plan --fix`, and most kinds of late return in the swarm.
+
+## After bdff539
+
+Another model that wrote none of it checked these.
+
+- **Seed 2 of `failover.crash-in-alarm` is expected to be late.** By its record it is [the listed bug](bug-herd-way-out-unknown.md): the cell is in loops for seconds. Only its rule of 95% is excused.
+  On seeds 1 to 300, 1.94% of flows are late, against 1.62% at 2101d58, and 7 seeds have four or more late, against 9. The difference is 0.32 points with a standard error of 0.40, so a rise of a point is not ruled out.
+- `Commands.WithAMinutesDeadline*` passed with two planted faults, before its change and after. It now also asks for the valve's reason, and fails with both.

@@ -190,6 +190,7 @@ TEST_F(Commands, WithAMinutesDeadlineAreNotRepeatedByAGatewayThatWasHeldUp) {
     root->send_command(now, flow.id, 100, numbered(100), expires, {.promised = true});
     run_for(1s);
     EXPECT_EQ(commands.size(), 1);
+    EXPECT_EQ(drops.count(DropReason::sent_before_start), 1);
     command(flow, 101);
     run_for(1s);
     EXPECT_EQ(commands.size(), 2);

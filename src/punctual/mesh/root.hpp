@@ -66,6 +66,7 @@ public:
     void set_wired_time(const std::optional<WiredTime>& measured);
     void learn_serial(FlowId flow, Serial serial);
     /// The valve hands it over only before `expires`, and only if it has seen no higher serial.
+    /// `expires` must be within `longest_life` of its issue, or a valve that restarts may obey it twice.
     void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
                       Handling handling);
 
