@@ -92,6 +92,7 @@ const Way& last_heard(const Outlook& outlook) {
 /// The cheapest way is often the one whose word is oldest, so the waste ahead is taken from the latest word.
 double waste_ahead(const Outlook& outlook) {
     const Way& way = last_heard(outlook);
+    if (way.next->heard_at == Instant::min()) return 0;
     return path_beyond(way).waste / (1 + to_ms(outlook.now - way.next->heard_at) / to_ms(hearsay_memory));
 }
 
