@@ -63,6 +63,16 @@ class DrawnTest(Doctoring):
     def unpublish(self, chosen: Callable[[Line], bool]) -> None:
         self.rewrite(SUBSCRIBER, [line for line in self.lines(SUBSCRIBER) if not chosen(line)])
 
+    def command_as_the_valve_is_gained(self, told_first: bool) -> Line:
+        """Dates the standby's first command that arrived 45 us before its gain, and gives the valve's line of it."""
+        handed = {line[3]: line for line in self.lines("devices/PV-1.tsv") if line[0] == "handed"}
+        lines = self.lines(STANDBY)
+        first = next(line for line in lines if (line[0], line[2]) == ("command", VALVE) and line[3] in handed)
+        lines.remove(next(line for line in lines if (line[0], line[2]) == ("charge", VALVE)))
+        lines.insert(lines.index(first) + (not told_first), shifted(["charge", first[1], VALVE, "gained"], 45))
+        self.rewrite(STANDBY, lines)
+        return handed[first[3]]
+
     def unix_ms(self, seconds: float) -> int:
         return (self.kept.zero_unix + micros(seconds)) // 1000
 
@@ -107,6 +117,23 @@ class DrawnTest(Doctoring):
         self.doctor("devices/PV-1.tsv", "handed", VALVE,
                     lambda lines: [*lines, ["handed", str(time + 1), VALVE, payload, "0"]])
         self.assert_caught("unfenced")
+
+    def test_a_first_command_that_is_dated_before_the_gain_that_it_follows(self) -> None:
+        self.command_as_the_valve_is_gained(told_first=True)
+        self.assertEqual(judge(self.plant, self.record).broken, {})
+
+    def test_a_command_that_goes_out_before_its_controller_has_the_valve(self) -> None:
+        self.command_as_the_valve_is_gained(told_first=False)
+        self.assert_caught("unfenced")
+
+    def test_a_valve_that_swaps_such_a_first_command_with_either_neighbour(self) -> None:
+        first = self.command_as_the_valve_is_gained(told_first=True)
+        handed = [line for line in self.lines("devices/PV-1.tsv") if line[0] == "handed"]
+        for at in handed.index(first) - 1, handed.index(first):
+            swapped = [*handed[:at], handed[at + 1], handed[at], *handed[at + 2:]]
+            self.doctor("devices/PV-1.tsv", "handed", VALVE, lambda lines: swapped)
+            (found,) = judge(self.plant, self.record).broken["unfenced"]
+            self.assertIn(handed[at][3], found)
 
     def test_a_silent_sensor_that_is_blamed_on_a_gateway_that_was_there(self) -> None:
         self.doctor(STANDBY, "status", KILLED, lambda lines: [

@@ -31,11 +31,19 @@ class Diary:
 
     def __init__(self, files: Iterable[Path]) -> None:
         self.lines: dict[tuple[str, str], list[Line]] = defaultdict(list)
+        # For each command, when its writer had last gained the valve. That goes by the order of the lines: a command
+        # bears the library's reading of the clock, which can be older than a callback that came before it.
+        self.reigns: dict[str, dict[str, int]] = defaultdict(dict)
         for file in files:
+            gained: dict[str, int] = {}
             # A kill may have cut the last line short.
             for line in file.read_text().split("\n")[:-1]:
                 kind, time, flow, *fields = line.split("\t")
                 self.lines[kind, flow].append((int(time), fields))
+                if kind == "charge" and fields == ["gained"]:
+                    gained[flow] = int(time)
+                elif kind == "command":
+                    self.reigns[flow][fields[0]] = gained.get(flow, 0)
 
     def of(self, kind: str, flow: str) -> list[Line]:
         return self.lines.get((kind, flow), [])

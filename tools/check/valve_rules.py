@@ -39,9 +39,7 @@ def check_valve(record: Record, name: str, verdict: Verdict) -> None:
     """Commands come in the order of their sending. Only the first of a controller that has taken the valve from one
     that still sends may be the older, and nothing of that one's follows it."""
     issued = record.offered(name)
-    reigns = {payload: max((gained for gained, _ in own if gained <= time), default=0)
-              for life in record.lives for own in [tenures(life, name)]
-              for time, (payload,) in life.diary.of("command", name)}
+    reigns = {payload: gained for life in record.lives for payload, gained in life.diary.reigns[name].items()}
     for (_, (earlier, _)), (time, (later, _)) in pairwise(record.devices.of("handed", name)):
         before, after = ((reigns.get(payload, 0), issued.get(payload, time)) for payload in (earlier, later))
         verdict.expect("unfenced", before <= after, f"{name}: {later} at {time} us is older than the command before it")
