@@ -821,28 +821,35 @@ TEST_F(Budgets, KnownIssueASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHea
     EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 100), "missed");
 }
 
-/// The sensor's own `period` is 50 ms. It sends at that pace only as an outage begins.
-TEST_F(Budgets, ASlowSensorThatSamplesAsItStartsIsNotTakenToBeInAlarm) {
-    directory.flows[number(pressure)].spec.period = 60s;
-    Seat& seat = add({pressure});
-    const auto report = [&](int) {
-        tell(wire::Evidence{.proofs = {{.flow = pressure,
-                                        .next_serial = next_serial[pressure],
-                                        .sent_after = now,
-                                        .path = PathReport{},
-                                        .steady_from = 1}}});
-    };
-    for (int life = 1; life <= 10; ++life) {
-        next_serial[pressure] = life * serial_block;
-        sample(pressure);
-        run_for(100ms);
-        repeat(50, 500ms, report);
-        run_for(4s);
+/// A sensor with a period of a minute restarts ten times in five, and samples as it starts.
+struct RestartingSensor : Budgets {
+    int left_after_restarts(int lost_at_first) {
+        directory.flows[number(pressure)].spec.period = 60s;
+        Seat& seat = add({pressure});
+        const auto report = [&](int) {
+            tell(wire::Evidence{.proofs = {{.flow = pressure,
+                                            .next_serial = next_serial[pressure],
+                                            .sent_after = now,
+                                            .path = PathReport{},
+                                            .steady_from = 1}}});
+        };
+        for (int life = 1; life <= 10; ++life) {
+            next_serial[pressure] = life * serial_block;
+            sample(pressure, life > lost_at_first ? std::optional<Duration>(10ms) : std::nullopt);
+            run_for(100ms);
+            repeat(50, 500ms, report);
+            run_for(4s);
+        }
+        EXPECT_FALSE(seat.marks(pressure).empty());
+        return left(seat, pressure);
     }
-    ASSERT_FALSE(seat.marks(pressure).empty());
-    EXPECT_GE(left(seat, pressure), 80);
-}
+};
 
+TEST_F(RestartingSensor, IsNotTakenToBeInAlarm) { EXPECT_GE(left_after_restarts(0), 80); }
+
+TEST_F(RestartingSensor, NorIfItsFirstReadingsAreLost) { EXPECT_GE(left_after_restarts(5), 80); }
+
+/// The sensor's own `period` is 50 ms. It sends at that pace only as an outage begins.
 struct OlderPeriod : Budgets {
     int left_after_outage(Duration then_quiet_for) {
         Seat& seat = add({pressure});
