@@ -81,3 +81,40 @@ Another model that wrote none of it checked these.
 - **Seed 2 of `failover.crash-in-alarm` is expected to be late.** By its record it is [the listed bug](bug-herd-way-out-unknown.md): the cell is in loops for seconds. Only its rule of 95% is excused.
   On seeds 1 to 300, 1.94% of flows are late, against 1.62% at 2101d58, and 7 seeds have four or more late, against 9. The difference is 0.32 points with a standard error of 0.40, so a rise of a point is not ruled out.
 - `Commands.WithAMinutesDeadline*` passed with two planted faults, before its change and after. It now also asks for the valve's reason, and fails with both.
+
+## To d78cf35
+
+A fourth model, which wrote none of it, read every change to `tests`, `tools` and `src/punctual/swarm` since 533c04b.
+
+| change | verdict | done |
+|---|---|---|
+| `failover.crash-in-alarm` judges seed 2 apart (1290945) | Looser than its cause. The seed had only to miss the 95%, so all 22 of its flows could have stayed out for good | at most the 8 that are late today, and each back within 20 s. It fails with 7 |
+| `Commands.WithAMinutesDeadline*` holds its command up for 3 s, not 11 (4455be1, b0d6197) | Right: a controller now gives a command 4 s at most, which has its own test. Stricter for the valve's reason and the next command. It fails if the gateway shortens the life again | |
+| `test_a_relay_does_not_carry_a_load_that_loses_a_loop` has three seeds and a milder alarm (345f2cf) | As strict. It judges each seed that loses the loop, and needs one. Without the fix a relay "carries" 484 messages a second, where 161 lose the loop | |
+| `Bench::add` keeps a given instance (f4134d0) | Stricter: with it the newcomer can have the lowest | |
+| `admitted_beside` takes a priority (35953fc) | The same three cases, and one more | |
+| the outside check gives a command to a tenure by the order of its diary's lines, not by their dates (d78cf35) | As strict. Each life has one file, there is no tolerance, and a command that is written before the gain still breaks `unfenced`, with a test | |
+| 836d541, d27a41c and the rest | They add tests or change none | |
+
+### Tests that nobody had seen fail
+
+Each fix was taken out by itself, and its test run. All of these tests pass with their fixes.
+
+| fix | what fails without it |
+|---|---|
+| 511941a | `Observers.AFlowThatReturnsIsNotAdmittedOnItsKeepersWordFromBefore` |
+| 8312f43, the order | both of `FormerDeadlines.AreTheLatest*` |
+| 8312f43, removed flows | `FormerDeadlines.OutlastAFlowsRemoval` |
+| 2aae2f0 | `Loop.EndsThoughEveryTickBeginsALastDutyThatCannotBeDone` |
+| f09f872 | `Writes.ThatGoOnKeepADeadValveOpenSoThatItIsMarked` |
+| 4480584 | `HiddenRows.NorALimitForTheWordsOfItsHeading` |
+| 1874316 | `Provisioning.MakesAClientWhoseFirstMakingFailed` |
+| 4455be1, a proposal | `CommandedValve.KeepsItsDeviceAndDirection` |
+| 4455be1, a command's life | `CommandedValve.GivesACommandNoMoreLifeThanTheAirCanExpress`, and for the gateway's half `Commands.WithAMinutesDeadlineAreNotRepeated*` |
+| 4455be1, a slow valve | `Valve.ThatIsSeldomMovedIsBackWithinAMinuteOfALostCommand` |
+| 4455be1 and f4134d0, two standbys | `Budgets.APrimaryThatIsRestartedAtOnceMakesNoTwoStandbysTakeTheValve` |
+| d27a41c | `test_a_relay_does_not_carry_a_load_that_loses_a_loop` |
+| 6796c71, a first reading that arrives | `RestartingSensor.IsNotTakenToBeInAlarm` |
+| 6796c71, one that is lost | **Nothing did.** `RestartingSensor.NorIfItsFirstReadingsAreLost` is new, and leaves 12 of the budget where it asks for 80. A first try that lost all ten passed, probably because such a sensor is not readmitted, and so is not charged |
+| 35953fc | `Ration.LeavesModestCommandsWholeBesideAPromiseThatIsOnlyHeldUp` |
+| 345f2cf | `Relisted.CountsAgainSoThatTheLossOfItsDiskIsNoticed` |
