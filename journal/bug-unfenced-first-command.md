@@ -8,7 +8,7 @@
 But the command bears the earlier reading, and the line `charge` the client's own clock. `check_valve` went by those dates, and gave the command to the tenure before. So the checker was wrong, and the valve was fenced.
 
 **Shown again.** The record was gone. A standby on the live pilot tried a command every 300 µs inside `at_once` while its primary was killed. In 17 takeovers of 20, the first was dated before `on_charge`. In none was it sent before.
-The seed was not run again: the window is under 1 ms, so a pass would prove nothing.
+The seed kept every promise in a new run, which proves little, since the window is under 1 ms. Outside `at_once`, the library had [a race of its own](bug-command-before-on-charge.md).
 
 **Fix.** A command belongs to the last gain that is written above it in its diary. The order of the lines is the order in which things happened, so there is no tolerance.
 

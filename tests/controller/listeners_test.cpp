@@ -54,5 +54,63 @@ TEST(Listeners, OneThatThrowsCostsNobodyANotice) {
     EXPECT_EQ(second_told, 3);
 }
 
+/// A standby whose primary has died. Its driver has moved the clock past the takeover, and has told it nothing yet.
+struct UntoldTakeover : testing::Test, Bench, ControlListener {
+    UntoldTakeover() {
+        run_for(3s);
+        standby.controller.subscribe(*this);
+        primary.running = false;
+        run_for(550ms);
+        now += 100ms;
+        standby.controller.advance(now);
+    }
+
+    void on_charge(FlowId /*flow*/, bool in_charge) override {
+        if (in_charge) when_told();
+    }
+    void send() { standby.controller.send(valve, payload_of(0), now); }
+
+    Seat& primary = add({valve});
+    Seat& standby = add({valve}, {.role = ControllerRole::standby});
+    std::function<void()> when_told = [] {};
+};
+
+TEST_F(UntoldTakeover, NoCommandGoesOutBeforeOnCharge) {
+    EXPECT_FALSE(standby.controller.status(valve).in_charge);
+    send();
+    EXPECT_TRUE(gateways[0].commands.empty());
+
+    when_told = [this] {
+        EXPECT_TRUE(standby.controller.status(valve).in_charge);
+        send();
+    };
+    standby.controller.on_wakeup(now);
+    EXPECT_EQ(gateways[0].commands.size(), 1);
+    run_for(100ms);
+
+    ASSERT_EQ(standby.results.size(), 2);
+    EXPECT_EQ(standby.results[0].outcome, CommandOutcome::not_sent);
+    EXPECT_EQ(standby.results[1].outcome, CommandOutcome::confirmed);
+}
+
+TEST_F(UntoldTakeover, AnApplicationThatOpensTheVacantValveMaySendAtOnce) {
+    EXPECT_TRUE(standby.controller.status(valve).vacant);
+    standby.controller.open(valve);
+    send();
+    EXPECT_EQ(gateways[0].commands.size(), 1);
+}
+
+TEST(Listeners, ACommandMayFollowATakeOverBeforeAnyIsCalled) {
+    Bench bench;
+    bench.add({valve});
+    Seat& standby = bench.add({valve}, {.role = ControllerRole::standby});
+    bench.run_for(3s);
+
+    standby.controller.take_over(valve);
+    standby.controller.send(valve, payload_of(0), bench.now);
+
+    EXPECT_EQ(bench.gateways[0].commands.size(), 1);
+}
+
 }  // namespace
 }  // namespace punctual::controller_test

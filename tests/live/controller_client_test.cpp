@@ -9,6 +9,12 @@
 namespace punctual::client {
 namespace {
 
+struct JumpingClock final : host::HostClock {
+    [[nodiscard]] Instant at(net::MachineTime time) const override { return HostClock::at(time) + ahead; }
+    [[nodiscard]] net::MachineTime when(Instant instant) const override { return HostClock::when(instant - ahead); }
+    Duration ahead{};
+};
+
 TEST(ControllerClient, CallsNoListenerFromInsideSend) {
     struct Results final : ControlListener {
         void on_command_result(const CommandResult& result) override { ids.insert(result.id); }
@@ -30,11 +36,7 @@ TEST(ControllerClient, CallsNoListenerFromInsideSend) {
 }
 
 TEST(ControllerClient, StatusAllowsForTheTimeInWhichTheProcessDidNotRun) {
-    struct JumpingClock final : host::HostClock {
-        [[nodiscard]] Instant at(net::MachineTime time) const override { return HostClock::at(time) + ahead; }
-        [[nodiscard]] net::MachineTime when(Instant instant) const override { return HostClock::when(instant - ahead); }
-        Duration ahead{};
-    } clock;
+    JumpingClock clock;
     constexpr FlowId sensor{0};
     const Directory directory{.devices = {{"PT-1", Address{4}}},
                               .flows = {{"PT-1.PV", "", {sensor, Address{4}, Direction::up, 1s, 1s, 60ms, 0.9}}}};
@@ -46,6 +48,32 @@ TEST(ControllerClient, StatusAllowsForTheTimeInWhichTheProcessDidNotRun) {
     clock.ahead = 60s;
 
     EXPECT_EQ(plant.status(sensor).state, FlowState::refused);
+}
+
+TEST(ControllerClient, WorkAtOnceIsNotDatedBeforeWhatListenersWereTold) {
+    struct Slow final : ControlListener {
+        void on_command_result(const CommandResult& /*result*/) override {
+            told = plant->now();
+            clock.ahead += 10ms;
+        }
+        JumpingClock clock;
+        const ControlPort* plant = nullptr;
+        Instant told = never;
+    } slow;
+    constexpr FlowId valve{0};
+    const Directory directory{.devices = {{"PV-1", Address{4}, Role::actuator}},
+                              .flows = {{"PV-1.OUT", "", {valve, Address{4}, Direction::down, 1s, 1s, 60ms, 0.9}}}};
+    const Access access{.credential = net::issue(net::make_authority(), {"controller", net::Rights::commander})};
+    net::Loop loop;
+    ControllerClient plant(loop, access, {.directory = directory, .clock = &slow.clock});
+    slow.plant = &plant;
+    plant.subscribe(slow);
+    for (int i = 0; i < 2; ++i) plant.send(valve, value_payload(1, 5));
+
+    plant.at_once([&](Instant now) {
+        EXPECT_GE(now, slow.told);
+        EXPECT_EQ(now, plant.now());
+    });
 }
 
 }  // namespace

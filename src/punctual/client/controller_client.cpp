@@ -127,7 +127,8 @@ void ControllerClient::at_once(const std::function<void(Instant)>& work) {
     if (parts_->waker.inside()) return work(now());
     parts_->waker.enter([&](Instant fresh) {
         parts_->controller.on_wakeup(fresh);
-        work(fresh);
+        // The clock has moved on with each listener that was called.
+        work(now());
     });
 }
 

@@ -85,6 +85,7 @@ void Controller::subscribe(ControlListener& listener) { logic_->listeners.push_b
 void Controller::open(FlowId flow) {
     logic_->flow(flow).open();
     logic_->flows.review(logic_->flow(flow));
+    logic_->on_gain_known(flow);
 }
 
 void Controller::close(FlowId flow) {
@@ -96,6 +97,7 @@ void Controller::close(FlowId flow) {
 void Controller::take_over(FlowId flow) {
     logic_->valve(flow).take_over();
     logic_->flows.review(logic_->flow(flow));
+    logic_->on_gain_known(flow);
 }
 
 CommandId Controller::send(FlowId flow, const Payload& payload, Instant issued) {

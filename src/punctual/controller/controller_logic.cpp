@@ -357,7 +357,13 @@ void Controller::Logic::send_statuses() {
 FlowStatus Controller::Logic::status(FlowId id) const {
     // Listeners hear a flow's last news before they hear of its removal.
     if (const control::Flow* removed = flows.find_removed(id)) return removed->status();
-    return mirror_ && flow(id).is_open() ? mirror_->shown(flow(id).status()) : flow(id).status();
+    FlowStatus status = flow(id).status();
+    if (const control::ValveFlow* found = flows.find_valve(id); found != nullptr && found->gain_untold()) {
+        status.in_charge = false;
+        status.vacant = true;
+    }
+    if (mirror_ && flow(id).is_open()) return mirror_->shown(std::move(status));
+    return status;
 }
 
 std::vector<wire::Claim> Controller::Logic::gather_claims() {
@@ -404,6 +410,10 @@ control::ValveFlow& Controller::Logic::valve(FlowId id) const {
     return *found;
 }
 
+void Controller::Logic::on_gain_known(FlowId id) const {
+    if (control::ValveFlow* found = flows.find_valve(id)) found->on_gain_known();
+}
+
 void Controller::Logic::tell() {
     if (telling_) return;
     telling_ = true;
@@ -429,6 +439,8 @@ void Controller::Logic::finish_round() {
         if (auto* changed = std::get_if<FlowStatus>(&notice);
             next_listener_ == 0 && changed != nullptr && mirror_ && !mirror_->tells(*changed))
             continue;
+        if (const auto* change = std::get_if<control::ChargeChange>(&notice); change != nullptr && change->in_charge)
+            on_gain_known(change->flow);
         while (next_listener_ < listeners.size() && tell(*listeners[next_listener_++], notice)) {
         }
     }

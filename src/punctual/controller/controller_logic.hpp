@@ -31,6 +31,8 @@ public:
     /// As the application sees it.
     [[nodiscard]] FlowStatus status(FlowId id) const;
     void propose(Directory wanted);
+    /// The application knows of this flow's charge, if it is a valve, and so may command it.
+    void on_gain_known(FlowId id) const;
 
     control::Surroundings around;
     Directory directory;

@@ -47,13 +47,13 @@ void ValveFlow::send(CommandId id, const Payload& payload, Instant issued) {
     const Instant now = around().now;
     Sent command{.id = id, .payload = payload, .issued = issued, .promised = admission().promised(issued)};
     last_issued_ = issued;
-    if (!is_open() || !charge_.held() || sent_.size() == max_unsettled) {
+    const bool in_charge = is_open() && charge_.held() && !gain_untold_;
+    if (!in_charge || sent_.size() == max_unsettled) {
         if (command.promised) count_missed({issued, 1, 1});
         if (admission().admitted()) silence().add(issued, Fate::missing);
-        const bool flooded = is_open() && charge_.held();
-        around().drops.on_drop(spec().id, flooded ? DropReason::over_rate : DropReason::fenced);
+        around().drops.on_drop(spec().id, in_charge ? DropReason::over_rate : DropReason::fenced);
         report(command, CommandOutcome::not_sent,
-               flooded ? "too many commands await receipts" : "this controller is not in charge of the valve");
+               in_charge ? "too many commands await receipts" : "this controller is not in charge of the valve");
         return;
     }
     command.serial = charge_.use_serial();
@@ -256,6 +256,7 @@ void ValveFlow::review_charge(Lookout& lookout) {
     }
     if (std::exchange(told_in_charge_, charge_.held()) != charge_.held()) {
         around().notices.emplace_back(ChargeChange{spec().id, charge_.held()});
+        gain_untold_ = charge_.held();
     }
 }
 

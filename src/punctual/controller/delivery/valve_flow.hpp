@@ -17,6 +17,10 @@ public:
 
     void send(CommandId id, const Payload& payload, Instant issued);
     void take_over();
+    /// The application is being told that it has the valve, or has just asked for it.
+    void on_gain_known() { gain_untold_ = false; }
+    /// The valve is held, but its commands are turned down until the application knows that.
+    [[nodiscard]] bool gain_untold() const { return gain_untold_; }
 
     void on_arrival(Address gateway, const Arrival& receipt) override;
     void on_proof(const Proof& proof) override;
@@ -78,6 +82,7 @@ private:
 
     Charge charge_;
     bool told_in_charge_ = false;
+    bool gain_untold_ = false;
     Instant insisting_until_ = long_ago;
     RoutesDown routes_;
     std::uint8_t hops_up_ = UINT8_MAX;  ///< That its receipts take.
