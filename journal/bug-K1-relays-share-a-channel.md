@@ -48,4 +48,4 @@ It keeps a frame of its own, because [acknowledgements can't carry the clock](bu
 `marrowind-1000`'s alarm had 0.9986, and the failover `herd` 99.5% on 40 seeds.
 `crash-in-alarm` went from 96.6% to 98.2% on 120 seeds. But its seed 2 now has eight flows [late](bug-herd-way-out-unknown.md), so the test's five seeds gave 92.7%, where it asks for 95%.
 
-**Tests.** `Correction.DrawsNoDeviceThatOverhearsItToItsSender` shows the regression. `test_herding.py` shows the collapse that is left, and is expected to fail.
+**Tests.** `Correction.DrawsNoDeviceThatOverhearsItToItsSender` shows the regression. `test_known_issue_busy_relays_collapse*` in `test_herding.py` shows the collapse that is left, and is expected to fail.

@@ -53,4 +53,4 @@ The test now asks that of the median of five.
 so the reading that it demanded can't be told from a late one. Its clocks now keep time, and its checks are the same. Its sibling, with D = 100 ms, still has drift.
 
 **Tests.** `HeldFrames.OnEachOfEightHopsMakeNoReadingLate` and its twin for commands, and `Guard.AJammedFrameThatIsSentAgainGainsNothingHoweverTheClocksHaveDrifted`.
-`Guard.KnownIssueAJammedFrame*` shows what is left. A program's pause between the last reading of its clock and its callback has no test: no code could pass one.
+`Guard.KnownIssueAJammedFrame*` shows what is left. So does `Pauses.KnownIssueOneJustBeforeTheCallbackMakesAReadingLate`: a pause after any earlier look at the clock is caught, and no code can catch one after the last.

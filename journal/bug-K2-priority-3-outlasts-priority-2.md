@@ -27,3 +27,6 @@ I first let the level rise where no priority 3 passes, which only disturbed such
 **Left.** In the bad runs of the last row, flows of priority 2 had been refused or marked before, and their spare readings count for nothing. Some readings were late only at the hand-over, which no node sees. Priority 2 still gives way to priority 1 only at 20% late.
 
 **Tests.** `Gate.WithAppointmentsShedsPriority3ForTheLatenessThatGetsAHigherOneMarked`, and `test_known_issue_priority_3_outlasts_priority_2_on_one_path`, which is expected to fail.
+
+**On a narrow band,** a valve of priority 0 is marked in an overload of priority 3 too. That was not traced, and no fix was tried. In the case `priority-inversion` its share is under 0.99 on 2 seeds of 8 with two channels, and on none with three.
+`ValveInALowerAlarmOnANarrowBand.test_known_issue*` in `tests/cases/test_known_seeds.py` pins the worse one, with 0.70, and is expected to fail.

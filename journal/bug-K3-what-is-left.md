@@ -48,6 +48,9 @@ At c5c8a41, two more failed, and neither cause is fixed. In 39, one burst of lat
 
 At ce98cc1, seeds 1 to 40 pass, and 2 of the 24 crowded seeds from 56 to 424 fail: 136, and 216 with a 30 ms flow. That shows no gain in the rate.
 
+At 9788d30, 7 of about 510 seeds from 41 on failed, and none was traced. As `not_readmitted`: 213, 216, 547, and 532, where a 60 ms flow keeps missing on its direct link.
+As `stuck`: 136, 451 with a flow of q = 0.999 that is refused as `budget_spent`, and 440 with valves that say `other_controller`.
+
 **A lead.** In 446, a restarted gateway held its link to a relay at 1.3 dB, where it had measured 4.5 dB before. Commands then went by another gateway, over a link of 0.3 dB.
 
-**Tests.** Only the first kind has one that is expected to fail. The others are known only by their seeds, which any change draws anew. `punctual swarm --count 1000` shows about nine.
+**Tests.** `SwarmTrial.test_known_issue*` in `tests/cases/test_known_seeds.py` plays seed 532, and is expected to fail. The other kinds are known only by their seeds, which any change draws anew. `punctual swarm --count 1000` shows about nine.

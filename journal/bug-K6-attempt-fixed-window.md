@@ -17,4 +17,4 @@ would then be marked three times a minute. That was not built.
 No rule does better. Within 2 s of the first miss there are at most two more readings, and both are on time in 56 cases of 100. To mark 95 of 100, a rule must mark nine in ten of those lone misses, and it can't tell them from a sound path's.
 
 **Test.** `Marks.KnownIssueALossOfAThirdThatNoHopSeesIsMarkedLate`, expected to fail, for a slow flow. The story passed only by its seed's luck, and is now two tests of `TheOnlyRelayLosesThirtyInAHundredUnseen`.
-One plays 100 futures, of which 67 must be in time, and is expected to fall short of 95. The other wants the flow marked for nine tenths of the fault, and passed on 200 seeds of 200.
+`KnownIssueIsMarkedWithinTwoSeconds*` plays 100 futures, of which 67 must be in time, and is expected to fall short of 95. The other wants the flow marked for nine tenths of the fault, and passed on 200 seeds of 200.

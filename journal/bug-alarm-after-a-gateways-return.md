@@ -12,4 +12,5 @@ The site's `alarm`, which is spread over all cells, fell from 0.994 to 0.985 aft
 
 **Cause.** Not traced, and no fix was tried.
 
-**Test.** None, since it takes the large site and a minute or more. Move the `power_off` in a copy of `plants/marrowind/scenarios/herd.toml` as above, and run `punctual sim plants/marrowind COPY`.
+**Test.** `test_known_issue_an_alarm_after_its_return_keeps_its_share` in `tests/cases/test_returned_gateway.py`, expected to fail for both outages. It takes the 436 devices between GW-1 and GW-2, and 20 s of alarm, where the three shares are 0.998, 0.948 and 0.821.
+`marrowind-1000` does not show it: all three are 0.999 there, on one seed. For the whole site, move the `power_off` in a copy of `plants/marrowind/scenarios/herd.toml` as above, and run `punctual sim plants/marrowind COPY`.

@@ -9,4 +9,4 @@ If none knows of a life that it lacks, it puts all of its past on record as a po
 **Cost:** 9 bytes in a pulse. A controller that is cut off while a gateway restarts, loses its disk and is restarted again causes a needless warning.
 **Still open:** if no controller runs through the replacement either, the gateways' folders are the very ones of a first start. Two other signs were weighed on paper, and both would warn in a sound plant:
 the time since provisioning, and devices that have been sending for longer than any gateway has run. `punctual run` does tell, by the boot counts that it keeps outside the state folder.
-**Tests:** `EveryGateway.*`, of which `OnANewMachineIsReportedThoughTheControllerHasRestartedTooKnownIssue` is expected to fail, and `HistoryTest.AGatewayIsToldTheLastLifeThatItNamed`.
+**Tests:** `RolledBackTogether.KnownIssue*`, expected to fail, `EveryGateway.*`, of which `OnANewMachineIsReportedThoughTheControllerHasRestartedTooKnownIssue` is expected to fail, and `HistoryTest.AGatewayIsToldTheLastLifeThatItNamed`.

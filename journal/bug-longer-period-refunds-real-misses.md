@@ -6,4 +6,4 @@
 - **Fix.** The refund is by the pace that the readings had before the gap, if that is faster. If the gap holds more readings than fit that pace, nothing is refunded. That covers a device that sends at its old period only while it can't be heard, which had 97 of 100 left after 40 misses.
 - **Left open.** The report does not name the period, which would take a new version of the air. So a device that then pauses until its count fits, or restarts, is still refunded too much.
 - **A wrong test.** The first expected failure looked at the budget before the gap was counted, so it would have failed whatever the refund.
-- **Test.** `Budgets.ASensorThatKeepsAnOlderAndShorterPeriodIsNotRefundedItsMisses`, `OlderPeriod.ThatShowsOnlyInAnOutageIsNotRefunded`, and `OlderPeriod.KnownIssueIsRefundedIfTheSensorThenSendsNothingForAsManyPeriods`, expected to fail.
+- **Test.** `Budgets.ASensorThatKeepsAnOlderAndShorterPeriodIsNotRefundedItsMisses`, `OlderPeriod.ThatShowsOnlyInAnOutageIsNotRefunded`, and `OlderPeriod.KnownIssueIsRefundedIfTheSensorThenSendsNothingForAsManyPeriods` and `OneSensor.KnownIssueWithAnOlderPeriodIsRefundedIfItRestartsInTheOutage`, expected to fail.

@@ -24,4 +24,4 @@ upgrade and after a whole folder is restored. Its lists must not give a number t
 lists until an `apply`. I looked for other evidence: rows hold nothing that depends on a key, neither the boot file nor `place` holds a life, and
 two plants' boot counts are often equal. Peers can't vouch, as theirs are unnamed at the same moment.
 
-**Tests.** `tests/live/disk_owner_test.cpp`, whose `KnownIssue` case shows what is open, and `test_takeover.py`.
+**Tests.** `tests/live/disk_owner_test.cpp`, whose `DiskOwners.KnownIssue*` shows what is open, and `test_takeover.py`.

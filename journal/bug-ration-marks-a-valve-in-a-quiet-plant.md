@@ -26,4 +26,5 @@ The last column varies by about 0.004 by chance. Leaving lesser commands their v
 **Left.** While a higher promise really is short of time, a node can't tell whether the lesser commands are to blame or a weak link is. They give way, and are marked if they need over 15%.
 That plant still loses the valve for a while on about one simulated seed in ten, and did in one live run of four (two of four before). That run was not traced.
 
-**Tests.** `Ration.LeavesModestCommandsWholeBesideAPromiseThatIsOnlyHeldUp`, whose second line shows what is left, and `Reason.ForMissesNamesTheRationOnlyIfTheValveCanHaveOne`.
+**Tests.** `Ration.LeavesModestCommandsWholeBesideAPromiseThatIsOnlyHeldUp`, and `Reason.ForMissesNamesTheRationOnlyIfTheValveCanHaveOne`.
+`RationInAQuietPlant.test_known_issue*` in `tests/cases/test_known_seeds.py` shows what is left, and is expected to fail. Two valves on a line both have a share of 1 at one priority, and the lesser has 0.38 once they are ranked.

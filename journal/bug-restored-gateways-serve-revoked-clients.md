@@ -20,4 +20,4 @@ folder has told it the names, or all peers have. Clients say hello only once, wh
 **Left.** A disk's snapshot keeps inodes, and a backup from an earlier release has no mark. A gateway that was off or cut off during a revocation serves that client until it reaches one that knows: its state is that of a
 plant in which nobody was revoked.
 
-**Tests.** `RestoredPair.*`, `NewFolders.*`, `FolderMark.*`. `RestoredPair.KnownIssue*` and `test_known_issue_a_backup*` show what is left.
+**Tests.** `RestoredPair.*`, `NewFolders.*`, `FolderMark.*`. `RestoredPair.KnownIssue*`, `MissedRevocation.KnownIssue*`, `FolderMark.KnownIssue*` and `test_known_issue_a_backup*` show what is left.

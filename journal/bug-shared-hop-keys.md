@@ -6,4 +6,4 @@ Known since the design, and shown by a model. [The manual](../docs/attacks.md) h
 
 **Not built.** Keys for each link, or a way to change them, are a new protocol, and would still not stop a relay that is not yet revoked from lying about an age. A tag on every acknowledgement costs air time that bare ones were brought in to save.
 
-**Tests.** `Commands.KnownIssueAreHandedOverLate*` and `ShortFade.KnownIssue*`. The second has a twin without the forgery, which loses nothing.
+**Tests.** `Commands.KnownIssueAreHandedOverLate*` and `ShortFade.KnownIssue*`. The second has a twin without the forgery, which loses nothing. `RevokedDevice.KnownIssue*` shows that a revocation leaves the hop keys as they were.

@@ -34,5 +34,8 @@ The tester's live chain went from 23 of 58 messages to 57.
 **Cost.** Control's share of the air in `test_regression.py` has probably risen by about 0.002, and its limit is 0.11. Two comparisons of 12 seeds gave 0.107 against 0.108, and 0.109 against 0.105, the second with another change to the mesh in between. With `herd`'s death at 290 s, 3.0% of flows are not back in 5 s, against 2.3% with listening out unlimited. Each is of 60 deaths, and good to about a point.
 
 **Left.** A way that is seldom used is still not kept close, which is the guess for the last row. For its first 2 minutes, a chain still listens out.
+It can be far worse than that row. From corner to corner of the stories' grid of 7 by 5, which is ten hops, a model measured 0.41 to 0.52 on three seeds at 1,000 ppm, and 0.98 to 1 at 40 ppm.
+On that grid, chains of 6 and 8 with D = 60 ms had 0.976 or more at 1,000 ppm, after their first 3 minutes.
 
 **Tests.** `SlowFlow.*` get 0.90 or more on each of 48 seeds, and at most 0.77 without the fix. Also `ClockCorrections.OnlyAHeartbeat*` and `WaysOut.ANodeThatNobodyCalls*`.
+`SlowFlowsAndPoorClocks.test_known_issue*` in `tests/cases/test_known_seeds.py` plays the ten hops, and is expected to fail.

@@ -12,4 +12,4 @@ Found by a tester, a model.
 
 The rule was later narrowed, since it cost readings: `bug-cut-primary-silences-sound-cells.md`.
 
-**Test.** `Serving.AGatewayThatHearsOnlyTheStandbyWithdraws`. A `Serving.KnownIssue*` test shows what is left.
+**Test.** `Serving.AGatewayThatHearsOnlyTheStandbyWithdraws`. `Serving.KnownIssueAGatewayThatHearsOneOfTwo*` shows what is left.

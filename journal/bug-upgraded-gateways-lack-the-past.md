@@ -16,4 +16,4 @@ its count jumps above any that the column allows.
 **Left.** If the state is lost before that `apply`, nobody knows the names of the flows that 904b622 removed, and a new flow can get such a number. Flow numbers are too few for a jump. The stores' serial blocks would show which were used; there was no time to try that.
 A `provision` from such a backup with no gateway in reach makes no jump either.
 
-**Tests.** `UpgradedPlant.*`, one of them expected to fail.
+**Tests.** `UpgradedPlant.*`, of which `KnownIssueGivesNoFlowTheNumberOfOneThatNobodyRemembers` and `KnownIssueRevivesNoKeyFromABackupWithNoGatewayInReach` are expected to fail.

@@ -102,4 +102,5 @@ So the step that mends a plant for another seed is not known to have been needed
 other seeds. The search also buys too much. It asks for every loop in one run, and a few of 40 fall by chance, which is probably what bought the last gateways of `works`.
 Judging a loop by two runs, or taking additions away again, is the next thing to try.
 
-No quick test shows that, since it takes a large site or some hundred seeds. Run `punctual plan --fix` on a `works` site with 2 radios, and then `punctual sim FIXED FIXED/scenarios/alarm.toml --set radio.site_seed=N` for a few N.
+`FixedPlant.test_known_issue*` in `tests/cases/test_known_seeds.py` shows a lost loop, and is expected to fail. Its chain of nine repeaters loses one or two of four under 2 of 299 site seeds.
+For a large site, run `punctual plan --fix` on a `works` site with 2 radios, and then `punctual sim FIXED FIXED/scenarios/alarm.toml --set radio.site_seed=N` for a few N.

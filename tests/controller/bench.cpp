@@ -70,7 +70,7 @@ Bench::Bench() {
 
 Seat& Bench::add(const std::vector<FlowId>& flows, ControllerConfig config) {
     if (config.instance == 0) config.instance = seats_.size() + 1;
-    config.clock = {[this] { return now; }};
+    if (!config.clock.read) config.clock = {[this] { return now; }};
     Seat& seat = seats_.emplace_back(*this, config);
     for (std::uint16_t i = 0; i < gateway_count; ++i)
         seat.controller.on_link_up(now, LinkId{i}, {.gateway = Address{i}});

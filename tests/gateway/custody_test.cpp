@@ -367,6 +367,21 @@ TEST_F(Custody, KnownIssueAnOlderDiskInAGatewaysOwnFolderCountsAsWhole) {
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(custody(0).whole), "whole");
 }
 
+TEST_F(Custody, KnownIssueAGatewayThatLostAConfirmedCheckpointBeforeItsSyncCountsAsWhole) {
+    for (const std::size_t gateway : {0, 2}) {
+        cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
+        cluster.send(gateway, wire::CheckpointsKept{7});
+    }
+    cluster.run_for(10ms);
+    for (const std::size_t gateway : {0, 2}) ASSERT_EQ(from<wire::CheckpointsKept>(gateway).size(), 1);
+    for (const std::size_t gateway : {0, 1, 2}) cluster.power_off(gateway);
+    cluster.received.clear();
+    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
+    cluster.run_for(2s);
+    const bool vouch_without_it = custody(0).whole && custody(1).whole && !gave(0, 9) && !gave(1, 9);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouch_without_it), "vouch_without_it");
+}
+
 TEST_F(Custody, AnEmptyDiskEndsWithTheLaterOfTwoCheckpointsWithOneSerial) {
     cluster.send(2, wire::Checkpoints{{{valve, 9, {1}, 1}}});
     for (const std::size_t gateway : {0, 1}) cluster.send(gateway, wire::Checkpoints{{{valve, 9, {2}, 2}}});

@@ -64,6 +64,26 @@ TEST_F(RestoredPair, KnownIssueObeysNoRevokedClientThoughASnapshotLooksLikeItsOw
     EXPECT_NONFATAL_FAILURE(EXPECT_THAT(cluster[0].commands, IsEmpty()), "");
 }
 
+TEST(MissedRevocation, KnownIssueAGatewayThatWasOffObeysTheClientUntilItReachesOneThatKnows) {
+    Cluster cluster(4);
+    const auto obeys = [&](Serial serial) {
+        cluster.send(0, wire::Command{valve, serial, {0, 0, 0, 0, 0}, cluster[0].now() + 1s});
+        cluster.run_for(100ms);
+        return std::ranges::count(cluster[0].commands, serial) > 0;
+    };
+    for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
+    cluster.act(2, [&](WiredSide& side, Instant now) { side.revoke(now, {"controller"}); });
+    cluster.run_for(1s);
+    for (const std::size_t gateway : {2, 3}) cluster.stop(gateway);
+    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
+    cluster.run_for(2s);
+    const bool obeyed = obeys(1);
+    cluster.start(2);
+    cluster.run_for(2s);
+    ASSERT_FALSE(obeys(2));
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(obeyed), "obeyed");
+}
+
 TEST(NewFolders, ServeInPairsButNotAloneOrBesideACopy) {
     for (const wire::Folder other : {wire::Folder::fresh, wire::Folder::copied}) {
         Cluster cluster(3);

@@ -103,6 +103,17 @@ TEST_F(RestoredState, KnownIssueOnAnotherMachineGivesAFlowTheNumberAndKeyOfAnoth
     EXPECT_NONFATAL_FAILURE(EXPECT_NE(second, first), "");
 }
 
+class RevokedDevice : public RestoredState {};
+
+TEST_F(RevokedDevice, KnownIssueStillHoldsTheHopKeysOfTheMesh) {
+    const DeviceKeys stolen = client::read_device_setup(state.device("PV-1003")).keys;
+    ++std::ranges::find(plant.directory.devices, "PV-1003", &DeviceEntry::name)->hardware;
+    again();
+    const DeviceKeys in_force = client::read_device_setup(state.device("PV-1003")).keys;
+    ASSERT_NE(in_force.device, stolen.device);
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(in_force.frame, stolen.frame), "frame");
+}
+
 TEST_F(RestoredState, UsesNoBootCountAgain) {
     const std::vector<DeviceEntry>& nodes = plant.directory.devices;
     const Path counter = host::boot_counter_path(state.devices(), nodes.back().address);

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
 
@@ -47,6 +48,16 @@ TEST(FolderMark, ShowsAFolderThatWasCopiedOrPutBackInPlace) {
     write_folder_mark(folder, revoked);
     fs::copy(backup, folder, fs::copy_options::overwrite_existing | fs::copy_options::recursive);
     EXPECT_EQ(read_folder_mark(folder, true).folder, wire::Folder::copied);
+}
+
+// 0.1.0 wrote no mark. `RestoredPair.KnownIssue*` shows whom such a folder serves.
+TEST(FolderMark, KnownIssueShowsNoCopyOfAFolderOfTheFirstRelease) {
+    const ScratchFolder scratch;
+    const Path backup = scratch.path() / "backup";
+    fs::create_directory(scratch.path() / "GW-1");
+    fs::copy(scratch.path() / "GW-1", backup);
+    const wire::Folder folder = read_folder_mark(backup, true).folder;
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(folder, wire::Folder::own), "folder");
 }
 
 }  // namespace

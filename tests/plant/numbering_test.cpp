@@ -162,6 +162,14 @@ TEST_F(UpgradedPlant, KnownIssueGivesNoFlowTheNumberOfOneThatNobodyRemembers) {
     EXPECT_NONFATAL_FAILURE(EXPECT_NE(now.flows.at(0).spec.id, used), "");
 }
 
+TEST_F(UpgradedPlant, KnownIssueRevivesNoKeyFromABackupWithNoGatewayInReach) {
+    const DeviceEntry revoked = backup.directory.devices.at(1);
+    write("numbering.json", to_text(backup));
+    apply("A,sensor,1,1\n", "");
+    ASSERT_EQ(now.devices.at(1).name, revoked.name);
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(now.devices.at(1), revoked), "revoked");
+}
+
 TEST_F(RunningPlant, TakesBackTheNumbersThatABackupGaveOutAgain) {
     apply("", "");
     const Numbering backup = back_up();

@@ -21,14 +21,16 @@ protected:
         RadioSettings& radio = builder.plant.radio;
         radio.shadowing_db = radio.channel_spread_db = radio.fading_db = radio.receiver_spread_db = 0;
         for (const double east : {0., -5., distance}) builder.add_device(Role::gateway, {east, 0});
-        builder.add_flow(builder.add_device(Role::sensor, {distance + 8, 0}),
+        builder.add_flow(builder.add_device(Role::sensor, {distance + beyond, 0}),
                          {.period = 100ms, .deadline = 200ms, .q = 0.9});
         builder.add_flow(builder.add_device(Role::actuator, {-5, -8}),
                          {.direction = Direction::down, .period = 250ms, .deadline = 200ms, .q = 0.9});
+        for (const Position& place : movers) builder.add_device(Role::repeater, place);
         sim::Simulation simulation(builder.plant, Scenario{.duration = 200s});
         sim::ControllerNode& standby = simulation.add_controller({.name = "standby", .role = ControllerRole::standby});
         simulation.run_for(50s);
         standby.act([](ControlPort& port) { port.open(FlowId{0}); });
+        admitted_before = simulation.controller().controller().status(FlowId{0}).state == FlowState::admitted;
         std::ignore =
             simulation.network().partition({{&simulation.controller().port(), 0}, {&simulation.gateway(2).port(), 1}});
         simulation.run_for(wait);
@@ -38,8 +40,11 @@ protected:
         serving = simulation.gateway(2).gateway().counters().serving;
     }
 
+    double beyond = 8;             ///< From gateway 2 to its sensor.
+    std::vector<Position> movers;  ///< Further devices of its cell.
     Readings at_primary;
     Readings at_standby;
+    bool admitted_before = false;
     bool serving = false;
 };
 
@@ -57,6 +62,21 @@ TEST_F(CutLink, ACellWithAnotherGatewayMovesToThePrimaryAndStays) {
 TEST_F(CutLink, KnownIssueACellWithNoOtherGatewayFirstLosesSecondsOfReadings) {
     run(500, 0s);
     EXPECT_NONFATAL_FAILURE(EXPECT_GE(at_standby.count, 195), "at_standby");
+}
+
+TEST_F(CutLink, AFarDeviceWithNoOtherGatewayGoesOnDeliveringIfItIsAloneInItsCell) {
+    beyond = 30;
+    run(40, 40s);
+    EXPECT_GE(at_standby.count, 195);
+}
+
+TEST_F(CutLink, KnownIssueADeviceWithNoOtherGatewayLosesEveryReadingIfMostOfItsCellCanMove) {
+    // It stands 30 m beyond gateway 2, and these 20 m before it.
+    movers = {{20, 0}, {20, 1}, {20, 2}};
+    beyond = 30;
+    run(40, 40s);
+    ASSERT_TRUE(admitted_before);
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(at_standby.count, 0), "at_standby");
 }
 
 }  // namespace

@@ -1,0 +1,143 @@
+// Open bugs of the controller. The last check of each test is expected to fail.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "controller/bench.hpp"
+
+namespace punctual::controller_test {
+namespace {
+
+/// A reading with 110 ms left arrives, and the program is paused for 200 ms just after one look at its clock.
+struct PausedProgram final : Bench, ControlListener {
+    explicit PausedProgram(std::optional<int> pause_after) {
+        Seat& seat = add({pressure}, {.clock = {[this] { return look(); }}});
+        admit(seat, pressure);
+        seat.controller.subscribe(*this);
+        after(10ms, [=, this] {
+            looks = 0;
+            paused_look = pause_after;
+        });
+        sent = now;
+        sample(pressure, 10ms);
+        run_for(1s);
+    }
+
+    Instant look() {
+        const Instant seen = now;
+        if (++looks == paused_look) now += 200ms;
+        return seen;
+    }
+    void on_reading(const Reading& /*reading*/) override {
+        last_look = looks;
+        late = now - sent > directory.flows[number(pressure)].spec.deadline;
+    }
+
+    Instant sent;
+    std::optional<int> paused_look;
+    int looks = 0;
+    int last_look = 0;  ///< Before the callback.
+    bool late = false;
+};
+
+TEST(Pauses, KnownIssueOneJustBeforeTheCallbackMakesAReadingLate) {
+    const PausedProgram unpaused(std::nullopt);
+    ASSERT_FALSE(unpaused.late);
+    ASSERT_GT(unpaused.last_look, 1);
+    for (int look = 1; look < unpaused.last_look; ++look) ASSERT_FALSE(PausedProgram(look).late) << look;
+    const bool late = PausedProgram(unpaused.last_look).late;
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(late), "late");
+}
+
+struct OneSensor : testing::Test, Bench {
+    void readings(int count, std::optional<Duration> delay = 10ms) {
+        repeat(count, 50ms, [&](int) { sample(pressure, delay); });
+    }
+    void restart_sensor() { next_serial[pressure] += serial_block - next_serial[pressure] % serial_block; }
+
+    FlowSpec& spec = directory.flows[number(pressure)].spec;
+};
+
+/// Just after a heartbeat a reading is due and an alarm begins. Each restart sends one more at once, and all are lost.
+struct RestartsInASilence : OneSensor {
+    int promised_misses(int restarts) {
+        spec.q = 0.99;
+        Seat& seat = add({pressure});
+        repeat(100, 100ms, [&](int i) { i % 10 == 0 ? sample(pressure) : prove(pressure); });
+        EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+        prove(pressure);
+        run_for(1us);
+        sample(pressure, std::nullopt);
+        int missed = 1;
+        for (int i = 0; seat.state(pressure) == FlowState::admitted; ++i) {
+            sample(pressure, std::nullopt);
+            ++missed;
+            if (i < restarts) {
+                restart_sensor();
+                sample(pressure, std::nullopt);
+                ++missed;
+            }
+            run_for(spec.min_period * 15 / 16);
+        }
+        return missed;
+    }
+};
+
+TEST_F(RestartsInASilence, OneStaysWithinTheBudget) { EXPECT_LE(promised_misses(1), 20); }
+
+TEST_F(RestartsInASilence, KnownIssueASecondOverdrawsIt) {
+    const int missed = promised_misses(2);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 20), "missed");
+}
+
+// The list says 1 s, and the sensor's own period is 50 ms, so it calls itself steady.
+TEST_F(OneSensor, KnownIssueWithAnOlderPeriodIsRefundedIfItRestartsInTheOutage) {
+    Seat& seat = add({pressure});
+    admit(seat, pressure);
+    sample(pressure);
+    run_for(50ms);
+    readings(60, std::nullopt);
+    restart_sensor();
+    readings(1);
+    run_for(200ms);
+    ASSERT_LE(seat.controller.status(pressure).budget_left, 100 - 39);
+    tell(wire::Evidence{
+        .proofs = {{.flow = pressure, .next_serial = next_serial[pressure], .sent_after = now, .steady_from = 0}}});
+    run_for(1ms);
+    const int budget_left = seat.controller.status(pressure).budget_left;
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(budget_left, 100 - 39), "budget_left");
+}
+
+/// A path that fails for 2.5 s whenever its flow is admitted has had its three free marks.
+struct FourthRelapse : OneSensor {
+    void SetUp() override {
+        spec.period = 50ms;
+        spec.q = 0.8;
+        seat = &add({pressure});
+        for (int mark = 0; mark < 3; ++mark) ASSERT_GT(fail_once(), 1800ms);
+    }
+
+    /// How long the flow stayed admitted into the failure.
+    Duration fail_once() {
+        for (int i = 0; i < 4000 && seat->state(pressure) != FlowState::admitted; ++i) readings(1);
+        EXPECT_EQ(seat->state(pressure), FlowState::admitted);
+        const Instant failed = now;
+        readings(50, std::nullopt);
+        return seat->marks(pressure).back().since - failed;
+    }
+
+    Seat* seat = nullptr;
+};
+
+TEST_F(FourthRelapse, IsMarkedSooner) { EXPECT_LT(fail_once(), 1s); }
+
+TEST_F(FourthRelapse, KnownIssueIsFreeAgainOnceAnotherGatewayHasGoneAndCome) {
+    gateways[2].running = false;
+    readings(20);
+    gateways[2].running = true;
+    readings(20);
+    const Duration promised_for = fail_once();
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(promised_for, 1s), "promised_for");
+}
+
+}  // namespace
+}  // namespace punctual::controller_test
