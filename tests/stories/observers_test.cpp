@@ -197,6 +197,19 @@ TEST_F(Observers, ATakeoverIsAMarkOfTwoSeconds) {
     EXPECT_GE(seen.of[valve].back().since - seen.of[valve].front().since, 2s);
 }
 
+TEST_F(Observers, ADeadValveKeepsItsReasonWhileANewControllerHasNone) {
+    begin({{60s, {}, event::PowerOff{{valve_device}}}});
+    observe(false);
+    simulation->run_for(10s);
+    ASSERT_EQ(seen.of.at(valve).back().cause, Cause::device_silent);
+    seen.of.clear();
+    simulation->controller().power_off();
+    simulation->controller().power_on();
+    simulation->run_for(5s);
+    ASSERT_EQ(simulation->controller().controller().status(valve).state, pending);
+    EXPECT_THAT(seen.of[valve], IsEmpty());
+}
+
 TEST_F(Observers, AValvesTermsAreThoseThatItsControllerPromises) {
     begin();
     const sim::ControllerNode& observer = observe(false);

@@ -129,8 +129,7 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
                                number(spec.device), *safe);
         }
         case Cause::on_trial:
-            return fmt::format("{} is heard, and is admitted once a few seconds of its messages prove to be on time",
-                               device);
+            return fmt::format("{} is admitted once a few seconds of its messages prove to be on time", device);
         default:
             return {};
     }
