@@ -135,6 +135,30 @@ TEST_F(CommandedValve, KeepsItsDeviceAndDirection) {
     EXPECT_THROW(primary.controller.propose(changed), std::invalid_argument);
 }
 
+TEST_F(CommandedValve, KeepsItsNumberAsDoesItsDevice) {
+    Directory changed = directory;
+    ++changed.version;
+    Directory other = changed;
+    other.flows[number(valve)].spec.id = FlowId{100};
+    EXPECT_THROW(primary.controller.propose(other), std::invalid_argument);
+    other.flows[number(valve)].name = "PV-900.OUT";
+    EXPECT_NO_THROW(primary.controller.propose(other));
+    other.flows.push_back(other.flows[number(valve)]);
+    other.flows.back().spec.id = FlowId{101};
+    EXPECT_THROW(primary.controller.propose(other), std::invalid_argument);
+
+    changed.devices.push_back(changed.devices.back());
+    changed.devices.back().address = Address{100};
+    EXPECT_THROW(primary.controller.propose(changed), std::invalid_argument);
+}
+
+TEST_F(CommandedValve, IsNotGivenTermsThatTheGatewaysWouldDropWithoutAWord) {
+    Directory changed = directory;
+    ++changed.version;
+    changed.flows[number(valve)].spec.payload_bytes = 2;
+    EXPECT_THROW(primary.controller.propose(changed), std::invalid_argument);
+}
+
 TEST_F(CommandedValve, GivesACommandNoMoreLifeThanTheAirCanExpress) {
     ASSERT_EQ(propose(primary, 60s), 60s);
     for (FakeGateway& gateway : gateways) gateway.commands.clear();

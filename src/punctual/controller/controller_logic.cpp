@@ -5,6 +5,7 @@
 #include <span>
 #include <stdexcept>
 
+#include "punctual/core/directory_sense.hpp"
 #include "punctual/core/lineage.hpp"
 
 namespace punctual {
@@ -232,6 +233,10 @@ void Controller::Logic::propose(Directory wanted) {
     }
     if (const std::string words = clash(directory, wanted); !words.empty())
         throw std::invalid_argument(words + ", and no number is given out twice");
+    if (const std::string name = renumbered(wanted, directory); !name.empty())
+        throw std::invalid_argument(fmt::format("{} has another number: keep that, or take a new name", name));
+    if (!makes_sense(wanted))
+        throw std::invalid_argument("a change needs two gateways, distinct numbers, and flows within their limits");
     if (const FlowEntry* moved = moved_flow(wanted, directory))
         throw std::invalid_argument(fmt::format("{} has run with another device or direction", moved->name));
     if (const auto names = replace_revoked_keys(wanted, directory); !names.empty())

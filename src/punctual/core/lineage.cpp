@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <unordered_map>
+#include <unordered_set>
 #include <utility>
 
 #include "punctual/core/names.hpp"
@@ -35,6 +36,15 @@ std::string clash(std::string_view kind, const Names& ours, const Names& theirs)
         const auto own = ours.find(given);
         if (own == ours.end() || own->second == name || folded(own->second) == folded(name)) continue;
         return fmt::format("{} {:?} has the number of {:?}", kind, name, own->second);
+    }
+    return {};
+}
+
+std::string renumbered(const Names& next, const Names& before) {
+    std::unordered_set<std::string> taken;
+    for (const auto& [given, name] : before) taken.insert(folded(name));
+    for (const auto& [given, name] : next) {
+        if (!before.contains(given) && !taken.insert(folded(name)).second) return std::string(name);
     }
     return {};
 }
@@ -94,6 +104,12 @@ bool same_lists(const Directory& one, const Directory& other) {
 std::string clash(const Directory& ours, const Directory& theirs) {
     const std::string device = clash("device", device_names(ours), device_names(theirs));
     return device.empty() ? clash("flow", flow_names(ours), flow_names(theirs)) : device;
+}
+
+std::string renumbered(const Directory& next, const Directory& before) {
+    const Directory lists = lists_of(next);
+    const std::string device = renumbered(device_names(lists), device_names(before));
+    return device.empty() ? renumbered(flow_names(lists), flow_names(before)) : device;
 }
 
 const FlowEntry* moved_flow(const Directory& next, const Directory& before) {

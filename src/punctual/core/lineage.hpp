@@ -14,6 +14,8 @@ bool same_lists(const Directory& one, const Directory& other);
 
 /// A number that the two give or gave to different names, in words. Empty if there is none.
 std::string clash(const Directory& ours, const Directory& theirs);
+/// A name to which `next` gives a new number, though it has or had one. Empty if there is none.
+std::string renumbered(const Directory& next, const Directory& before);
 /// A flow that `next` gives another device or direction than `before` knows of. Null if there is none.
 const FlowEntry* moved_flow(const Directory& next, const Directory& before);
 

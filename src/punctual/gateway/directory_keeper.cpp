@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
+#include "punctual/core/directory_sense.hpp"
 #include "punctual/core/lineage.hpp"
 #include "punctual/gateway/stored_messages.hpp"
 
@@ -17,25 +17,6 @@ constexpr const char* followed_note = "directory-followed";
 wire::DirectoryStamp stamp_of(const Directory& directory) {
     // The first version comes from each gateway's own files, and is never sent.
     return {directory.version, directory.version > 1 ? checksum(encoded(lists_of(directory))) : 0};
-}
-
-/// What the gateways and the mesh rely on. The plant's loader checks much more, and says what is wrong.
-bool makes_sense(const Directory& directory) {
-    std::set<Address> addresses;
-    std::set<FlowId> flows;
-    const auto new_device = [&](const DeviceEntry& device) {
-        return device.address != broadcast && addresses.insert(device.address).second;
-    };
-    const auto sound_flow = [&](const FlowEntry& flow) {
-        const FlowSpec& spec = flow.spec;
-        return flows.insert(spec.id).second && addresses.contains(spec.device) && spec.min_period > 0us &&
-               spec.period >= spec.min_period && spec.deadline > 0us && spec.q > 0 && spec.q < 1 &&
-               spec.payload_bytes >= min_payload_bytes && spec.payload_bytes <= max_payload_bytes;
-    };
-    const auto is_gateway = [](const DeviceEntry& device) { return device.role == Role::gateway; };
-    return std::count_if(directory.devices.begin(), directory.devices.end(), is_gateway) >= 2 &&
-           std::all_of(directory.devices.begin(), directory.devices.end(), new_device) &&
-           std::all_of(directory.flows.begin(), directory.flows.end(), sound_flow);
 }
 
 /// Earlier releases kept no past but the flows' names.
