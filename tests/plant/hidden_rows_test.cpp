@@ -60,7 +60,7 @@ TEST_F(HiddenRows, NorALimitForTheWordsOfItsHeading) {
     };
     for (const char* headings :
          {"Min (%),Max [bar]", "Min.,Max value", "Minimum,Maximum", "Min %,Max. value", "Min:,Max*", "Min °C,Max bar",
-          "MinValue,MaxVal", "Min kg/h,Max psig", "Min degC,Max kPa"}) {
+          "MinValue,MaxVal", "Min kg/h,Max psig", "Min degC,Max kPa", "Min pH,Max kW", "Min OP,Max ppm"}) {
         EXPECT_THAT(mistakes_with(headings),
                     ElementsAre(HasSubstr("did you mean \"min\""), HasSubstr("did you mean \"max\"")));
     }

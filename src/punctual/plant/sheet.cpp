@@ -24,7 +24,7 @@ bool has(const std::vector<std::string_view>& names, std::string_view name) {
 // Units, and words that say nothing.
 constexpr std::string_view fillers =
     " id name tag level val value limit out output size ms bytes eu pct percent bar bara barg mbar psi psia psig pa "
-    "kpa mpa k deg degc degf c f a m ma v mv rpm hz g kg t l h hr s min mm cm gpm lpm ";
+    "kpa mpa k deg degc degf c f a m ma v mv rpm hz g kg t l h hr s min mm cm gpm lpm ppm ppb lel cfm ntu sec ";
 
 // "Priority (0-255)", "Loop ID", "MaxValue" and "Max kg/h" may well mean priority, loop and max. "Max age" does not.
 std::string stem_of(std::string_view heading) {
@@ -37,8 +37,11 @@ std::string stem_of(std::string_view heading) {
         before = letter;
     }
     std::string name = column_name(letters);
+    const bool limit = name.starts_with("min") || name.starts_with("max");
     for (auto last = name.rfind('_'); last != std::string::npos; last = name.rfind('_')) {
-        if (fillers.find(fmt::format(" {} ", name.substr(last + 1))) == std::string_view::npos) break;
+        const std::string word = name.substr(last + 1);
+        const bool symbol = limit && word.size() <= 2;
+        if (!symbol && fillers.find(fmt::format(" {} ", word)) == std::string_view::npos) break;
         name.resize(last);
     }
     if (name.starts_with("minimum") || name.starts_with("maximum")) name.erase(3, 4);
