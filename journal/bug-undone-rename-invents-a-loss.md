@@ -9,4 +9,8 @@
 **Still open:** two gateways that are renamed before the plant has ever run. The folders and disks are then just as if those two had run alone on other machines and been taken away, which is a real loss. Only the operator can tell. Provisioning into a new state folder avoids it.
 **Tests:** `UndoneDeparture.*`. `Departures.KnownIssueOfTwoGatewaysThatNeverRanAreALoss` is expected to fail.
 
-**Also left,** as a tester of this fix, a model, showed: a gateway takes any departure of its own for one from before its disk, all through a life that began with that disk empty. Ending that once it is whole should do, and is not yet tried. `Relisted.KnownIssue*` shows it.
+**Also left,** as a tester of this fix, a model, showed: a gateway takes any departure of its own for one from before its disk, all through a life that began with that disk empty. `Relisted.KnownIssue*` shows it.
+
+**Tried, and not kept:** ending that once the gateway is whole. It cures that test, but hides a real loss. Let two gateways run alone, be taken out, and be put back on new machines, which no peer knows from the old ones.
+If all start from folders from before that, they are whole before they learn of the departures, and would then settle them. `Departures.ThatNewMachinesLearnOfLateAreStillALoss` fails with that cure.
+The gateways see the same in both cases: a departure does not say which disk left. That would take a change of the wire and of the stored lists.

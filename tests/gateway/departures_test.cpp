@@ -197,6 +197,75 @@ TEST_F(Relisted, KnownIssueInItsFirstLifeIsALossThoughItNeverLeft) {
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(called_whole(cluster)), "called_whole");
 }
 
+// To the gateways this is the case above, so no cure of that can go by the time at which they learn of a departure.
+TEST(Departures, ThatNewMachinesLearnOfLateAreStillALoss) {
+    Cluster cluster(4);
+    for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
+    cluster.run_with_readings(2s, 10ms);
+    for (const std::size_t gateway : {0, 1, 2, 3}) replace_machine(cluster, gateway);
+    cluster.known_lives.clear();
+    for (const std::size_t gateway : {0, 1, 2, 3}) cluster.start(gateway);
+    cluster.run_for(5s);
+
+    Directory later = cluster.directory;
+    ++later.version;
+    later.past.departures = {{Address{3}, 1, "GW-3"}, {Address{2}, 1, "GW-2"}};
+    cluster.send(0, wire::DirectoryUpdate{later});
+    cluster.run_for(10s);
+    const Answer answer = ask_all(cluster);
+    EXPECT_TRUE(answer.serials.empty());
+    EXPECT_FALSE(answer.whole);
+}
+
+/// GW-0 runs on after it is taken off the lists. Only it and GW-1 have the last readings: GW-2 is slow to get them.
+struct RemovedButRunning : ::testing::Test {
+    RemovedButRunning() {
+        cluster.run_with_readings(1s, 10ms);
+        back_up(cluster, 0);
+        cluster.partition({2});
+        cluster.run_for(1s);
+        for (int count = 0; count < 100; ++count, cluster.run_for(10ms)) cluster.hear(0);
+        for (const std::size_t gateway : {0, 1}) cluster[gateway].read_time = 1min;
+        cluster.partition({});
+        without_it.devices.erase(without_it.devices.begin());
+        ++without_it.version;
+        inherit_departures(without_it, cluster.directory);
+    }
+    void expect_a_warning_without_the_other_holder() {
+        cluster.run_for(3s);
+        cluster.remove(0);
+        cluster.power_off(1);
+        cluster.run_for(3s);
+        const Answer answer = ask_all(cluster);
+        EXPECT_LT(answer.serials.size(), cluster.heard.size());
+        EXPECT_FALSE(answer.whole);
+    }
+
+    Cluster cluster{3};
+    Directory without_it = cluster.directory;
+};
+
+/// The parameter goes through the 2 s between offers.
+struct RemovedOnASlowWire : RemovedButRunning, ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Departures, RemovedOnASlowWire, ::testing::Range(0, 20));
+
+TEST_P(RemovedOnASlowWire, DoesNotSettleItsDepartureWithPeersThatHaveYetToHearOfIt) {
+    cluster.run_for(1s + GetParam() * 100ms);
+    cluster.partition({0});
+    cluster.act(0, [&](WiredSide& logic, Instant at) { logic.follow(at, without_it); });
+    cluster.run_for(500ms);
+    cluster.partition({});
+    expect_a_warning_without_the_other_holder();
+}
+
+TEST_F(RemovedButRunning, DoesNotSettleADepartureThatItKnowsOnlyFromAnOffer) {
+    wire::Offer offer;
+    offer.departed.open = without_it.past.departures;
+    Buffer bytes;
+    cluster.send_bytes(1, 0, encode_message<wire::ToPeer>(bytes, offer));
+    expect_a_warning_without_the_other_holder();
+}
+
 TEST_F(Departure, BesideDamageIsALoss) {
     cluster[1].disk.entries.at(10).at(8) ^= 1;
     cluster.remove(0);

@@ -26,6 +26,15 @@ Departures::Departures(Address own, const Notes& notes, BatchLog& log, const Rin
         settled_ = {kept->begin(), kept->end()};
 }
 
+void Departures::set_directory(const Directory& directory) {
+    const std::vector<Departure>& departures = directory.past.departures;
+    const auto entry = std::ranges::find(directory.devices, own_, &DeviceEntry::address);
+    const auto last = std::ranges::find(departures, own_, &Departure::address);
+    const bool is_listed = entry != directory.devices.end() && entry->role == Role::gateway;
+    returns_ = is_listed && last != departures.end() ? last->count : 0;
+    learn(departures);
+}
+
 void Departures::learn(const std::vector<Departure>& departures) {
     for (Departure departure : departures) {
         // Gateways that missed different versions disagree on that, and it is still one departure.
@@ -59,7 +68,7 @@ bool Departures::repaired() const { return !open_.empty() && is_everyone(level_w
 void Departures::settle_own() {
     std::vector<Departure> undone;
     std::ranges::copy_if(open_, std::back_inserter(undone), [&](const Departure& departure) {
-        return departure.address == own_ && departure.count > left_before_disk_;
+        return departure.address == own_ && departure.count > left_before_disk_ && departure.count <= returns_;
     });
     settle(undone);
 }

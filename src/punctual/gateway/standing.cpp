@@ -80,7 +80,7 @@ void Standing::tick(const wire::TimeSpan& life) {
 }
 
 void Standing::set_directory(const Directory& directory) {
-    departures_.learn(directory.past.departures);
+    departures_.set_directory(directory);
     lives_.follow(ring_);
 }
 
