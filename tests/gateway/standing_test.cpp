@@ -367,6 +367,28 @@ TEST_P(DamageFoundAtTheStart, IsAGapUntilItIsMended) {
     EXPECT_EQ(cluster.history(0).rows.size(), cluster.heard.size());
 }
 
+TEST(Standing, RowsThatAStartCouldNotReadAreCopiedOnceTheyCanBe) {
+    Cluster cluster(2);
+    cluster.run_with_readings(2s, 10ms);
+    for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
+    const auto flip_bits = [&] {
+        for (LogPosition entry = 0; entry < 150; ++entry) cluster[0].disk.entries.at(entry).at(8) ^= 1;
+    };
+    flip_bits();
+    cluster[1].disk = {};
+    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
+    cluster.run_for(5s);
+    ASSERT_GT(cluster.on_disk(1).size(), 0);
+    ASSERT_GT(cluster.under_replicated(), 0);
+
+    flip_bits();
+    back_up(cluster, 0);  // A pass over the disk begins at each start.
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.under_replicated(), 0);
+    const UtcTime first = cluster.history(0).rows.at(0).at;
+    EXPECT_FALSE(cluster.ask(0, {1, sensor, wire::RowKind::arrival, first - 1ms, first + 1ms, 0, 10}).rows.empty());
+}
+
 TEST(Standing, AStandInsNewDiskIsInDoubtUntilTheHomeOfItsCopiesHasThem) {
     Cluster cluster(6, {.old_repair_bytes_per_s = 200'000});
     cluster.partition({0, 3, cluster.client()});

@@ -310,7 +310,7 @@ void BatchLog::on_read(Instant now, const std::vector<StoreEntry>& entries) {
         if (read.flow || read.extent.to != segment->to) return this->read(extent_of(*segment), {}, read.on_read);
         forget_unreadable(*segment, batches, bytes);
     }
-    if (!damage_.batches.empty() && !read.flow) {
+    if (!read.flow) {
         const Segment* all = index_.last_below(read.extent.from + 1);
         if (all != nullptr && all->from == read.extent.from && all->to == read.extent.to)
             recall_readable(*all, batches, bytes);
@@ -320,18 +320,25 @@ void BatchLog::on_read(Instant now, const std::vector<StoreEntry>& entries) {
 
 // A read may have failed for only a moment, and no peer may have another copy.
 void BatchLog::recall_readable(const Segment& listed, const std::vector<wire::Batch>& readable, std::uint64_t bytes) {
-    Holdings found;
-    for (const wire::Batch& batch : readable) {
-        if (damage_.batches.contains(batch.id) && !holdings_.contains(batch.id)) found.add(batch.id);
-    }
-    if (found.empty() || closed_) return;
+    // What a start could not read is not known as damaged, since nothing had listed it.
+    const auto is_found = [&](const wire::Batch& batch) {
+        return !holdings_.contains(batch.id) &&
+               (damage_.batches.contains(batch.id) || !listed.batches.contains(batch.id));
+    };
+    if (closed_ || std::ranges::none_of(readable, is_found)) return;
 
+    Holdings found;
+    Segment segment = listed;
+    for (const wire::Batch& batch : readable) {
+        if (!is_found(batch)) continue;
+        found.add(batch.id);
+        segment.add(batch.id, batch.times, std::max(date_of(batch), {listed.date()}));
+    }
     holdings_.add(found);
     damage_.batches.remove(found);
     set_note(damage_note, damage_.batches.empty() ? Buffer{} : to_note(damage_));
 
-    Segment segment = index_.take(listed);
-    segment.batches.add(found);
+    index_.take(listed);
     segment.bytes = bytes;
     set_note(note_name(segment), to_note(segment));
     index_.add(std::move(segment));
