@@ -4,7 +4,9 @@ import os
 import re
 import resource
 import signal
+import sqlite3
 import subprocess
+import time
 import unittest
 import urllib.request
 from pathlib import Path
@@ -45,19 +47,35 @@ class FailedDisk(ServingTest):
         self.await_words("all is well again")
         self.assertIn("kept its place", self.punctual("restart", self.folder))
 
-    def fail_once_it_is_checked(self) -> Path:
-        """The check finds no store there, and the new program can't make one. Returns where the store is."""
+    def test_a_restart_is_given_up_if_a_write_has_just_begun_to_hang(self) -> None:
         eventually(lambda: self.has_metric("serving"))
-        away = (self.folder / "disk").rename(self.folder / "away")
-        (self.folder / "disk").touch()
+        with contextlib.closing(sqlite3.connect(self.folder / "disk/store.sqlite", timeout=60)) as store:
+            # Each write now waits for 4 s, and then fails.
+            store.execute("BEGIN IMMEDIATE")
+            time.sleep(2)
+            self.gateway.send_signal(signal.SIGUSR2)
+            self.assertIn("goes on as it was", self.await_words("waits for its disk|kept its place|goes on as it was"))
+        eventually(lambda: "kept its place" in self.attempt("restart", self.folder)[0]["text"])
+
+    @unittest.expectedFailure
+    def test_known_issue_a_restart_is_given_up_if_the_store_hangs_as_it_is_closed(self) -> None:
+        eventually(lambda: self.has_metric("serving"))
+        # Closing the store opens this file, and nobody reads the pipe.
+        os.mkfifo(self.folder / "disk/reserve")
         self.gateway.send_signal(signal.SIGUSR2)
-        self.await_words("deputy serves on")
-        return away
+        self.assertIn("goes on as it was", self.await_words("waits for its disk|goes on as it was"))
+
+    def fail_once_it_is_checked(self) -> Path:
+        """Opening the store removes `reserve`, which no write and no check touches. Returns what prevents that."""
+        eventually(lambda: self.has_metric("serving"))
+        obstacle = self.folder / "disk/reserve/obstacle"
+        obstacle.mkdir(parents=True)
+        self.gateway.send_signal(signal.SIGUSR2)
+        self.assertIn("deputy serves on", self.await_words("deputy serves on|goes on as it was|kept its place"))
+        return obstacle
 
     def test_a_restart_outlasts_a_short_failure_after_the_store_is_closed(self) -> None:
-        away = self.fail_once_it_is_checked()
-        (self.folder / "disk").unlink()
-        away.rename(self.folder / "disk")
+        self.fail_once_it_is_checked().rmdir()
         self.await_words("kept its place")
 
     @unittest.expectedFailure

@@ -120,6 +120,11 @@ bool GatewayNode::free_boot_counter(Duration patience) {
         boot_counter_.renew();
         follow_folder();
     });
+    // A hang counts as a failure only after seconds, and closing the store would wait for it for good.
+    std::future<bool> works = store_.probe();
+    const auto answered = [&] { return works.wait_for(0s) == std::future_status::ready; };
+    loop.run_until([&] { return disk_fails() || answered(); }, patience);
+    if (disk_fails() || !answered() || !works.get()) return false;
     if (loop.run_until([this] { return disk_fails() || boot_counter_.give_back(); }, patience) && !disk_fails())
         return true;
     boot_counter_.take_back();

@@ -16,7 +16,7 @@
 namespace punctual::live {
 namespace {
 
-/// A restart is given up if the boot counter's disk takes longer.
+/// A restart is given up if the store or the boot counter's disk takes longer.
 constexpr Duration disk_patience = 5s;
 /// A stop that is cut short is an ordinary crash. A restart serves on for as long as its store takes to close.
 constexpr Duration stop_patience = 3s;

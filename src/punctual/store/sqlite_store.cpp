@@ -34,6 +34,7 @@ struct SqliteStore::Parts {
             const std::scoped_lock news_lock(news_mutex);
             set_aside = writer.set_aside();
         }
+        write_failed = error.has_value();
         short_of_room = writer.short_of_room();
         room_to_spare = writer.has_room_to_spare();
         return error;
@@ -57,6 +58,7 @@ struct SqliteStore::Parts {
     std::optional<DiskReader> reader;
     std::mutex news_mutex;
     std::optional<std::filesystem::path> set_aside;
+    std::atomic<bool> write_failed = false;
     std::atomic<bool> short_of_room = false;
     std::atomic<bool> room_to_spare = true;
     std::atomic<Duration> sync_delay{};
@@ -87,6 +89,21 @@ void SqliteStore::read(const StoreRead& read) {
     asio::post(parts_->reading, [&parts = *parts_, read] {
         parts.post([entries = parts.read(read)](Instant now, StoreHost& host) { host.on_read(now, entries); });
     });
+}
+
+std::future<bool> SqliteStore::probe() {
+    struct Probe {
+        std::atomic<int> busy_threads = 2;
+        std::promise<bool> works;
+    };
+    const auto probe = std::make_shared<Probe>();
+    std::future<bool> works = probe->works.get_future();
+    const auto pass = [&parts = *parts_, probe] {
+        if (--probe->busy_threads == 0) probe->works.set_value(!parts.write_failed);
+    };
+    asio::post(parts_->writing, pass);
+    asio::post(parts_->reading, pass);
+    return works;
 }
 
 std::future<void> SqliteStore::close() {

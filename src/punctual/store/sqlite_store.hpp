@@ -32,6 +32,8 @@ public:
     [[nodiscard]] bool short_of_room() const override;
     [[nodiscard]] bool has_room_to_spare() const override;
 
+    /// Ready when every read and write so far has ended, and true unless the last write failed. Not after `close`.
+    [[nodiscard]] std::future<bool> probe();
     /// Closes the store and frees its folder, on a thread of its own. Later writes and reads are never answered.
     [[nodiscard]] std::future<void> close();
 
