@@ -190,6 +190,36 @@ TEST_F(Relisted, CountsAgainSoThatTheLossOfItsDiskIsNoticed) {
     EXPECT_FALSE(called_whole(cluster));
 }
 
+TEST(Departures, APeerThatMissedAReturnDoesNotExcuseTheLossOfThatDisk) {
+    Cluster cluster(4);
+    cluster.run_with_readings(2s, 10ms);
+    const auto put_in_force = [&](Directory lists) {
+        lists.version = cluster.directory.version + 1;
+        inherit_departures(lists, cluster.directory);
+        cluster.directory = lists;
+        cluster.send(1, wire::DirectoryUpdate{lists});
+        cluster.run_for(10s);
+    };
+    const Directory all = cluster.directory;
+    Directory without_it = all;
+    without_it.devices.erase(without_it.devices.begin());
+    put_in_force(without_it);
+    cluster.stop(2);
+    put_in_force(all);
+    cluster.stop(3);
+    cluster.run_with_readings(2s, 10ms);
+
+    for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway);
+    cluster.known_lives.clear();
+    for (const std::size_t gateway : {2, 0, 3, 1}) {
+        cluster.start(gateway);
+        cluster.run_for(5s);
+    }
+    const Answer answer = ask_all(cluster);
+    EXPECT_LT(answer.serials.size(), cluster.heard.size());
+    EXPECT_FALSE(answer.whole);
+}
+
 TEST_F(Relisted, KnownIssueInItsFirstLifeIsALossThoughItNeverLeft) {
     Directory undone = all;
     undone.past.departures = {{Address{2}, 1, "GW-2"}, {Address{9}, 1, "GW-9"}};
@@ -264,6 +294,119 @@ TEST_F(RemovedButRunning, DoesNotSettleADepartureThatItKnowsOnlyFromAnOffer) {
     Buffer bytes;
     cluster.send_bytes(1, 0, encode_message<wire::ToPeer>(bytes, offer));
     expect_a_warning_without_the_other_holder();
+}
+
+TEST(Departures, OfAGatewayThatIsBackOnANewMachineCostOnlyThatOneDisk) {
+    Cluster cluster(3);
+    cluster.run_with_readings(2s, 10ms);
+    for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
+    const DeviceEntry entry = cluster.directory.devices.at(2);
+    cluster.remove(2);
+    cluster.directory.devices.insert(cluster.directory.devices.begin() + 2, entry);
+    replace_machine(cluster, 2);
+    for (const std::size_t gateway : {0, 1, 2}) cluster.start(gateway);
+    cluster.run_for(10s);
+    const Answer answer = ask_all(cluster);
+    EXPECT_TRUE(answer.whole);
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
+}
+
+/// Gateways that are renamed one at a time, each with a restart of the plant.
+struct Renamings : ::testing::Test {
+    /// Only the first so many have ever been listed.
+    void begin_with(std::size_t gateways) {
+        for (std::size_t gateway = 0; gateway < cluster.client(); ++gateway) replace_machine(cluster, gateway);
+        cluster.known_lives.clear();
+        std::erase_if(cluster.directory.devices, [&](const DeviceEntry& node) {
+            return node.role == Role::gateway && number(node.address) >= gateways;
+        });
+        for (std::size_t gateway = 0; gateway < gateways; ++gateway) cluster.start(gateway);
+        cluster.run_for(3s);
+        for (int count = 0; count < 100; ++count, cluster.run_for(10ms)) cluster.hear(0);
+        early = {UtcTime{}, cluster.utc()};
+        cluster.run_for(10s);
+        cluster.run_with_readings(1s, 10ms);
+    }
+    void rename(std::size_t from, std::size_t to) {
+        for (std::size_t gateway = 0; gateway < cluster.client(); ++gateway) cluster.stop(gateway);
+        cluster.directory.devices.push_back(all.devices.at(to));
+        cluster.remove(from);
+        replace_machine(cluster, to);
+        cluster.known_lives.clear();
+        // The newest first.
+        for (std::size_t gateway = cluster.client(); gateway-- > 0;) {
+            if (!cluster.is_listed(gateway)) continue;
+            cluster.start(gateway);
+            cluster.run_for(1s);
+        }
+        cluster.run_for(10s);
+        cluster.run_with_readings(1s, 10ms);
+    }
+    wire::HistoryReply ask(std::size_t gateway, const wire::TimeSpan& span) {
+        return cluster.ask(gateway, {1, sensor, wire::RowKind::arrival, span.from, span.to, 0, 1000});
+    }
+
+    Cluster cluster{6};
+    const Directory all = cluster.directory;
+    wire::TimeSpan early;
+};
+
+TEST_F(Renamings, BackToAFormerNameAreNoLossBesideAGatewayThatNeverKnewIt) {
+    begin_with(3);
+    rename(2, 3);
+    rename(1, 2);
+    const Answer answer = ask_all(cluster);
+    EXPECT_TRUE(answer.whole);
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
+}
+
+TEST_F(Renamings, KnownIssueBackToAFormerNameAreALossIfNoGatewayKnewIt) {
+    begin_with(2);
+    rename(0, 2);
+    rename(1, 0);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(called_whole(cluster)), "called_whole");
+}
+
+TEST_F(Renamings, LeaveAnOldMachineThatIsStartedAgainUnsureOfLaterRows) {
+    begin_with(2);
+    const Directory old = cluster.directory;
+    rename(1, 2);
+    // Live gateways turn it away, so it never learns of the new lists.
+    for (const std::size_t gateway : {0, 2}) cluster.stop(gateway);
+    cluster.directory = old;
+    cluster.start(1);
+    cluster.run_for(10s);
+    EXPECT_NE(ask(1, {cluster.utc() - 5s, cluster.utc()}).gap, "");
+}
+
+/// GW-0's first readings move to GW-2, GW-3 and GW-4, and the backups of the last two are from before that.
+struct BackupsFromBeforeRenamings : Renamings, ::testing::WithParamInterface<bool> {
+    BackupsFromBeforeRenamings() {
+        begin_with(4);
+        const Backup third = back_up(cluster, 3);
+        rename(0, 4);
+        const Backup fourth = back_up(cluster, 4);
+        rename(1, 5);
+        for (const std::size_t gateway : {2, 3, 4}) cluster.stop(gateway);
+        restore(cluster, 3, third);
+        restore(cluster, 4, fourth);
+        // The parameter is whether the two meet before either hears that the departures were settled.
+        if (GetParam()) cluster.stop(5);
+        for (const std::size_t gateway : {3, 4}) cluster.start(gateway);
+        cluster.run_for(8s);
+        if (GetParam()) cluster.start(5);
+        cluster.run_for(8s);
+    }
+};
+INSTANTIATE_TEST_SUITE_P(Departures, BackupsFromBeforeRenamings, ::testing::Bool());
+
+TEST_P(BackupsFromBeforeRenamings, DoubtTheOlderRowsThatTheyHadBeenGivenSince) {
+    for (const std::size_t gateway : {3, 4}) EXPECT_NE(ask(gateway, early).gap, "");
+    replace_machine(cluster, 2);
+    cluster.start(2);
+    cluster.run_for(10s);
+    EXPECT_FALSE(ask_all(cluster).serials.contains(0));
+    for (const std::size_t gateway : {2, 3, 4, 5}) EXPECT_NE(ask(gateway, early).loss, "");
 }
 
 TEST_F(Departure, BesideDamageIsALoss) {

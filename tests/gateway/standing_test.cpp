@@ -36,6 +36,25 @@ TEST(Standing, ARestoreCausesNoLossAndALaterCleanStopNoDoubt) {
     EXPECT_TRUE(called_whole(cluster));
 }
 
+TEST(Standing, KnownIssueAPeerThatWasAwayConfirmsAFolderThatWasRolledBack) {
+    Cluster cluster(3);
+    cluster.run_with_readings(2s, 10ms);
+    cluster.stop(0);
+    const Backup backup{cluster[0].disk, cluster[0].boots};
+    cluster.partition({2, cluster.client()});
+    cluster.start(0);
+    cluster.run_for(1s);
+    for (int count = 0; count < 500; ++count, cluster.run_for(10ms)) cluster.hear(0);
+    cluster.power_off(1);
+    restore(cluster, 0, backup);
+    cluster.start(0);
+    cluster.partition({});
+    cluster.run_for(5s);
+    const Answer answer = ask_all(cluster);
+    EXPECT_LT(answer.serials.size(), cluster.heard.size());
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(answer.whole), "whole");
+}
+
 TEST(Standing, ABackupThatIsOlderThanAPeersDiskCausesNoLoss) {
     Cluster cluster(3);
     cluster.run_with_readings(2s, 10ms);

@@ -20,6 +20,7 @@ public:
     void on_level_with(Address peer);
 
     [[nodiscard]] const std::set<Departure>& open() const { return open_; }
+    [[nodiscard]] const std::set<Departure>& settled() const { return settled_; }
     /// Every gateway has made its copies, so the open ones can be settled.
     [[nodiscard]] bool repaired() const;
     /// Call it while this disk is whole, or as it becomes so. A gateway that is back in its own lists, with the disk

@@ -96,7 +96,7 @@ void Standing::correct_start(UtcTime started) {
 
 void Standing::close(std::uint64_t boot_count) {
     closed_ = true;
-    if (trust_ != Trust::in_doubt) log_.set_note(stop_note, to_note(boot_count));
+    if (trust_ != Trust::in_doubt && !has_unexplained_life()) log_.set_note(stop_note, to_note(boot_count));
 }
 
 void Standing::describe(Address peer, wire::Offer& offer) {
@@ -119,7 +119,10 @@ void Standing::describe(Address peer, wire::Offer& offer) {
 void Standing::on_offer(Address from, const wire::Offer& offer) {
     // A gateway that joins the plant may outlast those that know what has been trimmed.
     if (new_ && trust_ == Trust::unconfirmed) log_.inherit(offer.trimmed, doubt_);
+    const std::size_t settled = departures_.settled().size();
     departures_.on_offer(from, offer);
+    // The copies that were made for a departure may be of any age, and this disk may be from before it got them.
+    if (departures_.settled().size() > settled) doubt_all_the_past();
     if (!departures_.open().empty()) log_.inherit(offer.trimmed, all_time);
     check_lives(from, offer);
     log_.learn(offer.misdated);
@@ -130,7 +133,9 @@ void Standing::on_offer(Address from, const wire::Offer& offer) {
     }
     const bool in_doubt = trust_ == Trust::in_doubt;
     const bool copied = !offer.handing_out || *offer.handing_out > doubt_.to;
-    heard_[from] = {life_.to, offer.damage, offer.trimmed, in_doubt && copied && offer.trust != Trust::unconfirmed};
+    const bool informed = std::ranges::includes(offer.departed.settled, departures_.settled());
+    heard_[from] = {life_.to, offer.damage, offer.trimmed,
+                    in_doubt && copied && informed && offer.trust != Trust::unconfirmed};
     if (!in_doubt || !awaits(from)) return;
     log_.inherit(offer.trimmed, doubt_);
     if (offer.trust == Trust::in_doubt && offer.doubt) meet(from, *offer.doubt);
@@ -139,18 +144,24 @@ void Standing::on_offer(Address from, const wire::Offer& offer) {
 void Standing::check_lives(Address from, const wire::Offer& offer) {
     lives_.on_offer(from, offer);
     // A name that comes back is a new gateway, which nobody counts on for what the old one held.
-    if (new_ && offer.receiver_had_left && !closed_) lives_.account_for(offer.receivers_lives);
-    const bool knows_a_life = !offer.receivers_lives.empty() && !(new_ && offer.receiver_had_left);
+    const bool excuses = new_ && offer.receiver_had_left;
+    if (excuses) excused_[from] = offer.receivers_lives;
+    const bool knows_a_life = !offer.receivers_lives.empty() && !excuses;
     const bool unknown_life = knows_a_life && !lives_.accounts_for(offer.receivers_lives.back());
     // A peer that has only just been upgraded knows no lives, but may hold their batches.
-    const auto earlier_life = [&](const Holdings::Stream& stream) {
-        return stream.id.origin == own_.origin && !lives_.accounts_for(stream.id.life);
-    };
-    if (presumed_ && (unknown_life || (new_ && std::ranges::any_of(offer.batches.streams(), earlier_life)))) {
-        begin_doubt();
+    bool earlier_life = false;
+    // So may one that has joined since this name left. Another may yet say that those lives were the former gateway's.
+    const bool may_wait =
+        trust_ == Trust::unconfirmed && std::ranges::count(departures_.settled(), own_.origin, &Departure::address) > 0;
+    for (const Holdings::Stream& stream : offer.batches.streams()) {
+        if (!new_ || stream.id.origin != own_.origin || is_explained(stream.id.life)) continue;
+        if (may_wait) former_lives_.insert(stream.id.life);
+        earlier_life = !may_wait;
     }
-    // A closed disk takes no note, so the peer has to tell the next start too.
-    if (!closed_) lives_.account_for(offer.receivers_lives);
+    if (presumed_ && (unknown_life || earlier_life)) begin_doubt();
+    // A closed disk takes no note, so the peer has to tell the next start too. One that has excused a life may have
+    // missed the gateway's return in it, and the others would forget that life once this disk accounts for it.
+    if (!closed_ && !(excuses && trust_ == Trust::unconfirmed)) lives_.account_for(offer.receivers_lives);
     if (trust_ != Trust::unconfirmed) return;
     done_with_.insert(from);
     met_whole_ = met_whole_ || offer.trust == Trust::whole;
@@ -160,7 +171,7 @@ void Standing::check_lives(Address from, const wire::Offer& offer) {
 }
 
 void Standing::on_known_life(std::uint64_t life) {
-    if (!presumed_ || closed_ || lives_.accounts_for(life)) return;
+    if (!presumed_ || closed_ || is_explained(life)) return;
     unknown_lives_.insert(life);
     one_witness_will_do_ = false;
     trust_ = Trust::unconfirmed;
@@ -175,6 +186,7 @@ void Standing::conclude() {
     if (trust_ == Trust::whole || awaits_anyone()) return;
     // A peer that has lost its disk may have been the only one to know of an earlier machine.
     if (trust_ == Trust::unconfirmed && new_ && met_empty_ && !met_whole_) return begin_doubt();
+    if (has_unexplained_life()) return begin_doubt();
     end_doubt();
 }
 
@@ -183,6 +195,16 @@ void Standing::begin_doubt() {
     trust_ = Trust::in_doubt;
     done_with_.clear();
     log_.set_note(doubt_note, to_note(doubt_));
+}
+
+void Standing::doubt_all_the_past() {
+    doubt_.from = UtcTime{};
+    if (trust_ == Trust::whole) return;
+    log_.set_note(doubt_note, to_note(doubt_));
+    if (trust_ != Trust::in_doubt) return;
+    // Peers that are in doubt too have to be met again, with the longer span.
+    done_with_.clear();
+    for (auto& [peer, heard] : heard_) heard.can_vouch = false;
 }
 
 // Neither has had what the other holds. The times of day only say where to look: they may be wrong.
@@ -209,6 +231,16 @@ bool Standing::awaits_anyone() const {
     return std::ranges::any_of(ring_.others(), [&](const Ring::Member& member) { return awaits(member.address); });
 }
 
+bool Standing::has_unexplained_life() const {
+    const auto explained = [&](std::uint64_t life) { return is_explained(life); };
+    return trust_ == Trust::unconfirmed && !std::ranges::all_of(former_lives_, explained);
+}
+
+bool Standing::is_explained(std::uint64_t life) const {
+    const auto excuses = [&](const auto& peer) { return std::ranges::count(peer.second, life) > 0; };
+    return lives_.accounts_for(life) || std::ranges::any_of(excused_, excuses);
+}
+
 bool Standing::awaits_mending() const {
     return !log_.damaged().empty() && std::ranges::none_of(losses_, [&](const wire::PossibleLoss& loss) {
         return loss.first == loss.second && loss.span.joined(log_.damage().times) == loss.span;
@@ -227,9 +259,15 @@ void Standing::end_doubt() {
     departures_.settle_own();
     if (trust_ == Trust::in_doubt) {
         for (const auto& [peer, heard] : heard_) record_damage(peer, heard.damage, doubt_);
-        for (const Departure& gone : departures_.open()) record({doubt_, own_.origin, gone.address});
+        for (const Departure& gone : departures_.open()) {
+            // No row had both of its copies under one address.
+            if (gone.address != own_.origin) record({doubt_, own_.origin, gone.address});
+        }
     } else if (!unknown_lives_.empty()) {
         record({{UtcTime{}, doubt_.to}, own_.origin, broadcast});
+    }
+    for (const auto& [peer, lives] : excused_) {
+        if (!closed_) lives_.account_for(lives);
     }
     for (const std::uint64_t life : std::exchange(unknown_lives_, {})) {
         if (!lives_.accounts_for(life)) lives_.account_for({life});
@@ -293,9 +331,12 @@ std::string Standing::trouble_in(const wire::TimeSpan& dated, const wire::TimeSp
     if (log_.hangs()) return fmt::format("{}'s disk does not answer", ring_.name_of(own_.origin));
     if (log_.damaged_in(dated))
         return fmt::format("part of {}'s disk is damaged, and not yet mended", ring_.name_of(own_.origin));
-    if (trust_ == Trust::whole || !doubt_.overlaps(stored)) return {};
+    if (trust_ == Trust::whole) return {};
     // However far ahead its rows are dated, the disk lacks nothing from after this start.
-    if (stored.from > life_.from && stored.from <= life_.to + clock_step) return {};
+    const bool is_later = stored.from > life_.from && stored.from <= life_.to + clock_step;
+    // Unless another has taken its place. Only in a plant of two would its word then be enough.
+    const bool may_be_replaced = heard_.empty() && ring_.others().size() == 1 && stored.to >= doubt_.from;
+    if ((!doubt_.overlaps(stored) || is_later) && !may_be_replaced) return {};
     std::vector<std::string> awaited;
     for (const Ring::Member& member : ring_.others()) {
         if (awaits(member.address)) awaited.push_back(member.name);

@@ -73,7 +73,7 @@ private:
         wire::Damage damage;
         wire::Trimmed trimmed;
         /// Both knew by then whether they are in doubt, and it had no copies left to make of what this disk may have
-        /// held.
+        /// held. It also knew of every departure that is settled here, so its own doubt was no shorter than it must be.
         bool can_vouch = false;
     };
 
@@ -83,6 +83,7 @@ private:
     /// Settles its trust, if no peer is awaited any more.
     void conclude();
     void begin_doubt();
+    void doubt_all_the_past();
     void end_doubt();
     void settle_departures();
     /// What is damaged on that gateway's disk, and is not here, may have had its other copy on one that was lost.
@@ -95,6 +96,9 @@ private:
     /// Part of this disk is damaged, and no loss on record says so.
     [[nodiscard]] bool awaits_mending() const;
     [[nodiscard]] bool awaits_anyone() const;
+    /// A peer holds batches of a life of this name that no peer has yet explained.
+    [[nodiscard]] bool has_unexplained_life() const;
+    [[nodiscard]] bool is_explained(std::uint64_t life) const;
     [[nodiscard]] std::string past_retention() const;
     [[nodiscard]] std::string in_words(const wire::PossibleLoss& loss) const;
 
@@ -119,9 +123,12 @@ private:
     bool met_empty_ = false;
     bool closed_ = false;
     std::set<std::uint64_t> unknown_lives_;  ///< That controllers have named. Every peer is asked about them.
+    std::set<std::uint64_t> former_lives_;   ///< Whose batches peers hold, and that may be from before it left.
     std::optional<wire::PossibleLoss> met_;  ///< The last that this start itself was part of.
     std::set<Address> done_with_;            ///< Those that have confirmed it or, in doubt, that it is level with.
     std::map<Address, Heard> heard_;
+    /// The lives that each peer knows from before this name left. They are taken over only when no peer has objected.
+    std::map<Address, std::vector<std::uint64_t>> excused_;
     std::vector<wire::PossibleLoss> lasting_losses_;
     std::vector<wire::PossibleLoss> losses_;  ///< Those, and the losses by damage that have not been withdrawn.
 };
