@@ -10,6 +10,33 @@ constexpr std::size_t most_relays = 5;
 /// Two runs of one alarm differ by a few messages.
 constexpr double same_load = 0.99;
 
+bool is_below(double load, double other) { return load < same_load * other; }
+
+/// What loads came to. A higher one may pass where a lower one failed, since which sensors send matters too, so a pass
+/// counts only below every failure.
+class Tried {
+public:
+    void add(double load, bool carried) {
+        if (carried) {
+            passed_.push_back(load);
+        } else {
+            failed_ = std::min(failed_.value_or(load), load);
+        }
+    }
+
+    [[nodiscard]] LoadLimits::Limit limit() const {
+        LoadLimits::Limit limit{.failed = failed_};
+        for (const double load : passed_) {
+            if (!failed_ || is_below(load, *failed_)) limit.carried = std::max(limit.carried, load);
+        }
+        return limit;
+    }
+
+private:
+    std::vector<double> passed_;
+    std::optional<double> failed_;
+};
+
 /// The sensors that can burst: the scenario's own first, and otherwise scattered over the plant. Each alarm takes
 /// the first so many, so a larger one includes a smaller.
 FlowIndexes bursting_order(const Plant& plant, const Trial& quiet, const Trial& given) {
@@ -38,6 +65,8 @@ public:
     Sizing(const Plant& plant, const Trial& quiet, const Trial& given)
         : plant_(plant), quiet_(quiet), given_(given), broken_(lost_loops(plant, quiet)) {}
 
+    [[nodiscard]] bool left_out(std::size_t flow) const { return !quiet_.admitted[flow]; }
+
     [[nodiscard]] bool loses_its_loop(const Trial& trial, std::size_t flow) const {
         const std::string& loop = plant_.directory.flows[flow].loop;
         return !trial.admitted[flow] && !loop.empty() && !broken_.contains(loop);
@@ -48,7 +77,7 @@ public:
         AlarmSize size;
         report::Counts counts;
         for (std::size_t i = 0; i < trial.admitted.size(); ++i) {
-            if (!quiet_.admitted[i] || (gateway && quiet_.traffic.ways[i].back() != *gateway)) continue;
+            if (left_out(i) || (gateway && quiet_.traffic.ways[i].back() != *gateway)) continue;
             counts += trial.findings.flows[i].counts;
             size.sensors += trial.findings.flows[i].alarmed ? 1 : 0;
             if (loses_its_loop(trial, i)) size.loops_lost.insert(plant_.directory.flows[i].loop);
@@ -58,29 +87,35 @@ public:
         return size;
     }
 
-    /// The last of the alarms that is carried before any fails, and the one that fails, which may be the scenario's.
+    /// The last of the alarms that is carried below every load that fails, and the lowest of those, which may be the
+    /// scenario's.
     [[nodiscard]] std::pair<std::optional<AlarmSize>, std::optional<AlarmSize>> limit(
-        const std::map<std::size_t, Trial>& alarms, std::optional<std::size_t> gateway = {}) const {
-        const AlarmSize given = outcome(given_, gateway);
-        const bool given_fails = given.sensors > 0 && !given.carried();
+        const std::map<std::size_t, Trial>& alarms) const {
+        std::optional<AlarmSize> too_large;
+        const auto note = [&](const AlarmSize& size) {
+            if (!size.carried() && (!too_large || size.load < too_large->load)) too_large = size;
+        };
+        for (const auto& [sensors, trial] : alarms) note(outcome(trial));
+        note(outcome(given_));
         std::optional<AlarmSize> largest;
         for (const auto& [sensors, trial] : alarms) {
-            const AlarmSize size = outcome(trial, gateway);
-            if (!size.carried()) return {largest, size};
-            if (given_fails && size.sensors >= given.sensors && size.load >= same_load * given.load)
-                return {largest, given};
+            const AlarmSize size = outcome(trial);
+            if (too_large && !is_below(size.load, too_large->load)) break;
             largest = size;
         }
-        return {largest, std::nullopt};
+        return {largest, too_large};
     }
 
     [[nodiscard]] GatewayRoom room(const std::map<std::size_t, Trial>& alarms, std::size_t gateway) const {
         const AlarmSize now = outcome(given_, gateway);
-        const auto [largest, too_large] = limit(alarms, gateway);
-        GatewayRoom room{gateway, now.load, now.share, largest ? largest->load : 0};
-        if (now.carried()) room.carried = std::max(room.carried, now.load);
-        if (too_large) room.failed = std::max(too_large->load, room.carried);
-        return room;
+        Tried tried;
+        tried.add(now.load, now.carried());
+        for (const auto& [sensors, trial] : alarms) {
+            const AlarmSize size = outcome(trial, gateway);
+            tried.add(size.load, size.carried());
+        }
+        const auto [carried, failed] = tried.limit();
+        return {gateway, now.load, now.share, carried, failed};
     }
 
 private:
@@ -95,6 +130,7 @@ std::vector<RelayLoad> relay_loads(const Plant& plant, const Sizing& sizing, con
     std::map<std::size_t, report::Counts> relayed;
     std::set<std::size_t> losing;
     for (std::size_t i = 0; i < trial.traffic.ways.size(); ++i) {
+        if (sizing.left_out(i)) continue;
         if (sizing.loses_its_loop(trial, i)) losing.insert(trial.traffic.ways[i].begin(), trial.traffic.ways[i].end());
         for (const std::size_t hop : std::span(trial.traffic.ways[i]).subspan(1)) {
             if (plant.directory.devices[hop].role != Role::gateway) relayed[hop] += trial.findings.flows[i].counts;
@@ -102,7 +138,7 @@ std::vector<RelayLoad> relay_loads(const Plant& plant, const Sizing& sizing, con
     }
     for (std::size_t i = 0; i < trial.traffic.ways.size(); ++i) {
         const auto own = relayed.find(trial.traffic.ways[i].front());
-        if (own != relayed.end()) own->second += trial.findings.flows[i].counts;
+        if (own != relayed.end() && !sizing.left_out(i)) own->second += trial.findings.flows[i].counts;
     }
     std::vector<RelayLoad> relays;
     relays.reserve(relayed.size());
@@ -114,14 +150,22 @@ std::vector<RelayLoad> relay_loads(const Plant& plant, const Sizing& sizing, con
     return relays;
 }
 
-LoadLimits::Limit limit_of(std::vector<RelayLoad> relays) {
-    std::ranges::sort(relays, std::greater{}, &RelayLoad::load);
-    LoadLimits::Limit limit;
-    for (const RelayLoad& relay : relays) {
-        if (relay.share >= enough_share && !relay.loses_a_loop) return {relay.load, limit.failed};
-        limit.failed = relay.load;
+/// Of the relays that are among the busiest in any run. The share is from end to end, so that of a light relay tells
+/// of the rest of its flows' ways, or of a single miss, and not of what a relay can carry.
+LoadLimits::Limit limit_of(const std::vector<std::vector<RelayLoad>>& runs) {
+    std::set<std::size_t> busiest;
+    for (const auto& relays : runs) {
+        for (const RelayLoad& relay : std::span(relays).first(std::min(relays.size(), most_relays)))
+            busiest.insert(relay.device);
     }
-    return limit;
+    Tried tried;
+    for (const auto& relays : runs) {
+        for (const RelayLoad& relay : relays) {
+            if (busiest.contains(relay.device))
+                tried.add(relay.load, relay.share >= enough_share && !relay.loses_a_loop);
+        }
+    }
+    return tried.limit();
 }
 
 }  // namespace
@@ -145,9 +189,10 @@ Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& give
     const std::size_t all = order.size();
     try_sizes("Alarms of several sizes", {0, all / 8, all / 4, all / 2, all});
     if (const auto [low, high] = sizing.limit(alarms); low && high) {
-        const auto between = [from = low->sensors, gap = high->sensors - low->sensors](std::size_t quarters) {
-            return from + gap * quarters / 4;
-        };
+        // The scenario's alarm may be of fewer sensors than one that is carried, or of some that can't burst.
+        const std::size_t from = std::min(low->sensors, all);
+        const std::size_t gap = std::clamp(high->sensors, from, all) - from;
+        const auto between = [&](std::size_t quarters) { return from + gap * quarters / 4; };
         try_sizes("Alarms near the limit", {between(1), between(2), between(3)});
     }
 
@@ -155,10 +200,9 @@ Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& give
                       .left_out = static_cast<std::size_t>(std::ranges::count(quiet.admitted, false)),
                       .can_burst = all,
                       .loops_lost = sizing.outcome(given).loops_lost};
-    std::vector<RelayLoad> seen = headroom.relays;
-    for (const auto& [sensors, trial] : alarms)
-        std::ranges::copy(relay_loads(plant, sizing, trial), std::back_inserter(seen));
-    headroom.relay_limit = limit_of(std::move(seen));
+    std::vector<std::vector<RelayLoad>> seen{headroom.relays};
+    for (const auto& [sensors, trial] : alarms) seen.push_back(relay_loads(plant, sizing, trial));
+    headroom.relay_limit = limit_of(seen);
     headroom.relays.resize(std::min(headroom.relays.size(), most_relays));
     std::tie(headroom.largest, headroom.too_large) = sizing.limit(alarms);
     for (std::size_t i = 0; i < plant.directory.devices.size(); ++i) {

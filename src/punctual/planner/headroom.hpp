@@ -36,14 +36,14 @@ struct AlarmSize {
 struct Headroom {
     std::vector<GatewayRoom> gateways;  ///< The least headroom first.
     std::vector<RelayLoad> relays;      ///< The few with the highest loads, in the scenario if there is one.
-    /// The highest load that any relay carried in any run, and the next higher that one had. Each has one radio, so
-    /// this serves for them all.
+    /// The lowest load that one of the busiest relays failed at in any run, and the highest below it that one carried.
+    /// Each has one radio, so this serves for them all.
     LoadLimits::Limit relay_limit;
     std::size_t left_out = 0;  ///< Flows that the quiet plant does not admit.
     std::size_t can_burst = 0;
     std::set<std::string> loops_lost;    ///< In the scenario, of those that are whole in the quiet plant.
-    std::optional<AlarmSize> largest;    ///< Absent if even the quiet plant falls short.
-    std::optional<AlarmSize> too_large;  ///< The next that was tried.
+    std::optional<AlarmSize> largest;    ///< Absent if even the quiet plant's load falls short.
+    std::optional<AlarmSize> too_large;  ///< The lowest load that was not carried.
 };
 
 /// Tries alarms of several sizes. `given` is the scenario's trial, or the quiet one again.

@@ -34,14 +34,19 @@ Json alarm_json(const std::optional<AlarmSize>& size) {
 }
 
 std::string alarm_text(const Headroom& headroom) {
-    if (!headroom.largest) return fmt::format("Largest alarm: none; even quiet, the share is under {}\n", enough_share);
+    const auto shortfall = [](const AlarmSize& size) {
+        return fmt::format("the share is {:.3f}{}{}\n", size.share,
+                           size.loops_lost.empty() ? "" : ", and these loops are lost: ", listed(size.loops_lost));
+    };
+    const std::optional<AlarmSize>& next = headroom.too_large;
+    if (!headroom.largest) {
+        return fmt::format("Largest alarm: none; even at {:.0f} messages/s, {}", next.value().load,
+                           shortfall(next.value()));
+    }
     if (headroom.can_burst == 0) return "Largest alarm: no admitted sensor has a min_period_ms to burst at\n";
     std::string text = fmt::format("Largest alarm: {} of the {} sensors that can burst, {:.0f} messages/s in all\n",
                                    headroom.largest->sensors, headroom.can_burst, headroom.largest->load);
-    if (const auto& next = headroom.too_large) {
-        text += fmt::format("  with {}, the share is {:.3f}{}{}\n", next->sensors, next->share,
-                            next->loops_lost.empty() ? "" : ", and these loops are lost: ", listed(next->loops_lost));
-    }
+    if (next) text += fmt::format("  with {}, at {:.0f} messages/s, {}", next->sensors, next->load, shortfall(*next));
     return text;
 }
 
