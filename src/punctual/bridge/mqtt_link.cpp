@@ -229,7 +229,7 @@ void MqttLink::publish(const MqttMessage& message) {
     if (!queued) too_large_ = result == MOSQ_ERR_OVERSIZE_PACKET;
     mosquitto_property_free_all(&properties);
     waiting_ += queued ? 1 : 0;
-    ++(queued ? published_ : dropped_);
+    ++(queued ? sent_ : dropped_);
 }
 
 }  // namespace punctual::bridge

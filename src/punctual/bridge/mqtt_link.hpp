@@ -56,7 +56,8 @@ public:
     void publish(const MqttMessage& message);
     /// What is wrong with the broker, if messages are being dropped.
     [[nodiscard]] std::string trouble() const;
-    [[nodiscard]] std::uint64_t published() const { return published_; }
+    /// Queued for the broker, which may discard them without a word.
+    [[nodiscard]] std::uint64_t sent() const { return sent_; }
     [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
 
 private:
@@ -76,7 +77,7 @@ private:
     std::atomic<const char*> tls_refusal_ = nullptr;
     std::mutex lag_mutex_;
     BrokerLag lag_;
-    std::uint64_t published_ = 0;
+    std::uint64_t sent_ = 0;
     std::uint64_t dropped_ = 0;
     bool too_large_ = false;  ///< Of the last message that was dropped.
     std::jthread thread_;

@@ -50,7 +50,9 @@ public:
                                    to_string(settings_.broker)));
         loop.run();
         publisher.withdraw();
-        host::log_line(fmt::format("{} messages published, {} dropped", link.published(), link.dropped()));
+        host::log_line(
+            fmt::format("{} messages sent to the broker, which does not say what it passes on; {} dropped before that",
+                        link.sent(), link.dropped()));
         return ExitStatus::ok;
     }
 
