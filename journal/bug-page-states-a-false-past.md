@@ -5,6 +5,7 @@ Found by the page's tester, a model, in Chromium.
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | After `apply`, an earlier outage was denied | the board was made anew | flows and gateways that stay keep their past | `LivePast.AChangeOfThePlant*` |
+| A removed flow's or gateway's outage was denied | the board dropped them with the lists | they follow the listed ones, closed, until their removal is older than the board. What a removal ends is "taken out of use", not "back" | `LivePast.ARemoved*`, `LivePast.AFlowThatIsRemoved*`, `test_a_relay_has_no_room_that_a_repeater*` |
 | An added device was at an invented place | the plant was read once | it is read at each change of the lists | the same |
 | A loop was "back" while its valve was pending | any state but a mark ended a loss | `pending` does not | `Past.ALoopIsNotBack*` |
 | An alarm's "since" was its latest restatement | so it was computed | it is the start of the marks, with that of the cause beside it | `Past.ALossThatBeganBefore*` |
@@ -14,6 +15,6 @@ Found by the page's tester, a model, in Chromium.
 | An unknown flow showed another, and `t=1e30` a false banner | | it says so; the time is clamped | `test_a_link_to_no_flow*` |
 | A lost gateway offered room, and relays carried commands after the plant had ended | | "out of service"; none are counted without gateways or a controller | `Load.AValveWithoutAController*`, `test_a_gateways_outage_names*` |
 
-**Cost.** Up to 1,000 changes are kept for each flow of a loop.
+**Cost.** Up to 1,000 changes are kept for each flow of a loop. An open page reloads once more, 5 minutes after a removal.
 
-**Left.** A removed flow's past goes with it, as `LivePast.KnownIssue*` shows. A reason follows a gateway's return only at its next restatement, up to 3 s later.
+**Left.** A reason follows a gateway's return only at its next restatement, up to 3 s later.

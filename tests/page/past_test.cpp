@@ -1,6 +1,5 @@
 // What the page says of times gone by.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -85,7 +84,7 @@ protected:
     }
 
     void begin(std::vector<Event> events) {
-        simulation.emplace(builder.plant, Scenario{.duration = 200s, .events = std::move(events)});
+        simulation.emplace(builder.plant, Scenario{.duration = 400s, .events = std::move(events)});
         observer = &simulation->add_controller({.name = "page", .role = ControllerRole::observer, .mirror = true});
         simulation->run_for(1s);
         observer->act(
@@ -100,6 +99,12 @@ protected:
             });
         }
     }
+    void apply() {
+        ++builder.plant.directory.version;
+        simulation->controller().act([&](ControlPort& port) { port.propose(builder.plant.directory); });
+        run_for(2s);
+    }
+    json listed() { return json::parse(plant_document(live->source())); }
     json moment(std::optional<Board::Step> step = {}) { return json::parse(moment_document(live->source(), step)); }
 
     sim::PlantBuilder builder;
@@ -170,36 +175,93 @@ TEST_F(LivePast, AMovedDeviceIsShownThoughTheListsKeepTheirVersion) {
     EXPECT_EQ(moment()["moves"], plant["moves"]);
 }
 
-TEST_F(LivePast, KnownIssueARemovedFlowsOutageIsDenied) {
+TEST_F(LivePast, ARemovedFlowKeepsItsOutageAndItsPlaceForAsLongAsTheyAreShown) {
     builder.add_flow(builder.add_device(Role::sensor, {7, 9}), {.period = 250ms, .deadline = 500ms, .q = 0.9});
-    begin({{40s, 10s, event::PowerOff{{4}}}});
+    builder.plant.directory.flows[1].loop = std::string("PIC-2");
+    begin({{40s, {}, event::PowerOff{{4}}}});
     run_for(60s);
-    ASSERT_EQ(moment(45)["alarms"].size(), 1U);
+    const json before = moment(45);
+    ASSERT_EQ(before["alarms"].size(), 1U);
     builder.plant.directory.flows.pop_back();
-    ++builder.plant.directory.version;
-    simulation->controller().act([&](ControlPort& port) { port.propose(builder.plant.directory); });
+    builder.plant.directory.devices.pop_back();
+    builder.plant.positions.pop_back();
+    apply();
+
+    for (const char* part : {"alarms", "flows", "devices"}) EXPECT_EQ(moment(45)[part], before[part]) << part;
+    EXPECT_EQ(listed()["devices"][4]["at"], json({7, 9}));
     run_for(2s);
-    const std::size_t alarms = moment(45)["alarms"].size();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alarms, 1U), "alarms");
+    const json now = moment();
+    EXPECT_EQ(now["alarms"], json::array());
+    EXPECT_EQ(now["flows"][1]["state"], "closed");
+    EXPECT_EQ(now["devices"][4]["removed"], true);
+    EXPECT_EQ(now["timeline"]["marked"][45], 1);
+    EXPECT_EQ(now["timeline"]["loops"][0]["closed"], true);
+
+    run_for(300s);
+    EXPECT_EQ(listed()["flows"].size(), 1U);
+    EXPECT_EQ(listed()["devices"].size(), 4U);
+    EXPECT_NE(moment()["moves"], now["moves"]);
+    EXPECT_EQ(moment()["flows"][0]["state"], "admitted");
 }
 
-TEST(Load, KnownIssueOfARelayLacksWhatComesThroughARepeater) {
+TEST_F(LivePast, AFlowThatIsRemovedAndReturnsIsShownOnceAndIsNotForgotten) {
+    builder.add_flow(builder.add_device(Role::sensor, {7, 9}), {.period = 250ms, .deadline = 500ms, .q = 0.9});
+    begin({});
+    run_for(60s);
+    const auto flows = builder.plant.directory.flows;
+    builder.plant.directory.flows = {flows[1]};
+    apply();
+    run_for(10s);
+    EXPECT_EQ(moment()["flows"][0]["state"], "admitted");
+    EXPECT_EQ(moment()["flows"][1]["state"], "closed");
+    builder.plant.directory.flows = flows;
+    apply();
+    EXPECT_EQ(listed()["flows"].size(), 2U);
+    EXPECT_EQ(moment(65)["flows"][0]["state"], "closed");
+    run_for(310s);
+    EXPECT_EQ(moment()["flows"][0]["state"], "admitted");
+    EXPECT_EQ(listed()["flows"].size(), 2U);
+}
+
+TEST_F(LivePast, ARemovedGatewaysOutageIsKeptAndEndsWithoutItsReturn) {
+    begin({{40s, {}, event::PowerOff{{2}}}});
+    run_for(60s);
+    ASSERT_EQ(moment(55)["alarms"].size(), 1U);
+    builder.plant.directory.devices.erase(builder.plant.directory.devices.begin() + 2);
+    builder.plant.positions.erase(builder.plant.positions.begin() + 2);
+    apply();
+    run_for(5s);
+
+    ASSERT_EQ(moment(55)["alarms"].size(), 1U);
+    EXPECT_EQ(listed()["devices"][moment(55)["alarms"][0]["blame"].get<std::size_t>()]["at"], json({-10, 0}));
+    EXPECT_EQ(moment()["alarms"], json::array());
+    EXPECT_EQ(moment()["timeline"]["spells"].back()["closed"], true);
+}
+
+/// A valve behind a repeater, and a sensor that the repeater may or may not use.
+json loads_with_a_valve_at(std::uint8_t hops) {
     sim::PlantBuilder builder;
     const std::size_t gateway = builder.add_device(Role::gateway, {});
-    const std::size_t relay = builder.add_device(Role::sensor, {});
+    builder.add_flow(builder.add_device(Role::sensor, {}), {.period = 1s});
     const std::size_t repeater = builder.add_device(Role::repeater, {});
-    builder.add_flow(relay, {.period = 1s});
     builder.add_flow(builder.add_device(Role::actuator, {}), {.direction = Direction::down, .period = 250ms});
     Source source(builder.plant, Board(builder.plant.directory, 1s, 100));
     source.started = UtcTime{};
     source.board.advance(TrueTime{9s});
     source.board.add_change(1, report::change_of({{}, TrueTime{1s}, "admitted"}));
-    // The repeater's only way is the relay.
     source.board.add_path(0, path_row({.hops = 1, .parent = static_cast<Address>(gateway)}, TrueTime{2s}));
-    source.board.add_path(1, path_row({.hops = 3, .parent = static_cast<Address>(repeater)}, TrueTime{2s}));
-    const json devices = json::parse(moment_document(source, 2))["devices"];
-    ASSERT_EQ(devices[repeater]["load"], 4);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(devices[relay]["load"], 4), "relay");
+    source.board.add_path(1, path_row({.hops = hops, .parent = static_cast<Address>(repeater)}, TrueTime{2s}));
+    json loads = json::array();
+    const json moment = json::parse(moment_document(source, 2));
+    for (const json& device : moment["devices"]) loads.push_back({device["load"], device.value("untraced", 0.0)});
+    return loads;
+}
+
+TEST(Load, WhatGoesOnFromARepeaterMayPassAnyRelayThatIsNotBehindIt) {
+    for (const std::uint8_t hops : {0, 3})
+        EXPECT_EQ(loads_with_a_valve_at(hops), json({{0, 4}, {0, 4}, {4, 0}, {4, 0}}));
+    // The repeater's next hop is a gateway.
+    EXPECT_EQ(loads_with_a_valve_at(2), json({{0, 4}, {0, 0}, {4, 0}, {4, 0}}));
 }
 
 }  // namespace

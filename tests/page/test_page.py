@@ -397,6 +397,36 @@ class Page(unittest.TestCase):
 
         self.wait_for(lambda: any(name == "GW-1" and abs(metric() - room) < 3 for name, room, *_ in shown("Gateway")))
 
+    def test_a_relay_has_no_room_that_a_repeater_may_use_and_a_removed_flow_stays_as_closed(self) -> None:
+        plant, state = self.folder / "line", self.folder / "line state"
+        plant.mkdir()
+        # One step of 6 m is a good link, and two are none.
+        (plant / "plant.toml").write_text(
+            "[radio]\nshadowing_db = 0\npath_loss_exponent = 6\nfading_db = 1\nchannel_spread_db = 1\n")
+        (plant / "devices.csv").write_text(
+            "device,role,x_m,y_m\nGW-1,gateway,0,0\nGW-2,gateway,0,1\nGW-3,gateway,0,-1\n"
+            "A,sensor,6,0\nB,sensor,12,0\nRP,repeater,18,0\nC,sensor,24,0\n")
+        flows = ["flow,device,direction,period_ms,min_period_ms,deadline_ms,q",
+                 *(f"{name}.PV,{name},up,250,50,2000,0.9" for name in "ABC")]
+        (plant / "flows.csv").write_text("\n".join(flows))
+        subprocess.run([PUNCTUAL, "plan", plant, "--save", "--jobs", "2"], capture_output=True, check=True)
+        self.start("run", plant, "--state", state)
+        self.browser.get(self.live_view(plant, state))
+        self.wait_for_text("#subtitle", "Live")
+        self.browser.find_element(By.ID, "loads-tab").click()
+
+        def has_the_least_room_that_it_may_have() -> bool:
+            found = re.search(r"Relay A\s*room for (\d+)\D*(\d+) to (\d+) messages/s, of (\d+) in",
+                              self.texts("#loads")[0])
+            return found is not None and int(found[1]) == int(found[4]) - int(found[3]) and int(found[3]) >= 12
+
+        self.wait_for(has_the_least_room_that_it_may_have)
+        self.wait_for_text("#loads", "a busy relay may be missing")
+
+        (plant / "flows.csv").write_text("\n".join(flows[:-1]))
+        subprocess.run([PUNCTUAL, "apply", plant, "--state", state], capture_output=True, check=True)
+        self.wait_for(lambda: any(row.split()[:2] == ["C.PV", "closed"] for row in self.texts("#rows .row")))
+
     def test_a_live_plant_and_then_a_server_that_has_gone(self) -> None:
         state = self.folder / "state"
         self.start("run", PILOT, "--state", state)

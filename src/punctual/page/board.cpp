@@ -3,8 +3,17 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <set>
+#include <utility>
 
 namespace punctual::page {
+namespace {
+
+void end_last(std::deque<Spell>& spells, TrueTime at) {
+    if (!spells.empty() && !spells.back().until) spells.back().until = at;
+}
+
+}  // namespace
 
 Board::Board(Directory directory, Duration step, std::size_t steps)
     : directory_(std::move(directory)),
@@ -12,21 +21,73 @@ Board::Board(Directory directory, Duration step, std::size_t steps)
       flows_(directory_.flows.size(), {std::vector<Slot>(steps)}),
       totals_(steps) {}
 
-void Board::set_directory(Directory directory) {
+void Board::set_directory(Directory directory, TrueTime now) {
+    const Directory old = std::exchange(directory_, std::move(directory));
     std::map<FlowId, Flow> before;
-    for (std::size_t i = 0; i < flows_.size(); ++i) before[directory_.flows[i].spec.id] = std::move(flows_[i]);
-    directory_ = std::move(directory);
+    for (std::size_t i = 0; i < flows_.size(); ++i) before[old.flows[i].spec.id] = std::move(flows_[i]);
     flows_.clear();
     for (const FlowEntry& entry : directory_.flows) {
-        flows_.push_back(std::move(before[entry.spec.id]));
-        flows_.back().slots.resize(totals_.size());
+        auto kept = before.extract(entry.spec.id);
+        flows_.push_back(kept ? std::move(kept.mapped()) : Flow{std::vector<Slot>(totals_.size())});
+        flows_.back().removed.reset();
     }
-    const auto unlisted = [this](const auto& kept) {
-        const auto device = std::ranges::find(directory_.devices, kept.first, &DeviceEntry::address);
-        return device == directory_.devices.end() || device->role != Role::gateway;
+    for (const FlowEntry& entry : old.flows) {
+        auto gone = before.extract(entry.spec.id);
+        if (!gone) continue;
+        directory_.flows.push_back(entry);
+        flows_.push_back(std::move(gone.mapped()));
+        if (flows_.back().removed) continue;
+        flows_.back().removed = now;
+        add_change(flows_.size() - 1, {now, report::State::closed, "closed", "it was taken off the plant's list"});
+    }
+
+    std::set<Address> listed;
+    for (const DeviceEntry& device : directory_.devices) {
+        listed.insert(device.address);
+        removed_devices_.erase(device.address);
+        if (device.role != Role::gateway) forget_gateway(device.address);
+    }
+    for (const DeviceEntry& device : old.devices) {
+        if (listed.contains(device.address)) continue;
+        directory_.devices.push_back(device);
+        removed_devices_.try_emplace(device.address, now);
+        if (const auto spells = spells_.find(device.address); spells != spells_.end()) end_last(spells->second, now);
+    }
+}
+
+bool Board::forget_removed() {
+    const auto long_gone = [this](std::optional<TrueTime> removed) {
+        return removed && step_of(*removed) < first_step();
     };
-    std::erase_if(spells_, unlisted);
-    std::erase_if(loads_, unlisted);
+    bool any = false;
+    for (std::ptrdiff_t i = std::ssize(flows_) - 1; i >= 0; --i) {
+        const auto flow = flows_.begin() + i;
+        if (!long_gone(flow->removed)) continue;
+        flows_.erase(flow);
+        directory_.flows.erase(directory_.flows.begin() + i);
+        any = true;
+    }
+    for (auto gone = removed_devices_.begin(); gone != removed_devices_.end();) {
+        if (!long_gone(gone->second)) {
+            ++gone;
+            continue;
+        }
+        std::erase_if(directory_.devices, [&](const DeviceEntry& device) { return device.address == gone->first; });
+        forget_gateway(gone->first);
+        gone = removed_devices_.erase(gone);
+        any = true;
+    }
+    return any;
+}
+
+void Board::forget_gateway(Address gateway) {
+    spells_.erase(gateway);
+    loads_.erase(gateway);
+}
+
+std::optional<TrueTime> Board::removed(Address device) const {
+    const auto found = removed_devices_.find(device);
+    return found == removed_devices_.end() ? std::nullopt : std::optional{found->second};
 }
 
 void Board::advance(TrueTime time) {
@@ -90,7 +151,7 @@ void Board::add_change(std::size_t flow, report::Change change) {
 
 void Board::add_gateway(const GatewayRow& row) {
     std::deque<Spell>& spells = spells_[row.gateway];
-    if (!spells.empty() && !spells.back().until) spells.back().until = row.at;
+    end_last(spells, row.at);
     if (row.state == name(GatewayState::working) || row.state == name(GatewayState::unknown)) return;
     spells.push_back({row.gateway, std::string(row.state), std::string(row.reason), row.at});
     if (spells.size() > most_changes) spells.pop_front();

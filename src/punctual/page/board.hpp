@@ -49,8 +49,10 @@ public:
 
     Board(Directory directory, Duration step, std::size_t steps);
 
-    /// The flows and gateways that stay keep their past.
-    void set_directory(Directory directory);
+    /// Everything keeps its past. What is no longer listed ends `now`, and follows the rest in `directory()`.
+    void set_directory(Directory directory, TrueTime now);
+    /// Drops the flows and devices that were removed before the first step, and says whether there were any.
+    bool forget_removed();
     /// Makes room for everything up to `time`.
     void advance(TrueTime time);
     /// These three take what falls in a step that is held, and ignore the rest.
@@ -86,6 +88,8 @@ public:
     [[nodiscard]] const Spell* spell(Address gateway, Step step) const;
     /// Nothing for a device that states no load of its own.
     [[nodiscard]] std::optional<double> load(Address device, Step step) const;
+    /// When it was taken off the list, if it was.
+    [[nodiscard]] std::optional<TrueTime> removed(Address device) const;
     /// The last step that shows a mark or spell which ended at this time.
     [[nodiscard]] Step last_showing(TrueTime until) const { return step_of(until) - (step_ > 1s ? 0 : 1); }
 
@@ -93,10 +97,12 @@ private:
     struct Flow {
         std::vector<Slot> slots;
         std::deque<report::Change> changes{1};
+        std::optional<TrueTime> removed;
     };
 
     [[nodiscard]] std::size_t place(Step step) const { return static_cast<std::size_t>(step) % totals_.size(); }
     [[nodiscard]] std::optional<std::size_t> place(TrueTime time) const;
+    void forget_gateway(Address gateway);
 
     Directory directory_;
     Duration step_;
@@ -105,6 +111,7 @@ private:
     std::vector<Slot> totals_;
     std::map<Address, std::deque<Spell>> spells_;
     std::map<Address, std::map<Step, double>> loads_;
+    std::map<Address, TrueTime> removed_devices_;
 };
 
 }  // namespace punctual::page

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "punctual/page/alarms.hpp"
+#include "punctual/page/loads.hpp"
 #include "punctual/page/loop_outages.hpp"
 #include "punctual/page/routes.hpp"
 #include "punctual/report/cause_titles.hpp"
@@ -46,6 +47,7 @@ Json devices_json(const Source& source) {
     for (std::size_t i = 0; i < source.plant.positions.size(); ++i) {
         positions.emplace(source.plant.directory.devices[i].name, source.plant.positions[i]);
     }
+    positions.insert(source.former_positions.begin(), source.former_positions.end());
     Json devices = Json::array();
     for (const DeviceEntry& device : source.board.directory().devices) {
         const auto& position = positions[device.name];
@@ -119,7 +121,8 @@ Json spells_json(const Board& board, const DevicePlaces& place_of) {
             found.push_back({{"gateway", place_of(gateway)},
                              {"state", spell.state},
                              {"since_s", in_seconds(spell.from)},
-                             {"until_s", until_json(&spell)}});
+                             {"until_s", until_json(&spell)},
+                             {"closed", spell.until && spell.until == board.removed(spell.gateway)}});
         }
     }
     return found;
@@ -127,9 +130,11 @@ Json spells_json(const Board& board, const DevicePlaces& place_of) {
 
 Json loops_json(const Board& board) {
     Json found = Json::array();
-    for (const auto& [loop, from, until] : loop_outages(board)) {
-        found.push_back(
-            {{"loop", loop}, {"since_s", in_seconds(from)}, {"until_s", until ? Json(in_seconds(*until)) : Json()}});
+    for (const auto& [loop, from, until, closed] : loop_outages(board)) {
+        found.push_back({{"loop", loop},
+                         {"since_s", in_seconds(from)},
+                         {"until_s", until ? Json(in_seconds(*until)) : Json()},
+                         {"closed", closed}});
     }
     return found;
 }
@@ -218,13 +223,13 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
     const Step step = std::clamp(wanted.value_or(board.last_step()), board.first_step(), last_whole_step(source));
     const DevicePlaces place_of(directory);
     const Routes routes(board, step);
-    std::unordered_map<Address, double> loads;
+    Loads loads(board, routes, step);
     Json flows = Json::array();
     for (std::size_t i = 0; i < directory.flows.size(); ++i) {
         const report::Change& state = board.state(i, step);
         const Slot& path = board.path(i, step);
         const Recent lately = recent_of(source, i, step);
-        for (const Address device : routes.way_up(directory.flows[i].spec.device)) loads[device] += lately.per_second;
+        loads.add(directory.flows[i].spec.device, path.hops, lately.per_second);
         flows.push_back({{"state", state.state_text},
                          {"reason", state.reason},
                          {"hops", path.hops},
@@ -237,7 +242,10 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
     for (const DeviceEntry& device : directory.devices) {
         const auto hop = routes.first_hops().find(device.address);
         devices.push_back({{"via", hop == routes.first_hops().end() ? Json() : place_of(hop->second)},
-                           {"load", tenths(board.load(device.address, step).value_or(loads[device.address]))}});
+                           {"load", tenths(loads.known(device))},
+                           {"untraced", tenths(loads.untraced(device))}});
+        if (const auto removed = board.removed(device.address); removed && board.step_of(*removed) <= step)
+            devices.back()["removed"] = true;
         if (const Spell* spell = board.spell(device.address, step))
             devices.back().update({{"state", spell->state}, {"reason", spell->reason}});
     }

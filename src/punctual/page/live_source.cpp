@@ -25,7 +25,9 @@ void LiveSource::on_directory(const Directory& directory) {
     {
         const std::scoped_lock lock(source_.mutex);
         add_waiting();
-        source_.board.set_directory(directory);
+        source_.board.set_directory(directory, since_start(port_.now()));
+        for (std::size_t i = 0; i < source_.plant.positions.size(); ++i)
+            source_.former_positions[source_.plant.directory.devices[i].name] = source_.plant.positions[i];
         if (plant) source_.plant = std::move(*plant);
     }
     const auto before = std::exchange(flows_, {});
@@ -61,6 +63,7 @@ void LiveSource::note_paths() {
     const TrueTime now = since_start(port_.now());
     const std::scoped_lock lock(source_.mutex);
     source_.board.advance(now);
+    if (source_.board.forget_removed()) ++source_.moves;
     for (const auto& [id, watched] : flows_) source_.board.add_path(watched.place, path_row(port_.status(id), now));
     for (const GatewayStatus& gateway : port_.gateways()) source_.board.add_load(gateway.gateway, now, gateway.load);
 }

@@ -1,11 +1,14 @@
 #include "punctual/page/loop_outages.hpp"
 
+#include <set>
+
 #include "punctual/scenario/flow_events.hpp"
 
 namespace punctual::page {
 
 std::vector<LoopOutage> loop_outages(const Board& board) {
     std::map<std::string, Spans> marks;
+    std::set<std::pair<std::string, TrueTime>> closings;
     const auto& flows = board.directory().flows;
     for (std::size_t i = 0; i < flows.size(); ++i) {
         if (flows[i].loop.empty()) continue;
@@ -19,6 +22,7 @@ std::vector<LoopOutage> loop_outages(const Board& board) {
                 spans.push_back({change.at, end_of_time});
             } else {
                 spans.back().until = change.at;
+                if (change.state == report::State::closed) closings.emplace(flows[i].loop, change.at);
             }
         }
     }
@@ -28,7 +32,8 @@ std::vector<LoopOutage> loop_outages(const Board& board) {
     for (const auto& [loop, spans] : marks) {
         for (const Span span : joined(spans)) {
             if (!span.overlaps(held)) continue;
-            outages.push_back({loop, span.from, span.until == end_of_time ? std::nullopt : std::optional{span.until}});
+            outages.push_back({loop, span.from, span.until == end_of_time ? std::nullopt : std::optional{span.until},
+                               closings.contains({loop, span.until})});
         }
     }
     return outages;

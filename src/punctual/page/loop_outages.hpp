@@ -9,6 +9,7 @@ struct LoopOutage {
     std::string loop;
     TrueTime from;
     std::optional<TrueTime> until;  ///< Absent while it lasts.
+    bool closed = false;  ///< It ended because the flow at fault was closed or removed, and not because that was back.
 
     bool operator==(const LoopOutage&) const = default;
 };

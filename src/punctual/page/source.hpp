@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -18,7 +19,10 @@ struct Source {
 
     /// For its name and positions. The board has the directory that is in force.
     Plant plant;
-    /// Rises when a device of `plant` moves, which makes no new version of the directory.
+    /// Where devices stood in earlier versions of `plant`, for those that it no longer has.
+    std::map<std::string, std::optional<Position>> former_positions;
+    /// Rises when a device of `plant` moves or the board forgets what was removed. Neither makes a new version of the
+    /// directory.
     std::size_t moves = 0;
     Board board;
     /// A live plant's time 0.

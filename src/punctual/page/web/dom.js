@@ -120,3 +120,8 @@ export function roundUp(value) {
   const power = 10 ** Math.floor(Math.log10(value));
   return power * ([1, 2, 5].find((digit) => digit * power >= value) || 10);
 }
+
+/** @param {number} load @param {number} untraced */
+export function loadText(load, untraced) {
+  return `${load}${untraced ? ` to ${Math.ceil(load + untraced)}` : ""} messages/s`;
+}

@@ -32,7 +32,9 @@ export function showStates(moment, chosen, onFilter) {
 
 /** @param {Plant} plant @param {Moment} moment */
 export function showGateways(plant, moment) {
-  const states = moment.devices.filter((_, i) => plant.devices[i].role === "gateway").map(({ state }) => state);
+  const states = moment.devices
+    .filter(({ removed }, i) => plant.devices[i].role === "gateway" && !removed)
+    .map(({ state }) => state);
   const faulty = states.filter((state) => gatewayTone(state) !== "ink").length;
   setText("gateways", `${states.length - faulty} of ${states.length}`);
   find("gateways", HTMLElement).className = faulty ? "broken" : "";

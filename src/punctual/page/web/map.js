@@ -1,4 +1,4 @@
-import { colour, counted, find, freshPen, gatewayTone, roundUp, setText } from "./dom.js";
+import { colour, counted, find, freshPen, gatewayTone, loadText, roundUp, setText } from "./dom.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
 /** @typedef {{plant: Plant, moment: Moment, flow: number, shown: number[], measured: boolean}} Scene */
@@ -182,11 +182,11 @@ export class PlantMap {
     const flows = plant.flows.flatMap((flow, i) =>
       flow.device === device ? [`${flow.name}: ${moment.flows[i].state}`] : [],
     );
-    const { load, state } = moment.devices[device];
+    const { load, untraced, state, removed } = moment.devices[device];
     const [x, y] = this.points[device];
     this.tip.textContent = [
       `${name}, ${role}${state ? `: ${state.replace("_", " ")}` : ""}`,
-      `${load} messages/s by preferred routes`,
+      removed ? "taken off the plant's list" : `${loadText(load, untraced)} by preferred routes`,
       ...flows,
     ].join("\n");
     this.tip.style.left = `${Math.min(x + 14, this.canvas.clientWidth - this.tip.offsetWidth)}px`;
@@ -327,7 +327,9 @@ export class PlantMap {
     const chosen = plant.flows[flow];
     Object.assign(pen, { lineWidth: 2.5, strokeStyle: colour("chosen") });
     if (chosen) this.trace(pen, wayUp(moment, chosen.device));
-    const gateways = plant.devices.flatMap(({ role }, i) => (role === "gateway" ? [i] : []));
+    const gateways = plant.devices.flatMap(({ role }, i) =>
+      role === "gateway" && !moment.devices[i].removed ? [i] : [],
+    );
     for (const i of gateways) name(i, gatewayTone(moment.devices[i].state));
     if (chosen) ring(chosen.device, "chosen");
     for (const { blame, gateway } of moment.alarms.slice(0, 8))

@@ -1,9 +1,10 @@
-import { button, counted, element, find, gatewayTone, refill, timeText } from "./dom.js";
+import { button, counted, element, find, gatewayTone, loadText, refill, timeText } from "./dom.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
 
 const MOST_EVENTS = 500;
 const MOST_RELAYS = 10;
+const MOST_PLANNED_RELAYS = 5; // As in planner/headroom.cpp: the plan's limit is that of the busiest few.
 
 /**
  * Gateways at fault and loops that were not whole, the newest first.
@@ -13,16 +14,18 @@ const MOST_RELAYS = 10;
  */
 export function showEvents(plant, { timeline }, onPick) {
   const events = [
-    ...timeline.spells.map(({ gateway, state, since_s, until_s }) => ({
+    ...timeline.spells.map(({ gateway, state, since_s, until_s, closed }) => ({
       title: `Gateway ${plant.devices[gateway].name}: ${state.replace("_", " ")}`,
       tone: gatewayTone(state),
       since_s,
       until_s,
+      closed,
     })),
     ...timeline.loops.map((outage) => ({ title: `Loop ${outage.loop}: lost`, tone: "degraded", ...outage })),
   ].sort((a, b) => b.since_s - a.since_s);
-  const entries = events.slice(0, MOST_EVENTS).map(({ title, tone, since_s, until_s }) => {
-    const back = until_s === null ? "not back" : `back at ${timeText(plant, until_s)}`;
+  const entries = events.slice(0, MOST_EVENTS).map(({ title, tone, since_s, until_s, closed }) => {
+    const ending = closed ? "taken out of use" : "back";
+    const back = until_s === null ? "not back" : `${ending} at ${timeText(plant, until_s)}`;
     return button(`${title} ${since_s}`, `entry ${tone}`, false, () => onPick(since_s), [
       element("b", title),
       element("b", until_s === null ? "" : `${(until_s - since_s).toFixed(1)} s`),
@@ -50,6 +53,17 @@ function planNotes({ limits, summary }) {
 }
 
 /**
+ * Only room that is left whichever way the untraced messages go.
+ * @param {number} headroom
+ * @param {number} untraced
+ * @param {boolean} orMore
+ */
+function roomText(headroom, untraced, orMore) {
+  if (untraced > 0 && headroom >= 0 && headroom < untraced) return "room unknown";
+  return `room for ${headroom - untraced}${orMore ? " or more" : ""}`;
+}
+
+/**
  * Every gateway and then the busiest relays, the least headroom first. Without a plan's limits, the highest load first.
  * @param {Plant} plant
  * @param {Moment} moment
@@ -64,26 +78,30 @@ export function showLoads(plant, { devices }, chosen, onPick) {
   const relaying = new Set(devices.map(({ via }) => via));
   const ranked = plant.devices
     .map(({ name, role }, i) => ({ i, name, gateway: role === "gateway", load: Math.round(devices[i].load) }))
-    .filter(({ i, gateway }) => gateway || relaying.has(i))
+    .filter(({ i, gateway }) => (gateway || relaying.has(i)) && !devices[i].removed)
     .map((row) => {
       const limit = limitOf(row);
       const out = ["lost", "not_ready"].includes(devices[row.i].state || "");
-      return { ...row, limit, out, headroom: (limit && !out ? limit.carried : 0) - row.load };
+      const untraced = Math.ceil(devices[row.i].untraced);
+      return { ...row, limit, out, untraced, headroom: (limit && !out ? limit.carried : 0) - row.load };
     })
-    .sort((a, b) => a.headroom - b.headroom);
-  const shown = [...ranked.filter((row) => row.gateway), ...ranked.filter((row) => !row.gateway).slice(0, MOST_RELAYS)];
-  const entries = shown.map(({ i, name, gateway, load, limit, out, headroom }) => {
+    .sort((a, b) => a.headroom - a.untraced - (b.headroom - b.untraced));
+  const relays = ranked.filter((row) => !row.gateway).slice(0, limits ? MOST_PLANNED_RELAYS : MOST_RELAYS);
+  const shown = [...ranked.filter((row) => row.gateway), ...relays];
+  const entries = shown.map(({ i, name, gateway, load, untraced, limit, out, headroom }) => {
     const title = element("b", `${gateway ? "Gateway" : "Relay"} ${name}`);
     const parts = limit
       ? [
           title,
-          element("b", out ? "out of service" : `room for ${headroom}${limit.or_more ? " or more" : ""}`),
-          element("span", `${load} messages/s, of ${limit.carried} in the plan`, "note"),
+          element("b", out ? "out of service" : roomText(headroom, untraced, limit.or_more)),
+          element("span", `${loadText(load, untraced)}, of ${limit.carried} in the plan`, "note"),
         ]
-      : [title, element("span", `${load} messages/s`)];
+      : [title, element("span", loadText(load, untraced))];
     const tone = out || (limit && !limit.or_more && headroom < 0) ? " degraded" : "";
     return button(`device ${i}`, `entry${tone}`, chosen === `device ${i}`, () => onPick(i), parts);
   });
   const notes = planNotes(plant);
+  if (devices.some(({ untraced }, i) => untraced && plant.devices[i].role !== "gateway"))
+    notes.push("A repeater does not state where it passes messages on, so a busy relay may be missing here.");
   refill(find("loads", HTMLElement), notes.length ? [element("p", notes.join(" "), "note"), ...entries] : entries);
 }

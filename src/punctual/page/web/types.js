@@ -17,12 +17,14 @@
  *            longest_ms: number | null, missed: number}} FlowNow
  * @typedef {{title: string, blame: number | null, reason: string, since_s: number, until_s: number | null,
  *            cause_since_s: number, gateway: string | null, priority: number, flows: number[]}} Alarm
- * @typedef {{gateway: number, state: string, since_s: number, until_s: number | null}} Spell
- * @typedef {{loop: string, since_s: number, until_s: number | null}} LoopOutage
+ * @typedef {{gateway: number, state: string, since_s: number, until_s: number | null, closed: boolean}} Spell
+ * @typedef {{loop: string, since_s: number, until_s: number | null, closed: boolean}} LoopOutage
  * @typedef {{first: number, on_time: number[], missed: number[], marked: number[], spells: Spell[],
  *            loops: LoopOutage[]}} Timeline
- * A device has a state and a reason only if it is a gateway, and not simply working.
- * @typedef {{via: number | null, load: number, state?: string, reason?: string}} DeviceNow
+ * A device has a state and a reason only if it is a gateway, and not simply working. Up to `untraced` messages
+ * a second may pass it besides its load, by ways that no flow states.
+ * @typedef {{via: number | null, load: number, untraced: number, state?: string, reason?: string,
+ *            removed?: boolean}} DeviceNow
  * @typedef {{version: number, started_ms: number | null, step: number, flows: FlowNow[], devices: DeviceNow[],
  *            alarms: Alarm[], timeline: Timeline, moves: number}} Moment
  *
