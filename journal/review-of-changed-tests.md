@@ -118,3 +118,11 @@ Each fix was taken out by itself, and its test run. All of these tests pass with
 | 6796c71, one that is lost | **Nothing did.** `RestartingSensor.NorIfItsFirstReadingsAreLost` is new, and leaves 12 of the budget where it asks for 80. A first try that lost all ten passed, probably because such a sensor is not readmitted, and so is not charged |
 | 35953fc | `Ration.LeavesModestCommandsWholeBesideAPromiseThatIsOnlyHeldUp` |
 | 345f2cf | `Relisted.CountsAgainSoThatTheLossOfItsDiskIsNoticed` |
+
+## The bound on seed 2 (eb43aab)
+
+A fifth model, which did not write it, checked this change. **It is stricter than before, and looser in nothing.**
+Every earlier condition still binds: the other four seeds keep the 95%, nothing misses in replication, no rule of the ledger breaks, and seed 2 must miss the 95%. It adds two: at most 8 late flows, and each admitted again by 20 s.
+A run in which seed 2's gateway had no flows used to pass unjudged, and now fails. Run as `2=8` it passes, with 8 of 22 late, and as `2=7` it fails.
+
+"Back within 20 s" means admitted at some moment of that time, not from then on. That condition was read, and not seen to fail. The test is still looser than before 1290945, when all five seeds had to keep the 95% together.

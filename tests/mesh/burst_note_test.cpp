@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
+#include "punctual/core/random.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -56,6 +57,49 @@ TEST_F(Bursts, WhatFollowsABurstIsVouchedForAgain) {
     const Serial first_steady = next;
     send(1s, 120s);
     EXPECT_EQ(restart(), first_steady);
+}
+
+TEST_F(Bursts, WhatFollowsALifesEarlySecondReadingIsVouchedForAtOnce) {
+    for (const Duration later : {0s, 10s, 0s}) {
+        send(1s, 1s);
+        send(300ms, 300ms);
+        const Serial third = next;
+        send(1s, later);
+        EXPECT_EQ(restart(), third);
+    }
+}
+
+TEST_F(Bursts, OneThatBeginsWithALifeIsNotVouchedFor) {
+    send(1s, 1s);
+    send(50ms, 100ms);
+    EXPECT_EQ(restart(), std::nullopt);
+}
+
+TEST_F(Bursts, FlowsWithEarlySecondReadingsShareOneWrite) {
+    flash.writes = 0;
+    for (int flow = 0; flow < 8; ++flow) note->on_reading(now, slow, next + 1, 300ms);
+    EXPECT_EQ(flash.writes, 1);
+}
+
+// A controller's refund rests on this alone.
+TEST_F(Bursts, NoEarlyReadingIsEverVouchedFor) {
+    Random random(1);
+    Serial last_early = 0;
+    int vouched = 0;
+    for (int life = 0; life < 5000; ++life) {
+        std::vector<Serial> flows(1 + random.below(3), next);
+        for (std::uint32_t left = random.below(12); left > 0; --left) {
+            const Serial serial = flows[random.below(static_cast<std::uint32_t>(flows.size()))]++;
+            const bool early = serial != next && random.chance(0.3);
+            note->on_reading(now += random.between(0s, 60s), slow, serial, early ? 50ms : slow.period);
+            if (early) last_early = std::max(last_early, serial);
+        }
+        if (const std::optional<Serial> told = restart()) {
+            ASSERT_GT(*told, last_early);
+            ++vouched;
+        }
+    }
+    EXPECT_GT(vouched, 1000);
 }
 
 TEST_F(Bursts, ASlowFlowDoesNotVouchForAFastOneOfTheSameDevice) {

@@ -346,8 +346,8 @@ void Flow::heard(const Proof& proof) {
     if (proof.weak_hop) warnings_.on_warning(around_.now, *proof.weak_hop);
 }
 
-void Flow::follow_pace(Instant sent, std::int64_t messages, bool first_of_life) {
-    if (pace_.follow(sent, messages, first_of_life)) {
+void Flow::follow_pace(Instant sent, std::int64_t messages, std::optional<Serial> serial) {
+    if (pace_.follow(sent, messages, serial)) {
         // An alarm has begun or ended.
         if (pace_.changed_sharply()) forget_relapses();
         save();

@@ -123,7 +123,7 @@ protected:
     void heard(Instant at);
     void heard(const Proof& proof);
     /// The last of this many further messages was sent at about `sent`.
-    void follow_pace(Instant sent, std::int64_t messages, bool first_of_life = false);
+    void follow_pace(Instant sent, std::int64_t messages, std::optional<Serial> serial = std::nullopt);
     void count_on_time(Instant sent, Duration delay);
     void count_missed(const MissRun& run);
     /// A message that was counted as on time has missed after all.

@@ -20,7 +20,7 @@ public:
     /// Eight more bytes, in which a sensor notes whether it is bursting. Without them, each loss of power costs it more
     /// of its budget. Give the last value written, or 0 if that may have been lost, but never an earlier one.
     [[nodiscard]] virtual std::uint64_t read_note() const { return 0; }
-    /// Called at a start, and otherwise less than once a minute on average. A reading waits for it.
+    /// Called up to twice for a start, and otherwise less than once a minute on average. A reading waits for it.
     virtual void write_note(std::uint64_t /*value*/) {}
 
     /// Eight more for each valve, which hold the serial that it has reached. Without them, a valve that restarts obeys

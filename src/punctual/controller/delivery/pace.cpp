@@ -11,13 +11,15 @@ constexpr int alarm_gaps = 8;
 
 }  // namespace
 
-bool Pace::follow(Instant sent, std::int64_t messages, bool first_of_life) {
+bool Pace::follow(Instant sent, std::int64_t messages, std::optional<Serial> serial) {
     const Duration before = declared();
     const Duration gap = (sent - std::exchange(last_sent_, sent)) / messages;
-    if (first_of_life && gap < spec_.period) return false;
+    const auto is_of_life = [&](Serial nth) { return serial && *serial % serial_block == nth; };
+    if (is_of_life(0) && gap < spec_.period) return false;
     last_ = gap;
     // Jitter about one limit would pass for an alarm that keeps beginning and ending.
     const bool fast = last_ < (hurry_ > 0 ? spec_.period * 7 / 8 : spec_.period * 3 / 4);
+    if (fast && is_of_life(1) && hurry_ <= 0) return false;
     const auto votes = static_cast<int>(std::min<std::int64_t>(messages, pace_votes));
     hurry_ = std::clamp(hurry_ + (fast ? votes : -votes), 1 - pace_votes, pace_votes);
     fast_running_ = fast ? std::min(fast_running_ + 1, alarm_gaps) : 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "punctual/controller/promise/terms.hpp"
 #include "punctual/core/evidence.hpp"
 
@@ -11,8 +13,9 @@ public:
     explicit Pace(const FlowSpec& spec) : spec_(spec) {}
 
     /// The last of this many further messages was sent at about `sent`. Returns true if `declared` has changed.
-    /// The first of a device's life may come at any time, so it shows no faster pace.
-    bool follow(Instant sent, std::int64_t messages, bool first_of_life = false);
+    /// Give the serial of a single reading. The first of a device's life may come at any time, so it shows no faster
+    /// pace. So may the second, which sets `last` but is no sign of an alarm.
+    bool follow(Instant sent, std::int64_t messages, std::optional<Serial> serial = std::nullopt);
     /// Messages were only this far apart. The device was last heard at `heard`.
     void told_of_gap(Instant at, Duration gap, Instant heard);
 

@@ -284,7 +284,7 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     advance(arrival.serial + 1, arrival.sent_after);
     handed_over_ |= 1;
     losses_running_ = 0;
-    follow_pace(arrival.sent_after, 1, arrival.serial % serial_block == 0);
+    follow_pace(arrival.sent_after, 1, arrival.serial);
     count_on_time(arrival.sent_after, delay);
     if (admission().admitted()) silence().add_on_time(sent, spec());
     const bool promised = sent.latest >= admission().admitted_from() && sent.earliest <= admission().admitted_until();
@@ -341,7 +341,7 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     const Instant last = estimate(at_most);
     if (at_most > 0) succession_.on_lost(serial, at_most);
     if (at_least > 0) {
-        follow_pace(estimate(at_least), at_least, at_least == 1 && (serial - 1) % serial_block == 0);
+        follow_pace(estimate(at_least), at_least, at_least == 1 ? std::optional(serial - 1) : std::nullopt);
         ++losses_running_;
     }
     // If the gap began in the promise, what was sent after the mark already ages the promised misses.

@@ -36,9 +36,12 @@ void BurstNote::on_reading(Instant now, const FlowSpec& flow, Serial serial, Dur
     // The flash had gone back, so it knows nothing of the lives between.
     if (blocks_.first() != first_block_) begin();
     if (gap < scaled(flow.period, untold_gap)) {
-        if (!std::exchange(erased_, true)) flash_.write_note(0);
-        steady_from_ = std::max(steady_from_, serial + 1);
+        const Serial before = std::exchange(steady_from_, std::max(steady_from_, serial + 1));
         burst_at_ = now;
+        if (erased_) return;
+        // A sensor that samples as it starts, and then by a clock, has one short gap in each life.
+        erased_ = serial != first_block_ * serial_block + 1;
+        if (erased_ || steady_from_ != before) flash_.write_note(erased_ ? 0 : steady_from_);
     } else if (erased_ && now >= burst_at_ + calm_time && now >= may_write_at_) {
         flash_.write_note(steady_from_);
         erased_ = false;

@@ -11,7 +11,8 @@ namespace punctual::mesh {
 /// silence at the fastest rate, which is twenty times too much for most.
 ///
 /// The flash holds one serial for all the device's flows: from there on, every reading kept its flow's usual period.
-/// It is erased before a burst's first reading leaves, and written again once the burst is over.
+/// It is erased before a burst's first reading leaves, and written again once the burst is over. If only a life's
+/// second reading is early, it is moved past that one instead.
 class BurstNote {
 public:
     BurstNote(Instant now, BootCounter& flash, const Blocks& blocks);
