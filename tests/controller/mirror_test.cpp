@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "punctual/controller/explain/hearsay.hpp"
+
 namespace punctual::control {
 namespace {
 
@@ -92,6 +94,30 @@ TEST_F(NextKeeper, ThatWasMarkedAlreadyIsAMarkThatLasts) {
     says(3s, 2, admitted);
     ASSERT_EQ(told.size(), 3);
     EXPECT_GE(told[2].since - told[1].since, shortest_mark);
+}
+
+TEST_F(NextKeeper, ThatHasYetToDecideLeavesTheDevicesCauseStanding) {
+    hear(1s, {0ms}, {row(2, degraded)});
+    tell();
+    says(3s, 1, pending);
+    EXPECT_EQ(told.back().cause, Cause::device_silent);
+}
+
+TEST_F(NextKeeper, ThatHasYetToDecideDoesNotGoOnBlamingTheGateways) {
+    hear(1s, {0ms}, {{flow, 2, number(degraded), number(Cause::no_replica)}});
+    tell();
+    says(3s, 1, pending);
+    EXPECT_EQ(told.back().state, degraded);
+    EXPECT_EQ(told.back().cause, Cause::on_trial);
+}
+
+TEST(NextClaim, WithoutACauseDoesNotGoOnBlamingTheGateways) {
+    const Instant now{1000s};
+    Lookout lookout(now);
+    Admission admission;
+    admission.enter(now, degraded, Cause::no_replica);
+    EXPECT_TRUE(follow_claim(lookout, {.state = number(pending)}, admission));
+    EXPECT_EQ(admission.cause(), Cause::on_trial);
 }
 
 TEST_F(NextKeeper, ThatRefusesTheFlowMarksIt) {

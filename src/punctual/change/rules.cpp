@@ -30,6 +30,8 @@ Mistakes impossible_changes(const Directory& before, const Directory& after) {
             "devices.csv", 0,
             fmt::format("gateway {} is added, removed or renamed, which needs a restart of the plant", shown(name)));
     }
+    if (gateways.empty() && gateways_of(after).size() < 2)
+        mistakes.add("devices.csv", 0, "only a plant of two gateways or more takes a change while it runs");
     return mistakes;
 }
 

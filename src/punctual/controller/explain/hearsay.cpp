@@ -1,14 +1,13 @@
 #include "punctual/controller/explain/hearsay.hpp"
 
+#include "punctual/controller/explain/culprit.hpp"
+
 namespace punctual::control {
-namespace {
 
-/// A claim without a cause shows only that a controller is there, and is heard.
-bool outlasts_a_claim(Cause cause) {
-    return cause != Cause::none && cause != Cause::other_controller && cause != Cause::no_gateway;
+bool outlasts_its_controller(Cause cause) {
+    return is_of_the_path(cause) || cause == Cause::never_heard || cause == Cause::device_silent ||
+           cause == Cause::boot_counter;
 }
-
-}  // namespace
 
 bool ClaimOrder::is_news(Instant now, const wire::Claims& claims) {
     std::erase_if(newest_, [&](const auto& each) { return each.second.heard < now - 2 * hearsay_life; });
@@ -28,7 +27,8 @@ bool follow_claim(Lookout& lookout, const wire::Claim& claim, Admission& admissi
     } else if (before != FlowState::pending) {
         if (before != FlowState::refused) state = FlowState::degraded;
         if (state == FlowState::pending) state = before;
-        if (cause == Cause::none) cause = outlasts_a_claim(admission.cause()) ? admission.cause() : Cause::on_trial;
+        if (cause == Cause::none)
+            cause = outlasts_its_controller(admission.cause()) ? admission.cause() : Cause::on_trial;
     }
     if (state == before && cause == admission.cause()) return false;
     admission.enter(lookout.now(), state, cause);

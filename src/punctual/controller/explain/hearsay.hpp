@@ -13,6 +13,10 @@ namespace punctual::control {
 /// A word that is older than this says nothing of the present. It has lain in a socket.
 inline constexpr Duration hearsay_life = 1s;
 
+/// Whether a mark keeps this cause while the next controller has yet to decide. What ailed the gateways or the last
+/// controller may well be over, since the next is heard.
+bool outlasts_its_controller(Cause cause);
+
 /// Claims come by several gateways, any of which may hold them up.
 class ClaimOrder {
 public:

@@ -145,7 +145,8 @@ FlowStatus Mirror::stepped(FlowStatus next) const {
         young_marks_.contains(next.flow) && (taken == nullptr || found->second.keeper != taken->keeper);
     if (next.state == FlowState::admitted && !cut_short) return next;
 
-    if (next.state != FlowState::refused && told.state == FlowState::degraded) {
+    const bool stands = next.state == FlowState::admitted || outlasts_its_controller(told.cause);
+    if (next.state != FlowState::refused && told.state == FlowState::degraded && stands) {
         next.cause = told.cause;
         next.blame = told.blame;
         next.reason = told.reason;
@@ -153,6 +154,7 @@ FlowStatus Mirror::stepped(FlowStatus next) const {
     } else if (next.state == FlowState::pending) {
         next.cause = Cause::on_trial;
         next.reason = "the controller that had promised it has gone, and no other has admitted it yet";
+        if (told.cause == Cause::on_trial) next.since = told.since;
     }
     next.state = FlowState::degraded;
     return next;
