@@ -23,7 +23,7 @@ TEST(Standing, ARestoredFolderIsInDoubtUntilItHasCaughtUp) {
     EXPECT_THAT(cluster.history(0).gap, HasSubstr("caught up with GW-2"));
 }
 
-TEST(Standing, ARestoreCausesNoLossAndALaterCleanStopNoDoubt) {
+TEST(Standing, ARestoreCausesNoLossAndALaterPlannedRestartNoDoubt) {
     Cluster cluster(3);
     const Backup backup = back_up(cluster, 0);
     cluster.run_with_readings(5s, 10ms);
@@ -32,11 +32,15 @@ TEST(Standing, ARestoreCausesNoLossAndALaterCleanStopNoDoubt) {
     cluster.run_for(5s);
     EXPECT_EQ(cluster.on_disk(0).size(), cluster.heard.size());
     cluster.power_off(2);
-    back_up(cluster, 0);
+    const PlantClock::Reckoning plant_time = cluster[0].side->plant_time();
+    cluster.stop(0);
+    cluster.start(0);
+    cluster.act(0, [&](WiredSide& logic, Instant at) { logic.resume(at, true, plant_time); });
+    cluster.run_for(1s);
     EXPECT_TRUE(called_whole(cluster));
 }
 
-TEST(Standing, KnownIssueAPeerThatWasAwayConfirmsAFolderThatWasRolledBack) {
+TEST(Standing, APeerThatWasAwayDoesNotConfirmAFolderThatWasRolledBack) {
     Cluster cluster(3);
     cluster.run_with_readings(2s, 10ms);
     cluster.stop(0);
@@ -52,7 +56,7 @@ TEST(Standing, KnownIssueAPeerThatWasAwayConfirmsAFolderThatWasRolledBack) {
     cluster.run_for(5s);
     const Answer answer = ask_all(cluster);
     EXPECT_LT(answer.serials.size(), cluster.heard.size());
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(answer.whole), "whole");
+    EXPECT_FALSE(answer.whole);
 }
 
 TEST(Standing, ABackupThatIsOlderThanAPeersDiskCausesNoLoss) {

@@ -166,7 +166,7 @@ void Standing::check_lives(Address from, const wire::Offer& offer) {
     done_with_.insert(from);
     met_whole_ = met_whole_ || offer.trust == Trust::whole;
     met_empty_ = met_empty_ || (offer.trust == Trust::in_doubt && offer.doubt && offer.doubt->from == UtcTime{});
-    if (offer.trust == Trust::whole && knows_a_life && one_witness_will_do_) end_doubt();
+    if (offer.trust == Trust::whole && knows_a_life && one_witness_will_do_ && resumed_) end_doubt();
     conclude();
 }
 

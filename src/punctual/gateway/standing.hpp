@@ -37,6 +37,9 @@ public:
     /// Call it after the ring's.
     void set_directory(const Directory& directory);
 
+    /// It has taken the place that its last life left a moment ago, so no other life can have come between.
+    void resume() { resumed_ = true; }
+
     /// Notes that this disk is the whole of a life that ended at `boot_count`.
     void close(std::uint64_t boot_count);
 
@@ -117,10 +120,11 @@ private:
     wire::TimeSpan doubt_;
     /// It has been level with nobody, so a peer that tells of another life still puts it in doubt.
     bool presumed_ = false;
-    /// It was whole when it stopped, so one peer that is whole can confirm it.
+    /// It was whole when it stopped, so one peer that is whole can confirm it if it has resumed.
     bool one_witness_will_do_ = false;
     bool met_whole_ = false;  ///< These two are of the peers that it has heard while unconfirmed.
     bool met_empty_ = false;
+    bool resumed_ = false;
     bool closed_ = false;
     std::set<std::uint64_t> unknown_lives_;  ///< That controllers have named. Every peer is asked about them.
     std::set<std::uint64_t> former_lives_;   ///< Whose batches peers hold, and that may be from before it left.

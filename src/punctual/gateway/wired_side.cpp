@@ -281,6 +281,7 @@ PlantClock::Reckoning WiredSide::plant_time() const { return parts_->clock.recko
 
 void WiredSide::resume(Instant now, bool serving, PlantClock::Reckoning plant_time) {
     parts_->boots.resume(now);
+    parts_->standing.resume();
     parts_->clock.resume(plant_time);
     parts_->clients.expect_back(now);
     if (!serving) return;
