@@ -722,6 +722,34 @@ TEST_F(Budgets, OfTwoStandbysOnlyOneTakesTheValve) {
     EXPECT_TRUE(first.controller.status(valve).in_charge || second.controller.status(valve).in_charge);
 }
 
+TEST_F(Budgets, AStandbyLeavesAValveToAPrimaryThatOpensItAtTheSameMoment) {
+    Seat& primary = add({}, {.instance = 100});
+    Seat& standby = add({}, {.role = ControllerRole::standby, .instance = 101});
+    wire_lag = 5ms;
+    run_for(5s);
+    for (Seat* seat : {&standby, &primary}) seat->controller.open(valve);
+    repeat(1000, 1ms, [&](int) { ASSERT_FALSE(standby.controller.status(valve).in_charge); });
+    EXPECT_TRUE(primary.controller.status(valve).in_charge);
+
+    for (Seat* seat : {&standby, &primary}) seat->controller.close(valve);
+    run_for(2s);
+    standby.controller.open(valve);
+    run_for(200ms);
+    EXPECT_TRUE(standby.controller.status(valve).in_charge);
+}
+
+TEST_F(Budgets, KnownIssueTwoPrimariesThatOpenAValveAtTheSameMomentTakeTurns) {
+    const std::array seats{&add({}), &add({})};
+    wire_lag = 5ms;
+    run_for(5s);
+    for (Seat* seat : seats) seat->controller.open(valve);
+    const auto in_charge = [](const Seat* seat) { return seat->controller.status(valve).in_charge; };
+    const bool both = std::ranges::all_of(seats, in_charge);
+    run_for(20ms);
+    EXPECT_EQ(std::ranges::count_if(seats, in_charge), 1);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(both), "both");
+}
+
 TEST_F(Budgets, KnownIssueTwoStandbysTakeTurnsBesideAControllerOfOtherLoops) {
     add({level});
     Seat& primary = add({valve});

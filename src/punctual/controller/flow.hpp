@@ -58,6 +58,7 @@ public:
     [[nodiscard]] virtual FlowStatus status() const;
     [[nodiscard]] const FlowSpec& spec() const { return spec_; }
     [[nodiscard]] bool is_open() const { return open_; }
+    [[nodiscard]] Instant opened() const { return opened_; }
     /// Whether only its trial stands between the flow and admission. It can't pass unless its messages are carried.
     [[nodiscard]] bool on_trial() const;
     /// Asks for a checkpoint to be written, if there is anything to keep.

@@ -30,6 +30,8 @@ constexpr int least_while_cut_off = 2;
 constexpr Duration rival_memory = 1s;
 // A primary that starts at about the same time as its standby goes first.
 constexpr Duration standby_courtesy = 2s;
+// So does one that opens a valve at the same moment. This is time for its first claim to be heard.
+constexpr Duration opening_courtesy = 150ms;
 // Long enough to hear another controller's claims.
 constexpr Duration shortest_listening = 250ms;
 // A takeover that can't be made in this time lapses. Later, it would oust whoever has the valve by then.
@@ -244,11 +246,16 @@ bool ValveFlow::may_take(Lookout& lookout) const {
                        : may && charge_.vacant(lookout, listening_since, around().others, long_wire);
 }
 
+bool ValveFlow::has_let_a_primary_go_first(Lookout& lookout) const {
+    return around().config.role == ControllerRole::primary || insisting() ||
+           lookout.passed(opened() + opening_courtesy + 2 * around().gateways.long_wire());
+}
+
 void ValveFlow::review_charge(Lookout& lookout) {
     if (!is_open() || around().last_receipt != never) {
         charge_.release();
         insisting_until_ = long_ago;
-    } else if (may_take(lookout)) {
+    } else if (may_take(lookout) && has_let_a_primary_go_first(lookout)) {
         take_charge();
     } else if (insisting() && charge_.held() && has_listened(lookout)) {
         // Until then, it might only have believed that it had the valve.

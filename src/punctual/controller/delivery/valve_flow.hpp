@@ -68,6 +68,7 @@ private:
     /// Whether it would have heard another controller's claims by now.
     bool has_listened(Lookout& lookout) const;
     bool may_take(Lookout& lookout) const;
+    bool has_let_a_primary_go_first(Lookout& lookout) const;
     void review_charge(Lookout& lookout);
     void take_charge();
     /// Another controller has passed this one's own account on.
