@@ -133,6 +133,28 @@ TEST_F(Observers, AFlowThatReturnsIsNotAdmittedOnItsKeepersWordFromBefore) {
     EXPECT_EQ(watcher.controller().status(sensor).state, pending);
 }
 
+TEST_F(Observers, AValveThatReturnsIsNotAdmittedOnItsControllersClaimFromBefore) {
+    begin();
+    // The scenario's own application would go on commanding a valve that is off the lists.
+    simulation->controller().power_off();
+    sim::ControllerNode& holder = join({.name = "holder"}, others);
+    sim::ControllerNode& observer = observe(false);
+    const auto put_in_force = [&](Directory lists) {
+        lists.version = observer.controller().directory().version + 1;
+        holder.act([&](ControlPort& port) { port.propose(lists); });
+        simulation->run_for(300ms);
+        ASSERT_EQ(observer.controller().directory().version, lists.version);
+    };
+    const Directory whole = observer.controller().directory();
+    Directory without = whole;
+    without.flows.pop_back();
+    put_in_force(without);
+    put_in_force(whole);
+    for (sim::ControllerNode* node : {&observer, &holder}) node->act([&](ControlPort& port) { port.open(valve); });
+    simulation->run_for(10s);
+    EXPECT_THAT(seen.states(valve), ElementsAre(closed, pending, admitted));
+}
+
 TEST_F(Observers, WhatWasStatedBeforeAFlowWasOpenedIsToldAtOnce) {
     for (int i = 0; i < 18; ++i)
         builder.add_flow(builder.add_device(Role::sensor, {-3, 1. + i / 2.}), {.period = 1s, .deadline = 1s, .q = 0.9});

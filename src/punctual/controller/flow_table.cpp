@@ -20,9 +20,11 @@ void FlowTable::set_directory(const Directory& directory) {
     for (const FlowEntry& entry : directory.flows) list(entry.spec);
     for (Slot& slot : slots_) {
         if (!slot.flow) continue;
+        auto* valve = dynamic_cast<ValveFlow*>(slot.flow.get());
         if (!slot.listed) {
             slot.flow->close();
-        } else if (ValveFlow* valve = find_valve(slot.flow->spec().id)) {
+            if (valve != nullptr) valve->forget_claim();
+        } else if (valve != nullptr) {
             valves_.push_back(valve);
         }
     }

@@ -27,6 +27,8 @@ public:
     void on_checkpoint(const wire::Checkpoint& checkpoint) override;
     void on_route(Address gateway, const wire::RouteDown& route) { routes_.on_route(around().now, gateway, route); }
     void on_claim(const std::string& controller, const wire::Claim& claim);
+    /// Call when it leaves the lists. If it returns, what was claimed of it is no longer so.
+    void forget_claim() { rival_heard_ = long_ago; }
 
     /// Nothing unless this controller is in charge.
     [[nodiscard]] std::optional<wire::Claim> claim() const;
