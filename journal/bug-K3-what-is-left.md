@@ -48,9 +48,30 @@ At c5c8a41, two more failed, and neither cause is fixed. In 39, one burst of lat
 
 At ce98cc1, seeds 1 to 40 pass, and 2 of the 24 crowded seeds from 56 to 424 fail: 136, and 216 with a 30 ms flow. That shows no gain in the rate.
 
-At 9788d30, 7 of about 510 seeds from 41 on failed, and none was traced. As `not_readmitted`: 213, 216, 547, and 532, where a 60 ms flow keeps missing on its direct link.
+At 9788d30, 7 of about 510 seeds from 41 on failed, and two were traced. As `not_readmitted`: 213, 216, 547, and 532, where a 60 ms flow keeps missing on its direct link.
 As `stuck`: 136, 451 with a flow of q = 0.999 that is refused as `budget_spent`, and 440 with valves that say `other_controller`.
+
+In both, the cause that the controller gives is true, and is not why nothing arrives. A [ration](../docs/routing.md#rations) starves the flow. A model traced them with a build that printed each drop and each payment from a ration.
+
+**Seed 451: fast refused flows starve a slow one of their device.**
+
+- `sensor-7.up-8` sends 5 bytes once a second. It has none of its two misses left after its controller's first death, with no standby, and is then refused. Its readings are spare.
+- Two other flows of that device are refused too, and send 50 and 64 bytes every 50 ms. They ask for 10.6% of its time, and the ration of given-up flows is 8%.
+- `Ration::admits_given_up` serves whoever comes first. It lacks the rule of the other rations, that a fast flow gets only half of the credit. The periods divide each other, so the slow reading keeps coming just after a fast one has spent it.
+- That ration dropped 112 of its readings, and the level one. Three of the last 66 arrived. The fast flows lost 219 and 613 of about 2,700 each to it.
+
+**Seed 440: slow valves starve one whose commands wait.**
+
+- The primary is paused at 79 s, and the standby rightly takes the valves. The report shows only the primary's cause. The standby has `actuator-8.down-8` and `actuator-68.down-118` as `missing`, and sends their commands to a gateway.
+- They have priority 3, and so do valves of priority 2 that are not promised. Over a dozen share that gateway's ration of 15% towards `repeater-109`.
+- A waiting command may spend 250 ms ahead. A retry, or a command of a flow that has had none through for 200 ms, may spend 500 ms ahead, and those keep the account between the two.
+- Once a command waits, each later one of its flow waits behind it. With D = 1 s and a period of 50 or 100 ms, one always does, so the flow never asks with the larger credit again.
+- From 110 to 160 s, 994 of the first valve's 1,000 commands waited in vain at the gateway, and 488 of the second's 500. The plant is grossly overloaded, but both carry some commands in all three calm runs.
+
+**Wrong guesses.** That 440 was a fault of the takeover, or of the level, which was 0 for the first valve. That 451 was a wrong charge to the budget.
+
+**Neither is fixed, and no fix was built.** Both are in the mesh, where a change draws every seeded test anew. To try: half the credit for fast flows in `admits_given_up`, and the whole credit for a waiting flow that has had nothing through for 200 ms.
 
 **A lead.** In 446, a restarted gateway held its link to a relay at 1.3 dB, where it had measured 4.5 dB before. Commands then went by another gateway, over a link of 0.3 dB.
 
-**Tests.** `SwarmTrial.test_known_issue*` in `tests/cases/test_known_seeds.py` plays seed 532, and is expected to fail. The other kinds are known only by their seeds, which any change draws anew. `punctual swarm --count 1000` shows about nine.
+**Tests.** `SwarmTrial.test_known_issue*` in `tests/cases/test_known_seeds.py` plays seed 532, and is expected to fail. `Ration.KnownIssue*` shows the two ways of starving, with no seed. The other kinds are known only by their seeds, which any change draws anew. `punctual swarm --count 1000` shows about nine.

@@ -1,5 +1,6 @@
 #include "punctual/mesh/admission/ration.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
@@ -114,6 +115,34 @@ TEST(Ration, AFastFlowDoesNotStarveASlowOne) {
         if ((now - start) % 250ms != 0ms) continue;
         EXPECT_TRUE(ration.admits(now, message(Kind::spare_command, 3, 2, 5), broadcast));
     }
+}
+
+TEST(Ration, KnownIssueFastRefusedSensorsStarveASlowOneOfTheirDevice) {
+    Ration ration;
+    int slow = 0;
+    for (Instant now = start; now < start + 60s; now += 50ms) {
+        for (const std::uint16_t flow : {1, 2}) ration.admits_given_up(now, message(Kind::spare_reading, 3, flow));
+        if ((now - start) % 1s == 0ms)
+            slow += ration.admits_given_up(now + 5ms, message(Kind::spare_reading, 2, 3, 5)) ? 1 : 0;
+    }
+    ASSERT_GT(slow, 0) << "there is room at first";
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(slow, 30), "slow");
+}
+
+TEST(Ration, KnownIssueSlowValvesStarveOneWhoseCommandsWait) {
+    Ration ration = strained(0);
+    int waited = 0;
+    int others = 0;
+    for (Instant now = start; now < start + 10s; now += 5ms) {
+        // Ten valves, each of which gets a command every 250 ms.
+        if (const Duration since = now - start; since % 25ms == 0ms) {
+            const auto flow = static_cast<std::uint16_t>(10 + since / 25ms % 10);
+            others += ration.admits(now, message(Kind::command, 3, flow), broadcast) ? 1 : 0;
+        }
+        if (now > start + 2s) waited += ration.admits_waiting(now, message(Kind::command, 3), broadcast) ? 1 : 0;
+    }
+    ASSERT_GT(others, 100);
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(waited, 0), "waited");
 }
 
 TEST(Ration, EndsTheTriesOfACommandThatCannotArrive) {
