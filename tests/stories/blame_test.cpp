@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
@@ -113,6 +114,20 @@ TEST_F(Blame, TheLastGatewayIsNotBlamedForTheLossOfTheOthers) {
         EXPECT_THAT(statuses, Each(Field(&FlowStatus::blame, testing::AnyOf(Address{1}, Address{2}))));
     }
     EXPECT_EQ(marks.of.size(), 6U);
+}
+
+TEST_F(Blame, KnownIssueACauseStaysOutdatedWhileAGatewayKeepsGoingAndComing) {
+    std::vector<Event> events{{55s, {}, event::PowerOff{{device_of(near[1])}}}, {65s, 20s, event::PowerOff{{1, 2}}}};
+    for (Duration at = 90s; at < 130s; at += 8s) events.push_back({at, 3s, event::PowerOff{{2}}});
+    begin(std::move(events));
+    simulation->run_until(TrueTime{84s});
+    ASSERT_EQ(marks.of.at(near[1]).back().cause, Cause::no_replica);
+    simulation->run_until(TrueTime{87s});
+    marks.of.clear();
+    simulation->run_until(TrueTime{130s});
+    const std::vector<FlowStatus>& later = marks.of[near[1]];
+    ASSERT_THAT(later, Not(IsEmpty()));
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(later, Each(Field(&FlowStatus::cause, Cause::device_silent))), "later");
 }
 
 TEST_F(Blame, SlowDisksAreBlamedOnTheDisks) {
