@@ -1,4 +1,4 @@
-# While a gateway keeps restarting, a mark keeps an outdated cause
+# While a gateway kept restarting, a mark kept an outdated cause
 
 **Found by** a tester, a model, in a live run with random faults.
 
@@ -14,7 +14,7 @@
 | time it from the last statement of a cause that held | the outdated cause is still repeated for up to 10 s |
 | a mark that is stated again takes the cause that holds | nothing that was seen |
 
-**It is open.** The swarm's seed 532 has this bug at 208 s, so each fix changes a status there. That draws the rest of the run anew, and its flow then returns by luck.
-`SwarmTrial.test_known_issue*` expects that seed to fail, so the fix has to come with another trial for that test.
+**The last was taken.** The swarm's seed 532 has this bug at 208 s, so each fix changes a status there. That draws the rest of the run anew, and its flow then returns by luck.
+`SwarmTrial.test_known_issue*` expects that seed to fail, so that test needs another trial.
 
-**Test.** `Blame.KnownIssueACauseStaysOutdatedWhileAGatewayKeepsGoingAndComing`, which is expected to fail.
+**Test.** `Blame.ACauseIsBroughtUpToDateThoughAGatewayKeepsGoingAndComing`.

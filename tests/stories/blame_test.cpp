@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
@@ -116,7 +115,7 @@ TEST_F(Blame, TheLastGatewayIsNotBlamedForTheLossOfTheOthers) {
     EXPECT_EQ(marks.of.size(), 6U);
 }
 
-TEST_F(Blame, KnownIssueACauseStaysOutdatedWhileAGatewayKeepsGoingAndComing) {
+TEST_F(Blame, ACauseIsBroughtUpToDateThoughAGatewayKeepsGoingAndComing) {
     std::vector<Event> events{{55s, {}, event::PowerOff{{device_of(near[1])}}}, {65s, 20s, event::PowerOff{{1, 2}}}};
     for (Duration at = 90s; at < 130s; at += 8s) events.push_back({at, 3s, event::PowerOff{{2}}});
     begin(std::move(events));
@@ -127,7 +126,7 @@ TEST_F(Blame, KnownIssueACauseStaysOutdatedWhileAGatewayKeepsGoingAndComing) {
     simulation->run_until(TrueTime{130s});
     const std::vector<FlowStatus>& later = marks.of[near[1]];
     ASSERT_THAT(later, Not(IsEmpty()));
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(later, Each(Field(&FlowStatus::cause, Cause::device_silent))), "later");
+    EXPECT_THAT(later, Each(Field(&FlowStatus::cause, Cause::device_silent)));
 }
 
 TEST_F(Blame, SlowDisksAreBlamedOnTheDisks) {

@@ -21,8 +21,10 @@ void Admission::enter(Instant at, FlowState state, Cause cause) {
     } else if (admitted()) {
         admitted_until_ = at;
     }
+    // Each statement puts the next refresh off, so none may repeat a cause that is outdated.
+    cause_ = state == state_ && cause == cause_ ? next_cause_.value_or(cause) : cause;
+    next_cause_.reset();
     state_ = state;
-    cause_ = cause;
     since_ = at;
 }
 
@@ -38,22 +40,27 @@ bool Admission::judge(Lookout& lookout, Cause trouble, Instant lapsed) {
         if (!lookout.passed(decide_by_)) return false;
         enter(now, FlowState::refused, trouble != Cause::none ? trouble : Cause::on_trial);
     } else {
-        if (!restates(lookout, trouble)) return false;
+        next_cause_ = is_outdated_by(trouble) ? std::optional(trouble) : std::nullopt;
+        if (!next_cause_ || !lookout.passed(refresh_due(trouble))) return false;
         enter(now, state_, trouble);
     }
     return true;
 }
 
-bool Admission::restates(Lookout& lookout, Cause trouble) const {
+bool Admission::is_outdated_by(Cause trouble) const {
     if (trouble == Cause::none || trouble == cause_) return false;
     // The router's word of why a flow misses tells an engineer more than that it does, and either more than a trial.
     const bool explained = is_forecast(cause_) || cause_ == Cause::weak_link;
     if (trouble == Cause::missing && explained) return false;
     const bool of_record = cause_ == Cause::missing || cause_ == Cause::budget_spent;
-    if (trouble == Cause::on_trial) return !explained && !of_record && lookout.passed(since_ + longest_cause_refresh);
+    return trouble != Cause::on_trial || (!explained && !of_record);
+}
+
+Instant Admission::refresh_due(Cause trouble) const {
+    if (trouble == Cause::on_trial) return since_ + longest_cause_refresh;
     // A flow that is shed again sends nothing, so any other reason would send an engineer the wrong way.
     const Duration longest = trouble == Cause::shed ? shortest_mark : longest_cause_refresh;
-    return lookout.passed(since_ + std::clamp(since_ - admitted_until_, shortest_mark, longest));
+    return since_ + std::clamp(since_ - admitted_until_, shortest_mark, longest);
 }
 
 }  // namespace punctual::control

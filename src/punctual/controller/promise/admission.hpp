@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "punctual/controller/lookout.hpp"
 #include "punctual/controller/promise/terms.hpp"
 #include "punctual/controller/status.hpp"
@@ -16,7 +18,7 @@ public:
     void hold_mark(Instant marked);
     /// Whether its last mark has lasted long enough.
     bool may_return(Lookout& lookout) const { return lookout.passed(held_until_); }
-    /// Sets the state, whatever the rules say.
+    /// Sets the state, whatever the rules say. A mark that is entered again gets its cause brought up to date.
     void enter(Instant at, FlowState state, Cause cause);
     /// Returns true if the state or its cause changed. A mark takes effect at `lapsed`, if that is before now.
     bool judge(Lookout& lookout, Cause trouble, Instant lapsed);
@@ -32,11 +34,14 @@ public:
     [[nodiscard]] bool promised(Instant sent) const { return admitted_from_ <= sent && sent <= admitted_until_; }
 
 private:
-    /// Whether a flow that stays marked should now give this as its cause.
-    bool restates(Lookout& lookout, Cause trouble) const;
+    /// Whether a flow that stays marked should give this as its cause.
+    [[nodiscard]] bool is_outdated_by(Cause trouble) const;
+    /// From when it may.
+    [[nodiscard]] Instant refresh_due(Cause trouble) const;
 
     FlowState state_ = FlowState::pending;
     Cause cause_ = Cause::none;
+    std::optional<Cause> next_cause_;  ///< What holds now, while it waits for its turn.
     Instant since_;
     Instant decide_by_ = never;
     Instant admitted_from_ = long_ago;
