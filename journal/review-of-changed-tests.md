@@ -126,3 +126,7 @@ Every earlier condition still binds: the other four seeds keep the 95%, nothing 
 A run in which seed 2's gateway had no flows used to pass unjudged, and now fails. Run as `2=8` it passes, with 8 of 22 late, and as `2=7` it fails.
 
 "Back within 20 s" means admitted at some moment of that time, not from then on. That condition was read, and not seen to fail. The test is still looser than before 1290945, when all five seeds had to keep the 95% together.
+
+## The pinned swarm seed, 532 to 547
+
+Checked by the lead, a model, who did not write the fix of stale causes. The test is an expected failure that needs any seed with a late return. That fix draws 532 anew, and it passes; 547 failed before the fix and fails after it, as `not_readmitted` alone. No passing test changed.

@@ -147,9 +147,9 @@ class FixedPlant(OneSeed):
 
 class SwarmTrial(unittest.TestCase):
     def setUp(self) -> None:
-        done = subprocess.run([os.environ["PUNCTUAL"], "swarm", "--from=532", "--count=1", "--json"],
+        done = subprocess.run([os.environ["PUNCTUAL"], "swarm", "--from=547", "--count=1", "--json"],
                               capture_output=True, text=True)
-        self.failures = json.loads(done.stdout)["failed"].get("532", {})
+        self.failures = json.loads(done.stdout)["failed"].get("547", {})
         self.assertLessEqual(self.failures.keys(), {"not_readmitted"}, self.failures)
 
     @unittest.expectedFailure
