@@ -12,5 +12,5 @@ The site's `alarm`, which is spread over all cells, fell from 0.994 to 0.985 aft
 
 **Cause.** Not traced, and no fix was tried.
 
-**Test.** `test_known_issue_an_alarm_after_its_return_keeps_its_share` in `tests/cases/test_returned_gateway.py`, expected to fail for both outages. It takes the 436 devices between GW-1 and GW-2, and 20 s of alarm, where the three shares are 0.998, 0.948 and 0.821.
+**Test.** `test_known_issue_an_alarm_after_its_return_keeps_its_share` in `tests/cases/test_returned_gateway.py`, expected to fail for both outages. It takes the 436 devices between GW-1 and GW-2, and 20 s of alarm, where the three shares were 0.998, 0.948 and 0.821 on seed 1. Since [a change to the mesh](bug-bound-drops-slow-sensor.md), the first outage leaves 0.947 to 0.990 on six seeds, and the test pins the worst.
 `marrowind-1000` does not show it: all three are 0.999 there, on one seed. For the whole site, move the `power_off` in a copy of `plants/marrowind/scenarios/herd.toml` as above, and run `punctual sim plants/marrowind COPY`.

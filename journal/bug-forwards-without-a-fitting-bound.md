@@ -86,7 +86,7 @@ The columns were measured as the three repairs below were made, so not all have 
 
 All three were found by the model that made the fix, on lines of one to six devices with tight deadlines. The swarm had shown none.
 
-1. **A bound that was too loose.** A relay tells a delay that includes the waits for appointments, 16 ms at each relay that has one. In quiet air a hurried reading contends instead. Six hops out with D = 70 ms, the mean share over 40 seeds fell from 0.994 to 0.917, and five hops out with 40 ms from 0.918 to 0.860. With a second bound for contending, at quiet neighbours only, they are 0.983 and 0.935. It is tied to the told mean, or a quiet relay before a jam would seem quick. Test: `Upward.AQuietRelaysBoundLeavesOutTheWaitsForAppointmentsAndNothingElse`.
+1. **A bound that was too loose.** A relay tells a delay that includes the waits for appointments, 16 ms at each relay that has one. In quiet air a hurried reading contends instead. Six hops out with D = 70 ms, the mean share over 40 seeds fell from 0.994 to 0.917, and five hops out with 40 ms from 0.918 to 0.860. With a second bound for contending, at quiet neighbours only, they are 0.983 and 0.935. It is tied to the told mean, or a quiet relay before a jam would seem quick. Test: `Upward.AQuietRelaysBoundLeavesOutTheWaitsForAppointmentsAndNothingElse`. At busier neighbours it still [locked flows out](bug-bound-drops-slow-sensor.md).
 2. **A gateway's bound locked itself in.** After 10 s of 200 ms syncs, a lone sensor with D = 30 ms delivered nothing more (at 0.9): only readings measure the disks, and the bound kept them away. The gateway now forgets after 5 s without one, and the share is 1.000 again. Tests: the end of `SlowGateway`, and `Replication.TheFirstReadingAfterALullIsNotMeasuredWithAStallBeforeIt`.
 3. **So did a way down's.** After 23 s of 50% loss, a valve six hops out with D = 60 ms had 0.01, 0.24 and 0.64 on time in the next minute, on three seeds of eight (at 0.9). Offers are up to a minute apart, and idle links' estimates stand still. An offer's measured delay now counts in full for 5 s, and then for no more than its hops usually take: the worst of 12 seeds has 0.93. So on a settled plant most commands are judged by hops, and a way that is steadily slow is believed only just after its offers. Bounds in the acknowledgements of commands would be better, and were not tried. Test: `CommandRelay.AnOfferThatIsTooSlowKeepsCommandsAwayOnlyUntilItLapses`.
 

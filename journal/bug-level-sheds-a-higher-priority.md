@@ -29,4 +29,4 @@ A quarter to a half of all tries found their receiver busy or on another channel
 Shedding priority 3 wherever a higher message is lost, commands included, did not help: 16 of 300 against 17.
 
 **Tests.** `Gate.ShedsNoFlowThatRanksAboveTheLateMessages`, the two after it, and `Queues.CountALateCommandOnTrialOnlyAgainstLowerPriorities`.
-`test_known_issue_priority_3_costs_a_promise_on_some_plants` is expected to fail. So is `DeadValves.test_known_issue*` in `tests/cases/test_known_seeds.py`, with one of the 5 seeds of 60 that are under 0.96 on its line.
+`test_known_issue_priority_3_costs_a_promise_on_some_plants` is expected to fail. So is `DeadValves.test_known_issue*` in `tests/cases/test_known_seeds.py`, with one of the 3 seeds of 60 that are under 0.96 on its line.

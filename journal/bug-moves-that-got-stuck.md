@@ -30,6 +30,6 @@ A node that changes parents drops its old appointments if it changes again, and 
 With 2, on three seeds, it went from 0.9963 to 0.9978. No `works` site was run.
 
 **Left.** About one crash in 200 is still under 0.99, so the test's four fail on about one draw in 50. In those that were read before the fix, a flow was shed again and again, for twice as long each time.
-`CrashOfALoadedRelay.test_known_issue*` in `tests/cases/test_known_seeds.py` pins one, with 0.986. To find another after a change to the mesh, write the plant of `tests/backbone/test_chain.py`, give `run.toml` that test's crash of each relay in turn and `score = [55, 85]`, and read `on_time_share` from `punctual sim . run.toml --json --seed N` for 60 seeds.
+`CrashOfALoadedRelay.test_known_issue*` in `tests/cases/test_known_seeds.py` pins one, with 0.978. For that relay, R4b, 9 seeds of 400 are under 0.99. To find another after a change to the mesh, write the plant of `tests/backbone/test_chain.py`, give `run.toml` that test's crash of each relay in turn and `score = [55, 85]`, and read `on_time_share` from `punctual sim . run.toml --json --seed N` for 60 seeds.
 
 **Test.** `Booked.OneInTheWayThatHasNowhereToGoIsSoonRecalled`, `Booked.ThePlaceToWhichOneWasToMoveIsFreedSoonAfterThatHasLapsed`, `Booked.AChildWithSeveralIsNotMovedMerelyToShortenItsWait`.

@@ -28,7 +28,7 @@ Commands that lose a tenth of their time to a lag also get a beacon every 2 s. T
 The share of all flows stayed at 0.29 to 0.30. A stale offer costs up to 60 commands, which is what raises two of the means.
 
 **Left.** Stale offers apart, three of the 1,058 seeds since the vigil's fix failed. In the two that were traced, the valve's receipts were stuck on their way up: at the alarm's start, and while one command came late.
-`ValveInALowerAlarm.test_known_issue*` in `tests/cases/test_known_seeds.py` pins the first seed from 21 on that shows it, 234. The valve is marked `weak_link` there for 4.8 s, which was not traced.
+`ValveInALowerAlarm.test_known_issue*` in `tests/cases/test_known_seeds.py` pins seed 1,204, the only one of the first 1,400 that shows it since [a change to the mesh](bug-bound-drops-slow-sensor.md). Before that it was 234, where the valve was marked `weak_link` for 4.8 s. Neither was traced.
 
 **Tests.** `Vigils.ASendersLagPutsNoTurnOutOfStep`, `Vigils.ABeaconThatEndsALagIsNoChangeOfPeriod`, `DeafRelay.ThatIsSentCommandsMovesOnlyForItsParent`, `Relay.KeepsOfferingAValveThatTakesItsCommandsButNoRelayThatDoes`
 and `Relay.SoonRepeatsARoundThatOnlyTheSenderOfItsCommandsHasMissed` fail without their fixes.

@@ -15,6 +15,7 @@ RETURNS_S = 50
 class GatewayThatWasOff(ProgramTest):
     """`setUp` plays it, and is an error if anything else goes wrong."""
     off_from_s = 20
+    seed = 6
 
     def write_strip(self) -> list[str]:
         """The 436 devices along the way from GW-1 to GW-2, with no loops. Gives their flows that burst in `herd`."""
@@ -44,7 +45,7 @@ class GatewayThatWasOff(ProgramTest):
 
     def promised_share(self, file: str, scenario: str) -> float:
         (self.scratch / file).write_text(scenario)
-        report = json.loads(self.punctual("sim", ".", file, "--seed=1", "--json"))
+        report = json.loads(self.punctual("sim", ".", file, f"--seed={self.seed}", "--json"))
         self.assertEqual(report["broken"], {})
         return float(report["promised_share"])
 
@@ -55,3 +56,4 @@ class GatewayThatWasOff(ProgramTest):
 
 class GatewayThatHadNotRun(GatewayThatWasOff):
     off_from_s = 0
+    seed = 1

@@ -1,6 +1,5 @@
 """A slow sensor with a tight deadline, behind relays that a patient sensor and a valve keep a little busy."""
 import json
-import unittest
 
 from lesser_flows import COLUMNS
 from program import ProgramTest
@@ -29,6 +28,5 @@ class SlowSensorBehindBusyRelays(ProgramTest):
         [slow] = (row for row in report["classes"] if row["deadline_ms"] == 100)
         return float(slow["on_time_share"])
 
-    @unittest.expectedFailure
-    def test_known_issue_no_bound_keeps_its_readings_away_for_good(self) -> None:
+    def test_no_bound_keeps_its_readings_away_for_good(self) -> None:
         self.assertGreater(min(self.shares), 0.8, self.shares)

@@ -142,6 +142,14 @@ Duration bound_from(const Way& way) {
     return std::min(bound(told, forwarding_q), bound(hurried, forwarding_q));
 }
 
+Duration bound_by_hops(const Way& way) {
+    return bound(contending(way.next->advert.hops, try_ms, quiet_chance), forwarding_q);
+}
+
+bool leads_on(const Outlook& outlook, const Way& way) {
+    return way.next == outlook.place.parent || (!way.detour && price_of(way.advert) < outlook.place.price);
+}
+
 const Way* choose(const Outlook& outlook, const Queued& item) {
     const Message& message = item.message;
     const double left_ms = to_ms(message.expires - outlook.now);

@@ -12,6 +12,10 @@ bool should_spill(const Outlook& outlook);
 Duration time_needed(const Outlook& outlook);
 /// From `way`'s neighbour until the controller has the message.
 Duration bound_from(const Way& way);
+/// The same for a reading that contends at each hop, whatever delay the neighbour tells.
+Duration bound_by_hops(const Way& way);
+/// Whether its neighbour is the parent, or is nearer than this node.
+bool leads_on(const Outlook& outlook, const Way& way);
 /// The cheapest way whose bound fits even with the hop to it, or else the one that comes nearest for its cost.
 const Way* choose(const Outlook& outlook, const Queued& item);
 RouterState summarise(const Outlook& outlook);
