@@ -14,6 +14,9 @@ The search between two alarms no longer assumes that the failing one has more se
 All would have had a limit under 2. A share is from end to end, so a light relay's says little about relays. Only those among the five busiest of some run count, as passes or as failures, and the page shows room for five relays, not ten.
 A limit for each relay would be better, but needs a new format of `headroom.toml`.
 
+**A regression of it,** found by the tester of this fix, a model: on a sound plant of 11 sensors, every relay had a limit of 0. A trial alarm overloaded the trunk, and a relay of 8 messages/s behind it "failed" too.
+In the trial alarms, a relay's failure behind a busier one now counts only in that one's share. A first try asked that the busier one fail too, and left one seed of six at 0. In the scenario it still does, so that no failing row shows room.
+
 **Cost.** Limits are lower where something fails. With one radio a gateway, that site's relays fell from 440 to 119; with two, and on the pilot's alarm, nothing changed. In the pilot's `faults.toml` they fell from 80 to 2.
 
-**Test.** `tests/planner/test_headroom.py`, on 20 drawn plants. Nine of them fail without the fix.
+**Test.** `tests/planner/test_headroom.py`, on 20 drawn plants. Nine of them fail without the fix. `test_a_light_relay_behind*` shows the regression.

@@ -130,3 +130,11 @@ A run in which seed 2's gateway had no flows used to pass unjudged, and now fail
 ## The pinned swarm seed, 532 to 547
 
 Checked by the lead, a model, who did not write the fix of stale causes. The test is an expected failure that needs any seed with a late return. That fix draws 532 anew, and it passes; 547 failed before the fix and fails after it, as `not_readmitted` alone. No passing test changed.
+
+## `Load.KnownIssue*`, replaced in 4f6ed05
+
+Checked by the tester of that fix, a model. It is not as strict on the old claim: it asked for the true load beyond a repeater, and now asks for the known load and the most that may be added. It is stricter in the rest. The README has the remainder as a limit.
+
+## Four seeds of expected failures, in b5be7de
+
+Read by the lead, a model, who did not write that change. Each test needs some seed that shows its bug, and the change drew the old one anew. Only the seeds differ; the limits and the checks of the set-up are the same.

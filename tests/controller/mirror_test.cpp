@@ -103,6 +103,13 @@ TEST_F(NextKeeper, ThatHasYetToDecideLeavesTheDevicesCauseStanding) {
     EXPECT_EQ(told.back().cause, Cause::device_silent);
 }
 
+TEST_F(NextKeeper, ThatHasYetToDecideLeavesTheSendersFaultStanding) {
+    hear(1s, {0ms}, {{flow, 2, number(degraded), number(Cause::over_rate)}});
+    tell();
+    says(3s, 1, pending);
+    EXPECT_EQ(told.back().cause, Cause::over_rate);
+}
+
 TEST_F(NextKeeper, ThatHasYetToDecideDoesNotGoOnBlamingTheGateways) {
     hear(1s, {0ms}, {{flow, 2, number(degraded), number(Cause::no_replica)}});
     tell();

@@ -60,3 +60,18 @@ class Headroom(ProgramTest):
                 if room["largest_alarm"] and room["too_large"]:
                     self.assertLess(room["largest_alarm"]["messages_per_s"], room["too_large"]["messages_per_s"])
         self.assertLessEqual({(kind, how) for kind in ("gateway", "relay") for how in ("fails", "has room")}, seen)
+
+    def test_a_light_relay_behind_one_that_a_trial_alarm_overloads_sets_no_limit(self) -> None:
+        bursting = {f"S{i}": f"{9 + i % 2 * 0.3},{4.8 + 0.075 * i:.2f}" for i in range(8)}
+        sensors = {"A": "6,0", "B": "10.5,-4", "C": "15,-8"} | bursting
+        (self.scratch / "plant.toml").write_text(
+            "[radio]\nshadowing_db = 0\npath_loss_exponent = 6\nfading_db = 1\nchannel_spread_db = 1\n")
+        (self.scratch / "devices.csv").write_text("\n".join([
+            "device,role,x_m,y_m", "GW-1,gateway,0,0", "GW-2,gateway,0,1",
+            *(f"{name},sensor,{place}" for name, place in sensors.items())]))
+        (self.scratch / "flows.csv").write_text("\n".join([
+            "flow,device,direction,period_ms,min_period_ms,deadline_ms,q",
+            *(f"{name}.PV,{name},up,250,{10 if name in bursting else 250},250,0.9" for name in sensors)]))
+        room = json.loads(self.punctual("plan", self.scratch, "--json", "--jobs", "2"))["headroom"]
+        self.assertIsNotNone(room["too_large"])
+        self.assertGreater(room["relays"][0]["headroom"], room["largest_alarm"]["messages_per_s"] / 2)

@@ -150,6 +150,26 @@ std::vector<RelayLoad> relay_loads(const Plant& plant, const Sizing& sizing, con
     return relays;
 }
 
+bool fails(const RelayLoad& relay) { return relay.share < enough_share || relay.loses_a_loop; }
+
+/// Leaves out the relays that fail behind a busier one. Their misses count in its share, and at its load.
+std::vector<RelayLoad> without_the_held_up(std::vector<RelayLoad> relays, const Trial& trial) {
+    std::map<std::size_t, double> loads;
+    for (const RelayLoad& relay : relays) loads[relay.device] = relay.load;
+    std::set<std::size_t> held_up;
+    for (const auto& way : trial.traffic.ways) {
+        double busiest_ahead = 0;
+        for (auto hop = way.rbegin(); hop != way.rend(); ++hop) {
+            const auto relay = loads.find(*hop);
+            if (relay == loads.end()) continue;
+            if (is_below(relay->second, busiest_ahead)) held_up.insert(*hop);
+            busiest_ahead = std::max(busiest_ahead, relay->second);
+        }
+    }
+    std::erase_if(relays, [&](const RelayLoad& relay) { return fails(relay) && held_up.contains(relay.device); });
+    return relays;
+}
+
 /// Of the relays that are among the busiest in any run. The share is from end to end, so that of a light relay tells
 /// of the rest of its flows' ways, or of a single miss, and not of what a relay can carry.
 LoadLimits::Limit limit_of(const std::vector<std::vector<RelayLoad>>& runs) {
@@ -161,8 +181,7 @@ LoadLimits::Limit limit_of(const std::vector<std::vector<RelayLoad>>& runs) {
     Tried tried;
     for (const auto& relays : runs) {
         for (const RelayLoad& relay : relays) {
-            if (busiest.contains(relay.device))
-                tried.add(relay.load, relay.share >= enough_share && !relay.loses_a_loop);
+            if (busiest.contains(relay.device)) tried.add(relay.load, !fails(relay));
         }
     }
     return tried.limit();
@@ -201,7 +220,8 @@ Headroom find_headroom(const Plant& plant, const Trial& quiet, const Trial& give
                       .can_burst = all,
                       .loops_lost = sizing.outcome(given).loops_lost};
     std::vector<std::vector<RelayLoad>> seen{headroom.relays};
-    for (const auto& [sensors, trial] : alarms) seen.push_back(relay_loads(plant, sizing, trial));
+    for (const auto& [sensors, trial] : alarms)
+        seen.push_back(without_the_held_up(relay_loads(plant, sizing, trial), trial));
     headroom.relay_limit = limit_of(seen);
     headroom.relays.resize(std::min(headroom.relays.size(), most_relays));
     std::tie(headroom.largest, headroom.too_large) = sizing.limit(alarms);

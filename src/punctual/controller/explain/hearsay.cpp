@@ -6,7 +6,7 @@ namespace punctual::control {
 
 bool outlasts_its_controller(Cause cause) {
     return is_of_the_path(cause) || cause == Cause::never_heard || cause == Cause::device_silent ||
-           cause == Cause::boot_counter;
+           cause == Cause::over_rate || cause == Cause::boot_counter;
 }
 
 bool ClaimOrder::is_news(Instant now, const wire::Claims& claims) {
