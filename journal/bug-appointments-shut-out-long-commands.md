@@ -1,4 +1,4 @@
-# Lesser sensors' appointments shut out a valve's long commands (open)
+# Lesser sensors' appointments shut out a valve's long commands (partly fixed)
 
 Found by the mesh tester, a model, on live processes. A line of six sound hops has a valve of priority 0 with commands of 64 bytes (every 2 s, D = 1 s), and three sensors of priority 2 at 20 readings a second.
 In 3 of 8 plants the valve got 0, 1 and 3 of 28 commands, while every reading arrived and nothing was shed. It was marked in time, but as `no_route`, and for as long as the sensors sent. Commands of 5 bytes all arrived. f5a17a5 has it too.
@@ -16,7 +16,7 @@ A command takes its own node's appointments only when it is nearly out of time, 
 **A wrong guess.** The stuck state seemed to be "no run is free at both ends". That cures only half of the seeds. On the rest, `theirs` is unknown or dates from before the load: only an acknowledgement renews it, and none comes.
 What the seeds share is that the sender's calendar has room for only one or two tries. Taking appointments was not enough either. After about four failures the link looks faded, and each command gets one try before it is sent back.
 
-**An attempt, which is not in the product.** In `Descent::send`, a command is shut out if, at a relay, the only way has failed three times running, that neighbour has sent messages within 100 ms, and the calendar has room for at most two tries in a cycle.
+**Fix.** `Descent::is_shut_out`: at a relay, the only way has failed three times running, that neighbour has sent messages within 100 ms, and `Calendar::room_for` finds room for at most two tries in a cycle.
 A command that is not lesser then takes its node's appointments. It also stays, if the node before had no other way. Gateways are as they were.
 
 The valve's promised share from 40 to 140 s, simulated on seeds 1 to 60:
@@ -45,6 +45,5 @@ Swarm seeds 41 to 240 failed three times, all as `not_readmitted`: 72, and 213 a
 **Left in simulation.** Seeds 24 and 83 give the valve 0.82 and 0.74. In 24, a command that has waived the appointments is still held for hundreds of ms without a try.
 Probably the neighbour's only free run begins while the sender's radio is taken by an appointment, which a waiver does not call off. That was not traced further.
 
-The rule draws many seeded runs anew, and the script that found the bug still shows it. So it was left out.
-
-**Test.** `LongCommands.test_known_issue*` in `tests/cases/test_long_commands.py` simulates the plant on 20 seeds.
+**Tests.** `LongCommands` in `tests/cases/test_long_commands.py` simulates the plant on 20 seeds, and fails without the fix. Its `test_known_issue*` pins seed 24.
+`CommandRelay.GivesUpItsAppointmentsForACommandThatTheyShutOut` and `Calendars.CountTheFramesThatACycleHasRoomForAtBothEnds` test the rule.

@@ -61,6 +61,22 @@ TEST_F(Calendars, WithNoTimeInCommonFallBackOnTheSendersOwn) {
     EXPECT_EQ(opening(2).at, at(2));
 }
 
+TEST_F(Calendars, CountTheFramesThatACycleHasRoomForAtBothEnds) {
+    constexpr std::size_t long_body = 100;
+    const int need = 1 + ticks_for(long_body, 22);
+    const auto room = [&] { return calendar.room_for(at(0), to, long_body); };
+    EXPECT_EQ(room(), ticks_per_cycle / need);
+    for (std::uint8_t first = 0; first < ticks_per_cycle; ++first) {
+        for (std::uint8_t free = 0; free < ticks_per_cycle; ++free) {
+            calendar.page(0).receives = ~ticks_of({first, free});
+            ASSERT_EQ(room(), free / need) << int{first};
+        }
+    }
+    calendar.page(0).receives = ticks_of({0, 32});
+    to.prospect.busy = ticks_of({32, 32});
+    EXPECT_EQ(room(), 0);
+}
+
 TEST_F(Calendars, FreeWhatIsLeftOfAnAppointmentThatIsOver) {
     calendar.page(0).receives = ticks_of({0, 10});
     EXPECT_EQ(tick_at(opening(5).at), 10);

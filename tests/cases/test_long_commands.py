@@ -25,17 +25,23 @@ period_ms = 50
 
 
 class LongCommands(ProgramTest):
+    def setUp(self) -> None:
+        super().setUp()
+        (self.scratch / "plant.toml").write_text(f"[radio]\n{RADIO}\n")
+        (self.scratch / "devices.csv").write_text("\n".join(["device,role,x_m,y_m", *DEVICES, ""]))
+        (self.scratch / "flows.csv").write_text("\n".join([COLUMNS, *FLOWS, ""]))
+        (self.scratch / "s.toml").write_text(SCENARIO)
+
     def valves_share(self, seed: int) -> float:
         report = json.loads(self.punctual("sim", self.scratch, self.scratch / "s.toml", f"--seed={seed}", "--json"))
         self.assertEqual(report["broken"], {}, f"seed {seed}")
         return next(float(row["promised_share"]) for row in report["classes"] if row["priority"] == 0)
 
-    @unittest.expectedFailure
-    def test_known_issue_lesser_sensors_do_not_shut_a_valve_out(self) -> None:
-        (self.scratch / "plant.toml").write_text(f"[radio]\n{RADIO}\n")
-        (self.scratch / "devices.csv").write_text("\n".join(["device,role,x_m,y_m", *DEVICES, ""]))
-        (self.scratch / "flows.csv").write_text("\n".join([COLUMNS, *FLOWS, ""]))
-        (self.scratch / "s.toml").write_text(SCENARIO)
+    def test_lesser_sensors_do_not_shut_a_valve_out(self) -> None:
         with ThreadPoolExecutor(JOBS) as pool:
             shares = list(pool.map(self.valves_share, SEEDS))
         self.assertGreaterEqual(min(shares), Q, [round(share, 2) for share in shares])
+
+    @unittest.expectedFailure
+    def test_known_issue_the_valve_keeps_its_share_on_every_line(self) -> None:
+        self.assertGreaterEqual(self.valves_share(24), Q)

@@ -126,6 +126,28 @@ TEST_F(CommandRelay, GivesUpItsOwnAppointmentOnlyForACommandThatIsShortOfTime) {
     EXPECT_EQ(radio.last.at, std::nullopt);
 }
 
+TEST_F(CommandRelay, GivesUpItsAppointmentsForACommandThatTheyShutOut) {
+    offer(relay, valve, 10);
+    Neighbour& next = *topology.neighbours().find(relay);
+    Ticks& receives = radios.calendar().page(0).receives;
+    receives = ticks_of({0, 52});
+    next.took_from_at = now;
+    queue_command(valve, 1s);
+    for (int failures = 0; failures < 3; ++failures) {
+        EXPECT_EQ(send().kind, Step::Kind::held);
+        next.link.on_failure(now - 1ms);
+    }
+    // Its tries had many places.
+    receives = ticks_of({0, 10});
+    EXPECT_EQ(send().kind, Step::Kind::held);
+    // The neighbour may be dead.
+    receives = ticks_of({0, 52});
+    next.took_from_at = now - 1s;
+    EXPECT_EQ(send().kind, Step::Kind::held);
+    next.took_from_at = now;
+    EXPECT_EQ(send().kind, Step::Kind::sent);
+}
+
 TEST_F(CommandRelay, InsistsOnItsOnlyWayFromTheLastStretchOnAndOnBothChannels) {
     offer(relay, valve, 10);
     radios.calendar().page(0).receives = ticks_of({0, 30});

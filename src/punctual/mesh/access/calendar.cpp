@@ -8,6 +8,8 @@ constexpr int approach_ticks = 1;
 /// A sender waits this long for an acknowledgement to begin, and few are longer.
 constexpr std::size_t ack_allowance_bytes = 22;
 
+int ticks_of_try(std::size_t body_bytes) { return approach_ticks + ticks_for(body_bytes, ack_allowance_bytes); }
+
 }  // namespace
 
 Ticks Calendar::used_by_others(std::size_t radio, Channel channel) const {
@@ -34,13 +36,28 @@ Instant Calendar::receives_until(Instant now) const {
     return ticks == 0 ? now : clock_.instant(static_cast<double>(position + ticks)) + 1us;
 }
 
+Ticks Calendar::closed_at(Instant now, const Neighbour& to) const {
+    const bool knows = to.prospect.cycle == clock_.name() && now - 10s < clock_.stale_at();
+    // The receiver need not be free while the sender approaches.
+    return knows ? to.prospect.busy & std::rotr(to.prospect.busy, approach_ticks) : 0;
+}
+
+int Calendar::room_for(Instant now, const Neighbour& to, std::size_t body_bytes) const {
+    const Ticks taken = usually_busy(0) | closed_at(now, to);
+    const int need = ticks_of_try(body_bytes);
+    if (taken == 0) return ticks_per_cycle / need;
+    // Counted from a tick that is taken, no run goes round the end.
+    Ticks starts = starts_of_runs(~std::rotr(taken, std::countr_zero(taken)), need);
+    int frames = 0;
+    for (; starts != 0; ++frames) starts = starts >> std::countr_zero(starts) >> need;
+    return frames;
+}
+
 Calendar::Opening Calendar::opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes,
                                     Waived waived) const {
     const Ticks given_up = waived == Waived::none ? 0 : waived == Waived::all ? ~Ticks{0} : pages_[radio].dispensable;
     Ticks own = (usually_busy(radio) & ~given_up) | (to != nullptr ? used_by_others(radio, to->channel) : 0);
-    const bool knows = to != nullptr && to->prospect.cycle == clock_.name() && now - 10s < clock_.stale_at();
-    // The receiver need not be free while the sender approaches.
-    const Ticks theirs = knows ? to->prospect.busy & std::rotr(to->prospect.busy, approach_ticks) : 0;
+    const Ticks theirs = to != nullptr ? closed_at(now, *to) : 0;
     if ((own | theirs) == 0) return {now};
 
     const double position = clock_.position(now);
@@ -51,7 +68,7 @@ Calendar::Opening Calendar::opening(Instant now, std::size_t radio, const Neighb
             static_cast<std::uint8_t>(std::lround(clock_.position(pages_[radio].done_until) - std::floor(position)));
         own &= ~ticks_of({static_cast<std::uint8_t>(tick), left});
     }
-    const int need = approach_ticks + ticks_for(body_bytes, ack_allowance_bytes);
+    const int need = ticks_of_try(body_bytes);
     Ticks taken = own | theirs;
     if (starts_of_runs(~taken, need) == 0) taken = own;
     // With no room at all, the frame costs an appointment.

@@ -57,8 +57,13 @@ public:
     /// The first from `now` on for a frame of this size. If the two have none in common, it is the sender's own.
     [[nodiscard]] Opening opening(Instant now, std::size_t radio, const Neighbour* to, std::size_t body_bytes,
                                   Waived waived = Waived::none) const;
+    /// How many such frames a cycle has room for, with a device and its neighbour both free as far as it knows.
+    [[nodiscard]] int room_for(Instant now, const Neighbour& to, std::size_t body_bytes) const;
 
 private:
+    /// When a try to this neighbour would find it in an appointment, by its last word.
+    [[nodiscard]] Ticks closed_at(Instant now, const Neighbour& to) const;
+
     CycleClock clock_;
     std::vector<Page> pages_;
 };

@@ -35,10 +35,16 @@ constexpr double unfading_margin_db = 10;
 /// dispensable, and this long before it takes any.
 constexpr Duration gateway_patience = 6ms;
 constexpr Duration longest_gateway_patience = 14ms;
+/// With room for no more tries in a cycle than this, they keep falling at the same places, where the neighbour may
+/// well have appointments. Only an acknowledgement would tell of those.
+constexpr int few_places = 2;
+
+std::size_t frame_bytes(const Message& command) { return bytes_for(usual_header_bits + encoded_bits(command)); }
+
+bool is_sending(Instant now, const Neighbour& next) { return next.took_from_at > now - busy_memory; }
 
 bool answers(Instant now, const Way& way) {
-    const bool only_busy = way.next->took_from_at > now - busy_memory;
-    return !way.is_faded(now) && (only_busy || way.next->link.failures() < dead_end_failures);
+    return !way.is_faded(now) && (is_sending(now, *way.next) || way.next->link.failures() < dead_end_failures);
 }
 
 /// Whether the command would have too little time left after waiting for this way.
@@ -82,8 +88,7 @@ Ways Descent::ways(Instant now, FlowId flow, Address avoid) const {
 std::optional<Radios::Chance> Descent::chance_for(Instant now, Channel channel, const Neighbour& to, const Queued& item,
                                                   Waived waived) const {
     const Instant from = router_.plans() ? std::max(now, to.relays_until) : now;
-    return radios_.chance_for(from, channel, &to, bytes_for(usual_header_bits + encoded_bits(item.message)), true,
-                              waived);
+    return radios_.chance_for(from, channel, &to, frame_bytes(item.message), true, waived);
 }
 
 Ways Descent::timed_ways(Instant now, const Queued& item, Waived waived) const {
@@ -107,11 +112,13 @@ const Way* Descent::choose(Instant now, const Queued& item, const Ways& ways) {
 Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
     const Queued& item = queue_.items()[place];
     const FlowId flow = item.message.flow;
+    const bool lesser = is_lesser(now, item.message);
     Waived waived = Waived::none;
     Ways found = timed_ways(now, item, waived);
-    Neighbour* back = way_back(now, item, found);
+    const bool shut_out = !lesser && is_shut_out(now, item.message, found);
+    if (shut_out) found = timed_ways(now, item, waived = Waived::all);
+    Neighbour* back = way_back(now, item, found, shut_out);
     const Way* way = back == nullptr ? choose(now, item, found) : nullptr;
-    const bool lesser = is_lesser(now, item.message);
     lesser ? void(lesser_.insert(flow)) : void(lesser_.erase(flow));
     const Way* sole = way != nullptr && !lesser ? sole_way(now, found, *way) : nullptr;
     if (sole != nullptr && router_.fits(now, *sole, item.message) && keeps_vigils(*sole->next) &&
@@ -153,6 +160,13 @@ Step Descent::send(Instant now, std::size_t place, const Advert& advert) {
 
 bool Descent::is_lesser(Instant now, const Message& command) const {
     return command.is_spare() || (ration_ != nullptr && ration_->is_lesser(now, command));
+}
+
+bool Descent::is_shut_out(Instant now, const Message& command, const Ways& ways) const {
+    if (topology_.is_root() || ways.empty() || ways.front().visited) return false;
+    const Neighbour& next = *ways.front().next;
+    return next.link.failures() > few_places && is_sending(now, next) && is_only_way(now, ways, next) &&
+           radios_.calendar().room_for(now, next, frame_bytes(command)) <= few_places;
 }
 
 bool Descent::keeps_vigils(const Neighbour& next) const {
@@ -215,7 +229,7 @@ void Descent::pack(Instant now, std::size_t first, const Neighbour& to, const Ra
 }
 
 /// Where a command goes back to, if this node is a dead end for it.
-Neighbour* Descent::way_back(Instant now, const Queued& item, const Ways& ways) {
+Neighbour* Descent::way_back(Instant now, const Queued& item, const Ways& ways, bool shut_out) {
     // Try once first, or a fade that is over would never be noticed.
     const bool goes_on = !ways.empty() && !ways.front().visited &&
                          (item.tries == 0 || std::ranges::any_of(ways, [&](const Way& way) {
@@ -223,7 +237,8 @@ Neighbour* Descent::way_back(Instant now, const Queued& item, const Ways& ways) 
                           }));
     if (goes_on || topology_.is_root()) return nullptr;
     const Downlinks::Route* route = topology_.downlinks().find(item.message.flow);
-    if (route != nullptr && route->came_by_only_way && should_stay(ways, item.message.expires - now)) return nullptr;
+    if (route != nullptr && route->came_by_only_way && (shut_out || should_stay(ways, item.message.expires - now)))
+        return nullptr;
     const std::optional<Address> above = route != nullptr ? route->came_from : item.from;
     Neighbour* back = above ? topology_.neighbours().likeliest(now, *above) : nullptr;
     if (back != nullptr && back->link.signal_chance(now) >= least_signal_chance) return back;

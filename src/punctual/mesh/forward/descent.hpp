@@ -41,12 +41,15 @@ private:
     [[nodiscard]] Ways timed_ways(Instant now, const Queued& item, Waived waived) const;
     [[nodiscard]] Outlook outlook(Instant now, const Ways& ways) const;
     const Way* choose(Instant now, const Queued& item, const Ways& ways);
+    /// Whether appointments keep the command from the only way: the neighbour is alive, the cycle has hardly any room
+    /// for a try, and more have failed than it has room for. Then it takes this node's appointments.
+    [[nodiscard]] bool is_shut_out(Instant now, const Message& command, const Ways& ways) const;
     /// As far as this node can tell from the flows that it sends there.
     [[nodiscard]] bool keeps_vigils(const Neighbour& next) const;
     Step insist(Instant now, std::size_t place, const Advert& advert, const Way& way);
     Step transmit(Instant now, std::size_t first, const Neighbour& to, Channel channel, const Radios::Chance& chance,
                   Waived waived, Packet packet);
-    Neighbour* way_back(Instant now, const Queued& item, const Ways& ways);
+    Neighbour* way_back(Instant now, const Queued& item, const Ways& ways, bool shut_out);
     bool would_join(Instant now, const Queued& item, const Neighbour& to, Waived waived);
     void pack(Instant now, std::size_t first, const Neighbour& to, const Radios::Chance& chance, Waived waived,
               Packet& packet);
