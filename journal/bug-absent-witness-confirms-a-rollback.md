@@ -6,4 +6,4 @@
 **Cause:** after a clean stop, the word of one whole peer is enough. That peer sees the same whether it was cut off, or one gateway was stopped and the other dead.
 **Fix:** one witness will do only for a start that has taken over its place in the mesh, which is at most 3 s old.
 **Cost:** with one gateway dead, a reboot of another leaves history in doubt until the dead one is back or off the list. The test that forbade that now makes a planned restart.
-**Test:** `Standing.APeerThatWasAway*`.
+**Test:** `APeerThatWasAway.*`, and `RebootBesideADeadGateway.IsWarnedOf*` for the cost. A place [was not enough](bug-quick-rollback-keeps-its-place.md).

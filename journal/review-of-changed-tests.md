@@ -138,3 +138,12 @@ Checked by the tester of that fix, a model. It is not as strict on the old claim
 ## Four seeds of expected failures, in b5be7de
 
 Read by the lead, a model, who did not write that change. Each test needs some seed that shows its bug, and the change drew the old one anew. Only the seeds differ; the limits and the checks of the set-up are the same.
+
+## The history fixes (330dc6c, c6f6a9a)
+
+Checked by their tester, a model, who wrote neither change.
+
+| change | verdict | done |
+|---|---|---|
+| `fail_once_it_is_checked` (330dc6c) | As strict in its assertions. But it gave up the case where the check finds no store, and the new program can't make one | |
+| `Standing.ARestoreCausesNoLossAndALater*` (c6f6a9a) | Weaker. It gave up "with one gateway dead, another's ordinary stop and start leaves history whole", which is [that fix's recorded cost](bug-absent-witness-confirms-a-rollback.md) | `RebootBesideADeadGateway.IsWarnedOf*` has that case: history warns while the dead gateway is away, and is whole, with no loss on record, once it is back |

@@ -247,6 +247,40 @@ TEST(Departures, ThatNewMachinesLearnOfLateAreStillALoss) {
     EXPECT_FALSE(answer.whole);
 }
 
+/// GW-0 and GW-2 are stopped. GW-1 dies later, and is taken off the lists. Both tests leave the same two folders.
+struct RemovedWitness : ::testing::Test {
+    RemovedWitness() {
+        cluster.run_with_readings(2s, 10ms);
+        for (const std::size_t gateway : {0, 2}) cluster.stop(gateway);
+    }
+    Answer without_it() {
+        cluster.remove(1);
+        cluster.known_lives.clear();
+        for (const std::size_t gateway : {0, 2}) cluster.start(gateway);
+        cluster.run_for(10s);
+        return ask_all(cluster);
+    }
+
+    Cluster cluster{3};
+};
+
+TEST_F(RemovedWitness, CostsASoundPlantNothing) {
+    const Answer answer = without_it();
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
+    EXPECT_TRUE(answer.whole);
+}
+
+TEST_F(RemovedWitness, KnownIssueConfirmsAFolderThatWasRolledBack) {
+    const Backup backup{cluster[0].disk, cluster[0].boots};
+    cluster.start(0);
+    cluster.run_for(1s);
+    cluster.run_with_readings(2s, 10ms);
+    restore(cluster, 0, backup);
+    const Answer answer = without_it();
+    EXPECT_LT(answer.serials.size(), cluster.heard.size());
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(answer.whole), "whole");
+}
+
 /// GW-0 runs on after it is taken off the lists. Only it and GW-1 have the last readings: GW-2 is slow to get them.
 struct RemovedButRunning : ::testing::Test {
     RemovedButRunning() {
@@ -365,6 +399,61 @@ TEST_F(Renamings, KnownIssueBackToAFormerNameAreALossIfNoGatewayKnewIt) {
     rename(0, 2);
     rename(1, 0);
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(called_whole(cluster)), "called_whole");
+}
+
+/// GW-0 has left, and GW-1 is renamed to it. GW-3 is late to start.
+struct ReturningName : Renamings {
+    ReturningName() {
+        begin_with(4);
+        cluster.remove(0);
+        cluster.run_with_readings(10s, 10ms);
+        for (const std::size_t gateway : {1, 2, 3}) cluster.stop(gateway);
+        cluster.directory.devices.push_back(all.devices.at(0));
+        cluster.remove(1);
+        replace_machine(cluster, 0);
+        cluster.known_lives.clear();
+        for (const std::size_t gateway : {2, 0}) cluster.start(gateway);
+        cluster.run_with_readings(5s, 10ms);
+    }
+    Answer with_the_late_one() {
+        cluster.run_for(3s);
+        cluster.start(3);
+        cluster.run_for(15s);
+        return ask_all(cluster);
+    }
+};
+
+TEST_F(ReturningName, IsNoLossThoughItIsRestartedBeforeItHasHeardEveryPeer) {
+    for (int count = 0; count < 2; ++count) {
+        restart(cluster, 0);
+        cluster.run_for(3s);
+        EXPECT_FALSE(cluster[0].counters().caught_up);
+    }
+    const Answer answer = with_the_late_one();
+    EXPECT_TRUE(answer.whole);
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
+}
+
+TEST_F(ReturningName, KnownIssueIsALossIfItIsStoppedAndStartedBeforeThen) {
+    back_up(cluster, 0);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(with_the_late_one().whole), "whole");
+}
+
+// To the gateways this is the case above.
+TEST_F(ReturningName, IsALossIfItIsRolledBackToThatStopWithItsOnlyWitness) {
+    for (const std::size_t gateway : {0, 2}) cluster.stop(gateway);
+    const Backup first{cluster[0].disk, cluster[0].boots};
+    const Backup third{cluster[2].disk, cluster[2].boots};
+    for (const std::size_t gateway : {0, 2}) cluster.start(gateway);
+    cluster.run_for(1s);
+    cluster.run_with_readings(2s, 10ms);
+    restore(cluster, 0, first);
+    restore(cluster, 2, third);
+    cluster.known_lives.clear();
+    for (const std::size_t gateway : {0, 2}) cluster.start(gateway);
+    const Answer answer = with_the_late_one();
+    EXPECT_LT(answer.serials.size(), cluster.heard.size());
+    EXPECT_FALSE(answer.whole);
 }
 
 TEST_F(Renamings, LeaveAnOldMachineThatIsStartedAgainUnsureOfLaterRows) {

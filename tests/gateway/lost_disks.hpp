@@ -33,6 +33,17 @@ inline void replace_machine(Cluster& cluster, std::size_t gateway) {
     cluster[gateway].life = 0;
 }
 
+/// As by `punctual restart`.
+inline void restart(Cluster& cluster, std::size_t gateway) {
+    const PlantClock::Reckoning plant_time = cluster[gateway].side->plant_time();
+    cluster.stop(gateway);
+    cluster.start(gateway);
+    cluster.act(gateway, [&](WiredSide& logic, Instant at) {
+        logic.resume(at, true, plant_time);
+        logic.take_over();
+    });
+}
+
 inline wire::HistoryReply reply_of(Cluster& cluster, std::size_t gateway) {
     if (!cluster[gateway].side) return {.gap = "absent"};
     try {

@@ -32,17 +32,85 @@ TEST(Standing, ARestoreCausesNoLossAndALaterPlannedRestartNoDoubt) {
     cluster.run_for(5s);
     EXPECT_EQ(cluster.on_disk(0).size(), cluster.heard.size());
     cluster.power_off(2);
-    const PlantClock::Reckoning plant_time = cluster[0].side->plant_time();
-    cluster.stop(0);
-    cluster.start(0);
-    cluster.act(0, [&](WiredSide& logic, Instant at) { logic.resume(at, true, plant_time); });
+    restart(cluster, 0);
     cluster.run_for(1s);
     EXPECT_TRUE(called_whole(cluster));
 }
 
-TEST(Standing, APeerThatWasAwayDoesNotConfirmAFolderThatWasRolledBack) {
+/// GW-2 is dead, and GW-0 is stopped and started in good order.
+struct RebootBesideADeadGateway : ::testing::Test {
+    RebootBesideADeadGateway() {
+        cluster.run_with_readings(2s, 10ms);
+        cluster.power_off(2);
+        cluster.run_with_readings(2s, 10ms);
+        back_up(cluster, 0);
+    }
+
+    Cluster cluster{3};
+};
+
+TEST_F(RebootBesideADeadGateway, IsWarnedOfOnlyUntilThatOneIsBack) {
+    cluster.run_with_readings(5s, 10ms);
+    EXPECT_FALSE(called_whole(cluster));
+
+    cluster.start(2);
+    cluster.run_for(10s);
+    const Answer answer = ask_all(cluster);
+    EXPECT_TRUE(answer.whole);
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
+    for (const std::size_t gateway : {0, 1, 2}) {
+        EXPECT_TRUE(cluster[gateway].counters().caught_up);
+        EXPECT_EQ(cluster[gateway].counters().possible_losses, 0);
+    }
+}
+
+TEST_F(RebootBesideADeadGateway, KnownIssueWidensTheLossOfALaterCrash) {
+    cluster.run_with_readings(10s, 10ms);
+    const UtcTime between = cluster.utc();
+    cluster.run_with_readings(10s, 10ms);
+    cluster.power_off(0);
+    for (const std::size_t gateway : {0, 2}) cluster.start(gateway);
+    cluster.run_for(10s);
+    const wire::HistoryReply reply =
+        cluster.ask(1, {1, sensor, wire::RowKind::arrival, between - 1s, between, 0, 1000});
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.loss, ""), "both restarted");
+}
+
+// To the gateways this is the case above.
+TEST(Standing, RowsThatTwoRollbacksErasedAreWarnedOfAfterALaterCrash) {
     Cluster cluster(3);
     cluster.run_with_readings(2s, 10ms);
+    const Backup running{cluster[2].disk, cluster[2].boots};
+    cluster.stop(0);
+    const Backup stopped{cluster[0].disk, cluster[0].boots};
+    cluster.partition({1});
+    cluster.start(0);
+    cluster.run_for(5s);
+    for (int count = 0; count < 100; ++count, cluster.run_for(10ms)) cluster.hear(0);
+    const UtcTime erased = cluster.utc();
+    cluster.run_for(500ms);
+    restore(cluster, 0, stopped);
+    restore(cluster, 2, running);
+    cluster.partition({});
+    cluster.known_lives.clear();
+    cluster.start(0);
+    cluster.run_with_readings(10s, 10ms);
+    cluster.power_off(0);
+    for (const std::size_t gateway : {0, 2}) cluster.start(gateway);
+    cluster.run_for(10s);
+    const wire::HistoryReply reply = cluster.ask(1, {1, sensor, wire::RowKind::arrival, erased - 1s, erased, 0, 1000});
+    EXPECT_TRUE(reply.rows.empty());
+    EXPECT_NE(reply.loss, "");
+}
+
+/// The parameter is whether the snapshot is so young that its place in the mesh is still good.
+class APeerThatWasAway : public ::testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Standing, APeerThatWasAway, ::testing::Bool());
+
+TEST_P(APeerThatWasAway, DoesNotConfirmAFolderThatWasRolledBack) {
+    Cluster cluster(3);
+    cluster.run_with_readings(2s, 10ms);
+    const PlantClock::Reckoning plant_time = cluster[0].side->plant_time();
     cluster.stop(0);
     const Backup backup{cluster[0].disk, cluster[0].boots};
     cluster.partition({2, cluster.client()});
@@ -52,6 +120,7 @@ TEST(Standing, APeerThatWasAwayDoesNotConfirmAFolderThatWasRolledBack) {
     cluster.power_off(1);
     restore(cluster, 0, backup);
     cluster.start(0);
+    if (GetParam()) cluster.act(0, [&](WiredSide& logic, Instant at) { logic.resume(at, true, plant_time); });
     cluster.partition({});
     cluster.run_for(5s);
     const Answer answer = ask_all(cluster);

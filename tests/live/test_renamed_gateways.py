@@ -4,6 +4,7 @@ import os
 import shutil
 import socket
 import subprocess
+import time
 import urllib.request
 
 from live_plant import GATEWAYS, LiveTest, eventually
@@ -110,6 +111,23 @@ class RenamedGateways(LiveTest):
         self.run_gateways()
         answer = self.history()
         self.assertEqual(answer.returncode, 0, answer.stderr)
+
+    def test_one_peer_confirms_a_restart_but_not_a_stop_and_a_start(self) -> None:
+        folder, port = self.state / "gateways/GW-1", self.free_port()
+        self.start("air", self.plant, "--folder", self.state / "air")
+        first, _, third = self.run_gateways()
+        self.finish(first, interrupt=True)
+        first = self.start("gateway", folder, f"--metrics={port}")
+        eventually(lambda: has_caught_up(port))
+        self.finish(third, interrupt=True)
+        self.assertIn("kept its place", self.punctual("restart", folder))
+        eventually(lambda: has_caught_up(port))
+
+        self.finish(first, interrupt=True)
+        self.start("gateway", folder, f"--metrics={port}")
+        eventually(lambda: is_one("serving", port))
+        time.sleep(3)
+        self.assertFalse(has_caught_up(port))
 
     def test_a_gateway_that_has_left_keeps_its_rows(self) -> None:
         gateways = self.run_gateways()

@@ -126,7 +126,7 @@ Buffer Gateway::leave(Instant now) const {
                               .mesh = logic_->root.place()});
 }
 
-Gateway::Resumption Gateway::resume(Instant now, ByteView place) {
+Gateway::Resumption Gateway::resume(Instant now, ByteView place, bool takes_over) {
     const std::optional<SavedPlace> saved = from_note<SavedPlace>(place);
     if (!saved || saved->version != SavedPlace::this_version)
         return {.obstacle = "what it left is damaged, or of another release"};
@@ -139,6 +139,7 @@ Gateway::Resumption Gateway::resume(Instant now, ByteView place) {
     if (away > place_life) return {.obstacle = "it was away for too long"};
     logic_->root.resume(now, saved->mesh);
     logic_->wired.resume(now, saved->serving, saved->plant_time);
+    if (takes_over) logic_->wired.take_over();
     return {.away = away};
 }
 

@@ -69,7 +69,8 @@ public:
         std::string obstacle;  ///< Unless this is empty, the place was of no use, and it starts as after a crash.
     };
     /// Takes the place that the last start left, so that devices notice nothing. Call it before any event.
-    Resumption resume(Instant now, ByteView place);
+    /// `takes_over` is whether that start has itself started this one. A snapshot can hold a place too.
+    Resumption resume(Instant now, ByteView place, bool takes_over);
 
     [[nodiscard]] const GatewayCounters& counters() const;
     [[nodiscard]] const Directory& directory() const;

@@ -10,6 +10,7 @@ namespace {
 constexpr const char* doubt_note = "doubt";
 constexpr const char* losses_note = "losses";
 constexpr const char* stop_note = "stopped";
+constexpr const char* stopped_new_note = "stopped-new";
 // A reading reaches its gateway some time after it is sampled, so one that is missing may be older than the newest.
 constexpr Duration longest_travel = 2s;
 constexpr Duration clock_step = 1s;
@@ -63,6 +64,7 @@ Standing::Standing(const GatewayConfig& config, UtcTime started, const Notes& no
         trust_ = Trust::unconfirmed;
         presumed_ = true;
         one_witness_will_do_ = !new_ && !earlier && config.folder == wire::Folder::own;
+        stopped_new_ = find_note<std::uint64_t>(notes, stopped_new_note) == config.boot_count;
     }
     log_.set_note(doubt_note, to_note(doubt_));
 }
@@ -84,6 +86,11 @@ void Standing::set_directory(const Directory& directory) {
     lives_.follow(ring_);
 }
 
+void Standing::take_over() {
+    took_over_ = true;
+    new_ = new_ || stopped_new_;
+}
+
 void Standing::correct_start(UtcTime started) {
     if (met_ && started > started_ + clock_step) {
         // The loss was put on record by a time of day that was behind.
@@ -96,7 +103,10 @@ void Standing::correct_start(UtcTime started) {
 
 void Standing::close(std::uint64_t boot_count) {
     closed_ = true;
-    if (trust_ != Trust::in_doubt && !has_unexplained_life()) log_.set_note(stop_note, to_note(boot_count));
+    if (trust_ == Trust::in_doubt || has_unexplained_life()) return;
+    log_.set_note(stop_note, to_note(boot_count));
+    const bool has_come_back = !departures_.name_of(own_.origin).empty();
+    if (new_ && trust_ == Trust::unconfirmed && has_come_back) log_.set_note(stopped_new_note, to_note(boot_count));
 }
 
 void Standing::describe(Address peer, wire::Offer& offer) {
@@ -166,7 +176,7 @@ void Standing::check_lives(Address from, const wire::Offer& offer) {
     done_with_.insert(from);
     met_whole_ = met_whole_ || offer.trust == Trust::whole;
     met_empty_ = met_empty_ || (offer.trust == Trust::in_doubt && offer.doubt && offer.doubt->from == UtcTime{});
-    if (offer.trust == Trust::whole && knows_a_life && one_witness_will_do_ && resumed_) end_doubt();
+    if (offer.trust == Trust::whole && knows_a_life && one_witness_will_do_ && took_over_) end_doubt();
     conclude();
 }
 

@@ -37,8 +37,8 @@ public:
     /// Call it after the ring's.
     void set_directory(const Directory& directory);
 
-    /// It has taken the place that its last life left a moment ago, so no other life can have come between.
-    void resume() { resumed_ = true; }
+    /// Its last life has itself started this one, so no other can have come between. Call it before any offer.
+    void take_over();
 
     /// Notes that this disk is the whole of a life that ended at `boot_count`.
     void close(std::uint64_t boot_count);
@@ -116,15 +116,17 @@ private:
     DamageLosses damage_losses_;
     /// As far as it knows, this gateway has never run before.
     bool new_;
+    /// Its last life was the first start of a name that had come back, and still awaited a peer when it stopped.
+    bool stopped_new_ = false;
     Trust trust_ = Trust::in_doubt;
     wire::TimeSpan doubt_;
     /// It has been level with nobody, so a peer that tells of another life still puts it in doubt.
     bool presumed_ = false;
-    /// It was whole when it stopped, so one peer that is whole can confirm it if it has resumed.
+    /// It was whole when it stopped, so one peer that is whole can confirm it if it has taken over.
     bool one_witness_will_do_ = false;
     bool met_whole_ = false;  ///< These two are of the peers that it has heard while unconfirmed.
     bool met_empty_ = false;
-    bool resumed_ = false;
+    bool took_over_ = false;
     bool closed_ = false;
     std::set<std::uint64_t> unknown_lives_;  ///< That controllers have named. Every peer is asked about them.
     std::set<std::uint64_t> former_lives_;   ///< Whose batches peers hold, and that may be from before it left.

@@ -279,9 +279,10 @@ bool WiredSide::on_air() const { return parts_->boots.on_air(); }
 
 PlantClock::Reckoning WiredSide::plant_time() const { return parts_->clock.reckoning(); }
 
+void WiredSide::take_over() { parts_->standing.take_over(); }
+
 void WiredSide::resume(Instant now, bool serving, PlantClock::Reckoning plant_time) {
     parts_->boots.resume(now);
-    parts_->standing.resume();
     parts_->clock.resume(plant_time);
     parts_->clients.expect_back(now);
     if (!serving) return;

@@ -70,6 +70,8 @@ public:
     [[nodiscard]] PlantClock::Reckoning plant_time() const;
     /// The last start has only just stopped, so its peers and clients are about to come back.
     void resume(Instant now, bool serving, PlantClock::Reckoning plant_time);
+    /// The last start has itself started this one, so the disk can't have been put back in between.
+    void take_over();
 
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const;

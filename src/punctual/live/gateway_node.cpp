@@ -87,11 +87,11 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
     report_disk();
 }
 
-Gateway::Resumption GatewayNode::begin() {
+Gateway::Resumption GatewayNode::begin(bool takes_over) {
     Gateway::Resumption resumption{.obstacle = "it had not stopped in good order"};
     if (fs::exists(folder_ / place_file)) {
         const std::string text = net::read_file(folder_ / place_file);
-        resumption = gateway_.resume(waker_.clock().now(), Buffer(text.begin(), text.end()));
+        resumption = gateway_.resume(waker_.clock().now(), Buffer(text.begin(), text.end()), takes_over);
     }
     const net::ReservedFile place(folder_ / place_file);
     place.clear();

@@ -23,8 +23,8 @@ public:
                 const client::Access& access, const host::HostClock& clock, net::Connector air,
                 SupervisorLink& supervisor, const SqliteStore::Opening& opening);
 
-    /// Returns how it went with the place that the last start left.
-    Gateway::Resumption begin();
+    /// Returns how it went with the place that the last start left. `takes_over` is whether this is a `restart`.
+    Gateway::Resumption begin(bool takes_over);
     void suffer(const Faults& faults);
     /// Once a second.
     void count(Tally& tally);

@@ -38,10 +38,10 @@ public:
         claim_ = Succession::patiently([this] { return claim_gateway(folder_); });
     }
 
-    [[noreturn]] void run(GatewayNode& node) {
+    [[noreturn]] void run(GatewayNode& node, bool takes_over) {
         Succession::complete();
         try {
-            unreported_ = outcome_of(node.begin());
+            unreported_ = outcome_of(node.begin(takes_over));
         } catch (const std::runtime_error&) {
             // Otherwise the next start would take it for a crash, and doubt the history.
             node.put_away(stop_patience);
@@ -154,7 +154,7 @@ void run_gateway(const GatewaySettings& given) {
                            : client::air_connector(loop, access),
                      supervisor, [&](DiskWriter& writer) { return files.owner.take(writer); });
     if (start) node.suffer(start->faults);
-    life.run(node);
+    life.run(node, takes_over);
 }
 
 }  // namespace punctual::live

@@ -27,7 +27,7 @@ void GatewayNode::start() {
     gateway_.emplace(now(), std::move(config), RootConfig{next_config(), world().plant_key}, ports);
     disk_.attach(*gateway_);
     port_.open(*gateway_);
-    if (!place_.empty() && gateway_->resume(now(), place_).obstacle.empty()) world().network.dial_soon();
+    if (!place_.empty() && gateway_->resume(now(), place_, true).obstacle.empty()) world().network.dial_soon();
 }
 
 void GatewayNode::back_up() {
