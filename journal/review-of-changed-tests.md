@@ -147,3 +147,7 @@ Checked by their tester, a model, who wrote neither change.
 |---|---|---|
 | `fail_once_it_is_checked` (330dc6c) | As strict in its assertions. But it gave up the case where the check finds no store, and the new program can't make one | |
 | `Standing.ARestoreCausesNoLossAndALater*` (c6f6a9a) | Weaker. It gave up "with one gateway dead, another's ordinary stop and start leaves history whole", which is [that fix's recorded cost](bug-absent-witness-confirms-a-rollback.md) | `RebootBesideADeadGateway.IsWarnedOf*` has that case: history warns while the dead gateway is away, and is whole, with no loss on record, once it is back |
+
+## Two tests of standing, in 1874d22
+
+Read by the lead, a model, who did not write that change. `ARestoreCausesNoLossAndALaterPlannedRestartNoDoubt` makes the same restart through a helper, and `APeerThatWasAway` has a second case. Their assertions are the same.
