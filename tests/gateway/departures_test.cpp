@@ -401,6 +401,25 @@ TEST_F(Renamings, KnownIssueBackToAFormerNameAreALossIfNoGatewayKnewIt) {
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(called_whole(cluster)), "called_whole");
 }
 
+TEST_F(Renamings, KnownIssueBackToAFormerNameAreALossAfterARestartBesideANewerGateway) {
+    begin_with(3);
+    rename(0, 3);
+    for (const std::size_t gateway : {1, 2, 3}) cluster.stop(gateway);
+    cluster.directory.devices.push_back(all.devices.at(0));
+    cluster.remove(1);
+    replace_machine(cluster, 0);
+    cluster.known_lives.clear();
+    for (const std::size_t gateway : {3, 0}) cluster.start(gateway);
+    cluster.run_with_readings(5s, 10ms);
+    restart(cluster, 0);
+    cluster.run_for(3s);
+    cluster.start(2);
+    cluster.run_for(15s);
+    const Answer answer = ask_all(cluster);
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answer.whole), "whole");
+}
+
 /// GW-0 has left, and GW-1 is renamed to it. GW-3 is late to start.
 struct ReturningName : Renamings {
     ReturningName() {

@@ -106,6 +106,14 @@ TEST_F(Blame, ADeviceThatDiesAfterItWasHeardAgainIsBlamedItself) {
     EXPECT_THAT(reasons(marks.of[remote[0]]), Each(Not(HasSubstr("has not been heard through another"))));
 }
 
+TEST_F(Blame, ADeviceThatHadBeenSilentForTwoSecondsIsNotBlamedOnALaterLossOfItsGateway) {
+    begin({{60s, {}, event::PowerOff{{device_of(remote[0])}}}, {61950ms, {}, event::PowerOff{{2}}}});
+    simulation->run_for(20s);
+    ASSERT_THAT(marks.of[remote[0]], Not(IsEmpty()));
+    EXPECT_THAT(marks.of[remote[0]], Each(Field(&FlowStatus::cause, testing::Ne(Cause::gateway_lost))));
+    EXPECT_EQ(marks.of[remote[1]].back().cause, Cause::gateway_lost);
+}
+
 TEST_F(Blame, TheLastGatewayIsNotBlamedForTheLossOfTheOthers) {
     begin({{60s, {}, event::PowerOff{{1, 2}}}});
     simulation->run_for(40s);

@@ -19,7 +19,8 @@ const Outage* outage_behind(const Symptom& symptom, const FlowSpec& spec, const 
     const bool known = own != nullptr && before && before->gateway == own->gateway && before->found >= own->from;
     if (symptom.cause == Cause::device_silent) {
         if (own == nullptr || symptom.heard > own->until) return nullptr;
-        const bool fell_with_it = symptom.heard > own->from - notice && symptom.heard < own->from + upheaval;
+        const Instant showed = own->from + shows_after;
+        const bool fell_with_it = symptom.heard > showed - notice && symptom.heard < own->from + upheaval;
         return known || fell_with_it ? own : nullptr;
     }
     if (!is_of_the_path(symptom.cause)) return nullptr;

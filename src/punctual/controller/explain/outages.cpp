@@ -5,8 +5,6 @@ namespace {
 
 // A gateway that is back by then has only stalled. Devices don't leave it, and it explains no later mark.
 constexpr Duration stall = 250ms;
-// An outage shows this long after it began, at most.
-constexpr Duration shows_after = 400ms;
 // A device that spreads its messages over two gateways uses each this often.
 constexpr Duration shared_use = 1500ms;
 

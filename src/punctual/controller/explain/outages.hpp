@@ -9,6 +9,9 @@
 
 namespace punctual::control {
 
+/// An outage shows this long after it began, at most.
+inline constexpr Duration shows_after = 400ms;
+
 /// A time for which a gateway carried nothing, through a fault of its own.
 struct Outage {
     Address gateway{};
