@@ -17,6 +17,7 @@ constexpr int any_number = 4;
 struct WindowLog final : Radio {
     void open_window(const ReceiveWindow& window) override { windows.push_back(window); }
     void listen(Channel /*channel*/) override {}
+    void load_windows(const WindowTable& /*table*/) override {}
     void set_overhearing(bool /*all_frames*/) override {}
     void join_group(std::optional<Address> /*group*/) override {}
     void load_ack(const AckBody& /*body*/, float /*power_dbm*/) override {}

@@ -68,6 +68,7 @@ private:
         ToyRadio(Rig& owner, Address node, std::size_t place) : rig(owner), address(node), index(place) {}
         void listen(Channel channel) override { listens = channel; }
         void open_window(const ReceiveWindow& window) override;
+        void load_windows(const WindowTable& /*table*/) override {}
         void set_overhearing(bool /*all_frames*/) override {}
         void join_group(std::optional<Address> /*group*/) override {}
         void load_ack(const AckBody& body, float /*power_dbm*/) override { ack = body; }

@@ -40,6 +40,10 @@ void Transceiver::open_window(const ReceiveWindow& window) {
     on_window_timer();
 }
 
+void Transceiver::load_windows(const WindowTable& table) {
+    check(table.windows.empty(), "the simulated radio does not run tables of windows yet");
+}
+
 void Transceiver::set_overhearing(bool all_frames) {
     if (powered_) ether_.receivers.filter(id_).overhears = all_frames;
 }

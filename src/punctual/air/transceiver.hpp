@@ -34,6 +34,7 @@ public:
 
     void listen(Channel channel) override;
     void open_window(const ReceiveWindow& window) override;
+    void load_windows(const WindowTable& table) override;
     void set_overhearing(bool all_frames) override;
     void join_group(std::optional<Address> group) override;
     void load_ack(const AckBody& body, float power_dbm) override;

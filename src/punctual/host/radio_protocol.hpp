@@ -52,7 +52,7 @@ struct MeasureEnergy {
 struct RadioCommand {
     std::uint8_t radio = 0;
     std::variant<Listen, SetOverhearing, JoinGroup, LoadAck, LoadKey, Transmission, Cancel, MeasureEnergy,
-                 ReceiveWindow>
+                 ReceiveWindow, WindowTable>
         what;
     static auto fields(auto& self) { return std::tie(self.radio, self.what); }
 };
@@ -133,6 +133,22 @@ struct Fields<ReceiveWindow> {
     static auto of(auto& self) {
         auto& [channel, from, length, id] = self;
         return std::tie(channel, from, length, id);
+    }
+};
+
+template <>
+struct Fields<WindowTable::Window> {
+    static auto of(auto& self) {
+        auto& [channel, offset, length] = self;
+        return std::tie(channel, offset, length);
+    }
+};
+
+template <>
+struct Fields<WindowTable> {
+    static auto of(auto& self) {
+        auto& [from, period, windows] = self;
+        return std::tie(from, period, windows);
     }
 };
 

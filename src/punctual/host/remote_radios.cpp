@@ -14,6 +14,7 @@ public:
     void set_overhearing(bool all_frames) override { set(overhearing_, {all_frames}); }
     void join_group(std::optional<Address> group) override { set(group_, {group}); }
     void load_key(const Key& key) override { set(key_, {key}); }
+    void load_windows(const WindowTable& table) override { set(table_, table); }
     void measure_energy(Channel channel) override { set(measuring_, {channel}); }
     void cancel() override { set(cancel_, {}); }
 
@@ -32,7 +33,12 @@ public:
 
     void restore() {
         const auto again = [this](const auto&... kept) { (..., (kept ? forward(*kept) : void())); };
-        again(key_, ack_, overhearing_, group_, listen_, measuring_, transmission_, cancel_);
+        again(key_, ack_, overhearing_, group_, listen_, table_, measuring_, transmission_, cancel_);
+    }
+
+    /// A table runs on the radio's clock, which drifts from the host's, so each new reading of that clock moves it.
+    void realign_table() {
+        if (table_ && !table_->windows.empty()) forward(*table_);
     }
 
     /// Whether a transmission was under way.
@@ -57,6 +63,12 @@ private:
             if (command.seal) command.seal->stamp_base = owner_.on_radio_clock(command.seal->stamp_base);
         } else if constexpr (std::is_same_v<Command, ReceiveWindow>) {
             command.from = owner_.on_radio_clock(command.from);
+        } else if constexpr (std::is_same_v<Command, WindowTable>) {
+            if (!owner_.waker_.clock().shared_with_radio() && command.period > 0ns) {
+                // Only recent instants translate well. The last period is kept, since its window may be under way.
+                const std::int64_t current = command.period_at(owner_.waker_.clock().now());
+                command.from = owner_.on_radio_clock(command.period_start(std::max<std::int64_t>(current - 1, 0)));
+            }
         }
         send<ToRadio>(*owner_.dialer_.link(), RadioCommand{index_, std::move(command)});
     }
@@ -68,6 +80,7 @@ private:
     std::optional<JoinGroup> group_;
     std::optional<LoadAck> ack_;
     std::optional<LoadKey> key_;
+    std::optional<WindowTable> table_;
     std::optional<MeasureEnergy> measuring_;
     std::optional<Transmission> transmission_;
     std::optional<Cancel> cancel_;
@@ -130,7 +143,8 @@ void RemoteRadios::on_message(ByteView bytes) {
 
 void RemoteRadios::on_beat(const ClockBeat& beat) {
     radio_clock_.on_beat(waker_.clock().now(), beat);
-    if (!usable_) begin();
+    if (!usable_) return begin();
+    for (const auto& proxy : proxies_) proxy->realign_table();
 }
 
 void RemoteRadios::on_event(const RadioEvent& event) {

@@ -193,7 +193,8 @@ void AirServer::obey(Host& host, const host::RadioCommand& command) {
                           [&](const Transmission& transmission) { radio.transmit(transmission); },
                           [&](const host::Cancel& /*order*/) { radio.cancel(); },
                           [&](const host::MeasureEnergy& order) { radio.measure_energy(order.channel); },
-                          [&](const ReceiveWindow& window) { radio.open_window(window); }},
+                          [&](const ReceiveWindow& window) { radio.open_window(window); },
+                          [&](const WindowTable& table) { radio.load_windows(table); }},
                command.what);
     if (!std::holds_alternative<host::Cancel>(command.what) && !std::holds_alternative<ReceiveWindow>(command.what)) {
         host.standing.insert_or_assign({command.radio, command.what.index()}, command);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -106,6 +107,34 @@ struct ReceiveWindow {
     std::uint8_t id = 0;  ///< The host's own, to know a failure by.
 };
 
+inline constexpr std::size_t most_repeating_windows = 64;
+inline constexpr Duration shortest_table_period = 1ms;
+
+/// Receive windows that repeat without end, so that a host need not wake for each.
+struct WindowTable {
+    struct Window {
+        Channel channel = 11;
+        Duration offset{};  ///< From each period's start: at least 0, and under one period.
+        Duration length{};  ///< It may overlap the next window, and reach into the next period.
+    };
+
+    /// When period 0 starts. It may be in the past, or up to `furthest_order` ahead. No window comes before it.
+    Instant from;
+    /// From `shortest_table_period` to `furthest_order`. It is finer than a Duration because its error adds up:
+    /// 1 us in 33 ms would be 30 ppm.
+    std::chrono::nanoseconds period{};
+    /// Sorted by offset, and at most `most_repeating_windows`. With none there is no table, and the rest is ignored.
+    std::vector<Window> windows;
+
+    [[nodiscard]] Instant period_start(std::int64_t count) const {
+        return from + std::chrono::floor<Duration>(count * period);
+    }
+    /// The last period that has started by `time`, or 0 if none has.
+    [[nodiscard]] std::int64_t period_at(Instant time) const {
+        return std::max<std::int64_t>((time - from + 1us - 1ns) / period, 0);
+    }
+};
+
 struct WindowFailure {
     enum class Cause : std::uint8_t {
         too_late,  ///< The order reached the radio after `from`.
@@ -147,6 +176,18 @@ public:
     virtual void listen(Channel channel) = 0;
     /// Windows may be given in any order, and at any time. Only a failure is answered, by `on_window_failed`.
     virtual void open_window(const ReceiveWindow& window) = 0;
+    /// Replaces the last table when the order reaches the radio, and is never answered. Each of the table's windows
+    /// then acts as if `open_window` had ordered it in time. Between windows the radio is on its `listen` channel, or
+    /// deaf if it has none.
+    ///
+    /// - A load leaves the open window open and drops no frame that is being received. If it comes after the turn for
+    ///   one of its windows, that one opens for what is left of it, unless the last table had opened it already. So a
+    ///   host may load a shifted table at any moment, and loses no window that both tables have.
+    /// - Single windows work beside the table, which takes none of their `most_pending_windows` places. The window that
+    ///   turns later ends the other, which does not resume. If both turn at once, the single one has the radio.
+    /// - `listen` ends the open window and leaves the table running.
+    /// - The table runs on while the host is paused. A loss of power clears it.
+    virtual void load_windows(const WindowTable& table) = 0;
     virtual void set_overhearing(bool all_frames) = 0;
     virtual void join_group(std::optional<Address> group) = 0;
     /// What later acknowledgements carry, and their power. An empty body gives the 5-byte form.

@@ -11,6 +11,7 @@ public:
 
     void listen(Channel channel) override { radio_.listen(channel); }
     void open_window(const ReceiveWindow& window) override { radio_.open_window(window); }
+    void load_windows(const WindowTable& table) override { radio_.load_windows(table); }
     void set_overhearing(bool all_frames) override { radio_.set_overhearing(all_frames); }
     void join_group(std::optional<Address> group) override { radio_.join_group(group); }
     void load_ack(const AckBody& body, float power_dbm) override { radio_.load_ack(body, power_dbm); }
