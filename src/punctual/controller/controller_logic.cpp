@@ -11,8 +11,6 @@
 namespace punctual {
 namespace {
 
-// Claims go to a majority of the gateways, which meets that of any controller that promises, and to this many at least.
-constexpr std::size_t least_copies = 3;
 // A listener may answer each notice with a call that makes another, as a retry does. After so many rounds of that, the
 // rest wait, so that the driver reads its links, and a simulator's time moves on.
 constexpr int rounds_at_once = 4;
@@ -21,14 +19,6 @@ constexpr Duration rest_between_rounds = 1ms;
 constexpr Duration blocking = 1ms;
 // After a break, the gateways' answers come one after another.
 constexpr Duration all_answer_within = 1s;
-
-template <class Message>
-void send_dated(control::Surroundings& around, std::size_t copies, Message& message) {
-    for (const LinkId link : around.gateways.choose(around.now, copies)) {
-        message.sent_after = around.gateways.find(link)->clock.earliest_there(around.now);
-        around.gateways.send(link, message);
-    }
-}
 
 void keep_old_pair(control::Flow& flow, FlowSpec& wanted, std::string obstacle) {
     if (obstacle.empty()) return;
@@ -65,13 +55,13 @@ void Controller::Logic::advance(Instant now) {
     flows.review_due();
     around.thawing = false;
     if (next_beat_ <= around.now) beat();
-    if (around.claim_is_new) send_claims(gather_claims());
+    claims_.send_urgent();
     if (std::exchange(reviewed_takeover_, around.took_over) != around.took_over) flows.review_all();
     if (checkpoints.due() <= around.now) checkpoints.send();
 }
 
 Instant Controller::Logic::next_wakeup() const {
-    if (!being_told_.empty() || !answers_.empty() || around.claim_is_new || reviewed_takeover_ != around.took_over)
+    if (!being_told_.empty() || !answers_.empty() || claims_.urgent() || reviewed_takeover_ != around.took_over)
         return around.now;
     const Instant next_round = around.notices.empty() ? never : std::max(around.now, rest_until_);
     return std::min({next_round, next_beat_, next_gateway_review_, flows.next_review(), checkpoints.due()});
@@ -142,16 +132,8 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
 }
 
 void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Claims& claims) {
-    // A controller takes even an old claim as a reason to hold back.
-    if (around.observer() && !claim_order_.is_news(around.now, claims)) return;
-    around.others.on_claims(around.now, claims.instance);
     if (!around.observer()) last_words_.on_claims(around.now, claims);
-    for (const wire::Claim& claim : claims.claims) {
-        if (control::ValveFlow* found = flows.find_valve(claim.flow)) {
-            found->on_claim(claims.controller, claim);
-            flows.review(*found);
-        }
-    }
+    claims_.on_claims(claims);
 }
 
 void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Statuses& statuses) {
@@ -298,7 +280,7 @@ void Controller::Logic::beat() {
     if (around.observer()) return;
     const bool is_back = watch_majority();
     if (around.others.review(around.now, majority_since_)) flows.review_all();
-    std::vector<wire::Claim> valves = gather_claims();
+    std::vector<wire::Claim> valves = claims_.gather();
     const bool has_valve = !valves.empty();
     const bool primary = around.config.role == ControllerRole::primary;
     // If it still has a valve, either nobody has stood in for it, or it will have to take that valve again.
@@ -309,7 +291,7 @@ void Controller::Logic::beat() {
         around.notes.take_over(around.time_of_day(around.now));
         restate_statuses(valves);
     }
-    send_claims(std::move(valves));
+    claims_.send(std::move(valves));
     checkpoints.send();
     around.grants.flush(around.gateways);
     send_statuses();
@@ -356,7 +338,7 @@ void Controller::Logic::send_statuses() {
         stated.budget_left = static_cast<std::uint16_t>(now.budget_left);
         stated.in_charge = now.in_charge;
     }
-    if (!statuses.flows.empty()) send_dated(around, 2, statuses);
+    if (!statuses.flows.empty()) around.gateways.send_dated(around.now, 2, statuses);
 }
 
 FlowStatus Controller::Logic::status(FlowId id) const {
@@ -369,28 +351,6 @@ FlowStatus Controller::Logic::status(FlowId id) const {
     }
     if (mirror_ && flow(id).is_open()) return mirror_->shown(std::move(status));
     return status;
-}
-
-std::vector<wire::Claim> Controller::Logic::gather_claims() {
-    around.claim_is_new = false;
-    std::vector<wire::Claim> valves;
-    for (control::ValveFlow* each : flows.valves()) {
-        if (const auto claim = each->claim()) {
-            valves.push_back(*claim);
-        } else if (each->is_open()) {
-            // Whether it may be taken also depends on the gateways, which are no event of the flow's.
-            flows.review(*each);
-        }
-    }
-    return valves;
-}
-
-void Controller::Logic::send_claims(std::vector<wire::Claim> valves) {
-    wire::Claims claims{around.config.name, std::move(valves), around.config.instance, ++claims_sent_};
-    claims.keeper = around.keeper;
-    claims.written = around.notes.statuses_on_their_way();
-    // Even with no valve, they show that this controller runs.
-    send_dated(around, std::max(least_copies, around.gateways.majority()), claims);
 }
 
 void Controller::Logic::restate_statuses(const std::vector<wire::Claim>& valves) {

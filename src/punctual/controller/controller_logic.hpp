@@ -3,11 +3,11 @@
 #include <deque>
 
 #include "punctual/controller/delivery/reading_flow.hpp"
-#include "punctual/controller/explain/hearsay.hpp"
 #include "punctual/controller/flow_table.hpp"
 #include "punctual/controller/history/history_reader.hpp"
 #include "punctual/controller/history/last_words.hpp"
 #include "punctual/controller/standby/checkpoint_writer.hpp"
+#include "punctual/controller/standby/claim_exchange.hpp"
 
 namespace punctual {
 
@@ -66,8 +66,6 @@ private:
     void send_statuses();
     /// Returns true if a majority of the gateways has just begun to answer.
     bool watch_majority();
-    std::vector<wire::Claim> gather_claims();
-    void send_claims(std::vector<wire::Claim> valves);
     void restate_statuses(const std::vector<wire::Claim>& valves);
     void finish_round();
     /// Returns false, having called nobody, for a reading that has expired.
@@ -80,9 +78,8 @@ private:
     Instant next_beat_;
     Instant next_culprit_review_ = control::long_ago;
     std::optional<control::Mirror> mirror_;
-    control::ClaimOrder claim_order_;
+    control::ClaimExchange claims_{around, flows};
     control::LastWords last_words_;
-    std::uint64_t claims_sent_ = 0;
     std::ptrdiff_t answering_ = 0;  ///< Gateways, at the last beat.
     std::ptrdiff_t answering_while_listening_ = 0;
     Instant majority_since_ = never;  ///< Since when one has answered at every beat.

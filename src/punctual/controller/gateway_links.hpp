@@ -117,6 +117,14 @@ public:
         const ByteView bytes = encode_message<wire::ToGateway>(buffer_, message);
         for (const LinkId link : links) wire_.send(link, bytes);
     }
+    /// To `copies` gateways, taken in turn, each with its own clock's reading in `sent_after`.
+    template <class Message>
+    void send_dated(Instant now, std::size_t copies, Message& message) {
+        for (const LinkId link : choose(now, copies)) {
+            message.sent_after = find(link)->clock.earliest_there(now);
+            send(link, message);
+        }
+    }
 
 private:
     void remove(LinkId link);

@@ -34,32 +34,7 @@ void WiredSide::Parts::on_peer_link(Instant now, LinkId link, Address peer) {
     for (auto& blocks : serial_blocks.all()) {
         if (!blocks.empty()) to_peers.send(link, wire::SerialBlocks{std::move(blocks)});
     }
-    share_checkpoints(peer);
-}
-
-void WiredSide::Parts::share_checkpoints(Address peer) {
-    for (auto& list : checkpoints.all()) {
-        if (!list.empty()) ring.send(peer, wire::Checkpoints{std::move(list)});
-    }
-    std::visit([&](const auto& word) { ring.send(peer, word); }, custodian.word());
-}
-
-void WiredSide::Parts::on_peer_checkpoints(Instant now, wire::Checkpoints& theirs) {
-    std::erase_if(theirs.checkpoints,
-                  [this](const wire::Checkpoint& each) { return !checkpoints.keep_if_later(each); });
-    if (!theirs.checkpoints.empty()) clients.share(now, theirs);
-}
-
-void WiredSide::Parts::on_custody(Instant now, Address peer, const Custodian::Word& theirs) {
-    if (!custodian.on_told(peer, theirs, directory.directory())) return;
-    // The disk must not call itself whole before it has them.
-    checkpoints.save_all();
-    tell_custody(now);
-}
-
-void WiredSide::Parts::tell_custody(Instant now) {
-    for (const Ring::Member& member : ring.others()) share_checkpoints(member.address);
-    clients.share(now, custodian.custody());
+    checkpoints.on_peer_link(peer);
 }
 
 bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, wire::ToPeer& message) {
@@ -90,16 +65,9 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                            ports.mesh.learn_serial(block.flow, block.next_serial);
                        }
                    },
-                   [&](wire::Checkpoints& theirs) { on_peer_checkpoints(now, theirs); },
-                   [&](const wire::Custody& theirs) { on_custody(now, peer, theirs); },
-                   [&](const wire::FirstStart& theirs) { on_custody(now, peer, theirs); },
-                   [&](const wire::FormerCustody& theirs) { on_custody(now, peer, theirs); },
+                   [&](CheckpointPeerMessage auto& theirs) { checkpoints.on_peer(now, peer, theirs); },
                    [&](const wire::BootCounts& news) {
-                       const auto earlier = [this](const wire::BootCount& boot) {
-                           return boot.node == config.address && boot.life != config.life;
-                       };
-                       if (std::ranges::any_of(news.counts, earlier) && custodian.on_earlier_life()) tell_custody(now);
-                       custodian.on_met();
+                       checkpoints.on_boot_counts(now, news);
                        boots.on_counts(now, peer, news);
                    },
                    [&](const wire::Revoked& revoked) { on_revoked(now, peer, revoked); },

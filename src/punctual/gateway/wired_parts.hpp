@@ -3,8 +3,8 @@
 #include <map>
 
 #include "punctual/gateway/boot_keeper.hpp"
+#include "punctual/gateway/checkpoint_keeper.hpp"
 #include "punctual/gateway/clients.hpp"
-#include "punctual/gateway/custodian.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/flow_notes.hpp"
 #include "punctual/gateway/grant_book.hpp"
@@ -39,11 +39,6 @@ struct WiredSide::Parts {
     [[nodiscard]] std::string obstacle(Instant now) const;
 
     void on_peer_link(Instant now, LinkId link, Address peer);
-    /// Sends the peer all that this gateway keeps.
-    void share_checkpoints(Address peer);
-    void on_peer_checkpoints(Instant now, wire::Checkpoints& theirs);
-    void on_custody(Instant now, Address peer, const Custodian::Word& theirs);
-    void tell_custody(Instant now);
     /// Returns false if the message makes no sense.
     bool on_peer_message(Instant now, LinkId link, Address peer, wire::ToPeer& message);
 
@@ -56,7 +51,6 @@ struct WiredSide::Parts {
     /// Returns false if the client has no right to ask this.
     bool on_client_message(Instant now, Clients::Client& client, const wire::ToGateway& message);
     void on_hello(Instant now, Clients::Client& client, const wire::Hello& hello);
-    void give_checkpoints(Clients::Client& client);
     void on_command(Instant now, const wire::Command& command);
     void send_pulse(Instant now, const Clients::Client& client, const std::string& not_ready);
 
@@ -71,15 +65,14 @@ struct WiredSide::Parts {
     DirectoryKeeper directory;
     Revocations revocations;
     FlowNotes serial_blocks;
-    FlowNotes checkpoints;
     Ring ring;
-    Custodian custodian;
     BootKeeper boots;
     PlantClock clock;
     Standing standing;
     Replicator replicator;
     Repair repair;
     Clients clients;
+    CheckpointKeeper checkpoints;
     GrantBook grants{ports.mesh};
     Serving serving;
 

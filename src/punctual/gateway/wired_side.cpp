@@ -21,22 +21,21 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       directory(std::exchange(config.directory, {}), notes_at_start, log),
       revocations(config.folder, notes_at_start, log),
       serial_blocks("serials/", notes_at_start, log),
-      checkpoints(checkpoint_notes, notes_at_start, log),
       ring(config.address, to_peers),
-      custodian(config, directory.directory(), notes_at_start, log, ring),
       boots(now, config, notes_at_start, log, ring, ports.mesh),
       clock(now, ports.wall_clock, config.clock_ppm),
       standing(config, clock.utc(now), notes_at_start, log, ring),
       replicator(config, log, ring, to_peers, clock, ports.drops, counters, std::bind_front(&Parts::on_safe, this)),
       repair(config, log, ring, standing, clock, counters),
       clients(to_clients, ports.drops),
+      checkpoints(config, notes_at_start, {log, directory, serial_blocks, ring, clients, to_clients}),
       started_at(now),
       tick_at(now),
       share_at(now) {
     notes_at_start.clear();
     ring.set_directory(directory.directory());
     standing.set_directory(directory.directory());
-    custodian.set_directory(directory.directory());
+    checkpoints.on_directory(now);
     revocations.settle(ring);
     ports.mesh.set_directory(directory.directory());
     for (const auto& blocks : serial_blocks.all()) {
@@ -65,9 +64,8 @@ void WiredSide::Parts::tick(Instant now) {
     scrubber.tick(now);
     repair.tick(now);
     boots.tick(now);
-    custodian.tick();
     serial_blocks.save_some();
-    checkpoints.save_some();
+    checkpoints.tick();
     if (now >= share_at) share_blocks(now);
 
     for (const LinkId link : clients.take_expired(now)) {
@@ -144,10 +142,6 @@ void WiredSide::Parts::spread_directory(Instant now) {
     }
     ring.set_directory(newer);
     standing.set_directory(newer);
-    if (custodian.set_directory(newer)) {
-        checkpoints.save_all();
-        clients.share(now, custodian.custody());
-    }
     for (const auto& [link, peer] : peer_links) ring.on_link_up(now, link, peer);
     // Boot counts and blocks of serials are told only as a link comes up.
     for (const LinkId link : ignored) {
@@ -157,7 +151,7 @@ void WiredSide::Parts::spread_directory(Instant now) {
     ring.send_to_all(directory.stamp());
     // A gateway that was not listed until now has been ignored, and may have ignored this one.
     ring.send_to_all(revocations.all());
-    for (const Ring::Member& member : ring.others()) share_checkpoints(member.address);
+    checkpoints.on_directory(now);
 }
 
 void WiredSide::Parts::confirm_directory() {
@@ -265,7 +259,7 @@ void WiredSide::follow(Instant now, const Directory& given) {
 void WiredSide::close_disk(Instant now, std::uint64_t boot_count) {
     parts_->boots.close();
     parts_->serial_blocks.save_all();
-    parts_->checkpoints.save_all();
+    parts_->checkpoints.close();
     parts_->standing.close(boot_count);
     parts_->log.close();
     parts_->advance(now);

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "punctual/gateway/clients.hpp"
+#include "punctual/gateway/custodian.hpp"
+#include "punctual/gateway/directory_keeper.hpp"
+#include "punctual/gateway/flow_notes.hpp"
+
+namespace punctual {
+
+/// A gateway's part in checkpoints: it keeps and confirms them, and gives them to its clients and its peers.
+class CheckpointKeeper {
+public:
+    /// The parts of the gateway that it works with.
+    struct Neighbours {
+        BatchLog& log;
+        const DirectoryKeeper& directory;
+        const FlowNotes& serial_blocks;
+        Ring& ring;
+        Clients& clients;
+        Outlet<wire::ToController>& to_clients;
+    };
+
+    CheckpointKeeper(const GatewayConfig& config, const Notes& notes, const Neighbours& neighbours);
+
+    /// Call it once the ring has the directory.
+    void on_directory(Instant now);
+    void tick();
+    /// The disk is about to be closed.
+    void close();
+
+    void on_hello(Clients::Client& client);
+    /// Call it before each message of a client is handled.
+    void on_heard(Clients::Client& client);
+    void on_request(Instant now, Clients::Client& client, const wire::Checkpoints& news);
+    void on_request(Instant now, Clients::Client& client, const wire::CheckpointsKept& kept);
+    static void on_request(Instant now, Clients::Client& client, const wire::CheckpointsWithheld& word);
+
+    void on_peer_link(Address peer);
+    void on_boot_counts(Instant now, const wire::BootCounts& news);
+    void on_peer(Instant now, Address peer, wire::Checkpoints& theirs);
+    void on_peer(Instant now, Address peer, const Custodian::Word& theirs);
+
+private:
+    void tell_custody(Instant now);
+
+    const GatewayConfig& config_;
+    Neighbours gateway_;
+    FlowNotes kept_;
+    Custodian custodian_;
+};
+
+/// The messages that are a CheckpointKeeper's, from clients and from peers.
+template <class Message>
+concept CheckpointRequest = requires(CheckpointKeeper& keeper, Clients::Client& client, const Message& message) {
+    keeper.on_request(Instant{}, client, message);
+};
+template <class Message>
+concept CheckpointPeerMessage = requires(CheckpointKeeper& keeper, Message& message) {
+    keeper.on_peer(Instant{}, Address{}, message);
+};
+
+}  // namespace punctual
