@@ -200,6 +200,9 @@ public:
     /// Answered by `on_energy`. Not while a transmission is under way. One that is ordered meanwhile waits for
     /// the answer, even if it is timed.
     virtual void measure_energy(Channel channel) = 0;
+    /// The most by which, just now, a timed frame's first bit can be earlier than `Transmission::at`, and a received
+    /// frame's first bit later than `Reception::started_at`. It is zero for a host that shares its radio's clock.
+    [[nodiscard]] virtual Duration time_doubt() const { return {}; }
 };
 
 /// What a driver calls on a device or gateway. `radio` counts the host's radios from 0. `now` never goes back.
