@@ -1,0 +1,37 @@
+#pragma once
+
+#include "punctual/core/few.hpp"
+#include "punctual/core/flow.hpp"
+#include "punctual/mesh/frame/bits.hpp"
+
+namespace punctual::mesh {
+
+/// The most that a parcel may take in a frame, so that it fits any frame by itself.
+inline constexpr std::size_t most_parcel_bytes = 108;
+/// A plan leaves room for one of this size between each device and its parent, both ways.
+inline constexpr std::size_t small_parcel_bytes = 40;
+inline constexpr std::size_t most_route_hops = 40;
+
+/// What a device and the gateways tell each other about the mesh: a survey, a part of a plan, a request, a grant.
+/// Relays can't read it. It may be lost, repeated, overtaken or held up for any time.
+struct Parcel {
+    Direction direction = Direction::up;
+    Address device{};  ///< Its sender going up, and its receiver going down.
+    /// Going down, the relays that it has still to reach, with the next one last.
+    Few<Address, most_route_hops> route;
+    std::uint8_t hops = 0;  ///< Going up, how many it has made. One that exceeds `most_route_hops` is dropped.
+    Bytes<most_parcel_bytes> sealed;  ///< Under the device's own key.
+
+    [[nodiscard]] Address next_hop_down() const { return route.empty() ? device : route.back(); }
+    bool operator==(const Parcel&) const = default;
+};
+
+std::size_t encoded_bits(const Parcel& parcel);
+/// The most `sealed` bytes that leave a parcel with such a route within `parcel_bytes`.
+std::size_t sealed_room(std::size_t route_hops, std::size_t parcel_bytes = most_parcel_bytes);
+
+void put_parcel(BitWriter& out, const Parcel& parcel);
+/// False if it is malformed.
+bool take_parcel(BitReader& in, Parcel& parcel);
+
+}  // namespace punctual::mesh

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+
+#include "punctual/core/crypto.hpp"
+#include "punctual/mesh/frame/parcel.hpp"
+#include "punctual/mesh/plan/plan.hpp"
+
+namespace punctual::mesh {
+
+/// A node's part of a plan, with what it takes to follow it.
+struct Assignment {
+    NodePlan plan;
+    /// The start of a cycle. If that has passed, the plan starts at once.
+    NetworkTime starts_at;
+    /// Tags the plan's frames. Only listed devices are given a plan, so a new one shuts a revoked device out.
+    Key hop_key{};
+};
+
+/// What a beacon's sender says of its own clock, under the hop key: see link/hop_guard.hpp.
+using ClockStatement = Bytes<11>;
+
+/// The data plane, as the rest of a node sees it: beacons, joining, and the delivery of plans.
+class PlanRunner {
+public:
+    virtual ~PlanRunner() = default;
+
+    /// Call it after each correction. Without the time, nothing is sent or received in slots, and the plan is kept.
+    virtual void set_time(Instant now, const std::optional<ClockMapping>& time) = 0;
+    /// The active plan runs until this one starts. It replaces any other that is pending.
+    virtual void adopt(Instant now, Assignment assignment) = 0;
+    /// Forgets both plans. Their network time has ended.
+    virtual void abandon(Instant now) = 0;
+    [[nodiscard]] virtual const NodePlan* active() const = 0;
+    /// When a planned link up last had a frame acknowledged. A device that has long had none should ask for a plan.
+    [[nodiscard]] virtual Instant last_acknowledged() const = 0;
+
+    /// The first instant from `from` on at which the radio can be taken for `length`, without touching an appointment
+    /// or a frame that is waiting for its window. `never` if no cycle has such a gap. Own windows don't count.
+    [[nodiscard]] virtual Instant next_gap(std::size_t radio, Instant from, Duration length) const = 0;
+    /// Takes the parcel over its next hop, in a planned slot. False if no working link has room for it, and it must
+    /// then contend. One that fails in its slots comes back, through `ParcelHandler::on_returned`.
+    virtual bool carry(Instant now, const Parcel& parcel) = 0;
+
+    /// For a beacon with these bytes before it, and its first bit at this time. Empty while the node has no hop key.
+    [[nodiscard]] virtual ClockStatement state_clock(ByteView beacon, Instant first_bit) const = 0;
+    /// True if it is right under a hop key, which shows that the beacon's sender is not revoked.
+    virtual bool take_clock(const Reception& reception, ByteView beacon, ByteView statement) = 0;
+};
+
+/// What the data plane does with parcels: it only moves them one hop. These may call back into the `PlanRunner`.
+class ParcelHandler {
+public:
+    virtual ~ParcelHandler() = default;
+    /// As its sender had it. Copies are not removed.
+    virtual void on_parcel(Instant now, const Parcel& parcel) = 0;
+    virtual void on_returned(Instant now, const Parcel& parcel) = 0;
+};
+
+}  // namespace punctual::mesh

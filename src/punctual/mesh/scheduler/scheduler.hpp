@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "punctual/core/flow.hpp"
+#include "punctual/mesh/plan/plan.hpp"
+#include "punctual/mesh/plan/survey.hpp"
+
+// Makes plans. Everything here is a pure function, which gives the same result on every gateway and on any thread.
+namespace punctual::mesh {
+
+struct PlannedGateway {
+    Address address{};
+    RadioGroup group{};
+    std::uint8_t radios = 1;
+
+    bool operator==(const PlannedGateway&) const = default;
+};
+
+/// A plant, or one region of it.
+struct PlanningTask {
+    Hardware hardware;
+    std::vector<PlannedGateway> gateways;
+    std::vector<Address> devices;  ///< Sorted. The plan uses no others, even if the survey tells of them.
+    std::vector<FlowSpec> flows;   ///< Of those devices.
+    Survey survey;
+};
+
+/// A result, and the time that a real core needs for it, by a count that is the same in every run.
+template <class Result>
+struct Computed {
+    Result result;
+    Duration work{};
+};
+
+/// Splits a plant into regions that can be planned blind to each other: one gateway's cell, or the cells of gateways
+/// that share their neighbours. Every gateway is in one, as is every device to which the survey shows a way.
+Computed<std::vector<PlanningTask>> divide(const PlanningTask& plant);
+
+/// A device is left out if the survey shows no way to it that fits the nodes' tables.
+Computed<Plan> make_plan(const PlanningTask& region);
+
+/// Fits `newcomers`, which the task lists and `running` lacks, into a running plan. It only adds, so nodes may take up
+/// their new parts at different times.
+Computed<Plan> extend_plan(const PlanningTask& region, const Plan& running, const std::vector<Address>& newcomers);
+
+/// What is unsound in a plan, such as a slot that only one end knows. It shares no logic with the functions above.
+std::vector<std::string> check_plan(const PlanningTask& region, const Plan& plan);
+
+}  // namespace punctual::mesh
