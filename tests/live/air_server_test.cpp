@@ -162,6 +162,31 @@ TEST_F(RemoteAir, KeepsAnAppointmentBetweenUnrelatedClocks) {
     EXPECT_THAT(receiver.failures, IsEmpty());
 }
 
+TEST_F(RemoteAir, RunsATableBetweenUnrelatedClocksAndGetsItBackAfterARestart) {
+    Node sender(loop, device_host, 0, 1000h);
+    Node receiver(loop, device_host, 1, 7h);
+    const net::MachineTime start = net::machine_now();
+    // It began so long ago that the allowance for drift since then is most of a period.
+    receiver.radio().load_windows({receiver.clock.at(start - 1h), 1s, {{20, 0ms, 400ms}}});
+    const auto outcome_at = [&](Duration offset) {
+        Transmission timed = on_channel(20, acked(frame(0, address_of(1))));
+        timed.at =
+            sender.clock.at(start + std::chrono::ceil<std::chrono::seconds>(net::machine_now() - start) + offset);
+        sender.results.clear();
+        sender.radio().transmit(timed);
+        loop.run_until([&] { return !sender.results.empty(); }, patience);
+        return sender.results.at(0).outcome;
+    };
+    attach(sender, receiver);
+    EXPECT_EQ(outcome_at(200ms), Outcome::acknowledged);
+    EXPECT_EQ(outcome_at(700ms), Outcome::no_ack);
+
+    start_air();
+    ASSERT_TRUE(loop.run_until([&] { return !receiver.radios.trouble().empty(); }, patience));
+    attach(sender, receiver);
+    EXPECT_EQ(outcome_at(200ms), Outcome::acknowledged);
+}
+
 TEST_F(RemoteAir, TellsOfOrdersThatCameTooLate) {
     Node late(loop, device_host, 0, 3h);
     attach(late, late);

@@ -11,6 +11,7 @@ Ether::Ether(const Plant& plant, const AirOptions& air_options, AirListener& lis
       layout(plant),
       medium(plant, layout, options),
       receivers(plant, layout),
+      tables(layout.radios(), timing),
       timers(layout.radios(), now),
       hosts(layout, options.delays_host ? plant.radio.host_delay : 0us, listener),
       random(mix(options.seed, "transceivers")) {}

@@ -3,6 +3,7 @@
 #include "punctual/air/host_queue.hpp"
 #include "punctual/air/medium.hpp"
 #include "punctual/air/receivers.hpp"
+#include "punctual/air/table_index.hpp"
 #include "punctual/air/timers.hpp"
 
 namespace punctual {
@@ -18,6 +19,7 @@ struct Ether {
     Layout layout;
     Medium medium;
     Receivers receivers;
+    TableIndex tables;
     Timers timers;
     HostQueue hosts;
     AirCounters counters;

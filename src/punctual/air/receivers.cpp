@@ -20,7 +20,7 @@ void Receivers::turn(RadioId radio, Channel channel, TrueTime now, TrueTime hear
 
 void Receivers::offer(const Signal& signal, std::optional<Address> destination, Medium& medium, Followers& followers) {
     const TrueTime now = signal.during.from;
-    const std::span<const Hearer> hearers = medium.hearers(signal, tuned_[channel_index(signal.channel)]);
+    const std::span<const Hearer> hearers = medium.hearers(signal, tuned(signal.channel));
     for (const Hearer hearer : hearers) __builtin_prefetch(&receivers_[hearer.radio]);
     for (const Hearer hearer : hearers) {
         Receiver& receiver = receivers_[hearer.radio];

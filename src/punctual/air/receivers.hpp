@@ -44,6 +44,7 @@ public:
     Receivers(const Plant& plant, const Layout& layout);
 
     [[nodiscard]] const Receiver& operator[](RadioId radio) const { return receivers_[radio]; }
+    [[nodiscard]] const RadioSet& tuned(Channel channel) const { return tuned_[channel_index(channel)]; }
     [[nodiscard]] Filter& filter(RadioId radio) { return receivers_[radio].filter; }
 
     /// Drops what the radio is receiving, and leaves it deaf until `hears_from`.

@@ -64,6 +64,11 @@ void Traffic::emit(const Emission& emission) {
     Flight& flight = flights_[signal.sender];
     flight.followers.clear();
     const Address destination = emission.frame.destination;
+    const Neighbours in_range = ether_.medium.surroundings().in_range(signal.sender);
+    for (const RadioId radio :
+         ether_.tables.stale(in_range, signal.channel, ether_.receivers.tuned(signal.channel), ether_.now)) {
+        transceivers_[radio].catch_up(ether_.now);
+    }
     ether_.receivers.offer(signal, is_frame ? std::optional(destination) : std::nullopt, ether_.medium,
                            flight.followers);
     ether_.medium.begin(signal);
@@ -92,15 +97,17 @@ void Traffic::land(Transceiver& sender) {
         if (is_frame && flight.addressee.has(follower.radio) && flight.fate != TryFate::succeeded) flight.fate = fate;
     }
     if (is_frame && !emission.wants_ack) close_try(emission.signal.sender, true);
+    sender.catch_up(before_windows());
     sender.on_sent();
 }
 
 TryFate Traffic::deliver(const Emission& emission, Hearer follower) {
+    Transceiver& receiver = transceivers_[follower.radio];
+    receiver.catch_up(before_windows());
     if (!ether_.receivers.still_follows(follower.radio, emission.signal)) return TryFate::receiver_left;
     const auto [decoding, total_dbm] = ether_.medium.decode(emission.signal, follower.radio, follower.dbm);
     if (decoding == Decoding::bit_errors) return TryFate::bit_errors;
     if (decoding == Decoding::dropped) return TryFate::dropped;
-    Transceiver& receiver = transceivers_[follower.radio];
     const bool taken = decoding == Decoding::intact ? receiver.on_received(emission, emission.frame, total_dbm)
                                                     : receiver.on_received(emission, damaged(emission), total_dbm);
     return taken ? TryFate::succeeded : TryFate::dropped;
@@ -131,9 +138,10 @@ void Traffic::close_try(RadioId sender, bool acknowledged) {
     ++(flight.addressee.is_gateway ? ether_.counters.to_gateways : ether_.counters.to_devices)[number(fate)];
 }
 
-TryFate Traffic::why_unheard(const Signal& signal, Addressee addressee) const {
+TryFate Traffic::why_unheard(const Signal& signal, Addressee addressee) {
     for (RadioId radio = addressee.first; radio < addressee.end; ++radio) {
-        const Transceiver& chip = transceivers_[radio];
+        Transceiver& chip = transceivers_[radio];
+        chip.catch_up(ether_.now);
         const Receivers::Receiver& receiver = ether_.receivers[radio];
         if (!chip.powered()) return TryFate::receiver_off;
         if (chip.home() != signal.channel && receiver.channel != signal.channel) continue;

@@ -39,7 +39,9 @@ private:
     [[nodiscard]] TryFate deliver(const Emission& emission, Hearer follower);
     [[nodiscard]] Frame damaged(const Emission& emission);
     /// Why none of the addressee's radios has locked onto a signal that has just begun.
-    [[nodiscard]] TryFate why_unheard(const Signal& signal, Addressee addressee) const;
+    [[nodiscard]] TryFate why_unheard(const Signal& signal, Addressee addressee);
+    /// How far a radio catches up as a signal ends: that comes before a change of window in the same microsecond.
+    [[nodiscard]] TrueTime before_windows() const { return ether_.now - 1us; }
 
     Ether& ether_;
     std::vector<Transceiver> transceivers_;

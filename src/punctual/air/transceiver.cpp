@@ -20,15 +20,16 @@ constexpr int largest_backoff_exponent = 16;
 void Transceiver::listen(Channel channel) {
     if (!powered_) return;
     check_channel(channel);
-    home_ = channel;
+    catch_up(ether_.now);
+    if (std::exchange(home_, channel) != channel) index_table();
     windows_.close();
-    follow_windows();
+    follow_windows(ether_.now);
 }
 
 void Transceiver::open_window(const ReceiveWindow& window) {
     if (!powered_) return;
-    check_channel(window.channel);
-    check(window.length > 0us && window.length <= furthest_order, "a window's length is over 0 and at most a day");
+    check_window(window.channel, window.length);
+    catch_up(ether_.now);
     const bool late = is_past(window.from);
     if (late || !windows_.has_room()) {
         using enum WindowFailure::Cause;
@@ -37,11 +38,21 @@ void Transceiver::open_window(const ReceiveWindow& window) {
     windows_.add({.turn_at = std::max(clock_.when(window.from) - ether_.timing.turnaround, ether_.now),
                   .until = clock_.when(window.from + window.length),
                   .channel = window.channel});
-    on_window_timer();
+    change_window(ether_.now);
 }
 
 void Transceiver::load_windows(const WindowTable& table) {
-    check(table.windows.empty(), "the simulated radio does not run tables of windows yet");
+    if (!powered_) return;
+    for (const WindowTable::Window& window : table.windows) check_window(window.channel, window.length);
+    catch_up(ether_.now);
+    if (table.windows.empty()) {
+        windows_.unload();
+    } else {
+        windows_.load({table, clock_, ether_.timing.turnaround, ether_.now}, ether_.now,
+                      {receiver().lock.from, receiving_until()});
+    }
+    index_table();
+    change_window(ether_.now);
 }
 
 void Transceiver::set_overhearing(bool all_frames) {
@@ -70,6 +81,7 @@ void Transceiver::transmit(const Transmission& transmission) {
     check(!transmission.seal || (key_ && transmission.retries == 0 && transmission.frame.body.size() >= seal_bytes),
           "a sealed frame has a key, room for its seal and no retries");
     const bool late = transmission.at && is_past(*transmission.at);
+    catch_up(ether_.now);
     job_ = transmission;
     result_ = {};
     phase_ = Phase::waiting;
@@ -79,6 +91,7 @@ void Transceiver::transmit(const Transmission& transmission) {
 
 void Transceiver::cancel() {
     if (phase_ == Phase::idle || phase_ == Phase::sending || phase_ == Phase::awaiting_ack) return;
+    catch_up(ether_.now);
     const bool was_turning = phase_ == Phase::turning;
     finish(Outcome::cancelled);
     if (was_turning) turn_back();
@@ -88,6 +101,7 @@ void Transceiver::measure_energy(Channel channel) {
     if (!powered_) return;
     check(phase_ == Phase::idle && measuring_ == Receivers::untuned, "a radio measures only when it is idle");
     check_channel(channel);
+    catch_up(ether_.now);
     measuring_ = channel;
     enter(Phase::idle, ether_.now + ether_.timing.assessment);
 }
@@ -104,6 +118,8 @@ void Transceiver::set_power(bool on) {
     phase_ = Phase::idle;
     on_air_ = held_by_window_ = false;
     windows_ = {};
+    window_change_ = end_of_time;
+    index_table();
     home_ = measuring_ = Receivers::untuned;
     ack_ends_ = TrueTime::min();
     ack_power_dbm_ = std::numeric_limits<float>::max();
@@ -111,25 +127,56 @@ void Transceiver::set_power(bool on) {
     key_.reset();
 }
 
-void Transceiver::on_window_timer() {
+void Transceiver::run_windows(TrueTime up_to) {
+    // Only the first change can be held up by a frame. After it, each window's turn wipes out what came before.
+    while (window_change_ <= up_to) {
+        if (!change_window(window_change_) || window_change_ > up_to) continue;
+        windows_.skip_to(up_to);
+        set_window_change(windows_.next_change());
+    }
+}
+
+bool Transceiver::change_window(TrueTime time) {
     const TrueTime change = windows_.next_change();
     // The wait for an acknowledgement is not the window's, nor is what it hears.
     const bool finishes_frame = windows_.open() && phase_ != Phase::awaiting_ack && receiver().lock.from < change;
     const TrueTime due = finishes_frame ? std::max(change, receiving_until()) : change;
-    if (due > ether_.now) return ether_.timers.set(id_, TimerKind::window, due);
-    if (windows_.advance(ether_.now) && receiver().hears_from != end_of_time && phase_ != Phase::awaiting_ack) {
-        ether_.receivers.turn(id_, home(), ether_.now, ether_.now + ether_.timing.turnaround);
+    if (due > time) {
+        set_window_change(due);
+        return false;
     }
-    follow_windows();
+    if (windows_.advance(time) && receiver().hears_from != end_of_time && phase_ != Phase::awaiting_ack) {
+        ether_.receivers.turn(id_, home(), time, time + ether_.timing.turnaround);
+    }
+    follow_windows(time);
+    return true;
 }
 
-void Transceiver::follow_windows() {
-    ether_.timers.set(id_, TimerKind::window, std::max(windows_.next_change(), ether_.now));
-    if (!windows_.open() && std::exchange(held_by_window_, false)) ether_.timers.set(id_, TimerKind::job, ether_.now);
-    settle();
+void Transceiver::follow_windows(TrueTime time) {
+    set_window_change(std::max(windows_.next_change(), time));
+    if (!windows_.open() && std::exchange(held_by_window_, false)) ether_.timers.set(id_, TimerKind::job, time);
+    settle(time);
+}
+
+void Transceiver::set_window_change(TrueTime time) {
+    window_change_ = time;
+    if (time < ether_.now) return;  // It is catching up, and will come here again.
+    if (windows_.table() != nullptr) {
+        ether_.tables.set_stale_from(id_, time);
+        // CSMA waits for windows to close, and it and single windows use channels that the index does not know of.
+        if (!assessing() && phase_ != Phase::backing_off) time = std::max(time, windows_.next_single());
+    }
+    ether_.timers.set(id_, TimerKind::window, time);
+}
+
+void Transceiver::index_table() {
+    if (windows_.table() == nullptr) return ether_.tables.remove(id_);
+    const auto listens = home_ == Receivers::untuned ? std::nullopt : std::optional(home_);
+    ether_.tables.enter(id_, *windows_.table(), listens, ether_.now);
 }
 
 void Transceiver::on_job_timer() {
+    catch_up(ether_.now);
     held_by_window_ = windows_.open() && (assessing() || phase_ == Phase::backing_off);
     if (held_by_window_) return;
     if (measuring_ != Receivers::untuned) return finish_measuring();
@@ -205,7 +252,7 @@ void Transceiver::assess() {
 void Transceiver::turn_to_send() {
     ether_.receivers.turn(id_, job_.channel, ether_.now, end_of_time);
     enter(Phase::turning, ether_.now + ether_.timing.turnaround);
-    if (windows_.open()) follow_windows();  // It may have been kept open for the frame that this turn drops.
+    if (windows_.open()) follow_windows(ether_.now);  // It may have been kept open for the frame that this turn drops.
 }
 
 void Transceiver::send() {
@@ -319,10 +366,11 @@ void Transceiver::enter(Phase phase, TrueTime until) {
     held_by_window_ = false;
     ether_.receivers.filter(id_).awaits_ack = phase == Phase::awaiting_ack;
     ether_.timers.set(id_, TimerKind::job, until);
+    if (windows_.table() != nullptr) set_window_change(window_change_);  // The phase decides whether that has a timer.
     settle();
 }
 
-void Transceiver::settle() {
+void Transceiver::settle(TrueTime time) {
     if (receiver().hears_from == end_of_time) return;
     Channel channel = home();
     if (phase_ == Phase::awaiting_ack) {
@@ -330,9 +378,7 @@ void Transceiver::settle() {
     } else if (assessing() && !windows_.open()) {
         channel = measuring_ != Receivers::untuned ? measuring_ : job_.channel;
     }
-    if (channel != receiver().channel) {
-        ether_.receivers.turn(id_, channel, ether_.now, ether_.now + ether_.timing.turnaround);
-    }
+    if (channel != receiver().channel) ether_.receivers.turn(id_, channel, time, time + ether_.timing.turnaround);
 }
 
 void Transceiver::turn_back() {
@@ -370,6 +416,11 @@ float Transceiver::limited(float power_dbm) const {
 
 void Transceiver::check_channel(Channel channel) const {
     check(std::ranges::count(ether_.hardware.channels, channel) > 0, "a radio uses only the plant's channels");
+}
+
+void Transceiver::check_window(Channel channel, Duration length) const {
+    check_channel(channel);
+    check(length > 0us && length <= furthest_order, "a window's length is over 0 and at most a day");
 }
 
 }  // namespace punctual

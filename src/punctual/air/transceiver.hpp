@@ -16,6 +16,9 @@ struct Emission {
 };
 
 /// One radio chip: the state machine behind `Radio`. It sends through the Traffic that owns it.
+///
+/// A table's windows have no timers while nothing else waits for them. Whatever then reads or changes the radio must
+/// first let it `catch_up`, which leaves it as those timers would have.
 class Transceiver final : public Radio {
 public:
     /// The air as a transceiver sends into it.
@@ -46,7 +49,11 @@ public:
     void set_power(bool on);
     void on_job_timer();
     void on_ack_timer();
-    void on_window_timer();
+    void on_window_timer() { run_windows(ether_.now); }
+    /// Makes the changes of window that were due up to and including `time`.
+    void catch_up(TrueTime time) {
+        if (windows_.table() != nullptr) run_windows(time);
+    }
     /// Its own signal has ended.
     void on_sent();
     /// `frame` is the emission's, perhaps damaged, and `dbm` all the power during it. Returns whether the radio took
@@ -85,12 +92,18 @@ private:
     void acknowledge(const Emission& emission, const Frame& frame);
     bool take_ack(const Emission& emission, const Frame& frame, float dbm);
 
+    void run_windows(TrueTime up_to);
+    /// Opens and closes the windows that are due at `time`, unless a frame holds them up. Returns whether it did.
+    bool change_window(TrueTime time);
     /// Tunes and goes on after a window has opened or closed.
-    void follow_windows();
+    void follow_windows(TrueTime time);
+    void set_window_change(TrueTime time);
+    void index_table();
     /// Moves to `phase`, tunes for it, and waits until `until`.
     void enter(Phase phase, TrueTime until);
-    /// Tunes to the channel that the radio should be on now, unless it is sending or about to.
-    void settle();
+    /// Tunes to the channel that the radio should be on at `time`, unless it is sending or about to.
+    void settle(TrueTime time);
+    void settle() { settle(ether_.now); }
     /// Goes back to receiving after sending or turning to send.
     void turn_back();
     /// The soonest that an assessment on the present channel can end.
@@ -105,6 +118,7 @@ private:
     [[nodiscard]] bool is_past(Instant time) const;
     [[nodiscard]] float limited(float power_dbm) const;
     void check_channel(Channel channel) const;
+    void check_window(Channel channel, Duration length) const;
 
     Ether& ether_;
     Antenna& antenna_;
@@ -119,6 +133,7 @@ private:
     std::uint8_t busy_assessments_ = 0;
     TrueTime ack_ends_ = TrueTime::min();
     TrueTime may_send_from_;
+    TrueTime window_change_ = end_of_time;  ///< When `change_window` is next due, with a timer or without.
     Windows windows_;
     float ack_power_dbm_ = std::numeric_limits<float>::max();
     AckBody ack_body_;

@@ -2,48 +2,57 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <memory>
 #include <optional>
 
-#include "punctual/air/true_time.hpp"
-#include "punctual/radio/radio.hpp"
+#include "punctual/air/repeating_windows.hpp"
+#include "punctual/air/span.hpp"
 
 namespace punctual {
 
-/// One radio's receive windows: those that are pending, and the one that it has turned for.
+/// One radio's receive windows: the single ones that are pending, its table, and the one that it has turned for.
 class Windows {
 public:
-    struct Window {
-        TrueTime turn_at;
-        TrueTime until;
-        Channel channel = 11;
-    };
-
     [[nodiscard]] bool has_room() const { return pending_.size() < pending_.capacity(); }
-    void add(const Window& window) {
-        pending_.insert(std::ranges::upper_bound(pending_, window.turn_at, {}, &Window::turn_at), window);
+    void add(const TrueWindow& window) {
+        pending_.insert(std::ranges::upper_bound(pending_, window.turn_at, {}, &TrueWindow::turn_at), window);
     }
 
-    [[nodiscard]] const std::optional<Window>& open() const { return open_; }
+    /// Replaces the table. `receiving` is the frame that the load must not drop, if that ends after `now`.
+    void load(RepeatingWindows series, TrueTime now, Span receiving);
+    void unload() { table_.reset(); }
+    [[nodiscard]] const RepeatingWindows* table() const { return table_ ? &table_->series : nullptr; }
+
+    [[nodiscard]] const std::optional<TrueWindow>& open() const { return open_; }
     void close() { open_.reset(); }
 
+    [[nodiscard]] TrueTime next_single() const { return pending_.empty() ? end_of_time : pending_.front().turn_at; }
     /// When the open window ends or the next takes over.
     [[nodiscard]] TrueTime next_change() const {
-        return std::min(open_ ? open_->until : end_of_time, pending_.empty() ? end_of_time : pending_.front().turn_at);
+        return std::min(
+            {open_ ? open_->until : end_of_time, next_single(), table_ ? table_->next.turn_at : end_of_time});
     }
     /// Makes every change that is due. Returns whether that leaves a new window open.
-    bool advance(TrueTime now) {
-        bool is_new = false;
-        for (; !pending_.empty() && pending_.front().turn_at <= now; pending_.erase(pending_.begin())) {
-            open_ = pending_.front();
-            is_new = true;
-        }
-        if (open_ && open_->until <= now) close();
-        return is_new && open_;
-    }
+    bool advance(TrueTime now);
+    /// Passes over the table's windows that a later one of its own has replaced by `time`.
+    void skip_to(TrueTime time);
 
 private:
-    std::optional<Window> open_;
-    boost::container::static_vector<Window, most_pending_windows> pending_;  ///< Earliest first.
+    /// A table, and how far the radio has got in it.
+    struct Table {
+        RepeatingWindows series;
+        std::int64_t serial = 0;  ///< Of `next`.
+        TrueWindow next;
+        std::optional<TrueWindow> last;  ///< The last that the radio turned for, perhaps under an earlier table.
+
+        void move_to(std::int64_t to) { next = series[serial = to]; }
+        /// Whether a new table's `window` is `last` with its times shifted.
+        [[nodiscard]] bool has_opened(const TrueWindow& window) const;
+    };
+
+    std::optional<TrueWindow> open_;
+    std::unique_ptr<Table> table_;
+    boost::container::static_vector<TrueWindow, most_pending_windows> pending_;  ///< Earliest first.
 };
 
 }  // namespace punctual
