@@ -30,6 +30,7 @@ std::vector<int> values_in(const wire::HistoryReply& history) {
 
 TEST(UsedSerials, ThatCameBeforeTheNewLifesFirstReportAreInTheHistoryOnPagesOfAnySize) {
     Cluster cluster(3);
+    cluster.run_for(5s);  // Until then, a gateway can't rule out a step of the clocks.
     hear(cluster, serial_block, 1);
     hear(cluster, serial_block + 1, 7);
     hear(cluster, serial_block, 2);
@@ -52,6 +53,27 @@ TEST(UsedSerials, AreNotSeenInOneReadingThatTwoGatewaysHearAcrossAStepOfTheClock
         for (std::size_t i = 0; i < 3; ++i) cluster[i].clock_step = step;
         cluster.run_for(500ms);
         hear_at(1, 510ms);
+        cluster.run_for(2s);
+        EXPECT_THAT(values_in(cluster.history(0)), ElementsAre(7));
+    }
+}
+
+TEST(UsedSerials, AreNotSeenInOneReadingThatIsHeardAgainByAGatewayThatRestartedAcrossAStep) {
+    for (const Duration running : {0ms, 500ms}) {
+        Cluster cluster(3);
+        cluster.run_for(5s);
+        const auto hear_at_age = [&](Duration age) {
+            cluster.act(0, [&](WiredSide& side, Instant now) {
+                side.on_arrival(now, {sensor, serial_block, {0, 0, 0, 7}, now - age});
+            });
+        };
+        hear_at_age(0ms);
+        cluster.run_for(10ms);
+        cluster.power_off(0);
+        for (std::size_t i = 0; i < 3; ++i) cluster[i].clock_step = 1h;
+        cluster.start(0);
+        cluster.run_for(running);
+        hear_at_age(10ms + running);
         cluster.run_for(2s);
         EXPECT_THAT(values_in(cluster.history(0)), ElementsAre(7));
     }

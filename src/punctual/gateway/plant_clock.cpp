@@ -1,6 +1,7 @@
 #include "punctual/gateway/plant_clock.hpp"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace punctual {
@@ -18,7 +19,7 @@ Duration offset_of(UtcTime utc, Instant at) { return utc.time_since_epoch() - at
 
 PlantClock::Reckoning PlantClock::own_reckoning(Instant now) const { return {offset_of(own_.utc(now), now), {}}; }
 
-bool PlantClock::stepped_near(Instant at) const { return stepped_at_ > at - step_spreads; }
+bool PlantClock::stepped_near(Instant at) const { return !compared_ || stepped_at_ > at - step_spreads; }
 
 void PlantClock::update(Instant now, const Ring& ring) {
     std::vector<const Ring::Member*> peers;
@@ -26,7 +27,8 @@ void PlantClock::update(Instant now, const Ring& ring) {
         if (member.round_trip) peers.push_back(&member);
     }
     if (peers.empty()) return;
-    compared_ = true;
+    // The clocks may have stepped while this gateway was off, and a reading from before that may come again.
+    if (!std::exchange(compared_, true)) stepped_at_ = now;
     std::ranges::sort(peers, std::greater{}, [](const Ring::Member* peer) { return peer->pong.ping_sent_at; });
     std::vector<Reckoning> samples{own_reckoning(now)};
     // After a pause or a partition nobody answers, but what they said last still holds.

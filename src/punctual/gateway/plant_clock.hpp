@@ -34,7 +34,8 @@ public:
     [[nodiscard]] std::optional<Duration> known_error() const {
         return compared_ ? std::optional(error()) : std::nullopt;
     }
-    /// Whether a peer may have labelled that moment by a time of day from the other side of a step.
+    /// Whether a peer may have labelled that moment by a time of day from the other side of a step. Just after
+    /// a start, that can't be ruled out.
     [[nodiscard]] bool stepped_near(Instant at) const;
 
 private:
