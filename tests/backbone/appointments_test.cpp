@@ -1,8 +1,8 @@
-#include "punctual/mesh/access/appointments.hpp"
+#include "punctual/mesh/old/access/appointments.hpp"
 
 #include "backbone/bench.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 constexpr Channel parents_home = 12;
@@ -233,4 +233,4 @@ TEST_F(Tuned, BothEndsLeaveAJammedChannelThoughAcknowledgementsAreLost) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

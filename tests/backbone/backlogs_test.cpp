@@ -1,8 +1,8 @@
-#include "punctual/mesh/access/backlogs.hpp"
+#include "punctual/mesh/old/access/backlogs.hpp"
 
 #include "backbone/bench.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 constexpr Stretch first{14, longest_appointment};
@@ -66,4 +66,4 @@ TEST_F(Backlogged, ACommandGoesInADispensableAppointmentSoonerThanInTheGap) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

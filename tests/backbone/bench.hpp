@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
-#include "punctual/mesh/access/calendar.hpp"
+#include "punctual/mesh/old/access/calendar.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 
 /// A node with two radios, whose cycle begins at `start`.
 class CalendarBench : public testing::Test {
@@ -23,4 +23,4 @@ protected:
     Random random{1};
 };
 
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

@@ -1,10 +1,10 @@
-#include "punctual/mesh/access/bookings.hpp"
+#include "punctual/mesh/old/access/bookings.hpp"
 
 #include <map>
 
 #include "backbone/bench.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 constexpr Address child{10};
@@ -276,4 +276,4 @@ TEST_F(Booked, EachHasAWindowOnItsFirstChannelAndThenOneOnThatCyclesSpare) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

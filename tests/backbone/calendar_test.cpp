@@ -1,6 +1,6 @@
 #include "backbone/bench.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 constexpr std::size_t small_body = 30;
@@ -101,4 +101,4 @@ TEST_F(Calendars, HaveAMessageLeaveWhenAnAppointmentNextBegins) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

@@ -1,8 +1,8 @@
-#include "punctual/mesh/backbone/cell_plan.hpp"
+#include "punctual/mesh/old/backbone/cell_plan.hpp"
 
 #include <gtest/gtest.h>
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 constexpr double capacity = 120;
@@ -52,4 +52,4 @@ TEST(CellPlans, TheTollOutlastsSheddingAndEndsWhenTheDevicesHaveGone) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

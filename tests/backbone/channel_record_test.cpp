@@ -1,10 +1,10 @@
-#include "punctual/mesh/access/channel_record.hpp"
+#include "punctual/mesh/old/access/channel_record.hpp"
 
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 constexpr Channel some = 15;
@@ -76,4 +76,4 @@ TEST_F(ChannelRecords, OfLikeChannelsPreferOneOnWhichNobodyContends) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

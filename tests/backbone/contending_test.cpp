@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
-#include "punctual/mesh/routers/backbone/upward.hpp"
+#include "punctual/mesh/old/routers/backbone/upward.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 /// A node whose parent is one radio of a gateway, which it has not tried by contention for long. It hears another too.
@@ -64,4 +64,4 @@ TEST_F(Contending, ASlowFlowFitsByAnyRadioOfAGateway) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

@@ -1,10 +1,10 @@
-#include "punctual/mesh/access/cycle_clock.hpp"
+#include "punctual/mesh/old/access/cycle_clock.hpp"
 
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 constexpr CycleName name = 7;
@@ -78,4 +78,4 @@ TEST(ACycleClock, FindsATicksNextBeginningEvenAfterYears) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

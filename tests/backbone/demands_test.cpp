@@ -1,11 +1,11 @@
-#include "punctual/mesh/backbone/demands.hpp"
+#include "punctual/mesh/old/backbone/demands.hpp"
 
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
-#include "punctual/mesh/backbone/costs.hpp"
+#include "punctual/mesh/old/backbone/costs.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 constexpr Duration cycle = 32ms;
@@ -89,4 +89,4 @@ TEST(LapsedChildren, AreForgottenOnlyIfTheyHaveAlsoFallenSilent) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

@@ -3,10 +3,10 @@
 #include <set>
 
 #include "mesh/fakes.hpp"
-#include "mesh/random_packet.hpp"
-#include "punctual/mesh/frame/ack.hpp"
+#include "old_mesh/random_packet.hpp"
+#include "punctual/mesh/old/frame/ack.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 FrameBody body_of(const Upkeep& upkeep) {
@@ -153,4 +153,4 @@ TEST(Acks, OfALengthThatNoFormHasAreRefused) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
-#include "punctual/mesh/routers/router.hpp"
+#include "punctual/mesh/old/routers/router.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 /// A node whose parent has three hops to go, is over 30% used, and tells a mean delay of 130 ms.
@@ -85,4 +85,4 @@ TEST_F(LockedOut, TheNodesOwnHopCounts) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

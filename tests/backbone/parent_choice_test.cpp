@@ -1,11 +1,11 @@
-#include "punctual/mesh/backbone/parent_choice.hpp"
+#include "punctual/mesh/old/backbone/parent_choice.hpp"
 
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
-#include "punctual/mesh/backbone/place.hpp"
+#include "punctual/mesh/old/backbone/place.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 /// A node with a load of two readings a cycle, and two neighbours of one rank over like links.
@@ -153,4 +153,4 @@ TEST_F(Choice, ASettledNodeReviewsEverMoreSeldomUntilItsPriceLeaps) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

@@ -1,9 +1,9 @@
-#include "punctual/mesh/backbone/shares.hpp"
+#include "punctual/mesh/old/backbone/shares.hpp"
 
 #include "backbone/bench.hpp"
-#include "punctual/mesh/backbone/costs.hpp"
+#include "punctual/mesh/old/backbone/costs.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 constexpr Address heavy{10};
@@ -76,4 +76,4 @@ TEST_F(Shared, AChildThatCameFirstGivesWayToAHeavierOne) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

@@ -1,10 +1,10 @@
-#include "punctual/mesh/forward/spill_ration.hpp"
+#include "punctual/mesh/old/forward/spill_ration.hpp"
 
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 TEST(SpillRation, SavesUpAFewTries) {
@@ -23,4 +23,4 @@ TEST(SpillRation, IsWholeAgainSecondsAfterAFaultHoweverManyTriesThatTook) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

@@ -1,10 +1,10 @@
-#include "punctual/mesh/access/ticks.hpp"
+#include "punctual/mesh/old/access/ticks.hpp"
 
 #include <gtest/gtest.h>
 
 #include "punctual/core/random.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 bool has(Ticks ticks, int tick) { return (ticks >> wrapped(tick) & 1) != 0; }
@@ -43,4 +43,4 @@ TEST(TickCounts, AreTheFewestThatHoldAFrame) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

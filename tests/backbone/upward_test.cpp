@@ -1,10 +1,10 @@
-#include "punctual/mesh/routers/backbone/upward.hpp"
+#include "punctual/mesh/old/routers/backbone/upward.hpp"
 
 #include <gtest/gtest.h>
 
 #include "mesh/fakes.hpp"
 
-namespace punctual::mesh {
+namespace punctual::mesh::old {
 namespace {
 
 /// A node whose parent is cheap and slow, and which has another neighbour that is far dearer and quick.
@@ -69,4 +69,4 @@ TEST_F(Upward, ASlowFlowFitsByContendingIfItsParentsAppointmentsAreLittleUsed) {
 }
 
 }  // namespace
-}  // namespace punctual::mesh
+}  // namespace punctual::mesh::old

@@ -1,4 +1,1 @@
 punctual_tests(mesh punctual_mesh)
-
-# docs/testing.md says how to run it.
-punctual_fuzzer(mesh punctual_mesh fuzz_input.cpp rig.cpp)

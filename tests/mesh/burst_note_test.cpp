@@ -1,4 +1,4 @@
-#include "punctual/mesh/evidence/burst_note.hpp"
+#include "punctual/mesh/ends/burst_note.hpp"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "punctual/mesh/evidence/hop_watch.hpp"
+#include "punctual/mesh/link/hop_watch.hpp"
 
 #include <gtest/gtest.h>
 

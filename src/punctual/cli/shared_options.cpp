@@ -38,7 +38,7 @@ Scenario RunOptions::load_scenario(const Plant& loaded) const {
 }
 
 void declare_router(Arguments& arguments, std::string& router) {
-    const std::vector<std::string_view> routers = router_names();
+    const std::vector<std::string_view> routers = all_router_names();
     router = routers.front();
     arguments.add("--router", router, "The router").one_of({routers.begin(), routers.end()}).called("NAME");
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "punctual/core/fading_rate.hpp"
 #include "punctual/gateway/boot_keeper.hpp"
 #include "punctual/gateway/checkpoint_keeper.hpp"
 #include "punctual/gateway/clients.hpp"
@@ -14,7 +15,6 @@
 #include "punctual/gateway/scrubber.hpp"
 #include "punctual/gateway/serving.hpp"
 #include "punctual/gateway/wired_side.hpp"
-#include "punctual/mesh/forward/fading_rate.hpp"
 
 namespace punctual {
 
@@ -80,7 +80,7 @@ struct WiredSide::Parts {
     /// What clients have sent while it is not sure who is revoked.
     std::map<LinkId, std::vector<Buffer>> held_back;
     wire::SerialBlocks unshared_blocks;
-    mesh::FadingRate load{3s};
+    FadingRate load{3s};
     std::uint64_t arrivals_in_load = 0;
     Instant started_at;
     Instant tick_at;

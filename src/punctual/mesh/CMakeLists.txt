@@ -1,1 +1,1 @@
-punctual_part(mesh punctual_radio)
+punctual_part(mesh punctual_radio punctual_wire)

@@ -3,34 +3,25 @@
 #include <boost/scope_exit.hpp>
 #include <map>
 
+#include "punctual/mesh/carrier.hpp"
 #include "punctual/mesh/ends/valve.hpp"
-#include "punctual/mesh/station.hpp"
 
 namespace punctual {
 
 using namespace mesh;
 
-class Device::Logic {
+class Device::Logic final : private CarrierListener {
 public:
     Logic(Instant now, const DeviceConfig& config, Radio& radio, BootCounter& boot_counter, DeviceListener& listener,
           DropSink& drops)
         : blocks_(boot_counter, static_cast<std::uint16_t>(config.station.random_seed)),
           bursts_(now, boot_counter, blocks_),
-          station_(
-              now, config.station, Station::Role::device, config.keys, {&radio}, blocks_, drops,
-              [this](Instant at, const Message& command) { valves_.at(command.flow).end->on_command(at, command); },
-              [this](Instant at, const Grant& grant) { return take_grant(at, grant); }),
+          carrier_(make_carrier(now, {config.station, config.keys, radio, blocks_, *this, drops})),
           key_(config.keys.device),
           random_(config.station.random_seed, number(broadcast)),
-          context_{station_.forwarder(),
-                   key_,
-                   boot_counter,
-                   blocks_,
-                   bursts_,
-                   random_,
-                   drops,
-                   last_heard_,
-                   config.station.hardware.clock_ppm},
+          context_{*carrier_, key_,        boot_counter,
+                   blocks_,   bursts_,     random_,
+                   drops,     last_heard_, config.station.hardware.clock_ppm},
           listener_(listener),
           clock_(config.clock),
           started_(now),
@@ -41,14 +32,14 @@ public:
             close_valve(now, flow.id);
             open_end(sources_[flow.id], now, flow, blocks_.first() * serial_block, context_, listener_);
         } else {
-            close_source(flow.id);
+            close_source(now, flow.id);
             open_end(valves_[flow.id], now, flow, started_, context_, listener_, clock_);
-            station_.topology().set_own_flow(now, flow.id, true);
         }
+        carrier_->set_flow(now, flow, true);
     }
 
     void close(Instant now, FlowId flow) {
-        close_source(flow);
+        close_source(now, flow);
         close_valve(now, flow);
     }
 
@@ -66,7 +57,7 @@ public:
         if (std::exchange(running_, true)) return;
         // It may throw, too.
         BOOST_SCOPE_EXIT_ALL(this) { running_ = false; };
-        const bool warned = std::exchange(warns_, station_.watch().warns_of_way_up(now));
+        const bool warned = std::exchange(warns_, carrier_->warns_of_way_up(now));
         if (warns_ && !warned) {
             for (auto& [flow, slot] : sources_) {
                 if (slot.open) slot.end->on_bad_hop(now);
@@ -75,17 +66,22 @@ public:
         wake(valves_, now);
         wake(sources_, now);
         call_roll(now);
-        station_.run(now);
-        wakeup_ = std::min({station_.next_wakeup(), first_wakeup(valves_), first_wakeup(sources_)});
+        carrier_->on_wakeup(now);
+        wakeup_ = std::min({carrier_->next_wakeup(), first_wakeup(valves_), first_wakeup(sources_)});
+    }
+
+    void on_window_failed(Instant now, std::size_t radio, const WindowFailure& failure) {
+        carrier_->on_window_failed(now, radio, failure);
+        wakeup_ = std::min(wakeup_, carrier_->next_wakeup());
     }
 
     [[gnu::always_inline]] void prefetch_tables() {
-        station_.prefetch_tables();
+        carrier_->prefetch_tables();
         if (!sources_.empty()) prefetch_object(*sources_.begin());
     }
 
     void on_heard(Instant now) { last_heard_ = now; }
-    Station& station() { return station_; }
+    Carrier& carrier() { return *carrier_; }
     [[nodiscard]] Instant next_wakeup() const { return wakeup_; }
 
 private:
@@ -98,7 +94,14 @@ private:
     template <class End>
     using Slots = std::map<FlowId, Slot<End>>;
 
-    bool take_grant(Instant now, const Grant& grant) {
+    void on_command(Instant now, const Message& command) override {
+        const auto valve = valves_.find(command.flow);
+        if (valve == valves_.end() || !valve->second.open)
+            return context_.drops.on_drop(command.flow, DropReason::no_route);
+        valve->second.end->on_command(now, command);
+    }
+
+    bool on_grant(Instant now, const Grant& grant) override {
         const auto source = sources_.find(grant.flow);
         if (source != sources_.end()) source->second.end->on_grant(now, grant);
         const auto valve = valves_.find(grant.flow);
@@ -116,15 +119,17 @@ private:
         roll.send(now);
     }
 
-    void close_source(FlowId flow) {
-        if (const auto source = sources_.find(flow); source != sources_.end()) source->second.open = false;
+    void close_source(Instant now, FlowId flow) {
+        const auto source = sources_.find(flow);
+        if (source == sources_.end() || !std::exchange(source->second.open, false)) return;
+        carrier_->set_flow(now, source->second.end->flow(), false);
     }
 
     void close_valve(Instant now, FlowId flow) {
         const auto valve = valves_.find(flow);
         if (valve == valves_.end() || !std::exchange(valve->second.open, false)) return;
         valve->second.end->close(now);
-        station_.topology().set_own_flow(now, flow, false);
+        carrier_->set_flow(now, valve->second.end->flow(), false);
     }
 
     template <class End, class... Rest>
@@ -151,7 +156,7 @@ private:
 
     Blocks blocks_;
     BurstNote bursts_;
-    Station station_;
+    std::unique_ptr<Carrier> carrier_;
     MessageKey key_;
     Random random_;
     Instant last_heard_ = Instant::min();
@@ -168,7 +173,8 @@ private:
 
 Device::Device(Instant now, const DeviceConfig& config, Radio& radio, BootCounter& boot_counter,
                DeviceListener& listener, DropSink& drops)
-    : logic_(std::make_unique<Logic>(now, config, radio, boot_counter, listener, drops)) {}
+    : logic_(std::make_unique<Logic>(now, config, radio, boot_counter, listener, drops)),
+      carrier_memory_(logic_->carrier().own_memory()) {}
 
 Device::~Device() = default;
 
@@ -189,30 +195,34 @@ void Device::send(Instant now, FlowId flow, const Payload& payload) {
 
 void Device::on_frame(Instant now, std::size_t radio, const Reception& reception) {
     logic_->on_heard(now);
-    logic_->station().on_frame(now, radio, reception);
+    logic_->carrier().on_frame(now, radio, reception);
     logic_->run(now);
 }
 
 void Device::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
     if (result.outcome == TransmitResult::Outcome::acknowledged) logic_->on_heard(now);
-    logic_->station().on_transmit_done(now, radio, result);
+    logic_->carrier().on_transmit_done(now, radio, result);
     logic_->run(now);
 }
 
-void Device::on_energy(Instant now, std::size_t /*radio*/, Channel channel, float dbm) {
-    logic_->station().on_energy(now, channel, dbm);
+void Device::on_energy(Instant now, std::size_t radio, Channel channel, float dbm) {
+    logic_->carrier().on_energy(now, radio, channel, dbm);
     logic_->run(now);
 }
 
-void Device::on_window_failed(Instant /*now*/, std::size_t /*radio*/, const WindowFailure& failure) {
-    logic_->station().on_window_failed(failure);
+void Device::on_window_failed(Instant now, std::size_t radio, const WindowFailure& failure) {
+    logic_->on_window_failed(now, radio, failure);
 }
 
 void Device::on_wakeup(Instant now) { logic_->run(now); }
 
-std::size_t Device::queued() const { return logic_->station().forwarder().queued(); }
+std::size_t Device::queued() const { return logic_->carrier().queued(); }
 
-void Device::prefetch(Reach reach) { reach == Reach::logic ? prefetch_object(*logic_) : logic_->prefetch_tables(); }
+void Device::prefetch(Reach reach) {
+    if (reach == Reach::tables) return logic_->prefetch_tables();
+    prefetch_object(*logic_);
+    prefetch_bytes(carrier_memory_);
+}
 
 Instant Device::next_wakeup() const { return logic_->next_wakeup(); }
 

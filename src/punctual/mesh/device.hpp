@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "punctual/core/drops.hpp"
 #include "punctual/core/flow.hpp"
@@ -57,6 +58,7 @@ public:
 private:
     class Logic;
     std::unique_ptr<Logic> logic_;
+    std::span<const std::byte> carrier_memory_;  ///< Kept here so that `prefetch` need not wait for `logic_`.
 };
 
 }  // namespace punctual

@@ -1,52 +1,33 @@
 #include "punctual/mesh/root.hpp"
 
-#include <map>
-#include <set>
+#include <deque>
 
-#include "punctual/mesh/admission/grant_issuer.hpp"
+#include "punctual/core/check.hpp"
+#include "punctual/mesh/ends/grant_issuer.hpp"
 #include "punctual/mesh/ends/sink.hpp"
-#include "punctual/mesh/place.hpp"
-#include "punctual/mesh/station.hpp"
+#include "punctual/mesh/root_carrier.hpp"
+
 namespace punctual {
 
 using namespace mesh;
 
-namespace {
-
-constexpr Duration route_check_gap = 250ms;
-constexpr int checks_per_report = 4;
-/// What a perfect hop costs a command, to state ranks as times.
-constexpr Duration hop_time = 4ms;
-/// While all its ways to a valve are failing, a gateway claims this many more, so that another may take over.
-constexpr double failing_hops = 6;
-
-}  // namespace
-
-class Root::Logic {
+class Root::Logic final : private RootCarrierHost {
 public:
     Logic(Instant now, const RootConfig& config, const std::vector<Radio*>& radios, BootCounter& boot_counter,
           RootListener& listener, DropSink& drops)
         : blocks_(boot_counter),
           sink_(config.plant_key, listener, drops,
                 [this](Instant at, const Grant& held) { grants_.on_held(at, held); }),
-          objections_(sink_, drops),
-          station_(now, config.station, Station::Role::root, derive_keys(config.plant_key, config.station.address, 0),
-                   radios, blocks_, drops, [this](Instant at, const Message& message) { on_message(at, message); }),
           listener_(listener),
           drops_(drops),
           clock_ppm_(config.station.hardware.clock_ppm),
-          check_routes_at_(now) {
-        station_.use(objections_);
-        station_.use(census_);
-        station_.set_on_air(now, false);
-    }
+          carrier_(make_root_carrier(now, {config.station, derive_keys(config.plant_key, config.station.address, 0),
+                                           radios, blocks_, *this, sink_, drops})) {}
 
     void go_on_air(Instant now, std::uint64_t first_count) {
-        if (first_count > blocks_.first()) {
-            blocks_.begin_again(first_count);
-            station_.guard().begin_epoch();
-        }
-        station_.set_on_air(now, true);
+        const bool new_life = first_count > blocks_.first();
+        if (new_life) blocks_.begin_again(first_count);
+        carrier_->go_on_air(now, new_life);
     }
 
     void send_command(Instant now, FlowId id, Serial serial, const Payload& payload, Instant expires,
@@ -59,37 +40,43 @@ public:
         sink_.note_serial(id, serial);
         // The clocks that count its life down may all run slow.
         const Duration life = scaled(std::min(expires - now, longest_life), 1 - 2e-6 * clock_ppm_);
-        const bool spare = (grants_.grant(id).spare && !handling.promised) || is_too_heavy_for_a_trial(now, flow->spec);
+        const Grant grant = grants_.grant(id);
+        const bool spare = (grant.spare && !handling.promised) || carrier_->is_too_heavy_for_a_trial(now, flow->spec);
         Message command = make_message(spare ? Kind::spare_command : Kind::command, flow->spec, serial, payload,
                                        now + life, flow->key);
         command.whole_serial = handling.in_doubt;
         // A flow on trial gets air, but after the promised ones of its priority.
         if (!handling.promised && command.priority < lowest_priority) ++command.priority;
         command.urgent = handling.urgent;
-        command.on_trial = !admitted_.contains(id);
-        station_.forwarder().submit(now, command);
+        command.on_trial = grant.state != FlowState::admitted;
+        carrier_->submit(now, command);
     }
 
     void set_grant(const Grant& grant) {
         grants_.set(grant);
-        grant.state == FlowState::admitted ? void(admitted_.insert(grant.flow)) : void(admitted_.erase(grant.flow));
+        carrier_->set_grant(grant);
+    }
+
+    void on_job_done(Instant now) {
+        check(!completions_.empty(), "a job ends only after it has been started");
+        const std::function<void(Instant)> done = std::move(completions_.front());
+        completions_.pop_front();
+        done(now);
     }
 
     void run(Instant now) {
-        if (now >= check_routes_at_) check_routes(now);
-        station_.run(now);
+        carrier_->report_ways_down(now);
+        carrier_->on_wakeup(now);
     }
 
-    [[nodiscard]] Instant next_wakeup() const { return std::min(station_.next_wakeup(), check_routes_at_); }
     [[nodiscard]] const Blocks& blocks() const { return blocks_; }
-    Station& station() { return station_; }
-    Census& census() { return census_; }
+    RootCarrier& carrier() { return *carrier_; }
     Sink& sink() { return sink_; }
 
 private:
-    void on_message(Instant now, const Message& message) {
+    void on_message(Instant now, const Message& message) override {
         const bool taken = sink_.on_message(now, message);
-        if (const std::optional<Grant> grant = answer_to(now, message, taken)) station_.grants().carry(now, *grant);
+        if (const std::optional<Grant> grant = answer_to(now, message, taken)) carrier_->carry(now, *grant);
     }
 
     std::optional<Grant> answer_to(Instant now, const Message& message, bool taken) {
@@ -100,57 +87,35 @@ private:
         return grant || taken || message.brief ? grant : grants_.on_refused(now, message.flow);
     }
 
-    [[nodiscard]] bool is_too_heavy_for_a_trial(Instant now, const FlowSpec& valve) {
-        if (air_of(valve.payload_bytes) <= scaled(valve.period, most_for_a_trial) || admitted_.contains(valve.id))
-            return false;
-        const Downlinks& downlinks = station_.topology().downlinks();
-        const Downlinks::Route* route = downlinks.find(valve.id);
-        const Ways ways = route != nullptr ? downlinks.ways(now, *route) : Ways();
-        return !ways.empty() && ways.front().advert.rank != 0;
+    void on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) override {
+        listener_.on_route_down(now, flow, path, cost);
     }
 
-    /// A relay that this gateway sends to may carry any of them, to or from another gateway.
-    void note_promises(Instant now) {
-        for (const FlowId id : admitted_) {
-            if (const Sink::Flow* flow = sink_.find(id)) station_.forwarder().on_promise(now, id, flow->spec.priority);
-        }
+    [[nodiscard]] const FlowSpec* find_flow(FlowId id) override {
+        const Sink::Flow* flow = sink_.find(id);
+        return flow != nullptr ? &flow->spec : nullptr;
     }
 
-    void check_routes(Instant now) {
-        check_routes_at_ = now + route_check_gap;
-        const bool report_all = ++checks_ % checks_per_report == 0;
-        if (report_all) note_promises(now);
-        std::map<FlowId, bool> lost = std::exchange(reachable_, {});
-        const Downlinks& downlinks = station_.topology().downlinks();
-        for (const Downlinks::Route& route : downlinks.routes()) {
-            const Sink::Flow* flow = sink_.find(route.flow);
-            const Ways ways = downlinks.ways(now, route);
-            if (flow == nullptr || flow->spec.direction != Direction::down || ways.empty()) continue;
-            const bool failing = !has_open_way(now, ways);
-            reachable_[route.flow] = failing;
-            const auto before = lost.extract(route.flow);
-            if (!before || before.mapped() != failing || report_all) {
-                listener_.on_route_down(
-                    now, route.flow, station_.forwarder().assess(now, flow->spec),
-                    scaled(hop_time, rank_through(ways.front()) / rank_per_hop + (failing ? failing_hops : 0)));
-            }
-        }
-        for (const auto& [flow, failing] : lost) listener_.on_route_down(now, flow, std::nullopt, {});
+    [[nodiscard]] std::optional<Key> device_key(Address device) const override { return sink_.device_key(device); }
+
+    void send_to_peer(Address gateway, ByteView bytes) override {
+        check(bytes.size() <= most_peer_bytes, "a message for a peer fits its link");
+        listener_.send_to_peer(gateway, bytes);
+    }
+
+    void compute(Job job, std::function<void(Instant now)> done) override {
+        completions_.push_back(std::move(done));
+        listener_.start_job(std::move(job));
     }
 
     Blocks blocks_;
     Sink sink_;
-    Objections objections_;
     GrantIssuer grants_;
-    Census census_;
-    std::set<FlowId> admitted_;
-    Station station_;
     RootListener& listener_;
     DropSink& drops_;
     double clock_ppm_;
-    Instant check_routes_at_;
-    std::uint64_t checks_ = 0;
-    std::map<FlowId, bool> reachable_;  ///< Whether all its ways are failing for the moment.
+    std::deque<std::function<void(Instant)>> completions_;  ///< Of the jobs that have not ended, oldest first.
+    std::unique_ptr<RootCarrier> carrier_;
 };
 
 Root::Root(Instant now, const RootConfig& config, const std::vector<Radio*>& radios, BootCounter& boot_counter,
@@ -161,7 +126,7 @@ Root::~Root() = default;
 
 void Root::set_directory(const Directory& directory) {
     logic_->sink().set_directory(directory);
-    logic_->census().set_directory(directory);
+    logic_->carrier().set_directory(directory);
 }
 
 void Root::learn_serial(FlowId flow, Serial serial) { logic_->sink().learn_serial(flow, serial); }
@@ -177,67 +142,70 @@ void Root::set_wired_time(const std::optional<WiredTime>& measured) {
     const WiredTime time = measured.value_or(WiredTime{.mean = 3200us, .deviation = 1ms});
     // More is a fault of the disks or the wire, for which the mesh should neither blame its paths nor drop readings.
     constexpr Duration longest_mean = 20ms;
-    const double deviation_ms = to_ms(std::min(time.deviation, longest_mean / 2));
-    logic_->station().set_wired_time({to_ms(std::min(time.mean, longest_mean)) + 0.3, deviation_ms * deviation_ms});
+    logic_->carrier().set_wired_time({std::min(time.mean, longest_mean), std::min(time.deviation, longest_mean / 2)});
 }
 
 void Root::set_serving(Instant now, bool serving) {
-    logic_->census().set_serving(serving);
-    logic_->station().topology().set_serving(now, serving);
-    logic_->station().run(now);
+    logic_->carrier().set_serving(now, serving);
+    logic_->carrier().on_wakeup(now);
 }
 
-bool Root::cell_is_stranded(Instant since) const { return logic_->census().is_stranded(since); }
+bool Root::cell_is_stranded(Instant since) const { return logic_->carrier().cell_is_stranded(since); }
 
-bool Root::idle() const { return logic_->station().forwarder().idle(); }
+bool Root::idle() const { return logic_->carrier().idle(); }
 
-Place Root::place() const {
-    Station& station = logic_->station();
-    const std::span<const Neighbour> neighbours = station.topology().neighbours().all();
-    Place place{.lifetime = station.guard().lifetime(),
-                .recent_senders = station.guard().recent_senders(),
-                .neighbours = {neighbours.begin(), neighbours.end()},
-                .latest_serials = logic_->sink().latest_serials()};
-    for (const Downlinks::Route& route : station.topology().downlinks().routes()) {
-        for (const Downlinks::Hop& hop : route.hops) place.ways_down.push_back({route.flow, hop});
-    }
-    return place;
-}
+MeshPlace Root::place() const { return {logic_->sink().latest_serials(), logic_->carrier().save()}; }
 
-void Root::resume(Instant now, const Place& place) {
-    Station& station = logic_->station();
-    station.guard().resume(place.lifetime, place.recent_senders);
-    station.topology().neighbours().resume(place.neighbours);
-    for (const auto& [flow, hop] : place.ways_down) station.topology().downlinks().resume(now, flow, hop);
+bool Root::resume(Instant now, const MeshPlace& place) {
+    if (!logic_->carrier().resume(now, place.carrier)) return false;
     for (std::size_t flow = 0; flow < place.latest_serials.size(); ++flow) {
         learn_serial(static_cast<FlowId>(flow), place.latest_serials[flow]);
     }
+    return true;
 }
 
 void Root::send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
                         Handling handling) {
     logic_->send_command(now, flow, serial, payload, expires, handling);
-    logic_->station().run(now);
+    logic_->carrier().on_wakeup(now);
+}
+
+void Root::on_peer_link(Instant now, Address gateway, bool up) {
+    logic_->carrier().on_peer_link(now, gateway, up);
+    logic_->carrier().on_wakeup(now);
+}
+
+void Root::on_peer(Instant now, Address gateway, ByteView bytes) {
+    logic_->carrier().on_peer(now, gateway, bytes);
+    logic_->carrier().on_wakeup(now);
+}
+
+void Root::on_job_done(Instant now) {
+    logic_->on_job_done(now);
+    logic_->carrier().on_wakeup(now);
 }
 
 void Root::on_frame(Instant now, std::size_t radio, const Reception& reception) {
-    logic_->station().on_frame(now, radio, reception);
+    logic_->carrier().on_frame(now, radio, reception);
     logic_->run(now);
 }
 
 void Root::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
-    logic_->station().on_transmit_done(now, radio, result);
+    logic_->carrier().on_transmit_done(now, radio, result);
     logic_->run(now);
 }
 
-void Root::on_energy(Instant /*now*/, std::size_t /*radio*/, Channel /*channel*/, float /*dbm*/) {}
+void Root::on_energy(Instant now, std::size_t radio, Channel channel, float dbm) {
+    logic_->carrier().on_energy(now, radio, channel, dbm);
+    logic_->run(now);
+}
 
-void Root::on_window_failed(Instant /*now*/, std::size_t /*radio*/, const WindowFailure& failure) {
-    logic_->station().on_window_failed(failure);
+void Root::on_window_failed(Instant now, std::size_t radio, const WindowFailure& failure) {
+    logic_->carrier().on_window_failed(now, radio, failure);
 }
 
 void Root::on_wakeup(Instant now) { logic_->run(now); }
 
-Instant Root::next_wakeup() const { return logic_->next_wakeup(); }
+Instant Root::next_wakeup() const { return logic_->carrier().next_wakeup(); }
 
 }  // namespace punctual

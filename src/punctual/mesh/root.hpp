@@ -2,19 +2,20 @@
 
 #include <memory>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "punctual/core/directory.hpp"
 #include "punctual/core/drops.hpp"
 #include "punctual/core/evidence.hpp"
 #include "punctual/core/grant.hpp"
+#include "punctual/core/job.hpp"
 #include "punctual/mesh/station_config.hpp"
 
 namespace punctual {
 
-namespace mesh {
-struct Place;
-}  // namespace mesh
+/// The most that one gateway's mesh may send another's at once.
+inline constexpr std::size_t most_peer_bytes = std::size_t{8} << 20;
 
 /// What the mesh tells the rest of its gateway. These must not call back into the root.
 class RootListener {
@@ -29,12 +30,24 @@ public:
     /// A flow's serials have entered a new block, or a sensor's a new stride of 32. A gateway takes only serials near
     /// the latest that it knows, so pass this to the others' `learn_serial`, and new blocks to this one's next start.
     virtual void on_serial_news(FlowId flow, Serial serial) = 0;
+    /// For that gateway's `Root::on_peer`, if their link is up. Only a mesh that is planned needs this and the next.
+    virtual void send_to_peer(Address /*gateway*/, ByteView /*bytes*/) {}
+    /// Each job is answered by one `Root::on_job_done`, in order.
+    virtual void start_job(Job /*job*/) {}  // NOLINT(performance-unnecessary-value-param): an override keeps it.
 };
 
 /// What a reading takes from when a gateway hears it until it is on two disks, and so leaves for the controller.
 struct WiredTime {
     Duration mean{};
     Duration deviation{};
+};
+
+/// A gateway's place in the mesh: what its next start needs in order to carry on as if it had never stopped.
+struct MeshPlace {
+    std::vector<Serial> latest_serials;  ///< By flow number.
+    std::vector<std::uint8_t> carrier;   ///< In the carrier's own format.
+
+    static auto fields(auto& self) { return std::tie(self.latest_serials, self.carrier); }
 };
 
 struct RootConfig {
@@ -72,9 +85,15 @@ public:
 
     /// Whether it holds no command.
     [[nodiscard]] bool idle() const;
-    [[nodiscard]] mesh::Place place() const;
+    [[nodiscard]] MeshPlace place() const;
     /// Takes the place of the last start, which must have let go of the radios. Call it before any event.
-    void resume(Instant now, const mesh::Place& place);
+    /// False if another carrier or release has left it, and then nothing has changed.
+    bool resume(Instant now, const MeshPlace& place);
+
+    /// The link to another gateway is up, or down. The two must alternate.
+    void on_peer_link(Instant now, Address gateway, bool up);
+    void on_peer(Instant now, Address gateway, ByteView bytes);
+    void on_job_done(Instant now);
 
     void on_frame(Instant now, std::size_t radio, const Reception& reception) override;
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override;

@@ -35,11 +35,13 @@ public:
 struct StationConfig {
     Address address{};
     Hardware hardware;
-    std::string router;             ///< One of `router_names()`.
+    std::string router;             ///< One of `all_router_names()`.
     std::uint64_t random_seed = 0;  ///< Differs between stations, and between starts of one.
 };
 
-/// The first is the default.
+/// The routers that keep every promise, which the swarm draws from. The first is the default.
 std::vector<std::string_view> router_names();
+/// Those, and then any that are still being built.
+std::vector<std::string_view> all_router_names();
 
 }  // namespace punctual

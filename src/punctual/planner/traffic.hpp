@@ -5,7 +5,7 @@
 
 #include "punctual/air/span.hpp"
 #include "punctual/air/timing.hpp"
-#include "punctual/mesh/frame/packet.hpp"
+#include "punctual/mesh/old/frame/packet.hpp"
 #include "punctual/report/findings.hpp"
 #include "punctual/sim/tap.hpp"
 
@@ -50,7 +50,7 @@ private:
     Timing timing_;
     std::vector<Device> devices_;
     std::map<Address, std::size_t> places_;
-    mesh::Packet packet_;
+    mesh::old::Packet packet_;
 };
 
 /// The place of each flow's device.

@@ -23,5 +23,5 @@ plant_bug(skipping_the_deadline_check controller/delivery/reading_flow.cpp
 plant_bug(reusing_serials_after_a_restart mesh/device.cpp
     "blocks_.first() * serial_block" "serial_block" serial_reused)
 # The clock is in the nonce too, and a random start keeps that apart by itself.
-plant_bug(reusing_nonces_after_a_restart mesh/link/frame_guard.cpp
+plant_bug(reusing_nonces_after_a_restart mesh/old/link/frame_guard.cpp
     "blocks_.first()|1s * Random" "std::uint64_t{1}|0s * Random" nonce_reused)

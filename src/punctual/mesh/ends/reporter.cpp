@@ -22,9 +22,9 @@ constexpr Duration shortest_report_gap = 200ms;
 
 }  // namespace
 
-Reporter::Reporter(Instant now, const FlowSpec& flow, Forwarder& forwarder, const MessageKey& key, const Blocks& blocks,
+Reporter::Reporter(Instant now, const FlowSpec& flow, Carrier& carrier, const MessageKey& key, const Blocks& blocks,
                    Random& random)
-    : forwarder_(forwarder),
+    : carrier_(carrier),
       key_(key),
       blocks_(blocks),
       random_(random),
@@ -48,7 +48,7 @@ void Reporter::on_reading_sent(Instant now) {
 void Reporter::on_proof_sent(Instant now, Verdict verdict) {
     proved_at_ = now;
     if (now >= follow_up_.earliest) follow_up_ = {};
-    silence_ = forwarder_.is_shaky(now) ? std::min(longest_silence_, shaky_silence) : longest_silence_;
+    silence_ = carrier_.is_shaky(now) ? std::min(longest_silence_, shaky_silence) : longest_silence_;
     // The air is short, and there is no lease to keep. It is said twice first.
     if (verdict == Verdict::shed && told_verdict_ == verdict) silence_ = shed_silence;
     told_verdict_ = verdict;
@@ -134,7 +134,7 @@ void Reporter::submit(Instant now, Serial next_serial, ProofBody body, Haste has
     Message proof = make_message(Kind::proof, flow_, next_serial, encode(body, next_serial), now + notice_life, key_);
     proof.urgent = haste.urgent;
     proof.life = haste.close_clocks ? Life::to_256_ms : Life::any;
-    forwarder_.submit(now, proof);
+    carrier_.submit(now, proof);
 }
 
 }  // namespace punctual::mesh

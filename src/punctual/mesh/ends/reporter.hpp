@@ -1,6 +1,7 @@
 #pragma once
 
-#include "punctual/mesh/forwarder.hpp"
+#include "punctual/core/random.hpp"
+#include "punctual/mesh/carrier.hpp"
 #include "punctual/mesh/frame/message_key.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
 
@@ -25,7 +26,7 @@ struct SensorWord {
 /// messages are too few, and sends reports on its path.
 class Reporter {
 public:
-    Reporter(Instant now, const FlowSpec& flow, Forwarder& forwarder, const MessageKey& key, const Blocks& blocks,
+    Reporter(Instant now, const FlowSpec& flow, Carrier& carrier, const MessageKey& key, const Blocks& blocks,
              Random& random);
 
     void change(const FlowSpec& flow);
@@ -76,7 +77,7 @@ private:
     };
 
     FlowSpec flow_;
-    Forwarder& forwarder_;
+    Carrier& carrier_;
     const MessageKey& key_;
     const Blocks& blocks_;
     Random& random_;

@@ -19,9 +19,9 @@ Instant sent_after(Instant now, const FlowSpec& flow, const Message& message) {
 }  // namespace
 
 void Sink::set_directory(const Directory& directory) {
-    std::map<Address, std::uint32_t> hardware;
+    hardware_.clear();
     for (const DeviceEntry& device : directory.devices) {
-        hardware[device.address] = device.hardware;
+        hardware_[device.address] = device.hardware;
         std::string name = name_in_key(directory, device);
         if (!name.empty() || names_in_keys_.contains(device.address)) names_in_keys_[device.address] = std::move(name);
     }
@@ -31,7 +31,7 @@ void Sink::set_directory(const Directory& directory) {
     for (const FlowEntry& entry : directory.flows) {
         const FlowSpec& spec = entry.spec;
         if (number(spec.id) >= flows_.size()) flows_.resize(number(spec.id) + 1);
-        flows_[number(spec.id)] = {spec, hardware.at(spec.device)};
+        flows_[number(spec.id)] = {spec, hardware_.at(spec.device)};
         learn_serial(spec.id, 0);
     }
     former_deadlines_.clear();
@@ -47,13 +47,18 @@ bool Sink::is_listed(FlowId flow) const {
 const Sink::Flow* Sink::find_known(FlowId flow) {
     if (number(flow) >= flows_.size() || !flows_[number(flow)]) return nullptr;
     auto& [spec, hardware, keyed, proofs, payloads, reports, retired] = *flows_[number(flow)];
-    if (!keyed) {
-        const auto named = names_in_keys_.find(spec.device);
-        const std::string name = named != names_in_keys_.end() ? named->second : "";
-        keyed =
-            std::make_unique<Flow>(Flow{spec, MessageKey(derive_keys(plant_key_, spec.device, hardware, name).device)});
-    }
+    if (!keyed) keyed = std::make_unique<Flow>(Flow{spec, MessageKey(device_key(spec.device, hardware))});
     return keyed.get();
+}
+
+std::optional<Key> Sink::device_key(Address device) const {
+    const auto listed = hardware_.find(device);
+    return listed != hardware_.end() ? std::optional(device_key(device, listed->second)) : std::nullopt;
+}
+
+Key Sink::device_key(Address device, std::uint32_t hardware) const {
+    const auto named = names_in_keys_.find(device);
+    return derive_keys(plant_key_, device, hardware, named != names_in_keys_.end() ? named->second : "").device;
 }
 
 void Sink::learn_serial(FlowId flow, Serial serial) {

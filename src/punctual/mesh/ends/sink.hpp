@@ -38,6 +38,8 @@ public:
     std::optional<Tag> expected_tag(const Message& reading) override;
 
     [[nodiscard]] const Flow* find(FlowId flow);
+    /// Nothing unless the device is listed.
+    [[nodiscard]] std::optional<Key> device_key(Address device) const;
     /// By flow number.
     [[nodiscard]] std::vector<Serial> latest_serials() const;
 
@@ -56,6 +58,7 @@ private:
         bool retired = false;
     };
 
+    [[nodiscard]] Key device_key(Address device, std::uint32_t hardware) const;
     [[nodiscard]] bool is_listed(FlowId flow) const;
     /// Finds a retired flow too.
     const Flow* find_known(FlowId flow);
@@ -68,6 +71,7 @@ private:
     bool believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::optional<Serial> serial, Instant sent);
 
     Key plant_key_;
+    std::map<Address, std::uint32_t> hardware_;  ///< Of each listed device.
     std::map<Address, std::string> names_in_keys_;
     /// Those that a sensor may still have, until it is heard with the one in force.
     std::multimap<FlowId, Duration> former_deadlines_;

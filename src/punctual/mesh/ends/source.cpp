@@ -1,6 +1,8 @@
 #include "punctual/mesh/ends/source.hpp"
 
-#include "punctual/mesh/admission/grant_issuer.hpp"
+#include "punctual/mesh/ends/grant_issuer.hpp"
+#include "punctual/mesh/ends/trial_share.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -27,7 +29,7 @@ Source::Source(Instant now, const FlowSpec& flow, Serial first_serial, const End
     : flow_(flow),
       context_(context),
       listener_(listener),
-      reporter_(now, flow, context.forwarder, context.key, context.blocks, context.random),
+      reporter_(now, flow, context.carrier, context.key, context.blocks, context.random),
       next_serial_(first_serial),
       steady_from_(first_serial),
       paid_until_(now),
@@ -66,15 +68,14 @@ std::optional<PathReport> Source::assess(Instant now) {
     assess_at_ = now + assess_gap;
     FlowSpec ranked = flow_;
     ranked.priority = priority();
-    path_ =
-        context_.forwarder.assess(now, ranked,
-                                  Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
-                                          is_given_up() && takes_over(most_booked_in_vain)});
+    path_ = context_.carrier.assess(now, ranked,
+                                    Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
+                                            is_given_up() && takes_over(most_booked_in_vain)});
     if (!path_) return path_;
     // Without a radio no frame fails, so a way stays on the router's list.
     if (now < context_.last_heard + grant_life) grant_expires_ = context_.last_heard + grant_life;
     const Verdict before = std::exchange(verdict_, forecast_.follow(now, path_->verdict));
-    if (verdict_ != Verdict::fits) context_.forwarder.on_trouble();
+    if (verdict_ != Verdict::fits) context_.carrier.on_trouble();
     if (now < over_rate_until_) verdict_ = Verdict::over_rate;
     path_->verdict = verdict_;
     if (verdict_ != before) reporter_.on_verdict(now, verdict_);
@@ -126,7 +127,7 @@ void Source::send(Instant now, const Payload& payload) {
     reading.urgent = reporter_.urgent() && !reading.is_spare();
     reading.brief = kind == Kind::reading && steady_readings_ == readings_before_brief &&
                     life <= brief_life_periods * flow_.min_period;
-    if (!is_given_up() || context_.forwarder.admits_own(now, reading)) context_.forwarder.submit(now, reading);
+    if (!is_given_up() || context_.carrier.admits_own(now, reading)) context_.carrier.submit(now, reading);
     if (reporter_.wants_company(now)) report(now, next_serial_, path_);
 }
 

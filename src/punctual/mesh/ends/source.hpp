@@ -1,16 +1,16 @@
 #pragma once
 
 #include "punctual/mesh/device.hpp"
+#include "punctual/mesh/ends/burst_note.hpp"
+#include "punctual/mesh/ends/forecast.hpp"
 #include "punctual/mesh/ends/reporter.hpp"
 #include "punctual/mesh/ends/roll_call.hpp"
-#include "punctual/mesh/evidence/burst_note.hpp"
-#include "punctual/mesh/evidence/forecast.hpp"
 
 namespace punctual::mesh {
 
 /// What the ends of a device's flows share.
 struct EndContext {
-    Forwarder& forwarder;
+    Carrier& carrier;
     const MessageKey& key;
     BootCounter& flash;
     Blocks& blocks;
@@ -38,6 +38,7 @@ public:
     [[nodiscard]] bool wants_roll(Instant now) const { return now >= reporter_.heartbeat_due(); }
     void answer(Instant now, RollCall& roll);
     [[nodiscard]] Serial next_serial() const { return next_serial_; }
+    [[nodiscard]] const FlowSpec& flow() const { return flow_; }
 
 private:
     [[nodiscard]] bool is_given_up() const;

@@ -23,7 +23,7 @@ Valve::Valve(Instant now, const FlowSpec& flow, Instant device_started, const En
       context_(context),
       listener_(listener),
       clock_(clock),
-      reporter_(now, flow, context.forwarder, context.key, context.blocks, context.random),
+      reporter_(now, flow, context.carrier, context.key, context.blocks, context.random),
       next_serial_(context.flash.read_fence(flow.id)),
       fence_(next_serial_) {
     arm_watchdog(now);
@@ -108,7 +108,7 @@ void Valve::hand_over(Instant now, const Message& command) {
         context_.drops.on_drop(flow_.id, DropReason::late_at_handover);
         return;
     }
-    if (command.serial > next_serial_ && next_serial_ > 0) context_.forwarder.on_trouble();
+    if (command.serial > next_serial_ && next_serial_ > 0) context_.carrier.on_trouble();
     taken_.add(now, 1);
     if (!takes_over) skipped_.add(now, static_cast<double>(command.serial - next_serial_));
     const bool new_block = command.serial / serial_block != (std::max(fence_, next_serial_) - 1) / serial_block;
@@ -128,9 +128,8 @@ void Valve::give_receipt(Instant now, const Message& command) {
     receipts_priority_ = command.is_spare() ? lowest_priority : command.priority;
     const Duration pace = command.expires - std::exchange(last_expiry_, command.expires);
     const std::optional<PathReport> path = way_up(now);
-    // With no backbone, every receipt would contend for a frame of its own on most hops.
-    const bool dear = !context_.forwarder.plans() || (path && path->bound > slow_way_up);
-    const bool may_wait = !closed_ && !command.urgent && context_.forwarder.is_crowded() && dear;
+    const bool dear = context_.carrier.receipts_contend() || (path && path->bound > slow_way_up);
+    const bool may_wait = !closed_ && !command.urgent && context_.carrier.is_crowded() && dear;
     if (!may_wait || !can_join(receipts_, {command.serial + 1, command.payload, now + pace}))
         send_receipts(now, command.urgent);
 }
@@ -140,7 +139,7 @@ void Valve::send_receipts(Instant now, bool urgent) {
     Message message = to_message(receipts_, flow_, context_.key);
     message.urgent = urgent;
     message.priority = receipts_priority_;
-    context_.forwarder.submit(now, message);
+    context_.carrier.submit(now, message);
     reporter_.on_proof_sent(receipts_.back().at);
     std::erase_if(sent_receipts_, [&](const Receipt& old) { return now - old.at >= oldest_to_repeat; });
     for (const Receipt& receipt : receipts_) {
@@ -154,13 +153,13 @@ void Valve::send_receipts(Instant now, bool urgent) {
 /// No acknowledgement proves delivery, and one lost bundle would be three misses running.
 void Valve::repeat_receipts(Instant now) {
     // Repeats would double a backlog, whose lateness would then ask for repeats for ever.
-    if (context_.forwarder.has_waiting(flow_.id, now - slow_way_up)) return;
+    if (context_.carrier.has_waiting(flow_.id, now - slow_way_up)) return;
     auto next =
         std::ranges::find_if(sent_receipts_, [&](const Receipt& sent) { return now - sent.at < oldest_to_repeat; });
     while (next != sent_receipts_.end() && now - next->at >= youngest_to_repeat) {
         Receipts bundle{*next++};
         while (next != sent_receipts_.end() && can_join(bundle, *next)) bundle.push_back(*next++);
-        context_.forwarder.submit(now, to_message(bundle, flow_, context_.key));
+        context_.carrier.submit(now, to_message(bundle, flow_, context_.key));
     }
     sent_receipts_.erase(sent_receipts_.begin(), next);
 }
@@ -187,7 +186,7 @@ std::optional<PathReport> Valve::way_up(Instant now) {
     FlowSpec receipts = flow_;
     receipts.direction = Direction::up;
     receipts.priority = 0;
-    std::optional<PathReport> path = context_.forwarder.assess(
+    std::optional<PathReport> path = context_.carrier.assess(
         now, receipts, Offered{.pace = flow_.period, .thinned = 2 * skipped_.at(now) > taken_.at(now)});
     // Whether commands fit is for the gateway to say: they take another path.
     if (path) path->verdict = Verdict::fits;
@@ -196,7 +195,7 @@ std::optional<PathReport> Valve::way_up(Instant now) {
 
 void Valve::report(Instant now) {
     const std::optional<PathReport> path = way_up(now);
-    if (watchdog_at_ == never) context_.forwarder.on_trouble();
+    if (watchdog_at_ == never) context_.carrier.on_trouble();
     if (!path || reporter_.wants_company(now)) return reporter_.send(now, next_serial_, path);
     reporter_.send_heartbeat(now, next_serial_, {});
 }

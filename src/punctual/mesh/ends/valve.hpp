@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/core/fading_rate.hpp"
 #include "punctual/mesh/device.hpp"
 #include "punctual/mesh/ends/key_doubt.hpp"
 #include "punctual/mesh/ends/source.hpp"
@@ -25,6 +26,7 @@ public:
     void on_grant(Instant now) { reporter_.report_from(now); }
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
+    [[nodiscard]] const FlowSpec& flow() const { return flow_; }
 
 private:
     [[nodiscard]] Instant release_time(const Message& command) const;

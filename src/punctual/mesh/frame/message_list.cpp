@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "punctual/core/check.hpp"
-#include "punctual/mesh/frame/packet.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
 
 namespace punctual::mesh {
@@ -206,13 +205,13 @@ void put_message(auto& out, const Message& message, const Message* previous, con
     if (!layout.merges || !message.merged) out.put(message.tag, tag_bits);
 }
 
-void put_all(auto& out, const Packet& packet, Instant base) {
-    if (packet.messages.empty()) return;
-    Layout layout{.last_hop = packet.last_hop, .step_bits = 1};
+void put_all(auto& out, const MessageList& list, Instant base) {
+    if (list.messages.empty()) return;
+    Layout layout{.last_hop = list.last_hop, .step_bits = 1};
     Tag merged_tag = 0;
     const Message* previous = nullptr;
-    for (const Message& message : packet.messages) {
-        check(!message.merged || (packet.last_hop && message.may_merge()), "only a gateway can part merged tags");
+    for (const Message& message : list.messages) {
+        check(!message.merged || (list.last_hop && message.may_merge()), "only a gateway can part merged tags");
         layout.merges |= message.merged;
         merged_tag ^= message.merged ? message.tag : 0;
         if (has_step(message, previous))
@@ -224,8 +223,8 @@ void put_all(auto& out, const Packet& packet, Instant base) {
     if (layout.merges) out.put(merged_tag, tag_bits);
     previous = nullptr;
     const Message* model = nullptr;
-    for (const Message& message : packet.messages) {
-        if (previous == &packet.messages.front()) out.put(layout.step_bits - 1, step_width_bits);
+    for (const Message& message : list.messages) {
+        if (previous == &list.messages.front()) out.put(layout.step_bits - 1, step_width_bits);
         put_message(out, message, std::exchange(previous, &message), model, layout, base);
         model = model_after(message, model);
     }
@@ -239,18 +238,18 @@ std::size_t encoded_bits(const Message& message, const Message* previous) {
     return counter.bits;
 }
 
-void put_messages(BitWriter& out, const Packet& packet, Instant base) { put_all(out, packet, base); }
+void put_messages(BitWriter& out, const MessageList& list, Instant base) { put_all(out, list, base); }
 
-void put_messages(BitCounter& out, const Packet& packet, Instant base) { put_all(out, packet, base); }
+void put_messages(BitCounter& out, const MessageList& list, Instant base) { put_all(out, list, base); }
 
-bool take_messages(BitReader& in, Instant base, Packet& packet) {
-    Messages& messages = packet.messages;
+bool take_messages(BitReader& in, Instant base, MessageList& list) {
+    Messages& messages = list.messages;
     messages.clear();
     const bool any = !in.at_end();
     Layout layout{.last_hop = any && in.take_flag()};
     layout.merges = layout.last_hop && in.take_flag();
-    packet.last_hop = layout.last_hop;
-    packet.merged_tag = in.take<Tag>(layout.merges ? tag_bits : 0);
+    list.last_hop = layout.last_hop;
+    list.merged_tag = in.take<Tag>(layout.merges ? tag_bits : 0);
     for (const Message* model = nullptr; !in.at_end(); model = model_after(messages.back(), model)) {
         if (messages.size() == most_messages) return false;
         if (messages.size() == 1) layout.step_bits = 1 + in.take(step_width_bits);

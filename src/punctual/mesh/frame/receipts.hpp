@@ -1,7 +1,7 @@
 #pragma once
 
+#include "punctual/core/few.hpp"
 #include "punctual/mesh/frame/message_key.hpp"
-#include "punctual/mesh/frame/packet.hpp"
 
 namespace punctual::mesh {
 

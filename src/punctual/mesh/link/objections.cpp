@@ -20,10 +20,10 @@ std::optional<Objection> Objections::Suspect::next(Address relay) const {
     return named < blamed.size() ? std::optional(Objection{relay, blamed[named]}) : std::nullopt;
 }
 
-bool Objections::restore_tags(Packet& packet) {
+bool Objections::restore_tags(MessageList& list) {
     Few<Tag, most_messages> tags;
-    Tag rest = packet.merged_tag;
-    for (Message& message : packet.messages) {
+    Tag rest = list.merged_tag;
+    for (Message& message : list.messages) {
         if (!message.merged) continue;
         const std::optional<Tag> tag = judge_.expected_tag(message);
         // Two copies of a forgery would cancel.
@@ -33,30 +33,30 @@ bool Objections::restore_tags(Packet& packet) {
     return tags.empty() || rest == 0;
 }
 
-void Objections::part_tags(Instant now, std::size_t radio, Address relay, Packet& packet) {
+void Objections::part_tags(Instant now, std::size_t radio, Address relay, MessageList& list) {
     std::erase_if(suspects_, [&](const auto& entry) { return now > entry.second.until; });
     // A relay heeds only the acknowledgements of its messages.
-    if (const auto found = suspects_.find(relay); found != suspects_.end() && !packet.messages.empty()) {
+    if (const auto found = suspects_.find(relay); found != suspects_.end() && !list.messages.empty()) {
         Suspect& suspect = found->second;
         suspect.heard_at = now;
         const auto told = loaded_.find(radio);
         if (told != loaded_.end() && told->second == suspect.next(relay) && std::exchange(suspect.warned, true))
             ++suspect.named;
     }
-    if (restore_tags(packet)) return;
+    if (restore_tags(list)) return;
     suspects_[relay] = {.until = now + suspicion_time, .heard_at = now};
-    for (const Message& message : packet.messages) {
+    for (const Message& message : list.messages) {
         if (message.merged) drops_.on_drop(message.flow, DropReason::bad_tag);
     }
-    Messages& messages = packet.messages;
+    Messages& messages = list.messages;
     messages.erase(std::remove_if(messages.begin(), messages.end(), std::mem_fn(&Message::merged)), messages.end());
 }
 
-void Objections::look_for_blame(Instant now, Address relay, const Packet& packet) {
+void Objections::look_for_blame(Instant now, Address relay, const MessageList& list) {
     const auto found = suspects_.find(relay);
     if (found == suspects_.end() || now > found->second.until) return;
     std::vector<FlowId>& blamed = found->second.blamed;
-    for (const Message& message : packet.messages) {
+    for (const Message& message : list.messages) {
         if (!message.may_merge() || blamed.size() == most_blamed) continue;
         if (std::ranges::count(blamed, message.flow) == 0 && judge_.expected_tag(message) != message.tag)
             blamed.push_back(message.flow);

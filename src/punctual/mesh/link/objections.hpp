@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "punctual/core/drops.hpp"
+#include "punctual/mesh/frame/message_list.hpp"
 #include "punctual/mesh/frame/objection.hpp"
-#include "punctual/mesh/frame/packet.hpp"
 
 namespace punctual::mesh {
 
@@ -23,10 +23,10 @@ class Objections {
 public:
     Objections(TagJudge& judge, DropSink& drops) : judge_(judge), drops_(drops) {}
 
-    /// Gives the packet's merged readings their own tags, or drops them all.
-    void part_tags(Instant now, std::size_t radio, Address relay, Packet& packet);
-    /// Call it once the packet's messages have been taken in.
-    void look_for_blame(Instant now, Address relay, const Packet& packet);
+    /// Gives the list's merged readings their own tags, or drops them all.
+    void part_tags(Instant now, std::size_t radio, Address relay, MessageList& list);
+    /// Call it once the list's messages have been taken in.
+    void look_for_blame(Instant now, Address relay, const MessageList& list);
     /// What the radio must now be loaded with, for the relay that sends next, or with none, for whoever does.
     std::optional<Objection> load(Instant now, std::size_t radio, std::optional<Address> relay);
 
@@ -41,7 +41,7 @@ private:
         [[nodiscard]] std::optional<Objection> next(Address relay) const;
     };
 
-    bool restore_tags(Packet& packet);
+    bool restore_tags(MessageList& list);
 
     TagJudge& judge_;
     DropSink& drops_;

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <utility>
+#include <vector>
 
-#include "punctual/mesh/link/queue.hpp"
 #include "punctual/radio/radio.hpp"
 
 // A radio acknowledges a frame before its host has checked the tag, so the sender of a damaged one takes it for
@@ -38,17 +39,18 @@ private:
     Instant paid_until_ = Instant::min();
 };
 
-/// The sender's half: the messages whose frames were acknowledged a moment ago.
+/// The sender's half: the messages whose frames were acknowledged a moment ago, as its queue held them.
+template <class Item>
 class JustSent {
 public:
-    void add(Instant now, Address to, const Queued& item) {
+    void add(Instant now, Address to, const Item& item) {
         std::erase_if(sent_, [&](const Sent& old) { return old.at < now - memory; });
         sent_.push_back({now, to, item});
     }
 
     /// Gives up those that went to this neighbour. It drops the ones that it has already as copies.
-    std::vector<Queued> take(Instant now, Address to) {
-        std::vector<Queued> items;
+    std::vector<Item> take(Instant now, Address to) {
+        std::vector<Item> items;
         for (Sent& sent : sent_) {
             if (sent.to == to && std::exchange(sent.at, Instant::min()) >= now - memory) items.push_back(sent.item);
         }
@@ -62,7 +64,7 @@ private:
     struct Sent {
         Instant at;
         Address to{};
-        Queued item;
+        Item item;
     };
 
     std::vector<Sent> sent_;

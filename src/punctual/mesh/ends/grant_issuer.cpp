@@ -1,0 +1,91 @@
+#include "punctual/mesh/ends/grant_issuer.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace punctual::mesh {
+namespace {
+
+/// Longer than a grant's way down and a reading's way up. It doubles with each repeat to a sensor that can't hear.
+constexpr Duration time_to_obey = 1500ms;
+constexpr std::uint8_t most_doublings = 4;
+/// For the answer to come, with a heartbeat if need be. After a repeat it has twice as long.
+constexpr Duration time_to_confirm = grant_answer_wait + 4s;
+/// States churn just when air is short, and only an application waits for them. So a gateway tells five a second, but
+/// for a burst.
+constexpr Duration state_cost = 200ms;
+constexpr int saved_states = 50;
+constexpr Duration stray_gap = 500ms;
+
+}  // namespace
+
+GrantIssuer::Entry& GrantIssuer::entry(FlowId flow) {
+    while (entries_.size() <= number(flow)) entries_.push_back({{static_cast<FlowId>(entries_.size())}});
+    return entries_[number(flow)];
+}
+
+void GrantIssuer::set(const Grant& grant) {
+    Entry& flow = entry(grant.flow);
+    if (flow.grant == grant) return;
+    if (std::exchange(flow.grant, grant).spare != grant.spare) flow.repeats = 0;
+    // It may be what this gateway last told the sensor, but another may have told it of the one between.
+    flow.doubted_from = Instant::min();
+    flow.sent = false;
+    flow.may_be_spare |= grant.spare;
+}
+
+Grant GrantIssuer::grant(FlowId flow) const {
+    return number(flow) < entries_.size() ? entries_[number(flow)].grant : Grant{flow};
+}
+
+void GrantIssuer::on_held(Instant now, const Grant& held) {
+    Entry& flow = entry(held.flow);
+    flow.asks = 0;
+    // It may have crossed the last grant.
+    if (now < flow.sent_at + time_to_obey) return;
+    flow.held = held;
+    flow.doubted_from = never;
+    flow.may_be_spare = held.spare || flow.grant.spare;
+}
+
+std::optional<Grant> GrantIssuer::on_message(Instant now, const Message& message) {
+    if (number(message.flow) >= entries_.size()) return std::nullopt;
+    Entry& flow = entries_[number(message.flow)];
+    const bool in_earnest = message.has_deadline();
+    if (in_earnest && !flow.grant.spare) flow.may_be_spare = flow.held.spare = false;
+    // A reading is spare too if the sensor's own router has given it up, which no grant would change.
+    const bool disobeys = flow.grant.spare ? in_earnest : message.is_spare() && flow.may_be_spare;
+    if (flow.held.spare == flow.grant.spare) {
+        if (disobeys && now >= flow.sent_at + time_to_obey * (1 << flow.repeats)) {
+            flow.repeats = std::min<std::uint8_t>(flow.repeats + 1, most_doublings);
+        } else if ((flow.held == flow.grant && now < flow.doubted_from) || !take_turn(now)) {
+            return std::nullopt;
+        }
+    }
+    flow.sent_at = now;
+    flow.doubted_from = now + time_to_confirm * (std::exchange(flow.sent, true) ? 2 : 1);
+    return flow.held = flow.grant;
+}
+
+std::optional<Grant> GrantIssuer::on_stray(Instant now, FlowId flow) {
+    if (now < stray_at_ + stray_gap) return std::nullopt;
+    stray_at_ = now;
+    return Grant{flow, grant(flow).state == FlowState::closed ? FlowState::closed : FlowState::pending};
+}
+
+std::optional<Grant> GrantIssuer::on_refused(Instant now, FlowId flow) {
+    Entry& asked = entry(flow);
+    if (now < asked.may_ask_at || !take_turn(now)) return std::nullopt;
+    // A device with an outdated key never gives an answer that fits.
+    asked.may_ask_at = now + time_to_obey * (1 << asked.asks);
+    asked.asks = std::min<std::uint8_t>(asked.asks + 1, most_doublings);
+    return asked.grant;
+}
+
+bool GrantIssuer::take_turn(Instant now) {
+    if (paid_until_ > now + saved_states * state_cost) return false;
+    paid_until_ = std::max(paid_until_, now) + state_cost;
+    return true;
+}
+
+}  // namespace punctual::mesh
