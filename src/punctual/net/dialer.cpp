@@ -43,7 +43,7 @@ void Dialer::adopt(std::unique_ptr<Link> link) {
     opened_at_ = machine_now();
     link_->start({handlers_.on_message, [this](const std::string& reason) {
                       const auto peer = link_->peer();
-                      drop(peer ? peer->name + " closed the link: " + reason : reason);
+                      drop(peer ? "the link to " + peer->name + " ended: " + reason : reason);
                   }});
     handlers_.on_open();
 }

@@ -1,5 +1,6 @@
 #include "punctual/net/host_addresses.hpp"
 
+#include <algorithm>
 #include <asio/io_context.hpp>
 
 #include "punctual/net/background.hpp"
@@ -38,12 +39,23 @@ void HostAddresses::refresh() {
 const HostAddresses::List& HostAddresses::known() {
     if (answer_.valid() && answer_.wait_for(std::chrono::seconds{0}) == std::future_status::ready) {
         try {
-            known_ = answer_.get();
+            // The order of the same addresses is this class's own.
+            if (List found = answer_.get(); !std::ranges::is_permutation(found, known_)) known_ = std::move(found);
         } catch (const std::system_error& error) {
             failure_ = error.code();
         }
     }
     return known_;
+}
+
+HostAddresses::List HostAddresses::next_order() {
+    List order = known();
+    if (!known_.empty()) std::rotate(known_.begin(), known_.begin() + 1, known_.end());
+    return order;
+}
+
+void HostAddresses::prefer(const tcp::endpoint& address) {
+    std::rotate(known_.begin(), std::ranges::find(known_, address), known_.end());
 }
 
 }  // namespace punctual::net

@@ -21,10 +21,16 @@ public:
 
     explicit HostAddresses(Endpoint endpoint, LookUp look_up = ask_name_server);
 
+    [[nodiscard]] const Endpoint& endpoint() const { return endpoint_; }
     /// Begins a look-up, unless one is under way or the host is a number.
     void refresh();
     /// Empty until a look-up has succeeded.
     const List& known();
+    /// The known addresses, for one attempt to try in turn. The next attempt starts one further on, so that an address
+    /// at which attempts hang or fail hides no other.
+    List next_order();
+    /// The next attempt starts with this one.
+    void prefer(const asio::ip::tcp::endpoint& address);
     /// Why the last look-up failed, if it has ended, as of `known`.
     [[nodiscard]] std::error_code failure() const { return failure_; }
 

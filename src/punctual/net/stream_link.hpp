@@ -1,9 +1,11 @@
 #pragma once
 
 #include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
 #include <asio/write.hpp>
 #include <vector>
 
+#include "punctual/core/time.hpp"
 #include "punctual/net/link.hpp"
 
 namespace punctual::net {
@@ -14,6 +16,8 @@ class StreamLink final : public Link {
 public:
     /// For a stream that buffers, such as TLS: whether it has input that a read would start on. It must not block.
     using HoldsInput = bool (*)(Stream&);
+    /// Gives the reason if the link must end.
+    using Check = std::function<std::optional<std::string>()>;
 
     explicit StreamLink(std::shared_ptr<Stream> stream, std::optional<Identity> peer = std::nullopt,
                         HoldsInput holds_input = nullptr)
@@ -28,15 +32,24 @@ public:
     [[nodiscard]] std::size_t backlog() const override { return state_->backlog(); }
     [[nodiscard]] std::optional<Identity> peer() const override { return peer_; }
 
+    /// Makes the check once a period, from `start` until the link ends. Call it before `start`.
+    void watch(Duration period, Check check) { state_->watch(period, std::move(check)); }
+
 private:
     /// Lives on until the operations in flight have ended.
     class State : public std::enable_shared_from_this<State> {
     public:
         State(std::shared_ptr<Stream> stream, HoldsInput holds_input)
-            : stream_(std::move(stream)), holds_input_(holds_input) {}
+            : stream_(std::move(stream)), holds_input_(holds_input), check_timer_(stream_->get_executor()) {}
+
+        void watch(Duration period, Check check) {
+            check_period_ = period;
+            check_ = std::move(check);
+        }
 
         void start(Handlers handlers) {
             handlers_ = std::move(handlers);
+            if (check_) check_later();
             read();
         }
 
@@ -73,6 +86,16 @@ private:
 
         void later(void (*work)(State&)) {
             asio::post(stream_->get_executor(), [self = this->shared_from_this(), work] { work(*self); });
+        }
+
+        void check_later() {
+            check_timer_.expires_after(check_period_);
+            check_timer_.async_wait([weak = this->weak_from_this()](std::error_code /*error*/) {
+                const auto self = weak.lock();
+                if (!self || self->closed_) return;
+                if (const auto reason = self->check_()) return self->fail(*reason);
+                self->check_later();
+            });
         }
 
         void read() {
@@ -132,6 +155,9 @@ private:
 
         std::shared_ptr<Stream> stream_;
         HoldsInput holds_input_;
+        Check check_;
+        Duration check_period_{};
+        asio::steady_timer check_timer_;
         Handlers handlers_;
         std::vector<std::uint8_t> incoming_ = std::vector<std::uint8_t>(1024);
         std::size_t filled_ = 0;

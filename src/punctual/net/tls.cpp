@@ -1,9 +1,7 @@
 #include "punctual/net/tls.hpp"
 
 #include <fmt/core.h>
-#include <netinet/tcp.h>
 
-#include <asio/connect.hpp>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/ssl.hpp>
@@ -14,6 +12,7 @@
 #include "punctual/net/host_addresses.hpp"
 #include "punctual/net/openssl.hpp"
 #include "punctual/net/stream_link.hpp"
+#include "punctual/net/tcp_watch.hpp"
 
 namespace punctual::net {
 namespace {
@@ -23,6 +22,8 @@ using Stream = asio::ssl::stream<tcp::socket>;
 
 /// Beyond this, the oldest unfinished handshake makes room, so strangers can't use up the descriptors.
 constexpr std::size_t max_handshakes = 256;
+/// How long an address may take to connect while another is still to be tried. The last has the rest of the attempt.
+constexpr Duration address_limit = 500ms;
 
 std::shared_ptr<asio::ssl::context> make_context(const Credential& credential) {
     const ParsedCredential parsed = parse(credential);
@@ -37,16 +38,10 @@ std::shared_ptr<asio::ssl::context> make_context(const Credential& credential) {
     return context;
 }
 
-/// A machine that loses power closes nothing, so a link ends when its peer's TCP has not answered for 3 s.
 void tune(tcp::socket& socket) {
-    const auto set = [&](int level, int option, int value) {
-        setsockopt(socket.native_handle(), level, option, &value, sizeof value);
-    };
-    set(IPPROTO_TCP, TCP_NODELAY, 1);
-    set(IPPROTO_TCP, TCP_USER_TIMEOUT, 3000);
-    set(SOL_SOCKET, SO_KEEPALIVE, 1);
-    set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
-    set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+    std::error_code ignored;  // A socket that has closed fails at its first read.
+    socket.set_option(tcp::no_delay(true), ignored);
+    keep_alive(socket.native_handle());
 }
 
 void close(Stream& stream) {
@@ -59,8 +54,10 @@ Identity peer_of(Stream& stream) { return identity_of(SSL_get0_peer_certificate(
 std::unique_ptr<Link> link_over(const std::shared_ptr<Stream>& stream) {
     std::error_code ignored;  // A socket that has closed fails at its first read.
     stream->next_layer().non_blocking(true, ignored);
-    return std::make_unique<StreamLink<Stream>>(
+    auto link = std::make_unique<StreamLink<Stream>>(
         stream, peer_of(*stream), [](Stream& tls) { return BIO_ctrl_pending(SSL_get_rbio(tls.native_handle())) > 0; });
+    link->watch(TcpWatch::period, TcpWatch(stream->next_layer().native_handle()));
+    return link;
 }
 
 class Listener final : public Pending {
@@ -99,12 +96,11 @@ private:
 /// The steps of one attempt, which live on until the one in flight has ended.
 class Call : public std::enable_shared_from_this<Call> {
 public:
-    Call(Loop& loop, asio::ssl::context& context, Endpoint endpoint, std::shared_ptr<HostAddresses> addresses,
-         Identity expected, OnConnect on_connect)
+    Call(Loop& loop, asio::ssl::context& context, std::shared_ptr<HostAddresses> addresses, Identity expected,
+         OnConnect on_connect)
         : pause_(loop.context()),
           addresses_(std::move(addresses)),
           stream_(std::make_shared<Stream>(loop.context(), context)),
-          endpoint_(std::move(endpoint)),
           expected_(std::move(expected)),
           on_connect_(std::move(on_connect)) {}
 
@@ -122,16 +118,31 @@ private:
         pause_.expires_after(pause);
         pause_.async_wait([self = shared_from_this()](std::error_code error) {
             if (!self->goes_on(error)) return;
-            if (!self->addresses_->known().empty()) return self->connect();
+            self->order_ = self->addresses_->next_order();
+            if (!self->order_.empty()) return self->connect();
             if (self->goes_on(self->addresses_->failure())) self->await_addresses(2ms);
         });
     }
 
+    /// Asio's own connect to a list would wait for a silent address as long as TCP does, which is minutes.
     void connect() {
-        asio::async_connect(stream_->next_layer(), addresses_->known(),
-                            [self = shared_from_this()](std::error_code error, const tcp::endpoint& /*chosen*/) {
-                                if (self->goes_on(error)) self->shake_hands();
-                            });
+        const bool is_last = turn_ + 1 == order_.size();
+        close(*stream_);
+        stream_->next_layer().async_connect(order_[turn_], [self = shared_from_this(), is_last](std::error_code error) {
+            if (!self->on_connect_) return;
+            self->connecting_ = false;
+            if (!is_last && (error || !self->stream_->next_layer().is_open())) {
+                ++self->turn_;
+                return self->connect();
+            }
+            if (self->goes_on(error)) self->shake_hands();
+        });
+        connecting_ = true;
+        if (is_last) return;
+        pause_.expires_after(address_limit);
+        pause_.async_wait([self = shared_from_this(), turn = turn_](std::error_code error) {
+            if (!error && self->connecting_ && self->turn_ == turn) close(*self->stream_);
+        });
     }
 
     void shake_hands() {
@@ -156,7 +167,10 @@ private:
         return false;
     }
 
-    void finish() { std::exchange(on_connect_, nullptr)(link_over(stream_), ""); }
+    void finish() {
+        addresses_->prefer(order_[turn_]);
+        std::exchange(on_connect_, nullptr)(link_over(stream_), "");
+    }
 
     /// The handshake fails by itself otherwise, but in words that help nobody.
     bool trusts_peer() {
@@ -170,13 +184,15 @@ private:
     }
 
     void fail(const std::string& reason) {
-        std::exchange(on_connect_, nullptr)(nullptr, fmt::format("{}: {}", to_string(endpoint_), reason));
+        std::exchange(on_connect_, nullptr)(nullptr, fmt::format("{}: {}", to_string(addresses_->endpoint()), reason));
     }
 
     asio::steady_timer pause_;
     std::shared_ptr<HostAddresses> addresses_;
+    HostAddresses::List order_;
+    std::size_t turn_ = 0;  ///< The place in `order_` of the address being tried.
+    bool connecting_ = false;
     std::shared_ptr<Stream> stream_;
-    Endpoint endpoint_;
     Identity expected_;
     std::string distrust_ = "its certificate is another plant's";
     OnConnect on_connect_;
@@ -204,11 +220,16 @@ std::unique_ptr<Pending> listen_tls(Loop& loop, const Credential& credential, co
 }
 
 Connector tls_connector(Loop& loop, const Credential& credential, const Endpoint& endpoint, const Identity& expected) {
-    return [&loop, context = make_context(credential), endpoint, addresses = std::make_shared<HostAddresses>(endpoint),
-            expected](OnConnect on_connect) {
-        return std::make_unique<Attempt>(
-            std::make_shared<Call>(loop, *context, endpoint, addresses, expected, std::move(on_connect)));
-    };
+    return tls_connector(loop, credential, std::make_shared<HostAddresses>(endpoint), expected);
+}
+
+Connector tls_connector(Loop& loop, const Credential& credential, std::shared_ptr<HostAddresses> addresses,
+                        const Identity& expected) {
+    return
+        [&loop, context = make_context(credential), addresses = std::move(addresses), expected](OnConnect on_connect) {
+            return std::make_unique<Attempt>(
+                std::make_shared<Call>(loop, *context, addresses, expected, std::move(on_connect)));
+        };
 }
 
 }  // namespace punctual::net

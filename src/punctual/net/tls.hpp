@@ -8,6 +8,8 @@
 // Links between machines: TLS 1.3 over TCP, where each end shows a certificate from the plant's authority.
 namespace punctual::net {
 
+class HostAddresses;
+
 using OnTlsAccept = std::function<void(std::unique_ptr<Link> link)>;
 
 /// `on_accept` decides what the peer's rights allow, and refuses it by dropping the link.
@@ -17,5 +19,7 @@ std::unique_ptr<Pending> listen_tls(Loop& loop, const Credential& credential, co
 
 /// Connects only to a peer that proves to have the name and rights of `expected`. Another that answers accepts no link.
 Connector tls_connector(Loop& loop, const Credential& credential, const Endpoint& endpoint, const Identity& expected);
+Connector tls_connector(Loop& loop, const Credential& credential, std::shared_ptr<HostAddresses> addresses,
+                        const Identity& expected);
 
 }  // namespace punctual::net
