@@ -52,7 +52,14 @@ class MqttReturn(ServingTest):
         self.start_broker()
         eventually(self.published)
 
-    def test_it_finds_a_restarted_broker_at_the_second_address_of_its_name(self) -> None:
+    def silence(self, host: str) -> None:
+        """That address answers no connection, as if its machine were off, while its listener's queue is full."""
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        self.enterContext(socket.create_server((host, self.port), family=family, backlog=0))
+        self.enterContext(socket.create_connection((host, self.port)))
+
+    def find_restarted_broker_by_name(self) -> None:
+        """The broker listens at the second of its name's two addresses."""
         if subprocess.run(["unshare", "-rm", "true"]).returncode != 0:
             self.skipTest("this user can't have mounts of its own")
         (self.scratch / "hosts").write_text("::1 localhost\n127.0.0.1 localhost\n")
@@ -64,3 +71,18 @@ class MqttReturn(ServingTest):
             eventually(self.published)
             broker.kill()
             broker.wait()
+
+    def test_it_finds_a_restarted_broker_at_the_second_address_of_its_name(self) -> None:
+        self.find_restarted_broker_by_name()
+
+    def test_a_silent_first_address_does_not_hide_the_second(self) -> None:
+        self.silence("::1")
+        self.find_restarted_broker_by_name()
+
+    def test_it_soon_says_that_a_host_is_silent(self) -> None:
+        self.silence("127.0.0.1")
+        log = self.scratch / "log"
+        with log.open("w") as file:
+            command = [os.environ["PUNCTUAL"], "mqtt", "--broker", str(self.port)]
+            self.addCleanup(self.enterContext(subprocess.Popen(command, stderr=file)).kill)
+        eventually(lambda: "timed out" in log.read_text())

@@ -6,9 +6,10 @@
 #include <openssl/ssl.h>
 
 #include <array>
-#include <asio/connect.hpp>
-#include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
+#include <asio/ip/address.hpp>
+#include <cerrno>
+#include <csignal>
+#include <future>
 
 #include "punctual/air/mixing.hpp"
 #include "punctual/net/machine_clock.hpp"
@@ -20,6 +21,8 @@ namespace {
 /// The least that libmosquitto allows. A broker gives a silent client one and a half times as long.
 constexpr int keep_alive_s = 5;
 constexpr Duration patience = 5s;
+/// For each of the broker's addresses. TCP sends a lost request again after 1 s.
+constexpr Duration address_limit = 2s;
 constexpr Duration retry_delay = 500ms;
 constexpr int turn_ms = 100;
 /// A broker answers an UNSUBSCRIBE in its turn, and it changes nothing. libmosquitto offers no ping.
@@ -61,17 +64,24 @@ void check_authority(const std::filesystem::path& file) {
         throw std::runtime_error(file.string() + ": no certificate in PEM form can be read from it");
 }
 
-/// Whether any of the host's addresses takes a connection soon.
-bool listens(const net::Endpoint& endpoint) {
-    asio::io_context context;
-    asio::ip::tcp::socket socket(context);
-    std::error_code error;
-    const auto addresses =
-        asio::ip::tcp::resolver(context).resolve(endpoint.host, std::to_string(endpoint.port), error);
-    bool taken = false;
-    asio::async_connect(socket, addresses, [&](std::error_code failure, const auto& /*address*/) { taken = !failure; });
-    context.run_for(patience);
-    return taken;
+/// Makes one of libmosquitto's blocking calls that connect. Only those try a name's second address, and each would
+/// wait minutes for an address that is silent. The library has no limit to set, and can't be given one address while
+/// it checks the certificate for the name. So a signal makes its connect() fail with EINTR, and it goes on to the next.
+int connect_within_limits(const std::function<int()>& connect) {
+    // SIGURG is ignored by default, so an empty handler changes nothing else.
+    struct sigaction interrupt {};
+    interrupt.sa_handler = [](int /*signal*/) {};
+    sigaction(SIGURG, &interrupt, nullptr);
+    std::promise<void> done;
+    std::jthread interrupter([caller = pthread_self(), end = done.get_future()] {
+        while (end.wait_for(address_limit) == std::future_status::timeout) pthread_kill(caller, SIGURG);
+    });
+    const int result = connect();
+    const int error = errno;
+    done.set_value();
+    interrupter.join();
+    errno = error == EINTR ? ETIMEDOUT : error;
+    return result;
 }
 
 }  // namespace
@@ -105,11 +115,12 @@ MqttLink::MqttLink(const BrokerSettings& settings, const MqttMessage& will,
         if (std::exchange(told, *why) != *why) on_wait(*why);
     }
     mosquitto_threaded_set(client, true);
-    thread_ = std::jthread([this, broker = settings.broker](const std::stop_token& stop) { keep_up(stop, broker); });
+    thread_ = std::jthread([this](const std::stop_token& stop) { keep_up(stop); });
 }
 
 std::optional<std::string> MqttLink::connect_first(const net::Endpoint& broker) {
-    int result = mosquitto_connect(client_.get(), broker.host.c_str(), broker.port, keep_alive_s);
+    int result = connect_within_limits(
+        [&] { return mosquitto_connect(client_.get(), broker.host.c_str(), broker.port, keep_alive_s); });
     const net::MachineTime limit = net::machine_now() + patience;
     while (answer_ < 0 && result == MOSQ_ERR_SUCCESS && net::machine_now() < limit) {
         result = take_turn();
@@ -152,13 +163,12 @@ MqttLink::~MqttLink() {
 }
 
 // libmosquitto's own thread gives up for good after some errors, such as a failed look-up of the broker's name.
-void MqttLink::keep_up(const std::stop_token& stop, const net::Endpoint& broker) {
+void MqttLink::keep_up(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
         if (take_turn() == MOSQ_ERR_SUCCESS) continue;
         connected_ = false;
         std::this_thread::sleep_for(retry_delay);
-        // Only the blocking call tries a name's second address, and it would wait minutes for a host that is off.
-        if (!stop.stop_requested() && listens(broker)) mosquitto_reconnect(client_.get());
+        if (!stop.stop_requested()) connect_within_limits([this] { return mosquitto_reconnect(client_.get()); });
     }
 }
 

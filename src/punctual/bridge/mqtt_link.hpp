@@ -66,7 +66,7 @@ private:
     std::optional<std::string> connect_first(const net::Endpoint& broker);
     [[nodiscard]] std::string objection() const;
     [[nodiscard]] bool keeps_up();
-    void keep_up(const std::stop_token& stop, const net::Endpoint& broker);
+    void keep_up(const std::stop_token& stop);
     int take_turn();
 
     std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
