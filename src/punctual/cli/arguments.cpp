@@ -31,7 +31,29 @@ struct Plain<std::optional<Value>> {
 // CLI11 2.1 reads "-1" into a 64-bit unsigned value as its largest number.
 std::string refuse_negative(const std::string& text) { return text.starts_with('-') ? text + " is negative" : ""; }
 
+bool continues_list(const CLI::Option& option, const std::string& word) {
+    std::error_code unreadable;
+    const std::filesystem::path path(word);
+    // Other folders may bear a node's name, as those from `provision` do.
+    const bool is_input = exists(is_directory(path, unreadable) ? path / "plant.toml" : path, unreadable);
+    const bool lacks_value = option.get_type_name() == "KEY=VALUE" && word.find('=') == std::string::npos;
+    return !word.starts_with('-') && !is_input && !lacks_value;
+}
+
 }  // namespace
+
+std::vector<std::string> repeat_list_options(const CLI::App& command, const std::vector<std::string>& words) {
+    std::vector<std::string> repeated;
+    for (auto word = words.begin(); word != words.end();) {
+        const std::string& name = *word++;
+        repeated.push_back(name);
+        const CLI::Option* option = name.starts_with("--") ? command.get_option_no_throw(name) : nullptr;
+        if (option == nullptr || option->get_expected_max() <= 1 || word == words.end()) continue;
+        repeated.push_back(*word++);
+        while (word != words.end() && continues_list(*option, *word)) repeated.insert(repeated.end(), {name, *word++});
+    }
+    return repeated;
+}
 
 template <class Value>
 Argument Arguments::add(const std::string& name, Value& value, const std::string& help) {

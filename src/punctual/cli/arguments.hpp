@@ -43,4 +43,8 @@ private:
     CLI::App* app_;
 };
 
+/// Rewrites a command's `--without A B` as `--without A --without B`, for each option that takes a list. A list ends at
+/// the next option, file or plant's folder, and one of KEY=VALUE also at a word with no "=".
+std::vector<std::string> repeat_list_options(const CLI::App& command, const std::vector<std::string>& words);
+
 }  // namespace punctual::cli

@@ -44,9 +44,14 @@ ExitStatus run_command_line(int argc, char** argv) {
     app.footer(
         "Exit status: 0 if every promise was kept, 1 if one was broken, 2 for bad input, 3 for any other failure.");
 
-    if (argc > 1 && argv[1][0] != '-') require_command(argv[1]);
+    std::vector<std::string> words(argv + 1, argv + argc);
+    if (!words.empty() && !words[0].starts_with('-')) {
+        require_command(words[0]);
+        words = repeat_list_options(*app.get_subcommand(words[0]), words);
+    }
     try {
-        app.parse(argc, argv);
+        std::ranges::reverse(words);  // CLI11 takes them last first.
+        app.parse(words);
     } catch (const CLI::ParseError& error) {
         return app.exit(error) == 0 ? ExitStatus::ok : ExitStatus::bad_input;
     }
