@@ -87,6 +87,12 @@ void CheckpointKeeper::on_peer(Instant now, Address peer, const Custodian::Word&
     tell_custody(now);
 }
 
+bool CheckpointKeeper::whole() const {
+    const Custodian::Word word = custodian_.word();
+    const auto* custody = std::get_if<wire::Custody>(&word);
+    return custody != nullptr && custody->whole;
+}
+
 void CheckpointKeeper::tell_custody(Instant now) {
     for (const Ring::Member& member : gateway_.ring.others()) on_peer_link(member.address);
     gateway_.clients.share(now, custodian_.custody());

@@ -40,6 +40,11 @@ public:
     void on_peer(Instant now, Address peer, wire::Checkpoints& theirs);
     void on_peer(Instant now, Address peer, const Custodian::Word& theirs);
 
+    /// Whether this disk lacks nothing that it has ever confirmed.
+    [[nodiscard]] bool whole() const;
+    /// One more than the highest number of a flow that has a checkpoint or a block of serials.
+    [[nodiscard]] std::uint32_t flows_used() const { return std::max(kept_.end(), gateway_.serial_blocks.end()); }
+
 private:
     void tell_custody(Instant now);
 

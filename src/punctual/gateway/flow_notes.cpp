@@ -33,6 +33,7 @@ bool FlowNotes::keep(const wire::Checkpoint& checkpoint) {
     if (old && checkpoint.precedes(*old)) return false;
     if (old && !old->precedes(checkpoint) && checkpoint.state == old->state) return false;
     old = checkpoint;
+    end_ = std::max<std::uint32_t>(end_, number(checkpoint.flow) + 1U);
     changed_groups_.insert(group);
     return true;
 }

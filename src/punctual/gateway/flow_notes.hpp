@@ -28,6 +28,8 @@ public:
 
     /// In lists that each fit a message. There is at least one.
     [[nodiscard]] std::vector<std::vector<wire::Checkpoint>> all() const;
+    /// One more than the highest flow number that is kept.
+    [[nodiscard]] std::uint32_t end() const { return end_; }
 
 private:
     static constexpr std::size_t flows_per_note = 128;
@@ -38,6 +40,7 @@ private:
     std::map<std::size_t, Group> kept_;
     std::set<std::size_t> changed_groups_;
     std::size_t next_group_ = 0;
+    std::uint32_t end_ = 0;
 };
 
 }  // namespace punctual
