@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "punctual/mesh/access/shared_radios.hpp"
+#include "punctual/mesh/carrier.hpp"
+#include "punctual/mesh/plan/plan_runner.hpp"
+#include "punctual/mesh/root_carrier.hpp"
+
+namespace punctual::mesh {
+
+/// Follows a node's plan: it queues messages, picks each one's next hop by the bound, and sends and receives in slots.
+///
+/// Its owner passes events in, and then calls `run`. The methods that have no comment are `Carrier`'s and
+/// `RootCarrier`'s, under their contracts.
+class DataPlane final : public PlanRunner {
+public:
+    /// A device's.
+    DataPlane(Instant now, const StationConfig& config, SharedRadios& radios, ParcelHandler& parcels,
+              CarrierListener& listener, DropSink& drops);
+    /// A gateway's. Neither kind touches its radios or calls `parcels` before it has a plan.
+    DataPlane(Instant now, const StationConfig& config, SharedRadios& radios, ParcelHandler& parcels,
+              RootCarrierHost& host, TagJudge& tags, DropSink& drops);
+    ~DataPlane() override;
+
+    /// For `FrameKind::data` and `FrameKind::clock`.
+    void on_frame(Instant now, std::size_t radio, const Reception& reception);
+    void on_window_failed(Instant now, std::size_t radio, const WindowFailure& failure);
+    void run(Instant now);
+    [[nodiscard]] Instant next_wakeup() const;
+
+    void submit(Instant now, const Message& message);
+    [[nodiscard]] std::size_t queued() const;
+
+    // Only at a device.
+
+    void set_flow(Instant now, const FlowSpec& flow, bool open);
+    std::optional<PathReport> assess(Instant now, const FlowSpec& flow, const Offered& offered);
+    [[nodiscard]] bool warns_of_way_up(Instant now) const;
+    [[nodiscard]] bool is_shaky(Instant now) const;
+    [[nodiscard]] bool is_crowded() const;
+    [[nodiscard]] bool has_waiting(FlowId flow, Instant since) const;
+
+    // Only at a gateway.
+
+    /// While it does not serve, it reports no way down, and its acknowledgements send devices to their other ways.
+    void set_serving(Instant now, bool serving);
+    void set_wired_time(const WiredTime& time);
+    void set_grant(const Grant& grant);
+    void report_ways_down(Instant now);
+    /// When it last accepted a frame with messages.
+    [[nodiscard]] Instant last_received() const;
+    /// Its life clock and its neighbours'. Its owner saves the plan, and calls `adopt` after `resume`.
+    [[nodiscard]] std::vector<std::uint8_t> save() const;
+    bool resume(Instant now, ByteView saved);
+
+    void set_time(Instant now, const std::optional<ClockMapping>& time) override;
+    void adopt(Instant now, Assignment assignment) override;
+    void abandon(Instant now) override;
+    [[nodiscard]] const NodePlan* active() const override;
+    [[nodiscard]] Instant last_acknowledged() const override;
+    [[nodiscard]] Instant next_gap(std::size_t radio, Instant from, Duration length) const override;
+    bool carry(Instant now, const Parcel& parcel) override;
+    [[nodiscard]] ClockStatement state_clock(ByteView beacon, Instant first_bit) const override;
+    bool take_clock(const Reception& reception, ByteView beacon, ByteView statement) override;
+
+private:
+    class Logic;
+    std::unique_ptr<Logic> logic_;
+};
+
+}  // namespace punctual::mesh

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "punctual/mesh/access/shared_radios.hpp"
+#include "punctual/mesh/plan/plan_runner.hpp"
+#include "punctual/mesh/plan/survey.hpp"
+#include "punctual/mesh/station_config.hpp"
+
+namespace punctual::mesh {
+
+/// Names one run of network time, from 0. Gateways that start with no peer's time draw a new one.
+enum class Epoch : std::uint32_t {};
+
+struct SharedTime {
+    Epoch epoch{};
+    ClockMapping mapping;
+};
+
+/// These may call back into `Joining`.
+class JoiningListener {
+public:
+    virtual ~JoiningListener() = default;
+    /// A parcel's journey ends here: one going up at a gateway, or one going down at its device.
+    virtual void on_parcel_arrived(Instant now, const Parcel& parcel) = 0;
+    /// Only at a gateway. As `RootCarrierHost::send_to_peer`; the peer's `Joining::on_peer` is given them.
+    virtual void send_to_peer(Address /*gateway*/, ByteView /*bytes*/) {}
+};
+
+/// What a node does with or without a plan: it finds and keeps network time, sends and hears beacons, measures its
+/// links, and moves parcels. It gives the `PlanRunner` its time, and calls `abandon` when the epoch changes.
+///
+/// Its owner passes events in, and then calls `run`.
+class Joining final : public ParcelHandler {
+public:
+    /// A device's is on the air from `now`. A gateway's is from `go_on_air`.
+    Joining(Instant now, const StationConfig& config, bool is_gateway, const Key& join_key, SharedRadios& radios,
+            PlanRunner& runner, JoiningListener& listener);
+    ~Joining() override;
+
+    /// For beacons, and frames of `FrameKind::joining`.
+    void on_frame(Instant now, std::size_t radio, const Reception& reception);
+    void on_energy(Instant now, std::size_t radio, Channel channel, float dbm);
+    void on_parcel(Instant now, const Parcel& parcel) override;
+    void on_returned(Instant now, const Parcel& parcel) override;
+    void run(Instant now);
+    [[nodiscard]] Instant next_wakeup() const;
+
+    [[nodiscard]] const std::optional<SharedTime>& time() const;
+    /// When this node will have measured enough of its links for a plan, and parcels can travel: at the end of a cold
+    /// start's survey, or for a node that came later, once it has heard its neighbours. `never` while that is unknown.
+    [[nodiscard]] Instant surveyed_at() const;
+    /// Over how long a time devices should spread their reports from `surveyed_at` on. Zero for one that came later.
+    [[nodiscard]] Duration report_spread() const;
+    /// One for each radio, with the links that matter most to a plan first.
+    [[nodiscard]] std::vector<RadioSurvey> survey(Instant now) const;
+
+    /// A parcel that starts here. It is dropped if `backlog` is at the hardware's `queue_messages` for a device, or at
+    /// `most_gateway_backlog`.
+    void send(Instant now, const Parcel& parcel);
+    /// The parcels that wait to contend.
+    [[nodiscard]] std::size_t backlog() const;
+    static constexpr std::size_t most_gateway_backlog = 1024;
+
+    // Only at a gateway.
+
+    /// `gateways` are all that are listed, this one too. The number of devices sets the length of a cold start.
+    void set_plant(const std::vector<Address>& gateways, std::size_t devices);
+    /// It joins each radio to its address in this group.
+    void go_on_air(Instant now, RadioGroup group);
+    /// One that does not serve still keeps time and sends parcels down, but draws no parcels up.
+    void set_serving(Instant now, bool serving);
+    void on_peer_link(Instant now, Address gateway, bool up);
+    void on_peer(Instant now, Address gateway, ByteView bytes);
+    /// As in `RootCarrier`.
+    [[nodiscard]] std::vector<std::uint8_t> save() const;
+    bool resume(Instant now, ByteView saved);
+
+private:
+    class Logic;
+    std::unique_ptr<Logic> logic_;
+};
+
+}  // namespace punctual::mesh
