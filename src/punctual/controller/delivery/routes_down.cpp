@@ -1,12 +1,8 @@
 #include "punctual/controller/delivery/routes_down.hpp"
 
+#include "punctual/core/status_timing.hpp"
+
 namespace punctual::control {
-namespace {
-
-// Gateways repeat their routes every second.
-constexpr Duration route_life = 2500ms;
-
-}  // namespace
 
 void RoutesDown::on_route(Instant now, Address gateway, const wire::RouteDown& route) {
     std::erase_if(routes_, [&](const Route& old) { return old.gateway == gateway; });
@@ -18,7 +14,7 @@ std::optional<RoutesDown::Choice> RoutesDown::best(Instant now, const GatewayLin
     std::tuple<bool, bool, Duration, Address> best_rank;
     for (const Route& route : routes_) {
         const GatewayLink* gateway = gateways.find(route.gateway);
-        if (gateway == nullptr || !gateway->answering(now) || now - route.told > route_life) continue;
+        if (gateway == nullptr || !gateway->answering(now) || now - route.told > timing::way_down_life) continue;
         const std::tuple rank{!gateway->prompt(now), route.path.verdict != Verdict::fits, route.cost, route.gateway};
         if (best && best_rank < rank) continue;
         best = Choice{gateway, route.path};

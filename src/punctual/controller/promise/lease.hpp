@@ -14,8 +14,7 @@ public:
     [[nodiscard]] Instant heard() const { return heard_; }
     [[nodiscard]] bool ever_heard() const { return heard_ != long_ago; }
     [[nodiscard]] Instant end() const { return heard_ + notice - drift_over(notice); }
-    /// A promise that began on older news would often end before the next came.
-    [[nodiscard]] bool fresh(Instant now) const { return now - heard_ <= 1200ms; }
+    [[nodiscard]] bool fresh(Instant now) const { return now - heard_ <= timing::fresh_news; }
 
 private:
     Instant heard_ = long_ago;

@@ -3,15 +3,14 @@
 #include <algorithm>
 
 #include "punctual/core/flow.hpp"
+#include "punctual/core/status_timing.hpp"
 
 // The figures that the promises are written in (docs/promises.md). None of them is a tunable.
 namespace punctual::control {
 
-/// The longest that a flow may stay admitted after losing its device, its path or the gateways.
-inline constexpr Duration notice = 2s;
+using timing::notice;
+using timing::receipt_wait;
 inline constexpr Duration shortest_mark = 2s;
-/// How long after a command's deadline its receipt still counts.
-inline constexpr Duration receipt_wait = 1s;
 
 /// How long a message is waited for. The mesh gives it 4 s at most, however long its deadline.
 inline Duration longest_wait(const FlowSpec& spec) { return std::min<Duration>(spec.deadline, 5s); }

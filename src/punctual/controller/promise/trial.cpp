@@ -5,9 +5,6 @@
 namespace punctual::control {
 namespace {
 
-// For a grant to reach the device, and take effect. It answers a message, which for a slow flow may be a heartbeat.
-constexpr Duration time_to_serve = 1s;
-constexpr Duration time_to_serve_slow = 3s;
 constexpr Duration slow_pace = 250ms;
 // If trouble comes at random and ten lulls have been seen, one this many times the longest ever comes once in 200.
 constexpr int lulls_outlasted = 4;
@@ -48,7 +45,7 @@ void Trial::missed(double q, Instant sent, std::int64_t misses, Duration pace, c
     if (!turn_.since || sent <= *turn_.since) return;
     longest_lull_ = std::max(longest_lull_, sent - *turn_.since);
     turn_.since = turn_.failed_at = sent;
-    if (sent >= turn_.served_from + (pace < slow_pace ? time_to_serve : time_to_serve_slow))
+    if (sent >= turn_.served_from + (pace < slow_pace ? timing::time_to_serve : timing::time_to_serve_slow))
         turn_.served_from = sent + ledger.trial();
 }
 

@@ -8,8 +8,8 @@
 namespace punctual::control {
 namespace {
 
-// Longer than a device is ever silent.
-constexpr Duration warning_life = 1500ms;
+using timing::warning_life;
+
 // Misses count against a hop once they are one in so many of the messages of 2 s. That is two at 50 ms, and any
 // miss of a slow flow. Three would find a loss of a quarter too late (journal/warnings.md).
 constexpr int messages_to_a_miss = 20;
@@ -38,7 +38,7 @@ void Warnings::on_misses(Instant first_sent, Instant last_sent, std::int64_t cou
         spells_ = warned && missed_at_ >= last_sent - memory() ? std::min(spells_ + 1, messages_remembered) : 1;
         missed_at_ = std::max(missed_at_, last_sent);
     }
-    if (promised && news_ < first_sent + time_to_warn) unexplained_.push_back(first_sent);
+    if (promised && news_ < first_sent + timing::time_to_warn) unexplained_.push_back(first_sent);
 }
 
 void Warnings::await_path(Instant now) {
@@ -49,7 +49,7 @@ void Warnings::await_path(Instant now) {
 
 void Warnings::on_news(Instant sent) {
     news_ = std::max(news_, sent);
-    while (!unexplained_.empty() && news_ >= unexplained_.front() + time_to_warn) unexplained_.pop_front();
+    while (!unexplained_.empty() && news_ >= unexplained_.front() + timing::time_to_warn) unexplained_.pop_front();
 }
 
 bool Warnings::at_bad_hop(Lookout& lookout, Instant unsettled_from, Duration early) {

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "punctual/core/status_timing.hpp"
+
 namespace punctual::mesh {
 namespace {
 
-/// The lease is 2 s, and the rest of it is for the journey.
-constexpr Duration usual_silence = 1350ms;
 /// The rest of the lease is for a fade of the only link.
 constexpr Duration shaky_silence = 300ms;
 constexpr Duration shortest_silence = 100ms;
@@ -41,7 +41,7 @@ void Reporter::on_reading_sent(Instant now) {
     on_proof_sent(now);
     // After one miss, the controller must know a second after each reading that no burst has begun, or mark the flow.
     const Duration slice = 1s + flow_.deadline / 2;
-    const bool owed = flow_.period > slice && slice < usual_silence;
+    const bool owed = flow_.period > slice && slice < timing::heartbeat_gap;
     follow_up_ = owed ? Window{now + 1s, now + slice} : Window{};
 }
 
@@ -56,14 +56,14 @@ void Reporter::on_proof_sent(Instant now, Verdict verdict) {
 
 void Reporter::change(const FlowSpec& flow) {
     flow_ = flow;
-    longest_silence_ = usual_silence;
+    longest_silence_ = timing::heartbeat_gap;
     urgent_ = false;
     if (flow.direction == Direction::down) return;
     // The controller must charge silence at the flow's fastest rate, so one silence may use only part of its budget.
     const Duration budget = time_for(miss_budget(flow.q), flow, flow.min_period);
     // No promise can be had, and heartbeats would only take the air.
     if (budget <= std::min(shortest_silence, flow.period)) return;
-    longest_silence_ = std::clamp(budget / 3, shortest_silence, usual_silence);
+    longest_silence_ = std::clamp(budget / 3, shortest_silence, timing::heartbeat_gap);
     urgent_ = budget <= urgent_budget;
 }
 
@@ -88,13 +88,13 @@ bool Reporter::joins_roll(Instant now, Instant expected) const {
     if (now >= std::min(heartbeat_due(), follow_up_.earliest)) return true;
     const bool proves_itself = expected >= now && expected < heartbeat_due();
     const bool too_early = follow_up_.latest <= proved_at_ + silence_;
-    return !proves_itself && !too_early && now > proved_at_ && heartbeat_due() < now + usual_silence;
+    return !proves_itself && !too_early && now > proved_at_ && heartbeat_due() < now + timing::heartbeat_gap;
 }
 
 Haste Reporter::haste(Verdict verdict) const {
     if (verdict != Verdict::fits) return {};
     // A faster flow's own readings show each hop's lag in time.
-    const bool is_slow_sensor = flow_.direction == Direction::up && flow_.period > usual_silence;
+    const bool is_slow_sensor = flow_.direction == Direction::up && flow_.period > timing::heartbeat_gap;
     return {.urgent = urgent_, .close_clocks = is_slow_sensor && flow_.deadline <= hurry_time};
 }
 

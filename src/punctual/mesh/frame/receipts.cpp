@@ -1,17 +1,17 @@
 #include "punctual/mesh/frame/receipts.hpp"
 
+#include "punctual/core/status_timing.hpp"
+
 namespace punctual::mesh {
 namespace {
 
 /// With a command's usual 60 ms, its controller has the receipt within 150 ms.
 constexpr Duration prompt_receipt = 90ms;
-/// A heartbeat has 650 ms of its lease left, and keeps the rest for a fade.
-constexpr Duration prompt_proof = 250ms;
 
 }  // namespace
 
 Instant wanted_by(const Message& message) {
-    if (message.kind == Kind::proof) return message.expires - notice_life + prompt_proof;
+    if (message.kind == Kind::proof) return message.expires - notice_life + timing::prompt_proof;
     if (message.kind == Kind::late_reading) return message.expires - late_life;
     return message.kind == Kind::receipt && !message.bundled ? message.expires - notice_life + prompt_receipt
                                                              : message.expires;

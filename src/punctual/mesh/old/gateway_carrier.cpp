@@ -1,6 +1,7 @@
 #include <map>
 #include <set>
 
+#include "punctual/core/status_timing.hpp"
 #include "punctual/mesh/old/carriers.hpp"
 #include "punctual/mesh/old/place.hpp"
 #include "punctual/mesh/old/station.hpp"
@@ -8,8 +9,8 @@
 namespace punctual::mesh::old {
 namespace {
 
-constexpr Duration route_check_gap = 250ms;
 constexpr int checks_per_report = 4;
+constexpr Duration route_check_gap = timing::way_down_gap / checks_per_report;
 /// What a perfect hop costs a command, to state ranks as times.
 constexpr Duration hop_time = 4ms;
 /// While all its ways to a valve are failing, a gateway claims this many more, so that another may take over.
