@@ -1,3 +1,5 @@
+#include "punctual/mesh/carriers.hpp"
+
 #include <algorithm>
 
 #include "punctual/core/check.hpp"
@@ -8,23 +10,25 @@
 namespace punctual::mesh {
 namespace {
 
-/// The two carriers that one value of `--router` stands for.
+/// What one value of `--router` stands for.
 struct Stack {
     std::string_view name;
-    decltype(&make_carrier) device;
-    decltype(&make_root_carrier) root;
+    decltype(make_carrier)& device;
+    decltype(make_root_carrier)& root;
+    ReadMessages& read_messages;
 };
 
 /// The first is the default.
 std::vector<Stack> stacks() {
     std::vector<Stack> all;
-    for (const std::string_view name : old::names()) all.push_back({name, old::make_carrier, old::make_root_carrier});
+    for (const std::string_view name : old::names())
+        all.push_back({name, old::make_carrier, old::make_root_carrier, old::read_messages});
     return all;
 }
 
-Stack stack_for(const StationConfig& config) {
+Stack stack_for(std::string_view router) {
     const std::vector<Stack> all = stacks();
-    const auto found = std::ranges::find(all, config.router, &Stack::name);
+    const auto found = std::ranges::find(all, router, &Stack::name);
     check(found != all.end(), "the router's name is one of all_router_names()");
     return *found;
 }
@@ -32,12 +36,14 @@ Stack stack_for(const StationConfig& config) {
 }  // namespace
 
 std::unique_ptr<Carrier> make_carrier(Instant now, const CarrierPorts& ports) {
-    return stack_for(ports.config).device(now, ports);
+    return stack_for(ports.config.router).device(now, ports);
 }
 
 std::unique_ptr<RootCarrier> make_root_carrier(Instant now, const RootCarrierPorts& ports) {
-    return stack_for(ports.config).root(now, ports);
+    return stack_for(ports.config.router).root(now, ports);
 }
+
+ReadMessages& message_reader(std::string_view router) { return stack_for(router).read_messages; }
 
 }  // namespace punctual::mesh
 

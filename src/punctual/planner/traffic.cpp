@@ -25,17 +25,16 @@ TrafficMeter::TrafficMeter(const Plant& plant, const Scenario& scenario)
       devices_(plant.directory.devices.size()),
       places_(places_of(plant.directory)) {}
 
-void TrafficMeter::on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) {
-    Device& device = devices_[place.device];
-    const Frame& frame = transmission.frame;
-    device.last_frame = timing_.on_air(mac_overhead_bytes + frame.body.size());
-    if (!scored_.holds(now) || !places_.contains(frame.destination) || !decode(frame, Instant{}, packet_)) return;
-    for (const mesh::Message& message : packet_.messages) {
-        if (message.goes_down()) {
-            ++devices_[places_.at(frame.destination)].commands_from[message.flow][frame.source];
-        } else {
-            ++device.up_to[frame.destination];
-        }
+void TrafficMeter::on_transmit(TrueTime /*now*/, RadioPlace place, const Transmission& transmission) {
+    devices_[place.device].last_frame = timing_.on_air(mac_overhead_bytes + transmission.frame.body.size());
+}
+
+void TrafficMeter::on_hop(TrueTime now, RadioPlace place, Address to, const mesh::Message& message) {
+    if (!scored_.holds(now) || !places_.contains(to)) return;
+    if (message.goes_down()) {
+        ++devices_[places_.at(to)].commands_from[message.flow][plant_.directory.devices[place.device].address];
+    } else {
+        ++devices_[place.device].up_to[to];
     }
 }
 

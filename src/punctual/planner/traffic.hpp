@@ -5,7 +5,6 @@
 
 #include "punctual/air/span.hpp"
 #include "punctual/air/timing.hpp"
-#include "punctual/mesh/old/frame/packet.hpp"
 #include "punctual/report/findings.hpp"
 #include "punctual/sim/tap.hpp"
 
@@ -22,13 +21,14 @@ struct Traffic {
     std::vector<double> on_air;
 };
 
-/// Sees only frames and findings, so it serves for any router.
+/// Sees only frames, hops and findings, so it serves for any router.
 class TrafficMeter final : public sim::Tap {
 public:
     /// The plant must outlive it.
     TrafficMeter(const Plant& plant, const Scenario& scenario);
 
     void on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) override;
+    void on_hop(TrueTime now, RadioPlace place, Address to, const mesh::Message& message) override;
     void on_transmit_done(TrueTime now, RadioPlace place, TransmitResult& result) override;
     bool on_frame(TrueTime now, RadioPlace place, Reception& reception) override;
 
@@ -50,7 +50,6 @@ private:
     Timing timing_;
     std::vector<Device> devices_;
     std::map<Address, std::size_t> places_;
-    mesh::old::Packet packet_;
 };
 
 /// The place of each flow's device.

@@ -1,13 +1,18 @@
 #include "punctual/sim/station.hpp"
 
 #include "punctual/air/mixing.hpp"
+#include "punctual/mesh/carriers.hpp"
 
 namespace punctual::sim {
 namespace {
 
 class TappedRadio final : public Radio {
 public:
-    TappedRadio(World& world, RadioPlace place) : world_(world), place_(place), radio_(world.air.radio(place)) {}
+    TappedRadio(World& world, RadioPlace place)
+        : world_(world),
+          place_(place),
+          radio_(world.air.radio(place)),
+          read_messages_(mesh::message_reader(world.options.router)) {}
 
     void listen(Channel channel) override { radio_.listen(channel); }
     void open_window(const ReceiveWindow& window) override { radio_.open_window(window); }
@@ -18,15 +23,25 @@ public:
     void load_key(const Key& key) override { radio_.load_key(key); }
     void transmit(const Transmission& transmission) override {
         for (Tap* tap : world_.options.taps) tap->on_transmit(world_.agenda.now(), place_, transmission);
+        tell_hops(transmission.frame);
         radio_.transmit(transmission);
     }
     void cancel() override { radio_.cancel(); }
     void measure_energy(Channel channel) override { radio_.measure_energy(channel); }
 
 private:
+    void tell_hops(const Frame& frame) {
+        mesh::MessageList list;
+        if (frame.destination == broadcast || !read_messages_(frame, list)) return;
+        for (const mesh::Message& message : list.messages) {
+            for (Tap* tap : world_.options.taps) tap->on_hop(world_.agenda.now(), place_, frame.destination, message);
+        }
+    }
+
     World& world_;
     RadioPlace place_;
     Radio& radio_;
+    mesh::ReadMessages& read_messages_;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "punctual/air/air.hpp"
+#include "punctual/mesh/frame/message.hpp"
 #include "punctual/wire/wire.hpp"
 
 namespace punctual::sim {
@@ -14,6 +15,8 @@ public:
     virtual ~Tap() = default;
     /// A host asks its radio to send. The seal is not on the frame yet.
     virtual void on_transmit(TrueTime /*now*/, RadioPlace /*place*/, const Transmission& /*transmission*/) {}
+    /// After that, for each message in the frame, whatever the router: one try of its hop to that node.
+    virtual void on_hop(TrueTime /*now*/, RadioPlace /*place*/, Address /*to*/, const mesh::Message& /*message*/) {}
     virtual void on_transmit_done(TrueTime /*now*/, RadioPlace /*place*/, TransmitResult& /*result*/) {}
     /// False keeps the frame from the host.
     virtual bool on_frame(TrueTime /*now*/, RadioPlace /*place*/, Reception& /*reception*/) { return true; }

@@ -10,5 +10,6 @@ namespace punctual::mesh::old {
 std::vector<std::string_view> names();
 std::unique_ptr<Carrier> make_carrier(Instant now, const CarrierPorts& ports);
 std::unique_ptr<RootCarrier> make_root_carrier(Instant now, const RootCarrierPorts& ports);
+bool read_messages(const Frame& frame, MessageList& list);
 
 }  // namespace punctual::mesh::old
