@@ -20,10 +20,13 @@ class Gateway::Logic final : public RootListener, public MeshSide {
 public:
     Logic(Instant now, GatewayConfig config, const RootConfig& root_config, const GatewayPorts& ports)
         : boot_counter(ports.boot_counter),
+          worker(ports.worker),
           wall_clock(ports.wall_clock),
           boot_count_before(config.boot_count),
           root(now, root_config, ports.radios, ports.boot_counter, *this, ports.drops),
-          wired(now, std::move(config), {*this, ports.wire, ports.store, ports.wall_clock, ports.drops}) {}
+          wired(now, std::move(config), {*this, ports.wire, ports.store, ports.wall_clock, ports.drops}) {
+        has_wires = true;
+    }
 
     /// Sends off what the mesh has just handed over, if it is not to wait for more.
     void after_root(Instant now) {
@@ -36,6 +39,10 @@ public:
         wired.on_route_down(now, flow, path, cost);
     }
     void on_serial_news(FlowId flow, Serial serial) override { wired.on_serial_news(flow, serial); }
+    void send_to_peer(Address gateway, ByteView bytes) override {
+        if (has_wires) wired.send_to_peer(gateway, bytes);
+    }
+    void start_job(Job job) override { worker.start(std::move(job)); }
 
     void set_directory(const Directory& directory) override { root.set_directory(directory); }
     [[nodiscard]] std::uint64_t boot_count() const override { return root.boot_count(); }
@@ -49,10 +56,15 @@ public:
                       Handling handling) override {
         root.send_command(now, flow, serial, payload, expires, handling);
     }
+    void on_peer_link(Instant now, Address gateway, bool up) override { root.on_peer_link(now, gateway, up); }
+    void on_peer(Instant now, Address gateway, ByteView bytes) override { root.on_peer(now, gateway, bytes); }
 
     BootCounter& boot_counter;
+    Worker& worker;
     const WallClock& wall_clock;
     std::uint64_t boot_count_before;
+    /// While the wired side is being made it already calls the mesh, and can't yet be called back.
+    bool has_wires = false;
     Root root;
     WiredSide wired;
 };
@@ -94,6 +106,8 @@ void Gateway::on_link_down(Instant now, LinkId link) { logic_->wired.on_link_dow
 void Gateway::on_written(Instant now, const std::optional<std::string>& error) { logic_->wired.on_written(now, error); }
 
 void Gateway::on_read(Instant now, const std::vector<StoreEntry>& entries) { logic_->wired.on_read(now, entries); }
+
+void Gateway::on_job_done(Instant now) { logic_->root.on_job_done(now); }
 
 void Gateway::on_wakeup(Instant now) {
     if (logic_->root.next_wakeup() <= now) logic_->root.on_wakeup(now);

@@ -6,6 +6,7 @@
 #include "punctual/gateway/config.hpp"
 #include "punctual/gateway/counters.hpp"
 #include "punctual/gateway/store.hpp"
+#include "punctual/gateway/worker.hpp"
 #include "punctual/mesh/root.hpp"
 #include "punctual/wire/codec.hpp"
 #include "punctual/wire/wire.hpp"
@@ -18,13 +19,14 @@ struct GatewayPorts {
     BootCounter& boot_counter;
     Wire& wire;
     Store& store;
+    Worker& worker;
     const WallClock& wall_clock;
     DropSink& drops;
 };
 
 /// A mesh root and a wired side, joined. A restart is a new Gateway with the same store and boot counter.
 /// After every call the driver asks for `next_wakeup` again.
-class Gateway final : public RadioHost, public WireHost, public StoreHost {
+class Gateway final : public RadioHost, public WireHost, public StoreHost, public WorkerHost {
 public:
     /// Sets the config's `address`, `boot_count` and `first_start` itself.
     Gateway(Instant now, GatewayConfig config, const RootConfig& root, const GatewayPorts& ports);
@@ -41,6 +43,8 @@ public:
 
     void on_written(Instant now, const std::optional<std::string>& error) override;
     void on_read(Instant now, const std::vector<StoreEntry>& entries) override;
+
+    void on_job_done(Instant now) override;
 
     void on_wakeup(Instant now) override;
     [[nodiscard]] Instant next_wakeup() const override;

@@ -70,6 +70,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                        checkpoints.on_boot_counts(now, news);
                        boots.on_counts(now, peer, news);
                    },
+                   [&](const wire::MeshBytes& bytes) { mesh_peers.on_message(now, peer, bytes); },
                    [&](const wire::Revoked& revoked) { on_revoked(now, peer, revoked); },
                    [&](const wire::DirectoryStamp& theirs) {
                        if (theirs < directory.stamp())

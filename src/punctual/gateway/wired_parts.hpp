@@ -9,6 +9,7 @@
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/flow_notes.hpp"
 #include "punctual/gateway/grant_book.hpp"
+#include "punctual/gateway/mesh_peers.hpp"
 #include "punctual/gateway/repair.hpp"
 #include "punctual/gateway/replicator.hpp"
 #include "punctual/gateway/revocations.hpp"
@@ -74,6 +75,7 @@ struct WiredSide::Parts {
     Clients clients;
     CheckpointKeeper checkpoints;
     GrantBook grants{ports.mesh};
+    MeshPeers mesh_peers{ring, directory, ports.mesh};
     Serving serving;
 
     std::map<LinkId, Address> peer_links;

@@ -1,13 +1,12 @@
 #include <algorithm>
 
+#include "punctual/core/status_timing.hpp"
 #include "punctual/gateway/wired_parts.hpp"
 
 namespace punctual {
 namespace {
 
 constexpr Duration share_period = 500ms;
-// A receipt counts until this long after its command's deadline.
-constexpr Duration receipt_wait = 1s;
 
 }  // namespace
 
@@ -58,6 +57,7 @@ void WiredSide::Parts::tick(Instant now) {
         if (needs_all || standing.awaits(member.address)) ring.take_interest(member.address, tick_at);
     }
     ring.watch(now, log.holdings());
+    mesh_peers.follow(now);
     clock.update(now, ring);
     standing.tick({clock.utc(started_at), clock.utc(now)});
     log.tick(now, clock.utc(now), clock.known_error());
@@ -180,7 +180,7 @@ void WiredSide::on_arrival(Instant now, const Arrival& arrival) {
     if (flow == nullptr) return;
     if (flow->direction == Direction::up && parts_->boots.is_used(flow->device, arrival.serial))
         return parts_->ports.drops.on_drop(arrival.flow, DropReason::duplicate);
-    const Duration life = flow->deadline + (flow->direction == Direction::down ? receipt_wait : 0us);
+    const Duration life = flow->deadline + (flow->direction == Direction::down ? timing::receipt_wait : 0us);
     parts_->replicator.add(now, arrival, arrival.sent_after + life);
 }
 
@@ -201,9 +201,12 @@ void WiredSide::on_serial_news(FlowId flow, Serial serial) {
     parts_->unshared_blocks.blocks.push_back({flow, serial});
 }
 
+void WiredSide::send_to_peer(Address gateway, ByteView bytes) { parts_->mesh_peers.send(gateway, bytes); }
+
 void WiredSide::on_link_up(Instant now, LinkId link, const Peer& peer) {
     if (peer.gateway) {
         parts_->on_peer_link(now, link, *peer.gateway);
+        parts_->mesh_peers.follow(now);
     } else {
         parts_->on_client_link(now, link, peer);
     }
@@ -230,6 +233,7 @@ void WiredSide::on_link_down(Instant now, LinkId link) {
     parts_->clients.remove(now, link);
     parts_->held_back.erase(link);
     parts_->grants.on_link_down(link);
+    parts_->mesh_peers.follow(now);
     parts_->advance(now);
 }
 

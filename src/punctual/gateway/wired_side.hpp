@@ -25,6 +25,8 @@ public:
     virtual void learn_serial(FlowId flow, Serial serial) = 0;
     virtual void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
                               Handling handling) = 0;
+    virtual void on_peer_link(Instant /*now*/, Address /*gateway*/, bool /*up*/) {}
+    virtual void on_peer(Instant /*now*/, Address /*gateway*/, ByteView /*bytes*/) {}
 };
 
 struct WiredPorts {
@@ -47,6 +49,8 @@ public:
     void on_proof(Instant now, const Proof& proof) override;
     void on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) override;
     void on_serial_news(FlowId flow, Serial serial) override;
+    /// This one goes at once.
+    void send_to_peer(Address gateway, ByteView bytes) override;
 
     void on_link_up(Instant now, LinkId link, const Peer& peer) override;
     void on_link_message(Instant now, LinkId link, ByteView message) override;

@@ -24,6 +24,8 @@ constexpr std::string_view place_file = "place";
 constexpr std::size_t place_bytes = 1 << 20;
 /// The longest that it waits for its commands to go, and then for its readings to reach two disks.
 constexpr Duration parting_time = 20ms;
+/// A job always ends, and the gateway serves meanwhile.
+constexpr Duration job_patience = std::chrono::years{100};
 /// The peers that did not dial it in its last run, a name a line. A hint: without it, it waits a second for their call.
 constexpr std::string_view dialled_file = "dialled";
 
@@ -75,7 +77,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
            .clock_ppm = host::drift_allowance_ppm(setup.hardware.clock_ppm),
            .retention = settings.retention},
           {{setup.gateway.address, setup.hardware, setup.router, host::random_value<std::uint64_t>()}, setup.plant_key},
-          {radios_.radios(), boot_counter_, wire_, store_, *this, *this}) {
+          {radios_.radios(), boot_counter_, wire_, store_, jobs_, *this, *this}) {
     gateway_.revoke(clock.now(), marked_.names);
     keep_mark();
     radios_.serve(gateway_);
@@ -113,13 +115,22 @@ void GatewayNode::suffer(const Faults& faults) {
     });
 }
 
-bool GatewayNode::free_boot_counter(Duration patience) {
+bool GatewayNode::prepare_restart(Duration patience) {
     net::Loop& loop = waker_.loop();
     const net::Ticker look_again(loop, 1ms, [] {});
     const net::Ticker watch(loop, 1s, [this] {
         boot_counter_.renew();
         follow_folder();
     });
+    jobs_.hold(true);
+    const bool ready = loop.run_until([this] { return jobs_.idle(); }, job_patience) && free_boot_counter(patience);
+    // A stop ends the wait too, and no job need begin then.
+    jobs_.hold(ready || loop.stopped());
+    return ready;
+}
+
+bool GatewayNode::free_boot_counter(Duration patience) {
+    net::Loop& loop = waker_.loop();
     // A hang counts as a failure only after seconds, and closing the store would wait for it for good.
     std::future<bool> works = store_.probe();
     const auto answered = [&] { return works.wait_for(0s) == std::future_status::ready; };

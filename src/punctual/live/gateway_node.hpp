@@ -8,6 +8,7 @@
 #include "punctual/host/reserved_boot_counter.hpp"
 #include "punctual/live/gateway_process.hpp"
 #include "punctual/live/gateway_setup.hpp"
+#include "punctual/live/job_thread.hpp"
 #include "punctual/live/metrics.hpp"
 #include "punctual/live/setup_watch.hpp"
 #include "punctual/live/supervisor_link.hpp"
@@ -33,8 +34,9 @@ public:
     [[nodiscard]] bool disk_fails() const { return gateway_.counters().disk_fails; }
     void say(const std::string& text);
 
-    /// The last step of a restart that can be undone. False, and all is as it was, if a disk fails or takes longer.
-    bool free_boot_counter(Duration patience);
+    /// The last steps of a restart that can be undone: it waits for the job that is running, begins no other, and frees
+    /// the boot counter. False, and all is as it was, if a disk fails or takes longer than `patience`.
+    bool prepare_restart(Duration patience);
     /// Frees all that the next start needs in order to load, and ends every other thread. It serves meanwhile, and
     /// can go on afterwards with its peers' disks. False if `patience` ran out, or the loop was stopped.
     bool put_away(Duration patience);
@@ -44,6 +46,7 @@ public:
 private:
     [[nodiscard]] UtcTime utc(Instant now) const override;
     void on_drop(FlowId flow, DropReason reason) override;
+    bool free_boot_counter(Duration patience);
     void post(SqliteStore::Answer answer);
     /// Takes in what has changed there, and publishes its metrics and its trouble.
     void follow_folder();
@@ -77,6 +80,7 @@ private:
     wire::Revoked marked_;                  ///< What the folder's mark said at the start.
     std::optional<wire::Revoked> marking_;  ///< What it says now, or will once `mark_written_` is ready.
     std::future<bool> mark_written_;
+    JobThread jobs_{waker_.loop(), [this] { waker_.enter([this](Instant now) { gateway_.on_job_done(now); }); }};
     Gateway gateway_;
     std::unique_ptr<net::Pending> listener_;
     std::unique_ptr<MetricsServer> metrics_;

@@ -75,7 +75,7 @@ private:
 
     bool may_restart(GatewayNode& node) {
         const bool bad_program = !node.disk_fails() && !succession_.rehearse(loop_, std::string(check_option));
-        const bool free = !bad_program && !supervisor_.finishing() && node.free_boot_counter(disk_patience);
+        const bool free = !bad_program && !supervisor_.finishing() && node.prepare_restart(disk_patience);
         if (free || supervisor_.finishing()) return true;
         const std::string why = fmt::format("it goes on as it was, since {}",
                                             bad_program ? "the installed program can't start with its folder"

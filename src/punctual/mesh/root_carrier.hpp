@@ -36,6 +36,7 @@ public:
     virtual void send_to_peer(Address gateway, ByteView bytes) = 0;
     /// Runs `job` off the data path, after this gateway's earlier jobs, and then `done` as an event of its own, which
     /// `on_wakeup` follows. Neither may happen if the gateway stops. Let the two share their result by a `shared_ptr`.
+    /// A `restart` waits for the job that is running, so keep each to seconds.
     virtual void compute(Job job, std::function<void(Instant now)> done) = 0;
 };
 

@@ -7,6 +7,7 @@ namespace punctual::sim {
 GatewayNode::GatewayNode(World& world, std::size_t index)
     : Station(world, index),
       disk_(world.agenda, *this, Random(random().bits())),
+      processor_(world.agenda, *this),
       port_(world.network.add_port(*this, {.gateway = entry().address, .name = name()})) {
     disk_.set_tap([&world, index](ByteView entry) {
         for (Tap* tap : world.options.taps) tap->on_synced(world.agenda.now(), index, entry);
@@ -23,9 +24,10 @@ void GatewayNode::start() {
     // lost disk.
     if (boot_counter().read() == 0 && disk_.contents().notes.empty())
         disk_.write_now({.notes = Custodian::notes_of_new_disk()});
-    const GatewayPorts ports{start_radios(), boot_counter(), port_, disk_, *this, world().drops};
+    const GatewayPorts ports{start_radios(), boot_counter(), port_, disk_, processor_, *this, world().drops};
     gateway_.emplace(now(), std::move(config), RootConfig{next_config(), world().plant_key}, ports);
     disk_.attach(*gateway_);
+    processor_.attach(*gateway_);
     port_.open(*gateway_);
     if (!place_.empty() && gateway_->resume(now(), place_, true).obstacle.empty()) world().network.dial_soon();
 }
@@ -64,12 +66,14 @@ void GatewayNode::stop() {
     if (planned) place_ = gateway_->leave(now());
     port_.shut(planned);
     disk_.lose_power();
+    processor_.lose_power();
     folder_ = gateway_->revoked().folder;
     gateway_.reset();
 }
 
 void GatewayNode::on_paused(bool paused) {
     Station::on_paused(paused);
+    processor_.on_paused(paused);
     if (paused) return;
     port_.resume();
     disk_.resume();

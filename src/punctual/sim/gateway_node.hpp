@@ -4,6 +4,7 @@
 
 #include "punctual/gateway/gateway.hpp"
 #include "punctual/sim/disk.hpp"
+#include "punctual/sim/processor.hpp"
 #include "punctual/sim/station.hpp"
 
 namespace punctual::sim {
@@ -39,6 +40,7 @@ private:
     [[nodiscard]] UtcTime utc(Instant now) const override { return time_of_day(clock(), now) + time_of_day_error_; }
 
     Disk disk_;
+    Processor processor_;
     Network::Port& port_;
     wire::Folder folder_ = wire::Folder::own;
     std::uint64_t backed_up_boots_ = 0;

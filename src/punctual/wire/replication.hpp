@@ -226,8 +226,14 @@ struct FormerCustody {
     static auto fields(auto& self) { return std::tie(self.loss); }
 };
 
+/// From one gateway's mesh to another's. Only they know what it means.
+struct MeshBytes {
+    ByteView bytes;
+    static auto fields(auto& self) { return std::tie(self.bytes); }
+};
+
 using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
-                            BootCounts, Revoked, Checkpoints, Custody, FirstStart, FormerCustody>;
+                            BootCounts, Revoked, Checkpoints, Custody, FirstStart, FormerCustody, MeshBytes>;
 
 }  // namespace punctual::wire
 

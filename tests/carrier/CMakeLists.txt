@@ -1,0 +1,1 @@
+punctual_tests(carrier punctual_sim)
