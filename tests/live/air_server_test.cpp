@@ -1,6 +1,7 @@
 #include "punctual/live/air_server.hpp"
 
 #include "air/bench.hpp"
+#include "live/delayed_link.hpp"
 #include "punctual/host/remote_radios.hpp"
 #include "punctual/host/send.hpp"
 #include "punctual/net/tls.hpp"
@@ -31,6 +32,7 @@ struct Node final : RadioHost {
     Radio& radio() { return *radios.radios().front(); }
     void on_frame(Instant /*now*/, std::size_t /*radio*/, const Reception& reception) override {
         frames.push_back(reception);
+        doubt_at_last_frame = radio().time_doubt();
     }
     void on_transmit_done(Instant /*now*/, std::size_t /*radio*/, const TransmitResult& result) override {
         results.push_back(result);
@@ -48,6 +50,7 @@ struct Node final : RadioHost {
     std::vector<Reception> frames;
     std::vector<TransmitResult> results;
     std::vector<WindowFailure> failures;
+    Duration doubt_at_last_frame{};
     int energies = 0;
 };
 
@@ -185,6 +188,43 @@ TEST_F(RemoteAir, RunsATableBetweenUnrelatedClocksAndGetsItBackAfterARestart) {
     ASSERT_TRUE(loop.run_until([&] { return !receiver.radios.trouble().empty(); }, patience));
     attach(sender, receiver);
     EXPECT_EQ(outcome_at(200ms), Outcome::acknowledged);
+}
+
+// Both clocks are the machine's, so a frame's two dates differ only by what the two links' translations lose.
+TEST_F(RemoteAir, BoundsHowEarlyASlowLinkMakesFramesAndTheirDates) {
+    constexpr Duration delay = 30ms;
+    for (const bool slow_sender : {true, false}) {
+        // A timed frame is early by the delay towards its host, and a reception's date by the delay from its host.
+        Node sender(loop, delayed(loop, device_host, {.inward = slow_sender ? delay : 0ms}), 0, 0s);
+        Node receiver(loop, delayed(loop, device_host, {.outward = slow_sender ? 0ms : delay}), 1, 0s);
+        attach(sender, receiver);
+        Transmission timed = frame(0, address_of(1));
+        Duration senders_doubt{};
+        // On a busy machine an order may come too late, and then no frame goes.
+        while (sender.results.empty() || sender.results.back().outcome == Outcome::too_late) {
+            sender.results.clear();
+            timed.at = sender.clock.now() + beat_period;
+            senders_doubt = sender.radio().time_doubt();
+            sender.radio().transmit(timed);
+            ASSERT_TRUE(loop.run_until([&] { return !sender.results.empty(); }, patience));
+        }
+        ASSERT_TRUE(loop.run_until([&] { return !receiver.frames.empty(); }, patience));
+
+        const Duration early = *timed.at - receiver.frames[0].started_at;
+        EXPECT_GE(early, delay);
+        EXPECT_LE(early, senders_doubt + receiver.doubt_at_last_frame);
+    }
+}
+
+TEST_F(RemoteAir, DoesNotSendAFrameEarlyThatWasOrderedBeforeItsLinkWasUp) {
+    Node sender(loop, delayed(loop, device_host, {.inward = 30ms}), 0, 0s);
+    Node receiver(loop, device_host, 1, 0s);
+    Transmission timed = frame(0, address_of(1));
+    timed.at = sender.clock.now() + 2s;
+    EXPECT_EQ(sender.radio().time_doubt(), 0us);
+    sender.radio().transmit(timed);
+    ASSERT_TRUE(loop.run_until([&] { return !receiver.frames.empty(); }, patience));
+    EXPECT_GE(receiver.frames[0].started_at + receiver.doubt_at_last_frame, *timed.at);
 }
 
 TEST_F(RemoteAir, TellsOfOrdersThatCameTooLate) {

@@ -17,6 +17,7 @@ public:
     void load_windows(const WindowTable& table) override { set(table_, table); }
     void measure_energy(Channel channel) override { set(measuring_, {channel}); }
     void cancel() override { set(cancel_, {}); }
+    [[nodiscard]] Duration time_doubt() const override { return owner_.time_doubt(); }
 
     void open_window(const ReceiveWindow& window) override {
         if (owner_.usable_) forward(window);
@@ -32,6 +33,8 @@ public:
     }
 
     void restore() {
+        // A frame that was ordered during the break was told of no doubt, so it must not go early.
+        if (transmission_ && transmission_->at) *transmission_->at += owner_.time_doubt_at(*transmission_->at);
         const auto again = [this](const auto&... kept) { (..., (kept ? forward(*kept) : void())); };
         again(key_, ack_, overhearing_, group_, listen_, table_, measuring_, transmission_, cancel_);
     }
@@ -118,7 +121,7 @@ void RemoteRadios::on_open() {
     const bool shares_clock = waker_.clock().shared_with_radio();
     send<ToRadio>(*dialer_.link(), Attach{.address = address_, .shares_clock = shares_clock});
     if (shares_clock) return begin();
-    radio_clock_ = PeerClock(drift_ppm_);
+    radio_clock_ = host_clock_at_radio_ = PeerClock(drift_ppm_);
     send_beat();
 }
 
@@ -143,6 +146,8 @@ void RemoteRadios::on_message(ByteView bytes) {
 
 void RemoteRadios::on_beat(const ClockBeat& beat) {
     radio_clock_.on_beat(waker_.clock().now(), beat);
+    if (!beat.echo) return;
+    host_clock_at_radio_.on_beat(beat.echo->received_at, {.sent_at = beat.echo->sent_at});
     if (!usable_) return begin();
     for (const auto& proxy : proxies_) proxy->realign_table();
 }
@@ -185,6 +190,18 @@ void RemoteRadios::on_close() {
 
 Instant RemoteRadios::on_radio_clock(Instant instant) const {
     return waker_.clock().shared_with_radio() ? instant : radio_clock_.earliest_there(instant);
+}
+
+Duration RemoteRadios::time_doubt() const {
+    // The doubt grows both ways from the beats that set it, so it is greatest at one end of the span.
+    const Instant now = waker_.clock().now();
+    return std::max(time_doubt_at(now - beat_period), time_doubt_at(now + beat_period));
+}
+
+// Each translation can only make an instant earlier, so one there and back loses at least as much as either.
+Duration RemoteRadios::time_doubt_at(Instant instant) const {
+    if (!usable_ || waker_.clock().shared_with_radio()) return 0us;
+    return instant - host_clock_at_radio_.earliest_there(radio_clock_.earliest_there(instant));
 }
 
 }  // namespace punctual::host

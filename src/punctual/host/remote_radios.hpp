@@ -16,7 +16,7 @@ struct RadioEvent;
 /// A host's radios, at the far end of a link. A port to real hardware replaces this and nothing else.
 ///
 /// While the link is down, settings are kept and a transmission waits. The radios get both when it is back.
-/// Windows are lost: their time would be over.
+/// A table of windows is a setting. Single windows are lost: their time would be over.
 class RemoteRadios {
 public:
     RemoteRadios(Waker& waker, net::Connector connector, Address address, std::size_t count, const Hardware& hardware);
@@ -44,6 +44,9 @@ private:
     void send_beat();
     void begin();
     [[nodiscard]] Instant on_radio_clock(Instant instant) const;
+    /// `Radio::time_doubt`, for frames within a beat's period of now.
+    [[nodiscard]] Duration time_doubt() const;
+    [[nodiscard]] Duration time_doubt_at(Instant instant) const;
 
     Waker& waker_;
     Address address_;
@@ -52,6 +55,8 @@ private:
     std::vector<std::unique_ptr<Proxy>> proxies_;
     bool usable_ = false;
     PeerClock radio_clock_;
+    /// The bound by which the radio dates its events, rebuilt from its answer to each beat.
+    PeerClock host_clock_at_radio_;
     net::Timer beat_timer_;
     Delays delays_;
     net::Dialer dialer_;
