@@ -1,6 +1,8 @@
 #include "air/random_hosts.hpp"
 
 // The same random traffic runs twice: with tables, and with hosts that open each of those windows themselves.
+// One seed in 5,000 differs harmlessly: two radios' windows end in one microsecond, and they draw their backoffs from
+// the air's random numbers in the other order.
 namespace punctual {
 namespace {
 
@@ -147,7 +149,6 @@ TEST(TableOfWindows, ActsAsIfTheHostOpenedEachInTime) {
         ASSERT_EQ(story(run.loading.bench), story(run.opening.bench)) << "seed " << seed;
         for (const Bench::Host& host : run.loading.bench.hosts) frames += host.frames.size();
     }
-    std::printf("FRAMES %zu\n", frames);
     EXPECT_GT(frames, 5000);
 }
 

@@ -78,6 +78,26 @@ TEST_F(Table, YieldsToASingleWindowThatStartsWithOneOfItsOwn) {
     EXPECT_TRUE(hears(25, 5ms));
 }
 
+TEST_F(Table, OpensAWindowLateAfterACancelledTurn) {
+    send_at(4900us, frame(0, broadcast));
+    send_at(4850us + 191us, on_channel(20, frame(1, address_of(0))));
+    run_to(4850us);
+    radio(0).cancel();
+    run_to(10ms);
+    EXPECT_EQ(tries(TryFate::receiver_turning), 1);
+}
+
+TEST_F(Table, EndsALongWindowByAShortOneThatAFrameHeldUpAcrossAReload) {
+    const WindowTable nested{local(0, 0us), 10ms, {{20, 1ms, 5ms}, {21, 1500us, 100us}}};
+    radio(0).load_windows(nested);
+    send_at(1100us, on_channel(20, frame(2, address_of(0))));
+    run_to(2ms);
+    radio(0).load_windows(nested);
+    run_to(3ms);
+    EXPECT_FALSE(hears(20, 4ms));
+    EXPECT_THAT(heard(0), ElementsAre(2));
+}
+
 TEST_F(Table, RefusesWhatBreaksTheContract) {
     const auto expect_refusal = [&](const WindowTable& bad) {
         EXPECT_THROW(radio(0).load_windows(bad), std::logic_error);

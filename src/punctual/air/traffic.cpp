@@ -64,11 +64,7 @@ void Traffic::emit(const Emission& emission) {
     Flight& flight = flights_[signal.sender];
     flight.followers.clear();
     const Address destination = emission.frame.destination;
-    const Neighbours in_range = ether_.medium.surroundings().in_range(signal.sender);
-    for (const RadioId radio :
-         ether_.tables.stale(in_range, signal.channel, ether_.receivers.tuned(signal.channel), ether_.now)) {
-        transceivers_[radio].catch_up(ether_.now);
-    }
+    catch_up_around(signal);
     ether_.receivers.offer(signal, is_frame ? std::optional(destination) : std::nullopt, ether_.medium,
                            flight.followers);
     ether_.medium.begin(signal);
@@ -79,6 +75,14 @@ void Traffic::emit(const Emission& emission) {
     const bool heard =
         std::ranges::any_of(flight.followers, [&](Hearer follower) { return flight.addressee.has(follower.radio); });
     flight.fate = heard ? TryFate::receiver_left : why_unheard(signal, flight.addressee);
+}
+
+void Traffic::catch_up_around(const Signal& signal) {
+    const auto stale = ether_.tables.stale(ether_.medium.surroundings().in_range(signal.sender), signal.channel,
+                                           ether_.receivers.tuned(signal.channel), ether_.now);
+    for (const RadioId radio : stale) transceivers_[radio].prefetch_windows();
+    for (const RadioId radio : stale) transceivers_[radio].prefetch_table();
+    for (const RadioId radio : stale) transceivers_[radio].catch_up(ether_.now);
 }
 
 void Traffic::cut(const Emission& emission) {

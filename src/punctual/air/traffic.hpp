@@ -35,6 +35,8 @@ private:
     };
 
     void prefetch(RadioId radio) const;
+    /// Brings the radios with tables up to date, as far as they can matter to a signal that begins now.
+    void catch_up_around(const Signal& signal);
     void land(Transceiver& sender);
     [[nodiscard]] TryFate deliver(const Emission& emission, Hearer follower);
     [[nodiscard]] Frame damaged(const Emission& emission);

@@ -54,6 +54,15 @@ public:
     void catch_up(TrueTime time) {
         if (windows_.table() != nullptr) run_windows(time);
     }
+    /// What `catch_up` reads, in two steps: the second needs the first to have come.
+    [[gnu::always_inline]] void prefetch_windows() const {
+        prefetch_bytes({reinterpret_cast<const std::byte*>(this), reinterpret_cast<const std::byte*>(&windows_ + 1)});
+    }
+    [[gnu::always_inline]] void prefetch_table() const {
+        __builtin_prefetch(&receiver());
+        __builtin_prefetch(&clock_);
+        windows_.prefetch_table();
+    }
     /// Its own signal has ended.
     void on_sent();
     /// `frame` is the emission's, perhaps damaged, and `dbm` all the power during it. Returns whether the radio took

@@ -7,6 +7,7 @@
 
 #include "punctual/air/repeating_windows.hpp"
 #include "punctual/air/span.hpp"
+#include "punctual/core/prefetch.hpp"
 
 namespace punctual {
 
@@ -36,6 +37,7 @@ public:
     bool advance(TrueTime now);
     /// Passes over the table's windows that a later one of its own has replaced by `time`.
     void skip_to(TrueTime time);
+    [[gnu::always_inline]] void prefetch_table() const { prefetch_object(*table_); }
 
 private:
     /// A table, and how far the radio has got in it.
