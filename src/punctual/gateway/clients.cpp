@@ -146,14 +146,8 @@ void Clients::deliver(Instant now, const std::vector<Arrival>& arrivals) {
     } else if (missed_.size() < most_missed) {
         missed_.push_back(held_);
     }
-    bool sent = false;
     for (const Client& client : clients_) {
-        if (!client.takes_evidence(now)) continue;
-        send(client, held_);
-        sent = true;
-    }
-    if (!sent) {
-        for (const Arrival& arrival : arrivals) drops_.on_drop(arrival.flow, DropReason::expired_at_gateway);
+        if (client.takes_evidence(now)) send(client, held_);
     }
     held_.proofs.clear();
     held_.routes.clear();

@@ -3,7 +3,6 @@
 #include <memory>
 #include <vector>
 
-#include "punctual/core/drops.hpp"
 #include "punctual/gateway/history_search.hpp"
 #include "punctual/gateway/outlet.hpp"
 #include "punctual/wire/replication.hpp"
@@ -36,7 +35,7 @@ public:
         [[nodiscard]] bool takes_evidence(Instant now) const { return listens(now) && clock.answered(); }
     };
 
-    Clients(Outlet<wire::ToController>& outlet, DropSink& drops) : outlet_(outlet), drops_(drops) {}
+    explicit Clients(Outlet<wire::ToController>& outlet) : outlet_(outlet) {}
 
     /// It has a few seconds to ask for a place.
     Client& add(Instant now, LinkId link, const Peer& peer, double clock_ppm);
@@ -106,7 +105,6 @@ private:
     void send(const Client& client, const wire::Evidence& evidence);
 
     Outlet<wire::ToController>& outlet_;
-    DropSink& drops_;
     std::vector<Client> clients_;
     std::vector<std::uint64_t> stopped_;
     wire::Evidence held_;

@@ -26,7 +26,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       standing(config, clock.utc(now), notes_at_start, log, ring),
       replicator(config, log, ring, to_peers, clock, ports.drops, counters, std::bind_front(&Parts::on_safe, this)),
       repair(config, log, ring, standing, clock, counters),
-      clients(to_clients, ports.drops),
+      clients(to_clients),
       checkpoints(config, notes_at_start, {log, directory, serial_blocks, ring, clients, to_clients}),
       started_at(now),
       tick_at(now),
