@@ -60,7 +60,7 @@ public:
     void adopt(Instant now, Assignment assignment) override;
     void abandon(Instant now) override;
     [[nodiscard]] const NodePlan* active() const override;
-    [[nodiscard]] Instant last_acknowledged() const override;
+    [[nodiscard]] Instant cut_off_since() const override;
     [[nodiscard]] Instant next_gap(std::size_t radio, Instant from, Duration length) const override;
     bool carry(Instant now, const Parcel& parcel) override;
     [[nodiscard]] ClockStatement state_clock(ByteView beacon, Instant first_bit) const override;

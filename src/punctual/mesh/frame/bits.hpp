@@ -14,9 +14,10 @@ constexpr std::uint64_t low_bits(std::uint64_t value, std::size_t width) {
     return value & ((std::uint64_t{1} << width) - 1);
 }
 
-class BitWriter {
+template <class Out>
+class BasicBitWriter {
 public:
-    explicit BitWriter(FrameBody& out) : out_(out) {}
+    explicit BasicBitWriter(Out& out) : out_(out) {}
 
     /// Takes the low `width` bits of `value`.
     void put(std::uint64_t value, std::size_t width) {
@@ -34,10 +35,11 @@ public:
     void finish() { put(0, (byte_bits - pending_bits_) % byte_bits); }
 
 private:
-    FrameBody& out_;
+    Out& out_;
     std::uint64_t pending_ = 0;
     std::size_t pending_bits_ = 0;
 };
+using BitWriter = BasicBitWriter<FrameBody>;
 
 /// Stands in for a BitWriter, to find how much would be written.
 struct BitCounter {

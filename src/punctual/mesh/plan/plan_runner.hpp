@@ -32,8 +32,8 @@ public:
     /// Forgets both plans. Their network time has ended.
     virtual void abandon(Instant now) = 0;
     [[nodiscard]] virtual const NodePlan* active() const = 0;
-    /// When a planned link up last had a frame acknowledged. A device that has long had none should ask for a plan.
-    [[nodiscard]] virtual Instant last_acknowledged() const = 0;
+    /// Since when every try on every planned link up has failed, or `never`. A device that stays so asks for a plan.
+    [[nodiscard]] virtual Instant cut_off_since() const = 0;
 
     /// The first instant from `from` on at which the radio can be taken for `length`, without touching an appointment
     /// or a frame that is waiting for its window. `never` if no cycle has such a gap. Own windows don't count.
