@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sys/inotify.h>
 #include <unistd.h>
 
@@ -63,36 +62,50 @@ TEST(BootCounterFile, KeepsAFenceForEachValve) {
     EXPECT_EQ(BootCounterFile(path).read_fence(FlowId{4}), 0);
 }
 
-TEST(BootCounterFile, OpensTheFencesOfEarlierReleasesAndRefusesADamagedOne) {
+TEST(BootCounterFile, TakesInTheFencesOfEarlierReleasesAndRefusesADamagedOne) {
     const ScratchFolder scratch;
-    BootCounterFile counter(scratch.path() / "1.boot");
-    const auto fence = scratch.path() / "1.3.fence";
-    net::write_private_file(fence, "punctual fence 1: 81921\n");
-    EXPECT_EQ(counter.read_fence(FlowId{3}), 81921);
-    counter.write_fence(FlowId{3}, 90000);
-    EXPECT_EQ(counter.read_fence(FlowId{3}), 90000);
-    net::write_private_file(fence, "");
-    EXPECT_EQ(counter.read_fence(FlowId{3}), 0);
-    net::write_private_file(fence, "punctual fence 1: 819");
-    EXPECT_THROW(std::ignore = counter.read_fence(FlowId{3}), std::runtime_error);
+    const auto path = scratch.path() / "1.boot";
+    net::write_private_file(path, "punctual boot counter 1: 0000000007\n");
+    net::write_private_file(scratch.path() / "1.3.fence", "punctual fence 1: 81921\n");
+    net::write_private_file(scratch.path() / "1.4.fence", "punctual fence 1: 00000000000000090000\n");
+    net::write_private_file(scratch.path() / "1.5.fence", "");
+    net::write_private_file(scratch.path() / "1.6.fence", "punctual fence 1: 819");
+    for (const std::uint64_t start : {0, 1}) {
+        const BootCounterFile counter(path);
+        EXPECT_EQ(counter.read(), 7 + start);
+        EXPECT_EQ(counter.read_fence(FlowId{3}), 81921);
+        EXPECT_EQ(counter.read_fence(FlowId{4}), 90000);
+        EXPECT_EQ(counter.read_fence(FlowId{5}), 0);
+        EXPECT_THROW(std::ignore = counter.read_fence(FlowId{6}), std::runtime_error);
+        EXPECT_FALSE(exists(scratch.path() / "1.3.fence"));
+    }
 }
 
-TEST(BootCounterFile, KnownIssueKeepsAFenceOrRefusesToStartWhenItsFileIsDeleted) {
+TEST(BootCounterFile, KeepsAFenceThoughEveryOtherFileIsDeleted) {
     const ScratchFolder scratch;
     const auto path = scratch.path() / "1.boot";
     BootCounterFile(path).write_fence(FlowId{3}, 90000);
-    ASSERT_TRUE(std::filesystem::remove(scratch.path() / "1.3.fence"));
-    const auto fences_the_old_controller = [&] {
-        try {
-            return BootCounterFile(path).read_fence(FlowId{3}) >= 90000;
-        } catch (const std::runtime_error&) {
-            return true;
-        }
-    };
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fences_the_old_controller()), "");
+    for (const auto& file :
+         std::vector<std::filesystem::path>{std::filesystem::directory_iterator(scratch.path()), {}}) {
+        if (file != path) remove(file);
+    }
+    EXPECT_EQ(BootCounterFile(path).read_fence(FlowId{3}), 90000);
 }
 
-TEST(BootCounterFile, WritesAFenceWithoutSyncingItsFolderAgain) {
+TEST(BootCounterFile, KeepsItsFencesThroughATornLineAndACountThatIsSetByHand) {
+    const ScratchFolder scratch;
+    const auto path = scratch.path() / "1.boot";
+    BootCounterFile(path).write_fence(FlowId{3}, 90000);
+    std::string text = net::read_file(path);
+    ASSERT_EQ(text.size() % 32, 0);
+    net::write_private_file(path, text.replace(text.find("0000000001"), 10, "0000000065") + std::string(32, '\0'));
+    EXPECT_EQ(BootCounterFile(path).read(), 65);
+    EXPECT_EQ(BootCounterFile(path).read_fence(FlowId{3}), 90000);
+    net::write_private_file(path, text.substr(0, text.size() - 3));
+    EXPECT_THROW(BootCounterFile{path}, std::runtime_error);
+}
+
+TEST(BootCounterFile, WritesAFenceWithoutOpeningAnything) {
     const ScratchFolder scratch;
     BootCounterFile counter(scratch.path() / "1.boot");
     EXPECT_EQ(counter.read_fence(FlowId{3}), 0);
@@ -100,15 +113,13 @@ TEST(BootCounterFile, WritesAFenceWithoutSyncingItsFolderAgain) {
     ASSERT_GE(inotify_add_watch(watch.number(), scratch.path().c_str(), IN_OPEN), 0);
     counter.write_fence(FlowId{3}, 90000);
     alignas(inotify_event) std::array<char, 1024> events{};
-    const ssize_t bytes = read(watch.number(), events.data(), events.size());
-    const auto* first = reinterpret_cast<const inotify_event*>(events.data());
-    EXPECT_EQ(bytes, sizeof(inotify_event) + first->len) << "only the fence's file is opened";
+    EXPECT_LT(read(watch.number(), events.data(), events.size()), 0);
 }
 
 TEST(BootCounterFile, SaysWhenAFenceIsNotKept) {
     const ScratchFolder scratch;
     BootCounterFile counter(scratch.path() / "1.boot");
-    std::filesystem::create_directory(scratch.path() / "1.3.fence");
+    counter.let_go();
     EXPECT_THROW(counter.write_fence(FlowId{3}, 90000), std::system_error);
 }
 

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "punctual/host/log_line.hpp"
@@ -11,15 +12,61 @@
 namespace punctual::host {
 namespace {
 
-constexpr std::string_view heading = "punctual boot counter 1: ";
-constexpr std::string_view fence_heading = "punctual fence 1: ";
+using Fences = std::vector<std::pair<FlowId, Serial>>;
 
-std::string line_for(std::uint64_t value) { return fmt::format("{}{:010}\n", heading, value); }
+/// With the count's line it takes 64 bytes, so that no line of 32 after it crosses a sector.
+constexpr std::string_view fences_heading = "flow  next serial to accept\n";
 
-std::string fence_line(Serial serial) { return fmt::format("{}{:020}\n", fence_heading, serial); }
+/// A file without fences stays in the first format, which has only this line.
+std::string count_line(std::uint64_t count, bool with_fences) {
+    return fmt::format("punctual boot counter {}: {:010}\n", with_fences ? 2 : 1, count);
+}
 
-void overwrite(const net::Descriptor& file, const std::string& line, const std::filesystem::path& path) {
-    net::require_success(pwrite(file.number(), line.data(), line.size(), 0) == std::ssize(line), path.native());
+std::string fence_line(FlowId flow, Serial serial) { return fmt::format("{:<10} {:020}\n", number(flow), serial); }
+
+std::string text_of(std::uint64_t count, const Fences& fences) {
+    std::string text = count_line(count, !fences.empty());
+    if (!fences.empty()) text += fences_heading;
+    for (const auto& [flow, serial] : fences) text += fence_line(flow, serial);
+    return text;
+}
+
+std::uint64_t number_at(std::string_view text, std::size_t place) {
+    std::uint64_t value = 0;
+    std::from_chars(text.data() + std::min(place, text.size()), text.data() + text.size(), value);
+    return value;
+}
+
+std::pair<std::uint64_t, Fences> read_counter(const std::filesystem::path& path) {
+    std::string text = std::filesystem::exists(path) ? net::read_file(path) : "";
+    if (text.empty()) return {};
+    // A loss of power as a line is added can leave zeros in its place, or nothing.
+    text.erase(text.find_last_not_of('\0') + 1);
+    const std::uint64_t count = number_at(text, text.find(": ") + 2);
+    Fences fences;
+    for (std::size_t place = count_line(0, true).size() + fences_heading.size(); place < text.size();
+         place += fence_line({}, 0).size())
+        fences.emplace_back(static_cast<FlowId>(number_at(text, place)), number_at(text, place + 11));
+    if (text == text_of(count, fences) || text == count_line(count, true)) return {count, fences};
+    throw std::runtime_error(fmt::format("{} is damaged, or is not a boot counter of this version", path.string()));
+}
+
+/// Releases up to 0.2.0 kept each fence in a file of its own, which a loss of power could leave blank.
+Serial read_fence_file(const std::filesystem::path& path) {
+    constexpr std::string_view heading = "punctual fence 1: ";
+    const std::string text = std::filesystem::exists(path) ? net::read_file(path) : "";
+    if (text.find_first_not_of('\0') == std::string::npos) return 0;
+    const Serial serial = number_at(text, heading.size());
+    if (text == fmt::format("{}{:020}\n", heading, serial) || text == fmt::format("{}{}\n", heading, serial))
+        return serial;
+    throw std::runtime_error(fmt::format(
+        "{} is damaged: stop every controller but the one that is to have this valve, and delete it", path.string()));
+}
+
+/// Lines that have not changed are written as they are, so a torn write leaves each either old or new.
+void overwrite(const net::Descriptor& file, const std::string& text, const std::filesystem::path& path) {
+    net::require_success(pwrite(file.number(), text.data(), text.size(), 0) == std::ssize(text), path.native());
+    net::require_success(fdatasync(file.number()) == 0, path.native());
 }
 
 std::filesystem::path note_path(std::filesystem::path counter) { return counter.replace_extension(".note"); }
@@ -37,22 +84,14 @@ std::filesystem::path boot_counter_path(const std::filesystem::path& folder, Add
     return folder / fmt::format("{}.boot", number(address));
 }
 
-std::uint64_t read_boot_count(const std::filesystem::path& path) {
-    const std::string text = std::filesystem::exists(path) ? net::read_file(path) : "";
-    std::uint64_t value = 0;
-    std::from_chars(text.data() + std::min(heading.size(), text.size()), text.data() + text.size(), value);
-    if (!text.empty() && text != line_for(value)) {
-        throw std::runtime_error(fmt::format("{} is damaged, or is not a boot counter of this version", path.string()));
-    }
-    return value;
-}
+std::uint64_t read_boot_count(const std::filesystem::path& path) { return read_counter(path).first; }
 
 BootCounterFile::BootCounterFile(const std::filesystem::path& path)
     : path_(path), file_(net::open_file(path, O_RDWR | O_CREAT)) {
     if (!net::try_lock(file_)) {
         throw std::runtime_error(fmt::format("{} is in use: that node is running already", path.string()));
     }
-    value_ = read_boot_count(path);
+    std::tie(value_, fences_) = read_counter(path);
     store(value_ + 1);
     if (value_ == 0) net::sync_folder_of(path);
 }
@@ -82,38 +121,21 @@ void BootCounterFile::write_note(std::uint64_t value) {
 }
 
 Serial BootCounterFile::read_fence(FlowId flow) const {
-    const std::filesystem::path path = fence_path(path_, flow);
-    const std::string text = std::filesystem::exists(path) ? net::read_file(path) : "";
-    // A loss of power before its first sync leaves it empty, or full of zeros.
-    const bool blank = text.find_first_not_of('\0') == std::string::npos;
+    const auto line = std::ranges::find(fences_, flow, &Fences::value_type::first);
+    const std::filesystem::path old_file = fence_path(path_, flow);
+    const Serial serial = std::max(line != fences_.end() ? line->second : 0, read_fence_file(old_file));
     try {
-        if (blank) overwrite(net::open_file(path, O_WRONLY | O_CREAT | O_TRUNC), fence_line(0), path);
-        if (blank || !named_.contains(flow)) net::sync_folder_of(path);
-        named_.insert(flow);
+        if (line == fences_.end() || line->second != serial) store_fence(flow, serial);
+        std::filesystem::remove(old_file);
     } catch (const std::system_error&) {
-        // The first command tries again.
-        named_.erase(flow);
-    }
-    if (blank) return 0;
-    Serial serial = 0;
-    std::from_chars(text.data() + std::min(fence_heading.size(), text.size()), text.data() + text.size(), serial);
-    if (text != fence_line(serial) && text != fmt::format("{}{}\n", fence_heading, serial)) {
-        throw std::runtime_error(
-            fmt::format("{} is damaged: stop every controller but the one that is to have this valve, and delete it",
-                        path.string()));
+        return serial;  // The next controller's first command tries again.
     }
     return serial;
 }
 
 void BootCounterFile::write_fence(FlowId flow, Serial serial) {
-    const std::filesystem::path path = fence_path(path_, flow);
     try {
-        if (!std::filesystem::exists(path)) named_.erase(flow);
-        const net::Descriptor file = net::open_file(path, O_WRONLY | O_CREAT);
-        overwrite(file, fence_line(serial), path);
-        net::require_success(fdatasync(file.number()) == 0, path.native());
-        if (!named_.contains(flow)) net::sync_folder_of(path);
-        named_.insert(flow);
+        store_fence(flow, serial);
         fence_failed_ = false;
     } catch (const std::system_error& error) {
         if (!std::exchange(fence_failed_, true))
@@ -122,11 +144,20 @@ void BootCounterFile::write_fence(FlowId flow, Serial serial) {
     }
 }
 
+void BootCounterFile::store_fence(FlowId flow, Serial serial) const {
+    auto line = std::ranges::find(fences_, flow, &Fences::value_type::first);
+    // It stays even if the write fails: the file may have grown by it.
+    if (line == fences_.end()) line = fences_.emplace(line, flow, 0);
+    Fences next = fences_;
+    next[line - fences_.begin()].second = serial;
+    overwrite(file_, text_of(stored_, next), path_);
+    fences_ = std::move(next);
+}
+
 void BootCounterFile::let_go() { file_ = net::Descriptor(); }
 
 void BootCounterFile::store(std::uint64_t value) {
-    overwrite(file_, line_for(value), path_);
-    net::require_success(fdatasync(file_.number()) == 0, path_.native());
+    overwrite(file_, text_of(value, fences_), path_);
     stored_ = value;
 }
 

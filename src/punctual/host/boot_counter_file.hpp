@@ -1,7 +1,8 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
+#include <utility>
+#include <vector>
 
 #include "punctual/mesh/station_config.hpp"
 #include "punctual/net/files.hpp"
@@ -14,7 +15,8 @@ std::filesystem::path boot_counter_path(const std::filesystem::path& folder, Add
 /// Without taking the counter. A missing file counts as 0. Throws std::runtime_error if it is damaged.
 std::uint64_t read_boot_count(const std::filesystem::path& path);
 
-/// A boot counter in a file of one short line, which lies within a sector and is overwritten in place.
+/// A boot counter in a file of short lines, each of which lies within a sector and is overwritten in place: the count,
+/// and for a device with valves their fences, which therefore can't be lost without it.
 /// It stays locked, since two processes that shared a counter would share their nonces.
 class BootCounterFile final : public BootCounter {
 public:
@@ -28,8 +30,8 @@ public:
     /// counts only until the machine itself restarts.
     [[nodiscard]] std::uint64_t read_note() const override;
     void write_note(std::uint64_t value) override;
-    /// Each fence is in a file beside it too, overwritten in place. Reading one makes its file, so that a full disk can
-    /// still take it. Throws std::runtime_error if it is damaged.
+    /// The first reading makes its line, so that a full disk can still take it. It also takes in the fence's own file
+    /// of releases up to 0.2.0, and throws std::runtime_error if that is damaged.
     [[nodiscard]] Serial read_fence(FlowId flow) const override;
     void write_fence(FlowId flow, Serial serial) override;
     /// Leaves the file to the next start. Writing any other value then throws.
@@ -37,13 +39,14 @@ public:
 
 private:
     void store(std::uint64_t value);
+    void store_fence(FlowId flow, Serial serial) const;
 
     std::filesystem::path path_;
     net::Descriptor file_;
     std::uint64_t value_ = 0;
     std::uint64_t stored_ = 0;
     bool fence_failed_ = false;
-    mutable std::set<FlowId> named_;  ///< Whose fences' files have durable names, so that a write takes one sync.
+    mutable std::vector<std::pair<FlowId, Serial>> fences_;  ///< In the order of their lines.
 };
 
 }  // namespace punctual::host

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,7 +15,8 @@ class BootCounter {
 public:
     virtual ~BootCounter() = default;
     [[nodiscard]] virtual std::uint64_t read() const = 0;
-    /// Durable when it returns. Called at each start, and about once in 16,000 messages or 65,000 frames.
+    /// Keeps all 64 bits, and is durable when it returns. The value never falls. Called at each start, about once in
+    /// 16,000 messages or 65,000 frames, and by the default `write_fence`.
     virtual void write(std::uint64_t value) = 0;
 
     /// Eight more bytes, in which a sensor notes whether it is bursting. Without them, each loss of power costs it more
@@ -23,12 +25,34 @@ public:
     /// Called up to twice for a start, and otherwise less than once a minute on average. A reading waits for it.
     virtual void write_note(std::uint64_t /*value*/) {}
 
-    /// Eight more for each valve, which hold the serial that it has reached. Without them, a valve that restarts obeys
-    /// a controller that it had fenced, until it hears the later one. Give the last value written, or 0 if none was.
-    [[nodiscard]] virtual Serial read_fence(FlowId /*flow*/) const { return 0; }
+    /// Eight more for each valve, which hold the serial that it has reached. Give the last value written, or 0 if none
+    /// was. By default the counter's own high bits keep the highest term that any valve of the device has obeyed. After
+    /// a restart, the controller of a valve with a lower term then has to take it over again.
+    [[nodiscard]] virtual Serial read_fence(FlowId /*flow*/) const {
+        // The valve has obeyed at least the first command of that term.
+        return fence_bits() == 0 ? 0 : ((fence_bits() & ~has_term) >> count_bits << term_shift) + 1;
+    }
     /// Durable when it returns, or else it throws a std::exception. Called before a new controller's first command is
     /// handed over, which is dropped if this fails. Also called once in 16,000 commands, after the hand-over.
-    virtual void write_fence(FlowId /*flow*/, Serial /*serial*/) {}
+    virtual void write_fence(FlowId /*flow*/, Serial serial) {
+        const std::uint64_t bits = has_term | serial >> term_shift << count_bits;
+        if (bits <= fence_bits()) return;
+        if (count() > count_mask) throw std::length_error("the boot count leaves no room for a fence");
+        write(bits | count());
+    }
+
+    /// The boot count: the counter without such a term.
+    [[nodiscard]] std::uint64_t count() const { return read() - fence_bits(); }
+    void set_count(std::uint64_t count) { write(fence_bits() | count); }
+
+private:
+    /// A counter with this bit has a term below it, and the count below that.
+    static constexpr std::uint64_t has_term = std::uint64_t{1} << 63;
+    /// Epochs on the air repeat long before the count has used these up.
+    static constexpr int count_bits = term_shift - 1;
+    static constexpr std::uint64_t count_mask = (std::uint64_t{1} << count_bits) - 1;
+
+    [[nodiscard]] std::uint64_t fence_bits() const { return (read() & has_term) != 0 ? read() & ~count_mask : 0; }
 };
 
 /// What devices and gateways alike need in order to take part in the mesh.

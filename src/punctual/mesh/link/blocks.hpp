@@ -13,7 +13,7 @@ namespace punctual::mesh {
 class Blocks {
 public:
     /// `life` is random, and tells this start from another that had the same block because the flash has gone back.
-    explicit Blocks(BootCounter& flash, std::uint16_t life = 0) : flash_(flash), life_(life), highest_(flash.read()) {
+    explicit Blocks(BootCounter& flash, std::uint16_t life = 0) : flash_(flash), life_(life), highest_(flash.count()) {
         enter(highest_ + 1);
     }
 
@@ -31,7 +31,7 @@ public:
     void enter(std::uint64_t block) {
         if (block <= highest_) return;
         highest_ = block;
-        flash_.write(block);
+        flash_.set_count(block);
     }
 
 private:
