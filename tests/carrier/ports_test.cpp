@@ -128,6 +128,7 @@ TEST_F(CarrierPortsTest, NoJobOutlivesALossOfPower) {
 TEST_F(CarrierPortsTest, AGatewayHasTheOwnKeyOfEveryListedDevice) {
     Directory& directory = builder.plant.directory;
     directory.devices[number(sensor)].hardware = 2;
+    directory.past.named_from = repeater;
     play();
     EXPECT_EQ(root_probes[first].directory.devices, directory.devices);
     EXPECT_EQ(host(first).device_key(sensor), device_probes.at(sensor).device);

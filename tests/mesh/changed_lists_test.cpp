@@ -49,5 +49,15 @@ TEST_F(ChangedLists, AnAddedDeviceIsHeardOnlyUnderItsOwnName) {
     EXPECT_TRUE(take(reading(sensor_flow, 1)));
 }
 
+TEST_F(ChangedLists, AFlowIsHeardOnlyUnderItsOwnName) {
+    Directory directory = directory_of({sensor_flow});
+    directory.flows[0].name = "PT-1.A";
+    sink.set_directory(directory);
+    key = MessageKey(keys_of(device_address).device, "PT-1.B");
+    EXPECT_FALSE(take(reading(sensor_flow, 1)));
+    key = MessageKey(keys_of(device_address).device, "pt-1.a");
+    EXPECT_TRUE(take(reading(sensor_flow, 1)));
+}
+
 }  // namespace
 }  // namespace punctual::mesh

@@ -89,9 +89,12 @@ StationConfig Rig::config(Address address) const {
 void Rig::restart_device() {
     if (device) radios_.pop_back();
     DeviceListener& listener = *this;
-    device.emplace(now, DeviceConfig{config(device_address), keys_of(device_address), {[this] { return now; }}},
-                   radios_.emplace_back(*this, device_address, 0), device_flash, listener, drops);
-    device_life_ = {.epoch = static_cast<std::uint32_t>(device_flash.value), .began = now - first_uptime(random_seed)};
+    DeviceConfig device_config{config(device_address), keys_of(device_address), {[this] { return now; }}};
+    device_config.flow_name = [name = flow_name_at_device](FlowId /*flow*/) { return name; };
+    device.emplace(now, device_config, radios_.emplace_back(*this, device_address, 0), *device_counter, listener,
+                   drops);
+    device_life_ = {.epoch = static_cast<std::uint32_t>(device_counter->count()),
+                    .began = now - first_uptime(random_seed)};
     for (const auto& [id, flow] : flows_) device->open(now, flow);
 }
 

@@ -40,6 +40,9 @@ public:
 
     Instant now = start;
     Flash device_flash;
+    /// These two count from the next restart of the device.
+    BootCounter* device_counter = &device_flash;
+    std::string flow_name_at_device;
     Drops drops;
     GatewayLog gateway;
     std::optional<Device> device;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "punctual/core/names.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/ignored_drops.hpp"
@@ -14,15 +15,17 @@ namespace punctual::client {
 namespace {
 
 template <class Test>
-const FlowSpec& flow_where(const DeviceSetup& setup, const Test& test) {
+const FlowEntry& flow_where(const DeviceSetup& setup, const Test& test) {
     const auto found = std::ranges::find_if(setup.flows, test);
     if (found == setup.flows.end()) throw std::invalid_argument(setup.device.name + " has no such flow");
-    return found->spec;
+    return *found;
 }
 
-const FlowSpec& spec_of(const DeviceSetup& setup, FlowId flow) {
+const FlowEntry& entry_of(const DeviceSetup& setup, FlowId flow) {
     return flow_where(setup, [flow](const FlowEntry& entry) { return entry.spec.id == flow; });
 }
+
+const FlowSpec& spec_of(const DeviceSetup& setup, FlowId flow) { return entry_of(setup, flow).spec; }
 
 }  // namespace
 
@@ -41,7 +44,8 @@ struct DeviceClient::Parts {
           device(options.clock->now(),
                  {{setup.device.address, setup.hardware, setup.router, host::random_value<std::uint64_t>()},
                   setup.keys,
-                  options.clock->fresh()},
+                  options.clock->fresh(),
+                  [this](FlowId flow) { return entry_of(setup, flow).name; }},
                  *radios.radios().front(), boot_counter, listener, host::or_ignored(options.drops)) {
         radios.serve(device);
         waker.settle();
@@ -64,12 +68,14 @@ DeviceClient::~DeviceClient() = default;
 const DeviceSetup& DeviceClient::setup() const { return parts_->setup; }
 
 FlowId DeviceClient::flow(std::string_view name) const {
-    return flow_where(setup(), [name](const FlowEntry& entry) { return entry.name == name; }).id;
+    return flow_where(setup(), [name](const FlowEntry& entry) { return entry.name == name; }).spec.id;
 }
 
 void DeviceClient::set_flows(std::vector<FlowEntry> flows) {
     for (const FlowEntry& old : setup().flows) {
-        const auto same = [&](const FlowEntry& flow) { return flow.spec.id == old.spec.id; };
+        const auto same = [&](const FlowEntry& flow) {
+            return flow.spec.id == old.spec.id && folded(flow.name) == folded(old.name);
+        };
         if (std::ranges::none_of(flows, same)) close(old.spec.id);
     }
     parts_->setup.flows = std::move(flows);

@@ -35,7 +35,8 @@ public:
     /// Throws std::invalid_argument for a flow that is not this device's, as `open`, `close` and `send` do.
     [[nodiscard]] FlowId flow(std::string_view name) const;
 
-    /// Takes the flows of a newer setup, and closes those that are gone. `open` puts a new or changed one in force.
+    /// Takes the flows of a newer setup, and closes those that are gone, or whose number is now another's. `open` puts
+    /// a new or changed one in force.
     void set_flows(std::vector<FlowEntry> flows);
     void open(FlowId flow);
     void close(FlowId flow);

@@ -17,23 +17,27 @@ public:
         : blocks_(boot_counter, static_cast<std::uint16_t>(config.station.random_seed)),
           bursts_(now, boot_counter, blocks_),
           carrier_(make_carrier(now, {config.station, config.keys, radio, blocks_, *this, drops})),
-          key_(config.keys.device),
+          device_key_(config.keys.device),
+          flow_name_(config.flow_name),
           random_(config.station.random_seed, number(broadcast)),
-          context_{*carrier_, key_,        boot_counter,
-                   blocks_,   bursts_,     random_,
-                   drops,     last_heard_, config.station.hardware.clock_ppm},
+          flash_(boot_counter),
+          drops_(drops),
+          clock_ppm_(config.station.hardware.clock_ppm),
           listener_(listener),
           clock_(config.clock),
           started_(now),
           wakeup_(now) {}
 
     void open(Instant now, const FlowSpec& flow) {
+        const MessageKey& key =
+            keys_.insert_or_assign(flow.id, MessageKey(device_key_, flow_name_(flow.id))).first->second;
+        const EndContext context{*carrier_, key, flash_, blocks_, bursts_, random_, drops_, last_heard_, clock_ppm_};
         if (flow.direction == Direction::up) {
             close_valve(now, flow.id);
-            open_end(sources_[flow.id], now, flow, blocks_.first() * serial_block, context_, listener_);
+            open_end(sources_[flow.id], now, flow, blocks_.first() * serial_block, context, listener_);
         } else {
             close_source(now, flow.id);
-            open_end(valves_[flow.id], now, flow, started_, context_, listener_, clock_);
+            open_end(valves_[flow.id], now, flow, started_, context, listener_, clock_);
         }
         carrier_->set_flow(now, flow, true);
     }
@@ -48,7 +52,7 @@ public:
         if (source != sources_.end() && source->second.open) {
             source->second.end->send(now, payload);
         } else {
-            context_.drops.on_drop(flow, DropReason::no_route);
+            drops_.on_drop(flow, DropReason::no_route);
         }
     }
 
@@ -96,8 +100,7 @@ private:
 
     void on_command(Instant now, const Message& command) override {
         const auto valve = valves_.find(command.flow);
-        if (valve == valves_.end() || !valve->second.open)
-            return context_.drops.on_drop(command.flow, DropReason::no_route);
+        if (valve == valves_.end() || !valve->second.open) return drops_.on_drop(command.flow, DropReason::no_route);
         valve->second.end->on_command(now, command);
     }
 
@@ -157,10 +160,14 @@ private:
     Blocks blocks_;
     BurstNote bursts_;
     std::unique_ptr<Carrier> carrier_;
-    MessageKey key_;
+    Key device_key_;
+    std::function<std::string(FlowId)> flow_name_;
+    std::map<FlowId, MessageKey> keys_;
     Random random_;
     Instant last_heard_ = Instant::min();
-    EndContext context_;
+    BootCounter& flash_;
+    DropSink& drops_;
+    double clock_ppm_;
     DeviceListener& listener_;
     FreshClock clock_;
     Instant started_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -29,6 +30,8 @@ struct DeviceConfig {
     StationConfig station;
     DeviceKeys keys;
     FreshClock clock{};
+    /// Asked whenever a flow is opened. Its messages are sealed with the name, which must be the gateways' for it.
+    std::function<std::string(FlowId)> flow_name = [](FlowId /*flow*/) { return std::string(); };
 };
 
 /// A sensor, actuator or repeater. A restart is a new Device with the same boot counter.

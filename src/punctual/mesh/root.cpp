@@ -170,7 +170,10 @@ void Root::send_command(Instant now, FlowId flow, Serial serial, const Payload& 
     logic_->carrier().on_wakeup(now);
 }
 
-void Root::on_peer_link(Instant now, Address gateway, bool up) { logic_->carrier().on_peer_link(now, gateway, up); }
+void Root::on_peer_link(Instant now, Address gateway, bool up) {
+    logic_->carrier().on_peer_link(now, gateway, up);
+    logic_->carrier().on_wakeup(now);
+}
 
 void Root::on_peer(Instant now, Address gateway, ByteView bytes) {
     logic_->carrier().on_peer(now, gateway, bytes);

@@ -43,7 +43,7 @@ public:
 /// A gateway's side of what `Carrier` is to a device, under the same terms.
 ///
 /// After a radio's event or a wake-up, the root calls `report_ways_down` and then `on_wakeup`, whether or not they are
-/// due. After `submit`, `set_serving`, `on_peer` or a job's end, it calls only `on_wakeup`. After the rest it
+/// due. After `submit`, `set_serving`, news of a peer or a job's end, it calls only `on_wakeup`. After the rest it
 /// calls neither, so a carrier that wants to act on them must bring `next_wakeup` forward.
 class RootCarrier : public RadioHost {
 public:

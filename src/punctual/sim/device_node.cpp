@@ -1,5 +1,9 @@
 #include "punctual/sim/device_node.hpp"
 
+#include <algorithm>
+
+#include "punctual/core/lineage.hpp"
+
 namespace punctual::sim {
 
 DeviceNode::DeviceNode(World& world, std::size_t index) : Station(world, index) {
@@ -9,7 +13,13 @@ DeviceNode::DeviceNode(World& world, std::size_t index) : Station(world, index) 
 
 void DeviceNode::start() {
     program_ = world().options.device_program(now(), world().setting(clock()), entry().address);
-    const DeviceConfig config{next_config(), derive_keys(world().plant_key, entry().address, entry().hardware)};
+    const std::string name = name_in_key(*world().directory, entry());
+    DeviceConfig config{next_config(), derive_keys(world().plant_key, entry().address, entry().hardware, name)};
+    config.flow_name = [this](FlowId id) {
+        const std::vector<FlowEntry>& flows = world().directory->flows;
+        const auto found = std::ranges::find(flows, id, [](const FlowEntry& flow) { return flow.spec.id; });
+        return found != flows.end() ? found->name : "";
+    };
     device_.emplace(now(), config, *start_radios().front(), boot_counter(), *program_, world().drops);
 }
 

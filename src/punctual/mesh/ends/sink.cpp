@@ -31,7 +31,7 @@ void Sink::set_directory(const Directory& directory) {
     for (const FlowEntry& entry : directory.flows) {
         const FlowSpec& spec = entry.spec;
         if (number(spec.id) >= flows_.size()) flows_.resize(number(spec.id) + 1);
-        flows_[number(spec.id)] = {spec, hardware_.at(spec.device)};
+        flows_[number(spec.id)] = {spec, entry.name, hardware_.at(spec.device)};
         learn_serial(spec.id, 0);
     }
     former_deadlines_.clear();
@@ -46,8 +46,8 @@ bool Sink::is_listed(FlowId flow) const {
 
 const Sink::Flow* Sink::find_known(FlowId flow) {
     if (number(flow) >= flows_.size() || !flows_[number(flow)]) return nullptr;
-    auto& [spec, hardware, keyed, proofs, payloads, reports, retired] = *flows_[number(flow)];
-    if (!keyed) keyed = std::make_unique<Flow>(Flow{spec, MessageKey(device_key(spec.device, hardware))});
+    auto& [spec, name, hardware, keyed, proofs, payloads, reports, retired] = *flows_[number(flow)];
+    if (!keyed) keyed = std::make_unique<Flow>(Flow{spec, MessageKey(device_key(spec.device, hardware), name)});
     return keyed.get();
 }
 

@@ -46,6 +46,7 @@ public:
 private:
     struct Listing {
         FlowSpec spec;
+        std::string name;
         std::uint32_t hardware = 0;
         /// Made when first needed: a key takes 200 bytes, and a gateway hears only its own part of a large plant.
         std::unique_ptr<Flow> keyed;

@@ -1,9 +1,19 @@
 #include "punctual/mesh/frame/message_key.hpp"
 
 #include <algorithm>
+#include <vector>
+
+#include "punctual/core/names.hpp"
 
 namespace punctual::mesh {
 namespace {
+
+Key flow_key(const Key& device_key, std::string_view flow_name) {
+    const std::string name = folded(flow_name);
+    std::vector<std::uint8_t> purpose{'m'};
+    purpose.insert(purpose.end(), name.begin(), name.end());
+    return CmacKey(device_key).digest(purpose);
+}
 
 /// All that a relay must not change, besides the payload and the rest of the serial.
 WideCipher::Tweak tweak_of(const Message& message, const FlowSpec& flow) {
@@ -59,8 +69,7 @@ void split(const WideCipher::Text& text, std::uint32_t& head, Payload& payload) 
 
 }  // namespace
 
-// Earlier versions of the air used the device's key itself for CMAC, and no key should serve two modes.
-MessageKey::MessageKey(const Key& device_key) : cipher_(CmacKey(device_key).digest(std::array{std::uint8_t{'m'}})) {}
+MessageKey::MessageKey(const Key& device_key, std::string_view flow_name) : cipher_(flow_key(device_key, flow_name)) {}
 
 void MessageKey::seal(Message& message, const FlowSpec& flow) const {
     const auto trace = static_cast<std::uint32_t>(message.serial % Contents::traces);

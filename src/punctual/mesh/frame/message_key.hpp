@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string_view>
 
 #include "punctual/core/wide_cipher.hpp"
 #include "punctual/mesh/frame/message.hpp"
@@ -24,14 +25,16 @@ struct Contents {
     [[nodiscard]] bool is_of(Serial serial) const { return trace == serial % traces; }
 };
 
-/// Hides and authenticates one device's messages from end to end. A payload and its serial's trace are enciphered as
+/// Hides and authenticates one flow's messages from end to end. A payload and its serial's trace are enciphered as
 /// one block, whose first four bytes travel as the tag. So the receiver reads the serial off, and need not guess it.
 ///
 /// All but a command must be legible without its tag, which may be merged with others. So its payload is enciphered
 /// with the trace as a tweak, and its tag is the trace enciphered with the result as a tweak.
 class MessageKey {
 public:
-    explicit MessageKey(const Key& device_key);
+    /// Two copies of a state folder may give one number to different flows of a device. So the key depends on the
+    /// flow's name, in any letter case, and an end that has the other name can open nothing.
+    explicit MessageKey(const Key& device_key, std::string_view flow_name = {});
 
     /// Enciphers the payload and sets the tag. The message must have its whole serial.
     void seal(Message& message, const FlowSpec& flow) const;
