@@ -45,3 +45,29 @@ back. With slow disks, 949 of 986 blame the disks, and 12 say to look for interf
 | Pass the history's rows on to observers | Not built. They wait for two disks, which is what some marks are about, and a watcher that joins sees no standing mark. |
 | Every observer shows the controller's marks | Not built. An application that uses readings should hear of a mark without waiting for another process. |
 | The controller sends its changes, and all flows in turn every 2 s; `watch` and the page show those | Chosen. With no controller they judge for themselves. |
+
+## Facts apart from guesses
+
+The step above renamed the cause whenever a gateway's outage could account for a mark. That was wrong in three ways that
+testers, who were models, saw: a valve that was cut off by radio read `gateway_lost` for 2 s after its gateway was back,
+any mark within 10 s in a cell that took devices in was put down to the gateway, and a sound repeater was called silent.
+Each narrowing of the guess (cells that took devices in, silence since before the loss) had left another coincidence.
+
+| option | outcome |
+|---|---|
+| Narrow the guess again | Not built. Nothing tells a coincidence from crowding |
+| Drop `gateway_lost` and `slow_disk` | Not built. Users' programs read them, and they are true while the flow's own gateway is at fault |
+| A list of suspects in `FlowStatus`, the wire and the records | Not built. Three formats would change, for something that only people read |
+| The cause is the rule, or a present fault of the flow's own gateway. Guesses follow "possibly" in the reason | Chosen |
+
+`Culprit` and `Grounds` became one `Diagnosis`, and the cells that took devices in are no longer tracked. A gateway's
+return withdraws `gateway_lost` at that beat.
+
+**Cost.** A flow that has moved to another gateway and still misses reads `missing`, and one that is shed to make room
+has an alarm of its own on the page. A device that has yet to rejoin a returned gateway reads `device_silent` for that time.
+
+**A wrong guess.** With one reason for all rules under `gateway_lost`, a change of rule wrote the same row twice. The reason now ends with the rule.
+
+**What can't be mended here.** A repeater sends nothing of its own, so it stays a suspect until the mesh gives it a heartbeat.
+
+**Tests.** `Blame.AGatewayIsTheCauseOnlyWhile*`, `Blame.DisksThatAreFastAgain*`, `Observers.AValveThatDiesInACell*` and `Observers.TheRepeaterOf*`.

@@ -10,4 +10,4 @@ Known from `blame.md`, which had accepted it.
 
 **Cost.** A cell that suffers only from its neighbours' interference is marked by its symptom. A coincidence in a cell that took devices in is still blamed on the gateway: nothing tells it from crowding.
 
-**Test.** `Observers.AMarkIsNotBlamedOnTheLostGatewayOfAFarCell`. `Observers.KnownIssueAValve*` shows what is left.
+**Test.** `Observers.AMarkIsNotBlamedOnTheLostGatewayOfAFarCell`. `blame.md`, under "Facts apart from guesses", has what replaced this fix.

@@ -74,6 +74,6 @@ In both, the cause that the controller gives is true, and is not why nothing arr
 
 **A lead.** In 446, a restarted gateway held its link to a relay at 1.3 dB, where it had measured 4.5 dB before. Commands then went by another gateway, over a link of 0.3 dB.
 
-**Tests.** `SwarmTrial.test_known_issue*` in `tests/cases/test_known_seeds.py` plays seed 547, and is expected to fail. It played 532 until [the fix of stale causes](bug-stale-cause-while-a-gateway-flaps.md) drew that one anew. `Ration.KnownIssue*` shows the two ways of starving, with no seed. The other kinds are known only by their seeds, which any change draws anew. `punctual swarm --count 1000` shows about nine.
+**Tests.** `SwarmTrial.test_known_issue*` in `tests/cases/test_known_seeds.py` plays seeds 6657, 6135 and 5990 until one fails, and is expected to fail. It played 532 until [the fix of stale causes](bug-stale-cause-while-a-gateway-flaps.md) drew that one anew, and 547 until [suspects](blame.md) did. `Ration.KnownIssue*` shows the two ways of starving, with no seed. The other kinds are known only by their seeds, which any change draws anew. `punctual swarm --count 1000` shows about nine.
 
 **At 962da4b,** 11 of seeds 5,001 to 7,000 failed, and none was traced. As `stuck`: 5320 and 6907, both `shed`. As `not_readmitted`: 5130, 5272, 5593, 5990, 6135, 6568, 6657, 6776 and 6904.

@@ -8,4 +8,4 @@ Found by the connectors' tester, a model.
 
 **Cost and limit.** Two devices behind a repeater that lose power together are blamed on it. With one device behind it, nothing tells the two apart, and the device is blamed; its reason names the path. That holds too when the others go through that one, as they did in the test's first layout and in one of the tester's five runs.
 
-**Test.** `Observers.ARepeaterIsBlamedOnlyWhen*`. `Observers.KnownIssue*Repeater*` show the limits.
+**Test.** `Observers.ARepeaterIsBlamedOnlyWhen*`. In both of those cases the reason names the repeater as a suspect (`blame.md`, `Observers.TheRepeaterOf*`).

@@ -147,9 +147,13 @@ class FixedPlant(OneSeed):
 
 class SwarmTrial(unittest.TestCase):
     def setUp(self) -> None:
-        done = subprocess.run([os.environ["PUNCTUAL"], "swarm", "--from=547", "--count=1", "--json"],
-                              capture_output=True, text=True)
-        self.failures = json.loads(done.stdout)["failed"].get("547", {})
+        """Any change may draw a trial anew, so this takes the first of several that shows the fault."""
+        for seed in "6657", "6135", "5990":
+            done = subprocess.run([os.environ["PUNCTUAL"], "swarm", f"--from={seed}", "--count=1", "--json"],
+                                  capture_output=True, text=True)
+            self.failures = json.loads(done.stdout)["failed"].get(seed, {})
+            if self.failures:
+                break
         self.assertLessEqual(self.failures.keys(), {"not_readmitted"}, self.failures)
 
     @unittest.expectedFailure

@@ -147,6 +147,15 @@ TEST_F(Blame, SlowDisksAreBlamedOnTheDisks) {
     }
 }
 
+TEST_F(Blame, DisksThatAreFastAgainAreOnlyASuspect) {
+    begin({{60s, 30s, event::SlowDisk{{0, 1, 2}, 150ms}}});
+    simulation->run_until(TrueTime{100s});
+    for (const FlowId flow : {near[1], remote[1]}) {
+        EXPECT_NE(marks.of.at(flow).back().cause, Cause::slow_disk);
+        EXPECT_THAT(marks.of.at(flow).back().reason, HasSubstr("possibly because its messages waited"));
+    }
+}
+
 TEST_F(Blame, DisksThatHangAreNotBlamedOnTheDevices) {
     begin({{60s, 1s, event::SlowDisk{{0, 1, 2}, 20s}}});
     simulation->run_for(29s);

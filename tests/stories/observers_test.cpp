@@ -1,6 +1,5 @@
 // An observer's own stall, and news that is old or second-hand, are no facts about the plant.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
@@ -10,6 +9,7 @@ namespace {
 
 using enum FlowState;
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 struct Told final : ControlListener {
@@ -41,6 +41,9 @@ protected:
                          {.direction = Direction::down, .period = 250ms, .deadline = 200ms, .q = 0.95});
     }
 
+    [[nodiscard]] const std::string& name_of(std::size_t device) const {
+        return builder.plant.directory.devices.at(device).name;
+    }
     /// Up to 50 s.
     void begin(std::vector<Event> events = {}) {
         simulation.emplace(builder.plant, Scenario{.duration = 200s, .events = std::move(events)});
@@ -287,27 +290,30 @@ TEST_F(Observers, ARepeaterIsBlamedOnlyWhenAllThatItCarriedFellSilentTogether) {
     for (const FlowId flow : {FlowId{2}, FlowId{3}}) EXPECT_EQ(blamed_for(flow), repeater);
 }
 
-TEST_F(Observers, KnownIssueAValveThatDiesInACellThatTookDevicesInIsBlamedOnTheirGateway) {
+TEST_F(Observers, AValveThatDiesInACellThatTookDevicesInIsNotBlamedOnTheirGateway) {
     const std::size_t next_door = builder.add_device(Role::gateway, {25, 0});
     builder.add_flow(builder.add_device(Role::sensor, {27, 0}), {.period = 50ms, .deadline = 200ms, .q = 0.9});
     begin({{60s, {}, event::PowerOff{{next_door}}},
            {65s, {}, event::PowerOff{{valve_device}}},
            {0s, {}, event::Obstruct{{1, 2}, 100}}});
     simulation->run_until(TrueTime{69s});
-    const Cause cause = stated.of.at(valve).at(0).cause;
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(cause, Cause::gateway_lost), "cause");
+    for (const FlowStatus& mark : stated.of.at(valve)) {
+        EXPECT_NE(mark.cause, Cause::gateway_lost) << mark.reason;
+        EXPECT_NE(mark.blame, static_cast<Address>(next_door)) << mark.reason;
+        EXPECT_THAT(mark.reason, HasSubstr("possibly because gateway " + name_of(next_door)));
+    }
 }
 
-TEST_F(Observers, KnownIssueADeadRepeaterIsBlamedOnTheOneDeviceBehindIt) {
+TEST_F(Observers, TheRepeaterOfOneSilentDeviceIsNamedAsASuspect) {
     const std::size_t repeater = builder.add_device(Role::repeater, {30, 0});
     builder.add_flow(builder.add_device(Role::sensor, {60, 0}), {.period = 1s, .deadline = 500ms, .q = 0.9});
     begin({{60s, {}, event::PowerOff{{repeater}}}});
     simulation->run_until(TrueTime{75s});
-    const std::size_t blamed = blamed_for(FlowId{2});
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blamed, repeater), "blamed");
+    EXPECT_THAT(stated.of.at(FlowId{2}).back().reason,
+                HasSubstr("possibly because the repeater " + name_of(repeater) + " has failed"));
 }
 
-TEST_F(Observers, KnownIssueDevicesThatFailTogetherAreBlamedOnTheirRepeater) {
+TEST_F(Observers, TheRepeaterOfDevicesThatFailTogetherIsOnlyASuspect) {
     const std::size_t repeater = builder.add_device(Role::repeater, {30, 0});
     event::PowerOff cut;
     for (int i = 0; i < 6; ++i) {
@@ -316,11 +322,11 @@ TEST_F(Observers, KnownIssueDevicesThatFailTogetherAreBlamedOnTheirRepeater) {
     }
     begin({{60s, {}, cut}});
     simulation->run_until(TrueTime{75s});
-    std::vector<std::size_t> blamed;
-    for (const auto& [flow, told] : stated.of) {
-        if (told.back().blame) blamed.push_back(blamed_for(flow));
+    for (std::uint16_t flow = 2; flow < 8; ++flow) {
+        const std::string& reason = stated.of.at(FlowId{flow}).back().reason;
+        EXPECT_THAT(reason, HasSubstr("possibly"));
+        EXPECT_THAT(reason, testing::Not(HasSubstr("so is " + name_of(repeater))));
     }
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(blamed, testing::Not(testing::Contains(repeater))), "blamed");
 }
 
 }  // namespace

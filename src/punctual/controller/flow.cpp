@@ -373,7 +373,6 @@ void Flow::count_on_time(Instant sent, Duration delay) {
 
 void Flow::count_missed(const MissRun& run) {
     const std::int64_t promised = run.promised_at_most;
-    last_miss_ = around_.now;
     path_.missed(run.at_least);
     warnings_.on_misses(run.sent_after, std::min(around_.now, run.last_sent), run.at_least, promised > 0);
     add_to_window(run.at_least, promised);
@@ -443,38 +442,34 @@ FlowStatus Flow::status() const {
     // A router's moments leave out the time for which readings are held back, which is most of their delay.
     if (spec_.direction == Direction::up) status.chebyshev_bound = delays_.chebyshev_bound(spec_.deadline, spec_.q);
     if (status.cause == Cause::weak_link) status.blame = warnings_.culprit();
-    explain(status, spec_, around_, rival(), culprit_);
+    explain(status, spec_, around_, rival(), diagnosis_);
     if (admission_.cause() == Cause::budget_spent && past_is_unknown())
         explain_unknown_past(status, around_, past_.since_loss().to_come);
     return status;
 }
 
-std::optional<Culprit> Flow::find_culprit() const {
-    return control::find_culprit({admission_.cause(), admission_.admitted_until(), lease_.heard(), last_miss_}, spec_,
-                                 around_, culprit_);
-}
-
-Grounds Flow::find_grounds() const {
-    return culprit_ ? Grounds{} : grounds_of(admission_.cause(), spec_.device, around_);
+Diagnosis Flow::diagnose() const {
+    return control::diagnose({admission_.cause(), admission_.admitted_until(), lease_.heard()}, spec_, around_,
+                             diagnosis_);
 }
 
 void Flow::review_culprit() {
-    // A flow whose trial is going well has nothing wrong with it now, and keeps the reason that it was marked for.
-    if (admission_.cause() == Cause::none || (on_trial() && !trial_.failing())) return;
+    if (admission_.cause() == Cause::none) return;
+    const Diagnosis found = diagnose();
+    if (found == diagnosis_) return;
     const bool hears =
         around_.gateways.listening_since(around_.now) != never && around_.now >= around_.gateways.back_at() + notice;
-    if (const std::optional<Culprit> found = find_culprit();
-        found == culprit_ && (!hears || find_grounds() == grounds_)) {
-        culprit_ = found;
-    } else if (around_.now >= admission_.since() + shortest_mark) {
-        admission_.enter(around_.now, admission_.state(), admission_.cause());
-        announce();
-    }
+    // A lost gateway that is named as the cause is withdrawn at once. Other news waits, to keep the history short.
+    const bool withdrawn =
+        diagnosis_.fault && diagnosis_.fault->cause == Cause::gateway_lost && found.fault != diagnosis_.fault;
+    const bool due = (hears || found.fault != diagnosis_.fault) && around_.now >= admission_.since() + shortest_mark;
+    if (!withdrawn && !due) return;
+    admission_.enter(around_.now, admission_.state(), admission_.cause());
+    announce();
 }
 
 void Flow::announce() {
-    culprit_ = find_culprit();
-    grounds_ = find_grounds();
+    diagnosis_ = diagnose();
     FlowStatus now = status();
     save();
     // That a valve is another controller's is no event in its history.

@@ -1,9 +1,8 @@
 #pragma once
 
 #include "punctual/controller/delivery/pace.hpp"
-#include "punctual/controller/explain/culprit.hpp"
 #include "punctual/controller/explain/delay_estimate.hpp"
-#include "punctual/controller/explain/grounds.hpp"
+#include "punctual/controller/explain/diagnosis.hpp"
 #include "punctual/controller/promise/admission.hpp"
 #include "punctual/controller/promise/lease.hpp"
 #include "punctual/controller/promise/ledger.hpp"
@@ -185,8 +184,7 @@ private:
     /// Whether a flow that is not promised, and has this trouble, should use only air that no other flow needs.
     bool is_spare(Lookout& lookout, Cause trouble) const;
     void review_grant();
-    [[nodiscard]] std::optional<Culprit> find_culprit() const;
-    [[nodiscard]] Grounds find_grounds() const;
+    [[nodiscard]] Diagnosis diagnose() const;
 
     void write_row(const FlowStatus& status, Instant when);
     void adopt(const FlowSpec& spec);
@@ -227,9 +225,7 @@ private:
     std::string change_waiting_;
     std::string change_refused_;
     Serial last_note_ = 0;
-    Instant last_miss_ = long_ago;
-    std::optional<Culprit> culprit_;  ///< As it was announced.
-    Grounds grounds_;                 ///< Likewise.
+    Diagnosis diagnosis_;  ///< As it was announced.
     DelayEstimate delays_;
 };
 

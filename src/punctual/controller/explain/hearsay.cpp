@@ -1,6 +1,6 @@
 #include "punctual/controller/explain/hearsay.hpp"
 
-#include "punctual/controller/explain/culprit.hpp"
+#include "punctual/controller/explain/diagnosis.hpp"
 
 namespace punctual::control {
 

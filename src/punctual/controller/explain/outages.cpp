@@ -10,14 +10,16 @@ constexpr Duration shared_use = 1500ms;
 
 }  // namespace
 
-void Outages::beat(Instant now, const GatewayWatch& watch) {
+bool Outages::beat(Instant now, const GatewayWatch& watch) {
     const std::vector<Address> out = watch.out_of_service();
     // After a pause of the controller's own, no gateway has been heard lately.
-    if (now - std::exchange(last_beat_, now) > shows_after) return;
+    if (now - std::exchange(last_beat_, now) > shows_after) return false;
+    bool ended = false;
     for (auto next = latest_.begin(); next != latest_.end();) {
         Outage& outage = next->second;
         const bool ends = outage.until == never && std::ranges::count(out, outage.gateway) == 0;
         if (ends) outage.until = now;
+        ended = ended || ends;
         next = ends && now - outage.from < shows_after + stall ? latest_.erase(next) : std::next(next);
     }
     for (const Address gateway : out) {
@@ -25,18 +27,10 @@ void Outages::beat(Instant now, const GatewayWatch& watch) {
         const Outage& outage = latest_[gateway] = {gateway, now - shows_after};
         for (Carried& device : devices_) {
             const bool lately = device.before.first == gateway && device.before.second > outage.from - shared_use;
-            if (device.by != gateway && !lately) continue;
-            device.lost = {gateway, outage.from};
-            note_haven(device);
+            if (device.by == gateway || lately) device.lost = {gateway, outage.from};
         }
     }
-}
-
-void Outages::note_haven(const Carried& device) {
-    const auto& [gateway, from] = device.lost;
-    const auto found = latest_.find(gateway);
-    if (found != latest_.end() && found->second.from == from && device.by != gateway)
-        found->second.havens.insert(device.by);
+    return ended;
 }
 
 std::optional<Address> Outages::gateway_of(Address device) const {

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "punctual/controller/explain/gateway_watch.hpp"
@@ -17,7 +16,6 @@ struct Outage {
     Address gateway{};
     Instant from;
     Instant until = never;
-    std::set<Address> havens;  ///< The other gateways that its devices have used since.
 };
 
 /// Each gateway's latest outage, and the devices that it was carrying then. An outage counts from the first pulses
@@ -30,10 +28,9 @@ public:
         Carried& carried = devices_[number(device)];
         if (carried.by == gateway) return;
         carried.before = {std::exchange(carried.by, gateway), now};
-        note_haven(carried);
     }
-    /// Call at each beat, after `GatewayWatch::beat`.
-    void beat(Instant now, const GatewayWatch& watch);
+    /// Call at each beat, after `GatewayWatch::beat`. Returns whether an outage has ended.
+    bool beat(Instant now, const GatewayWatch& watch);
 
     /// The gateway that the device was last heard through.
     [[nodiscard]] std::optional<Address> gateway_of(Address device) const;
@@ -48,8 +45,6 @@ private:
         Moment before{broadcast, long_ago};  ///< The gateway that it left, and when.
         Moment lost{broadcast, long_ago};    ///< An outage's gateway and start.
     };
-
-    void note_haven(const Carried& device);
 
     std::vector<Carried> devices_;  ///< By address.
     std::map<Address, Outage> latest_;

@@ -5,7 +5,8 @@
 namespace punctual::control {
 namespace {
 
-std::optional<Address> to_blame(const FlowStatus& status, const FlowSpec& spec, const Surroundings& around) {
+std::optional<Address> to_blame(const FlowStatus& status, const FlowSpec& spec, const Surroundings& around,
+                                const Diagnosis& diagnosis) {
     switch (status.cause) {
         case Cause::none:
         case Cause::no_gateway:
@@ -17,13 +18,16 @@ std::optional<Address> to_blame(const FlowStatus& status, const FlowSpec& spec, 
             return missed.empty() ? std::nullopt : std::optional(missed.front());
         }
         case Cause::device_silent:
-            return around.roster.first_silent(around.now, spec.device, around.gateways);
+            return diagnosis.silent.value_or(spec.device);
         case Cause::weak_link:
             return status.blame.value_or(spec.device);
         case Cause::busy_relay:
         case Cause::shed:
             return status.via.value_or(spec.device);
         default:
+            // These rules point at no device, so a gateway that the flow has lost is the first thing to see to.
+            if (!diagnosis.suspects.empty() && diagnosis.suspects.front().kind == Suspect::Kind::former_gateway_out)
+                return diagnosis.suspects.front().device;
             return spec.device;
     }
 }
@@ -77,6 +81,12 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
         case Cause::never_heard:
             return fmt::format("{} has not been heard: check its power and key, or add a repeater near it", device);
         case Cause::device_silent:
+            if (around.roster.is_repeater(status.blame.value_or(spec.device))) {
+                return fmt::format(
+                    "{} is silent, as is all that went through the repeater {}: possibly that has failed, or their "
+                    "power, so check {} first",
+                    device, blamed, blamed);
+            }
             if (status.blame != spec.device)
                 return fmt::format("{} is silent, and so is {} on its way up: check {}", device, blamed, blamed);
             return fmt::format("{} has not been heard for 2 s: check its power and {}", device, path);
@@ -135,76 +145,57 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
     }
 }
 
-/// What became of a flow when its gateway, or one near it, went out of service.
-std::string aftermath(Cause symptom, const FlowSpec& spec, const Surroundings& around) {
-    const std::string device = around.roster.name(spec.device);
-    const double deadline_ms = to_ms(spec.deadline);
-    switch (symptom) {
-        case Cause::device_silent:
-            return fmt::format("{} has not been heard through another", device);
-        case Cause::no_route:
-            return fmt::format("no other has a way down to {}", device);
-        case Cause::weak_link:
-            return fmt::format("the links that are left to {} lose too many frames", device);
-        case Cause::path_too_slow:
-            return fmt::format("the path that is left is too slow for {:g} ms", deadline_ms);
-        case Cause::busy_relay:
-            return fmt::format("the path that is left is too busy for {:g} ms", deadline_ms);
-        case Cause::shed:
-            return "this flow gave way to others in the room that is left";
-        case Cause::budget_spent:
-            return "this flow has too few allowed misses left for that";
-        default:
-            return fmt::format("too many of this flow's messages missed {:g} ms", deadline_ms);
-    }
-}
-
-std::string reason(const Culprit& culprit, Cause symptom, const FlowSpec& spec, const Surroundings& around) {
-    const std::string gateway = around.roster.name(culprit.gateway);
-    const std::string fault =
-        (culprit.cause == Cause::slow_disk ? "the slow disk of " : "an outage of gateway ") + gateway;
-    if (symptom == Cause::on_trial)
-        return fmt::format("it was marked for {}, and is admitted once its messages prove to be on time again", fault);
-    if (culprit.over && symptom == Cause::budget_spent)
-        return fault + " cost it too many of its allowed misses: it returns as they age";
-    if (culprit.over && symptom == Cause::missing)
-        return fault + " cost it too many misses: that is over, and it returns once enough messages are on time";
-    if (culprit.cause == Cause::slow_disk) {
+std::string reason(const GatewayFault& fault, const FlowSpec& spec, const Surroundings& around) {
+    const std::string gateway = around.roster.name(fault.gateway);
+    if (fault.cause == Cause::slow_disk) {
         return fmt::format(
             "its messages wait too long for slow disks, that of {} among them, to keep {:g} ms: take other work off "
             "the disks, or fit faster ones",
             gateway, to_ms(spec.deadline));
     }
-    return fmt::format(
-        "gateway {} went out of service, and {}: {}", gateway, aftermath(symptom, spec, around),
-        culprit.over ? "the gateway is back, so give the mesh a few seconds" : fmt::format("bring {} back", gateway));
+    return fmt::format("gateway {} is out of service, and {} has not been heard through another: bring {} back",
+                       gateway, around.roster.name(spec.device), gateway);
 }
 
-/// Nothing shows that a lost gateway is behind this mark, but an engineer should hear of it before moving repeaters.
-std::string lost_gateway_note(Cause cause, const Surroundings& around) {
-    if (!is_of_the_path(cause) && cause != Cause::never_heard && cause != Cause::device_silent) return {};
-    for (const auto& [gateway, outage] : around.outages.latest()) {
-        if (outage.until == never)
-            return fmt::format("; gateway {} is out of service too", around.roster.name(gateway));
+std::string suspicion(const Suspect& suspect, const Surroundings& around) {
+    const std::string name = around.roster.name(suspect.device);
+    switch (suspect.kind) {
+        case Suspect::Kind::former_gateway_out:
+            return fmt::format("gateway {}, which it was using, is out of service", name);
+        case Suspect::Kind::gateway_out:
+            return fmt::format("gateway {} is out of service", name);
+        case Suspect::Kind::gateway_was_out:
+            return fmt::format("gateway {} was out of service", name);
+        case Suspect::Kind::disk_was_slow:
+            return fmt::format("its messages waited for the slow disk of {}", name);
+        case Suspect::Kind::repeater:
+            return fmt::format("the repeater {} has failed", name);
     }
     return {};
+}
+
+std::string suspicions(const std::vector<Suspect>& suspects, const Surroundings& around) {
+    std::string text;
+    for (const Suspect& suspect : suspects)
+        text += (text.empty() ? "; possibly because " : ", or ") + suspicion(suspect, around);
+    return text;
 }
 
 }  // namespace
 
 void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& around, std::string_view rival,
-             const std::optional<Culprit>& culprit) {
+             const Diagnosis& diagnosis) {
     if (status.cause == Cause::none) return;
     const bool unserved = status.cause == Cause::no_gateway || status.cause == Cause::no_replica;
     if (const std::string refusal = unserved ? around.refusal() : ""; !refusal.empty()) {
         status.reason = "the gateways turn this controller away: " + refusal;
-    } else if (culprit) {
-        status.blame = culprit->gateway;
-        status.reason = reason(*culprit, status.cause, spec, around);
-        if (culprit->is_cause) status.cause = culprit->cause;
+    } else if (diagnosis.fault) {
+        status.reason = fmt::format("{} (rule: {})", reason(*diagnosis.fault, spec, around), name(status.cause));
+        status.cause = diagnosis.fault->cause;
+        status.blame = diagnosis.fault->gateway;
     } else {
-        status.blame = to_blame(status, spec, around);
-        status.reason = reason(status, spec, around, rival) + lost_gateway_note(status.cause, around);
+        status.blame = to_blame(status, spec, around, diagnosis);
+        status.reason = reason(status, spec, around, rival) + suspicions(diagnosis.suspects, around);
     }
 }
 

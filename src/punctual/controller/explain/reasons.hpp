@@ -1,13 +1,13 @@
 #pragma once
 
-#include "punctual/controller/explain/culprit.hpp"
+#include "punctual/controller/explain/diagnosis.hpp"
 
 namespace punctual::control {
 
-/// Fills in the device to blame and the reason, from the status's cause and path. A culprit may change the cause.
+/// Fills in the device to blame and the reason, from the status's cause and path. A gateway's fault changes the cause.
 /// `rival` names the controller that has the valve, if one does.
 void explain(FlowStatus& status, const FlowSpec& spec, const Surroundings& around, std::string_view rival,
-             const std::optional<Culprit>& culprit);
+             const Diagnosis& diagnosis);
 
 /// For a flow whose budget counts as spent because its misses are not known. If its checkpoints are lost for good, so
 /// many messages are still `to_come` before that no longer matters.

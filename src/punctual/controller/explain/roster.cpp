@@ -69,12 +69,26 @@ Address Roster::first_silent(Instant now, Address device, const GatewayLinks& ga
     return device;
 }
 
-bool Roster::is_silent(Instant now, const Entry& relay) const {
-    if (relay.heard != long_ago) return now - relay.heard >= longest_heartbeat_gap;
-    // A repeater has no flow, so it is never heard. It shows by all that it carried falling silent, two of them at
-    // once.
+bool Roster::is_repeater(Address device) const {
+    const Entry* found = find(device);
+    return found != nullptr && found->listed.role == Role::repeater;
+}
+
+std::optional<Address> Roster::doubtful_repeater(Instant now, Address device) const {
+    const std::optional<Address> hop = via(device);
+    return hop && is_repeater(*hop) && last_heard_through(*find(*hop)) <= now - longest_heartbeat_gap ? hop
+                                                                                                      : std::nullopt;
+}
+
+Instant Roster::last_heard_through(const Entry& relay) const {
     Instant last = long_ago;
     for (const Address child : relay.children) last = std::max(last, find(child)->heard);
+    return last;
+}
+
+bool Roster::is_silent(Instant now, const Entry& relay) const {
+    if (relay.heard != long_ago) return now - relay.heard >= longest_heartbeat_gap;
+    const Instant last = last_heard_through(relay);
     const auto fell_with_last = [&](Address child) { return find(child)->heard > last - longest_heartbeat_gap; };
     return relay.listed.role == Role::repeater && now - last >= longest_heartbeat_gap &&
            std::ranges::count_if(relay.children, fell_with_last) >= 2;

@@ -36,8 +36,12 @@ public:
         const Entry* found = find(device);
         return found != nullptr ? found->safe_boot_count : std::nullopt;
     }
-    /// The last silent device or gateway on the way up from a silent device.
+    [[nodiscard]] bool is_repeater(Address device) const;
+    /// The last silent device or gateway on the way up from a silent device. A repeater is never heard, so it is taken
+    /// for silent when all that it carried is, and two of those fell silent together.
     [[nodiscard]] Address first_silent(Instant now, Address device, const GatewayLinks& gateways) const;
+    /// The device's first hop, if that is a repeater through which nothing has been heard lately.
+    [[nodiscard]] std::optional<Address> doubtful_repeater(Instant now, Address device) const;
 
 private:
     struct Entry {
@@ -51,6 +55,7 @@ private:
     };
 
     Entry& entry(Address device);
+    [[nodiscard]] Instant last_heard_through(const Entry& relay) const;
     [[nodiscard]] bool is_silent(Instant now, const Entry& relay) const;
     [[nodiscard]] const Entry* find(Address device) const;
 
