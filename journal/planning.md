@@ -104,3 +104,30 @@ Judging a loop by two runs, or taking additions away again, is the next thing to
 
 `FixedPlant.test_known_issue*` in `tests/cases/test_known_seeds.py` shows a lost loop, and is expected to fail. Its chain of nine repeaters loses one or two of four under 2 of 299 site seeds.
 For a large site, run `punctual plan --fix` on a `works` site with 2 radios, and then `punctual sim FIXED FIXED/scenarios/alarm.toml --set radio.site_seed=N` for a few N.
+
+## What `plan` calls enough, and what it offers
+
+A tester, a model, gave it a unit of 279 flows (`tests/cases/fix-adds-nothing`), of which five were not admitted.
+
+**"The plant needs nothing added."** Enough meant the share, the loops and devices in reach. Two gas detectors that send every 8 s
+are in no loop, and with the other three flows cost 0.002 of the share.
+
+| option | outcome |
+|---|---|
+| Reword the verdict | Not built. The tool would still add nothing |
+| Count priority 0 as loops are counted | Not built by itself. The same words would stand beside a refused flow of priority 1 |
+| Enough is every flow admitted, under the other site seeds too. A flow weighs its part of all flows, and priority 0 as a loop | Chosen. The unit gets 7 repeaters, and has 279 of 279 under three site seeds, in 37 s of CPU |
+
+The survey for repeaters had gone by a list of causes, which lacked the detectors' `budget_spent`. It now takes any flow that
+the calm plant does not admit. Two repeaters can do, so the search still buys too much. A large plant will more often be called not enough.
+
+**An offer that took 274 admitted flows to 237.** Terms were tried in a short run, all at once, and only the asking flow was looked at.
+All five offers were luck: a longer deadline for a budget that was too small, and a lower q for devices that were silent.
+
+| option | outcome |
+|---|---|
+| Try each offer by itself | Not built. A run for each flow, and taking two would still be untried |
+| Offer nothing that costs any flow its place | Not built. On a large plant some flow falls by chance in every run |
+| Make the plan's own runs again with all offers, compare by priority, and name what fell | Chosen. The unit gets one offer, with 276 admitted. It costs up to three more pairs of runs |
+
+It is still one seed, and taking only some of the offers is untried.

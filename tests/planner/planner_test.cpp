@@ -35,9 +35,9 @@ TEST(Planner, GivesEachOtherFlowACauseAndTermsThatReallyHold) {
     EXPECT_EQ(flows[2]["quiet"]["cause"], "never_heard");
     EXPECT_EQ(flows[2]["offer"], nullptr);
     EXPECT_THAT(plan_text(plant, plan, {}), testing::HasSubstr("<3 ms, 0.9> could have <"));
-    ASSERT_TRUE(plan.offers[1]);
-    plant.directory.flows[1].spec.deadline = plan.offers[1]->deadline;
-    plant.directory.flows[1].spec.q = plan.offers[1]->q;
+    ASSERT_TRUE(plan.offers.terms[1]);
+    plant.directory.flows[1].spec.deadline = plan.offers.terms[1]->deadline;
+    plant.directory.flows[1].spec.q = plan.offers.terms[1]->q;
     EXPECT_TRUE(make_plan(plant, std::nullopt, {}).trials[0].admitted[1]);
 }
 
@@ -50,7 +50,7 @@ TEST(Planner, TellsQuietFromWhatHappensInAnAlarmLateInTheScenario) {
     EXPECT_EQ(plan.watched_from, 1200s);
     EXPECT_TRUE(plan.trials.at(0).admitted[0]);
     EXPECT_FALSE(plan.trials.at(1).admitted[0]);
-    EXPECT_FALSE(plan.offers[0]);
+    EXPECT_FALSE(plan.offers.terms[0]);
 }
 
 TEST(Planner, AgreesWithSimOnAFaultLateInTheAlarmAndDoesNotSendAnyoneToCheckAnInstrument) {
@@ -78,9 +78,9 @@ TEST(Planner, AgreesWithSimOnAFaultLateInTheAlarmAndDoesNotSendAnyoneToCheckAnIn
 
 TEST(Offers, NoDeadlineIsRaisedBeyondTheLifeOfAMessage) {
     using testing::ElementsAre;
-    EXPECT_THAT(terms_to_try({.deadline = 2s, .q = 0.95}, {}), ElementsAre(Terms{3s, 0.95}, Terms{4s, 0.9}));
-    EXPECT_THAT(terms_to_try({.deadline = 4s, .q = 0.95}, {}), ElementsAre(Terms{4s, 0.9}, Terms{4s, 0.8}));
-    EXPECT_THAT(terms_to_try({.deadline = 9s, .q = 0.95}, {}), ElementsAre(Terms{9s, 0.9}, Terms{9s, 0.8}));
+    EXPECT_THAT(terms_to_try({.deadline = 2s, .q = 0.95}, "missing", {}), ElementsAre(Terms{3s, 0.95}, Terms{4s, 0.9}));
+    EXPECT_THAT(terms_to_try({.deadline = 4s, .q = 0.95}, "missing", {}), ElementsAre(Terms{4s, 0.9}, Terms{4s, 0.8}));
+    EXPECT_THAT(terms_to_try({.deadline = 9s, .q = 0.95}, "missing", {}), ElementsAre(Terms{9s, 0.9}, Terms{9s, 0.8}));
 }
 
 TEST(Excerpt, KeepsEventsInStepWithTheWatchedSeconds) {

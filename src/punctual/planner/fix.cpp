@@ -11,17 +11,10 @@
 namespace punctual::planner {
 namespace {
 
-/// In a shortfall, a lost loop or a device out of reach weighs as much as this much of the share.
+/// In a shortfall, a lost loop, a flow of priority 0 or a device out of reach weighs as much as this much of the share.
 constexpr double loop_weight = 0.02;
-/// A gain below this is within the scatter of runs, and not worth buying anything for.
-constexpr double least_gain = 0.01;
 constexpr int gateway_rounds = 4;
 constexpr std::uint64_t most_mendings = 2;
-
-bool is_about_links(std::string_view cause) {
-    return cause == "never_heard" || cause == "no_route" || cause == "device_silent" || cause == "weak_link" ||
-           cause == "missing";
-}
 
 Plant with_devices(Plant plant, Role role, const std::vector<Position>& positions) {
     auto& devices = plant.directory.devices;
@@ -72,13 +65,12 @@ public:
         for (std::uint64_t round = 0; grown && !given.links; ++round) {
             unseen = unseen_sites(round);
             if (round == most_mendings || !enough() ||
-                !mend(std::ranges::min(unseen, {}, [&](const Proof& proof) { return share(proof.trial); })))
+                !mend(std::ranges::max(unseen, {}, [&](const Proof& proof) { return shortfall(proof.trial); })))
                 break;
         }
         fix.plant = plant_;
         fix.enough = enough();
-        fix.sturdy =
-            std::ranges::all_of(unseen, [&](const Proof& proof) { return share(proof.trial) >= enough_share; });
+        fix.sturdy = std::ranges::all_of(unseen, [&](const Proof& proof) { return shortfall(proof.trial) == 0; });
         fix.proofs.push_back({given.site_seed, trial_});
         fix.proofs.insert(fix.proofs.end(), unseen.begin(), unseen.end());
         return fix;
@@ -115,12 +107,12 @@ private:
     /// The real site's shadowing is not known, so the plant gets what this other one needs too.
     /// False if that is nothing, or nothing helps, or it would spoil the plant under its own seed.
     bool mend(const Proof& other) {
-        if (share(other.trial) >= enough_share) return false;
+        if (shortfall(other.trial) == 0) return false;
         Search there = *this;
         there.plant_.radio.site_seed = other.site_seed;
         there.trial_ = other.trial;
         there.grow();
-        if (share(there.trial_) <= share(other.trial)) return false;
+        if (shortfall(there.trial_) >= shortfall(other.trial)) return false;
         there.plant_.radio.site_seed = plant_.radio.site_seed;
         Trial own = run_trials("The plant's own site seed", {run_of(there.plant_, scenario_)}, options_).front();
         if (shortfall(own) > 0) return false;
@@ -144,8 +136,12 @@ private:
         return !trial.admitted[flow] && !loop.empty() && !doomed_loops_.contains(loop);
     }
 
-    [[nodiscard]] static bool unreached(const Trial& trial, std::size_t flow) {
-        return !trial.admitted[flow] && trial.obstacle(flow).cause == "never_heard";
+    /// What it weighs that a flow is not admitted, apart from its loop. A slow flow hardly shows in the share.
+    [[nodiscard]] double weight_of(const Trial& trial, std::size_t flow) const {
+        if (trial.admitted[flow]) return 0;
+        const FlowEntry& entry = plant_.directory.flows[flow];
+        const bool grave = entry.spec.priority == 0 || trial.obstacle(flow).cause == "never_heard";
+        return (grave && !breaks_loop(trial, flow) ? loop_weight : 0) + 1 / static_cast<double>(counted_.size());
     }
 
     [[nodiscard]] double share(const Trial& trial) const {
@@ -157,13 +153,12 @@ private:
     /// 0 for a plant that needs nothing.
     [[nodiscard]] double shortfall(const Trial& trial) const {
         std::set<std::string> loops;
-        std::set<std::size_t> devices;
+        double flows = 0;
         for (const std::size_t i : counted_) {
             if (breaks_loop(trial, i)) loops.insert(plant_.directory.flows[i].loop);
-            if (unreached(trial, i)) devices.insert(owners_[i]);
+            flows += weight_of(trial, i);
         }
-        return std::max(0.0, enough_share - share(trial)) +
-               loop_weight * static_cast<double>(loops.size() + devices.size());
+        return std::max(0.0, enough_share - share(trial)) + loop_weight * static_cast<double>(loops.size()) + flows;
     }
 
     [[nodiscard]] bool enough() const { return shortfall(trial_) == 0; }
@@ -177,7 +172,7 @@ private:
         const std::vector<Trial> trials = run_trials(batch, runs, options_);
         double best = shortfall(trial_);
         for (const Trial& trial : trials) best = std::min(best, shortfall(trial));
-        const double bar = best == 0 ? 0 : std::min(best + least_gain, shortfall(trial_) - least_gain);
+        const double bar = best == 0 ? 0 : std::min(best + share_scatter, shortfall(trial_) - share_scatter);
         for (std::size_t i = 0; i < trials.size(); ++i) {
             if (shortfall(trials[i]) > bar) continue;
             plant_ = plants[i];
@@ -198,7 +193,7 @@ private:
         Survey found;
         for (const Trial& trial : trials) {
             for (const std::size_t i : counted_) {
-                if (trial.admitted[i] || !is_about_links(trial.obstacle(i).cause)) continue;
+                if (trial.admitted[i]) continue;
                 found.stranded.insert(owners_[i]);
                 ++found.troubles;
                 found.own_troubles += &trial == &trials.front() ? 1 : 0;
@@ -253,7 +248,7 @@ private:
         for (const std::size_t i : counted_) {
             const report::Counts& counts = trial_.findings.flows[i].counts;
             const double weight = (short_of_share ? static_cast<double>(counts.sent - counts.kept) / sent : 0) +
-                                  (breaks_loop(trial_, i) || unreached(trial_, i) ? loop_weight : 0);
+                                  (breaks_loop(trial_, i) ? loop_weight : 0) + weight_of(trial_, i);
             if (weight > 0) needs.push_back({*plant_.positions[owners_[i]], weight});
         }
         return needs;

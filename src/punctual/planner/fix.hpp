@@ -15,10 +15,10 @@ struct Fix {
     Trial before;
     /// The new plant under its own site seed and, if anything was added, under two that the search never saw.
     std::vector<Proof> proofs;
-    /// Under its own site seed it has `enough_share` and every loop, and reaches every device.
+    /// Under its own site seed it has `enough_share`, and admits every flow.
     /// Flows whose device the scenario stops or cuts off are left out of that.
     bool enough = false;
-    bool sturdy = false;  ///< It has `enough_share` under the other site seeds too.
+    bool sturdy = false;  ///< That holds under the other site seeds too.
 };
 
 /// Adds repeaters, then radios, then gateways, each only if simulation shows that it helps.

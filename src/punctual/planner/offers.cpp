@@ -5,6 +5,9 @@
 namespace punctual::planner {
 namespace {
 
+// Each round costs as much as the plan's own runs. On a large plant some flow falls by chance in every one.
+constexpr int most_rounds = 3;
+
 /// Up to a figure that an engineer would write. No message lives beyond `longest_life`, so more gains nothing.
 Duration longer_deadline(const FlowSpec& flow, Duration least) {
     const Duration step = least <= 200ms ? 10ms : least <= 1s ? 50ms : 500ms;
@@ -17,17 +20,67 @@ double next_lower(double q) {
     return lower == usual.end() ? q : *lower;
 }
 
+/// Whether fewer flows are admitted down to some priority, or fewer loops are whole, or the share has fallen.
+bool is_worse(const Plant& plant, const Trial& before, const Trial& after) {
+    std::map<std::uint8_t, int> gains;
+    for (std::size_t i = 0; i < before.admitted.size(); ++i)
+        gains[plant.directory.flows[i].spec.priority] += int{after.admitted[i]} - int{before.admitted[i]};
+    int gained = 0;
+    for (const auto& [priority, gain] : gains) {
+        gained += gain;
+        if (gained < 0) return true;
+    }
+    return lost_loops(plant, after).size() > lost_loops(plant, before).size() ||
+           promised_share(after.findings.all.counts) < promised_share(before.findings.all.counts) - share_scatter;
+}
+
 }  // namespace
 
-std::array<Terms, offer_steps> terms_to_try(const FlowSpec& flow, const report::FlowFindings& found) {
-    const Duration bound = found.path && found.path->bound ? *found.path->bound : flow.deadline;
+bool depends_on_terms(std::string_view cause) {
+    constexpr std::array unheard{"never_heard",  "device_silent", "no_route",
+                                 "gateway_lost", "no_gateway",    "no_replica"};
+    return std::ranges::count(unheard, cause) == 0;
+}
+
+std::array<Terms, offer_steps> terms_to_try(const FlowSpec& flow, std::string_view cause,
+                                            std::optional<Duration> bound) {
     // More time is no help to a flow whose window is too small to see an outage out.
-    const bool short_of_budget = found.mark && found.mark->cause == "budget_spent" && found.counts.promised == 0;
-    const Duration needed = std::max(flow.deadline, bound);
+    const bool short_of_budget = cause == "budget_spent";
+    const Duration needed = std::max(flow.deadline, bound.value_or(0s));
     const Terms nearest = short_of_budget || flow.deadline >= longest_life
                               ? Terms{flow.deadline, next_lower(flow.q)}
                               : Terms{longer_deadline(flow, scaled(needed, 1.5)), flow.q};
     return {nearest, Terms{longer_deadline(flow, 4 * needed), next_lower(nearest.q)}};
+}
+
+Plant with_terms(Plant plant, const std::vector<std::optional<Terms>>& terms) {
+    for (std::size_t i = 0; i < terms.size(); ++i) {
+        if (!terms[i]) continue;
+        plant.directory.flows[i].spec.deadline = terms[i]->deadline;
+        plant.directory.flows[i].spec.q = terms[i]->q;
+    }
+    return plant;
+}
+
+Offers confirm_offers(const Plant& plant, const std::vector<Trial>& before, std::vector<std::optional<Terms>> terms,
+                      const std::function<std::vector<Trial>(const Plant&)>& run) {
+    Offers offers{std::move(terms)};
+    const auto any_left = [&] { return std::ranges::any_of(offers.terms, &std::optional<Terms>::has_value); };
+    for (int round = 0; round < most_rounds && any_left() && (round == 0 || offers.in_vain > 0); ++round) {
+        offers.trials = run(with_terms(plant, offers.terms));
+        offers.in_vain = 0;
+        for (std::size_t i = 0; i < offers.terms.size(); ++i) {
+            const auto admits = [&](const Trial& trial) { return trial.admitted[i]; };
+            if (!offers.terms[i] || std::ranges::all_of(offers.trials, admits)) continue;
+            offers.terms[i].reset();
+            ++offers.in_vain;
+        }
+    }
+    if (!any_left()) return {std::move(offers.terms)};
+    for (std::size_t i = 0; i < before.size(); ++i)
+        offers.withdrawn = offers.withdrawn || is_worse(plant, before[i], offers.trials[i]);
+    if (offers.withdrawn) std::ranges::fill(offers.terms, std::nullopt);
+    return offers;
 }
 
 }  // namespace punctual::planner

@@ -2,13 +2,40 @@
 
 #include <array>
 
-#include "punctual/planner/planner.hpp"
+#include "punctual/planner/trial.hpp"
 
 namespace punctual::planner {
 
+/// A pair <D, q>.
+struct Terms {
+    Duration deadline{};
+    double q = 0;
+
+    bool operator==(const Terms&) const = default;
+};
+
+/// Weaker terms for flows that a plan did not admit, and what comes of taking them all.
+struct Offers {
+    std::vector<std::optional<Terms>> terms;  ///< For each flow.
+    std::vector<Trial> trials;                ///< The plan's own runs, on those terms. Empty if none was found.
+    std::size_t in_vain = 0;                  ///< Flows that asked for less in `trials` too, and were not admitted.
+    bool withdrawn = false;                   ///< `trials` were worse than the plan's, so no terms are offered.
+};
+
 inline constexpr std::size_t offer_steps = 2;
 
-/// Terms to try for a flow that was not admitted on its own, the nearest first.
-std::array<Terms, offer_steps> terms_to_try(const FlowSpec& flow, const report::FlowFindings& found);
+/// False for a cause that no terms would mend, such as a device that can't be heard.
+bool depends_on_terms(std::string_view cause);
+
+/// Terms to try for a flow that was not admitted on its own, for this cause, the nearest first.
+std::array<Terms, offer_steps> terms_to_try(const FlowSpec& flow, std::string_view cause,
+                                            std::optional<Duration> bound);
+
+Plant with_terms(Plant plant, const std::vector<std::optional<Terms>>& terms);
+
+/// Keeps of `terms` what holds when the plan is made again with them, and nothing if that leaves the plant worse off.
+/// `run` makes the same runs as gave `before`, of another plant.
+Offers confirm_offers(const Plant& plant, const std::vector<Trial>& before, std::vector<std::optional<Terms>> terms,
+                      const std::function<std::vector<Trial>(const Plant&)>& run);
 
 }  // namespace punctual::planner

@@ -15,10 +15,6 @@ namespace {
 
 using report::Json;
 
-std::size_t count_admitted(const Trial& trial) {
-    return static_cast<std::size_t>(std::ranges::count(trial.admitted, true));
-}
-
 std::string reason_of(const Plant& plant, const Trial& trial, std::size_t flow) {
     return planning_reason(plant, trial.scenario, plant.directory.flows[flow].spec, trial.obstacle(flow));
 }
@@ -48,13 +44,46 @@ std::string trial_text(const Plant& plant, const Plan& plan, const Trial& trial)
         text += fmt::format("\n{}, {}: {}\n", trial.name, report::cause_title(cause), flows.size());
         for (const std::size_t i : flows) {
             const FlowEntry& flow = plant.directory.flows[i];
-            const auto& offer = plan.offers[i];
+            const auto& offer = plan.offers.terms[i];
             text += fmt::format(
                 "  {} {} {}\n      {}\n", flow.name, terms_text(flow.spec.deadline, flow.spec.q),
-                offer ? "could have " + terms_text(offer->deadline, offer->q) : "and no weaker terms were found",
+                offer ? "could have " + terms_text(offer->deadline, offer->q) : "and no weaker terms are offered",
                 reason_of(plant, trial, i));
         }
     }
+    return text;
+}
+
+Json totals_json(const Trial& trial) {
+    return {{"admitted", trial.count_admitted()},
+            {"not_admitted", trial.admitted.size() - trial.count_admitted()},
+            {"loops", trial.findings.loops},
+            {"loops_held", trial.findings.loops_held},
+            {"promises_kept", trial.findings.breaches.empty()}};
+}
+
+/// The flows that the plan's trial admits, and its like with the offers does not.
+std::set<std::string> displaced(const Plant& plant, const Plan& plan, std::size_t trial) {
+    std::set<std::string> flows;
+    for (std::size_t i = 0; i < plant.directory.flows.size(); ++i) {
+        if (plan.trials[trial].admitted[i] && !plan.offers.trials[trial].admitted[i])
+            flows.insert(plant.directory.flows[i].name);
+    }
+    return flows;
+}
+
+std::string offers_text(const Plant& plant, const Plan& plan) {
+    const Offers& offers = plan.offers;
+    if (offers.trials.empty()) return {};
+    std::string text = offers.withdrawn
+                           ? "No weaker terms are offered, since those that were admitted left the plant worse off:\n"
+                           : "With all the weaker terms shown (to take only some, run plan again):\n";
+    for (std::size_t i = 0; i < offers.trials.size(); ++i) {
+        text += fmt::format("  {}: {}", offers.trials[i].name, totals_text(plant, offers.trials[i]));
+        if (const auto flows = displaced(plant, plan, i); !flows.empty())
+            text += fmt::format("    no longer admitted: {}\n", first_few({flows.begin(), flows.end()}));
+    }
+    if (offers.in_vain > 0) text += fmt::format("  Flows that asked for less there too, in vain: {}\n", offers.in_vain);
     return text;
 }
 
@@ -64,12 +93,11 @@ std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& o
     const Names names(plant.directory);
     Json result = heading_json(plant, options);
     result["watched_s"] = plan.trials.front().watched_s();
-    for (const Trial& trial : plan.trials) {
-        result[trial.name] = {{"admitted", count_admitted(trial)},
-                              {"not_admitted", trial.admitted.size() - count_admitted(trial)},
-                              {"loops", trial.findings.loops},
-                              {"loops_held", trial.findings.loops_held},
-                              {"promises_kept", trial.findings.breaches.empty()}};
+    for (const Trial& trial : plan.trials) result[trial.name] = totals_json(trial);
+    for (std::size_t i = 0; i < plan.offers.trials.size(); ++i) {
+        Json& taken = result["with_offers"];
+        taken.update({{"withdrawn", plan.offers.withdrawn}, {"in_vain", plan.offers.in_vain}});
+        (taken[plan.trials[i].name] = totals_json(plan.offers.trials[i]))["displaced"] = displaced(plant, plan, i);
     }
     if (plan.trials.size() > 1) {
         result["scenario"].update({{"watched_from_s", to_seconds(plan.watched_from)},
@@ -82,7 +110,7 @@ std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& o
         const FlowEntry& flow = plant.directory.flows[i];
         Json row{{"flow", flow.name}, {"deadline_ms", to_ms(flow.spec.deadline)}, {"q", flow.spec.q}};
         for (const Trial& trial : plan.trials) row[trial.name] = outcome_json(plant, trial, i, names);
-        const auto& offer = plan.offers[i];
+        const auto& offer = plan.offers.terms[i];
         row["offer"] = offer ? Json{{"deadline_ms", to_ms(offer->deadline)}, {"q", offer->q}} : Json();
         flows.push_back(std::move(row));
     }
@@ -100,18 +128,14 @@ std::string plan_text(const Plant& plant, const Plan& plan, const PlanOptions& o
                             quiet ? "Quiet"
                                   : fmt::format("Scenario from {:g} to {:g} s", to_seconds(plan.watched_from),
                                                 to_seconds(plan.watched_from) + trial.watched_s()),
-                            count_admitted(trial), trial.admitted.size(), trial.findings.loops_held,
+                            trial.count_admitted(), trial.admitted.size(), trial.findings.loops_held,
                             trial.findings.loops, breach_text(trial));
         if (const auto loops = lost_loops(plant, trial); !loops.empty())
             text += fmt::format("  loops lost: {}\n", fmt::join(loops, ", "));
     }
     if (plan.later_events > 0)
         text += fmt::format("Events that begin later, and so played no part: {}\n", plan.later_events);
-    if (const auto offers = std::ranges::count_if(plan.offers, [](const auto& offer) { return offer.has_value(); })) {
-        text +=
-            fmt::format("{} of the others were admitted on the weaker terms shown, in a run of their own\n", offers);
-    }
-    return text;
+    return text + offers_text(plant, plan);
 }
 
 }  // namespace punctual::planner

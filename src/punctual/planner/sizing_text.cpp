@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "punctual/planner/advice.hpp"
 #include "punctual/planner/siting.hpp"
@@ -58,13 +59,6 @@ Json trial_json(const Plant& plant, const Trial& trial) {
             {"promises_kept", trial.findings.breaches.empty()}};
 }
 
-std::string trial_text(const Plant& plant, const Trial& trial) {
-    return fmt::format("share {:.3f}, {} of {} flows admitted, {} of {} loops whole{}\n",
-                       promised_share(trial.findings.all.counts), std::ranges::count(trial.admitted, true),
-                       trial.admitted.size(), trial.findings.loops - lost_loops(plant, trial).size(),
-                       trial.findings.loops, breach_text(trial));
-}
-
 std::string additions_text(const Plant& plant, const Fix& fix) {
     std::string text;
     if (fix.plant.radio.gateway_radios != plant.radio.gateway_radios) {
@@ -82,34 +76,54 @@ std::string additions_text(const Plant& plant, const Fix& fix) {
     return text;
 }
 
-/// Each loop that is still lost, and the other flows by cause.
+/// Each flow of a loop or of priority 0 with its reason, and the others by cause.
 std::string remainder_text(const Plant& plant, const Trial& trial) {
     std::string text;
-    std::map<std::string_view, std::size_t> others;
+    std::map<std::string_view, std::vector<std::string>> others;
     for (std::size_t i = 0; i < trial.admitted.size(); ++i) {
         if (trial.admitted[i]) continue;
         const FlowEntry& flow = plant.directory.flows[i];
-        if (flow.loop.empty()) {
-            ++others[cause_of(trial.obstacle(i))];
+        if (flow.loop.empty() && flow.spec.priority > 0) {
+            others[cause_of(trial.obstacle(i))].push_back(flow.name);
         } else {
-            text += fmt::format("  loop {}, {}: {}\n", flow.loop, flow.name,
+            text += fmt::format("  {}, {}: {}\n", flow.loop.empty() ? "priority 0" : "loop " + flow.loop, flow.name,
                                 planning_reason(plant, trial.scenario, flow.spec, trial.obstacle(i)));
         }
     }
     for (const auto& [cause, flows] : others)
-        text += fmt::format("  flows in no loop, {}: {}\n", report::cause_title(cause), flows);
+        text += fmt::format("  flows in no loop, {}: {}\n", report::cause_title(cause), first_few(flows));
     return text.empty() ? text : "\nStill not admitted:\n" + text;
 }
 
 std::string verdict_text(const Plant& plant, const Fix& fix, bool added) {
-    if (fix.enough && !fix.sturdy) return "That is enough under the plant's own site_seed, but NOT under all others.";
-    if (fix.enough) return added ? "That is enough." : "The plant needs nothing added.";
-    const std::string_view tried = plant.radio.links ? "With measured links only radios can be tried, and more"
-                                                     : "More repeaters, radios and gateways";
-    return fmt::format("{}. {} made it no better.", added ? "That is NOT enough" : "Nothing helps", tried);
+    if (!fix.enough) {
+        const std::string_view tried = plant.radio.links ? "With measured links only radios can be tried, and more"
+                                                         : "More repeaters, radios and gateways";
+        return fmt::format("{}. {} gained too little to tell from chance.",
+                           added ? "That is NOT enough" : "Nothing helps, and the plant is NOT enough as it is", tried);
+    }
+    const std::string_view verdict = !fix.sturdy
+                                         ? "That is enough under the plant's own site_seed, but NOT under all others"
+                                     : added ? "That is enough"
+                                             : "The plant needs nothing added";
+    const bool all = std::ranges::all_of(fix.proofs.front().trial.admitted, std::identity{});
+    return fmt::format("{}{}.", verdict, all ? "" : ", leaving aside the devices that the scenario stops or cuts off");
 }
 
 }  // namespace
+
+std::string totals_text(const Plant& plant, const Trial& trial) {
+    return fmt::format("share {:.3f}, {} of {} flows admitted, {} of {} loops whole{}\n",
+                       promised_share(trial.findings.all.counts), trial.count_admitted(), trial.admitted.size(),
+                       trial.findings.loops - lost_loops(plant, trial).size(), trial.findings.loops,
+                       breach_text(trial));
+}
+
+std::string first_few(const std::vector<std::string>& names) {
+    const std::size_t shown = std::min(names.size(), most_listed);
+    return fmt::format("{}{}", fmt::join(std::span(names).first(shown), ", "),
+                       shown < names.size() ? fmt::format(" and {} more", names.size() - shown) : "");
+}
 
 Json heading_json(const Plant& plant, const PlanOptions& options) {
     return {{"version", plan_version}, {"plant", plant.name}, {"router", options.router}, {"seed", options.seed}};
@@ -184,7 +198,7 @@ std::string losses_json(const Plant& plant, const Losses& losses, const PlanOpti
 }
 
 std::string losses_text(const Plant& plant, const Losses& losses, const PlanOptions& options) {
-    std::string text = heading_text(plant, options) + "With every device: " + trial_text(plant, losses.intact);
+    std::string text = heading_text(plant, options) + "With every device: " + totals_text(plant, losses.intact);
     if (const auto broken = lost_loops(plant, losses.intact); !broken.empty())
         text += fmt::format("  not whole even so, and left out below: {}\n", listed(broken));
     const double watched_s = losses.intact.watched_s() - to_seconds(loss_delay);
@@ -231,12 +245,12 @@ std::string fix_json(const Plant& plant, const Fix& fix, const PlanOptions& opti
 }
 
 std::string fix_text(const Plant& plant, const Fix& fix, const PlanOptions& options) {
-    std::string text = heading_text(plant, options) + "As it is: " + trial_text(plant, fix.before);
+    std::string text = heading_text(plant, options) + "As it is: " + totals_text(plant, fix.before);
     const std::string additions = additions_text(plant, fix);
     if (!additions.empty()) {
         text += "\nAdded:\n" + additions + '\n';
         for (const Proof& proof : fix.proofs) {
-            text += fmt::format("With these, site_seed {}: {}", proof.site_seed, trial_text(fix.plant, proof.trial));
+            text += fmt::format("With these, site_seed {}: {}", proof.site_seed, totals_text(fix.plant, proof.trial));
         }
     }
     return text + remainder_text(fix.plant, fix.proofs.front().trial) + '\n' +

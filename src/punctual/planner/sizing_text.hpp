@@ -26,4 +26,9 @@ std::string losses_text(const Plant& plant, const Losses& losses, const PlanOpti
 std::string fix_json(const Plant& plant, const Fix& fix, const PlanOptions& options);
 std::string fix_text(const Plant& plant, const Fix& fix, const PlanOptions& options);
 
+/// A line.
+std::string totals_text(const Plant& plant, const Trial& trial);
+/// A list of names that ends in "and N more" if it is long.
+std::string first_few(const std::vector<std::string>& names);
+
 }  // namespace punctual::planner

@@ -21,6 +21,8 @@ inline constexpr Duration quiet_watch = 15s;
 inline constexpr Duration full_settling = 60s;
 /// A plant, or a cell, carries its load if this share of the messages is promised and on time.
 inline constexpr double enough_share = 0.97;
+/// Two shares that differ by less than this are within the scatter of runs.
+inline constexpr double share_scatter = 0.01;
 
 struct PlanOptions {
     std::string router{router_names().front()};
@@ -49,6 +51,9 @@ struct Trial {
     Traffic traffic;
 
     [[nodiscard]] double watched_s() const { return to_seconds(scenario.score_until - scenario.score_from); }
+    [[nodiscard]] std::size_t count_admitted() const {
+        return static_cast<std::size_t>(std::ranges::count(admitted, true));
+    }
     /// Why a flow was not admitted: its dearest mark, or else the state that it was left in.
     [[nodiscard]] const report::Change& obstacle(std::size_t flow) const;
 };

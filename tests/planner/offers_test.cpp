@@ -1,0 +1,85 @@
+#include "punctual/planner/offers.hpp"
+
+#include <gmock/gmock.h>
+
+#include "punctual/planner/plan_text.hpp"
+#include "punctual/sim/plant_builder.hpp"
+
+namespace punctual::planner {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr Terms weaker{2s, 0.9};
+
+/// Flow 0 has priority 0. Flows 2 and 3 are not admitted, and weaker terms were found for both.
+class Confirming : public testing::Test {
+protected:
+    Confirming() {
+        sim::PlantBuilder builder;
+        for (const std::uint8_t priority : {0, 2, 2, 2}) {
+            builder.add_flow(builder.add_device(Role::sensor, {}),
+                             {.period = 1s, .deadline = 1s, .q = 0.9, .priority = priority});
+        }
+        plant = builder.plant;
+    }
+
+    static Trial trial(std::vector<bool> admitted, std::uint64_t kept = 100) {
+        Trial made{.name = "quiet", .admitted = std::move(admitted)};
+        made.findings.flows.resize(made.admitted.size());
+        made.findings.all.counts.sent = 100;
+        made.findings.all.counts.kept = kept;
+        return made;
+    }
+    /// Each run gives the next of `outcomes`.
+    void confirm(const std::vector<Trial>& outcomes) {
+        plan.offers =
+            confirm_offers(plant, plan.trials, {std::nullopt, std::nullopt, weaker, weaker}, [&](const Plant& each) {
+                tried.push_back(each);
+                return std::vector{outcomes.at(tried.size() - 1)};
+            });
+    }
+
+    Plant plant;
+    Plan plan{.trials = {trial({true, true, false, false})}};
+    std::vector<Plant> tried;
+};
+
+TEST_F(Confirming, TheTermsThatAreOfferedAreTheOnesThatWereLastRun) {
+    confirm({trial({true, true, true, false}), trial({true, true, true, false})});
+    EXPECT_THAT(plan.offers.terms, ElementsAre(std::nullopt, std::nullopt, weaker, std::nullopt));
+    EXPECT_EQ(tried.back().directory, with_terms(plant, plan.offers.terms).directory);
+}
+
+TEST_F(Confirming, NothingIsOfferedAtTheCostOfAHigherPriority) {
+    confirm({trial({false, true, true, true})});
+    EXPECT_THAT(plan.offers.terms, Each(std::nullopt));
+    EXPECT_THAT(plan_text(plant, plan, {}), HasSubstr("left the plant worse off"));
+}
+
+TEST_F(Confirming, NothingIsOfferedAtTheCostOfTheShare) {
+    confirm({trial({true, true, true, true}, 90)});
+    EXPECT_THAT(plan.offers.terms, Each(std::nullopt));
+}
+
+TEST_F(Confirming, NothingIsOfferedAtTheCostOfALoop) {
+    plant.directory.flows[1].loop = std::string("PIC-1");
+    confirm({trial({true, false, true, true})});
+    EXPECT_THAT(plan.offers.terms, Each(std::nullopt));
+}
+
+TEST_F(Confirming, AFlowThatMakesWayForMoreOfItsPriorityIsNamed) {
+    confirm({trial({true, false, true, true})});
+    EXPECT_THAT(plan.offers.terms, ElementsAre(std::nullopt, std::nullopt, weaker, weaker));
+    EXPECT_THAT(plan_text(plant, plan, {}), HasSubstr("no longer admitted: " + plant.directory.flows[1].name));
+}
+
+TEST(Offers, TheTermsSuitTheCause) {
+    EXPECT_EQ(terms_to_try({.deadline = 1s, .q = 0.999}, "budget_spent", {}).front(), (Terms{1s, 0.99}));
+    EXPECT_FALSE(depends_on_terms("device_silent"));
+}
+
+}  // namespace
+}  // namespace punctual::planner
