@@ -6,7 +6,7 @@ namespace punctual::controller_test {
 namespace {
 
 wire::HistoryReply answer(const FakeGateway& gateway, const wire::HistoryRequest& request) {
-    wire::HistoryReply reply{.request = request.request, .gap = gateway.gap, .departed = gateway.departed};
+    wire::HistoryReply reply{.request = request.request, .gap = gateway.gap, .sole_holders = gateway.sole_holders};
     for (const HistoryRow& row : gateway.rows) {
         if (row.flow != request.flow || row.kind != request.kind || row.serial < request.from_serial) continue;
         reply.more = reply.rows.size() == request.limit;
@@ -178,7 +178,7 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
         }
     };
     if (const auto* hello = std::get_if<wire::Hello>(&message)) {
-        gateway.known_life = hello->known_life;
+        gateway.last_mark = hello->last_mark;
         wire::Checkpoints kept;
         for (const auto& entry : checkpoints) kept.checkpoints.push_back(entry.second);
         post(from, link, kept);
@@ -229,7 +229,7 @@ void Bench::pulse() {
             if (!gateway.running || echo == seat.echoes_.end()) continue;
             wire::Pulse word{{now, echo->second}, gateway.ready, gateway.ready ? "" : "no peer"};
             word.stopped = gateway.saw_stop;
-            word.life = gateway.life;
+            word.mark = gateway.mark;
             post(seat, LinkId{i}, word);
             if (!whole_second || !gateway.route_cost) continue;
             post(seat, LinkId{i},

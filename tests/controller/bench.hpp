@@ -68,9 +68,9 @@ struct FakeGateway {
     bool told_withheld = false;           ///< Since the last batch of checkpoints.
     std::vector<HistoryRow> rows;
     std::string gap;
-    std::vector<std::string> departed;
-    std::optional<std::uint64_t> life;
-    std::optional<std::uint64_t> known_life;  ///< From the last `Hello`.
+    std::vector<wire::SoleHolder> sole_holders;
+    std::optional<wire::StoreMark> mark;
+    std::optional<wire::StoreMark> last_mark;  ///< From the last `Hello`.
     wire::Custody custody;
 };
 

@@ -54,23 +54,24 @@ TEST_F(HistoryTest, ItSaysSoWhenTwoDisksAreInDoubt) {
     EXPECT_EQ(ask({.flow = pressure}).incomplete, "GW-1 did not answer; GW-3: catching up");
 }
 
-TEST_F(HistoryTest, AGatewayThatHasLatelyLeftCountsAsAbsent) {
-    for (FakeGateway& gateway : gateways) gateway.departed = {"GW-OLD"};
+TEST_F(HistoryTest, AGatewayThatMayHaveLastCopiesMustAnswer) {
+    for (FakeGateway& gateway : gateways) gateway.sole_holders = {{Address{0}, "GW-OLD"}};
     EXPECT_EQ(ask({.flow = pressure}).incomplete, "");
     gateways[0].running = false;
     EXPECT_EQ(ask({.flow = pressure}).incomplete,
-              "GW-1 did not answer; GW-OLD has left the plant, and its copies have not all been made again");
+              "GW-1 did not answer; it may have the last copies of what GW-OLD's store held");
 }
 
-TEST_F(HistoryTest, AGatewayIsToldTheLastLifeThatItNamed) {
-    gateways[1].life = 7;
+TEST_F(HistoryTest, AGatewayIsToldTheLastMarkThatItNamed) {
+    const wire::StoreMark mark{.life = 7};
+    gateways[1].mark = mark;
     run_for(1s);
-    gateways[1].life.reset();
+    gateways[1].mark.reset();
     run_for(1s);
     seat.controller.on_link_down(now, LinkId{1});
     seat.controller.on_link_up(now, LinkId{1}, {.gateway = Address{1}});
     run_for(1s);
-    EXPECT_EQ(gateways[1].known_life, 7);
+    EXPECT_EQ(gateways[1].last_mark, mark);
 }
 
 TEST_F(HistoryTest, GatewaysWhoseLinksHadClosedAreAskedAgainOnTheirNewOnes) {

@@ -126,6 +126,7 @@ void Cluster::start(std::size_t gateway) {
     config.directory = std::make_shared<const Directory>(directory);
     config.first_start = node.life == 0;
     config.folder = node.folder;
+    config.plant_has_run = node.plant_has_run;
     config.life = node.life = random_.bits();
     config.boot_count = node.boots++;
     node.epoch.reset();
@@ -250,7 +251,7 @@ void Cluster::on_client_message(std::size_t gateway, ByteView bytes) {
     if (const auto* pulse = std::get_if<wire::Pulse>(&message)) {
         clocks_[gateway].on_beat(now_, pulse->beat);
         pulses[gateway] = *pulse;
-        if (pulse->life) known_lives[gateway] = pulse->life;
+        if (pulse->mark) known_lives[gateway] = pulse->mark;
     } else if (const auto* evidence = std::get_if<wire::Evidence>(&message)) {
         for (const Arrival& arrival : evidence->arrivals) {
             handovers.push_back({arrival, now_, synced_on_[arrival.serial].size()});

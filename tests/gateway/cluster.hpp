@@ -63,6 +63,7 @@ public:
         std::unique_ptr<WiredSide> side;
         std::uint64_t life = 0;
         wire::Folder folder = wire::Folder::own;
+        bool plant_has_run = false;  ///< As its folder says.
         Duration clock_offset{};
         Duration clock_step{};
         Instant wakeup_at = never;
@@ -139,7 +140,7 @@ public:
     std::vector<Handover> handovers;
     std::vector<Proof> proofs;
     std::map<std::size_t, wire::Pulse> pulses;
-    std::map<std::size_t, std::optional<std::uint64_t>> known_lives;
+    std::map<std::size_t, std::optional<wire::StoreMark>> known_lives;
     /// Whatever else the client got, and from which gateway.
     std::vector<std::pair<std::size_t, wire::ToController>> received;
 

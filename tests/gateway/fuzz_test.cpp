@@ -27,9 +27,8 @@ std::vector<Piece> sound_pieces() {
     };
     add(Victim::from_peer,
         std::initializer_list<wire::ToPeer>{batch, wire::Synced{batch.id}, wire::Ping{}, wire::Pong{{}, at},
-                                            wire::Offer{held, batch.times, {{batch.times}}}, wire::Want{held, at},
-                                            wire::Page{{batch}, at}, wire::SerialBlocks{{{sensor, 9}}},
-                                            wire::DirectoryStamp{2, 3}, update});
+                                            wire::Offer{held}, wire::Want{held, at}, wire::Page{{batch}, at},
+                                            wire::SerialBlocks{{{sensor, 9}}}, wire::DirectoryStamp{2, 3}, update});
     add(Victim::from_client,
         std::initializer_list<wire::ToGateway>{
             wire::Hello{}, ClockBeat{{}, {{}}}, wire::Command{valve, 1, {1, 2, 3, 4}}, wire::Claims{"a", {{}}},

@@ -58,19 +58,20 @@ struct Answer {
     bool whole = false;
 };
 
-/// By the rule of a controller: no loss, and at most one gateway that is absent, has a gap or has lately left.
+/// By the rule of a controller: no loss, and at most one gateway that is absent or has a gap, and is no sole holder.
 inline Answer ask_all(Cluster& cluster) {
-    Answer answer;
-    std::size_t unsure = 0;
-    std::set<std::string> departed;
+    Answer answer{.whole = true};
+    std::set<Address> unsure;
+    std::set<Address> needed;
     for (std::size_t gateway = 0; gateway < cluster.client(); ++gateway) {
         if (!cluster.is_listed(gateway)) continue;
         const wire::HistoryReply reply = reply_of(cluster, gateway);
-        unsure += reply.loss.empty() ? static_cast<int>(!reply.gap.empty()) : 2;
-        departed.insert(reply.departed.begin(), reply.departed.end());
+        if (!reply.loss.empty()) answer.whole = false;
+        if (!reply.gap.empty()) unsure.insert(static_cast<Address>(gateway));
+        for (const wire::SoleHolder& holder : reply.sole_holders) needed.insert(holder.gateway);
         for (const wire::HistoryRow& row : reply.rows) answer.serials.insert(row.serial);
     }
-    answer.whole = unsure + departed.size() < 2;
+    if (unsure.size() > 1 || (unsure.size() == 1 && needed.contains(*unsure.begin()))) answer.whole = false;
     return answer;
 }
 

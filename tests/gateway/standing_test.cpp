@@ -266,7 +266,7 @@ TEST_F(EveryGateway, OnANewMachineIsReportedThoughTheControllerHasRestartedTooKn
 
 TEST(Standing, AClientThatOnlyReadsCannotPutALossOnRecord) {
     Cluster cluster(2, {}, {std::nullopt, "reader", true, false});
-    cluster.send(0, wire::Hello{2, "reader", true, 7});
+    cluster.send(0, wire::Hello{2, "reader", true, wire::StoreMark{.life = 7}});
     cluster.run_for(5s);
     EXPECT_TRUE(called_whole(cluster));
 }

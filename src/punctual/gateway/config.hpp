@@ -29,6 +29,8 @@ struct GatewayConfig {
     std::uint64_t life = 0;
     /// Whether this gateway has never run before, so that an empty disk has lost nothing.
     bool first_start = false;
+    /// The plant had run before this gateway's folder was made, so a blank store does not found it.
+    bool plant_has_run = false;
     /// Whether its folder can be trusted to name every client that it knew to be revoked.
     wire::Folder folder = wire::Folder::own;
     /// What the boot counter read before this start.

@@ -31,8 +31,8 @@ void HistorySearch::start() {
     if (subject(request) != subject(surveyed_)) survey_.clear();
     surveyed_ = request;
     // What repair brings while the disk is being read may be missed, so a gap that closes meanwhile still counts.
-    reply_ = {request.request, {}, false, standing_.gap_in(span(), requests_.front().kind)};
-    reply_.departed = standing_.departed();
+    reply_ = {request.request};
+    stores_.qualify(span(), request.kind, reply_);
     unread_ = log_.overlapping(span());
     std::reverse(unread_.begin(), unread_.end());
     read_next();
@@ -96,9 +96,7 @@ void HistorySearch::finish() {
             reply_.rows.push_back(std::move(row));
         }
     }
-    if (reply_.gap.empty()) reply_.gap = standing_.gap_in(span(), requests_.front().kind);
-    if (reply_.departed.empty()) reply_.departed = standing_.departed();
-    reply_.loss = standing_.loss_in(span(), requests_.front().kind);
+    stores_.qualify(span(), requests_.front().kind, reply_);
     on_reply_(std::exchange(reply_, {}));
     rows_.clear();
     requests_.pop_front();

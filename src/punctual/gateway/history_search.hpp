@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "punctual/gateway/batch_log.hpp"
-#include "punctual/gateway/standing.hpp"
+#include "punctual/gateway/store_tracker.hpp"
 #include "punctual/wire/history_rows.hpp"
 
 namespace punctual {
@@ -19,8 +19,8 @@ public:
     static constexpr std::uint32_t max_page_rows = 20'000;
     using OnReply = std::function<void(const wire::HistoryReply&)>;
 
-    HistorySearch(BatchLog& log, const Standing& standing, OnReply on_reply)
-        : log_(log), standing_(standing), on_reply_(std::move(on_reply)) {}
+    HistorySearch(BatchLog& log, const StoreTracker& stores, OnReply on_reply)
+        : log_(log), stores_(stores), on_reply_(std::move(on_reply)) {}
 
     /// Returns false if 64 are waiting already.
     bool ask(const wire::HistoryRequest& request);
@@ -44,7 +44,7 @@ private:
     [[nodiscard]] wire::TimeSpan span() const { return {requests_.front().from, requests_.front().to - 1us}; }
 
     BatchLog& log_;
-    const Standing& standing_;
+    const StoreTracker& stores_;
     OnReply on_reply_;
 
     std::deque<wire::HistoryRequest> requests_;

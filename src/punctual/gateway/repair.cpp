@@ -25,7 +25,7 @@ void Repair::tick(Instant now) {
     }
     if (!std::exchange(had_room_, log_.has_room()) && log_.has_room()) declined_ = {};
     const bool taken = std::erase_if(takers_, [&](const auto& taker) { return now >= taker.second.until; }) > 0;
-    const bool news = std::exchange(offered_trust_, standing_.trust()) != standing_.trust() ||
+    const bool news = std::exchange(offered_trust_, stores_.trust()) != stores_.trust() ||
                       (taken && ring_.others().size() >= home_disks);
     if (news || working != working_links_ || !offered_at_ || now - *offered_at_ >= offer_period) {
         working_links_ = std::move(working);
@@ -61,7 +61,7 @@ void Repair::make_offers(Instant now) {
     for (const Ring::Member& member : ring_.others()) {
         if (!member.works(now)) continue;
         wire::Offer offer{std::move(offers[member.address])};
-        standing_.describe(member.address, offer);
+        stores_.describe(member.address, offer);
         if (offer.batches != log_.holdings()) offer.handing_out = handing_out(member.address);
         ring_.send(member, offer);
     }
@@ -77,7 +77,7 @@ std::optional<UtcTime> Repair::handing_out(Address but) const {
 }
 
 void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
-    standing_.on_offer(from, offer);
+    stores_.on_offer(from, offer);
     Donor& donor = donors_[from];
     if (donor.missing.empty()) donor.not_before = now + settling_time;
     donor.missing = offer.batches;
@@ -93,7 +93,7 @@ void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
 void Repair::settle(Address address, Donor& donor) {
     donor.missing.remove(log_.holdings());
     donor.missing.remove(declined_);
-    if (donor.missing.empty()) standing_.on_level_with(address);
+    if (donor.missing.empty()) stores_.on_level_with(address);
 }
 
 void Repair::on_wakeup(Instant now) {

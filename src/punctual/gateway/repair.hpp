@@ -5,7 +5,7 @@
 #include "punctual/gateway/batch_log.hpp"
 #include "punctual/gateway/plant_clock.hpp"
 #include "punctual/gateway/ring.hpp"
-#include "punctual/gateway/standing.hpp"
+#include "punctual/gateway/store_tracker.hpp"
 
 namespace punctual {
 
@@ -14,9 +14,9 @@ namespace punctual {
 /// much.
 class Repair {
 public:
-    Repair(const GatewayConfig& config, BatchLog& log, Ring& ring, Standing& standing, const PlantClock& clock,
+    Repair(const GatewayConfig& config, BatchLog& log, Ring& ring, StoreTracker& stores, const PlantClock& clock,
            GatewayCounters& counters)
-        : config_(config), log_(log), ring_(ring), standing_(standing), clock_(clock), counters_(counters) {}
+        : config_(config), log_(log), ring_(ring), stores_(stores), clock_(clock), counters_(counters) {}
 
     void tick(Instant now);
     void on_offer(Instant now, Address from, const wire::Offer& offer);
@@ -51,7 +51,7 @@ private:
     const GatewayConfig& config_;
     BatchLog& log_;
     Ring& ring_;
-    Standing& standing_;
+    StoreTracker& stores_;
     const PlantClock& clock_;
     GatewayCounters& counters_;
 

@@ -69,7 +69,7 @@ struct WiredSide::Parts {
     Ring ring;
     BootKeeper boots;
     PlantClock clock;
-    Standing standing;
+    StoreTracker stores;
     Replicator replicator;
     Repair repair;
     Clients clients;

@@ -23,9 +23,9 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       ring(config.address, to_peers),
       boots(now, config, notes_at_start, log, ring, ports.mesh),
       clock(now, ports.wall_clock, config.clock_ppm),
-      standing(config, clock.utc(now), notes_at_start, log, ring),
+      stores(now, config, directory.directory(), notes_at_start, {log, ring, clock}),
       replicator(config, log, ring, to_peers, clock, ports.drops, counters, std::bind_front(&Parts::on_safe, this)),
-      repair(config, log, ring, standing, clock, counters),
+      repair(config, log, ring, stores, clock, counters),
       clients(to_clients),
       checkpoints(config, notes_at_start, {log, directory, serial_blocks, ring, clients, to_clients}),
       started_at(now),
@@ -33,7 +33,6 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       share_at(now) {
     notes_at_start.clear();
     ring.set_directory(directory.directory());
-    standing.set_directory(directory.directory());
     checkpoints.on_directory(now);
     revocations.settle(ring);
     ports.mesh.set_directory(directory.directory());
@@ -52,14 +51,14 @@ void WiredSide::Parts::advance(Instant now) {
 
 void WiredSide::Parts::tick(Instant now) {
     tick_at = now + beat_period;
-    const bool needs_all = serving.has_lost_controller() || !standing.departed().empty();
+    const bool needs_all = serving.has_lost_controller();
     for (const Ring::Member& member : ring.others()) {
-        if (needs_all || standing.awaits(member.address)) ring.take_interest(member.address, tick_at);
+        if (needs_all || stores.awaits(member.address)) ring.take_interest(member.address, tick_at);
     }
     ring.watch(now, log.holdings());
     mesh_peers.follow(now);
     clock.update(now, ring);
-    standing.tick({clock.utc(started_at), clock.utc(now)});
+    stores.tick(now);
     log.tick(now, clock.utc(now), clock.known_error());
     scrubber.tick(now);
     repair.tick(now);
@@ -105,15 +104,13 @@ void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
                                            [&](const Ring::Member& member) { return member.works(now); });
     counters.disk_fails = log.health_as_keeper(now) == wire::DiskHealth::failed;
     counters.clients = clients.all().size();
-    const std::vector<std::string> departed = standing.departed();
-    counters.caught_up = standing.caught_up();
-    counters.possible_losses = standing.possible_losses();
-    counters.trouble = not_ready.empty() ? standing.trouble_in({UtcTime::min(), UtcTime::max()}) : not_ready;
+    counters.caught_up = stores.caught_up();
+    counters.possible_losses = stores.possible_losses();
+    counters.trouble = not_ready.empty() ? stores.trouble() : not_ready;
     if (!directory.trouble().empty()) counters.trouble = directory.trouble();
     if (counters.trouble.empty() && log.health(now) == wire::DiskHealth::slow) counters.trouble = "its disk is slow";
     if (counters.trouble.empty() && !counters.serving) counters.trouble = "it can't reach the controller";
-    if (counters.trouble.empty() && !departed.empty())
-        counters.trouble = departed.front() + " has left the plant, and not every gateway has yet made its copies";
+    if (counters.trouble.empty()) counters.trouble = stores.repair_trouble();
 }
 
 void WiredSide::Parts::on_synced(Instant now, const BatchId& batch, BatchLog::Source source) {
@@ -141,7 +138,7 @@ void WiredSide::Parts::spread_directory(Instant now) {
         if (ring.find(peer) == nullptr) ignored.push_back(link);
     }
     ring.set_directory(newer);
-    standing.set_directory(newer);
+    stores.set_directory(newer);
     for (const auto& [link, peer] : peer_links) ring.on_link_up(now, link, peer);
     // Boot counts and blocks of serials are told only as a link comes up.
     for (const LinkId link : ignored) {
@@ -264,7 +261,7 @@ void WiredSide::close_disk(Instant now, std::uint64_t boot_count) {
     parts_->boots.close();
     parts_->serial_blocks.save_all();
     parts_->checkpoints.close();
-    parts_->standing.close(boot_count);
+    parts_->stores.close(boot_count);
     parts_->log.close();
     parts_->advance(now);
 }
@@ -277,7 +274,7 @@ bool WiredSide::on_air() const { return parts_->boots.on_air(); }
 
 PlantClock::Reckoning WiredSide::plant_time() const { return parts_->clock.reckoning(); }
 
-void WiredSide::take_over() { parts_->standing.take_over(); }
+void WiredSide::take_over() { parts_->stores.take_over(); }
 
 void WiredSide::resume(Instant now, bool serving, PlantClock::Reckoning plant_time) {
     parts_->boots.resume(now);

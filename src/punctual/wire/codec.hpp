@@ -30,7 +30,7 @@ namespace punctual {
 using Buffer = std::vector<std::uint8_t>;
 
 /// The first byte of every message. It goes up when a field list changes; a new last alternative does not need that.
-inline constexpr std::uint8_t wire_version = 4;
+inline constexpr std::uint8_t wire_version = 5;
 
 /// A struct's field list. Specialise it for a struct that can't have a `fields` member.
 template <class T>

@@ -8,6 +8,7 @@
 
 #include "punctual/wire/core_fields.hpp"
 #include "punctual/wire/peer_clock.hpp"
+#include "punctual/wire/stores.hpp"
 
 // What controllers and gateways say to each other, over one link for each pair.
 // But for those in clock beats, every instant is on the receiver's clock: the sender converts it with `PeerClock`.
@@ -18,9 +19,9 @@ namespace punctual::wire {
 struct Hello {
     std::uint64_t controller = 0;  ///< Random, and new at each start.
     std::string name;
-    bool observer = false;                    ///< It sends no commands, claims, checkpoints or notes.
-    std::optional<std::uint64_t> known_life;  ///< The last that this gateway's pulses have named, on any link.
-    static auto fields(auto& self) { return std::tie(self.controller, self.name, self.observer, self.known_life); }
+    bool observer = false;               ///< It sends no commands, claims, checkpoints or notes.
+    std::optional<StoreMark> last_mark;  ///< The last that this gateway's pulses have named, on any link.
+    static auto fields(auto& self) { return std::tie(self.controller, self.name, self.observer, self.last_mark); }
 };
 
 /// How a gateway's own disk is doing.
@@ -40,11 +41,11 @@ struct Pulse {
     DiskReport disk;
     /// The last few controllers whose links closed while they were talking and saving, by the number in their `Hello`.
     std::vector<std::uint64_t> stopped;
-    std::uint32_t load = 0;             ///< The readings and receipts that it has lately heard each second.
-    std::optional<std::uint64_t> life;  ///< Once its disk accounts for it, and for the one in the `Hello`.
+    std::uint32_t load = 0;         ///< The readings and receipts that it has lately heard each second.
+    std::optional<StoreMark> mark;  ///< Of its store, once it has checked the one in the `Hello`.
     Duration running_for{};
     static auto fields(auto& self) {
-        return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load, self.life,
+        return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load, self.mark,
                         self.running_for);
     }
 };
@@ -259,10 +260,10 @@ struct HistoryReply {
     std::string gap;
     /// Why all disks together may lack rows (past retention, or both copies lost). Empty if they lack none.
     std::string loss;
-    /// The gateways that have left the plant, and whose copies may not all have been made again.
-    std::vector<std::string> departed;
+    /// The gateways whose own replies are needed, and must have no gap.
+    std::vector<SoleHolder> sole_holders;
     static auto fields(auto& self) {
-        return std::tie(self.request, self.rows, self.more, self.gap, self.loss, self.departed);
+        return std::tie(self.request, self.rows, self.more, self.gap, self.loss, self.sole_holders);
     }
 };
 

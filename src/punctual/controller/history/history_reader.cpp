@@ -151,25 +151,25 @@ void HistoryReader::finish(Job job) {
         [done = std::move(job.done), answer = std::move(job.answer)]() mutable { done(std::move(answer)); });
 }
 
-/// Every acknowledged row is on two disks, so one gateway may be absent or behind, but not two.
+/// Every acknowledged row is on two disks, so one gateway may be absent or behind, but not two. Nor may one that has
+/// the last copies of a store that is gone.
 std::string HistoryReader::doubt(const Job& job) const {
     if (job.replies.empty()) return "no gateway answered";
+    std::map<Address, std::string> last_copies;
+    for (const auto& [gateway, reply] : job.replies) {
+        for (const wire::SoleHolder& holder : reply.sole_holders) last_copies.emplace(holder.gateway, holder.gone);
+    }
     std::vector<std::string> unsure;
     for (const DeviceEntry& device : directory_.devices) {
         if (device.role != Role::gateway) continue;
         const auto found = job.replies.find(device.address);
-        if (found == job.replies.end()) {
-            unsure.push_back(device.name + " did not answer");
-        } else if (!found->second.loss.empty()) {
-            return device.name + ": " + found->second.loss;
-        } else if (!found->second.gap.empty()) {
-            unsure.push_back(device.name + ": " + found->second.gap);
-        }
+        const bool answered = found != job.replies.end();
+        if (answered && !found->second.loss.empty()) return device.name + ": " + found->second.loss;
+        if (answered && found->second.gap.empty()) continue;
+        unsure.push_back(device.name + (answered ? ": " + found->second.gap : " did not answer"));
+        if (const auto gone = last_copies.find(device.address); gone != last_copies.end())
+            unsure.push_back(fmt::format("it may have the last copies of what {}'s store held", gone->second));
     }
-    std::set<std::string> departed;
-    for (const auto& [gateway, reply] : job.replies) departed.insert(reply.departed.begin(), reply.departed.end());
-    for (const std::string& name : departed)
-        unsure.push_back(name + " has left the plant, and its copies have not all been made again");
     return unsure.size() < 2 ? "" : fmt::format("{}", fmt::join(unsure, "; "));
 }
 

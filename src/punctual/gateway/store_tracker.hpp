@@ -9,6 +9,7 @@
 #include "punctual/gateway/damage_losses.hpp"
 #include "punctual/gateway/departures.hpp"
 #include "punctual/gateway/lives.hpp"
+#include "punctual/gateway/plant_clock.hpp"
 #include "punctual/gateway/relived.hpp"
 #include "punctual/gateway/ring.hpp"
 
@@ -22,17 +23,23 @@ namespace punctual {
 ///
 /// A first start, or one after a clean stop, seems to lack nothing. But so does a new machine or a backup, so it is
 /// unconfirmed until peers have said that they know of no other life. Until then it vouches for nobody.
-class Standing {
+class StoreTracker {
 public:
     using Trust = wire::Offer::Trust;
 
-    Standing(const GatewayConfig& config, UtcTime started, const Notes& notes, BatchLog& log, const Ring& ring);
+    struct Neighbours {
+        BatchLog& log;
+        const Ring& ring;
+        const PlantClock& clock;
+    };
+
+    StoreTracker(Instant now, const GatewayConfig& config, const Directory& directory, const Notes& notes,
+                 const Neighbours& neighbours);
 
     /// Whether a disk with these notes has yet to catch up.
     [[nodiscard]] static bool has_doubt(const Notes& notes);
 
-    /// From the start until now, by the time of day as it is now that the peers' clocks have had their say.
-    void tick(const wire::TimeSpan& life);
+    void tick(Instant now);
 
     /// Call it after the ring's.
     void set_directory(const Directory& directory);
@@ -48,9 +55,9 @@ public:
     /// Takes in what a peer says of this gateway's lives, of what it lacks itself, and of earlier losses.
     void on_offer(Address from, const wire::Offer& offer);
     /// A controller has known this gateway in that life. If no gateway does, all that did have lost their disks.
-    void on_known_life(std::uint64_t life);
+    void on_mark(Instant now, const wire::StoreMark& mark);
     /// This life, once a controller may take it in place of the one that it knew.
-    [[nodiscard]] std::optional<std::uint64_t> life_to_tell() const;
+    [[nodiscard]] std::optional<wire::StoreMark> mark() const;
     /// This disk has all that the peer has offered since this start.
     void on_level_with(Address peer);
 
@@ -59,11 +66,11 @@ public:
     [[nodiscard]] std::size_t possible_losses() const;
     /// It lacks nothing but what is on record as lost, and no gateway has lately left.
     [[nodiscard]] bool caught_up() const;
-    [[nodiscard]] bool awaits(Address peer) const { return trust_ != Trust::whole && !done_with_.contains(peer); }
-    /// The names of the gateways that have left, and whose copies may not all have been made again.
-    [[nodiscard]] std::vector<std::string> departed() const;
+    [[nodiscard]] bool awaits(Address peer) const { return !departures_.open().empty() || lacks_word_of(peer); }
+    [[nodiscard]] std::string repair_trouble() const;
     /// What keeps this disk from being whole for that span, but for its retention; empty if nothing.
-    [[nodiscard]] std::string trouble_in(const wire::TimeSpan& span) const { return trouble_in(span, span); }
+    [[nodiscard]] std::string trouble() const;
+    void qualify(const wire::TimeSpan& asked, wire::RowKind kind, wire::HistoryReply& reply) const;
     /// Why this disk may lack rows of that span; empty if it does not.
     [[nodiscard]] std::string gap_in(const wire::TimeSpan& span, wire::RowKind kind) const;
     /// Why every disk may lack them; empty if not.
@@ -80,6 +87,9 @@ private:
         bool can_vouch = false;
     };
 
+    [[nodiscard]] bool lacks_word_of(Address peer) const {
+        return trust_ != Trust::whole && !done_with_.contains(peer);
+    }
     void correct_start(UtcTime started);
     void check_lives(Address from, const wire::Offer& offer);
     void meet(Address peer, const wire::TimeSpan& doubt);
@@ -107,6 +117,8 @@ private:
 
     BatchLog& log_;
     const Ring& ring_;
+    const PlantClock& clock_;
+    Instant started_at_;
     StreamId own_;
     UtcTime started_;  ///< The latest that it has ever seemed to be.
     wire::TimeSpan life_;

@@ -1,4 +1,4 @@
-#include "punctual/gateway/standing.hpp"
+#include "punctual/gateway/store_tracker.hpp"
 
 #include <fmt/format.h>
 
@@ -33,23 +33,26 @@ wire::TimeSpan beside(const wire::TimeSpan& doubt, const wire::TimeSpan& other) 
 
 }  // namespace
 
-Standing::Standing(const GatewayConfig& config, UtcTime started, const Notes& notes, BatchLog& log, const Ring& ring)
-    : log_(log),
-      ring_(ring),
+StoreTracker::StoreTracker(Instant now, const GatewayConfig& config, const Directory& directory, const Notes& notes,
+                           const Neighbours& neighbours)
+    : log_(neighbours.log),
+      ring_(neighbours.ring),
+      clock_(neighbours.clock),
+      started_at_(now),
       own_{config.address, config.life},
-      started_(started),
-      life_{started, started},
-      relived_(notes, log),
-      lives_(config.life, notes, log),
-      departures_(config.address, notes, log, ring),
-      damage_losses_(config.life, notes, log),
-      new_(config.first_start && !log.newest_time()) {
+      started_(clock_.utc(now)),
+      life_{started_, started_},
+      relived_(notes, log_),
+      lives_(config.life, notes, log_),
+      departures_(config.address, notes, log_, ring_),
+      damage_losses_(config.life, notes, log_),
+      new_(config.first_start && !log_.newest_time()) {
     if (auto kept = find_note<std::vector<wire::PossibleLoss>>(notes, losses_note)) lasting_losses_ = std::move(*kept);
     list_losses();
-    const std::optional<UtcTime> newest = log.newest_time();
+    const std::optional<UtcTime> newest = log_.newest_time();
     // Rows that are dated after the start don't show how far the disk goes.
-    const std::optional<UtcTime> reached = log.newest_time(started);
-    doubt_ = {reached ? *reached - longest_travel : UtcTime{}, std::max(newest.value_or(started), started)};
+    const std::optional<UtcTime> reached = log_.newest_time(started_);
+    doubt_ = {reached ? *reached - longest_travel : UtcTime{}, std::max(newest.value_or(started_), started_)};
     // The doubt of a start that never caught up still stands.
     const auto earlier = find_note<wire::TimeSpan>(notes, doubt_note);
     if (earlier) doubt_ = doubt_.joined(*earlier);
@@ -58,7 +61,7 @@ Standing::Standing(const GatewayConfig& config, UtcTime started, const Notes& no
     const bool stopped = find_note<std::uint64_t>(notes, stop_note) == config.boot_count;
     const bool losses_damaged = is_damaged_note(notes, losses_note) || DamageLosses::is_damaged(notes);
     if (is_damaged_note(notes, losses_note)) log_.set_note(losses_note, {});
-    if (log.flawed() || (stopped && log.ended_torn()) || losses_damaged || is_damaged_note(notes, doubt_note)) {
+    if (log_.flawed() || (stopped && log_.ended_torn()) || losses_damaged || is_damaged_note(notes, doubt_note)) {
         doubt_.from = UtcTime{};
     } else if (new_ || (stopped && config.folder != wire::Folder::copied)) {
         trust_ = Trust::unconfirmed;
@@ -67,31 +70,33 @@ Standing::Standing(const GatewayConfig& config, UtcTime started, const Notes& no
         stopped_new_ = find_note<std::uint64_t>(notes, stopped_new_note) == config.boot_count;
     }
     log_.set_note(doubt_note, to_note(doubt_));
+    departures_.set_directory(directory);
 }
 
-bool Standing::has_doubt(const Notes& notes) { return notes.contains(doubt_note); }
+bool StoreTracker::has_doubt(const Notes& notes) { return notes.contains(doubt_note); }
 
-void Standing::tick(const wire::TimeSpan& life) {
-    life_ = life;
-    correct_start(life.from);
-    relived_.tick(life.to, losses_);
+void StoreTracker::tick(Instant now) {
+    life_ = {clock_.utc(started_at_), clock_.utc(now)};
+    lives_.follow(ring_);
+    correct_start(life_.from);
+    relived_.tick(life_.to, losses_);
     conclude();
     if (trust_ != Trust::whole) return;
     departures_.settle_own();
     if (departures_.repaired()) settle_departures();
 }
 
-void Standing::set_directory(const Directory& directory) {
+void StoreTracker::set_directory(const Directory& directory) {
     departures_.set_directory(directory);
     lives_.follow(ring_);
 }
 
-void Standing::take_over() {
+void StoreTracker::take_over() {
     took_over_ = true;
     new_ = new_ || stopped_new_;
 }
 
-void Standing::correct_start(UtcTime started) {
+void StoreTracker::correct_start(UtcTime started) {
     if (met_ && started > started_ + clock_step) {
         // The loss was put on record by a time of day that was behind.
         met_->span.to = std::max(met_->span.to, started);
@@ -101,7 +106,7 @@ void Standing::correct_start(UtcTime started) {
     doubt_.to = std::max(doubt_.to, started_);
 }
 
-void Standing::close(std::uint64_t boot_count) {
+void StoreTracker::close(std::uint64_t boot_count) {
     closed_ = true;
     if (trust_ == Trust::in_doubt || has_unexplained_life()) return;
     log_.set_note(stop_note, to_note(boot_count));
@@ -109,8 +114,8 @@ void Standing::close(std::uint64_t boot_count) {
     if (new_ && trust_ == Trust::unconfirmed && has_come_back) log_.set_note(stopped_new_note, to_note(boot_count));
 }
 
-void Standing::describe(Address peer, wire::Offer& offer) {
-    if (awaits(peer)) offer.doubt = doubt_;
+void StoreTracker::describe(Address peer, wire::Offer& offer) {
+    if (lacks_word_of(peer)) offer.doubt = doubt_;
     offer.trust = trust_;
     offer.losses = lasting_losses_;
     offer.damage_losses = damage_losses_.all();
@@ -126,7 +131,7 @@ void Standing::describe(Address peer, wire::Offer& offer) {
         lives_.had_left(peer) && names_peer(offer.departed.settled) && !names_peer(offer.departed.open);
 }
 
-void Standing::on_offer(Address from, const wire::Offer& offer) {
+void StoreTracker::on_offer(Address from, const wire::Offer& offer) {
     // A gateway that joins the plant may outlast those that know what has been trimmed.
     if (new_ && trust_ == Trust::unconfirmed) log_.inherit(offer.trimmed, doubt_);
     const std::size_t settled = departures_.settled().size();
@@ -146,12 +151,12 @@ void Standing::on_offer(Address from, const wire::Offer& offer) {
     const bool informed = std::ranges::includes(offer.departed.settled, departures_.settled());
     heard_[from] = {life_.to, offer.damage, offer.trimmed,
                     in_doubt && copied && informed && offer.trust != Trust::unconfirmed};
-    if (!in_doubt || !awaits(from)) return;
+    if (!in_doubt || !lacks_word_of(from)) return;
     log_.inherit(offer.trimmed, doubt_);
     if (offer.trust == Trust::in_doubt && offer.doubt) meet(from, *offer.doubt);
 }
 
-void Standing::check_lives(Address from, const wire::Offer& offer) {
+void StoreTracker::check_lives(Address from, const wire::Offer& offer) {
     lives_.on_offer(from, offer);
     // A name that comes back is a new gateway, which nobody counts on for what the old one held.
     const bool excuses = new_ && offer.receiver_had_left;
@@ -180,7 +185,8 @@ void Standing::check_lives(Address from, const wire::Offer& offer) {
     conclude();
 }
 
-void Standing::on_known_life(std::uint64_t life) {
+void StoreTracker::on_mark(Instant /*now*/, const wire::StoreMark& mark) {
+    const std::uint64_t life = mark.life;
     if (!presumed_ || closed_ || is_explained(life)) return;
     unknown_lives_.insert(life);
     one_witness_will_do_ = false;
@@ -188,11 +194,13 @@ void Standing::on_known_life(std::uint64_t life) {
     conclude();
 }
 
-std::optional<std::uint64_t> Standing::life_to_tell() const {
-    return !heard_.empty() && unknown_lives_.empty() && lives_.saved() ? std::optional(own_.life) : std::nullopt;
+std::optional<wire::StoreMark> StoreTracker::mark() const {
+    return !heard_.empty() && unknown_lives_.empty() && lives_.saved()
+               ? std::optional(wire::StoreMark{.life = own_.life})
+               : std::nullopt;
 }
 
-void Standing::conclude() {
+void StoreTracker::conclude() {
     if (trust_ == Trust::whole || awaits_anyone()) return;
     // A peer that has lost its disk may have been the only one to know of an earlier machine.
     if (trust_ == Trust::unconfirmed && new_ && met_empty_ && !met_whole_) return begin_doubt();
@@ -200,14 +208,14 @@ void Standing::conclude() {
     end_doubt();
 }
 
-void Standing::begin_doubt() {
+void StoreTracker::begin_doubt() {
     presumed_ = false;
     trust_ = Trust::in_doubt;
     done_with_.clear();
     log_.set_note(doubt_note, to_note(doubt_));
 }
 
-void Standing::doubt_all_the_past() {
+void StoreTracker::doubt_all_the_past() {
     doubt_.from = UtcTime{};
     if (trust_ == Trust::whole) return;
     log_.set_note(doubt_note, to_note(doubt_));
@@ -218,7 +226,7 @@ void Standing::doubt_all_the_past() {
 }
 
 // Neither has had what the other holds. The times of day only say where to look: they may be wrong.
-void Standing::meet(Address peer, const wire::TimeSpan& doubt) {
+void StoreTracker::meet(Address peer, const wire::TimeSpan& doubt) {
     const wire::TimeSpan own = beside(doubt_, doubt);
     const wire::TimeSpan theirs = beside(doubt, doubt_);
     const wire::TimeSpan both{std::max(own.from, theirs.from), std::min(own.to, theirs.to)};
@@ -230,42 +238,45 @@ void Standing::meet(Address peer, const wire::TimeSpan& doubt) {
     }
 }
 
-void Standing::on_level_with(Address peer) {
+void StoreTracker::on_level_with(Address peer) {
     if (trust_ == Trust::whole) departures_.on_level_with(peer);
     if (trust_ != Trust::in_doubt || !heard_[peer].can_vouch) return;
     done_with_.insert(peer);
     conclude();
 }
 
-bool Standing::awaits_anyone() const {
-    return std::ranges::any_of(ring_.others(), [&](const Ring::Member& member) { return awaits(member.address); });
+bool StoreTracker::awaits_anyone() const {
+    return std::ranges::any_of(ring_.others(),
+                               [&](const Ring::Member& member) { return lacks_word_of(member.address); });
 }
 
-bool Standing::has_unexplained_life() const {
+bool StoreTracker::has_unexplained_life() const {
     const auto explained = [&](std::uint64_t life) { return is_explained(life); };
     return trust_ == Trust::unconfirmed && !std::ranges::all_of(former_lives_, explained);
 }
 
-bool Standing::is_explained(std::uint64_t life) const {
+bool StoreTracker::is_explained(std::uint64_t life) const {
     const auto excuses = [&](const auto& peer) { return std::ranges::count(peer.second, life) > 0; };
     return lives_.accounts_for(life) || std::ranges::any_of(excused_, excuses);
 }
 
-bool Standing::awaits_mending() const {
+bool StoreTracker::awaits_mending() const {
     return !log_.damaged().empty() && std::ranges::none_of(losses_, [&](const wire::PossibleLoss& loss) {
         return loss.first == loss.second && loss.span.joined(log_.damage().times) == loss.span;
     });
 }
 
 // It is not put on record, which is for good: either disk may yet be read again, or be mended.
-std::size_t Standing::possible_losses() const {
+std::size_t StoreTracker::possible_losses() const {
     const auto shares = [&](const auto& peer) { return peer.second.damage.batches.overlaps(log_.damaged()); };
     return losses_.size() + (awaits_mending() && std::ranges::any_of(heard_, shares) ? 1 : 0);
 }
 
-bool Standing::caught_up() const { return trust_ == Trust::whole && departures_.open().empty() && !awaits_mending(); }
+bool StoreTracker::caught_up() const {
+    return trust_ == Trust::whole && departures_.open().empty() && !awaits_mending();
+}
 
-void Standing::end_doubt() {
+void StoreTracker::end_doubt() {
     departures_.settle_own();
     if (trust_ == Trust::in_doubt) {
         for (const auto& [peer, heard] : heard_) record_damage(peer, heard.damage, doubt_);
@@ -286,7 +297,7 @@ void Standing::end_doubt() {
     log_.set_note(doubt_note, {});
 }
 
-void Standing::settle_departures() {
+void StoreTracker::settle_departures() {
     const std::vector<Departure> gone = departures_.describe().open;
     if (gone.size() > 1) record({{UtcTime{}, life_.to}, gone.front().address, gone.back().address});
     for (const auto& [peer, heard] : heard_) record_damage(peer, heard.damage, all_time);
@@ -294,33 +305,47 @@ void Standing::settle_departures() {
     departures_.settle(gone);
 }
 
-std::vector<std::string> Standing::departed() const {
-    std::vector<std::string> names;
-    for (const Departure& gone : departures_.open()) names.push_back(gone.name);
-    return names;
+std::string StoreTracker::repair_trouble() const {
+    if (departures_.open().empty()) return {};
+    return departures_.open().begin()->name + " has left the plant, and not every gateway has yet made its copies";
 }
 
-void Standing::record_damage(Address gateway, wire::Damage damage, const wire::TimeSpan& lost) {
+std::string StoreTracker::trouble() const {
+    constexpr wire::TimeSpan always{UtcTime::min(), UtcTime::max()};
+    return trouble_in(always, always);
+}
+
+void StoreTracker::qualify(const wire::TimeSpan& asked, wire::RowKind kind, wire::HistoryReply& reply) const {
+    if (reply.gap.empty()) reply.gap = gap_in(asked, kind);
+    reply.loss = loss_in(asked, kind);
+    if (reply.loss.empty() && departures_.open().size() > 1) reply.loss = "two gateways have left the plant together";
+    for (const Departure& gone : departures_.open()) {
+        reply.sole_holders.push_back({own_.origin, gone.name});
+        for (const Ring::Member& member : ring_.others()) reply.sole_holders.push_back({member.address, gone.name});
+    }
+}
+
+void StoreTracker::record_damage(Address gateway, wire::Damage damage, const wire::TimeSpan& lost) {
     damage.batches.remove(log_.holdings());
     if (damage.batches.empty() || !damage.times.overlaps(lost)) return;
     damage_losses_.add({damage.times, gateway, gateway}, std::move(damage.batches));
     list_losses();
 }
 
-void Standing::record(const wire::PossibleLoss& loss) {
+void StoreTracker::record(const wire::PossibleLoss& loss) {
     if (!add_to(lasting_losses_, loss)) return;
     log_.set_note(losses_note, to_note(lasting_losses_));
     list_losses();
 }
 
-void Standing::list_losses() {
+void StoreTracker::list_losses() {
     losses_ = lasting_losses_;
     for (const wire::DamageLoss& each : damage_losses_.all()) {
         if (!each.unseen.empty()) add_to(losses_, each.loss);
     }
 }
 
-bool Standing::add_to(std::vector<wire::PossibleLoss>& list, const wire::PossibleLoss& loss) const {
+bool StoreTracker::add_to(std::vector<wire::PossibleLoss>& list, const wire::PossibleLoss& loss) const {
     const auto trimmed = [&](const wire::PossibleLoss& any) { return any.span.to <= log_.expiry().trimmed().for_good; };
     const auto known = [&](const wire::PossibleLoss& old) { return relived_.covers(old.span, loss.span); };
     if (trimmed(loss) || std::any_of(list.begin(), list.end(), known)) return false;
@@ -336,7 +361,7 @@ bool Standing::add_to(std::vector<wire::PossibleLoss>& list, const wire::Possibl
     return true;
 }
 
-std::string Standing::trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const {
+std::string StoreTracker::trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const {
     if (log_.error()) return fmt::format("{}'s disk has failed: {}", ring_.name_of(own_.origin), *log_.error());
     if (log_.hangs()) return fmt::format("{}'s disk does not answer", ring_.name_of(own_.origin));
     if (log_.damaged_in(dated))
@@ -349,18 +374,18 @@ std::string Standing::trouble_in(const wire::TimeSpan& dated, const wire::TimeSp
     if ((!doubt_.overlaps(stored) || is_later) && !may_be_replaced) return {};
     std::vector<std::string> awaited;
     for (const Ring::Member& member : ring_.others()) {
-        if (awaits(member.address)) awaited.push_back(member.name);
+        if (lacks_word_of(member.address)) awaited.push_back(member.name);
     }
     return fmt::format("{} has restarted, and has not yet caught up with {}", ring_.name_of(own_.origin),
                        fmt::join(awaited, ", "));
 }
 
-std::string Standing::gap_in(const wire::TimeSpan& span, wire::RowKind kind) const {
+std::string StoreTracker::gap_in(const wire::TimeSpan& span, wire::RowKind kind) const {
     const std::string trouble = trouble_in(span, log_.misdating().stored_in(span, kind));
     return trouble.empty() && log_.is_past_retention(span.from) ? past_retention() : trouble;
 }
 
-std::string Standing::loss_in(const wire::TimeSpan& span, wire::RowKind kind) const {
+std::string StoreTracker::loss_in(const wire::TimeSpan& span, wire::RowKind kind) const {
     const wire::TimeSpan stored = log_.misdating().stored_in(span, kind);
     for (const wire::PossibleLoss& loss : losses_) {
         if (!loss.span.overlaps(stored) || relived_.excuses(loss.span, {stored.from, span.to})) continue;
@@ -372,7 +397,7 @@ std::string Standing::loss_in(const wire::TimeSpan& span, wire::RowKind kind) co
     return log_.is_past_retention(span.from) && std::ranges::any_of(heard_, trimmed_there) ? past_retention() : "";
 }
 
-std::string Standing::in_words(const wire::PossibleLoss& loss) const {
+std::string StoreTracker::in_words(const wire::PossibleLoss& loss) const {
     const std::string span =
         fmt::format("from {} to {}", loss.span.from == UtcTime{} ? "the beginning" : to_text(loss.span.from),
                     to_text(loss.span.to));
@@ -403,7 +428,7 @@ std::string Standing::in_words(const wire::PossibleLoss& loss) const {
         name(loss.first), name(loss.second), span);
 }
 
-std::string Standing::past_retention() const {
+std::string StoreTracker::past_retention() const {
     return fmt::format("part of this time is past {}'s retention", ring_.name_of(own_.origin));
 }
 
