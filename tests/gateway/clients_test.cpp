@@ -202,7 +202,7 @@ TEST(Checkpoints, TheHighestSurvivesARestart) {
     cluster.send(0, wire::Checkpoints{{{sensor, 9, {1}}, {sensor, 9, {2}}, {sensor, 8, {3}}}});
     cluster.run_for(200ms);
     restart(cluster, 0);
-    cluster.run_for(1ms);
+    cluster.run_for(2ms);
     const auto kept = last_from<wire::Checkpoints>(cluster, 0).value().checkpoints;
     ASSERT_EQ(kept.size(), 1);
     EXPECT_THAT(kept[0].state, ElementsAre(2));
@@ -240,7 +240,7 @@ TEST(SerialBlocks, OfACommandReachPeersBeforeItsReceiptCanAndLaterControllersToo
     }
     cluster.run_for(200ms);
     restart(cluster, 2);
-    cluster.run_for(1ms);
+    cluster.run_for(2ms);
     const auto told = last_from<wire::Checkpoints>(cluster, 2).value().checkpoints;
     ASSERT_EQ(told.size(), 1);
     EXPECT_EQ(told[0].next_serial, 9 * serial_block);

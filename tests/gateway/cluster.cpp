@@ -258,6 +258,8 @@ void Cluster::on_client_message(std::size_t gateway, ByteView bytes) {
         }
         proofs.insert(proofs.end(), evidence->proofs.begin(), evidence->proofs.end());
     } else {
+        if (const auto* offer = std::get_if<wire::CheckpointsOffered>(&message))
+            send(gateway, wire::CheckpointsWanted{offer->digests});
         received.emplace_back(gateway, std::move(message));
     }
 }

@@ -439,6 +439,29 @@ TEST_F(Custody, AHungDiskConfirmsNoCheckpoint) {
     EXPECT_TRUE(from<wire::CheckpointsKept>(1).empty());
 }
 
+TEST_F(Custody, AChangeOfAFlowSendsNoCheckpointToPeers) {
+    const wire::Checkpoints large{{{sensor, 9, std::vector<std::uint8_t>(wire::max_checkpoint_bytes)}}};
+    for (const std::size_t gateway : {0, 1, 2}) cluster.send(gateway, large);
+    cluster.run_for(200ms);
+    const std::uint64_t before = cluster[0].counters().wire_bytes_sent;
+    ++cluster.directory.version;
+    cluster.directory.flows.pop_back();
+    cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, cluster.directory); });
+    cluster.run_for(200ms);
+    ASSERT_EQ(cluster[2].mesh_directory.version, cluster.directory.version);
+    EXPECT_LT(cluster[0].counters().wire_bytes_sent - before, wire::max_checkpoint_bytes);
+}
+
+TEST_F(Custody, AClientThatAsksForAListTooLateIsOfferedAllAgain) {
+    cluster.send(0, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.run_for(200ms);
+    ASSERT_FALSE(gave(0, 9));
+    cluster.send(0, wire::CheckpointsWanted{{77}});
+    cluster.run_for(10ms);
+    EXPECT_TRUE(from<wire::CheckpointsOffered>(0).back().all);
+    EXPECT_TRUE(gave(0, 9));
+}
+
 TEST_F(Custody, AClientThatWasPausedGetsTheCheckpointsOfThatTime) {
     cluster.client_stopped = true;
     cluster.run_for(1500ms);

@@ -76,6 +76,7 @@ void Controller::Logic::on_link_down(Instant now, LinkId link) {
     const bool seemed_stopped = around.may_seem_stopped();
     around.gateways.on_link_down(now, link);
     advance(now);
+    reader_.ask_again();
     if (around.may_seem_stopped() != seemed_stopped) flows.review_all();
 }
 
@@ -101,7 +102,9 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Pulse& pulse) {
         around.cold_start = around.now - age;
         flows.review_all();
     }
-    if (around.others.on_word(from.gateway, pulse.stopped)) flows.review_all();
+    reader_.after_offers(from, [this, stopped = pulse.stopped](const GatewayLink& witness) {
+        if (around.others.on_word(witness.gateway, stopped)) flows.review_all();
+    });
     review_gateways();
 }
 
@@ -151,22 +154,17 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Statuses& stat
     }
 }
 
-void Controller::Logic::handle(GatewayLink& from, const wire::Checkpoints& saved) {
-    from.gave_checkpoints = true;
-    for (const wire::Checkpoint& checkpoint : saved.checkpoints) flows.on_checkpoint(checkpoint);
+void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Checkpoints& saved) { reader_.on_checkpoints(saved); }
+
+void Controller::Logic::handle(GatewayLink& from, const wire::CheckpointsOffered& offer) {
+    reader_.on_offer(from, offer);
 }
 
 void Controller::Logic::handle(GatewayLink& from, const wire::CheckpointsKept& kept) {
-    checkpoints.on_kept(from.gateway, kept);
+    reader_.after_offers(from, [this, kept](const GatewayLink& keeper) { checkpoints.on_kept(keeper.gateway, kept); });
 }
 
-void Controller::Logic::handle(GatewayLink& from, const wire::Custody& custody) {
-    const bool had_read = around.gateways.on_custody(around.now, from, custody);
-    flows.on_loss(custody.loss, had_read);
-    // It may have come back without its disk, or taken this controller for stopped.
-    flows.save_all();
-    if (custody.loss.count > 0 || around.gateways.has_read_past() != had_read) flows.review_all();
-}
+void Controller::Logic::handle(GatewayLink& from, const wire::Custody& custody) { reader_.on_custody(from, custody); }
 
 void Controller::Logic::handle(GatewayLink& /*from*/, const wire::NotesKept& kept) { around.notes.on_kept(kept); }
 
@@ -262,6 +260,7 @@ void Controller::Logic::review_gateways() {
 void Controller::Logic::beat() {
     next_beat_ = around.now + beat_period;
     around.gateways.beat(around.now);
+    reader_.ask_again();
     watch_gateways();
     review_gateways();
     const auto answering = std::ranges::count_if(around.gateways.all(),

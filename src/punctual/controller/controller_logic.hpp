@@ -6,6 +6,7 @@
 #include "punctual/controller/flow_table.hpp"
 #include "punctual/controller/history/history_reader.hpp"
 #include "punctual/controller/history/last_words.hpp"
+#include "punctual/controller/standby/checkpoint_reader.hpp"
 #include "punctual/controller/standby/checkpoint_writer.hpp"
 #include "punctual/controller/standby/claim_exchange.hpp"
 
@@ -48,6 +49,7 @@ private:
     void handle(control::GatewayLink& from, const wire::Claims& claims);
     void handle(control::GatewayLink& from, const wire::Statuses& statuses);
     void handle(control::GatewayLink& from, const wire::Checkpoints& saved);
+    void handle(control::GatewayLink& from, const wire::CheckpointsOffered& offer);
     void handle(control::GatewayLink& from, const wire::CheckpointsKept& kept);
     void handle(control::GatewayLink& from, const wire::Custody& custody);
     void handle(control::GatewayLink& from, const wire::NotesKept& kept);
@@ -78,6 +80,7 @@ private:
     Instant next_beat_;
     Instant next_culprit_review_ = control::long_ago;
     std::optional<control::Mirror> mirror_;
+    control::CheckpointReader reader_{around, flows};
     control::ClaimExchange claims_{around, flows};
     control::LastWords last_words_;
     std::ptrdiff_t answering_ = 0;  ///< Gateways, at the last beat.

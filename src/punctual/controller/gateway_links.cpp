@@ -141,7 +141,7 @@ void GatewayLinks::read_past(Instant now) {
     // A pulse comes before the lists do.
     if (has_read_past_ || listed_ == 0) return;
     const auto whole = [&](const GatewayLink& each) {
-        return each.custody && each.custody->whole && now < each.current_to() + ready_lease;
+        return each.custody && each.custody->whole && !each.owes_checkpoints && now < each.current_to() + ready_lease;
     };
     has_read_past_ = std::cmp_greater_equal(std::ranges::count_if(links_, whole), wire::meets_every_majority(listed_));
     read_past_at_ = now;

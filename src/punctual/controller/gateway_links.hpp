@@ -24,6 +24,7 @@ struct GatewayLink {
     bool lists_unsaved = false;
     bool gave_checkpoints = false;
     std::optional<wire::Custody> custody;  ///< Once it has given them all.
+    bool owes_checkpoints = false;         ///< It has offered some that have yet to come.
     bool vouched = false;                  ///< The past was read on its word.
     std::string trouble;
     wire::DiskReport disk;

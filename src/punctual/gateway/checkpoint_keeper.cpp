@@ -11,48 +11,69 @@ CheckpointKeeper::CheckpointKeeper(const GatewayConfig& config, const Notes& not
       custodian_(config, gateway_.directory.directory(), notes, gateway_.log, gateway_.ring) {}
 
 void CheckpointKeeper::on_directory(Instant now) {
-    if (custodian_.set_directory(gateway_.directory.directory())) {
-        kept_.save_all();
-        gateway_.clients.share(now, custodian_.custody());
-    }
+    const bool changed = custodian_.set_directory(gateway_.directory.directory());
+    std::vector<Address> peers;
+    for (const Ring::Member& member : gateway_.ring.others()) peers.push_back(member.address);
     // A gateway that was not listed until now has been ignored, and may have ignored this one.
-    for (const Ring::Member& member : gateway_.ring.others()) on_peer_link(member.address);
+    if (std::exchange(peers_, peers) == peers && !changed) return;
+    kept_.save_all();
+    tell_custody(now);
 }
 
 void CheckpointKeeper::tick() {
+    std::erase_if(feeds_, [this](const auto& feed) { return gateway_.clients.find(feed.first) == nullptr; });
+    std::erase_if(peers_, [this](Address peer) { return gateway_.directory.clashes_with(peer); });
     custodian_.tick();
     kept_.save_some();
 }
 
 void CheckpointKeeper::close() { kept_.save_all(); }
 
-void CheckpointKeeper::on_hello(Clients::Client& client) {
-    client.lacks_checkpoints = false;
-    for (auto& list : kept_.all()) gateway_.to_clients.send(client.link, wire::Checkpoints{std::move(list)});
+void CheckpointKeeper::on_hello(Instant now, const Clients::Client& client) {
+    std::vector<CheckpointFeed::List> all;
+    for (auto& list : kept_.all()) all.push_back(CheckpointList::of({std::move(list)}));
     // A valve that was never admitted has no checkpoint, yet refuses any serial below those that it has had.
     for (auto& blocks : gateway_.serial_blocks.all()) {
         std::erase_if(blocks, [this](const wire::Checkpoint& block) {
             const FlowSpec* flow = gateway_.directory.find(block.flow);
             return flow == nullptr || flow->direction != Direction::down;
         });
-        if (!blocks.empty()) gateway_.to_clients.send(client.link, wire::Checkpoints{std::move(blocks)});
+        if (!blocks.empty()) all.push_back(CheckpointList::of({std::move(blocks)}));
     }
+    feeds_.try_emplace(client.link, gateway_.to_clients, client.link).first->second.restart(now, all);
     gateway_.to_clients.send(client.link, custodian_.custody());
 }
 
-void CheckpointKeeper::on_heard(Clients::Client& client) {
-    if (client.hello && client.lacks_checkpoints) on_hello(client);
+void CheckpointKeeper::on_heard(Instant now, const Clients::Client& client) {
+    if (const CheckpointFeed* feed = feed_of(client); feed != nullptr && feed->interrupted()) on_hello(now, client);
+}
+
+void CheckpointKeeper::before_pulse(Instant now, const Clients::Client& client) {
+    CheckpointFeed* feed = feed_of(client);
+    if (feed == nullptr) return;
+    feed->offer();
+    feed->drop_old_offers(now);
+}
+
+CheckpointFeed* CheckpointKeeper::feed_of(const Clients::Client& client) {
+    const auto found = feeds_.find(client.link);
+    return client.hello && found != feeds_.end() ? &found->second : nullptr;
+}
+
+void CheckpointKeeper::on_request(Instant now, Clients::Client& client, const wire::CheckpointsWanted& wanted) {
+    if (CheckpointFeed* feed = feed_of(client); feed != nullptr && !feed->serve(wanted)) on_hello(now, client);
 }
 
 void CheckpointKeeper::on_request(Instant now, Clients::Client& client, const wire::Checkpoints& news) {
     for (const wire::Checkpoint& checkpoint : news.checkpoints) {
         if (gateway_.directory.find(checkpoint.flow) != nullptr) kept_.keep(checkpoint);
     }
-    gateway_.clients.share(now, news, client.link);
+    pass_on(now, news, client.link);
 }
 
 void CheckpointKeeper::on_request(Instant now, Clients::Client& client, const wire::CheckpointsKept& kept) {
     client.saving = true;
+    if (CheckpointFeed* feed = feed_of(client)) feed->offer();
     if (gateway_.log.health_as_keeper(now) != wire::DiskHealth::failed) gateway_.to_clients.send(client.link, kept);
 }
 
@@ -61,9 +82,7 @@ void CheckpointKeeper::on_request(Instant /*now*/, Clients::Client& client, cons
 }
 
 void CheckpointKeeper::on_peer_link(Address peer) {
-    for (auto& list : kept_.all()) {
-        if (!list.empty()) gateway_.ring.send(peer, wire::Checkpoints{std::move(list)});
-    }
+    for (auto& list : kept_.all()) gateway_.ring.send(peer, wire::Checkpoints{std::move(list)});
     std::visit([&](const auto& word) { gateway_.ring.send(peer, word); }, custodian_.word());
 }
 
@@ -77,7 +96,7 @@ void CheckpointKeeper::on_boot_counts(Instant now, const wire::BootCounts& news)
 
 void CheckpointKeeper::on_peer(Instant now, Address /*peer*/, wire::Checkpoints& theirs) {
     std::erase_if(theirs.checkpoints, [this](const wire::Checkpoint& each) { return !kept_.keep_if_later(each); });
-    if (!theirs.checkpoints.empty()) gateway_.clients.share(now, theirs);
+    if (!theirs.checkpoints.empty()) pass_on(now, theirs);
 }
 
 void CheckpointKeeper::on_peer(Instant now, Address peer, const Custodian::Word& theirs) {
@@ -93,9 +112,41 @@ bool CheckpointKeeper::whole() const {
     return custody != nullptr && custody->whole;
 }
 
+void CheckpointKeeper::pass_on(Instant now, const wire::Checkpoints& news, std::optional<LinkId> from) {
+    if (feeds_.size() == (from ? feeds_.count(*from) : 0)) return;
+    const CheckpointFeed::List list = CheckpointList::of(news);
+    const bool relays = is_relay_of(list->digest);
+    for_each_listener(now, [&](LinkId link, CheckpointFeed& feed) {
+        if (link != from) relays ? feed.push(list) : feed.add(now, list);
+    });
+}
+
+bool CheckpointKeeper::is_relay_of(wire::CheckpointDigest digest) const {
+    // Gateways that differ on who is linked make no relay or two, which costs only a request or a copy.
+    std::size_t linked = 1;
+    std::size_t rank = 0;
+    for (const Ring::Member& member : gateway_.ring.others()) {
+        linked += member.link ? 1 : 0;
+        rank += member.link && member.address < config_.address ? 1 : 0;
+    }
+    return digest % linked == rank;
+}
+
+void CheckpointKeeper::for_each_listener(Instant now, const std::function<void(LinkId, CheckpointFeed&)>& visit) {
+    for (const Clients::Client& client : gateway_.clients.all()) {
+        CheckpointFeed* feed = feed_of(client);
+        if (feed == nullptr) continue;
+        if (!client.listens(now)) feed->interrupt();
+        if (!feed->interrupted()) visit(client.link, *feed);
+    }
+}
+
 void CheckpointKeeper::tell_custody(Instant now) {
     for (const Ring::Member& member : gateway_.ring.others()) on_peer_link(member.address);
-    gateway_.clients.share(now, custodian_.custody());
+    for_each_listener(now, [&](LinkId link, CheckpointFeed& feed) {
+        feed.offer();
+        gateway_.to_clients.send(link, custodian_.custody());
+    });
 }
 
 }  // namespace punctual

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/gateway/checkpoint_feed.hpp"
 #include "punctual/gateway/clients.hpp"
 #include "punctual/gateway/custodian.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
@@ -28,9 +29,12 @@ public:
     /// The disk is about to be closed.
     void close();
 
-    void on_hello(Clients::Client& client);
+    void on_hello(Instant now, const Clients::Client& client);
     /// Call it before each message of a client is handled.
-    void on_heard(Clients::Client& client);
+    void on_heard(Instant now, const Clients::Client& client);
+    /// A pulse tells a client that it is up to date, so this has to come first.
+    void before_pulse(Instant now, const Clients::Client& client);
+    void on_request(Instant now, Clients::Client& client, const wire::CheckpointsWanted& wanted);
     void on_request(Instant now, Clients::Client& client, const wire::Checkpoints& news);
     void on_request(Instant now, Clients::Client& client, const wire::CheckpointsKept& kept);
     static void on_request(Instant now, Clients::Client& client, const wire::CheckpointsWithheld& word);
@@ -46,12 +50,23 @@ public:
     [[nodiscard]] std::uint32_t flows_used() const { return std::max(kept_.end(), gateway_.serial_blocks.end()); }
 
 private:
+    /// Null unless the client has a place.
+    CheckpointFeed* feed_of(const Clients::Client& client);
+    /// Gives the news to every client but the one that it came from.
+    void pass_on(Instant now, const wire::Checkpoints& news, std::optional<LinkId> from = {});
+    /// Whether it falls to this gateway to send that list unasked, which saves the clients a round trip.
+    [[nodiscard]] bool is_relay_of(wire::CheckpointDigest digest) const;
+    /// Visits the feed of each client that listens. The others are owed all checkpoints when they listen again.
+    void for_each_listener(Instant now, const std::function<void(LinkId, CheckpointFeed&)>& visit);
     void tell_custody(Instant now);
 
     const GatewayConfig& config_;
     Neighbours gateway_;
     FlowNotes kept_;
     Custodian custodian_;
+    std::map<LinkId, CheckpointFeed> feeds_;
+    /// The peers at the last change of the directory, less any with which it has clashed since.
+    std::vector<Address> peers_;
 };
 
 /// The messages that are a CheckpointKeeper's, from clients and from peers.

@@ -23,11 +23,10 @@ public:
         std::shared_ptr<HistorySearch> history;
         Instant heard_at;
         Instant claimed_at = Instant::min();
-        Instant close_at;                ///< Never, while it has a place.
-        std::string refusal;             ///< Why it is turned away.
-        bool lacks_checkpoints = false;  ///< Some came while it did not listen.
-        bool saving = false;             ///< By its last word, it sends this gateway each of its checkpoints.
-        bool behind = false;             ///< It has yet to get what came while its link was down.
+        Instant close_at;     ///< Never, while it has a place.
+        std::string refusal;  ///< Why it is turned away.
+        bool saving = false;  ///< By its last word, it sends this gateway each of its checkpoints.
+        bool behind = false;  ///< It has yet to get what came while its link was down.
 
         /// A client that has stopped is sent nothing but pulses: all else would be stale when it went on.
         [[nodiscard]] bool listens(Instant now) const { return hello && now - heard_at <= 1s && clock.fresh(now); }
@@ -70,16 +69,6 @@ public:
         wire::Claims dated = claims;
         for (const Client& client : clients_) {
             if (client.link != from && client.listens(now)) send_dated(now, client, dated, claims.sent_after);
-        }
-    }
-
-    /// The same for news of checkpoints, which the others are owed when they listen again.
-    template <class Message>
-    void share(Instant now, const Message& message, std::optional<LinkId> from = {}) {
-        for (Client& client : clients_) {
-            if (client.link == from || !client.hello) continue;
-            client.lacks_checkpoints = client.lacks_checkpoints || !client.listens(now);
-            if (!client.lacks_checkpoints) outlet_.send(client.link, message);
         }
     }
 

@@ -17,6 +17,14 @@ std::vector<wire::Checkpoint> checkpoints_in(ByteView note) {
     return {old.begin(), old.end()};
 }
 
+std::vector<wire::Checkpoint> listed(const auto& group) {
+    std::vector<wire::Checkpoint> list;
+    for (const std::optional<wire::Checkpoint>& checkpoint : group) {
+        if (checkpoint) list.push_back(*checkpoint);
+    }
+    return list;
+}
+
 }  // namespace
 
 FlowNotes::FlowNotes(std::string prefix, const Notes& notes, BatchLog& log) : prefix_(std::move(prefix)), log_(log) {
@@ -49,27 +57,15 @@ void FlowNotes::save_some() {
         const std::size_t group =
             changed_groups_.extract(next != changed_groups_.end() ? next : changed_groups_.begin()).value();
         next_group_ = group + 1;
-        wire::Checkpoints note;
-        for (const std::optional<wire::Checkpoint>& checkpoint : kept_.at(group)) {
-            if (checkpoint) note.checkpoints.push_back(*checkpoint);
-        }
-        log_.set_note(prefix_ + std::to_string(group), to_note(note));
+        log_.set_note(prefix_ + std::to_string(group), to_note(wire::Checkpoints{listed(kept_.at(group))}));
     }
 }
 
 std::vector<std::vector<wire::Checkpoint>> FlowNotes::all() const {
-    std::vector<std::vector<wire::Checkpoint>> lists(1);
-    std::size_t bytes = 0;
-    for (const auto& [group, checkpoints] : kept_) {
-        for (const std::optional<wire::Checkpoint>& checkpoint : checkpoints) {
-            if (!checkpoint) continue;
-            if (bytes > max_wire_message_bytes - 2 * wire::max_checkpoint_bytes) {
-                lists.emplace_back();
-                bytes = 0;
-            }
-            bytes += 32 + checkpoint->state.size();
-            lists.back().push_back(*checkpoint);
-        }
+    static_assert(flows_per_note * (wire::max_checkpoint_bytes + 32) < max_wire_message_bytes);
+    std::vector<std::vector<wire::Checkpoint>> lists;
+    for (const auto& [number, group] : kept_) {
+        if (auto list = listed(group); !list.empty()) lists.push_back(std::move(list));
     }
     return lists;
 }

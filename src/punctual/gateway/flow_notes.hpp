@@ -26,7 +26,7 @@ public:
         while (!changed_groups_.empty()) save_some();
     }
 
-    /// In lists that each fit a message. There is at least one.
+    /// A list for each group of flows that has any. Gateways that keep the same checkpoints give the same lists.
     [[nodiscard]] std::vector<std::vector<wire::Checkpoint>> all() const;
     /// One more than the highest flow number that is kept.
     [[nodiscard]] std::uint32_t end() const { return end_; }

@@ -14,8 +14,8 @@
 // But for those in clock beats, every instant is on the receiver's clock: the sender converts it with `PeerClock`.
 namespace punctual::wire {
 
-/// A controller's first message on a link. The gateway answers with its directory, then with all the
-/// checkpoints that it keeps (one message, even if there are none) and its `Custody`, and starts to send evidence.
+/// A controller's first message on a link. The gateway answers with its directory, then with an offer of all
+/// the checkpoints that it keeps and its `Custody`, and starts to send evidence.
 struct Hello {
     std::uint64_t controller = 0;  ///< Random, and new at each start.
     std::string name;
@@ -160,11 +160,27 @@ struct Checkpoint {
 };
 inline constexpr std::size_t max_checkpoint_bytes = 12288;
 
-/// A gateway passes these to its other controllers, and keeps on disk each flow's with the highest serial and
+/// A gateway offers these to its other clients, and keeps on disk each flow's with the highest serial and
 /// revision (of equals, the last to come).
 struct Checkpoints {
     std::vector<Checkpoint> checkpoints;
     static auto fields(auto& self) { return std::tie(self.checkpoints); }
+};
+
+/// Names a list of `Checkpoints` by its contents.
+using CheckpointDigest = std::uint64_t;
+
+/// Lists that the gateway has for this client. Its later messages assume that the client has them.
+struct CheckpointsOffered {
+    std::vector<CheckpointDigest> digests;
+    bool all = false;  ///< These are all that it keeps, and its earlier offers are void.
+    static auto fields(auto& self) { return std::tie(self.digests, self.all); }
+};
+
+/// Answered by those lists, or by an offer of all if one is no longer at hand.
+struct CheckpointsWanted {
+    std::vector<CheckpointDigest> digests;
+    static auto fields(auto& self) { return std::tie(self.digests); }
 };
 
 /// Follows a controller's `Checkpoints`. The gateway sends it back, unless its disk has failed or hangs.
@@ -281,9 +297,9 @@ struct DirectoryUpdate {
 };
 
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,
-                               Grants, Statuses, CheckpointsKept, CheckpointsWithheld>;
+                               Grants, Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted>;
 using ToController = std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate,
-                                  StillSearching, Statuses, CheckpointsKept, Custody>;
+                                  StillSearching, Statuses, CheckpointsKept, Custody, CheckpointsOffered>;
 
 }  // namespace punctual::wire
 

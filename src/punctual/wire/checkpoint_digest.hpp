@@ -1,0 +1,10 @@
+#pragma once
+
+#include "punctual/wire/control.hpp"
+
+namespace punctual::wire {
+
+/// The first eight bytes of the SHA-256 of its encoding, lowest first.
+CheckpointDigest digest_of(const Checkpoints& list);
+
+}  // namespace punctual::wire
