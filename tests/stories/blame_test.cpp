@@ -96,6 +96,18 @@ TEST_F(Blame, ADeviceThatStaysSilentWhenItsGatewayIsBackIsBlamedItself) {
     EXPECT_THAT(reasons(marks.of[remote[0]]), Each(HasSubstr("gateway " + name_of(2))));
 }
 
+TEST_F(Blame, AGatewayIsTheCauseOnlyWhileItIsOutAndASuspectAfterwards) {
+    begin({{60s, 5s, event::PowerOff{{2}}}, {61s, {}, event::Obstruct{{device_of(remote[2])}, 120}}});
+    const auto state_of_gateway = [&] { return simulation->controller().controller().gateways().at(2).state; };
+    simulation->run_until(TrueTime{64s});
+    for (const FlowId flow : remote) ASSERT_EQ(marks.of.at(flow).back().cause, Cause::gateway_lost);
+    while (state_of_gateway() != GatewayState::working) simulation->run_for(10ms);
+    EXPECT_THAT(marks.of[remote[2]].back().reason, HasSubstr("possibly because gateway " + name_of(2) + " was out"));
+    for (int look = 0; look < 100; ++look, simulation->run_for(100ms)) {
+        for (const FlowId flow : remote) ASSERT_NE(marks.of[flow].back().cause, Cause::gateway_lost) << look;
+    }
+}
+
 TEST_F(Blame, ADeviceThatDiesAfterItWasHeardAgainIsBlamedItself) {
     begin({{60s, 1s, event::PowerOff{{2}}}, {68s, {}, event::PowerOff{{device_of(remote[0])}}}});
     simulation->run_for(18s);

@@ -310,8 +310,8 @@ void Controller::Logic::watch_gateways() {
         around.note(control::history_row(change, around.time_of_day(change.since)));
         around.notices.emplace_back(std::move(change));
     }
-    around.outages.beat(around.now, around.gateway_states);
-    if (around.now < next_culprit_review_) return;
+    const bool returned = around.outages.beat(around.now, around.gateway_states);
+    if (!returned && around.now < next_culprit_review_) return;
     next_culprit_review_ = around.now + 1s;
     flows.review_culprits();
 }
