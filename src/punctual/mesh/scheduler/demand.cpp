@@ -1,0 +1,172 @@
+#include "punctual/mesh/scheduler/demand.hpp"
+
+#include <cmath>
+#include <map>
+
+#include "punctual/mesh/frame/message_list.hpp"
+#include "punctual/mesh/frame/receipts.hpp"
+
+namespace punctual::mesh::scheduler {
+namespace {
+
+constexpr std::uint8_t lowest_reserved_priority = 1;
+constexpr double tries_in_deadline = 3;
+/// A device that has sent nothing for this long sends a proof of life.
+constexpr Duration heartbeat_period = 1350ms;
+/// What a message costs, on average, by differing in form from the one before it.
+constexpr int form_change_bits = 6;
+
+/// The share of the gateways' receiving time to plan for. Beyond it, reserves for flows that may never burst crowd out
+/// the rest. A full gateway's children pack their frames, so it gets further.
+constexpr double planned_share = 0.42;
+constexpr double planned_share_when_full = 0.78;
+/// With more receiving radios, the first ring of relays fills before the gateway does.
+constexpr std::size_t most_radios_when_full = 2;
+/// A gateway with two radios gives one to commands if they take this share of a radio's time in calm.
+constexpr double command_radio_share = 0.35;
+/// A full gateway's radio that also sends commands keeps this share of the cycle for them.
+constexpr double command_gap_share = 0.15;
+
+Message message_of(Kind kind, std::size_t payload_bytes) {
+    Message message{.kind = kind};
+    message.payload.resize(std::clamp<std::size_t>(payload_bytes, 1, max_payload_bytes));
+    return message;
+}
+
+double usual_bits(Kind kind, std::size_t payload_bytes, bool brief = false) {
+    Message message = message_of(kind, payload_bytes);
+    message.brief = brief;
+    return static_cast<double>(encoded_bits(message, &message) + form_change_bits);
+}
+
+int largest_bits(Kind kind, std::size_t payload_bytes) {
+    Message message = message_of(kind, payload_bytes);
+    message.life = Life::to_256_ms;
+    message.flow = FlowId{0xFFFF};
+    message.whole_serial = message.goes_down();
+    if (!message.goes_down()) message.weak_hop = Address{};
+    return static_cast<int>(encoded_bits(message)) + 2;  // The list's own flags.
+}
+
+/// Of a bundle: each receipt has its command's payload and an age.
+std::size_t receipt_bytes(const FlowSpec& flow, std::size_t receipts) { return receipts * (flow.payload_bytes + 1U); }
+
+Load load_of(const FlowSpec& flow, double headroom, const SlotSizes& sizes) {
+    const double calm = 1 / sizes.in_cycles(flow.period);
+    const double fastest = 1 / sizes.in_cycles(flow.min_period);
+    if (flow.direction == Direction::down) {
+        const auto bundled = std::clamp<std::size_t>(
+            std::min<std::size_t>(longest_receipt_hold / flow.min_period, max_payload_bytes / receipt_bytes(flow, 1)),
+            1, most_bundled);
+        const double bundles = fastest / static_cast<double>(bundled);
+        return {.messages = bundles, .bits = bundles * usual_bits(Kind::receipt, receipt_bytes(flow, bundled))};
+    }
+    const bool brief = flow.deadline / flow.min_period < static_cast<std::int64_t>(most_overtakers);
+    const double bits = usual_bits(Kind::reading, flow.payload_bytes, brief);
+    const double chance = flow.priority <= lowest_reserved_priority ? 1 : headroom;
+    const double burst = std::max(fastest - calm, 0.0);
+    const double messages = calm + chance * burst;
+    return {.messages = messages,
+            .bits = messages * bits,
+            .bits_variance = chance * (1 - chance) * std::pow(burst * bits, 2),
+            .haste = turns_for(flow.deadline, sizes) - 1.0};
+}
+
+Needs upward_needs(const FlowSpec& flow) {
+    if (flow.direction == Direction::up) return {flow.deadline, largest_bits(Kind::reading, flow.payload_bytes)};
+    return {longest_receipt_hold, largest_bits(Kind::receipt, receipt_bytes(flow, most_bundled))};
+}
+
+/// The flows whose devices the model has.
+using PlacedFlows = std::vector<std::pair<RadioIndex, const FlowSpec*>>;
+
+std::vector<Load> loads_at(double headroom, const PlacedFlows& flows, const LinkModel& model, const SlotSizes& sizes) {
+    const double heartbeats = 1 / sizes.in_cycles(heartbeat_period);
+    const Load idle{.messages = heartbeats, .bits = heartbeats * usual_bits(Kind::proof, 1)};
+    std::vector<Load> loads(model.size());
+    for (const auto& [device, flow] : flows) loads[device] = loads[device] + load_of(*flow, headroom, sizes);
+    for (const RadioIndex radio : model.all()) {
+        if (!model[radio].gateway && loads[radio].messages < heartbeats) loads[radio] = loads[radio] + idle;
+    }
+    return loads;
+}
+
+/// How many radios it takes to receive these loads in full frames.
+double radios_for(const std::vector<Load>& loads, const SlotSizes& sizes) {
+    Load total;
+    for (const Load& load : loads) total = total + load;
+    return total.bits * total.last_hop_share() / SlotSizes::most_bits * sizes.slot(SlotSizes::most_bits) / cycle_ticks;
+}
+
+std::vector<ValveDemand> valves_of(const PlacedFlows& flows, const SlotSizes& sizes) {
+    std::map<RadioIndex, ValveDemand> by_device;
+    for (const auto& [device, flow] : flows) {
+        if (flow->direction != Direction::down) continue;
+        ValveDemand& valve = by_device[device];
+        const double commands = 1 / sizes.in_cycles(flow->min_period);
+        valve.device = device;
+        valve.flows.push_back(flow->id);
+        valve.commands += commands;
+        valve.bits += commands * usual_bits(Kind::command, flow->payload_bytes);
+        valve.needs.include({flow->deadline, largest_bits(Kind::command, flow->payload_bytes)});
+    }
+    std::vector<ValveDemand> valves;
+    valves.reserve(by_device.size());
+    for (auto& [device, valve] : by_device) valves.push_back(std::move(valve));
+    return valves;
+}
+
+/// Both loads are one gateway's, in radios: readings with all their headroom, and commands in calm.
+GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, double commands) {
+    const std::size_t spared = radios >= 6 ? 2 : radios >= 3 || (radios == 2 && commands > command_radio_share) ? 1 : 0;
+    const std::size_t appointed = radios - spared;
+    // Such a load leaves too little time for windows, in which frames are short and collide.
+    const bool full = appointed <= most_radios_when_full && readings > 0.3 * static_cast<double>(appointed);
+    return {node, appointed, full, spared == 0 ? 1 - command_gap_share : 1};
+}
+
+}  // namespace
+
+double Load::last_hop_share() const {
+    return bits > 0 ? std::clamp(1 - messages * tag_bytes * byte_bits / bits, 0.5, 1.0) : 1;
+}
+
+int turns_for(Duration deadline, const SlotSizes& sizes) {
+    constexpr double most_turns = 8;
+    return static_cast<int>(std::clamp(std::ceil(tries_in_deadline / sizes.in_cycles(deadline)), 1.0, most_turns));
+}
+
+Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const SlotSizes& sizes) {
+    Demand demand{.needs = std::vector<Needs>(model.size())};
+    PlacedFlows flows;
+    double calm_commands = 0;
+    for (const FlowSpec& flow : task.flows) {
+        const auto device = model.find(flow.device);
+        if (!device || model[*device].gateway) continue;
+        flows.emplace_back(*device, &flow);
+        demand.needs[*device].include(upward_needs(flow));
+        if (flow.direction == Direction::down)
+            calm_commands +=
+                sizes.slot(usual_bits(Kind::command, flow.payload_bytes)) / sizes.in_cycles(flow.period) / cycle_ticks;
+    }
+    demand.valves = valves_of(flows, sizes);
+
+    const double least = radios_for(loads_at(0, flows, model, sizes), sizes);
+    const double most = radios_for(loads_at(1, flows, model, sizes), sizes);
+    const auto gateways = static_cast<double>(task.gateways.size());
+    double capacity = 0;
+    for (const RadioIndex node : model.all()) {
+        if (!model[node].gateway || model[node].node != node) continue;
+        const GatewayRoles roles = roles_of(node, model[node].node_radios, most / gateways, calm_commands / gateways);
+        capacity += static_cast<double>(roles.appointed_radios) * roles.appointed_share *
+                    (roles.full ? planned_share_when_full : planned_share);
+        demand.gateways.push_back(roles);
+    }
+    // Some headroom is always planned, so that a flow that may burst weighs more than one that can't.
+    constexpr double least_headroom = 0.01;
+    const double headroom = most > least ? std::clamp((capacity - least) / (most - least), least_headroom, 1.0) : 1;
+    demand.loads = loads_at(headroom, flows, model, sizes);
+    return demand;
+}
+
+}  // namespace punctual::mesh::scheduler

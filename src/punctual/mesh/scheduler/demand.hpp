@@ -1,0 +1,75 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "punctual/mesh/scheduler/link_model.hpp"
+#include "punctual/mesh/scheduler/slot_sizes.hpp"
+
+// The traffic that a plan is made for, and what each gateway's radios do about it. Rates are for one cycle.
+namespace punctual::mesh::scheduler {
+
+/// Upward traffic. Loads add along a way, since sensors are taken to burst independently.
+struct Load {
+    double messages = 0;
+    double bits = 0;
+    double bits_variance = 0;
+    /// Weighs the flows that can't afford a few cycles, and so need few hops.
+    double haste = 0;
+
+    Load operator+(const Load& other) const {
+        return {messages + other.messages, bits + other.bits, bits_variance + other.bits_variance, haste + other.haste};
+    }
+    Load operator-(const Load& other) const {
+        return {messages - other.messages, bits - other.bits, std::max(bits_variance - other.bits_variance, 0.0),
+                haste - other.haste};
+    }
+    /// What is left of `bits` on the hop to a gateway, where tags are merged.
+    [[nodiscard]] double last_hop_share() const;
+};
+
+/// What the most demanding messages on a link ask of it.
+struct Needs {
+    Duration deadline = longest_life;
+    int largest_bits = 0;  ///< Alone in a frame.
+
+    void include(const Needs& other) {
+        deadline = std::min(deadline, other.deadline);
+        largest_bits = std::max(largest_bits, other.largest_bits);
+    }
+};
+
+/// The commands of one device, which all take one route.
+struct ValveDemand {
+    RadioIndex device = 0;
+    std::vector<FlowId> flows;
+    double commands = 0;  ///< At their fastest.
+    double bits = 0;
+    Needs needs;
+};
+
+/// How a gateway uses its radios. The first ones take appointments, and any others are left to windows and commands.
+struct GatewayRoles {
+    RadioIndex node = 0;
+    std::size_t appointed_radios = 1;
+    /// Its radios' time is the bottleneck. It then gives all of it to a few children, whose frames are full.
+    bool full = false;
+    /// The share of those radios' time that appointments may take.
+    double appointed_share = 1;
+};
+
+struct Demand {
+    std::vector<Load> loads;   ///< Each radio's own.
+    std::vector<Needs> needs;  ///< Likewise.
+    std::vector<ValveDemand> valves;
+    std::vector<GatewayRoles> gateways;
+};
+
+/// Nobody knows an alarm's size. Priorities 0 and 1 count at their `min_period`, and the others get the largest common
+/// share of their headroom that the gateways can take.
+Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const SlotSizes& sizes);
+
+/// How many chances to send a link needs in each cycle, for three tries to fit a deadline.
+int turns_for(Duration deadline, const SlotSizes& sizes);
+
+}  // namespace punctual::mesh::scheduler

@@ -1,0 +1,378 @@
+#include "punctual/mesh/scheduler/tree.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <queue>
+#include <utility>
+
+namespace punctual::mesh::scheduler {
+namespace {
+
+// Costs are in units of one radio's whole time. The weights were fitted on Marrowind, `works`, `hall` and `skid`: see
+// journal/mesh-scheduler.md.
+
+constexpr int passes = 40;
+constexpr int passes_per_routing = 8;
+constexpr double first_temperature = 0.018;
+
+/// An appointment is sized for the mean load, this many deviations, and the repeats.
+constexpr double reserved_deviations = 1.2;
+constexpr double repeats = 1.11;
+/// From this many messages a cycle, a link's own frames would queue for its windows.
+constexpr double most_window_messages = 0.9;
+/// For each message: a hop, and the failures of its link. A full gateway has no time to make up for a failed frame.
+constexpr double hop_cost = 0.03;
+constexpr double appointment_failure_cost = 2.1;
+constexpr double full_gateway_failure_cost = 36;
+constexpr double window_failure_cost = 3;
+/// For each hop of a flow, and each turn beyond the first that its deadline asks for.
+constexpr double haste_cost = 0.05;
+/// Windows are shared and their frames unplanned, so they need this many times the time that they use.
+constexpr double window_slack = 1.8;
+constexpr double gateway_window_slack = 7.7;
+/// The price of a busy relay rises with the fourth power of its load. A sixth of it lost 0.02 more at a relay's death.
+constexpr double busy_relay_cost = 18;
+constexpr double full_gateway_cost = 2.5;
+/// A relay that passes commands on needs this much of its time free for their windows, and more for each command.
+constexpr double command_relay_share = 0.35;
+constexpr double share_per_command = 0.24;
+
+constexpr double unreachable = std::numeric_limits<double>::infinity();
+
+constexpr double square(double value) { return value * value; }
+
+class TreeSearch {
+public:
+    TreeSearch(Draft& draft, CommandRouter& router);
+    void run();
+
+private:
+    struct Uplink {
+        RadioIndex to = 0;
+        LinkQuality quality;
+    };
+    /// What a link takes when it carries some load.
+    struct Price {
+        double sending = 0;    ///< Of the child's time.
+        double receiving = 0;  ///< Of the parent's.
+        double cost = 0;
+        double appointed_bits = 0;  ///< 0 if it is cheaper in windows.
+    };
+    struct Vertex {
+        std::vector<Uplink> uplinks;
+        const Uplink* up = nullptr;
+        bool gateway = false;
+        const GatewayRoles* full = nullptr;  ///< If it is a radio of a full gateway.
+        Load load;
+        Price price;
+        double busy = 0;
+        double kept_for_commands = 0;
+        std::size_t children = 0;
+    };
+
+    [[nodiscard]] Price price(const Uplink& link, const Load& load) const;
+    [[nodiscard]] double strain(RadioIndex radio, double more_busy) const;
+    [[nodiscard]] bool has_room(RadioIndex parent) const;
+    double cost_of_joining(RadioIndex device, const Uplink& link);
+    const Uplink* best_uplink(RadioIndex device, const Uplink* present, double temperature);
+
+    void reprice(RadioIndex device, const Price& price);
+    void attach(RadioIndex device, const Uplink& link);
+    void detach(RadioIndex device);
+
+    void attach_by_shortest_paths();
+    bool attach_by_making_room(RadioIndex device);
+    void attach_the_rest();
+    void keep_time_for_commands();
+    void fit_full_gateways();
+    void commit();
+
+    Draft& draft_;
+    CommandRouter& router_;
+    std::vector<Vertex> vertices_;
+    double slot_share_;  ///< Of the cycle, for a slot with an empty frame.
+    double bit_share_;
+    double air_price_;
+    std::size_t most_children_;
+    /// Where full gateways can't take the planned load, the share of it that their children are sized for.
+    double taken_share_ = 1;
+};
+
+TreeSearch::TreeSearch(Draft& draft, CommandRouter& router)
+    : draft_(draft),
+      router_(router),
+      vertices_(draft.model.size()),
+      slot_share_(static_cast<double>(draft.sizes.slot(0)) / cycle_ticks),
+      bit_share_((static_cast<double>(draft.sizes.slot(SlotSizes::most_bits)) / cycle_ticks - slot_share_) /
+                 SlotSizes::most_bits),
+      air_price_(draft.air_price()),
+      // A large table keeps a third of its places for other ways up, and for commands.
+      most_children_(std::max(draft.hardware.neighbours * 2 / 3, std::min<std::size_t>(draft.hardware.neighbours, 8)) -
+                     1) {
+    for (const RadioIndex radio : draft.model.all()) {
+        Vertex& vertex = vertices_[radio];
+        vertex.load = draft.demand.loads[radio];
+        vertex.gateway = draft.is_gateway(radio);
+        if (draft.is_full_gateway(radio)) vertex.full = &draft.roles(radio);
+        if (vertex.gateway) continue;
+        for (const auto neighbour : draft.model[radio].neighbours) {
+            const auto quality = draft.model.quality(radio, neighbour.radio);
+            if (quality && draft.takes_appointments(neighbour.radio))
+                vertex.uplinks.push_back({neighbour.radio, *quality});
+        }
+    }
+}
+
+TreeSearch::Price TreeSearch::price(const Uplink& link, const Load& load) const {
+    const Vertex& parent = vertices_[link.to];
+    const LinkQuality& quality = link.quality;
+    const double hop = load.messages * hop_cost + load.haste * haste_cost;
+
+    double bits = (load.bits + reserved_deviations * std::sqrt(load.bits_variance)) * repeats / quality.delivery;
+    if (parent.gateway) bits *= load.last_hop_share() * (parent.full != nullptr ? taken_share_ : 1);
+    constexpr double one_message_bits = 100;
+    const double share =
+        std::max(bits / SlotSizes::most_bits, 1.0) * slot_share_ + std::max(bits, one_message_bits) * bit_share_;
+    const double failure_cost = parent.full != nullptr ? full_gateway_failure_cost : appointment_failure_cost;
+    Price appointed{
+        share, share,
+        share * (1 + air_price_ * quality.footprint) + hop + load.messages * quality.appointment_failure * failure_cost,
+        std::max(bits, 1.0)};
+    if (parent.full != nullptr) {
+        // Charging for most of a full frame makes a few children gather the load.
+        appointed.receiving += 0.8 * std::max(SlotSizes::most_bits - bits, 0.0) * bit_share_;
+        return appointed;
+    }
+    if (load.messages >= most_window_messages) return appointed;
+
+    const double failure = quality.window_failure;
+    const double sending = (load.messages * slot_share_ + load.bits * bit_share_) * (1 + failure);
+    const double receiving = sending * (parent.gateway ? gateway_window_slack : window_slack) + slot_share_ / 4;
+    const double cost = receiving + sending * window_slack * air_price_ * quality.footprint + hop +
+                        load.messages * failure * (0.3 + 2 * failure) * window_failure_cost;
+    return appointed.cost < cost ? appointed : Price{sending, receiving, cost};
+}
+
+/// What it costs to make a radio busier.
+double TreeSearch::strain(RadioIndex radio, double more_busy) const {
+    const Vertex& vertex = vertices_[radio];
+    const auto cost = [&](double busy) {
+        if (vertex.full != nullptr) return full_gateway_cost * square(square(busy / vertex.full->appointed_share));
+        busy += vertex.kept_for_commands;
+        // From 70% on, a relay's appointments stop fitting between each other.
+        return busy_relay_cost * (square(square(busy)) + 6 * square(std::max(busy - 0.7, 0.0)));
+    };
+    return cost(vertex.busy + more_busy) - cost(vertex.busy);
+}
+
+bool TreeSearch::has_room(RadioIndex parent) const {
+    return vertices_[parent].gateway || vertices_[parent].children < most_children_;
+}
+
+/// Of a detached device, with its subtree.
+double TreeSearch::cost_of_joining(RadioIndex device, const Uplink& link) {
+    const Load& load = vertices_[device].load;
+    const Price first = price(link, load);
+    double cost = first.cost + strain(device, first.sending);
+    double more_receiving = first.receiving;
+    RadioIndex relay = link.to;
+    std::size_t hops = 1;
+    for (; vertices_[relay].up != nullptr; relay = vertices_[relay].up->to, ++hops) {
+        const Vertex& vertex = vertices_[relay];
+        const Price next = price(*vertex.up, vertex.load + load);
+        cost += next.cost - vertex.price.cost + strain(relay, more_receiving + next.sending - vertex.price.sending);
+        more_receiving = next.receiving - vertex.price.receiving;
+    }
+    draft_.work.add(hops, 60ns);
+    return vertices_[relay].gateway ? cost + strain(relay, more_receiving) : unreachable;
+}
+
+const TreeSearch::Uplink* TreeSearch::best_uplink(RadioIndex device, const Uplink* present, double temperature) {
+    const double noise = temperature * std::min(vertices_[device].load.messages, 2.0);
+    const Uplink* best = nullptr;
+    double least = unreachable;
+    for (const Uplink& link : vertices_[device].uplinks) {
+        // No saving in time makes up for a link that mostly fails.
+        const bool worse_and_poor = present != nullptr && link.quality.appointment_failure >
+                                                              std::max(present->quality.appointment_failure, 1.0F);
+        if (worse_and_poor || !has_room(link.to)) continue;
+        double cost = cost_of_joining(device, link);
+        if (noise > 0) cost += noise * std::log(-std::log(draft_.random.uniform()));
+        if (cost < least) std::tie(least, best) = std::pair(cost, &link);
+    }
+    return best;
+}
+
+void TreeSearch::reprice(RadioIndex device, const Price& price) {
+    Vertex& vertex = vertices_[device];
+    vertex.busy += price.sending - vertex.price.sending;
+    vertices_[vertex.up->to].busy += price.receiving - vertex.price.receiving;
+    vertex.price = price;
+}
+
+void TreeSearch::attach(RadioIndex device, const Uplink& link) {
+    vertices_[device].up = &link;
+    ++vertices_[link.to].children;
+    const Load load = vertices_[device].load;
+    for (RadioIndex relay = device; vertices_[relay].up != nullptr; relay = vertices_[relay].up->to) {
+        const Vertex& vertex = vertices_[relay];
+        reprice(relay, price(*vertex.up, vertex.load));
+        vertices_[vertex.up->to].load = vertices_[vertex.up->to].load + load;
+    }
+}
+
+void TreeSearch::detach(RadioIndex device) {
+    const Load load = vertices_[device].load;
+    for (RadioIndex relay = device; vertices_[relay].up != nullptr; relay = vertices_[relay].up->to) {
+        const Vertex& vertex = vertices_[relay];
+        reprice(relay, relay == device ? Price{} : price(*vertex.up, vertex.load));
+        vertices_[vertex.up->to].load = vertices_[vertex.up->to].load - load;
+    }
+    --vertices_[vertices_[device].up->to].children;
+    vertices_[device].up = nullptr;
+}
+
+/// Dijkstra's algorithm, which passes over a parent whose table is full.
+void TreeSearch::attach_by_shortest_paths() {
+    std::vector<std::vector<std::pair<RadioIndex, std::size_t>>> uplinks_to(vertices_.size());
+    for (const RadioIndex device : draft_.model.all()) {
+        for (std::size_t place = 0; place < vertices_[device].uplinks.size(); ++place)
+            uplinks_to[vertices_[device].uplinks[place].to].emplace_back(device, place);
+    }
+    using Offer = std::tuple<double, RadioIndex, std::size_t>;
+    std::priority_queue<Offer, std::vector<Offer>, std::greater<>> offers;
+    const auto make_offers = [&](RadioIndex parent, double distance) {
+        for (const auto& [device, place] : uplinks_to[parent]) {
+            const double length = hop_length(vertices_[device].uplinks[place].quality);
+            if (vertices_[device].up == nullptr)
+                offers.emplace(distance + length + 0.01 * draft_.random.uniform(), device, place);
+        }
+    };
+    for (const RadioIndex radio : draft_.model.all()) {
+        if (vertices_[radio].gateway) make_offers(radio, 0);
+    }
+    while (!offers.empty()) {
+        const auto [distance, device, place] = offers.top();
+        offers.pop();
+        const Uplink& link = vertices_[device].uplinks[place];
+        if (vertices_[device].up != nullptr || !has_room(link.to)) continue;
+        attach(device, link);
+        make_offers(device, distance);
+    }
+}
+
+/// Takes the place of a child that can go elsewhere, if only below the device itself.
+bool TreeSearch::attach_by_making_room(RadioIndex device) {
+    for (const Uplink& link : vertices_[device].uplinks) {
+        for (const Uplink& back : vertices_[link.to].uplinks) {
+            const RadioIndex child = back.to;
+            const Uplink* const former = vertices_[child].up;
+            if (former == nullptr || former->to != link.to) continue;
+            detach(child);
+            attach(device, link);
+            const Uplink* const other = best_uplink(child, nullptr, 0);
+            if (other == nullptr) detach(device);
+            attach(child, other != nullptr ? *other : *former);
+            if (other != nullptr) return true;
+        }
+    }
+    return false;
+}
+
+/// For the devices whose every possible parent had a full table.
+void TreeSearch::attach_the_rest() {
+    for (bool progress = true; progress;) {
+        progress = false;
+        for (const RadioIndex device : draft_.model.all()) {
+            if (vertices_[device].gateway || vertices_[device].up != nullptr) continue;
+            const Uplink* const link = best_uplink(device, nullptr, 0);
+            if (link != nullptr) attach(device, *link);
+            progress |= link != nullptr || attach_by_making_room(device);
+        }
+    }
+}
+
+void TreeSearch::keep_time_for_commands() {
+    std::vector<double> busy(vertices_.size());
+    std::ranges::transform(vertices_, busy.begin(), [](const Vertex& vertex) { return std::min(vertex.busy, 1.0); });
+    router_.sketch(busy);
+    for (const RadioIndex radio : draft_.model.all()) {
+        const double commands = vertices_[radio].gateway ? 0 : draft_.radios[radio].commands;
+        vertices_[radio].kept_for_commands =
+            commands > 0 ? std::min(command_relay_share + commands * share_per_command, 2 * command_relay_share) : 0;
+    }
+}
+
+void TreeSearch::fit_full_gateways() {
+    double room = 0;
+    double busy = 0;
+    for (const Vertex& vertex : vertices_) {
+        if (vertex.full == nullptr) continue;
+        room += vertex.full->appointed_share;
+        busy += vertex.busy;
+    }
+    if (busy < slot_share_) return;
+    // A little over what fits, so that every frame is full. The root damps the step.
+    taken_share_ = std::clamp(taken_share_ * std::sqrt(1.05 * room / busy), 0.2, 1.0);
+    for (const RadioIndex device : draft_.model.all()) {
+        if (const Vertex& vertex = vertices_[device]; vertex.up != nullptr)
+            reprice(device, price(*vertex.up, vertex.load));
+    }
+}
+
+void TreeSearch::commit() {
+    std::vector<std::vector<RadioIndex>> children(vertices_.size());
+    std::vector<RadioIndex> order;
+    for (const RadioIndex radio : draft_.model.all()) {
+        if (vertices_[radio].gateway) order.push_back(radio);
+        if (vertices_[radio].up != nullptr) children[vertices_[radio].up->to].push_back(radio);
+    }
+    for (std::size_t next = 0; next < order.size(); ++next) {
+        const RadioIndex parent = order[next];
+        if (draft_.radios[parent].depth == most_route_hops) continue;
+        for (const RadioIndex child : children[parent]) {
+            const Price& price = vertices_[child].price;
+            draft_.adopt(child, parent);
+            draft_.radios[child].appointed_bits = price.appointed_bits;
+            if (price.appointed_bits == 0) draft_.radios[parent].window_share += price.sending;
+            order.push_back(child);
+        }
+    }
+}
+
+void TreeSearch::run() {
+    attach_by_shortest_paths();
+    attach_the_rest();
+    if (const std::size_t most = draft_.hardware.neighbours - 1; most_children_ < most) {
+        const std::size_t usual = std::exchange(most_children_, most);
+        attach_the_rest();
+        most_children_ = usual;
+    }
+    std::vector<RadioIndex> devices;
+    for (const RadioIndex radio : draft_.model.all()) {
+        if (vertices_[radio].up != nullptr) devices.push_back(radio);
+    }
+    for (int pass = 0; pass < passes; ++pass) {
+        if (pass > 0 && pass % passes_per_routing == 0) keep_time_for_commands();
+        // The last fifth of the passes only go downhill.
+        const double temperature = first_temperature * std::max(1 - pass / (0.8 * passes), 0.0);
+        for (std::size_t left = devices.size(); left > 0; --left) {
+            std::swap(devices[left - 1], devices[draft_.random.below(static_cast<std::uint32_t>(left))]);
+            const RadioIndex device = devices[left - 1];
+            const Uplink* const present = vertices_[device].up;
+            detach(device);
+            const Uplink* const best = best_uplink(device, present, temperature);
+            attach(device, best != nullptr ? *best : *present);
+        }
+        fit_full_gateways();
+    }
+    attach_the_rest();
+    commit();
+}
+
+}  // namespace
+
+void grow_tree(Draft& draft, CommandRouter& router) { TreeSearch(draft, router).run(); }
+
+}  // namespace punctual::mesh::scheduler

@@ -1,0 +1,208 @@
+#include "punctual/mesh/scheduler/ways_up.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace punctual::mesh::scheduler {
+namespace {
+
+constexpr std::size_t alternates = 2;
+/// A relay's subtree needs several, since no one neighbour has the time for it. With the detours, they took a run in
+/// which relays die from 0.91 to 0.99.
+constexpr std::size_t relay_rescues = 4;
+constexpr std::size_t leaf_rescues = 1;
+constexpr int relay_rescue_windows = 3;
+constexpr int most_windows = 12;
+
+/// The shares of a leaf's messages that are planned for its parent, and for each alternate.
+constexpr double parent_share = 0.8;
+constexpr double alternate_share = 0.2;
+/// In a cycle: what overflows a device's appointments, and what goes by a rescue link on average.
+constexpr double overflow_messages = 0.07;
+constexpr double rescue_messages = 0.01;
+/// A window for overflow is not worth having unless two usual readings fit.
+constexpr int overflow_bits = 220;
+
+// Costs are about the milliseconds that a reading loses, at 250 kbit/s. They were fitted with those of tree.cpp.
+constexpr double appointed_hop_cost = 5;
+constexpr double window_hop_cost = 11;
+constexpr double busy_relay_cost = 20;
+constexpr double failure_cost = 25;
+constexpr double scarce_time_cost = 1.5;
+constexpr double command_cost = 3;
+constexpr double air_cost = 3;
+/// For a rescue link whose way ends in the same child of a gateway as an earlier one's.
+constexpr double same_branch_cost = 4;
+constexpr float most_failure = 0.6F;
+
+struct Candidate {
+    double cost = 0;
+    RadioIndex node = 0;
+    float failure = 0;
+
+    auto operator<=>(const Candidate&) const = default;
+};
+
+/// Its readings can't wait for several cycles at each hop.
+bool in_a_hurry(const Draft& draft, const DraftRadio& radio) { return draft.sizes.in_cycles(radio.needs.deadline) < 9; }
+
+bool is_relay(const Draft& draft, RadioIndex node) {
+    return draft.is_gateway(node) || draft.radios[node].is_appointed() || !draft.radios[node].children.empty();
+}
+
+bool passes(const Draft& draft, RadioIndex from, RadioIndex node) {
+    while (from != node && draft.radios[from].way_up != nullptr) from = draft.radios[from].way_up->to;
+    return from == node;
+}
+
+RadioIndex branch_of(const Draft& draft, RadioIndex node) {
+    while (draft.radios[node].depth > 1) node = draft.radios[node].way_up->to;
+    return node;
+}
+
+double way_cost(const Draft& draft, RadioIndex node) {
+    const DraftRadio& first = draft.radios[node];
+    double cost = command_cost * first.commands + busy_relay_cost * first.window_share;
+    for (const DraftRadio* relay = &first; relay->way_up != nullptr; relay = &draft.radios[relay->way_up->to]) {
+        cost += (relay->is_appointed() ? appointed_hop_cost : window_hop_cost) +
+                busy_relay_cost * std::pow(relay->calendar.busy() + relay->window_share, 3);
+    }
+    return cost;
+}
+
+/// The neighbours that have time for a frame of `bits` when the device has, in the order of their costs.
+std::vector<Candidate> candidates(Draft& draft, RadioIndex device, const PerTick<int>& own_runs, int bits) {
+    const int slot = draft.sizes.window_slot(bits, Direction::up);
+    std::vector<Candidate> found;
+    for (const auto neighbour : draft.model[device].neighbours) {
+        const RadioIndex node = draft.model[neighbour.radio].node;
+        const auto quality = draft.model.quality(device, neighbour.radio);
+        if (!quality || !draft.is_planned(node) || !draft.may_link(device, node)) continue;
+        const PerTick<int> runs = draft.radios[neighbour.radio].calendar.ticks_until_appointment();
+        int starts = 0;
+        for (int tick = 0; tick < cycle_ticks; ++tick) starts += std::min(runs[tick], own_runs[tick]) >= slot ? 1 : 0;
+        draft.work.add(1, 3us);
+        if (starts == 0) continue;
+        const Candidate candidate{way_cost(draft, node) + failure_cost * quality->window_failure +
+                                      scarce_time_cost / (static_cast<double>(starts) / cycle_ticks + 0.05) +
+                                      air_cost * draft.air_price() * quality->footprint,
+                                  node, quality->window_failure};
+        // A gateway's radios come in a row.
+        if (found.empty() || found.back().node != node) found.push_back(candidate);
+        found.back() = std::min(found.back(), candidate);
+    }
+    std::ranges::sort(found);
+    return found;
+}
+
+int window_bits(const DraftRadio& radio) {
+    constexpr int proof_bits = 120;
+    return std::max(radio.needs.largest_bits, radio.is_appointed() ? overflow_bits : proof_bits);
+}
+
+void size_link(DraftLink& link, const DraftRadio& sender, int windows, double messages) {
+    link.wanted_windows = std::min(windows, most_windows);
+    link.messages = messages;
+    link.bits = messages * (sender.is_appointed() ? overflow_bits : sender.load.bits / sender.load.messages);
+    link.needs = {sender.needs.deadline, window_bits(sender)};
+}
+
+double window_messages(const DraftRadio& radio) {
+    return radio.is_appointed() ? overflow_messages : radio.load.messages;
+}
+
+/// A full gateway's gaps are for commands.
+bool is_poor(const Draft& draft, const Candidate& candidate) {
+    return candidate.failure > most_failure || draft.is_full_gateway(candidate.node);
+}
+
+/// A relay's alternates are relays nearer to a gateway, and a leaf's are relays or such leaves, so none makes a loop.
+void add_alternates(Draft& draft, RadioIndex device) {
+    const DraftRadio& radio = draft.radios[device];
+    const auto makes_no_loop = [&](RadioIndex node) {
+        const int deeper = draft.radios[node].depth - radio.depth;
+        if (is_relay(draft, device)) return is_relay(draft, node) && deeper < 0;
+        return draft.radios[node].is_appointed() ? deeper <= 1 : deeper < 0;
+    };
+    const int turns = turns_for(radio.needs.deadline, draft.sizes);
+    std::size_t added = 0;
+    for (const Candidate& candidate :
+         candidates(draft, device, radio.calendar.ticks_until_appointment(), window_bits(radio))) {
+        if (candidate.node == radio.way_up->to || is_poor(draft, candidate) || !makes_no_loop(candidate.node) ||
+            !draft.may_link(device, candidate.node))
+            continue;
+        size_link(draft.link(device, candidate.node, Link::Use::alternate), radio,
+                  in_a_hurry(draft, radio) ? turns + 1 : 1, alternate_share * window_messages(radio));
+        if (++added == alternates) return;
+    }
+}
+
+void add_rescues(Draft& draft, RadioIndex device) {
+    const DraftRadio& radio = draft.radios[device];
+    const RadioIndex parent = radio.way_up->to;
+    const auto avoids_parent = [&](RadioIndex node) {
+        return node != parent && !passes(draft, node, draft.is_gateway(parent) ? device : parent);
+    };
+    // When its parent has failed, the time of its own appointments is free.
+    std::vector<Candidate> found =
+        candidates(draft, device, radio.calendar.ticks_until({Booking::receiving}), window_bits(radio));
+    const bool relay = radio.is_appointed();
+    const auto is_alternate = [&](RadioIndex node) {
+        return draft.find_link(device, node, Link::Use::alternate) != nullptr;
+    };
+    std::erase_if(found, [&](const Candidate& candidate) {
+        return is_poor(draft, candidate) || draft.radios[candidate.node].depth > radio.depth + 2 ||
+               !avoids_parent(candidate.node) || (!relay && is_alternate(candidate.node));
+    });
+    const int windows = relay ? relay_rescue_windows : in_a_hurry(draft, radio) ? 2 : 1;
+    for (std::size_t left = relay ? relay_rescues : leaf_rescues; left > 0 && !found.empty();) {
+        const RadioIndex node = std::ranges::min(found).node;
+        std::erase_if(found, [&](const Candidate& candidate) { return candidate.node == node; });
+        if (!draft.may_link(device, node)) continue;
+        size_link(draft.link(device, node, Link::Use::rescue), radio, windows, rescue_messages);
+        for (Candidate& other : found) {
+            if (branch_of(draft, other.node) == branch_of(draft, node)) other.cost += same_branch_cost;
+        }
+        --left;
+    }
+}
+
+}  // namespace
+
+void size_parent_links(Draft& draft, RadioIndex device) {
+    const DraftRadio& radio = draft.radios[device];
+    DraftLink& up = *radio.way_up;
+    const int turns = turns_for(radio.needs.deadline, draft.sizes);
+    const int for_load = static_cast<int>(radio.load.messages + 2 * radio.load.bits / SlotSizes::most_bits);
+    const int as_leaf = (in_a_hurry(draft, radio) ? 3 * turns : 2) + for_load;
+    const int for_overflow = draft.is_full_gateway(up.to) ? 0 : 2 * turns - 1;
+    size_link(up, radio, radio.is_appointed() ? for_overflow : as_leaf, parent_share * window_messages(radio));
+    up.essential_bits = std::max(radio.needs.largest_bits, SlotSizes::parcel_bits);
+
+    DraftLink& down = draft.link(up.to, device, Link::Use::down);
+    down.essential_bits = std::max(down.essential_bits, SlotSizes::parcel_bits);
+    // A second window has another channel, so that one fade does not cut a subtree off from its parcels.
+    down.wanted_windows = std::max(down.wanted_windows, radio.children.empty() ? 1 : 2);
+}
+
+void add_other_ways_up(Draft& draft, std::span<const RadioIndex> devices) {
+    std::vector<RadioIndex> order(devices.begin(), devices.end());
+    std::ranges::stable_sort(order, std::greater{},
+                             [&](RadioIndex device) { return draft.radios[device].load.messages; });
+    for (const RadioIndex device : order) add_alternates(draft, device);
+    for (const RadioIndex device : order) add_rescues(draft, device);
+}
+
+std::vector<RadioIndex> possible_parents(Draft& draft, RadioIndex device) {
+    const int bits = std::max(draft.demand.needs[device].largest_bits, SlotSizes::parcel_bits);
+    std::vector<Candidate> found = candidates(draft, device, Calendar().ticks_until_appointment(), bits);
+    std::stable_partition(found.begin(), found.end(),
+                          [&](const Candidate& candidate) { return !is_poor(draft, candidate); });
+    std::vector<RadioIndex> nodes;
+    for (const Candidate& candidate : found) {
+        if (draft.radios[candidate.node].depth < static_cast<int>(most_route_hops)) nodes.push_back(candidate.node);
+    }
+    return nodes;
+}
+
+}  // namespace punctual::mesh::scheduler

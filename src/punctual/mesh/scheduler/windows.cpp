@@ -1,0 +1,196 @@
+#include "punctual/mesh/scheduler/windows.hpp"
+
+#include <algorithm>
+#include <limits>
+
+namespace punctual::mesh::scheduler {
+namespace {
+
+// Costs are in units of the window's own failure.
+/// Fading outlasts a message, so a failure from it costs more than a collision.
+constexpr float fading_cost = 1.5F;
+/// For each window that the link has on the channel already. With one channel a link, valves lost 0.1 to 0.2.
+constexpr float repeated_channel_cost = 0.1F;
+/// For being right beside another window of the link. It falls to nothing at their even distance.
+constexpr float command_bunching_cost = 0.5F;
+constexpr float reading_bunching_cost = 0.1F;
+/// For being too close to another to serve as its retry.
+constexpr float overlap_cost = 1;
+/// For each cycle that a reading in a hurry then waits on its way.
+constexpr float waiting_cost = 0.13F;
+constexpr float pre_empting_cost = 0.1F;
+/// For a window for overflow that has no room at all, against one that takes a full frame.
+constexpr float short_window_cost = 0.3F;
+/// From its third window on, a link does without one that costs more.
+constexpr float most_command_cost = 3;
+constexpr float most_reading_cost = 1.5F;
+
+constexpr float any_cost = std::numeric_limits<float>::infinity();
+
+/// What each start offers between one radio of the sender and one of the receiver.
+struct RadioPair {
+    RadioIndex from = 0;
+    RadioIndex to = 0;
+    PerChannel failures{};
+    PerTick<int> clear{};
+    PerTick<int> longest{};
+    PerTick<std::uint16_t> channels{};
+    CollisionCosts costs;
+};
+
+/// The longest slot that a link can count on, of the two that a window has.
+int usable(const DraftLink& link, int clear, int longest) {
+    return link.use == Link::Use::down || link.use == Link::Use::rescue ? longest : clear;
+}
+
+class WindowPlacer {
+public:
+    WindowPlacer(Draft& draft, DraftLink& link) : draft_(draft), link_(link), sizes_(draft.sizes) {
+        pairs_.reserve(std::size_t{draft.model[link.from].node_radios} * draft.model[link.to].node_radios);
+        for (const RadioIndex from : draft.model.radios_of(link.from)) {
+            for (const RadioIndex to : draft.model.radios_of(link.to)) add_pair(from, to);
+        }
+        const double cycles = sizes_.in_cycles(link.needs.deadline);
+        if (link.direction() == Direction::up && cycles < 9) {
+            const int slot = sizes_.window_slot(link.needs.largest_bits, Direction::up);
+            const auto haste = static_cast<float>(turns_for(link.needs.deadline, sizes_));
+            for (int start = 0; start < cycle_ticks; ++start)
+                waiting_[start] = haste * waiting_cost * draft.ticks_to_gateway(link.to, start + slot) / cycle_ticks;
+            draft.work.add(draft.radios[link.to].depth + 1, 10us);
+        }
+    }
+
+    void run() {
+        if (!has_room(draft_, link_, link_.essential_bits) && !place(link_.essential_bits, any_cost)) return;
+        const float most = link_.direction() == Direction::down ? most_command_cost : most_reading_cost;
+        const int bits = link_.needs.largest_bits > 0 ? link_.needs.largest_bits : link_.essential_bits;
+        while (std::ssize(link_.windows) < link_.wanted_windows &&
+               place(bits, link_.windows.size() < 2 ? any_cost : most)) {
+        }
+    }
+
+private:
+    void add_pair(RadioIndex from, RadioIndex to) {
+        RadioPair& pair = pairs_.emplace_back();
+        pair.from = from;
+        pair.to = to;
+        pair.failures = draft_.model.failures(from, to);
+        pair.channels = draft_.unspoilt_channels(to, sizes_.window());
+        draft_.collisions.assess(draft_.window_exchange(link_, from, to), pair.costs);
+
+        const Calendar& sender = draft_.radios[from].calendar;
+        const Calendar& receiver = draft_.radios[to].calendar;
+        const bool down = link_.direction() == Direction::down;
+        const PerTick<int> sender_free = sender.ticks_until_appointment();
+        const PerTick<int> sender_silent = sender.ticks_until({Booking::sending});
+        const PerTick<int> receiver_free = receiver.ticks_until_appointment();
+        const PerTick<int> at_a_price =
+            down ? receiver.ticks_until({Booking::sending}) : sender.ticks_until({Booking::receiving});
+        const int full = sizes_.window_slot(SlotSizes::most_bits, link_.direction());
+        const int pause = sizes_.pause();
+        const int window = sizes_.window();
+        for (int start = 0; start < cycle_ticks; ++start) {
+            if (receiver_free[start] < window) continue;
+            const int between_pauses = sender_silent[in_cycle(start - pause)] - 2 * pause;
+            pair.clear[start] =
+                std::clamp(std::min({sender_free[start], receiver_free[start], between_pauses}), 0, full);
+            pair.longest[start] = std::min({at_a_price[start], down ? full : receiver_free[start], full});
+        }
+        draft_.work.add(1, 25us);
+    }
+
+    /// For each start, the cost of its place among the sender's other chances to send.
+    [[nodiscard]] PerTick<float> timing_costs() const {
+        PerTick<int> nearest{};
+        nearest.fill(cycle_ticks);
+        const auto keep_away = [&](const std::vector<DraftSlot>& slots) {
+            for (const DraftSlot& slot : slots) {
+                for (int start = 0; start < cycle_ticks; ++start) {
+                    const int apart = std::abs(start - slot.start);
+                    nearest[start] = std::min({nearest[start], apart, cycle_ticks - apart});
+                }
+            }
+        };
+        keep_away(link_.windows);
+        keep_away(link_.appointments);
+        if (link_.use == Link::Use::alternate) keep_away(draft_.radios[link_.from].way_up->windows);
+
+        const float bunching = link_.direction() == Direction::down ? command_bunching_cost : reading_bunching_cost;
+        const float even = static_cast<float>(cycle_ticks) / static_cast<float>(std::max(link_.wanted_windows, 1));
+        const int too_close = sizes_.slot(0) * 2 / 3;
+        PerTick<float> costs = waiting_;
+        for (int start = 0; start < cycle_ticks; ++start) {
+            const float closeness = std::max(1 - static_cast<float>(nearest[start]) / even, 0.0F);
+            costs[start] += bunching * closeness * closeness + (nearest[start] < too_close ? overlap_cost : 0) +
+                            1e-3F * static_cast<float>(draft_.random.uniform());
+        }
+        for (const DraftSlot& slot : link_.windows) costs[slot.start] = any_cost;
+        return costs;
+    }
+
+    bool place(int bits, float most_cost) {
+        const int slot = sizes_.window_slot(bits, link_.direction());
+        const auto full = static_cast<float>(sizes_.window_slot(SlotSizes::most_bits, link_.direction()));
+        const bool down = link_.direction() == Direction::down;
+        const bool overflow = !down && draft_.radios[link_.from].is_appointed();
+        const PerTick<float> timing = timing_costs();
+
+        std::optional<DraftSlot> best;
+        float least = most_cost;
+        for (const RadioPair& pair : pairs_) {
+            PerChannel channel_costs = pair.failures;
+            for (float& cost : channel_costs) cost *= fading_cost;
+            for (const DraftSlot& other : link_.windows)
+                channel_costs[other.channels.front().channel] += repeated_channel_cost;
+            const auto open = draft_.radios[pair.to].calendar.window_channels(link_.direction(), sizes_.window());
+            for (int start = 0; start < cycle_ticks; ++start) {
+                const int room = usable(link_, pair.clear[start], pair.longest[start]);
+                const unsigned channels = open[start] & pair.channels[start];
+                if (room < slot || channels == 0) continue;
+                float base = timing[start];
+                if (down && pair.clear[start] < slot) base += pre_empting_cost;
+                if (overflow) base += short_window_cost * (1 - static_cast<float>(room) / full);
+                if (base >= least) continue;
+                for (const ChannelIndex channel : draft_.model.band()) {
+                    const float cost = base + channel_costs[channel] + pair.costs.total[start][channel];
+                    if (cost >= least || (channels & channel_bit(channel)) == 0) continue;
+                    least = cost;
+                    best = {pair.from,
+                            pair.to,
+                            start,
+                            pair.clear[start],
+                            pair.longest[start],
+                            {{channel, pair.costs.risk[start][channel]}}};
+                }
+            }
+        }
+        draft_.work.add(pairs_.size() + 1, 8us);
+        if (best) draft_.add_window(link_, *best);
+        return best.has_value();
+    }
+
+    Draft& draft_;
+    DraftLink& link_;
+    const SlotSizes& sizes_;
+    std::vector<RadioPair> pairs_;
+    PerTick<float> waiting_{};
+};
+
+}  // namespace
+
+bool has_room(const Draft& draft, const DraftLink& link, int bits) {
+    const auto fits_appointment = [&](const DraftSlot& slot) { return slot.length >= draft.sizes.slot(bits); };
+    const auto fits_window = [&](const DraftSlot& slot) {
+        return usable(link, slot.length, slot.longest) >= draft.sizes.window_slot(bits, link.direction());
+    };
+    return bits == 0 || std::ranges::any_of(link.appointments, fits_appointment) ||
+           std::ranges::any_of(link.windows, fits_window);
+}
+
+void place_windows(Draft& draft, DraftLink& link) {
+    draft.remove_windows(link);
+    if (std::ssize(link.windows) < link.wanted_windows || !has_room(draft, link, link.essential_bits))
+        WindowPlacer(draft, link).run();
+}
+
+}  // namespace punctual::mesh::scheduler

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+#include "punctual/core/time.hpp"
+
+namespace punctual::mesh::scheduler {
+
+/// Counts a computation's steps, each kind at about twice what a 3 GHz core takes. `plan_figures` prints both times.
+class Work {
+public:
+    void add(std::size_t steps, std::chrono::nanoseconds each) { total_ += static_cast<std::int64_t>(steps) * each; }
+    [[nodiscard]] Duration total() const { return std::chrono::ceil<Duration>(total_); }
+
+private:
+    std::chrono::nanoseconds total_{};
+};
+
+/// For each path of a `LinkModel`: building it, and judging its quality from both ends.
+inline constexpr std::chrono::nanoseconds work_per_path{2000};
+
+}  // namespace punctual::mesh::scheduler
