@@ -100,7 +100,7 @@ TEST(Revocations, SpreadAlsoToAGatewayThatWasOffAndAreNeverForgotten) {
 }
 
 TEST(Revocations, AGatewayFromABackupObeysNobodyUntilAPeerHasSpoken) {
-    Cluster cluster(3);
+    Cluster cluster(3, {}, {std::nullopt, "controller", true, true});
     const DiskImage backup = cluster[0].disk;
     cluster.act(1, [](WiredSide& side, Instant now) { side.revoke(now, {"controller"}); });
     cluster.run_for(1s);
@@ -116,13 +116,15 @@ TEST(Revocations, AGatewayFromABackupObeysNobodyUntilAPeerHasSpoken) {
     EXPECT_TRUE(cluster[0].commands.empty());
 }
 
+const Peer commander{.name = "operator", .may_read = true, .may_command = true, .needs_no_quorum = true};
+
 TEST(Places, ReadersAndCommandersHaveTheirOwnAndAStoppedClientGivesWay) {
     Cluster cluster(3);
     std::uint32_t last = 1000;
     const auto connect = [&](bool observer, bool says_hello = true) {
         const LinkId link{++last};
         cluster.act(0, [&](WiredSide& side, Instant now) {
-            side.on_link_up(now, link, {std::nullopt, "operator", true, true});
+            side.on_link_up(now, link, commander);
             Buffer bytes;
             const wire::Hello hello{last, "operator", observer};
             if (says_hello) side.on_link_message(now, link, encode_message<wire::ToGateway>(bytes, hello));
@@ -152,7 +154,7 @@ TEST(Stops, AreToldOnlyOfAControllerThatWasTalkingAndSavingToTheEndAndHasNotCome
     const auto connect = [&](LinkId link, std::uint64_t instance,
                              const std::vector<wire::ToGateway>& words = {wire::CheckpointsKept{1}}) {
         cluster.act(0, [&](WiredSide& side, Instant now) {
-            side.on_link_up(now, link, {std::nullopt, "operator", true, true});
+            side.on_link_up(now, link, commander);
             Buffer bytes;
             side.on_link_message(now, link, encode_message<wire::ToGateway>(bytes, wire::Hello{instance, "operator"}));
             for (const wire::ToGateway& word : words)

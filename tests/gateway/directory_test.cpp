@@ -31,7 +31,7 @@ protected:
     }
     const Directory& in_force() { return cluster[2].mesh_directory; }
 
-    Cluster cluster{3};
+    Cluster cluster{3, {}, {std::nullopt, "controller", true, true}};
     const Directory first = cluster.directory;
 };
 
@@ -173,6 +173,47 @@ TEST_F(Lists, NewOnesInAGatewaysFolderReachTheOthers) {
     cluster.act(0, [&](WiredSide& side, Instant now) { side.follow(now, second); });
     cluster.run_for(1s);
     EXPECT_EQ(in_force(), second);
+}
+
+TEST_F(Lists, AGatewayThatHasMissedAChangeTakesNoneFromItsFolderBeforeItHasHeardTheOthers) {
+    Directory second = first;
+    second.version = 2;
+    second.flows[0].spec.q = 0.9;
+    propose(second);
+    for (const bool restarts : {false, true}) {
+        cluster.partition({2});
+        Directory missed = cluster[0].mesh_directory;
+        const Directory before = missed;
+        ++missed.version;
+        missed.devices.push_back({restarts ? "PV-204" : "PV-202", restarts ? Address{1002} : spare});
+        propose(missed);
+        cluster.directory = missed;
+        cluster.directory.devices.back().name = "PV-201";
+        if (restarts) cluster.power_off(2);
+        if (restarts) cluster.start(2);
+        cluster.act(2, [&](WiredSide& side, Instant now) { side.follow(now, cluster.directory); });
+        cluster.run_for(1s);
+        EXPECT_EQ(in_force(), before);
+        cluster.partition({});
+        cluster.run_for(1s);
+        EXPECT_EQ(in_force(), missed);
+        EXPECT_THAT(cluster[2].counters().trouble, HasSubstr("it ignores the lists in its folder"));
+    }
+}
+
+TEST_F(Lists, TheFirstClientsGetThoseThatTheGatewaysStartedWith) {
+    propose(with_valve(first, "PV-202", 2));
+    Directory third = in_force();
+    third.version = 3;
+    third.flows[0].spec.q = 0.9;
+    cluster.received.clear();
+    restart_with(third);
+    std::set<std::uint64_t> versions;
+    for (const auto& [from, message] : cluster.received) {
+        if (const auto* update = std::get_if<wire::DirectoryUpdate>(&message))
+            versions.insert(update->directory.version);
+    }
+    EXPECT_THAT(versions, ::testing::ElementsAre(3));
 }
 
 TEST_F(Lists, NewOnesWithALowVersionAreTroubleAndOldOnesAreNot) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "gateway/cluster.hpp"
 
@@ -10,13 +9,27 @@ using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::Not;
 
+constexpr const char* no_quorum = "to know which clients are revoked";
+const Peer commander{std::nullopt, "controller", true, true};
+
+bool obeys(Cluster& cluster, std::size_t gateway) {
+    cluster[gateway].commands.clear();
+    cluster.send(gateway, wire::Command{valve, 1, {0, 0, 0, 0, 0}, cluster[gateway].now() + 100ms});
+    cluster.run_for(200ms);
+    return !cluster[gateway].commands.empty();
+}
+
+void revoke_at(Cluster& cluster, std::size_t gateway, const std::string& name) {
+    cluster.act(gateway, [&](WiredSide& side, Instant now) { side.revoke(now, {name}); });
+    cluster.run_for(1s);
+}
+
 /// Three gateways, of which the first two come back from backups while the third is off.
 class RestoredPair : public ::testing::Test {
 protected:
     void restore_after_revoking(const std::string& name, wire::Folder folder = wire::Folder::copied) {
         const std::array backups{cluster[0].disk, cluster[1].disk};
-        cluster.act(2, [&](WiredSide& side, Instant now) { side.revoke(now, {name}); });
-        cluster.run_for(1s);
+        revoke_at(cluster, 2, name);
         for (const std::size_t gateway : {0, 1, 2}) cluster.power_off(gateway);
         cluster.received.clear();
         for (const std::size_t gateway : {0, 1}) {
@@ -27,20 +40,14 @@ protected:
         cluster.run_for(2s);
     }
 
-    void command() {
-        cluster.send(0, wire::Command{valve, 1, {0, 0, 0, 0, 0}, cluster[0].now() + 1s});
-        cluster.run_for(100ms);
-    }
-
-    Cluster cluster{3};
+    Cluster cluster{3, {}, commander};
 };
 
 TEST_F(RestoredPair, ServesNobodyAndSaysWhy) {
     restore_after_revoking("controller");
-    command();
-    EXPECT_THAT(cluster[0].commands, IsEmpty());
+    EXPECT_FALSE(obeys(cluster, 0));
     EXPECT_THAT(cluster.received, IsEmpty());
-    EXPECT_THAT(cluster.pulses[0].trouble, HasSubstr("named the revoked"));
+    EXPECT_THAT(cluster.pulses[0].trouble, HasSubstr(no_quorum));
     cluster.start(2);
     cluster.run_for(500ms);
     EXPECT_THAT(cluster.received, IsEmpty());
@@ -52,50 +59,106 @@ TEST_F(RestoredPair, AnswersAWaitingClientOnceTheThirdHasSpoken) {
     cluster[2].folder = wire::Folder::fresh;
     cluster.start(2);
     cluster.run_for(500ms);
-    command();
-    EXPECT_THAT(cluster[0].commands, Not(IsEmpty()));
+    EXPECT_TRUE(obeys(cluster, 0));
     EXPECT_TRUE(cluster[0].counters().serving);
 }
 
-// So does a backup of 0.1.0, and a gateway that was off during the revocation.
-TEST_F(RestoredPair, KnownIssueObeysNoRevokedClientThoughASnapshotLooksLikeItsOwnFolder) {
+// Their bytes are those of a plant in which nobody was revoked, and the only witness is off.
+TEST_F(RestoredPair, LimitTwoSnapshotsObeyARevokedClientUntilAWitnessIsHeard) {
     restore_after_revoking("controller", wire::Folder::own);
-    command();
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(cluster[0].commands, IsEmpty()), "");
+    EXPECT_TRUE(obeys(cluster, 0));
+    cluster.start(2);
+    cluster.run_for(100ms);
+    EXPECT_FALSE(obeys(cluster, 0));
 }
 
-TEST(MissedRevocation, KnownIssueAGatewayThatWasOffObeysTheClientUntilItReachesOneThatKnows) {
-    Cluster cluster(4);
-    const auto obeys = [&](Serial serial) {
-        cluster.send(0, wire::Command{valve, serial, {0, 0, 0, 0, 0}, cluster[0].now() + 1s});
-        cluster.run_for(100ms);
-        return std::ranges::count(cluster[0].commands, serial) > 0;
-    };
+TEST(MissedRevocation, GatewaysThatWereOffServeNoNewLinkUntilTheyMeetTheMajority) {
+    Cluster cluster(5, {}, commander);
     for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
-    cluster.act(2, [&](WiredSide& side, Instant now) { side.revoke(now, {"controller"}); });
-    cluster.run_for(1s);
-    for (const std::size_t gateway : {2, 3}) cluster.stop(gateway);
+    revoke_at(cluster, 2, "controller");
+    for (const std::size_t gateway : {2, 3, 4}) cluster.stop(gateway);
+    cluster.received.clear();
     for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
     cluster.run_for(2s);
-    const bool obeyed = obeys(1);
+    EXPECT_FALSE(obeys(cluster, 0));
+    EXPECT_THAT(cluster[0].counters().trouble, HasSubstr(no_quorum));
     cluster.start(2);
+    cluster.run_for(100ms);
+    EXPECT_FALSE(obeys(cluster, 0));
+    EXPECT_THAT(cluster.received, IsEmpty());
+}
+
+TEST(MissedRevocation, ABackupDoesNotMakeUpTheQuorumOfOneThatWasOff) {
+    Cluster cluster(3, {}, commander);
+    const DiskImage backup = cluster[1].disk;
+    cluster.stop(0);
+    revoke_at(cluster, 2, "controller");
+    for (const std::size_t gateway : {1, 2}) cluster.stop(gateway);
+    cluster[1].disk = backup;
+    cluster[1].folder = wire::Folder::copied;
+    cluster.received.clear();
+    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
     cluster.run_for(2s);
-    ASSERT_FALSE(obeys(2));
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(obeyed), "obeyed");
+    EXPECT_FALSE(obeys(cluster, 0) || obeys(cluster, 1));
+    EXPECT_THAT(cluster.received, IsEmpty());
+}
+
+TEST(CutOffGateway, StopsServingAReaderWithinTwoSeconds) {
+    Cluster cluster(3, {}, {std::nullopt, "historian", true, false});
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.pulses[0].trouble, "");
+    cluster.partition({0, cluster.client()});
+    cluster.run_for(2100ms);
+    cluster.received.clear();
+    cluster.send(0, wire::HistoryRequest{1, sensor, wire::RowKind::arrival, UtcTime{}, cluster.utc(), 0, 10});
+    cluster.run_for(1s);
+    EXPECT_THAT(cluster.received, IsEmpty());
+    EXPECT_THAT(cluster.pulses[0].trouble, HasSubstr(no_quorum));
+}
+
+// News can't cross a partition, and turning every commander away would stop the valves.
+TEST(CutOffGateway, LimitObeysARevokedCommanderThatIsConnectedUntilTheCutHeals) {
+    Cluster cluster(3, {}, commander);
+    cluster.partition({0, cluster.client()});
+    revoke_at(cluster, 2, "controller");
+    cluster.run_for(5s);
+    EXPECT_TRUE(obeys(cluster, 0));
+    cluster.partition({});
+    cluster.run_for(100ms);
+    EXPECT_FALSE(obeys(cluster, 0));
+}
+
+TEST(Quorum, IsOneOfTwoAndTwoOfThreeOrFourAndThreeOfSix) {
+    for (const auto& [listed, needed] : std::map<std::size_t, std::size_t>{{2, 1}, {3, 2}, {4, 2}, {6, 3}}) {
+        Cluster cluster(listed, {}, commander);
+        for (std::size_t gateway = 0; gateway < listed; ++gateway) cluster.stop(gateway);
+        cluster.received.clear();
+        for (std::size_t gateway = 0; gateway < needed; ++gateway) {
+            EXPECT_THAT(cluster.received, IsEmpty()) << gateway << " of " << listed;
+            cluster.start(gateway);
+            cluster.run_for(500ms);
+        }
+        EXPECT_THAT(cluster.received, Not(IsEmpty())) << listed;
+    }
 }
 
 TEST(NewFolders, ServeInPairsButNotAloneOrBesideACopy) {
     for (const wire::Folder other : {wire::Folder::fresh, wire::Folder::copied}) {
-        Cluster cluster(3);
+        Cluster cluster(3, {}, commander);
         for (const std::size_t gateway : {0, 1, 2}) cluster.power_off(gateway);
         cluster.received.clear();
-        cluster[0].folder = wire::Folder::fresh;
-        cluster.start(0);
-        cluster.run_for(1s);
+        const auto start_anew = [&](std::size_t gateway, wire::Folder folder) {
+            cluster[gateway].folder = folder;
+            if (folder == wire::Folder::fresh) {
+                cluster[gateway].disk = {};
+                cluster[gateway].life = cluster[gateway].boots = 0;
+            }
+            cluster.start(gateway);
+            cluster.run_for(2s);
+        };
+        start_anew(0, wire::Folder::fresh);
         EXPECT_THAT(cluster.received, IsEmpty());
-        cluster[1].folder = other;
-        cluster.start(1);
-        cluster.run_for(2s);
+        start_anew(1, other);
         EXPECT_EQ(cluster.pulses[0].ready, other == wire::Folder::fresh);
     }
 }

@@ -10,6 +10,7 @@
 #include "punctual/live/provision.hpp"
 #include "punctual/live/revoked_list.hpp"
 #include "punctual/live/setup_watch.hpp"
+#include "punctual/mesh/frame/message_key.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace punctual::live {
@@ -85,7 +86,7 @@ TEST_F(RestoredState, OnAnotherMachineGivesNoNameAnothersKey) {
     EXPECT_NE(second.keys.device, first.keys.device);
 }
 
-TEST_F(RestoredState, KnownIssueOnAnotherMachineGivesAFlowTheNumberAndKeyOfAnotherOfItsDevice) {
+TEST_F(RestoredState, OnAnotherMachineGivesNoFlowTheKeyOfAnotherOfItsDevice) {
     const auto add_flow = [&](const std::string& name) {
         plant.directory.flows.push_back(plant.directory.flows.front());
         plant.directory.flows.back().name = name;
@@ -94,13 +95,16 @@ TEST_F(RestoredState, KnownIssueOnAnotherMachineGivesAFlowTheNumberAndKeyOfAnoth
         plant.directory.flows.pop_back();
         const client::DeviceSetup setup = client::read_device_setup(state.device("PV-1003"));
         EXPECT_EQ(setup.flows.back().name, name);
-        return std::pair(setup.flows.back().spec.id, setup.keys.device);
+        const FlowEntry& flow = setup.flows.back();
+        const mesh::MessageKey key(setup.keys.device, flow.name);
+        return std::pair(flow.spec.id, mesh::make_message(mesh::Kind::command, flow.spec, 1, {1}, {}, key).tag);
     };
     const auto first = add_flow("PV-1003.B");
     restore();
     fs::remove_all(state_home().value() / "numbering");
     const auto second = add_flow("PV-1003.A");
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(second, first), "");
+    ASSERT_EQ(second.first, first.first);
+    EXPECT_NE(second.second, first.second);
 }
 
 class RevokedDevice : public RestoredState {};

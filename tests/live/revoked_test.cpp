@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <future>
 
@@ -50,14 +49,13 @@ TEST(FolderMark, ShowsAFolderThatWasCopiedOrPutBackInPlace) {
     EXPECT_EQ(read_folder_mark(folder, true).folder, wire::Folder::copied);
 }
 
-// 0.1.0 wrote no mark. `RestoredPair.KnownIssue*` shows whom such a folder serves.
-TEST(FolderMark, KnownIssueShowsNoCopyOfAFolderOfTheFirstRelease) {
+// 0.1.0 wrote no mark, so its backup has the very bytes of its folder. `RestoredPair.Limit*` shows whom two serve.
+TEST(FolderMark, LimitShowsNoCopyOfAFolderOfTheFirstRelease) {
     const ScratchFolder scratch;
     const Path backup = scratch.path() / "backup";
     fs::create_directory(scratch.path() / "GW-1");
     fs::copy(scratch.path() / "GW-1", backup);
-    const wire::Folder folder = read_folder_mark(backup, true).folder;
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(folder, wire::Folder::own), "folder");
+    EXPECT_EQ(read_folder_mark(backup, true).folder, wire::Folder::own);
 }
 
 }  // namespace

@@ -38,8 +38,12 @@ class Access(ServingTest):
         self.assert_revoked(client)
         self.finish(run, interrupt=True)
         listed.unlink()
-        shutil.rmtree(self.state / "gateways/GW-1/disk")
-        self.run_plant("--without", "GW-2")
+        run = self.run_plant("--without", "GW-2")
+        self.assert_revoked(client)
+        self.finish(run, interrupt=True)
+        for name in "GW-1", "GW-2":
+            shutil.rmtree(self.state / "gateways" / name / "disk")
+        self.run_plant()
         self.assert_revoked(client)
 
     def test_a_list_that_cannot_be_read_is_named_and_stops_no_gateway(self) -> None:

@@ -150,6 +150,22 @@ class Apply(ServingTest):
         self.assertIn('flow "PT-1.PV"', refusal)
         self.assertEqual(self.apply()["differences"], [])
 
+    def test_a_setting_that_needs_a_restart_is_named_and_one_from_the_command_line_is_not(self) -> None:
+        self.run_plant("--set", "radio.gateway_radios=4")
+        self.assertIn("Nothing has changed", self.punctual("apply", self.plant))
+        (self.plant / "plant.toml").write_text(
+            'name = "small"\n[radio]\nchannels = [15, 20]\nnoise_dbm = -90\nclock_ppm = 40\n')
+        done = self.apply(flows=without("PT-1", FLOWS))
+        self.assertEqual(done["differences"], ["- flow PT-1.PV"])
+        self.assertEqual([line.split(":")[0] for line in done["needs_restart"]], ["radio.channels", "radio.noise_dbm"])
+        self.punctual("apply", self.plant, status=1)
+        said = self.start("apply", self.plant).communicate()[0]
+        self.assertIn("radio.noise_dbm: -98 -> -90", said)
+        self.assertNotIn("Nothing has changed", said)
+        # As in a state folder of 0.2.0.
+        (self.state / "settings").unlink()
+        self.assertIn("not as the gateways have it", self.start("apply", self.plant).communicate()[0])
+
     def test_a_plant_that_plays_a_scenario_is_left_alone(self) -> None:
         self.scenario.write_text("duration_s = 200\n")
         self.run_plant(str(self.scenario))

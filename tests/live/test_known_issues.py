@@ -41,18 +41,6 @@ class KnownIssues(ServingTest):
         eventually(lambda: self.readings("PT-5.PV"), patience_s=5)
 
     @unittest.expectedFailure
-    def test_known_issue_a_backup_on_another_machine_knows_of_later_revocations(self) -> None:
-        self.provision()
-        self.punctual("credential", "dcs", "--command")
-        backup = shutil.copytree(self.state, self.scratch / "backup")
-        self.punctual("credential", "dcs", "--revoke")
-        shutil.rmtree(self.state)
-        shutil.rmtree(self.scratch / "home")
-        shutil.copytree(backup, self.state)
-        self.provision_again()
-        self.assertTrue((self.state / "revoked.txt").exists())
-
-    @unittest.expectedFailure
     def test_known_issue_a_gateways_backup_links_to_one_that_has_come_back(self) -> None:
         self.provision()
         lists = {file: file.read_text() for file in (self.scratch / "addresses.toml", self.plant / "devices.csv")}

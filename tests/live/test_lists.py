@@ -28,8 +28,8 @@ class Lists(ServingTest):
         def copy_out() -> None:
             shutil.copytree(state, site, dirs_exist_ok=True)
 
-        def provision_again() -> None:
-            self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state")
+        def provision_again(*options: str) -> None:
+            self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state", *options)
             copy_out()
 
         def restore() -> None:
@@ -56,7 +56,7 @@ class Lists(ServingTest):
         self.add_sensors("PT-4", "PT-5")
         for gateway in gateways:
             gateway.send_signal(signal.SIGSTOP)
-        provision_again()
+        provision_again("--recover")
         for gateway in gateways:
             gateway.send_signal(signal.SIGCONT)
         self.start("devices", site / "devices", "PT-1", "PT-4")
@@ -133,10 +133,9 @@ class Lists(ServingTest):
         for gateway in gateways:
             gateway.kill()
             gateway.wait()
-        shutil.copy(self.state / "gateways/GW-1/gateway.setup", backup / "GW-1")
-        (backup / "GW-1/folder.mark").unlink()
         for name in GATEWAYS[:2]:
             self.start("gateway", backup / name)
+        self.start("gateway", self.state / "gateways/GW-3")
         self.start("devices", site / "devices", "PT-1", "PT-2")
         eventually(lambda: self.readings("PT-2.PV"))
         self.assertNotIn("PT-1.PV", self.listed())

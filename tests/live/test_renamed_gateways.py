@@ -38,11 +38,11 @@ class RenamedGateways(LiveTest):
         return subprocess.run([os.environ["PUNCTUAL"], "history", "--access", self.access, "--kind=readings", "--json"],
                               capture_output=True, text=True)
 
-    def rename(self, place: int) -> None:
+    def rename(self, place: int, *options: str) -> None:
         self.names[place] = f"NEW-{place}"
         for file in self.scratch / "addresses.toml", self.plant / "devices.csv":
             file.write_text(file.read_text().replace(GATEWAYS[place], self.names[place]))
-        self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state")
+        self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state", *options)
         (self.state / "gateways" / GATEWAYS[place]).rename(self.scratch / GATEWAYS[place])
 
     def test_one_at_a_time_keeps_the_history_whole(self) -> None:
@@ -57,7 +57,7 @@ class RenamedGateways(LiveTest):
 
     def test_folders_that_are_moved_away_before_the_repair_leave_a_loss_on_record(self) -> None:
         for place in range(len(GATEWAYS)):
-            self.rename(place)
+            self.rename(place, "--recover")
         self.run_gateways()
         answer = self.history()
         self.assertEqual(answer.returncode, 1)

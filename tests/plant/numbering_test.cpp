@@ -1,7 +1,5 @@
 #include "punctual/plant/numbering.hpp"
 
-#include <gtest/gtest-spi.h>
-
 #include "plant/plant_folder.hpp"
 #include "punctual/core/lineage.hpp"
 #include "punctual/plant/difference.hpp"
@@ -155,19 +153,11 @@ TEST_F(UpgradedPlant, GivesADeviceThatNobodyRemembersAKeyThatItCannotHaveHad) {
     EXPECT_GT(now.devices.at(1).hardware, 1e9);
 }
 
-TEST_F(UpgradedPlant, KnownIssueGivesNoFlowTheNumberOfOneThatNobodyRemembers) {
-    const FlowId used{back_up().flows.at("b")};
-    restore(backup);
+TEST_F(UpgradedPlant, GivesNoFlowTheNumberOfOneThatOnlyTheStoresRemember) {
+    const std::uint16_t used = back_up().flows.at("b");
+    write("numbering.json", to_text(catch_up(catch_up(backup, now, used + 1U), now)));
     apply("C,sensor,1,1\n", "c,C,up,100,50,0.9\n");
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(now.flows.at(0).spec.id, used), "");
-}
-
-TEST_F(UpgradedPlant, KnownIssueRevivesNoKeyFromABackupWithNoGatewayInReach) {
-    const DeviceEntry revoked = backup.directory.devices.at(1);
-    write("numbering.json", to_text(backup));
-    apply("A,sensor,1,1\n", "");
-    ASSERT_EQ(now.devices.at(1).name, revoked.name);
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(now.devices.at(1), revoked), "revoked");
+    EXPECT_EQ(now.flows.at(0).spec.id, static_cast<FlowId>(used + 1));
 }
 
 TEST_F(RunningPlant, TakesBackTheNumbersThatABackupGaveOutAgain) {

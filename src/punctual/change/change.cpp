@@ -6,6 +6,7 @@
 #include "punctual/change/rules.hpp"
 #include "punctual/core/lineage.hpp"
 #include "punctual/host/setup_file.hpp"
+#include "punctual/live/consult.hpp"
 #include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/provision.hpp"
 #include "punctual/live/sites.hpp"
@@ -34,6 +35,16 @@ net::Descriptor lock(const live::StateFolder& state) {
     return file;
 }
 
+/// Without one, no number is known to be free, and no change could be confirmed.
+void require_majority(const live::GatewayLists& lists, const Directory& known) {
+    const std::vector<std::string> members = lists.members(known);
+    const std::vector<std::string> unread = lists.unread(members);
+    if (lists.is_complete(members) && members.size() - unread.size() >= wire::majority_of(members.size())) return;
+    throw std::runtime_error(fmt::format(
+        "a change needs a majority of the gateways, with disks that have caught up. Run this again when {} can answer",
+        fmt::join(unread, ", ")));
+}
+
 std::string in_words(const std::optional<Position>& position) {
     return position ? fmt::format("({}, {})", position->x_m, position->y_m) : "(none)";
 }
@@ -41,15 +52,16 @@ std::string in_words(const std::optional<Position>& position) {
 }  // namespace
 
 Change::Change(net::Loop& loop, live::StateFolder state, net::Credential commander, Plant loaded, bool dry_run)
-    : loop_(loop),
-      state_(std::move(state)),
+    : state_(std::move(state)),
       lock_(lock(state_)),
-      access_{client::read_addresses(state_.root / client::addresses_file), std::move(commander)},
-      trial_(loop, access_),
-      loaded_(std::move(loaded)),
-      running_(trial_.directory()) {
-    ask_gateways(loop, access_);
-    known_ = catch_up(live::known_numbering(state_), running_);
+      trial_(loop, {client::read_addresses(state_.root / client::addresses_file), std::move(commander)}),
+      administrator_(loop, state_),
+      loaded_(std::move(loaded)) {
+    const live::GatewayLists lists = administrator_.read(trial_.directory());
+    if (!dry_run || lists.empty()) require_majority(lists, trial_.directory());
+    running_ = lists.directory();
+    known_ = live::learn(state_, lists);
+    trial_.await_version(running_.version);
     const Directory written = load_numbering(state_.root / live::numbering_file).directory;
     files_outdated_ = written.version != known_.directory.version || !same_lists(written, known_.directory);
     Mistakes impossible = impossible_changes(running_, loaded_.directory);
@@ -107,7 +119,7 @@ Outcome Change::apply(Duration watch) {
     Outcome outcome;
     put_in_force(outcome);
     resumed.empty() ? close_trial() : open_trial(resumed);
-    live::write_load_limits(state_, loaded_);
+    outcome.limits_replaced = live::write_load_limits(state_, loaded_);
     trial_.await_admission(ids_of(resumed), watch);
     std::vector<std::size_t> on_trial = screen(watch, outcome);
     on_trial.insert(on_trial.end(), resumed.begin(), resumed.end());
@@ -203,11 +215,9 @@ void Change::put_in_force(Outcome& outcome) {
     if (!std::exchange(files_outdated_, false) && next.directory.version == trial_.directory().version)
         return live::save_numbering(state_, known_ = next);
     live::save_numbering(state_, known_);
-    outcome.rollout = roll_out(loop_, state_, access_, std::move(plant));
+    outcome.rollout = roll_out(administrator_, state_, std::move(plant));
     known_ = next;
-    if (outcome.rollout->told.empty() || !trial_.await_version(outcome.rollout->version)) {
-        throw std::runtime_error("no gateway has taken the change. Run this again when they answer");
-    }
+    trial_.await_version(outcome.rollout->version);
 }
 
 std::vector<FlowId> Change::ids_of(const std::vector<std::size_t>& rows) const {

@@ -18,14 +18,16 @@ struct Outcome {
     std::optional<Rollout> rollout;  ///< The last, if anything changed.
     std::vector<Verdict> kept;
     std::vector<Verdict> added;
+    bool limits_replaced = false;  ///< What `plan --save` found.
 };
 
 /// The difference between a plant's files and the plant that runs, and the way to put it in force.
 /// There is one at a time for a state folder.
 class Change {
 public:
-    /// Changes nothing in the plant. Throws BadInput if the change is impossible, and std::runtime_error if no gateway
-    /// answers. Unless it is a `dry_run`, the state folder learns of a newer version even then, for the restart.
+    /// Changes nothing in the plant. Throws BadInput if the change is impossible, and std::runtime_error if too few
+    /// gateways answer. Unless it is a `dry_run`, the state folder learns of a newer version even then, for the
+    /// restart.
     Change(net::Loop& loop, live::StateFolder state, net::Credential commander, Plant loaded, bool dry_run);
 
     [[nodiscard]] const std::vector<Difference>& differences() const { return differences_; }
@@ -45,11 +47,10 @@ private:
     void put_in_force(Outcome& outcome);
     [[nodiscard]] std::vector<FlowId> ids_of(const std::vector<std::size_t>& rows) const;
 
-    net::Loop& loop_;
     live::StateFolder state_;
     net::Descriptor lock_;
-    client::Access access_;
     Trial trial_;
+    live::Administrator administrator_;
     Plant loaded_;
     Numbering known_;
     Directory wanted_;   ///< Has the rows of `loaded_`, with the running plant's numbers.

@@ -6,6 +6,12 @@
 #include <csignal>
 
 namespace punctual::change {
+namespace {
+
+/// Every gateway sends an observer the whole directory, which in a large plant on a busy machine takes a while.
+constexpr Duration longest_lag = 30s;
+
+}  // namespace
 
 Trial::Trial(net::Loop& loop, const client::Access& access)
     : loop_(loop), plant_(loop, access, {.role = ControllerRole::observer}) {
@@ -44,8 +50,8 @@ void Trial::await_mark(const std::vector<FlowId>& flows, Duration longest) {
     run_until([&] { return flows.empty() || std::ranges::any_of(flows, marked); }, longest);
 }
 
-bool Trial::await_version(std::uint64_t version) {
-    return loop_.run_until([&] { return directory().version >= version; }, 2s);
+void Trial::await_version(std::uint64_t version) {
+    loop_.run_until([&] { return directory().version >= version; }, longest_lag);
 }
 
 bool Trial::is_uncommanded(FlowId flow) const {

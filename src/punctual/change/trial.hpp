@@ -32,8 +32,8 @@ public:
     void forget_marks() { marks_.clear(); }
     /// After SIGINT, SIGTERM or SIGHUP it watches no more.
     [[nodiscard]] bool interrupted() const { return interrupted_; }
-    /// Returns whether the directory has reached `version`.
-    bool await_version(std::uint64_t version);
+    /// Lets the directory reach a version that gateways have confirmed, so that flows are judged by it.
+    void await_version(std::uint64_t version);
 
 private:
     void on_status(const FlowStatus& status) override;

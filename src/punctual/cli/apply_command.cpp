@@ -8,6 +8,7 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/shared_options.hpp"
+#include "punctual/live/started_settings.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -21,27 +22,36 @@ Json to_json(const std::vector<change::Verdict>& verdicts) {
     return list;
 }
 
-void print_json(const std::vector<Difference>& differences, const change::Outcome& outcome) {
+using Settings = std::vector<std::string>;
+
+void print_json(const std::vector<Difference>& differences, const change::Outcome& outcome, const Settings& edited) {
     Json json{{"differences", Json::array()}, {"kept", to_json(outcome.kept)}, {"added", to_json(outcome.added)}};
     for (const Difference& difference : differences) json["differences"].push_back(to_text(difference));
     if (const auto& rollout = outcome.rollout) {
-        json.update({{"version", rollout->version}, {"told", rollout->told}, {"silent", rollout->silent}});
+        json.update({{"version", rollout->version},
+                     {"told", rollout->gateways.confirmed},
+                     {"silent", rollout->gateways.silent}});
     }
+    if (!edited.empty()) json["needs_restart"] = edited;
     fmt::print("{}\n", json.dump());
 }
 
-void print_text(const change::Outcome& outcome) {
+void print_text(const std::vector<Difference>& differences, const change::Outcome& outcome, const Settings& edited) {
     if (const auto& rollout = outcome.rollout) {
-        fmt::print("Version {} is in force on {}.\n", rollout->version, fmt::join(rollout->told, ", "));
-        for (const std::string& name : rollout->silent) {
+        fmt::print("Version {} is in force on {}.\n", rollout->version, fmt::join(rollout->gateways.confirmed, ", "));
+        for (const std::string& name : rollout->gateways.silent) {
             fmt::print(
                 "{} has not confirmed it: it is off, out of reach, or its disk has failed. It takes the change from "
                 "the others.\n",
                 name);
         }
+    } else if (outcome.limits_replaced) {
+        fmt::print("The gateways' folders have the new {}.\n", load_limits_file);
     } else {
-        fmt::print("Nothing has changed.\n");
+        fmt::print("{}\n", differences.empty() && edited.empty() ? "Nothing has changed." : "Nothing is put in force.");
     }
+    for (const std::string& setting : edited)
+        fmt::print("Not in force until the plant is provisioned and started again: {}\n", setting);
     for (const change::Verdict& flow : outcome.kept) fmt::print("{} stays as it was: {}\n", flow.flow, flow.reason);
     for (const auto& [flow, state, reason] : outcome.added) {
         fmt::print("{} is {}{}{}\n", flow, state, reason.empty() ? "" : ": ", reason);
@@ -62,7 +72,7 @@ public:
         arguments.footer(
             "To replace a transmitter, raise its number in the hardware column. To revoke one, delete its rows.\n"
             "plant.toml is read only when the plant starts.\n"
-            "Exit status 1 means that a flow stays as it was, or that a new one is not admitted yet.");
+            "Exit status 1 means that a flow or a setting stays as it was, or that a new one is not admitted yet.");
     }
 
     ExitStatus run() override {
@@ -71,6 +81,7 @@ public:
         running_.choose_plant(folder_);
         const client::Access access = running_.access(LivePlantOptions::Use::commanding);
         require_command_right(access);
+        const Settings edited = live::edited_settings(running_.state(), folder_, plant);
         net::Loop loop;
         change::Change change(loop, running_.state(), access.credential, std::move(plant), dry_run_);
         if (!json_) {
@@ -78,10 +89,10 @@ public:
             std::fflush(stdout);
         }
         const change::Outcome outcome = dry_run_ ? change::Outcome{} : change.apply(from_seconds(watch_s_));
-        json_ ? print_json(change.differences(), outcome) : print_text(outcome);
+        json_ ? print_json(change.differences(), outcome, edited) : print_text(change.differences(), outcome, edited);
         const auto admitted = [](const change::Verdict& flow) { return flow.state == name(FlowState::admitted); };
-        return outcome.kept.empty() && std::ranges::all_of(outcome.added, admitted) ? ExitStatus::ok
-                                                                                    : ExitStatus::broken;
+        const bool all_done = edited.empty() && outcome.kept.empty() && std::ranges::all_of(outcome.added, admitted);
+        return all_done || dry_run_ ? ExitStatus::ok : ExitStatus::broken;
     }
 
 private:

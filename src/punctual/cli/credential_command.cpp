@@ -1,7 +1,8 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
+#include "punctual/live/consult.hpp"
 #include "punctual/live/provision.hpp"
 #include "punctual/live/revoked_list.hpp"
 
@@ -21,26 +22,37 @@ public:
         const auto words = plant_.words();
         if (words.size() != 1) throw BadInput("give one name: punctual credential [PLANT] NAME");
         const live::StateFolder state = plant_.state();
-        if (revoke_) {
-            const bool known = live::revoke_client(state, words.front());
-            fmt::print(
-                "Revoked. If the gateways run elsewhere, copy {} into their folders. One that runs tells those that it "
-                "reaches.\n",
-                (state.root / live::revoked_file).string());
-            live::keep_revoked_copy(state);
-            if (!known) {
-                fmt::print(stderr, "But {} has no client of that name: check its spelling.\n",
-                           state.clients().string());
-                return ExitStatus::broken;
-            }
-        } else {
-            const auto rights = command_ ? net::Rights::commander : net::Rights::reader;
-            fmt::print("{}\n", live::add_client(state, words.front(), rights).string());
-        }
+        live::require_provisioned(state);
+        if (revoke_) return revoke(state, words.front());
+        live::learn_revoked(state);
+        const auto rights = command_ ? net::Rights::commander : net::Rights::reader;
+        fmt::print("{}\n", live::add_client(state, words.front(), rights).string());
         return ExitStatus::ok;
     }
 
 private:
+    static ExitStatus revoke(const live::StateFolder& state, const std::string& name) {
+        const bool known = live::revoke_client(state, name);
+        live::keep_revoked_copy(state);
+        const live::Confirmations gateways = live::spread_revoked(state);
+        if (!gateways.by_majority()) {
+            fmt::print(
+                stderr,
+                "Not yet revoked: it takes a majority of the gateways, and {} did not confirm it. Run this again "
+                "when they answer, or copy {} into their folders.\n",
+                fmt::join(gateways.silent, ", "), (state.root / live::revoked_file).string());
+            return ExitStatus::broken;
+        }
+        fmt::print("Revoked.\n");
+        for (const std::string& gateway : gateways.silent) {
+            fmt::print("{} has not confirmed it. If it runs cut off, it still obeys a commander that is connected.\n",
+                       gateway);
+        }
+        if (known) return ExitStatus::ok;
+        fmt::print(stderr, "But {} has no client of that name: check its spelling.\n", state.clients().string());
+        return ExitStatus::broken;
+    }
+
     LivePlantOptions plant_;
     bool command_ = false;
     bool revoke_ = false;

@@ -1,12 +1,12 @@
 #include <fmt/core.h>
 
-#include "punctual/change/rollout.hpp"
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
+#include "punctual/live/consult.hpp"
 #include "punctual/live/origin.hpp"
-#include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/provision.hpp"
 #include "punctual/live/revoked_list.hpp"
+#include "punctual/live/started_settings.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -19,6 +19,7 @@ public:
             .required()
             .called("FILE");
         arguments.add("--state", state_, "The folder to write").called("DIR");
+        arguments.flag("--recover", recover_, "Go on though too few of a plant's gateways are left to ask");
         declare_router(arguments, options_.router);
         arguments.footer("Run it again after editing the plant or the addresses: keys, numbers and disks are kept.");
     }
@@ -28,11 +29,11 @@ public:
         const client::Addresses addresses = client::read_addresses(addresses_);
         const live::StateLease lease(state_ ? live::StateFolder{*state_}
                                             : live::usual_state_folder(options_.plant.folder));
-        const bool again = std::filesystem::exists(lease.folder().root / live::numbering_file);
-        const bool blind = again && !change::catch_up_with_gateways(lease.folder(), addresses);
-        if (blind) live::catch_up_with_stores(lease.folder(), plant.directory);
+        live::consult_gateways(lease.folder(),
+                               {.loaded = plant.directory, .addresses = addresses, .recover = recover_});
         live::provision(lease.folder(), plant, options_.router, addresses);
         live::note_origin(lease.folder(), options_.plant.folder);
+        live::note_settings(lease.folder(), options_.plant.folder, options_.plant.overrides);
         live::keep_revoked_copy(lease.folder());
         fmt::print(
             "{}\n"
@@ -42,11 +43,6 @@ public:
             "  clients/operator/   for the --access of `watch`, `send`, `history` and `controller`\n"
             "Copy each to the machine that runs that part. The rest can make any key: keep it here.\n",
             lease.folder().root.string());
-        if (blind) {
-            fmt::print(
-                "No gateway has answered. If this state is from a backup, or a controller has changed the plant, run "
-                "`punctual apply` once they do, and copy the folders after that.\n");
-        }
         return ExitStatus::ok;
     }
 
@@ -54,6 +50,7 @@ private:
     RunOptions options_;
     live::Path addresses_;
     std::optional<live::Path> state_;
+    bool recover_ = false;
 };
 
 const Registration<ProvisionCommand> registration{"provision",

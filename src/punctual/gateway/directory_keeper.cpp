@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "punctual/core/directory_sense.hpp"
 #include "punctual/core/lineage.hpp"
@@ -14,9 +15,15 @@ namespace {
 constexpr const char* directory_note = "directory";
 constexpr const char* followed_note = "directory-followed";
 
-wire::DirectoryStamp stamp_of(const Directory& directory) {
-    // The first version comes from each gateway's own files, and is never sent.
-    return {directory.version, directory.version > 1 ? checksum(encoded(lists_of(directory))) : 0};
+bool same_gateways(const Directory& one, const Directory& other) {
+    const auto gateways = [](const Directory& directory) {
+        std::map<Address, std::string> names;
+        for (const DeviceEntry& node : directory.devices) {
+            if (node.role == Role::gateway) names[node.address] = node.name;
+        }
+        return names;
+    };
+    return gateways(one) == gateways(other);
 }
 
 /// Earlier releases kept no past but the flows' names.
@@ -30,6 +37,11 @@ std::shared_ptr<const Directory> with_past_flows(std::shared_ptr<const Directory
 }
 
 }  // namespace
+
+wire::DirectoryStamp stamp_of(const Directory& directory) {
+    // The first version comes from each gateway's own files, and is never sent.
+    return {directory.version, directory.version > 1 ? checksum(encoded(lists_of(directory))) : 0};
+}
 
 Directory lists_in(const Notes& notes) {
     const auto names = notes.find(flow_names_note);
@@ -49,7 +61,11 @@ DirectoryKeeper::DirectoryKeeper(const std::shared_ptr<const Directory>& given, 
         // An earlier release did not note which it had followed.
         knows_who_leaves_ = followed_.version > 0;
         if (followed_.version == 0 && given->version < stamp_.version) followed_ = stamp_of(*given);
-        follow(*given);
+        if (knows_who_leaves_ && stamp_of(*given) != followed_ && same_gateways(*given, *directory_)) {
+            offer_ = {given, std::nullopt};
+        } else {
+            follow(*given);
+        }
         knows_who_leaves_ = true;
     } else {
         followed_ = stamp_;
@@ -71,6 +87,23 @@ bool DirectoryKeeper::adopt(const Directory& directory) {
     if (next.past.deadlines == directory_->past.deadlines) return false;
     succeed(std::move(next));
     return true;
+}
+
+bool DirectoryKeeper::offer(Instant now, const Directory& given) {
+    const bool waits = stamp_of(given) != followed_ && same_gateways(given, *directory_);
+    const std::optional<Instant> since = offer_ ? offer_->since : now;
+    offer_.reset();
+    if (waits) offer_ = {std::make_shared<const Directory>(given), since};
+    return !waits && follow(given);
+}
+
+bool DirectoryKeeper::follow_folder(Instant current_to) {
+    if (!offer_ || current_to == Instant::min() || current_to < offer_->since) return false;
+    const Offer offer = *std::exchange(offer_, std::nullopt);
+    const bool changed = follow(*offer.directory);
+    // The first clients must not be given the lists from before the start, and a power cut leaves the folder's.
+    if (changed && !offer.since) safe_ = directory_;
+    return changed;
 }
 
 bool DirectoryKeeper::follow(const Directory& given) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "punctual/gateway/batch_log.hpp"
@@ -16,8 +17,13 @@ public:
 
     /// Puts it in force and on the disk, if it is newer and makes sense. An older one may still add former deadlines.
     bool adopt(const Directory& directory);
-    /// The same for the one in the gateway's own folder. If that is new and can't be put in force, there is `trouble`.
-    bool follow(const Directory& given);
+    /// The same for the one in the gateway's own folder. It may have been made without a change that this gateway has
+    /// missed, so it waits for `follow_folder`, unless it names other gateways: the quorum is then another too.
+    bool offer(Instant now, const Directory& given);
+    [[nodiscard]] bool has_offer() const { return offer_.has_value(); }
+    /// The peers' lists have arrived up to `current_to`. If the offer is new and can't be put in force, there is
+    /// `trouble`.
+    bool follow_folder(Instant current_to);
     /// Returns true if `for_clients` has changed. Call it after each write.
     bool note_saving();
     /// This disk has failed, and a peer's has that directory. Returns true if `for_clients` has changed.
@@ -43,6 +49,12 @@ public:
     }
 
 private:
+    struct Offer {
+        std::shared_ptr<const Directory> directory;
+        std::optional<Instant> since;  ///< Absent if the gateway started with it.
+    };
+
+    bool follow(const Directory& given);
     void succeed(Directory next);
     void save();
     void put_in_force(std::shared_ptr<const Directory> directory);
@@ -58,10 +70,13 @@ private:
     wire::DirectoryStamp followed_;  ///< Of the last given one that was in force. Later changes may have come by wire.
     /// Not while it has an earlier release's lists, which may name gateways that left long ago.
     bool knows_who_leaves_ = true;
+    std::optional<Offer> offer_;
     std::string given_trouble_;
     std::map<Address, std::string> clashes_;
     std::vector<const FlowSpec*> specs_;  ///< By flow number, into `directory_`.
 };
+
+wire::DirectoryStamp stamp_of(const Directory& directory);
 
 /// The directory in a store's notes, if any, with every flow that they name in its past.
 Directory lists_in(const Notes& notes);

@@ -23,7 +23,7 @@ void WiredSide::Parts::on_peer_link(Instant now, LinkId link, Address peer) {
     std::erase_if(peer_links, [&](const auto& known) { return known.second == peer; });
     peer_links[link] = peer;
     directory.on_link_up(peer);
-    to_peers.send(link, revocations.all());
+    to_peers.send(link, wire::Revoked{revocations.names()});
     ring.on_link_up(now, link, peer);
     to_peers.send(link, directory.stamp());
     // A peer that began from its files lacks these, whatever its version.
@@ -35,6 +35,7 @@ void WiredSide::Parts::on_peer_link(Instant now, LinkId link, Address peer) {
         if (!blocks.empty()) to_peers.send(link, wire::SerialBlocks{std::move(blocks)});
     }
     checkpoints.on_peer_link(peer);
+    quorum.poll(now, peer);
 }
 
 bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, wire::ToPeer& message) {
@@ -71,11 +72,19 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                        boots.on_counts(now, peer, news);
                    },
                    [&](const wire::MeshBytes& bytes) { mesh_peers.on_message(now, peer, bytes); },
-                   [&](const wire::Revoked& revoked) { on_revoked(now, peer, revoked); },
+                   [&](const wire::Revoked& revoked) { revocations.revoke(now, revoked.names); },
+                   [&](const wire::Poll& poll) { quorum.on_poll(peer, poll); },
+                   [&](const wire::PollAnswer& answer) {
+                       quorum.on_answer(now, peer, answer);
+                       follow_folder(now);
+                       revocations.let_in(now);
+                   },
                    [&](const wire::DirectoryStamp& theirs) {
                        if (theirs < directory.stamp())
                            to_peers.send(link, wire::DirectoryUpdate{directory.directory()});
-                       if (theirs > directory.stamp()) to_peers.send(link, directory.stamp());
+                       if (theirs <= directory.stamp()) return;
+                       to_peers.send(link, directory.stamp());
+                       quorum.poll_again(now, peer);
                    },
                    [&](const wire::DirectoryUpdate& update) {
                        if (directory.finds_clash(peer, update.directory))

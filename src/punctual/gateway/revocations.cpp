@@ -7,6 +7,13 @@ namespace punctual {
 namespace {
 
 constexpr const char* revoked_note = "revoked";
+constexpr const char* revoked_text = "this client's credential has been revoked";
+constexpr const char* no_quorum_text =
+    "it hears too few gateways that have caught up to know which clients are revoked";
+/// Above a controller's first messages in the largest plant. A client that is turned away says all again.
+constexpr std::size_t most_held_bytes = 1 << 20;
+/// Every link waits for a moment, which is no trouble to report.
+constexpr Duration usual_wait = 3 * beat_period;
 
 }  // namespace
 
@@ -14,29 +21,78 @@ std::string revoked_name(const std::string& name) {
     return boost::to_lower_copy(boost::trim_copy(name, std::locale::classic()), std::locale::classic());
 }
 
-Revocations::Revocations(wire::Folder folder, const Notes& notes, BatchLog& log) : folder_(folder), log_(log) {
+Revocations::Revocations(const Notes& notes, Neighbours neighbours) : gateway_(std::move(neighbours)) {
     if (const auto kept = find_note<std::vector<std::string>>(notes, revoked_note)) {
         names_.insert(kept->begin(), kept->end());
     }
 }
 
-bool Revocations::add(const std::vector<std::string>& names) {
+void Revocations::revoke(Instant now, const std::vector<std::string>& names) {
     const std::size_t known = names_.size();
     for (const std::string& name : names) names_.insert(revoked_name(name));
-    if (names_.size() == known) return false;
-    log_.set_note(revoked_note, to_note(all().names));
+    if (names_.size() == known) return;
+    gateway_.log.set_note(revoked_note, to_note(this->names()));
+    gateway_.ring.send_to_all(wire::Revoked{this->names()});
+    gateway_.clients.turn_away_if(now, std::bind_front(&Revocations::has, this), revoked_text);
+}
+
+void Revocations::on_client_link(Instant now, Clients::Client& client) {
+    if (has(client.peer)) return Clients::turn_away(now, client, revoked_text);
+    if (client.peer.needs_no_quorum || gateway_.quorum.current_to(now) >= now) return;
+    waiting_[client.link] = {now};
+    gateway_.quorum.poll(now);
+}
+
+bool Revocations::hold(Instant now, Clients::Client& client, ByteView message) {
+    const auto found = waiting_.find(client.link);
+    if (found == waiting_.end()) return false;
+    Waiting& waiting = found->second;
+    waiting.bytes += sizeof(Buffer) + message.size();
+    if (waiting.bytes <= most_held_bytes) {
+        waiting.messages.emplace_back(message.begin(), message.end());
+    } else if (client.refusal.empty()) {
+        Clients::turn_away(now, client, no_quorum_text);
+    }
     return true;
 }
 
-bool Revocations::settle(const Ring& ring) {
-    if (sure()) return false;
-    const auto told_by = [this](wire::Folder folder) {
-        return std::ranges::any_of(told_, [&](const auto& peer) { return peer.second == folder; });
-    };
-    const bool beginning =
-        folder_ == wire::Folder::fresh && told_by(wire::Folder::fresh) && !told_by(wire::Folder::copied);
-    if (beginning || told_by(wire::Folder::own) || told_.size() >= ring.others().size()) folder_ = wire::Folder::own;
-    return sure();
+void Revocations::let_in(Instant now) {
+    const Instant current_to = gateway_.quorum.current_to(now);
+    for (auto each = waiting_.begin(); each != waiting_.end();) {
+        const auto next = std::next(each);
+        if (each->second.since <= current_to) {
+            const auto entry = waiting_.extract(each);
+            for (const Buffer& message : entry.mapped().messages) gateway_.resume(now, entry.key(), view(message));
+        }
+        each = next;
+    }
 }
+
+void Revocations::tick(Instant now) {
+    std::erase_if(waiting_, [this](const auto& entry) { return gateway_.clients.find(entry.first) == nullptr; });
+    if (!waiting_.empty()) {
+        // A disk that was not whole at the last poll, this one's too, may be so by now.
+        gateway_.quorum.poll(now);
+        let_in(now);
+    }
+    std::vector<LinkId> readers;
+    for (const Clients::Client& client : gateway_.clients.all()) {
+        const bool leased = !client.peer.may_command && !client.peer.needs_no_quorum;
+        if (leased && client.refusal.empty() && !waiting_.contains(client.link)) readers.push_back(client.link);
+    }
+    if (readers.empty()) return;
+    gateway_.quorum.renew(now);
+    if (gateway_.quorum.current_to(now) > now - ReadQuorum::lease) return;
+    for (const LinkId link : readers) Clients::turn_away(now, *gateway_.clients.find(link), no_quorum_text);
+}
+
+std::string Revocations::obstacle(Instant now, std::optional<LinkId> link) const {
+    const auto waits_long = [&](const auto& entry) {
+        return link.value_or(entry.first) == entry.first && now - entry.second.since >= usual_wait;
+    };
+    return std::ranges::any_of(waiting_, waits_long) ? no_quorum_text : "";
+}
+
+bool Revocations::saved() const { return gateway_.log.has_saved(revoked_note); }
 
 }  // namespace punctual

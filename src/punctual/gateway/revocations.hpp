@@ -6,37 +6,60 @@
 #include <vector>
 
 #include "punctual/gateway/batch_log.hpp"
-#include "punctual/gateway/ring.hpp"
+#include "punctual/gateway/clients.hpp"
+#include "punctual/gateway/read_quorum.hpp"
 
 namespace punctual {
 
 /// The form in which names are compared: letter case and spaces at the ends make no difference.
 std::string revoked_name(const std::string& name);
 
-/// The names of the clients to turn away. The set only grows, so gateways agree by telling each other all of theirs.
+/// Keeps revoked clients out. The set of their names only grows, so gateways agree by telling each other all of theirs.
 ///
-/// A new or copied folder may lack names that its gateway once had. It is sure of them again when a peer that is sure
-/// has told it, or every peer has. Two new ones are also sure together, since that is how a plant begins.
+/// This gateway may have missed one. So what comes on a new link is held until a quorum has answered a poll that was
+/// sent after the link came up, and a reader is served only for the quorum's lease. A commander that has been let in
+/// stays without a quorum, so that valves don't stop.
 class Revocations {
 public:
-    Revocations(wire::Folder folder, const Notes& notes, BatchLog& log);
+    /// The parts of the gateway that it works with.
+    struct Neighbours {
+        BatchLog& log;
+        Ring& ring;
+        ReadQuorum& quorum;
+        Clients& clients;
+        /// Takes a message that was held.
+        std::function<void(Instant, LinkId, ByteView)> resume;
+    };
 
-    /// Returns whether any was new. They then go to the disk.
-    bool add(const std::vector<std::string>& names);
-    /// Call it once the peer's names have been added.
-    void on_told(Address peer, wire::Folder theirs) { told_[peer] = theirs; }
-    /// Returns whether it has just become sure.
-    bool settle(const Ring& ring);
+    Revocations(const Notes& notes, Neighbours neighbours);
 
-    [[nodiscard]] bool sure() const { return folder_ == wire::Folder::own; }
-    [[nodiscard]] bool has(const std::string& client) const { return names_.contains(revoked_name(client)); }
-    [[nodiscard]] wire::Revoked all() const { return {{names_.begin(), names_.end()}, folder_}; }
+    /// Turns these clients away from now on, and tells the disk and the peers.
+    void revoke(Instant now, const std::vector<std::string>& names);
+    void on_client_link(Instant now, Clients::Client& client);
+    /// Returns false if the client has been let in, and the message is the caller's to handle.
+    bool hold(Instant now, Clients::Client& client, ByteView message);
+    /// Call it when a peer has answered a poll.
+    void let_in(Instant now);
+    void tick(Instant now);
+
+    /// Why this client, or any, has been waiting for longer than a poll takes. Empty if none has.
+    [[nodiscard]] std::string obstacle(Instant now, std::optional<LinkId> link = {}) const;
+    [[nodiscard]] std::vector<std::string> names() const { return {names_.begin(), names_.end()}; }
+    /// Whether all of them are on the disk.
+    [[nodiscard]] bool saved() const;
 
 private:
-    wire::Folder folder_;
-    BatchLog& log_;
+    struct Waiting {
+        Instant since;
+        std::vector<Buffer> messages;
+        std::size_t bytes = 0;
+    };
+
+    [[nodiscard]] bool has(const Peer& client) const { return names_.contains(revoked_name(client.name)); }
+
+    Neighbours gateway_;
     std::set<std::string> names_;
-    std::map<Address, wire::Folder> told_;
+    std::map<LinkId, Waiting> waiting_;
 };
 
 }  // namespace punctual

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "punctual/core/fading_rate.hpp"
+#include "punctual/gateway/administrators.hpp"
 #include "punctual/gateway/boot_keeper.hpp"
 #include "punctual/gateway/checkpoint_keeper.hpp"
 #include "punctual/gateway/clients.hpp"
@@ -34,6 +35,7 @@ struct WiredSide::Parts {
     void on_synced(Instant now, const BatchId& batch, BatchLog::Source source);
     void on_safe(Instant now, const std::vector<Arrival>& arrivals, std::optional<Replicator::Writer> writer);
     void adopt(Instant now, const Directory& newer);
+    void follow_folder(Instant now);
     void spread_directory(Instant now);
     void confirm_directory();
     /// Why devices should not send here; empty if they may.
@@ -43,9 +45,6 @@ struct WiredSide::Parts {
     /// Returns false if the message makes no sense.
     bool on_peer_message(Instant now, LinkId link, Address peer, wire::ToPeer& message);
 
-    /// Turns these clients away from now on, and tells the peers.
-    void revoke(Instant now, const std::vector<std::string>& names);
-    void on_revoked(Instant now, Address peer, const wire::Revoked& revoked);
     /// Returns false if they are no message.
     bool on_client_bytes(Instant now, LinkId link, ByteView bytes);
     void on_client_link(Instant now, LinkId link, const Peer& peer);
@@ -64,7 +63,6 @@ struct WiredSide::Parts {
     BatchLog log;
     Scrubber scrubber;
     DirectoryKeeper directory;
-    Revocations revocations;
     FlowNotes serial_blocks;
     Ring ring;
     BootKeeper boots;
@@ -74,13 +72,14 @@ struct WiredSide::Parts {
     Repair repair;
     Clients clients;
     CheckpointKeeper checkpoints;
+    ReadQuorum quorum;
+    Revocations revocations;
+    Administrators administrators;
     GrantBook grants{ports.mesh};
     MeshPeers mesh_peers{ring, directory, ports.mesh};
     Serving serving;
 
     std::map<LinkId, Address> peer_links;
-    /// What clients have sent while it is not sure who is revoked.
-    std::map<LinkId, std::vector<Buffer>> held_back;
     wire::SerialBlocks unshared_blocks;
     FadingRate load{3s};
     std::uint64_t arrivals_in_load = 0;

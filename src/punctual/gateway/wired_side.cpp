@@ -18,7 +18,6 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       log(ports.store, config.retention, counters, notes_at_start, std::bind_front(&Parts::on_synced, this)),
       scrubber(log, counters),
       directory(std::exchange(config.directory, {}), notes_at_start, log),
-      revocations(config.folder, notes_at_start, log),
       serial_blocks("serials/", notes_at_start, log),
       ring(config.address, to_peers),
       boots(now, config, notes_at_start, log, ring, ports.mesh),
@@ -28,13 +27,21 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       repair(config, log, ring, stores, clock, counters),
       clients(to_clients),
       checkpoints(config, notes_at_start, {log, directory, serial_blocks, ring, clients, to_clients}),
+      quorum(ring, [this] { return checkpoints.whole(); }),
+      revocations(notes_at_start, {log, ring, quorum, clients, std::bind_front(&Parts::on_client_bytes, this)}),
+      administrators({{ports.wire, counters},
+                      log,
+                      directory,
+                      revocations,
+                      quorum,
+                      std::bind_front(&Parts::adopt, this),
+                      [this] { return checkpoints.flows_used(); }}),
       started_at(now),
       tick_at(now),
       share_at(now) {
     notes_at_start.clear();
     ring.set_directory(directory.directory());
     checkpoints.on_directory(now);
-    revocations.settle(ring);
     ports.mesh.set_directory(directory.directory());
     for (const auto& blocks : serial_blocks.all()) {
         for (const wire::Checkpoint& block : blocks) ports.mesh.learn_serial(block.flow, block.next_serial);
@@ -42,11 +49,13 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
 }
 
 void WiredSide::Parts::advance(Instant now) {
+    follow_folder(now);
     if (now >= tick_at) tick(now);
     if (now >= replicator.next_wakeup()) replicator.on_wakeup(now);
     if (now >= repair.next_wakeup()) repair.on_wakeup(now);
     if (now >= clients.next_wakeup()) clients.deliver(now, {});
     log.flush(now);
+    administrators.report(now);
 }
 
 void WiredSide::Parts::tick(Instant now) {
@@ -67,10 +76,9 @@ void WiredSide::Parts::tick(Instant now) {
     checkpoints.tick();
     if (now >= share_at) share_blocks(now);
 
-    for (const LinkId link : clients.take_expired(now)) {
-        held_back.erase(link);
-        ports.wire.close(link);
-    }
+    for (const LinkId link : clients.take_expired(now)) ports.wire.close(link);
+    revocations.tick(now);
+    if (directory.has_offer()) quorum.renew(now);
     const std::string not_ready = obstacle(now);
     for (const Clients::Client& client : clients.all()) {
         send_pulse(now, client, not_ready);
@@ -106,7 +114,8 @@ void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
     counters.clients = clients.all().size();
     counters.caught_up = stores.caught_up();
     counters.possible_losses = stores.possible_losses();
-    counters.trouble = not_ready.empty() ? stores.trouble() : not_ready;
+    counters.trouble = not_ready.empty() ? revocations.obstacle(now) : not_ready;
+    if (counters.trouble.empty()) counters.trouble = stores.trouble();
     if (!directory.trouble().empty()) counters.trouble = directory.trouble();
     if (counters.trouble.empty() && log.health(now) == wire::DiskHealth::slow) counters.trouble = "its disk is slow";
     if (counters.trouble.empty() && !counters.serving) counters.trouble = "it can't reach the controller";
@@ -131,6 +140,10 @@ void WiredSide::Parts::adopt(Instant now, const Directory& newer) {
     if (directory.adopt(newer)) spread_directory(now);
 }
 
+void WiredSide::Parts::follow_folder(Instant now) {
+    if (directory.has_offer() && directory.follow_folder(quorum.current_to(now))) spread_directory(now);
+}
+
 void WiredSide::Parts::spread_directory(Instant now) {
     const Directory& newer = directory.directory();
     std::vector<LinkId> ignored;
@@ -147,7 +160,7 @@ void WiredSide::Parts::spread_directory(Instant now) {
     ports.mesh.set_directory(newer);
     ring.send_to_all(directory.stamp());
     // A gateway that was not listed until now has been ignored, and may have ignored this one.
-    ring.send_to_all(revocations.all());
+    ring.send_to_all(wire::Revoked{revocations.names()});
     checkpoints.on_directory(now);
 }
 
@@ -162,9 +175,9 @@ std::string WiredSide::Parts::obstacle(Instant now) const {
     std::string why = why_not_ready(now, log, ring);
     if (!why.empty()) return why;
     if (!boots.on_air()) return "it keeps off the air until other gateways confirm its boot counter";
-    return revocations.sure() ? ""
-                              : "its folder is a copy or a new one, so it serves no client until a gateway with its "
-                                "own, or every gateway, has named the revoked ones";
+    // Its lists may still have a device that has been revoked since.
+    if (quorum.whole() || quorum.has_answered()) return {};
+    return "its disk is new or a copy, and it hears too few gateways that have caught up to know the lists";
 }
 
 WiredSide::WiredSide(Instant now, GatewayConfig config, const WiredPorts& ports)
@@ -204,6 +217,8 @@ void WiredSide::on_link_up(Instant now, LinkId link, const Peer& peer) {
     if (peer.gateway) {
         parts_->on_peer_link(now, link, *peer.gateway);
         parts_->mesh_peers.follow(now);
+    } else if (peer.administrator) {
+        parts_->administrators.on_link_up(link);
     } else {
         parts_->on_client_link(now, link, peer);
     }
@@ -216,6 +231,8 @@ void WiredSide::on_link_message(Instant now, LinkId link, ByteView message) {
     if (const auto peer = parts.peer_links.find(link); peer != parts.peer_links.end()) {
         std::optional<wire::ToPeer> decoded = decode_message<wire::ToPeer>(message);
         understood = decoded && parts.on_peer_message(now, link, peer->second, *decoded);
+    } else if (parts.administrators.has(link)) {
+        understood = parts.administrators.on_bytes(now, link, message);
     } else {
         understood = parts.on_client_bytes(now, link, message);
     }
@@ -228,7 +245,7 @@ void WiredSide::on_link_down(Instant now, LinkId link) {
     parts_->peer_links.erase(link);
     parts_->ring.on_link_down(now, link);
     parts_->clients.remove(now, link);
-    parts_->held_back.erase(link);
+    parts_->administrators.on_link_down(link);
     parts_->grants.on_link_down(link);
     parts_->mesh_peers.follow(now);
     parts_->advance(now);
@@ -246,14 +263,17 @@ void WiredSide::on_read(Instant now, const std::vector<StoreEntry>& entries) {
 }
 
 void WiredSide::revoke(Instant now, const std::vector<std::string>& names) {
-    parts_->revoke(now, names);
+    parts_->revocations.revoke(now, names);
     parts_->advance(now);
 }
 
-wire::Revoked WiredSide::revoked() const { return parts_->revocations.all(); }
+wire::Revoked WiredSide::revoked() const {
+    return {parts_->revocations.names(), parts_->quorum.has_answered() ? wire::Folder::own : parts_->config.folder};
+}
 
 void WiredSide::follow(Instant now, const Directory& given) {
-    if (parts_->directory.follow(given)) parts_->spread_directory(now);
+    if (parts_->directory.offer(now, given)) parts_->spread_directory(now);
+    if (parts_->directory.has_offer()) parts_->quorum.poll(now);
     parts_->advance(now);
 }
 

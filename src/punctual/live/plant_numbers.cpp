@@ -5,10 +5,8 @@
 #include <algorithm>
 
 #include "punctual/core/lineage.hpp"
-#include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/host/log_line.hpp"
 #include "punctual/host/setup_file.hpp"
-#include "punctual/live/disk_owner.hpp"
 #include "punctual/live/gateway_setup.hpp"
 #include "punctual/plant/plant.hpp"
 
@@ -35,19 +33,6 @@ void require_sources(const StateFolder& state) {
         fmt::format("{} lacks {}, without which its parts would get other keys or numbers than the plant has. Put "
                     "that back from a backup, or start a new plant in another --state folder",
                     state.root.string(), fmt::join(missing, " and ")));
-}
-
-/// Nothing if the store has no lists, can't be read or may be another plant's. Its gateway deals with the last two.
-std::optional<Directory> stored_lists(const Path& folder) {
-    try {
-        const DiskOwner owner({.folder = folder}, host::read_setup<GatewaySetup>(folder / gateway_setup_file));
-        owner.check();
-        Directory lists = lists_in(read_contents(owner.disk()).notes);
-        if (!lists.devices.empty()) return lists;
-    } catch (const std::runtime_error&) {
-        return std::nullopt;
-    }
-    return std::nullopt;
 }
 
 }  // namespace
@@ -88,19 +73,6 @@ void save_numbering(const StateFolder& state, const Numbering& numbering) {
         host::log_line(
             fmt::format("no copy is kept outside the state folder, so back that up again: {}", error.what()));
     }
-}
-
-void catch_up_with_stores(const StateFolder& state, const Directory& loaded) {
-    const Numbering known = known_numbering(state);
-    if (renumber(loaded, known).directory.version == known.directory.version) return;
-    Directory newest{.version = 0};
-    for (const DeviceEntry& node : known.directory.devices) {
-        std::optional<Directory> lists =
-            node.role == Role::gateway ? stored_lists(state.gateway(node.name)) : std::nullopt;
-        // There is no telling which of two that clash is right. The gateways say what to do.
-        if (lists && !merge(newest, *std::move(lists)).empty()) return;
-    }
-    if (newest.version > known.directory.version) save_numbering(state, catch_up(known, newest));
 }
 
 }  // namespace punctual::live

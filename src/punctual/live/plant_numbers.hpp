@@ -11,8 +11,4 @@ namespace punctual::live {
 Numbering known_numbering(const StateFolder& state);
 void save_numbering(const StateFolder& state, const Numbering& numbering);
 
-/// If `loaded` is an edit of the lists, first learns what controllers have changed from the gateways' stores that lie
-/// in the state folder. Those gateways would ignore an edit with a lower version than theirs.
-void catch_up_with_stores(const StateFolder& state, const Directory& loaded);
-
 }  // namespace punctual::live

@@ -10,6 +10,7 @@
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/setup_file.hpp"
+#include "punctual/live/founding.hpp"
 #include "punctual/live/gateway_setup.hpp"
 #include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/revoked_list.hpp"
@@ -29,8 +30,11 @@ struct PlantKey {
 };
 
 /// For files that the next provisioning would write again, were they lost.
-void refresh(const Path& file, const std::string& text) {
-    if (!fs::exists(file) || net::read_file(file) != text) net::write_private_file(file, text, net::Sync::no);
+/// Returns whether the file had to be written.
+bool refresh(const Path& file, const std::string& text) {
+    if (fs::exists(file) && net::read_file(file) == text) return false;
+    net::write_private_file(file, text, net::Sync::no);
+    return true;
 }
 
 /// Users leave notes and archives among the parts' folders.
@@ -151,11 +155,6 @@ void write_revoked(const StateFolder& state, const std::set<std::string>& names)
     }
 }
 
-void require_provisioned(const StateFolder& state) {
-    if (fs::exists(state.authority())) return;
-    throw BadInput(fmt::format("{} holds no plant's keys: run or provision the plant first", state.root.string()));
-}
-
 void check_client_name(const std::string& name) {
     Mistakes mistakes;
     const std::string source = "the client's name";
@@ -182,13 +181,18 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
     const Numbering numbering = renumber(plant.directory, known);
     for (const Path& folder : {state.gateways(), state.devices(), state.clients()}) net::make_private_folder(folder);
     check_departures(state, known, numbering.directory);
-    if (!fs::exists(state.authority())) net::write_private_file(state.authority(), net::make_authority().pem);
+    if (!fs::exists(state.authority())) {
+        note_new_plant(state);
+        net::write_private_file(state.authority(), net::make_authority().pem);
+    }
     if (!fs::exists(state.plant_key())) {
         net::write_private_file(state.plant_key(), host::setup_text(PlantKey{host::random_value<Key>()}));
     }
     const Key plant_key = host::read_setup<PlantKey>(state.plant_key()).key;
     const std::set<std::string> revoked = revoked_clients(state);
 
+    const bool founded = is_founded(state);
+    if (founded) note_founded(state);
     save_numbering(state, numbering);
     plant.directory = numbering.directory;
     follow_moves(state, plant.directory);
@@ -199,6 +203,7 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
     for (const DeviceEntry& gateway : plant.directory.devices) {
         if (gateway.role != Role::gateway) continue;
         write_access(state, folder_of(state, gateway), {gateway.name, net::Rights::gateway, gateway.address});
+        if (founded) refresh(folder_of(state, gateway) / founded_file, "");
         const GatewaySetup setup{gateway, plant_key,      plant.radio.hardware, plant.radio.gateway_radios,
                                  router,  plant.directory};
         net::write_private_file(folder_of(state, gateway) / gateway_setup_file, host::setup_text(setup));
@@ -212,12 +217,19 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
     write_sites(state.air(), plant);
 }
 
-void write_load_limits(const StateFolder& state, const Plant& plant) {
+bool write_load_limits(const StateFolder& state, const Plant& plant) {
+    bool replaced = false;
     for (const DeviceEntry& gateway : plant.directory.devices) {
         if (gateway.role != Role::gateway || !fs::exists(state.gateway(gateway.name))) continue;
         const Path file = state.gateway(gateway.name) / load_limits_file;
-        plant.load_limits ? refresh(file, to_toml(*plant.load_limits)) : void(fs::remove(file));
+        replaced |= plant.load_limits ? refresh(file, to_toml(*plant.load_limits)) : fs::remove(file);
     }
+    return replaced;
+}
+
+void require_provisioned(const StateFolder& state) {
+    if (fs::exists(state.authority())) return;
+    throw BadInput(fmt::format("{} holds no plant's keys: run or provision the plant first", state.root.string()));
 }
 
 Path add_client(const StateFolder& state, const std::string& name, net::Rights rights) {

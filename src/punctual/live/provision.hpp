@@ -11,8 +11,11 @@ namespace punctual::live {
 /// Throws BadInput unless `addresses` has the air and exactly the plant's gateways, if keys or numbers have been lost,
 /// and if history would be.
 void provision(const StateFolder& state, Plant& plant, const std::string& router, const client::Addresses& addresses);
-/// A part of that. Gateways that run from this folder take it up within a second.
-void write_load_limits(const StateFolder& state, const Plant& plant);
+/// A part of that. Gateways that run from this folder take it up within a second. Returns whether any had others.
+bool write_load_limits(const StateFolder& state, const Plant& plant);
+
+/// Throws BadInput unless the state folder has a plant's keys.
+void require_provisioned(const StateFolder& state);
 
 /// Writes a new client's folder within the state, and returns it. Throws BadInput if the name is or was in use.
 Path add_client(const StateFolder& state, const std::string& name, net::Rights rights);

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
@@ -83,6 +84,14 @@ std::set<std::string> names_in(const std::string& text) {
 }  // namespace
 
 std::set<std::string> read_revoked(const Path& file) { return names_in(text_of(file)); }
+
+bool has_all(const Path& file, const std::set<std::string>& names) {
+    try {
+        return std::ranges::includes(read_revoked(file), names);
+    } catch (const BadInput&) {
+        return false;
+    }
+}
 
 void add_revoked(const Path& file, const std::set<std::string>& names) {
     // The file itself is replaced, so its folder is what two revocations at once can both lock.

@@ -6,11 +6,12 @@
 #include <nlohmann/json.hpp>
 
 #include "punctual/live/boot_counts.hpp"
+#include "punctual/live/consult.hpp"
 #include "punctual/live/origin.hpp"
 #include "punctual/live/parts.hpp"
-#include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/provision.hpp"
 #include "punctual/live/revoked_list.hpp"
+#include "punctual/live/started_settings.hpp"
 #include "punctual/live/supervisor.hpp"
 #include "punctual/record/journal.hpp"
 #include "punctual/store/sqlite_disk.hpp"
@@ -47,6 +48,16 @@ std::vector<DeviceEntry> lasting_nodes(const RunSettings& settings, const Direct
         if (!elsewhere[node]) nodes.push_back(directory.devices[node]);
     }
     return nodes;
+}
+
+std::set<std::string> gateways_started_here(const RunSettings& settings, const Directory& directory) {
+    std::set<std::string> names;
+    const std::vector<bool> elsewhere = started_elsewhere(settings, directory);
+    for (std::size_t node = 0; node < elsewhere.size(); ++node) {
+        if (!elsewhere[node] && directory.devices[node].role == Role::gateway)
+            names.insert(directory.devices[node].name);
+    }
+    return names;
 }
 
 void read_disks_back(const StateFolder& state, const Directory& directory, RowSink& rows) {
@@ -114,11 +125,12 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
     const StateLease lease = lease_for(settings);
     const StateFolder& state = lease.folder();
     std::list<net::PortReservation> ports;
-    catch_up_with_stores(state, plant.directory);
-    provision(state, plant, settings.router,
-              settings.addresses ? client::read_addresses(*settings.addresses)
-                                 : free_addresses(state, plant.directory, ports));
+    const client::Addresses addresses = settings.addresses ? client::read_addresses(*settings.addresses)
+                                                           : free_addresses(state, plant.directory, ports);
+    consult_gateways(state, {plant.directory, addresses, gateways_started_here(settings, plant.directory), true});
+    provision(state, plant, settings.router, addresses);
     note_origin(state, settings.plant_folder);
+    note_settings(state, settings.plant_folder, settings.overrides);
     keep_revoked_copy(state);
     fs::remove_all(state.scratch());
     net::make_private_folder(state.journals());

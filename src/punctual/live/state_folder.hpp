@@ -38,6 +38,8 @@ struct StateFolder {
 
 /// Within the state folder.
 inline constexpr std::string_view numbering_file = "numbering.json";
+/// Within the state folder and each gateway's, once the plant is known to have run. A blank disk is then a lost one.
+inline constexpr std::string_view founded_file = "founded";
 /// Within the air's folder.
 inline constexpr std::string_view air_socket_file = "air.sock";
 /// Within a gateway's folder. The last is in the state folder too.

@@ -5,6 +5,7 @@
 
 #include "punctual/core/lineage.hpp"
 #include "punctual/core/names.hpp"
+#include "punctual/plant/limits.hpp"
 #include "punctual/plant/numbering.hpp"
 
 namespace punctual {
@@ -21,9 +22,10 @@ public:
         numbers_[folded(name)] = given;
         return true;
     }
-    /// With a spare name for each number that was passed over.
-    std::map<std::string, std::uint16_t> close(std::uint16_t first) && {
-        for (std::uint16_t given = first; !used_.empty() && given < *used_.rbegin(); ++given) {
+    /// With a spare name for each number that was passed over, or is below `end`.
+    std::map<std::string, std::uint16_t> close(std::uint16_t first, std::uint32_t end = 0) && {
+        if (!used_.empty()) end = std::max<std::uint32_t>(end, *used_.rbegin());
+        for (std::uint16_t given = first; given < std::min<std::size_t>(end, limits::names_ever); ++given) {
             if (!used_.contains(given)) numbers_[fmt::format("{}{}", spare_mark, given)] = given;
         }
         return std::move(numbers_);
@@ -58,7 +60,7 @@ void merge_devices(Numbering& next, const Numbering& own, const Directory& runni
     }
 }
 
-void merge_flows(Numbering& next, const Numbering& own, const Directory& running) {
+void merge_flows(Numbering& next, const Numbering& own, const Directory& running, std::uint32_t flows_used) {
     Register flows;
     Register loops;
     for (const auto& [name, loop, spec] : running.flows) {
@@ -70,7 +72,9 @@ void merge_flows(Numbering& next, const Numbering& own, const Directory& running
     }
     for (const auto& [name, given] : own.flows) flows.give(name, given);
     for (const auto& [name, given] : own.loops) loops.give(name, given);
-    next.flows = std::move(flows).close(0);
+    // Spare numbers stay so.
+    flows_used = std::max(flows_used, static_cast<std::uint32_t>(own.flows.size()));
+    next.flows = std::move(flows).close(0, flows_used);
     next.loops = std::move(loops).close(1);
 
     std::set<Address> kept;
@@ -100,10 +104,10 @@ bool remembers_more(const Directory& next, const Directory& running) {
 
 }  // namespace
 
-Numbering catch_up(const Numbering& own, const Directory& running) {
+Numbering catch_up(const Numbering& own, const Directory& running, std::uint32_t flows_used) {
     Numbering next{.directory = running};
     merge_devices(next, own, running);
-    merge_flows(next, own, running);
+    merge_flows(next, own, running, flows_used);
     if (own.directory.version >= running.version && clash(own.directory, running).empty()) {
         // Devices may have their files of this change already, and keep the keys in them.
         next.directory = own.directory;

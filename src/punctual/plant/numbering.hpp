@@ -45,8 +45,9 @@ struct Numbering {
 Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes mistakes = {});
 
 /// Takes in all that the directory in force knows. Where the two clash, `running` is right. The result's directory has
-/// the lists of `running` and no more of a past, or else a higher version.
-Numbering catch_up(const Numbering& own, const Directory& running);
+/// the lists of `running` and no more of a past, or else a higher version. No new flow gets a number below
+/// `flows_used`, even if neither knows whose it was.
+Numbering catch_up(const Numbering& own, const Directory& running, std::uint32_t flows_used = 0);
 
 /// Makes the directory's past agree with the rest.
 void write_past(Numbering& numbering);

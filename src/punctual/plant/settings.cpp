@@ -2,10 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <boost/crc.hpp>
+#include <fstream>
+
 #include "punctual/plant/toml_section.hpp"
 
 namespace punctual {
 namespace {
+
+using Values = std::map<std::string, std::string>;
 
 void read_trace_path(const TomlValue& value, const std::filesystem::path& folder,
                      std::optional<std::filesystem::path>& path) {
@@ -18,15 +23,30 @@ void read_trace_path(const TomlValue& value, const std::filesystem::path& folder
     }
 }
 
-void read_radio(TomlSection section, const std::filesystem::path& folder, RadioSettings& radio) {
+std::string trace_in_words(const std::optional<std::filesystem::path>& path) {
+    if (!path) return "(none)";
+    std::ifstream file(*path, std::ios::binary);
+    boost::crc_32_type checksum;
+    std::for_each(std::istreambuf_iterator<char>(file), {}, std::ref(checksum));
+    return fmt::format("{} (checksum {:08x})", path->filename().string(), checksum());
+}
+
+/// Puts what each key then stands at into `values`, so that no key can be read and left out of `setting_values`.
+void read_radio(TomlSection section, const std::filesystem::path& folder, RadioSettings& radio, Values& values) {
+    const auto note = [&](std::string_view key, const auto& value) {
+        values[fmt::format("radio.{}", key)] = fmt::to_string(value);
+    };
     const auto number = [&](std::string_view key, double& value, limits::Range range) {
         value = section.optional(key).number(range).value_or(value);
+        note(key, value);
     };
     const auto count = [&](std::string_view key, std::size_t& value, limits::Range range) {
         if (const auto given = section.optional(key).whole(range)) value = static_cast<std::size_t>(*given);
+        note(key, value);
     };
     const auto microseconds = [&](std::string_view key, Duration& value) {
         if (const auto given = section.optional(key).number({0, 100'000})) value = from_ms(*given / 1000);
+        note(key, value.count());
     };
     constexpr limits::Range spread_db{0, 30};
 
@@ -35,6 +55,7 @@ void read_radio(TomlSection section, const std::filesystem::path& folder, RadioS
     if (auto channels = section.optional("channels").channels(); !channels.empty()) {
         hardware.channels = std::move(channels);
     }
+    note("channels", fmt::format("[{}]", fmt::join(hardware.channels, ", ")));
     count("gateway_radios", radio.gateway_radios, {1, 16});
     number("tx_power_dbm", hardware.tx_power_dbm, {-40, 30});
     number("noise_dbm", radio.noise_dbm, {-130, -40});
@@ -52,6 +73,7 @@ void read_radio(TomlSection section, const std::filesystem::path& folder, RadioS
     number("lock_db", radio.lock_db, {-20, 30});
     number("capture_db", radio.capture_db, {-20, 30});
     radio.site_seed = section.optional("site_seed").seed().value_or(radio.site_seed);
+    note("site_seed", radio.site_seed);
     read_trace_path(section.optional("links"), folder, radio.links);
     read_trace_path(section.optional("noise_trace"), folder, radio.noise_trace);
     section.finish();
@@ -59,28 +81,46 @@ void read_radio(TomlSection section, const std::filesystem::path& folder, RadioS
 }
 
 void apply(std::string_view text, const std::string& source, const std::filesystem::path& folder, Plant& plant,
-           Mistakes& mistakes) {
+           Mistakes& mistakes, Values& values) {
     const auto table = parse_toml(text, source, mistakes);
     if (!table) return;
     TomlSection section(*table, {mistakes, source});
     const TomlValue name = section.optional("name");
     if (const auto given = name.text(); given && !given->empty()) {
         name.place().check_name("plant", *given);
-        plant.name = *given;
+        values["name"] = plant.name = *given;
     }
     const TomlValue radio = section.optional("radio");
-    if (const toml::table* keys = radio.table()) read_radio({*keys, radio.place()}, folder, plant.radio);
+    if (const toml::table* keys = radio.table()) read_radio({*keys, radio.place()}, folder, plant.radio, values);
     section.finish();
+}
+
+Values read_all(const std::filesystem::path& folder, const std::vector<std::string>& overrides, Plant& plant,
+                Mistakes& mistakes) {
+    Values values{{"name", "(none)"}};
+    apply("[radio]", "the defaults", folder, plant, mistakes, values);
+    plant.name = std::filesystem::canonical(folder).filename().string();
+    const std::filesystem::path file = folder / "plant.toml";
+    if (const auto text = read_text(file, mistakes)) apply(*text, file.string(), folder, plant, mistakes, values);
+    for (const std::string& setting : overrides) apply(setting, "--set " + setting, folder, plant, mistakes, values);
+    return values;
 }
 
 }  // namespace
 
 void read_settings(const std::filesystem::path& folder, const std::vector<std::string>& overrides, Plant& plant,
                    Mistakes& mistakes) {
-    plant.name = std::filesystem::canonical(folder).filename().string();
-    const std::filesystem::path file = folder / "plant.toml";
-    if (const auto text = read_text(file, mistakes)) apply(*text, file.string(), folder, plant, mistakes);
-    for (const std::string& setting : overrides) apply(setting, "--set " + setting, folder, plant, mistakes);
+    read_all(folder, overrides, plant, mistakes);
+}
+
+Values setting_values(const std::filesystem::path& folder, const std::vector<std::string>& overrides) {
+    Plant plant;
+    Mistakes mistakes;
+    Values values = read_all(folder, overrides, plant, mistakes);
+    mistakes.throw_if_any();
+    values["radio.links"] = trace_in_words(plant.radio.links);
+    values["radio.noise_trace"] = trace_in_words(plant.radio.noise_trace);
+    return values;
 }
 
 }  // namespace punctual

@@ -102,6 +102,18 @@ struct Revoked {
     static auto fields(auto& self) { return std::tie(self.names, self.folder); }
 };
 
+/// Asks for a `PollAnswer`, which shows that all has arrived that the receiver had passed on by then.
+struct Poll {
+    Instant sent_at;
+    static auto fields(auto& self) { return std::tie(self.sent_at); }
+};
+
+struct PollAnswer {
+    Instant poll_sent_at;
+    bool whole = false;  ///< The sender's disk lacks nothing that it has ever confirmed.
+    static auto fields(auto& self) { return std::tie(self.poll_sent_at, self.whole); }
+};
+
 /// Takes the place of `Custody` while the sender can't tell whether the plant has run before it.
 struct FirstStart {
     bool added = false;  ///< It was not on the plant's first list.
@@ -121,8 +133,9 @@ struct MeshBytes {
     static auto fields(auto& self) { return std::tie(self.bytes); }
 };
 
-using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
-                            BootCounts, Revoked, Checkpoints, Custody, FirstStart, FormerCustody, MeshBytes>;
+using ToPeer =
+    std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
+                 BootCounts, Revoked, Checkpoints, Custody, FirstStart, FormerCustody, MeshBytes, Poll, PollAnswer>;
 
 }  // namespace punctual::wire
 

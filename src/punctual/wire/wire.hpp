@@ -27,8 +27,12 @@ inline constexpr std::size_t max_link_backlog_bytes = std::size_t{32} << 20;
 struct Peer {
     std::optional<Address> gateway;  ///< Absent for a client.
     std::string name;
-    bool may_read = false;     ///< A client's right to readings, status and history.
-    bool may_command = false;  ///< A client's right to command valves, keep checkpoints and change the plant.
+    bool may_read = false;       ///< A client's right to readings, status and history.
+    bool may_command = false;    ///< A client's right to command valves, keep checkpoints and change the plant.
+    bool administrator = false;  ///< It holds the plant's authority, and speaks wire/administration.hpp.
+    /// It is served without a quorum's word that it has not been revoked. No certificate gives this: it lets a test
+    /// bench ask a gateway that is alone.
+    bool needs_no_quorum = false;
 };
 
 /// No call is answered before it returns. Calls on a link that is down do nothing.

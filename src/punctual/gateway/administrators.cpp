@@ -1,0 +1,36 @@
+#include "punctual/gateway/administrators.hpp"
+
+namespace punctual {
+
+bool Administrators::on_bytes(Instant now, LinkId link, ByteView bytes) {
+    const auto message = decode_message<wire::FromAdministrator>(bytes);
+    if (!message) return false;
+    std::visit(Overloaded{
+                   [&](const wire::ListsRequest& /*request*/) {
+                       gateway_.outlet.send(link,
+                                            wire::Lists{gateway_.directory.directory(), gateway_.revocations.names(),
+                                                        gateway_.flows_used(), gateway_.quorum.whole()});
+                   },
+                   [&](const wire::Revoked& revoked) { gateway_.revocations.revoke(now, revoked.names); },
+                   [&](const wire::DirectoryUpdate& update) {
+                       if (update.directory.version > gateway_.directory.stamp().version)
+                           gateway_.adopt(now, update.directory);
+                   },
+               },
+               *message);
+    return true;
+}
+
+void Administrators::report(Instant now) {
+    for (auto& [link, told] : told_) {
+        wire::ListsSaved saved = told.value_or(wire::ListsSaved{});
+        saved.directory = gateway_.directory.saved_stamp();
+        if (gateway_.revocations.saved()) saved.revoked = gateway_.revocations.names();
+        saved.disk_fails = gateway_.log.health_as_keeper(now) == wire::DiskHealth::failed;
+        if (saved == told) continue;
+        gateway_.outlet.send(link, saved);
+        told = std::move(saved);
+    }
+}
+
+}  // namespace punctual

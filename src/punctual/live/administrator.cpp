@@ -1,0 +1,114 @@
+#include "punctual/live/administrator.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "punctual/core/overloaded.hpp"
+#include "punctual/gateway/directory_keeper.hpp"
+
+namespace punctual::live {
+namespace {
+
+/// How long it waits after the last news for gateways that it can do without, or if none has taken its call.
+constexpr Duration short_patience = 2s;
+/// The same for gateways that it needs and has links to. Sixty starved ones have taken tens of seconds over a change.
+constexpr Duration long_patience = 30s;
+
+}  // namespace
+
+Administrator::Administrator(net::Loop& loop, const StateFolder& state, const client::Addresses& other)
+    : waker_(loop, host::machine_clock(), {[] { return never; }, [](Instant /*now*/) {}}), wire_(waker_) {
+    wire_.serve(*this);
+    // Any client that the folder has may have been revoked since it was backed up. This one is never written down.
+    const net::Credential credential =
+        net::issue({net::read_file(state.authority())}, {"administrator", net::Rights::authority});
+    const Path file = state.root / client::addresses_file;
+    client::Access access{exists(file) ? client::read_addresses(file) : client::Addresses{}, credential};
+    for (const auto& [name, endpoint] : access.addresses.gateways) wire_.dial(gateway_connector(loop, access, name));
+    for (const auto& [name, endpoint] : other.gateways) {
+        if (std::exchange(access.addresses.gateways[name], endpoint) != endpoint)
+            wire_.dial(gateway_connector(loop, access, name));
+    }
+}
+
+GatewayLists Administrator::read(const Directory& known) {
+    for (auto& [id, link] : links_) link.has_read = false;
+    exchange(
+        wire::ListsRequest{}, [](const Link& link) { return !link.has_read; },
+        [&] { return lists_.is_complete(lists_.members(known)); });
+    return std::exchange(lists_, {});
+}
+
+Confirmations Administrator::revoke(const std::set<std::string>& names, const std::vector<std::string>& members,
+                                    const std::set<std::string>& confirmed) {
+    return write(wire::Revoked{{names.begin(), names.end()}}, members, [&](const std::string& gateway) {
+        return confirmed.contains(gateway) || std::ranges::includes(saved_[gateway].revoked, names);
+    });
+}
+
+Confirmations Administrator::put_in_force(const Directory& directory) {
+    const wire::DirectoryStamp stamp = stamp_of(directory);
+    Confirmations result =
+        write(wire::DirectoryUpdate{directory}, GatewayLists().members(directory),
+              [&](const std::string& gateway) { return saved_[gateway].directory.version >= stamp.version; });
+    for (const std::string& gateway : result.confirmed) {
+        if (saved_[gateway].directory.checksum == stamp.checksum) continue;
+        throw std::runtime_error(fmt::format("{} has taken another change at the same time. Run this again", gateway));
+    }
+    return result;
+}
+
+Confirmations Administrator::write(const wire::FromAdministrator& request, const std::vector<std::string>& members,
+                                   const std::function<bool(const std::string&)>& has_it) {
+    const auto count = [&] {
+        Confirmations result;
+        for (const std::string& gateway : members)
+            (has_it(gateway) ? result.confirmed : result.silent).push_back(gateway);
+        return result;
+    };
+    exchange(
+        request, [&](const Link& link) { return !has_it(link.gateway) && !saved_[link.gateway].disk_fails; },
+        [&] { return count().by_majority(); });
+    return count();
+}
+
+void Administrator::exchange(const wire::FromAdministrator& request, const std::function<bool(const Link&)>& awaits,
+                             const std::function<bool()>& enough) {
+    const ByteView bytes = encode_message<wire::FromAdministrator>(request_, request);
+    for (const auto& [id, link] : links_) wire_.send(id, bytes);
+    news_at_ = net::machine_now();
+    for (;;) {
+        const bool awaited = std::ranges::any_of(links_, [&](const auto& link) { return awaits(link.second); });
+        const Duration patience = awaited && !enough() ? long_patience : short_patience;
+        if ((!awaited && !wire_.dialling()) || net::machine_now() - news_at_ > patience) break;
+        waker_.loop().run_until([] { return false; }, 2ms);
+    }
+    request_.clear();
+    if (const std::string others = wire_.other_versions(); !others.empty() && !enough())
+        throw std::runtime_error(others);
+}
+
+void Administrator::on_link_up(Instant /*now*/, LinkId link, const Peer& peer) {
+    links_[link] = {peer.name};
+    if (!request_.empty()) wire_.send(link, view(request_));
+}
+
+void Administrator::on_link_message(Instant /*now*/, LinkId link, ByteView message) {
+    auto decoded = decode_message<wire::ToAdministrator>(message);
+    if (!decoded) return wire_.close(link);
+    Link& from = links_.at(link);
+    std::visit(Overloaded{
+                   [&](wire::Lists& lists) {
+                       from.has_read = true;
+                       lists_.add(from.gateway, std::move(lists));
+                   },
+                   [&](wire::ListsSaved& saved) { saved_[from.gateway] = std::move(saved); },
+               },
+               *decoded);
+    news_at_ = net::machine_now();
+}
+
+void Administrator::on_link_down(Instant /*now*/, LinkId link) { links_.erase(link); }
+
+}  // namespace punctual::live

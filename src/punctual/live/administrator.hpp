@@ -1,0 +1,61 @@
+#pragma once
+
+#include "punctual/client/access.hpp"
+#include "punctual/host/link_wire.hpp"
+#include "punctual/live/gateway_lists.hpp"
+#include "punctual/live/state_folder.hpp"
+
+namespace punctual::live {
+
+/// Which gateways have a change on their disks.
+struct Confirmations {
+    std::vector<std::string> confirmed;
+    std::vector<std::string> silent;  ///< They take it from their peers when they are back.
+
+    [[nodiscard]] bool by_majority() const {
+        return confirmed.size() >= wire::majority_of(confirmed.size() + silent.size());
+    }
+};
+
+/// Reads and writes the gateways' lists and revoked clients, with the authority of a state folder. Its calls run the
+/// loop, and wait for as long as gateways keep answering.
+class Administrator final : private WireHost {
+public:
+    /// Dials the gateways where the state folder has them, and at the `other` addresses too.
+    Administrator(net::Loop& loop, const StateFolder& state, const client::Addresses& other = {});
+
+    /// `known` names the gateways until one has answered.
+    GatewayLists read(const Directory& known);
+    /// Those in `confirmed` count as having the names already.
+    Confirmations revoke(const std::set<std::string>& names, const std::vector<std::string>& members,
+                         const std::set<std::string>& confirmed);
+    /// Throws std::runtime_error if a gateway has put other lists in force meanwhile.
+    Confirmations put_in_force(const Directory& directory);
+
+private:
+    struct Link {
+        std::string gateway;
+        bool has_read = false;
+    };
+
+    void on_link_up(Instant now, LinkId link, const Peer& peer) override;
+    void on_link_message(Instant now, LinkId link, ByteView message) override;
+    void on_link_down(Instant now, LinkId link) override;
+
+    /// Sends the request on every link, and on each that comes up, until `awaits` holds for none. Stragglers get only
+    /// a moment once there is `enough`.
+    void exchange(const wire::FromAdministrator& request, const std::function<bool(const Link&)>& awaits,
+                  const std::function<bool()>& enough);
+    Confirmations write(const wire::FromAdministrator& request, const std::vector<std::string>& members,
+                        const std::function<bool(const std::string&)>& has_it);
+
+    host::Waker waker_;
+    host::LinkWire wire_;
+    std::map<LinkId, Link> links_;
+    std::map<std::string, wire::ListsSaved> saved_;
+    GatewayLists lists_;
+    Buffer request_;
+    net::MachineTime news_at_;
+};
+
+}  // namespace punctual::live

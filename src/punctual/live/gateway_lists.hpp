@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "punctual/wire/administration.hpp"
+
+namespace punctual::live {
+
+/// What the gateways that have been read know between them.
+class GatewayLists {
+public:
+    void add(const std::string& gateway, wire::Lists lists);
+
+    /// The newest, with the past of all. Its version is 0 if none had any. Throws BadInput if they give one number to
+    /// different names, since there is no telling which of them is right.
+    [[nodiscard]] const Directory& directory() const;
+    [[nodiscard]] const std::set<std::string>& revoked() const { return revoked_; }
+    [[nodiscard]] std::uint32_t flows_used() const { return flows_used_; }
+    [[nodiscard]] bool empty() const { return whole_.empty(); }
+
+    /// The gateways that the newest lists name. `known` stands in if none has been read.
+    [[nodiscard]] std::vector<std::string> members(const Directory& known) const;
+    /// Whether all that a majority of the `members` has ever confirmed is among it: enough whole disks were read to
+    /// meet every majority, or every disk was.
+    [[nodiscard]] bool is_complete(const std::vector<std::string>& members) const;
+    /// Those of the `members` that were not read.
+    [[nodiscard]] std::vector<std::string> unread(std::vector<std::string> members) const;
+
+private:
+    Directory directory_{.version = 0};
+    std::set<std::string> revoked_;
+    std::uint32_t flows_used_ = 0;
+    std::map<std::string, bool> whole_;
+    std::string clash_;
+};
+
+}  // namespace punctual::live

@@ -1,0 +1,58 @@
+#include "punctual/live/started_settings.hpp"
+
+#include <fmt/format.h>
+
+#include "punctual/client/access.hpp"
+#include "punctual/host/setup_file.hpp"
+#include "punctual/live/gateway_setup.hpp"
+#include "punctual/plant/settings.hpp"
+
+namespace punctual::live {
+namespace {
+
+struct StartedSettings {
+    static constexpr std::string_view file = "settings";
+    static constexpr std::string_view heading = "punctual settings 1\n";
+
+    struct Setting {
+        std::string key;
+        std::string value;
+        static auto fields(auto& self) { return std::tie(self.key, self.value); }
+    };
+    std::vector<std::string> overrides;
+    std::vector<Setting> settings;
+    static auto fields(auto& self) { return std::tie(self.overrides, self.settings); }
+};
+
+/// Releases up to 0.2.0 recorded only what the gateways were told.
+bool has_other_radios(const StateFolder& state, const RadioSettings& radio) {
+    const client::Addresses addresses = client::read_addresses(state.root / client::addresses_file);
+    const auto setup =
+        host::read_setup<GatewaySetup>(state.gateway(addresses.gateways.begin()->first) / gateway_setup_file);
+    return encoded(setup.hardware) != encoded(radio.hardware) || setup.radios != radio.gateway_radios;
+}
+
+}  // namespace
+
+void note_settings(const StateFolder& state, const Path& plant_folder, const std::vector<std::string>& overrides) {
+    StartedSettings started{overrides};
+    for (const auto& [key, value] : setting_values(plant_folder, overrides)) started.settings.push_back({key, value});
+    net::write_private_file(state.root / StartedSettings::file, host::setup_text(started));
+}
+
+std::vector<std::string> edited_settings(const StateFolder& state, const Path& plant_folder, const Plant& loaded) {
+    std::vector<std::string> lines;
+    if (!exists(state.root / StartedSettings::file)) {
+        if (has_other_radios(state, loaded.radio)) lines.emplace_back("radio: not as the gateways have it");
+        return lines;
+    }
+    const auto started = host::read_setup<StartedSettings>(state.root / StartedSettings::file);
+    const auto now = setting_values(plant_folder, started.overrides);
+    for (const auto& [key, value] : started.settings) {
+        if (const auto found = now.find(key); found != now.end() && found->second != value)
+            lines.push_back(fmt::format("{}: {} -> {}", key, value, found->second));
+    }
+    return lines;
+}
+
+}  // namespace punctual::live

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "punctual/live/state_folder.hpp"
+#include "punctual/plant/plant.hpp"
+
+// A plant's parts read plant.toml, and the traces that it names, only when they start.
+namespace punctual::live {
+
+/// Records the settings that `run` or `provision` has given the parts. `overrides` are those of `--set`.
+void note_settings(const StateFolder& state, const Path& plant_folder, const std::vector<std::string>& overrides);
+
+/// A line for each setting that has been edited since, such as "radio.channels: [11, 12] -> [15, 20]".
+/// `loaded` is the plant in `plant_folder`.
+std::vector<std::string> edited_settings(const StateFolder& state, const Path& plant_folder, const Plant& loaded);
+
+}  // namespace punctual::live
