@@ -77,6 +77,22 @@ void HopGuard::set_receivers(std::span<const Address> receivers) {
     }
 }
 
+HopGuard::Saved HopGuard::save() const {
+    Saved saved{origin_.count()};
+    for (const Receiver& receiver : receivers_) {
+        if (receiver.stated) saved.clocks.push_back({receiver.address, receiver.stated->count(), receiver.heard_at});
+    }
+    return saved;
+}
+
+void HopGuard::resume(const Saved& saved) {
+    origin_ = Duration(saved.origin);
+    receivers_.clear();
+    for (const Saved::Clock& clock : saved.clocks)
+        receivers_.push_back({clock.address, Duration(clock.stated), clock.heard_at});
+    std::ranges::sort(receivers_, {}, &Receiver::address);
+}
+
 const HopGuard::Receiver* HopGuard::find(Address neighbour) const {
     const auto place = std::ranges::lower_bound(receivers_, neighbour, {}, &Receiver::address);
     return place != receivers_.end() && place->address == neighbour ? &*place : nullptr;

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "punctual/mesh/frame/data_frame.hpp"
@@ -66,6 +67,25 @@ public:
     /// Nothing if it is damaged or forged, or if its sender is frozen or has restarted.
     [[nodiscard]] std::optional<AckNews> open_ack(Instant now, Address neighbour, const AckBody& body) const;
     static constexpr Duration ack_life = 1s;
+
+    /// What a later start on the same clock needs, to go on without its neighbours noticing. Life clocks are in
+    /// microseconds, being larger than any duration that the codec takes.
+    struct Saved {
+        struct Clock {
+            Address address{};
+            std::int64_t stated = 0;
+            Instant heard_at;
+
+            static auto fields(auto& self) { return std::tie(self.address, self.stated, self.heard_at); }
+        };
+
+        std::int64_t origin = 0;
+        std::vector<Clock> clocks;
+
+        static auto fields(auto& self) { return std::tie(self.origin, self.clocks); }
+    };
+    [[nodiscard]] Saved save() const;
+    void resume(const Saved& saved);
 
 private:
     struct Receiver {

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <limits>
+#include <utility>
+
+#include "punctual/mesh/access/slot_clock.hpp"
+
+// How the two ends of an appointment agree on which of its channels a cycle uses. Each frame names the next. When none
+// has crossed for a while, as at a plan's start, both search: they take the channels in turn, by the cycle's number.
+namespace punctual::mesh {
+
+/// A sender with little to send may leave this many cycles in a row unused. More would spare the air, and would find a
+/// broken link later.
+inline constexpr Cycle most_resting_cycles = 3;
+/// A rest, and then four tries.
+inline constexpr Cycle cycles_before_search = most_resting_cycles + 4;
+
+/// What one end knows.
+class AgreedChannel {
+public:
+    void agree(Cycle cycle, std::uint8_t next) {
+        crossed_ = cycle;
+        named_ = next;
+    }
+    [[nodiscard]] Cycle last_crossing() const { return crossed_; }
+    [[nodiscard]] bool searches(Cycle cycle) const { return cycle > crossed_ + cycles_before_search; }
+    [[nodiscard]] std::uint8_t channel(Cycle cycle, std::size_t channels) const {
+        return static_cast<std::uint8_t>((searches(cycle) ? static_cast<std::uint64_t>(cycle) : named_) % channels);
+    }
+
+private:
+    Cycle crossed_ = std::numeric_limits<Cycle>::min() / 2;
+    std::uint8_t named_ = 0;
+};
+
+/// The sender's end. After a failure it can't tell whether the frame or only the acknowledgement was lost, so it tries
+/// the channel that it named and the one that it was on in turn.
+class ChannelSearch {
+public:
+    struct Choice {
+        std::uint8_t channel = 0;
+        std::uint8_t next = 0;
+    };
+
+    [[nodiscard]] Choice choose(Cycle cycle, std::size_t channels, std::uint8_t wanted) const {
+        Choice choice = failed_ ? retry_ : Choice{agreed_.channel(cycle, channels), wanted};
+        if (agreed_.searches(cycle)) choice.channel = agreed_.channel(cycle, channels);
+        // A receiver that hears, and whose acknowledgements are lost, must be led along with the search.
+        if (agreed_.searches(cycle + 1)) choice.next = agreed_.channel(cycle + 1, channels);
+        return choice;
+    }
+    void on_try(Cycle cycle, Choice choice, bool acknowledged) {
+        failed_ = !acknowledged;
+        retry_ = {choice.next, choice.channel};
+        if (acknowledged) agreed_.agree(cycle, choice.next);
+    }
+    [[nodiscard]] bool has_failed() const { return failed_; }
+    /// The last cycle that may be left unused.
+    [[nodiscard]] Cycle rests_until() const { return agreed_.last_crossing() + (failed_ ? 0 : most_resting_cycles); }
+
+private:
+    AgreedChannel agreed_;
+    Choice retry_;
+    bool failed_ = false;
+};
+
+}  // namespace punctual::mesh

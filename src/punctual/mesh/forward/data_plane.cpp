@@ -1,0 +1,401 @@
+#include "punctual/mesh/forward/data_plane.hpp"
+
+#include <map>
+
+#include "punctual/core/status_timing.hpp"
+#include "punctual/mesh/access/receive_schedule.hpp"
+#include "punctual/mesh/forward/sender.hpp"
+#include "punctual/mesh/frame/frame_kind.hpp"
+#include "punctual/mesh/link/acknowledger.hpp"
+#include "punctual/mesh/link/seen_messages.hpp"
+#include "punctual/wire/core_fields.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// More than a neighbour can send again after a lost acknowledgement.
+constexpr std::size_t seen_by_a_device = 256;
+constexpr std::size_t seen_by_a_gateway = 4096;
+/// How long after a switch the old hop key is still accepted, from neighbours that took their plan up late.
+constexpr Duration old_key_life = 2s;
+constexpr int checks_per_report = 4;
+/// What a hop costs a command, in ticks, when gateways are compared.
+constexpr int hop_ticks = 40;
+/// While its ways to a valve are failing, a gateway claims this many more hops, so that another may take over.
+constexpr int failing_hops = 6;
+/// A device whose tries succeed less often than this may well be cut off for a second.
+constexpr double shaky_success = 0.7;
+/// The wire to the controller.
+constexpr Duration wire_time = 300us;
+
+/// What `DataPlane::save` holds.
+struct Saved {
+    static constexpr std::string_view this_format = "data plane 1";
+
+    std::string format{this_format};
+    HopGuard::Saved guard;
+
+    static auto fields(auto& self) { return std::tie(self.format, self.guard); }
+};
+
+}  // namespace
+
+class DataPlane::Logic {
+public:
+    /// What only a gateway has.
+    struct Gateway {
+        RootCarrierHost& host;
+        Objections objections;
+        bool serving = false;
+        Delay wired;
+        Instant last_received = Instant::min();
+        Instant check_at = never;
+        int checks = 0;
+        std::map<FlowId, bool> reported;  ///< The ways down, and whether each was failing.
+    };
+
+    Logic(Instant now, const StationConfig& config, SharedRadios& radios, ParcelHandler& parcels,
+          CarrierListener* listener, std::unique_ptr<Gateway> at_gateway, DropSink& drops)
+        : gateway(std::move(at_gateway)),
+          clock(config.hardware),
+          guard(config.address, HopGuard::draw_origin(config.random_seed), config.hardware.clock_ppm),
+          watch(now, config.address),
+          sender(config, gateway != nullptr, radios, clock, guard, watch, drops),
+          acknowledger(config.address, gateway != nullptr, radios, clock, guard,
+                       [this](Instant at, std::size_t radio) { return word(at, radio); }),
+          schedule_(radios, clock),
+          seen_(gateway ? seen_by_a_gateway : seen_by_a_device),
+          parcels_(parcels),
+          listener_(listener),
+          drops_(drops) {}
+
+    [[nodiscard]] bool is_running() const { return active_ && has_time_; }
+    [[nodiscard]] const NodePlan* active() const { return active_ ? &active_->plan : nullptr; }
+
+    void set_time(const std::optional<ClockMapping>& time) {
+        if (!time) stop();
+        has_time_ = time.has_value();
+        if (time) clock.mapping = *time;
+        schedule_.reload();
+        sender.reconsider();
+    }
+
+    void adopt(Instant now, Assignment assignment) {
+        pending_ = std::move(assignment);
+        guard.use_keys(active_ ? active_->hop_key : pending_->hop_key, pending_->hop_key);
+        old_key_until_ = never;
+        list_receivers();
+        switch_if_due(now);
+    }
+
+    void abandon(Instant now) {
+        stop();
+        active_.reset();
+        pending_.reset();
+        sender.set_plan(now, {});
+        schedule_.set_plan({});
+    }
+
+    void submit(Instant now, const Message& message, Address from) {
+        const bool has_way =
+            message.goes_down() ? sender.downward().has_route(message.flow) : !sender.ways_up().all().empty();
+        if (has_way) return sender.submit(now, message, from);
+        if (message.kind != Kind::proof) drops_.on_drop(message.flow, DropReason::no_route);
+    }
+
+    void on_frame(Instant now, std::size_t radio, const Reception& reception) {
+        if (!is_running()) return;
+        if (kind_of(reception.frame) == FrameKind::clock) return sender.on_answer(reception);
+        DataFrame data;
+        const std::optional<HopGuard::Opened> opened = guard.open(reception, data);
+        sender.on_received(radio, reception, opened && data.asks_clock);
+        if (!opened) {
+            watch.on_tag(now, false);
+            sender.reconsider();
+            return acknowledger.on_refused(now, radio);
+        }
+        for (int lost = std::min(opened->lost_before, failures_to_break); lost > 0; --lost) watch.on_tag(now, false);
+        watch.on_tag(now, true);
+        const IncomingAppointment* appointment = schedule_.on_frame(radio, reception, data.next_channel);
+        if (!data.list.messages.empty()) {
+            const bool is_full =
+                appointment != nullptr &&
+                reception.frame.body.size() > clock.timing.body_bytes_in(appointment->length, long_ack_bytes);
+            last_went_down_ = data.list.messages.front().goes_down();
+            acknowledger.on_messages(now, radio, is_full);
+            take_messages(now, radio, reception.frame.source, data.list);
+        } else if (appointment != nullptr && std::exchange(last_went_down_, false)) {
+            acknowledger.refresh(radio);
+        }
+        for (const Parcel& parcel : data.parcels) parcels_.on_parcel(now, parcel);
+    }
+
+    void run(Instant now) {
+        if (now >= wakeup_) sender.on_wakeup(now, now - wakeup_);
+        switch_if_due(now);
+        if (now >= old_key_until_) {
+            old_key_until_ = never;
+            if (active_) guard.use_keys(active_->hop_key, std::nullopt);
+        }
+        while (const std::optional<Parcel> parcel = sender.parcels().take_failed(now))
+            parcels_.on_returned(now, *parcel);
+        if (is_running()) {
+            sender.run(now);
+            schedule_.run(now);
+            acknowledger.run(now);
+        } else {
+            sender.expire(now);
+        }
+        ran_at_ = now;
+        wakeup_ = next_wakeup();
+    }
+
+    [[nodiscard]] Instant next_wakeup() {
+        Instant first = std::min({switch_at(), old_key_until_, sender.parcels().next_wakeup()});
+        first = std::min(
+            first, is_running() ? std::min({sender.next_wakeup(), schedule_.next_wakeup(), acknowledger.next_wakeup()})
+                                : sender.queue().first_expiry());
+        if (gateway) first = std::min(first, gateway->check_at);
+        return std::max(first, ran_at_ + 1us);
+    }
+
+    [[nodiscard]] Instant next_gap(std::size_t radio, Instant from, Duration length) const {
+        if (!is_running()) return from;
+        for (const Instant last = from + 2 * clock.timing.cycle(); from < last;) {
+            std::optional<Instant> taken = sender.booked_until(radio, from, from + length);
+            const auto avoid = [&](Tick start, Tick ticks) {
+                const Duration slot = ticks * clock.timing.tick;
+                const Duration before = clock.timing.first_bit(0);
+                const Instant begins =
+                    clock.next(start, from - slot + before + clock.timing.tick / 4).first_bit - before;
+                if (begins < from + length) taken = std::max(taken.value_or(from), begins + slot);
+            };
+            for (const IncomingAppointment& slot : active_->plan.incoming) {
+                if (slot.radio == radio) avoid(slot.start, slot.length);
+            }
+            if (const LinkState* parent = sender.ways_up().appointed()) {
+                for (const Appointment& slot : parent->plan.appointments) avoid(slot.start, slot.length);
+            }
+            if (!taken) return from;
+            from = *taken;
+        }
+        return never;
+    }
+
+    void report_ways_down(Instant now) {
+        Gateway& own = *gateway;
+        if (now < own.check_at) return;
+        own.check_at = active_ ? now + timing::way_down_gap / checks_per_report : never;
+        own.checks = (own.checks + 1) % checks_per_report;
+        std::map<FlowId, bool> lost = std::exchange(own.reported, {});
+        for (const CommandRoute& route :
+             own.serving&& is_running() ? std::span(active_->plan.routes) : std::span<CommandRoute>()) {
+            const FlowSpec* flow = own.host.find_flow(route.flow);
+            if (flow == nullptr || flow->direction != Direction::down) continue;
+            const std::optional<Downward::Assessment> way = sender.downward().assess(now, *flow);
+            if (!way) continue;
+            own.reported[route.flow] = way->failing;
+            const auto before = lost.extract(route.flow);
+            if (before && before.mapped() == way->failing && own.checks != 0) continue;
+            const int hops = way->path.hops + (way->failing ? failing_hops : 0);
+            own.host.on_route_down(now, route.flow, way->path, hops * hop_ticks * clock.timing.tick);
+        }
+        for (const auto& [flow, failing] : lost) own.host.on_route_down(now, flow, std::nullopt, {});
+    }
+
+    std::unique_ptr<Gateway> gateway;
+    SlotClock clock;
+    HopGuard guard;
+    HopWatch watch;
+    Sender sender;
+    Acknowledger acknowledger;
+
+private:
+    [[nodiscard]] Instant switch_at() const {
+        return pending_ && has_time_ ? clock.mapping.to_local(pending_->starts_at) : never;
+    }
+
+    void switch_if_due(Instant now) {
+        if (!pending_ || now < switch_at()) return;
+        guard.use_keys(pending_->hop_key, active_ ? std::optional(active_->hop_key) : std::nullopt);
+        old_key_until_ = now + old_key_life;
+        const NodePlan& plan = active_.emplace(std::move(*pending_)).plan;
+        pending_.reset();
+        list_receivers();
+        sender.set_plan(now, plan);
+        schedule_.set_plan(plan);
+        acknowledger.set_power(plan.ack_power_dbm);
+        if (gateway) gateway->check_at = std::min(gateway->check_at, now);
+    }
+
+    /// A pending plan's neighbours are listed too, so that their beacons' clocks are there at the switch.
+    void list_receivers() {
+        std::vector<Address> receivers;
+        for (const std::optional<Assignment>* assignment : {&active_, &pending_}) {
+            if (!*assignment) continue;
+            for (const Link& link : (*assignment)->plan.links) receivers.push_back(link.neighbour);
+        }
+        guard.set_receivers(receivers);
+    }
+
+    void stop() {
+        if (!is_running()) return;
+        sender.stop();
+        schedule_.stop();
+        acknowledger.stop();
+    }
+
+    void take_messages(Instant now, std::size_t radio, Address from, MessageList& list) {
+        if (gateway) {
+            gateway->last_received = now;
+            gateway->objections.part_tags(now, radio, from, list);
+        }
+        for (const Message& message : list.messages) {
+            // A relay can't carry a reading on without its tag, and no command goes to a gateway.
+            if (gateway ? message.goes_down() : message.merged) continue;
+            if (!seen_.add(now, message)) {
+                drops_.on_drop(message.flow, DropReason::duplicate);
+            } else if (gateway) {
+                gateway->host.on_message(now, watch.on_delivery(now, message));
+            } else if (message.goes_down() && !sender.downward().has_route(message.flow)) {
+                listener_->on_command(now, watch.on_delivery(now, message));
+            } else {
+                submit(now, message, from);
+            }
+        }
+        if (!gateway) return;
+        gateway->objections.look_for_blame(now, from, list);
+        if (gateway->objections.load(now, radio, std::nullopt)) acknowledger.refresh(radio);
+    }
+
+    Acknowledger::Word word(Instant now, std::size_t radio) {
+        if (gateway) {
+            if (!gateway->serving) return {WayUpNews{.excess = gateway->wired, .closed = true}, true};
+            if (const auto objection = gateway->objections.load(now, radio, std::nullopt)) return {*objection, true};
+            return {WayUpNews{.excess = gateway->wired}};
+        }
+        // The next frame is likely to go the way of the last.
+        if (const auto down = last_went_down_ ? sender.downward().next_news(now) : std::nullopt) return {*down};
+        return {sender.upward().news(now)};
+    }
+
+    ReceiveSchedule schedule_;
+    SeenMessages seen_;
+    ParcelHandler& parcels_;
+    CarrierListener* listener_;
+    DropSink& drops_;
+    std::optional<Assignment> active_;
+    std::optional<Assignment> pending_;
+    bool has_time_ = false;
+    bool last_went_down_ = false;
+    Instant old_key_until_ = never;
+    Instant ran_at_ = Instant::min();
+    Instant wakeup_ = never;
+};
+
+DataPlane::DataPlane(Instant now, const StationConfig& config, SharedRadios& radios, ParcelHandler& parcels,
+                     CarrierListener& listener, DropSink& drops)
+    : logic_(std::make_unique<Logic>(now, config, radios, parcels, &listener, nullptr, drops)) {}
+
+DataPlane::DataPlane(Instant now, const StationConfig& config, SharedRadios& radios, ParcelHandler& parcels,
+                     RootCarrierHost& host, TagJudge& tags, DropSink& drops)
+    : logic_(std::make_unique<Logic>(now, config, radios, parcels, nullptr,
+                                     std::make_unique<Logic::Gateway>(Logic::Gateway{host, {tags, drops}}), drops)) {}
+
+DataPlane::~DataPlane() = default;
+
+void DataPlane::on_frame(Instant now, std::size_t radio, const Reception& reception) {
+    logic_->on_frame(now, radio, reception);
+}
+
+void DataPlane::run(Instant now) { logic_->run(now); }
+
+Instant DataPlane::next_wakeup() const { return logic_->next_wakeup(); }
+
+void DataPlane::submit(Instant now, const Message& message) { logic_->submit(now, message, broadcast); }
+
+std::size_t DataPlane::queued() const { return logic_->sender.queue().size(); }
+
+std::optional<PathReport> DataPlane::assess(Instant now, const FlowSpec& flow, const Offered& /*offered*/) {
+    return logic_->is_running() ? logic_->sender.upward().assess(now, flow) : std::nullopt;
+}
+
+bool DataPlane::warns_of_way_up(Instant now) const { return logic_->watch.warns_of_way_up(now); }
+
+bool DataPlane::is_shaky(Instant /*now*/) const {
+    return logic_->sender.ways_up().success < shaky_success && !is_crowded();
+}
+
+bool DataPlane::is_crowded() const { return logic_->sender.upward().is_crowded(); }
+
+bool DataPlane::has_waiting(FlowId flow, Instant since) const {
+    return std::ranges::any_of(logic_->sender.queue().items(),
+                               [&](const Queued& item) { return item.message.flow == flow && item.arrived < since; });
+}
+
+void DataPlane::set_serving(Instant now, bool serving) {
+    Logic::Gateway& gateway = *logic_->gateway;
+    if (std::exchange(gateway.serving, serving) == serving) return;
+    if (active() != nullptr) gateway.check_at = now;
+    logic_->acknowledger.refresh();
+}
+
+void DataPlane::set_wired_time(const WiredTime& time) {
+    const auto deviation = static_cast<float>(to_ms(time.deviation));
+    Delay& wired = logic_->gateway->wired = Delay::fixed(time.mean + wire_time);
+    wired.variance = deviation * deviation;
+    // As for a normal delay: the gateway measures no more than its first two moments.
+    wired.tail_mean += logic_->sender.ways_up().theta.per_ms * wired.variance / 2;
+}
+
+void DataPlane::report_ways_down(Instant now) { logic_->report_ways_down(now); }
+
+Instant DataPlane::last_received() const { return logic_->gateway->last_received; }
+
+std::vector<std::uint8_t> DataPlane::save() const { return encoded(Saved{.guard = logic_->guard.save()}); }
+
+bool DataPlane::resume(Instant /*now*/, ByteView saved) {
+    const std::optional<Saved> place = punctual::decode<Saved>(saved);
+    if (!place || place->format != Saved::this_format) return false;
+    logic_->guard.resume(place->guard);
+    return true;
+}
+
+void DataPlane::set_time(Instant /*now*/, const std::optional<ClockMapping>& time) { logic_->set_time(time); }
+
+void DataPlane::adopt(Instant now, Assignment assignment) { logic_->adopt(now, std::move(assignment)); }
+
+void DataPlane::abandon(Instant now) { logic_->abandon(now); }
+
+const NodePlan* DataPlane::active() const { return logic_->active(); }
+
+Instant DataPlane::cut_off_since() const { return logic_->sender.ways_up().cut_off_since(); }
+
+Instant DataPlane::next_gap(std::size_t radio, Instant from, Duration length) const {
+    return logic_->next_gap(radio, from, length);
+}
+
+bool DataPlane::carry(Instant now, const Parcel& parcel) {
+    return logic_->is_running() && logic_->sender.carry(now, parcel);
+}
+
+ClockStatement DataPlane::state_clock(ByteView beacon, Instant first_bit) const {
+    return logic_->guard.state_clock(beacon, first_bit - logic_->sender.clocks().time_doubt());
+}
+
+bool DataPlane::take_clock(const Reception& reception, ByteView beacon, ByteView statement) {
+    const Address from = reception.frame.source;
+    const Instant first_bit = reception.started_at + logic_->sender.clocks().time_doubt();
+    const bool was_known = logic_->guard.clock_doubt(first_bit, from).has_value();
+    if (!logic_->guard.take_clock(from, beacon, statement, first_bit)) return false;
+    if (!was_known && logic_->guard.clock_doubt(first_bit, from)) logic_->sender.reconsider();
+    return true;
+}
+
+void DataPlane::on_window_failed(Instant /*now*/, std::size_t /*radio*/, const WindowFailure& /*failure*/) {}
+
+void DataPlane::set_flow(Instant /*now*/, const FlowSpec& /*flow*/, bool /*open*/) {}
+
+void DataPlane::set_grant(const Grant& /*grant*/) {}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,322 @@
+#include "punctual/mesh/forward/downward.hpp"
+
+#include <boost/container/small_vector.hpp>
+
+#include "punctual/mesh/forward/ways_up.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// A retry costs a command about a tenth of a cycle.
+constexpr double theta_per_cycle = 10;
+/// Of a hop that has sent no news yet.
+constexpr int usual_windows = 8;
+constexpr double usual_success = 0.97;
+constexpr std::size_t usual_body_bytes = 22;
+constexpr Duration news_life = 10s;
+/// A closed way is tried again after this time.
+constexpr Duration closed_life = 1s;
+/// Beyond this, a command's slack makes it no more patient.
+constexpr int calm_ticks = 400;
+/// A link that fails more than this is to blame for a bound that does not fit.
+constexpr double weak_chance = 0.8;
+
+// What a window costs, in ticks of waiting for it.
+constexpr double cost_of_a_failure = 28;  ///< For each that is expected: about the gap to the next window.
+constexpr double cost_of_slack = 0.1;     ///< For each tick, so that the more urgent of two links goes first.
+constexpr double gain_of_company = 5;     ///< For each command that goes along.
+constexpr double cost_of_preempting = 80;
+constexpr double cost_of_preempting_in_a_crowd = 250;
+constexpr double cost_of_chance = 3;  ///< At random, so that senders that have collided part.
+
+}  // namespace
+
+Downward::Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, Random& random)
+    : clock_(clock),
+      guard_(guard),
+      queue_(queue),
+      random_(random),
+      theta_{static_cast<float>(theta_per_cycle / to_ms(clock.timing.cycle()))} {
+    const Timing& timing = clock.timing;
+    const Duration gap = timing.cycle() / usual_windows;
+    const Duration first = timing.slot_ticks(usual_body_bytes) * timing.tick + gap / 2;
+    usual_hop_ = planned_hop(first, gap, usual_success, theta_).delay(theta_);
+}
+
+void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links, bool crowded_radios) {
+    const Timing& timing = clock_.timing;
+    crowded_radios_ = crowded_radios;
+    for (LinkState& link : links) {
+        if (!link.goes_down()) continue;
+        link.carries_commands = link.needs_clock = false;
+        double success = 0;
+        for (const FarWindow& window : link.plan.windows) success = std::max<double>(success, window.channel.success);
+        const Duration gap = timing.cycle() / std::max<int>(static_cast<int>(link.windows.size()), 1);
+        const Duration crossing = timing.frame_time(usual_body_bytes);
+        link.meter.set_prior(planned_hop(crossing + gap, gap, success, theta_), theta_);
+        link.tries_meter.set_prior(planned_hop(crossing, gap, success, theta_), theta_);
+    }
+    // The old routes' links are gone, and only their news is kept.
+    const std::vector<Route> before = std::exchange(routes_, {});
+    for (const CommandRoute& planned : plan.routes) {
+        Route route{planned.flow};
+        const auto old = std::ranges::lower_bound(before, planned.flow, {}, &Route::flow);
+        const auto add = [&](CommandRoute::Way way) {
+            const auto link = std::ranges::find_if(
+                links, [&](const LinkState& to) { return to.goes_down() && to.plan.neighbour == way.next; });
+            if (link == links.end()) return;
+            link->needs_clock = true;
+            link->carries_commands |= route.ways.empty();
+            Way& added = route.ways.emplace_back(Way{&*link, way.next, way.hops});
+            if (old == before.end() || old->flow != planned.flow) return;
+            for (const Way& was : old->ways) {
+                if (was.next == way.next && was.hops == way.hops)
+                    added = {&*link, way.next, way.hops, was.news, was.news_at};
+            }
+        };
+        add(planned.way);
+        if (planned.detour) add(*planned.detour);
+        routes_.push_back(route);
+    }
+    std::ranges::sort(routes_, {}, &Route::flow);
+}
+
+const Downward::Route* Downward::find(FlowId flow) const {
+    const auto found = std::ranges::lower_bound(routes_, flow, {}, &Route::flow);
+    return found != routes_.end() && found->flow == flow ? &*found : nullptr;
+}
+
+Downward::Route* Downward::find(FlowId flow) {
+    const Route* found = std::as_const(*this).find(flow);
+    return found != nullptr ? &routes_[found - routes_.data()] : nullptr;
+}
+
+bool Downward::works(Instant now, const Way& way) const {
+    return !way.link->is_broken() && !(way.news.closed && now < way.news_at + closed_life) &&
+           guard_.clock_doubt(now, way.next);
+}
+
+const Downward::Way* Downward::present(Instant now, const Route& route) const {
+    const Way* least_bad = nullptr;
+    for (const Way& way : route.ways) {
+        if (works(now, way)) return &way;
+        if (guard_.clock_doubt(now, way.next) &&
+            (least_bad == nullptr || way.link->failures() < least_bad->link->failures()))
+            least_bad = &way;
+    }
+    return least_bad;
+}
+
+LinkState* Downward::present_link(Instant now, FlowId flow) const {
+    const Route* route = find(flow);
+    const Way* way = route != nullptr ? present(now, *route) : nullptr;
+    return way != nullptr ? way->link : nullptr;
+}
+
+Delay Downward::beyond(Instant now, const Way& way) const {
+    return hop_toll(now, guard_, *way.link) +
+           (now < way.news_at + news_life ? way.news.delay : std::max(way.hops - 1, 0) * usual_hop_);
+}
+
+Instant Downward::soonest(const LinkState& link, const Queued& item, Instant from) const {
+    Instant first = never;
+    for (std::size_t index = 0; index < link.windows.size(); ++index) {
+        if (Slot{.body_bytes = link.windows[index].most_bytes}.holds(item.bits))
+            first = std::min(first, clock_.next(link.plan.windows[index].start, from).first_bit);
+    }
+    return first;
+}
+
+Downward::Heading Downward::heading(Instant now, const Queued& item, Instant from) const {
+    const Message& message = item.message;
+    const Route* route = find(message.flow);
+    if (route == nullptr) return {};
+    for (const Way& way : route->ways) {
+        if (message.is_spare() || !works(now, way)) continue;
+        const std::optional<Duration> bound =
+            delay_bound(way.link->tries_meter.delay(now) + beyond(now, way), theta_, q_classes.at(message.q_class));
+        if (!bound) continue;
+        const Instant latest = message.expires - *bound;
+        if (latest >= from + clock_.timing.cycle() || latest >= soonest(*way.link, item, from))
+            return {way.link, latest};
+    }
+    const Way* way = present(now, *route);
+    return {way != nullptr ? way->link : nullptr};
+}
+
+Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
+    /// The most important command that waits for a link, and all that do.
+    struct Load {
+        Heading heading;
+        const Queued* first = nullptr;
+        std::size_t bits = 0;
+        int count = 0;
+
+        [[nodiscard]] auto importance() const {
+            return std::tuple(first->message.is_spare(), heading.latest == Instant::min(), first->message.priority);
+        }
+    };
+    Few<Slot, most_radios> slots;
+    const Instant from = std::ranges::min(free);
+    if (from == never) return slots;
+    boost::container::small_vector<Load, 16> loads;
+    for (Queued& item : queue_.items()) {
+        if (!item.waits(Direction::down)) continue;
+        const Load own{heading(now, item, from), &item};
+        const bool fits = own.heading.latest != Instant::min();
+        item.has_fitted |= fits;
+        if (!fits && !item.message.is_spare()) queue_.count_unfit(item);
+        if (own.heading.link == nullptr) continue;
+        auto load = std::ranges::find(loads, own.heading.link, [](const Load& held) { return held.heading.link; });
+        if (load == loads.end()) load = loads.insert(load, own);
+        if (own.importance() < load->importance()) *load = {own.heading, &item, load->bits, load->count};
+        load->bits += fits ? item.bits : 0;
+        load->count += fits ? 1 : 0;
+    }
+
+    const auto ticks = [&](Duration time) { return to_ms(time) / to_ms(clock_.timing.tick); };
+    struct Candidate {
+        std::tuple<bool, bool, std::uint8_t> importance;
+        double cost = 0;
+        Slot slot;
+    };
+    boost::container::small_vector<Candidate, 32> candidates;
+    for (const Load& load : loads) {
+        LinkState& link = *load.heading.link;
+        const Queued& first = *load.first;
+        const bool fits = load.heading.latest != Instant::min();
+        const double slack = ticks((fits ? load.heading.latest : first.message.expires) - now);
+        const double calm = std::clamp(2 * slack / calm_ticks, 0.05, 1.0);
+        // Behind a queue, a short frame would leave the rest for a later window each time.
+        const bool is_behind = first.arrived < now - clock_.timing.cycle() / 5;
+        for (std::size_t index = 0; index < link.windows.size(); ++index) {
+            const Instant radio_free = free[link.plan.windows[index].radio];
+            if (radio_free == never) continue;
+            Slot slot = window_slot(clock_, link, index, radio_free);
+            if (fits && !slot.holds(is_behind ? load.bits : first.bits)) slot = preempting(slot);
+            if (!slot.holds(first.bits) || slot.first_bit > (fits ? load.heading.latest : first.message.expires))
+                continue;
+            const double preempting = crowded_radios_ ? cost_of_preempting_in_a_crowd : cost_of_preempting;
+            const double cost = ticks(slot.first_bit - now) + cost_of_a_failure / link.window_chance(now, index) +
+                                cost_of_slack * slack - gain_of_company * load.count +
+                                (slot.preempts ? calm * preempting : 0) + cost_of_chance * random_.uniform();
+            candidates.push_back({load.importance(), cost, slot});
+        }
+    }
+    std::ranges::sort(candidates, {}, [](const Candidate& one) { return std::pair(one.importance, one.cost); });
+    for (const Candidate& candidate : candidates) {
+        const Slot& slot = candidate.slot;
+        if (std::ranges::none_of(
+                slots, [&](const Slot& taken) { return taken.radio == slot.radio || taken.link == slot.link; }))
+            slots.push_back(slot);
+    }
+    return slots;
+}
+
+void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch) {
+    enum class Tier : std::uint8_t { fitting, unfit, spare };
+    boost::container::small_vector<std::tuple<Tier, std::uint8_t, Queued*>, 16> order;
+    for (Queued& item : queue_.items()) {
+        if (!item.waits(Direction::down) || item.message.expires < slot.first_bit) continue;
+        const Heading to = heading(now, item, slot.first_bit);
+        if (to.link != slot.link) continue;
+        const Tier tier = item.message.is_spare()       ? Tier::spare
+                          : to.latest >= slot.first_bit ? Tier::fitting
+                                                        : Tier::unfit;
+        if (tier == Tier::unfit) queue_.count_unfit(item);
+        order.emplace_back(tier, item.message.priority, &item);
+    }
+    std::ranges::sort(order);
+    bool has_parcels = false;
+    for (const auto& [tier, priority, item] : order) {
+        if (tier != Tier::fitting && !std::exchange(has_parcels, true)) {
+            parcels.pack(slot, packer);
+            packer.limit(slot.link->windows[slot.index].clear_bytes);
+        }
+        Message message = item->message;
+        watch.stamp(now, message);
+        if (packer.is_full() || !packer.add(message)) continue;
+        item->radio = slot.radio;
+        item->tries = std::min<std::uint8_t>(item->tries, UINT8_MAX - 1) + 1;
+        item->planned_arrival = std::min(item->planned_arrival, slot.first_bit);
+    }
+    if (!has_parcels) parcels.pack(slot, packer);
+}
+
+void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
+    for (const Queued& item : queue_.items()) {
+        if (item.radio != slot.radio || !delivered || !item.has_fitted) continue;
+        slot.link->meter.add(now, now - item.arrived);
+        slot.link->tries_meter.add(now, now - item.planned_arrival);
+    }
+}
+
+void Downward::on_queued(Instant now, FlowId flow) {
+    if (Route* route = find(flow)) route->used_at = now;
+}
+
+void Downward::on_loss(Instant now, const Queued& item, DropReason reason) {
+    LinkState* link = present_link(now, item.message.flow);
+    if (link == nullptr || !item.has_fitted) return;
+    if (reason == DropReason::queue_full) {
+        link->meter.add_drop(now);
+        link->tries_meter.add_drop(now);
+        return;
+    }
+    // It would have taken longer still.
+    link->meter.add(now, now - item.arrived);
+    if (item.planned_arrival != never) link->tries_meter.add(now, now - item.planned_arrival);
+}
+
+void Downward::on_news(Instant now, const LinkState& link, const WayDownNews& news) {
+    Route* route = find(news.flow);
+    if (route == nullptr) return;
+    for (Way& way : route->ways) {
+        if (way.link != &link) continue;
+        way.news = news;
+        way.news_at = now;
+    }
+}
+
+std::optional<WayDownNews> Downward::next_news(Instant now) {
+    Route* next = nullptr;
+    for (Route& route : routes_) {
+        if (now < route.used_at + news_life && (next == nullptr || route.told_at < next->told_at)) next = &route;
+    }
+    if (next == nullptr) return std::nullopt;
+    next->told_at = now;
+    const Way* way = present(now, *next);
+    if (way == nullptr) return WayDownNews{.flow = next->flow, .closed = true};
+    // A link that has just broken is likely to mend before the sender could do better.
+    const bool closed = way->link->failing_since() < now - cycles_before_search * clock_.timing.cycle();
+    return WayDownNews{next->flow, way->link->meter.delay(now) + beyond(now, *way), closed};
+}
+
+std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec& flow) const {
+    const Route* route = find(flow.id);
+    const Way* way = route != nullptr ? present(now, *route) : nullptr;
+    if (way == nullptr) return std::nullopt;
+    const LinkState& link = *way->link;
+    const auto ahead = std::ranges::count_if(queue_.items(), [&](const Queued& item) {
+        return item.waits(Direction::down) && !item.message.is_spare() && item.message.priority <= flow.priority &&
+               present_link(now, item.message.flow) == &link;
+    });
+    const Duration wait = ahead * (clock_.timing.frame_time(usual_body_bytes) - clock_.timing.frame_time(0));
+    const Delay path = link.meter.delay(now) + beyond(now, *way) + Delay::fixed(wait);
+    Assessment result{{.bound = delay_bound(path, theta_, flow.q),
+                       .chebyshev_bound = chebyshev_bound(path, flow.q),
+                       .hops = way->hops,
+                       .via = way->next},
+                      !works(now, *way)};
+    const auto fits = [&](const std::optional<Duration>& bound) { return bound && *bound <= flow.deadline; };
+    if (fits(result.path.bound)) return result;
+    double chance = 0;
+    for (std::size_t index = 0; index < link.windows.size(); ++index)
+        chance = std::max(chance, link.window_chance(now, index));
+    result.path.verdict = !fits(delay_bound(way->hops * usual_hop_, theta_, flow.q)) ? Verdict::path_too_slow
+                          : chance < weak_chance                                     ? Verdict::weak_link
+                                                                                     : Verdict::busy_relay;
+    return result;
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <vector>
+
+#include "punctual/core/evidence.hpp"
+#include "punctual/core/random.hpp"
+#include "punctual/mesh/forward/parcel_queue.hpp"
+#include "punctual/mesh/link/hop_watch.hpp"
+
+namespace punctual::mesh {
+
+/// Picks the next hop and the window for each command, and what goes in each frame.
+///
+/// A promised command takes the planned way, or the detour, only if that one's bound fits its time left. It may then
+/// preempt appointments. One that neither fits is counted, and has only clear windows that no other command wants.
+class Downward {
+public:
+    Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, Random& random);
+
+    /// `crowded_radios` if preempting an appointment here is likely to cost its readings a cycle that they don't have.
+    void set_plan(const NodePlan& plan, std::span<LinkState> links, bool crowded_radios);
+    [[nodiscard]] bool has_route(FlowId flow) const { return find(flow) != nullptr; }
+
+    /// At most one slot for each radio and each link.
+    Few<Slot, most_radios> choose(Instant now, RadiosFree free);
+    void pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch);
+    /// Before the queue lets go of the slot's messages.
+    void on_try(Instant now, const Slot& slot, bool delivered);
+    void on_queued(Instant now, FlowId flow);
+    void on_loss(Instant now, const Queued& item, DropReason reason);
+
+    void on_news(Instant now, const LinkState& link, const WayDownNews& news);
+    /// Of the flows that have lately come by, the one that has gone longest untold.
+    std::optional<WayDownNews> next_news(Instant now);
+
+    /// The first way that works, or else the least bad. Null if no frame can be sealed for either.
+    [[nodiscard]] LinkState* present_link(Instant now, FlowId flow) const;
+    struct Assessment {
+        PathReport path;
+        bool failing = false;
+    };
+    [[nodiscard]] std::optional<Assessment> assess(Instant now, const FlowSpec& flow) const;
+
+private:
+    struct Way {
+        LinkState* link = nullptr;
+        Address next{};
+        std::uint8_t hops = 0;
+        WayDownNews news;
+        Instant news_at = Instant::min();
+    };
+    struct Route {
+        FlowId flow{};
+        Few<Way, 2> ways;
+        Instant used_at = Instant::min();
+        Instant told_at = Instant::min();
+    };
+    /// Where a command would go if it went at once.
+    struct Heading {
+        LinkState* link = nullptr;
+        Instant latest = Instant::min();  ///< The last first bit with which its bound fits.
+    };
+
+    [[nodiscard]] const Route* find(FlowId flow) const;
+    [[nodiscard]] Route* find(FlowId flow);
+    [[nodiscard]] bool works(Instant now, const Way& way) const;
+    [[nodiscard]] const Way* present(Instant now, const Route& route) const;
+    [[nodiscard]] Delay beyond(Instant now, const Way& way) const;
+    [[nodiscard]] Heading heading(Instant now, const Queued& item, Instant from) const;
+    /// The first bit of the link's next window that can hold the command, or `never`.
+    [[nodiscard]] Instant soonest(const LinkState& link, const Queued& item, Instant from) const;
+
+    const SlotClock& clock_;
+    const HopGuard& guard_;
+    Queue& queue_;
+    Random& random_;
+    Theta theta_;
+    Delay usual_hop_;
+    std::vector<Route> routes_;  ///< In the order of `flow`.
+    bool crowded_radios_ = false;
+};
+
+}  // namespace punctual::mesh

@@ -1,0 +1,45 @@
+#include "punctual/mesh/forward/packing.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace punctual::mesh {
+namespace {
+
+/// A smaller message may fit where a larger did not. Each try costs a count of the whole frame.
+constexpr int most_refusals = 3;
+
+}  // namespace
+
+bool Packer::add(const Message& message) {
+    Messages& messages = data_.list.messages;
+    if (messages.size() == most_messages) return false;
+    // A flow's own messages keep their order, or the later would make the earlier one stale.
+    const auto order = [](const Message& held) { return std::pair(held.flow, held.expires); };
+    const auto place = messages.insert(std::ranges::upper_bound(messages, order(message), {}, order), message);
+    if (encoded_bits(data_) <= room_) return true;
+    messages.erase(place);
+    ++refusals_;
+    return false;
+}
+
+bool Packer::add(const Parcel& parcel) {
+    if (data_.parcels.size() == most_parcels) return false;
+    data_.parcels.push_back(parcel);
+    if (encoded_bits(data_) <= room_) return true;
+    data_.parcels.pop_back();
+    return false;
+}
+
+void Packer::part_tags_if_room() {
+    Few<Message*, most_messages> merged;
+    for (Message& message : data_.list.messages) {
+        if (std::exchange(message.merged, false)) merged.push_back(&message);
+    }
+    if (merged.empty() || encoded_bits(data_) <= room_) return;
+    for (Message* message : merged) message->merged = true;
+}
+
+bool Packer::is_full() const { return refusals_ >= most_refusals || data_.list.messages.size() == most_messages; }
+
+}  // namespace punctual::mesh

@@ -1,0 +1,67 @@
+#include "punctual/mesh/forward/parcel_queue.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// A grant should arrive within a second, so a parcel that has waited for half of that had better contend.
+constexpr int patience_cycles = 15;
+constexpr int most_tries = 2 * failures_to_break;
+
+}  // namespace
+
+bool ParcelQueue::Held::may_take(const LinkState& link) const {
+    if (radio != Queued::waiting || link.goes_down() != (parcel.direction == Direction::down)) return false;
+    return !link.goes_down() || link.plan.neighbour == parcel.next_hop_down();
+}
+
+bool ParcelQueue::push(Instant now, const Parcel& parcel, std::span<const LinkState> links, const Timing& timing) {
+    const Held held{parcel, now + patience_cycles * timing.cycle(), 1 + encoded_bits(parcel)};
+    const std::size_t bytes = bytes_for(data_overhead_bits + held.bits);
+    const auto has_room = [&](const LinkState& link) {
+        if (!held.may_take(link) || (link.is_broken() && now < link.retry_at()) || link.plan.use == Link::Use::rescue)
+            return false;
+        const auto in_window = [&](const LinkState::WindowState& window) {
+            return (link.goes_down() ? window.most_bytes : window.clear_bytes) >= bytes;
+        };
+        const auto in_appointment = [&](const Appointment& slot) { return timing.body_bytes_in(slot.length) >= bytes; };
+        return std::ranges::any_of(link.windows, in_window) ||
+               std::ranges::any_of(link.plan.appointments, in_appointment);
+    };
+    if (items_.size() >= capacity_ || std::ranges::none_of(links, has_room)) return false;
+    items_.push_back(held);
+    return true;
+}
+
+void ParcelQueue::pack(const Slot& slot, Packer& packer) {
+    for (Held& held : items_) {
+        if (!held.may_take(*slot.link) || !slot.holds(held.bits) || !packer.add(held.parcel)) continue;
+        held.radio = slot.radio;
+        if (++held.tries == most_tries) held.until = slot.first_bit;
+    }
+}
+
+void ParcelQueue::finish(std::size_t radio, bool delivered) {
+    if (delivered) std::erase_if(items_, [&](const Held& held) { return held.radio == radio; });
+    for (Held& held : items_) {
+        if (held.radio == radio) held.radio = Queued::waiting;
+    }
+}
+
+std::optional<Parcel> ParcelQueue::take_failed(Instant now) {
+    const auto failed = std::ranges::find_if(
+        items_, [&](const Held& held) { return held.radio == Queued::waiting && now >= held.until; });
+    if (failed == items_.end()) return std::nullopt;
+    const Parcel parcel = failed->parcel;
+    items_.erase(failed);
+    return parcel;
+}
+
+Instant ParcelQueue::next_wakeup() const {
+    Instant first = never;
+    for (const Held& held : items_) {
+        if (held.radio == Queued::waiting) first = std::min(first, held.until);
+    }
+    return first;
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,431 @@
+#include "punctual/mesh/forward/sender.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// A gateway's queues, against a device's.
+constexpr std::size_t gateway_scale = 16;
+/// With more radios than this, a gateway's appointments leave room to spare.
+constexpr std::size_t few_radios = 2;
+/// After so many failures in a row, a frame goes at full power.
+constexpr int failures_for_full_power = 2;
+/// One wrong tag may be damage. A second means that the neighbour has restarted, or is frozen.
+constexpr int false_acks_to_forget = 2;
+/// How often a closed way is asked whether it still is.
+constexpr Duration closed_way_gap = 1s;
+/// At a plan's start, links in reserve ask for their clocks at random within so many cycles.
+constexpr int first_ask_cycles = 30;
+/// So many questions in windows go unanswered before one takes the appointment.
+constexpr int asks_in_windows = 2;
+/// The parcels that are looked at for a window. The rest wait their turn.
+constexpr std::size_t parcels_in_view = 16;
+/// A broken appointment gives way to windows, but for one cycle in so many.
+constexpr Cycle broken_appointment_cycles = 4;
+
+std::uint8_t message_bytes(const DataFrame& data, const Frame& frame) {
+    const auto counts = [](const Message& message) { return message.is_reading() || message.goes_down(); };
+    const Messages& messages = data.list.messages;
+    if (std::ranges::none_of(messages, counts)) return 0;
+    std::size_t bits = byte_bits * frame.body.size() - data_overhead_bits;
+    for (const Parcel& parcel : data.parcels) bits -= encoded_bits(parcel);
+    const auto share = static_cast<std::size_t>(std::ranges::count_if(messages, counts));
+    return static_cast<std::uint8_t>(bits * share / messages.size() / byte_bits);
+}
+
+}  // namespace
+
+Sender::Sender(const StationConfig& config, bool is_gateway, SharedRadios& radios, const SlotClock& clock,
+               HopGuard& guard, HopWatch& watch, DropSink& drops)
+    : self_(config.address),
+      full_power_dbm_(static_cast<float>(config.hardware.tx_power_dbm)),
+      sensitivity_dbm_(config.hardware.sensitivity_dbm),
+      radios_(radios),
+      clock_(clock),
+      guard_(guard),
+      watch_(watch),
+      random_(config.random_seed, number(config.address)),
+      queue_(config.hardware.queue_messages * (is_gateway ? gateway_scale : 1), drops,
+             [this](Instant now, const Queued& item, DropReason reason) { on_loss(now, item, reason); }),
+      parcels_(config.hardware.queue_messages * (is_gateway ? gateway_scale : 1)),
+      ways_up_(clock, guard),
+      upward_(clock, ways_up_, queue_, random_),
+      downward_(clock, guard, queue_, random_),
+      clocks_(config.address, radios, clock, guard, config.hardware.clock_ppm),
+      runner_(radios.count(), clock.timing),
+      tries_(radios.count()),
+      errands_(radios.count()) {}
+
+void Sender::set_plan(Instant now, const NodePlan& plan) {
+    stop();
+    const std::vector<LinkState> before = std::exchange(links_, {});
+    const auto own = plan.links.empty() ? std::span<const Appointment>() : plan.links.front().appointments;
+    links_.reserve(plan.links.size());
+    for (const Link& link : plan.links) {
+        const auto old = std::ranges::find_if(before, [&](const LinkState& was) {
+            return was.plan.neighbour == link.neighbour && was.goes_down() == (link.use == Link::Use::down);
+        });
+        LinkState& state = links_.emplace_back(link, own, clock_.timing, old != before.end() ? &*old : nullptr);
+        const bool in_reserve = link.use == Link::Use::alternate || link.use == Link::Use::rescue;
+        if (old == before.end() && in_reserve)
+            state.may_ask_at = now + random_.between({}, first_ask_cycles * clock_.timing.cycle());
+    }
+    for (std::optional<Try>& sent : tries_) {
+        if (sent) sent->slot.link = nullptr;
+    }
+    ways_up_.set_links(links_);
+    downward_.set_plan(plan, links_, ways_up_.all().empty() && radios_.count() <= few_radios);
+}
+
+void Sender::reconsider() {
+    must_plan_ = true;
+    errands_at_ = Instant::min();
+}
+
+void Sender::stop() {
+    runner_.clear();
+    std::ranges::fill(errands_, std::nullopt);
+    probe_.reset();
+    reconsider();
+}
+
+void Sender::submit(Instant now, const Message& message, Address from) {
+    message.goes_down() ? downward_.on_queued(now, message.flow) : upward_.on_queued(now, message);
+    queue_.push(now, message, from);
+    expiry_ = std::min(expiry_, message.expires);
+    must_plan_ = true;
+}
+
+bool Sender::carry(Instant now, const Parcel& parcel) {
+    if (!parcels_.push(now, parcel, links_, clock_.timing)) return false;
+    reconsider();
+    return true;
+}
+
+void Sender::on_received(std::size_t radio, const Reception& reception, bool asks_clock) {
+    const Timing& timing = clock_.timing;
+    runner_.on_received(radio, reception.started_at + timing.frame_time(reception.frame.body.size()) + 2 * timing.turn +
+                                   timing.ack_time(0));
+    if (!asks_clock) return;
+    clocks_.on_question(radio, reception);
+    must_plan_ = true;
+}
+
+void Sender::on_answer(const Reception& reception) {
+    clocks_.on_answer(reception, links_);
+    reconsider();
+}
+
+void Sender::on_loss(Instant now, const Queued& item, DropReason reason) {
+    item.message.goes_down() ? downward_.on_loss(now, item, reason) : upward_.on_loss(now, item, reason);
+    if (item.tries > 0 && !item.message.is_spare()) watch_.on_loss(item.message);
+}
+
+void Sender::expire(Instant now) {
+    if (now < expiry_) return;
+    queue_.expire(now);
+    expiry_ = queue_.first_expiry();
+    must_plan_ = true;
+}
+
+void Sender::run(Instant now) {
+    expire(now);
+    for (std::size_t radio = 0; radio < tries_.size(); ++radio) {
+        while (const std::optional<SlotRunner::Due> due = runner_.take_due(now, radio)) {
+            const Slot& slot = due->booking.slot;
+            must_plan_ = true;
+            if (slot.link != nullptr && !slot.link->goes_down()) upward_.on_turn(slot);
+            if (!due->may_go || !is_free_for(now, due->booking)) continue;
+            slot.link != nullptr ? send(now, slot) : send_answer(slot);
+        }
+    }
+    if (must_plan_ || now >= std::min(errands_at_, probe_at_)) plan(now);
+}
+
+Instant Sender::next_wakeup() const {
+    return must_plan_ ? Instant::min() : std::min({runner_.next_wakeup(), errands_at_, probe_at_, expiry_});
+}
+
+std::optional<Instant> Sender::booked_until(std::size_t radio, Instant from, Instant until) const {
+    const ClockExchange::Answer* answer = clocks_.awaited(from - clock_.timing.cycle(), radio);
+    if (answer != nullptr && until + clock_.timing.interframe > answer->first_bit) {
+        if (const Instant end = answer->first_bit + clock_.timing.frame_time(ClockExchange::answer_bytes); from < end)
+            return end;
+    }
+    return runner_.booked_until(radio, from, until);
+}
+
+void Sender::plan(Instant now) {
+    using Claim = Booking::Claim;
+    must_plan_ = false;
+    runner_.clear();
+    Few<Instant, most_radios> free;
+    for (std::size_t radio = 0; radio < tries_.size(); ++radio) {
+        const Instant from = runner_.free_from(now, radio);
+        free.push_back(tries_[radio] ? never : from);
+        if (const std::optional<ClockExchange::Answer> answer = clocks_.next_answer(radio, from)) {
+            runner_.book(
+                {{.radio = answer->radio, .first_bit = answer->first_bit, .body_bytes = ClockExchange::answer_bytes},
+                 Claim::answer});
+        }
+        if (errands_[radio] && errands_[radio]->second.first_bit < from) errands_at_ = now;
+    }
+    for (const Slot& slot : downward_.choose(now, {free.data(), free.size()}))
+        runner_.book({slot, slot.preempts ? Claim::preempting_command : Claim::command});
+    book_appointment(now);
+    if (const std::optional<Slot> slot = tries_[0] ? std::nullopt : upward_.choose_window(now, free[0]))
+        runner_.book({*slot, slot->preempts ? Claim::preempting : Claim::window_up});
+
+    probe_at_ = probe_ ? never : watch_.probe_due(now);
+    if (probe_at_ <= now) {
+        const HopWatch::Hop hop = watch_.take_probe(now);
+        const WaysUp::Way* up = ways_up_.present(now);
+        if (LinkState* link = hop ? downward_.present_link(now, *hop) : up != nullptr ? up->link : nullptr)
+            probe_ = {hop, link};
+        probe_at_ = probe_ ? never : watch_.probe_due(now);
+        errands_at_ = now;
+    }
+    if (now >= errands_at_) choose_errands(now);
+    for (const auto& errand : errands_) {
+        if (errand) runner_.book({errand->second, errand->second.preempts ? Claim::preempting : Claim::errand});
+    }
+}
+
+void Sender::book_appointment(Instant now) {
+    const bool has_parcel = std::ranges::any_of(
+        parcels_.items(), [](const ParcelQueue::Held& held) { return held.parcel.direction == Direction::up; });
+    const bool has_probe = probe_ && probe_->link == ways_up_.appointed();
+    const std::optional<Slot> slot =
+        upward_.choose_appointment(now, runner_.free_from(now, 0), has_parcel || has_probe);
+    if (!slot) return;
+    const bool must_try = slot->link->is_broken() && slot->cycle % broken_appointment_cycles == 0;
+    runner_.book({*slot, must_try ? Booking::Claim::answer : Booking::Claim::appointment});
+}
+
+Instant Sender::errand_due(Instant now, const LinkState& link) const {
+    Instant due = link.needs_clock ? clocks_.ask_at(now, link, false) : never;
+    // An appointment tries its own link.
+    if (link.appointments.empty() && link.needs_clock) due = std::min(due, link.retry_at());
+    if (WaysUp::is_closed(now, link)) due = std::min(due, link.news_at + closed_way_gap);
+    return std::max(due, link.may_ask_at);
+}
+
+void Sender::offer_errand(Instant now, LinkState& link, std::size_t bits) {
+    const Duration cycle = clock_.timing.cycle();
+    std::optional<std::pair<double, Slot>> best;
+    for (std::size_t index = 0; index < link.windows.size(); ++index) {
+        const std::size_t radio = link.plan.windows[index].radio;
+        const Instant free = std::max(runner_.free_from(now, radio), bits == 0 ? clocks_.free_at(now, radio) : now);
+        Slot slot = window_slot(clock_, link, index, free);
+        // Its answer is longer than a question.
+        const std::size_t needed = std::max(bits, byte_bits * ClockExchange::answer_bytes - data_overhead_bits);
+        if (!slot.holds(needed) && (bits == 0 || link.goes_down())) slot = preempting(slot);
+        if (!slot.holds(needed)) continue;
+        if (slot.preempts) slot.body_bytes = bytes_for(data_overhead_bits + needed);
+        // One of the asker's own windows may hide the answer in a slot for good, so questions vary theirs.
+        const double cost = to_ms(slot.first_bit - now) / to_ms(cycle) + 1 / link.window_chance(now, index) +
+                            (slot.preempts ? 2 : 0) +
+                            (bits == 0 ? link.unanswered_asks + 0.5 : 0.1) * random_.uniform();
+        if (!best || cost < best->first) best = {cost, slot};
+    }
+    if (!best) return;
+    auto& errand = errands_[best->second.radio];
+    if (!errand || best->first < errand->first) errand = best;
+}
+
+void Sender::choose_errands(Instant now) {
+    std::ranges::fill(errands_, std::nullopt);
+    errands_at_ = never;
+    const auto parcels = parcels_.items().first(std::min(parcels_.items().size(), parcels_in_view));
+    for (LinkState& link : links_) {
+        const Instant due = errand_due(now, link);
+        if (due <= now || (probe_ && probe_->link == &link)) offer_errand(now, link, 0);
+        if (due > now) errands_at_ = std::min(errands_at_, due);
+        if ((link.is_broken() && !link.goes_down()) || link.plan.use == Link::Use::rescue) continue;
+        const auto parcel = std::ranges::find_if(parcels, [&](const auto& held) { return held.may_take(link); });
+        if (parcel != parcels.end()) offer_errand(now, link, parcel->bits);
+    }
+}
+
+bool Sender::is_free_for(Instant now, const Booking& booking) const {
+    const Slot& slot = booking.slot;
+    if (radios_.is_sending(slot.radio)) return false;
+    const ClockExchange::Answer* answer = clocks_.awaited(now, slot.radio);
+    const bool hides_answer =
+        answer != nullptr && runner_.end_of(slot) - clock_.timing.interframe > answer->first_bit - clock_.timing.turn &&
+        slot.first_bit - clock_.timing.turn < clocks_.free_at(now, slot.radio);
+    if (hides_answer && booking.claim != Booking::Claim::preempting_command) return false;
+    // Frames to one neighbour are numbered, so they go one at a time.
+    return slot.link == nullptr || std::ranges::none_of(tries_, [&](const std::optional<Try>& sent) {
+               return sent && sent->neighbour == slot.link->plan.neighbour;
+           });
+}
+
+bool Sender::should_ask(Instant now, const Slot& slot, bool has_messages) const {
+    const LinkState& link = *slot.link;
+    if (!link.needs_clock || clocks_.awaited(now, slot.radio) != nullptr) return false;
+    if (!slot.appointed) return now >= clocks_.ask_at(now, link, false) && (!has_messages || !link.goes_down());
+    // The answer takes the next cycle's turn.
+    const bool has_window = std::ranges::any_of(
+        link.windows, [](const auto& window) { return window.most_bytes >= ClockExchange::answer_bytes; });
+    const bool is_needed = !has_window || link.unanswered_asks >= asks_in_windows || !ways_up_.has_clock(now, link);
+    return is_needed && now >= clocks_.ask_at(now, link, has_messages);
+}
+
+void Sender::send(Instant now, const Slot& slot) {
+    LinkState& link = *slot.link;
+    const Address neighbour = link.plan.neighbour;
+    const bool is_errand = errands_[slot.radio] && errands_[slot.radio]->second.first_bit == slot.first_bit;
+    const bool has_clock = guard_.clock_doubt(now, neighbour).has_value();
+    DataFrame data{.list = {.last_hop = link.plan.gateway.has_value()}};
+    Packer packer(data, slot.body_bytes);
+    if (!has_clock) {
+        parcels_.pack(slot, packer);
+    } else if (link.goes_down()) {
+        downward_.pack(now, slot, packer, parcels_, watch_);
+    } else {
+        upward_.pack(now, slot, packer, parcels_, watch_);
+    }
+    const bool is_empty = data.list.messages.empty() && data.parcels.empty();
+    Try sent{slot, neighbour};
+    sent.asks_clock = should_ask(now, slot, !data.list.messages.empty());
+    sent.is_probe = probe_ && probe_->link == &link;
+    if (is_errand || sent.asks_clock) errands_at_ = now;
+    if (is_empty && !sent.asks_clock && !(has_clock && (slot.appointed || is_errand))) return;
+    // Without the neighbour's clock, only a question can be sealed. Nobody need listen for its answer.
+    data.asks_clock = sent.asks_clock || !has_clock;
+
+    LinkChannel channel;
+    std::uint8_t far_radio = 0;
+    if (slot.appointed) {
+        const Appointment& appointment = link.plan.appointments[slot.index];
+        const ChannelSearch& search = link.appointments[slot.index].search;
+        const std::size_t channels = appointment.channels.size();
+        const std::uint8_t present = search.choose(slot.cycle, channels, 0).channel;
+        sent.choice = search.choose(slot.cycle, channels, link.best_channel(now, slot.index, present));
+        data.next_channel = sent.choice.next;
+        channel = appointment.channels[sent.choice.channel];
+        far_radio = appointment.far_radio;
+    } else {
+        channel = link.plan.windows[slot.index].channel;
+        far_radio = link.plan.windows[slot.index].far_radio;
+    }
+    sent.channel = channel.channel;
+    Transmission transmission{.channel = channel.channel,
+                              .power_dbm = link.failures() >= failures_for_full_power
+                                               ? full_power_dbm_
+                                               : static_cast<float>(channel.power_dbm),
+                              .wants_ack = true,
+                              .at = slot.first_bit};
+    guard_.seal(now, neighbour, data, transmission.frame);
+    transmission.frame.destination = link.plan.gateway ? radio_address(*link.plan.gateway, far_radio) : neighbour;
+    transmission.message_bytes = message_bytes(data, transmission.frame);
+    sent.slot.body_bytes = transmission.frame.body.size();
+    tries_[slot.radio] = sent;
+    runner_.on_taken(slot.radio, slot.first_bit + clock_.timing.guard);
+    radios_.transmit(slot.radio, transmission, *this);
+}
+
+void Sender::send_answer(const Slot& slot) {
+    const std::optional<ClockExchange::Answer> answer = clocks_.next_answer(slot.radio, slot.first_bit);
+    if (!answer) return;
+    const Timing& timing = clock_.timing;
+    tries_[slot.radio] = Try{slot};
+    runner_.on_taken(slot.radio, slot.first_bit + timing.frame_time(slot.body_bytes) + timing.interframe + 1us);
+    radios_.transmit(slot.radio,
+                     {.frame = clocks_.make_answer(*answer),
+                      .channel = answer->channel,
+                      .power_dbm = full_power_dbm_,
+                      .at = answer->first_bit},
+                     *this);
+}
+
+bool Sender::read_acknowledgement(Instant now, LinkState& link, const AckBody& body) {
+    const Address neighbour = link.plan.neighbour;
+    if (body.empty() || !guard_.clock_doubt(now, neighbour)) return true;
+    const std::optional<AckNews> bytes = guard_.open_ack(now, neighbour, body);
+    const std::optional<News> news = bytes ? decode_news(*bytes) : std::nullopt;
+    if (!news) {
+        if (++link.false_acks < false_acks_to_forget) return false;
+        guard_.forget_clock(neighbour);
+        link.false_acks = 0;
+        reconsider();
+        return false;
+    }
+    link.false_acks = 0;
+    if (const auto* down = std::get_if<WayDownNews>(&*news)) downward_.on_news(now, link, *down);
+    if (const auto* up = std::get_if<WayUpNews>(&*news); up != nullptr && !link.goes_down()) {
+        link.news = *up;
+        link.news_at = now;
+        if (up->closed) reconsider();
+        // Its messages stay here if there is a better way for them.
+        const WaysUp::Way* other = ways_up_.present(now);
+        if (up->closed && other != nullptr && ways_up_.works(now, *other->link)) return false;
+    }
+    if (const auto* objection = std::get_if<Objection>(&*news); objection != nullptr && objection->relay == self_) {
+        upward_.on_objection(now, *objection);
+        // A gateway that asks for single tags may have had to drop this frame too.
+        return objection->flow.has_value();
+    }
+    return true;
+}
+
+void Sender::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
+    const Try ended = std::exchange(tries_.at(radio), std::nullopt).value();
+    const Timing& timing = clock_.timing;
+    must_plan_ = true;
+    const bool acknowledged = result.outcome == TransmitResult::Outcome::acknowledged;
+    if (result.outcome == TransmitResult::Outcome::too_late) runner_.on_too_late(radio, ended.slot.first_bit);
+    if (acknowledged) {
+        guard_.on_acknowledged(ended.neighbour);
+        runner_.on_taken(radio, result.started_at + timing.frame_time(ended.slot.body_bytes) + timing.turn +
+                                    timing.ack_time(result.ack_body.size()) + timing.interframe + 1us);
+    }
+    LinkState* link = ended.slot.link;
+    const bool delivered = acknowledged && (link == nullptr || read_acknowledgement(now, *link, result.ack_body));
+    if (link != nullptr && result.transmissions > 0) learn(now, ended, result, delivered);
+    queue_.finish(radio, delivered);
+    expiry_ = queue_.first_expiry();
+    if (!parcels_.items().empty()) errands_at_ = now;
+    parcels_.finish(radio, delivered);
+}
+
+void Sender::learn(Instant now, const Try& ended, const TransmitResult& result, bool delivered) {
+    const Slot& slot = ended.slot;
+    LinkState& link = *slot.link;
+    const bool acknowledged = result.outcome == TransmitResult::Outcome::acknowledged;
+    const bool was_broken = link.is_broken();
+    float& success =
+        slot.appointed ? link.appointments[slot.index].success[ended.choice.channel] : link.windows[slot.index].success;
+    if (slot.appointed) link.appointments[slot.index].search.on_try(slot.cycle, ended.choice, acknowledged);
+    // A neighbour that acknowledges and never answers has another key, or is frozen.
+    if (acknowledged && (link.unanswered_asks <= failures_to_break || guard_.clock_doubt(now, ended.neighbour))) {
+        link.on_success(now, ended.channel, success, result.ack_rssi_dbm - sensitivity_dbm_);
+    } else {
+        link.on_failure(now, ended.channel, success);
+    }
+    if (was_broken || link.is_broken()) errands_at_ = now;
+    if (ended.asks_clock) clocks_.on_asked(now, slot, ended.channel, acknowledged);
+    if (WaysUp::is_closed(now, link)) link.may_ask_at = std::max(link.may_ask_at, now + closed_way_gap / 2);
+    if (ended.asks_clock || !slot.appointed) errands_at_ = std::min(errands_at_, errand_due(now, link));
+    tell_watch(now, ended, acknowledged);
+    link.goes_down() ? downward_.on_try(now, slot, delivered) : upward_.on_try(now, slot, delivered);
+}
+
+void Sender::tell_watch(Instant now, const Try& ended, bool delivered) {
+    const HopWatch::Outcome outcome = delivered ? HopWatch::Outcome::arrived : HopWatch::Outcome::unanswered;
+    Few<HopWatch::Hop, most_messages> hops;
+    for (const Queued& item : queue_.items()) {
+        if (item.radio != ended.slot.radio) continue;
+        const Message& message = item.message;
+        const HopWatch::Hop hop = message.goes_down() ? HopWatch::Hop(message.flow) : std::nullopt;
+        if (std::ranges::count(hops, hop) == 0) watch_.on_try(now, hops.emplace_back(hop), outcome);
+        const bool has_few_tries = message.has_deadline() && message.expires - item.arrived <= eight_tries;
+        if (!delivered && !hop && item.from == broadcast && has_few_tries) watch_.doubt_way_up(now);
+    }
+    if (!ended.is_probe || !probe_) return;
+    if (std::ranges::count(hops, probe_->hop) == 0) watch_.on_probe(now, probe_->hop, outcome);
+    probe_.reset();
+    errands_at_ = now;
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <vector>
+
+#include "punctual/mesh/access/slot_runner.hpp"
+#include "punctual/mesh/forward/downward.hpp"
+#include "punctual/mesh/forward/upward.hpp"
+#include "punctual/mesh/link/clock_exchange.hpp"
+#include "punctual/mesh/station_config.hpp"
+
+namespace punctual::mesh {
+
+/// The sending half of the data plane. It books slots for messages, parcels and clocks, makes each frame when its time
+/// comes, and learns from how it went.
+class Sender final : private RadioUser {
+public:
+    Sender(const StationConfig& config, bool is_gateway, SharedRadios& radios, const SlotClock& clock, HopGuard& guard,
+           HopWatch& watch, DropSink& drops);
+
+    /// Links that the last plan had too keep what is known of them.
+    void set_plan(Instant now, const NodePlan& plan);
+    /// The clock has been corrected, or something has been learnt of a neighbour's.
+    void reconsider();
+    /// The time or the plan is gone.
+    void stop();
+
+    void submit(Instant now, const Message& message, Address from);
+    bool carry(Instant now, const Parcel& parcel);
+    /// A data frame has come, which the radio is now acknowledging.
+    void on_received(std::size_t radio, const Reception& reception, bool asks_clock);
+    void on_answer(const Reception& reception);
+
+    /// Only gives up what has run out of time. `run` does so too.
+    void expire(Instant now);
+    void run(Instant now);
+    void on_wakeup(Instant now, Duration late) { runner_.on_wakeup(now, late); }
+    [[nodiscard]] Instant next_wakeup() const;
+    /// See `SlotRunner`. It counts an awaited answer too.
+    [[nodiscard]] std::optional<Instant> booked_until(std::size_t radio, Instant from, Instant until) const;
+
+    [[nodiscard]] const Queue& queue() const { return queue_; }
+    ParcelQueue& parcels() { return parcels_; }
+    [[nodiscard]] const WaysUp& ways_up() const { return ways_up_; }
+    Upward& upward() { return upward_; }
+    Downward& downward() { return downward_; }
+    [[nodiscard]] const ClockExchange& clocks() const { return clocks_; }
+
+private:
+    /// A frame that a radio has been given.
+    struct Try {
+        Slot slot;  ///< It has no link if it is an answer, or if the plan has changed since.
+        Address neighbour = broadcast;
+        Channel channel = 0;
+        ChannelSearch::Choice choice;
+        bool asks_clock = false;
+        bool is_probe = false;
+    };
+    /// An empty frame that `HopWatch` wants sent.
+    struct Probe {
+        HopWatch::Hop hop;
+        LinkState* link = nullptr;
+    };
+
+    void plan(Instant now);
+    void book_appointment(Instant now);
+    void choose_errands(Instant now);
+    /// When the link next needs a frame for its own sake: to ask for a clock, or to see whether it works again.
+    [[nodiscard]] Instant errand_due(Instant now, const LinkState& link) const;
+    void offer_errand(Instant now, LinkState& link, std::size_t bits);
+
+    void send(Instant now, const Slot& slot);
+    [[nodiscard]] bool is_free_for(Instant now, const Booking& booking) const;
+    [[nodiscard]] bool should_ask(Instant now, const Slot& slot, bool has_messages) const;
+    void send_answer(const Slot& slot);
+
+    void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override;
+    /// Whether the neighbour has taken the frame.
+    bool read_acknowledgement(Instant now, LinkState& link, const AckBody& body);
+    void learn(Instant now, const Try& ended, const TransmitResult& result, bool delivered);
+    void tell_watch(Instant now, const Try& ended, bool delivered);
+    void on_loss(Instant now, const Queued& item, DropReason reason);
+
+    Address self_;
+    float full_power_dbm_;
+    double sensitivity_dbm_;
+    SharedRadios& radios_;
+    const SlotClock& clock_;
+    HopGuard& guard_;
+    HopWatch& watch_;
+    Random random_;
+    std::vector<LinkState> links_;
+    Queue queue_;
+    ParcelQueue parcels_;
+    WaysUp ways_up_;
+    Upward upward_;
+    Downward downward_;
+    ClockExchange clocks_;
+    SlotRunner runner_;
+    std::vector<std::optional<Try>> tries_;                        ///< By radio.
+    std::vector<std::optional<std::pair<double, Slot>>> errands_;  ///< By radio, with what each costs.
+    std::optional<Probe> probe_;
+    Instant errands_at_ = never;  ///< When they must be chosen again.
+    Instant probe_at_ = never;
+    Instant expiry_ = never;
+    bool must_plan_ = true;
+};
+
+}  // namespace punctual::mesh

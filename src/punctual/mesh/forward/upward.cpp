@@ -1,0 +1,380 @@
+#include "punctual/mesh/forward/upward.hpp"
+
+#include <boost/container/small_vector.hpp>
+
+#include "punctual/mesh/link/acknowledger.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// An appointment that would be emptier than this is left unused, if all in it can wait.
+constexpr double resting_fill = 0.4;
+/// News older than this ends a rest.
+constexpr Duration stale_news = 1s;
+/// The windows that a device with a working appointment takes in a cycle. More would crowd out the leaves.
+constexpr int most_spills = 2;
+/// A window with a worse chance is no way out of a queue.
+constexpr double least_spill_chance = 0.3;
+/// Messages that are due within so many cycles make up a backlog. Later ones delay nobody.
+constexpr int backlog_horizon = 5;
+/// Behind a backlog of so many cycles, priority comes before urgency.
+constexpr double backlog_for_priority = 1.6;
+/// A receipt or proof that is so many cycles behind its turn can wait no longer.
+constexpr int overdue_cycles = 6;
+/// A link that fails more than this is to blame for a bound that does not fit.
+constexpr double weak_success = 0.8;
+constexpr double learning_rate = 1.0 / 32;
+
+// What a window costs, in cycles.
+constexpr double cost_of_waiting = 0.3;  ///< For each cycle. A better window is usually worth a short wait.
+constexpr double cost_of_a_try = 0.36;   ///< For each that is expected.
+constexpr double cost_of_queues = 0.2;
+constexpr double cost_of_haste = 0.5;     ///< For each cycle of slack that is missing, to have one in hand.
+constexpr double cost_of_a_detour = 0.1;  ///< For leaving the parent, and for each hop that this adds.
+constexpr double cost_of_leaving = 0.06;  ///< For a window that is too short for all that waits.
+constexpr double cost_of_chance = 0.045;  ///< At random, so that senders that have collided part.
+constexpr double cost_of_harm = 2;        ///< For sending a message back, or to a relay that sheds its priority.
+constexpr double cost_of_no_bound = 100;  ///< Beyond all the others together.
+
+/// The order in which messages take a frame's room.
+enum class Tier : std::uint8_t { pressed, fitting, unfit, spare, hopeless };
+
+}  // namespace
+
+bool Upward::Option::fits(const Queued& item, Duration wait) const {
+    const Message& message = item.message;
+    // The others have no q, and need only a way that works.
+    const Duration bound = message.has_deadline() || bounds.is_none() ? bounds.of(message) : 0us;
+    return slot.holds(item.bits) && arrival + wait + bound <= message.expires;
+}
+
+bool Upward::Option::is_hopeless(const Queued& item) const {
+    // Windows on the way may beat the plan's time, though hardly by half.
+    return item.message.expires < slot.first_bit + (slot.arrival - slot.first_bit) / 2;
+}
+
+Upward::Option Upward::option(Instant now, const Slot& slot) const {
+    const LinkState& link = *slot.link;
+    return {slot, slot.arrival + WaysUp::queues(now, link),
+            ways_.works(now, link) ? ClassBounds(ways_.excess(now, link), ways_.theta) : ClassBounds()};
+}
+
+std::optional<Slot> Upward::choose_appointment(Instant now, Instant from, bool hurry) {
+    const LinkState* link = ways_.appointed();
+    if (link == nullptr) return std::nullopt;
+    const Duration cycle = clock_.timing.cycle();
+    std::optional<Slot> first;
+    for (std::size_t index = 0; index < link->appointments.size(); ++index) {
+        const Tick start = link->plan.appointments[index].start;
+        Slot slot = ways_.appointment_slot(index, clock_.next(start, from));
+        std::optional<Option> next;
+        // A rest must leave every message a cycle more than its bound needs.
+        const auto can_wait = [&](const Queued& item) {
+            if (!item.waits(Direction::up)) return true;
+            if (!next) next = option(now, slot);
+            const Instant arrival = slot.arrival + (next->arrival - next->slot.arrival) + 2 * cycle;
+            const Message& message = item.message;
+            return !message.urgent && item.tries == 0 &&
+                   arrival + (message.is_reading() ? next->bounds.of(message) : 0us) <= item.turn;
+        };
+        double bits = 0;
+        for (const Queued& item : queue_.items()) bits += item.waits(Direction::up) ? item.bits : 0;
+        const bool is_light = !hurry && bits <= resting_fill * static_cast<double>(byte_bits * slot.body_bytes);
+        const bool wants_news = !link->plan.gateway && now > link->news_at + stale_news;
+        while (is_light && slot.cycle <= link->appointments[index].search.rests_until() &&
+               !(wants_news && is_news_cycle(link->plan.neighbour, slot.cycle)) &&
+               std::ranges::all_of(queue_.items(), can_wait))
+            slot = ways_.appointment_slot(index, clock_.turn(start, slot.cycle + 1));
+        if (!first || slot.first_bit < first->first_bit) first = slot;
+    }
+    return first;
+}
+
+void Upward::list_windows(Instant now, Instant from) {
+    windows_.clear();
+    const bool parent_works = ways_.works(now, *ways_.all().front().link);
+    const WaysUp::Way* present = ways_.present(now);
+    const bool any_works = present != nullptr && ways_.works(now, *present->link);
+    for (const WaysUp::Way& way : ways_.all()) {
+        LinkState& link = *way.link;
+        if (link.plan.use == Link::Use::rescue && parent_works) continue;
+        if (any_works ? !ways_.works(now, link) : !ways_.has_clock(now, link)) continue;
+        for (std::size_t index = 0; index < link.windows.size(); ++index) {
+            Slot slot = window_slot(clock_, link, index, from);
+            if (!parent_works) slot = preempting(slot);
+            if (index == 0) {
+                windows_.push_back(option(now, slot));
+            } else {
+                const Option& last = windows_.back();
+                windows_.push_back({slot, slot.arrival + (last.arrival - last.slot.arrival), last.bounds});
+            }
+        }
+    }
+}
+
+bool Upward::a_window_fits(const Queued& item) const {
+    return std::ranges::any_of(windows_, [&](const Option& window) { return window.fits(item); });
+}
+
+const Queued* Upward::first_to_spill(const Option& appointment) const {
+    double ahead = 0;
+    const Queued* unfit = nullptr;
+    for (const Queued& item : queue_.items()) {
+        if (!item.waits(Direction::up) || item.message.is_spare()) continue;
+        const auto cycles_behind = static_cast<int>(ahead / bits_per_cycle());
+        ahead += item.bits;
+        if (appointment.fits(item, cycles_behind * clock_.timing.cycle())) continue;
+        if (windows_.empty() || a_window_fits(item)) return &item;
+        if (unfit == nullptr && !std::ranges::all_of(windows_, [&](const Option& by) { return by.is_hopeless(item); }))
+            unfit = &item;
+    }
+    return unfit;
+}
+
+const Queued* Upward::first_to_go() {
+    const Queued* first = nullptr;
+    Tier first_tier = Tier::hopeless;
+    for (Queued& item : queue_.items()) {
+        if (!item.waits(Direction::up)) continue;
+        const bool has_hope = std::ranges::any_of(
+            windows_, [&](const Option& window) { return window.slot.holds(item.bits) && !window.is_hopeless(item); });
+        const bool fits = a_window_fits(item);
+        if (!fits && item.message.has_deadline() && !windows_.empty()) queue_.count_unfit(item);
+        const Tier tier = !has_hope                 ? Tier::hopeless
+                          : item.message.is_spare() ? Tier::spare
+                          : fits                    ? Tier::fitting
+                                                    : Tier::unfit;
+        if (tier >= first_tier) continue;
+        first = &item;
+        first_tier = tier;
+    }
+    return first;
+}
+
+double Upward::cost(Instant now, const Option& window, const Queued& first, std::size_t waiting_bits) {
+    const auto cycles = [&](Duration time) { return to_ms(time) / to_ms(clock_.timing.cycle()); };
+    const Slot& slot = window.slot;
+    const Link& link = slot.link->plan;
+    const Link& parent = ways_.all().front().link->plan;
+    const int detours = &link == &parent ? 0 : 1 + std::max(link.hops - parent.hops, 0);
+    const bool harms =
+        link.neighbour == first.from || WaysUp::level(now, *slot.link) < first.message.priority * ranks_per_priority;
+    // A relay that has lost its appointments needs every window that it can get.
+    const double haste = slot.preempts ? 1 : cost_of_waiting;
+    return haste * cycles(slot.first_bit - now) + cost_of_a_try / slot.link->window_chance(now, slot.index) +
+           cost_of_queues * cycles(window.arrival - slot.arrival) +
+           cost_of_haste * std::max(0.0, 1 + cycles(window.arrival - first.turn)) + cost_of_a_detour * detours +
+           (slot.holds(waiting_bits) ? 0 : cost_of_leaving) + cost_of_chance * random_.uniform() +
+           (harms ? cost_of_harm : 0) + (window.fits(first) ? 0 : cost_of_no_bound);
+}
+
+std::optional<Slot> Upward::choose_window(Instant now, Instant from) {
+    std::size_t waiting_bits = 0;
+    for (const Queued& item : queue_.items()) waiting_bits += item.waits(Direction::up) ? item.bits : 0;
+    windows_.clear();
+    if (waiting_bits == 0 || ways_.all().empty()) return std::nullopt;
+    std::optional<Option> appointment;
+    if (const LinkState* parent = ways_.appointed(); parent != nullptr && ways_.works(now, *parent)) {
+        appointment = option(now, choose_appointment(now, from, true).value());
+        if (first_to_spill(*appointment) == nullptr) return std::nullopt;
+    }
+    list_windows(now, from);
+    const Queued* first = appointment ? first_to_spill(*appointment) : first_to_go();
+    if (first == nullptr) return std::nullopt;
+    const Option* best = nullptr;
+    double least = 0;
+    for (const Option& window : windows_) {
+        const Slot& slot = window.slot;
+        if (!slot.holds(first->bits) || window.is_hopeless(*first)) continue;
+        if (appointment) {
+            // Without a bound, a window is worth its air only if the appointment has just let the message down.
+            const bool helps = (missed_appointment_ || left_over_ > 0) && window.arrival <= first->message.expires &&
+                               window.arrival < appointment->arrival + clock_.timing.cycle() / 2;
+            if ((!window.fits(*first) && !helps) || (slot.cycle == spill_cycle_ && spills_ >= most_spills) ||
+                slot.link->window_chance(now, slot.index) < least_spill_chance)
+                continue;
+        }
+        if (const double price = cost(now, window, *first, waiting_bits); best == nullptr || price < least) {
+            best = &window;
+            least = price;
+        }
+    }
+    return best != nullptr ? std::optional(best->slot) : std::nullopt;
+}
+
+void Upward::on_turn(const Slot& slot) {
+    // A window that is taken for one message is no turn of those that are waiting for the appointment.
+    if (!slot.appointed && ways_.appointed() != nullptr && !slot.preempts) return;
+    missed_appointment_ |= slot.appointed;
+    for (Queued& item : queue_.items()) {
+        if (item.waits(Direction::up) && item.planned_arrival == never) item.planned_arrival = slot.arrival;
+    }
+}
+
+double Upward::backlog(Instant now) const {
+    const Instant horizon = now + backlog_horizon * clock_.timing.cycle();
+    double bits = 0;
+    for (const Queued& item : queue_.items())
+        bits += item.waits(Direction::up) && item.turn < horizon && !item.message.is_spare() ? item.bits : 0;
+    return bits / bits_per_cycle();
+}
+
+void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch) {
+    const Option here = option(now, slot);
+    const Duration cycle = clock_.timing.cycle();
+    const bool by_priority = backlog(now) > backlog_for_priority;
+    const WaysUp::Way* present = ways_.present(now);
+    // What a broken link takes is only held up, but what a closed one takes is lost.
+    if (WaysUp::is_closed(now, *slot.link) && present != nullptr && ways_.works(now, *present->link)) return;
+    std::optional<Option> appointment;
+    bool listed = false;
+    const auto fits_elsewhere = [&](const Queued& item) {
+        if (!std::exchange(listed, true)) {
+            list_windows(now, slot.first_bit);
+            if (const std::optional<Slot> next = choose_appointment(now, slot.first_bit, true))
+                appointment = option(now, *next);
+        }
+        const auto takes = [&](const Option& window) {
+            return window.fits(item) &&
+                   (!slot.appointed || window.slot.link->window_chance(now, window.slot.index) >= least_spill_chance);
+        };
+        return (appointment && appointment->fits(item)) || std::ranges::any_of(windows_, takes);
+    };
+
+    boost::container::small_vector<std::tuple<Tier, int, Queued*>, 64> order;
+    for (Queued& item : queue_.items()) {
+        if (!item.waits(Direction::up)) continue;
+        const Message& message = item.message;
+        Tier tier = Tier::spare;
+        if (!message.is_spare() && here.fits(item)) {
+            item.has_fitted = message.has_deadline();
+            const bool pressed =
+                message.has_deadline() ? !here.fits(item, cycle) : now > item.turn + overdue_cycles * cycle;
+            tier = pressed || by_priority ? Tier::pressed : Tier::fitting;
+        } else if (!message.is_spare()) {
+            if (fits_elsewhere(item)) continue;
+            if (message.has_deadline()) queue_.count_unfit(item);
+            tier = Tier::unfit;
+        }
+        if (here.is_hopeless(item)) tier = Tier::hopeless;
+        // Proofs of life are few, and a flow's lease rests on each.
+        const bool vital = message.kind == Kind::proof || message.kind == Kind::late_reading;
+        order.emplace_back(tier, tier == Tier::fitting || vital ? 0 : message.priority, &item);
+    }
+    std::ranges::sort(order);
+
+    bool has_parcels = false;
+    double packed_bits = 0;
+    for (const auto& [tier, priority, item] : order) {
+        if (tier > Tier::fitting && !std::exchange(has_parcels, true)) parcels.pack(slot, packer);
+        if (packer.is_full() || tier == Tier::hopeless) break;
+        Message message = item->message;
+        watch.stamp(now, message);
+        message.merged = slot.link->plan.gateway && merging_.allows(now, slot.link->plan.neighbour, message);
+        if (!packer.add(message)) continue;
+        item->radio = slot.radio;
+        item->tries = std::min<std::uint8_t>(item->tries, UINT8_MAX - 1) + 1;
+        item->planned_arrival = std::min(item->planned_arrival, slot.arrival);
+        packed_bits += item->bits;
+    }
+    if (!has_parcels) parcels.pack(slot, packer);
+    if (slot.appointed && packer.is_full() && packed_bits > 0 && packer.data().parcels.empty()) {
+        const auto room = static_cast<double>(byte_bits * slot.body_bytes - data_overhead_bits);
+        density_ += learning_rate * (packed_bits / room - density_);
+    }
+    packer.part_tags_if_room();
+}
+
+void Upward::on_try(Instant now, const Slot& slot, bool delivered) {
+    bool had_messages = false;
+    for (const Queued& item : queue_.items()) {
+        if (item.radio != slot.radio) continue;
+        had_messages = true;
+        if (!delivered) continue;
+        if (item.has_fitted) ways_.meter.add(now, std::max(slot.arrival - item.planned_arrival, 0us));
+        if (item.has_fitted && item.unfit) shedding_.on_lost(item.bits);
+        if (slot.link->plan.gateway) merging_.on_taken(now, slot.link->plan.neighbour, item.message);
+    }
+    if (had_messages) ways_.success += learning_rate * ((delivered ? 1 : 0) - ways_.success);
+    if (slot.appointed) {
+        missed_appointment_ = !delivered;
+        left_over_ = backlog(now);
+        left_over_at_ = now;
+    } else if (had_messages) {
+        spills_ = std::exchange(spill_cycle_, slot.cycle) == slot.cycle ? spills_ + 1 : 1;
+    }
+    review_load(now);
+}
+
+void Upward::on_queued(Instant now, const Message& message) {
+    if (ways_.appointed() == nullptr) return;
+    review_load(now);
+    shedding_.on_offered(message, encoded_bits(message) + 2);
+}
+
+void Upward::review_load(Instant now) {
+    const Duration cycle = clock_.timing.cycle();
+    if (now < reviewed_at_ + Shedding::review_cycles * cycle) return;
+    const Duration elapsed = now - std::max(reviewed_at_, now - 2 * Shedding::review_cycles * cycle);
+    reviewed_at_ = now;
+    if (ways_.appointed() == nullptr) {
+        shedding_ = {};
+    } else {
+        shedding_.review(bits_per_cycle() * ways_.success * to_ms(elapsed) / to_ms(cycle), level(now));
+    }
+}
+
+void Upward::on_loss(Instant now, const Queued& item, DropReason reason) {
+    if (!item.message.has_deadline()) return;
+    shedding_.on_lost(item.bits);
+    if (reason == DropReason::queue_full && !item.unfit) {
+        ways_.meter.add_drop(now);
+    } else if (item.has_fitted && item.planned_arrival != never) {
+        // It would have taken at least this much longer, and a message with more time would still be waiting.
+        ways_.meter.add(now, std::max(now - item.planned_arrival, 0us) + clock_.timing.cycle());
+    }
+}
+
+Rank Upward::level(Instant now) const {
+    const WaysUp::Way* way = ways_.present(now);
+    return std::min(shedding_.level(), way != nullptr ? WaysUp::level(now, *way->link) : last_rank);
+}
+
+WayUpNews Upward::news(Instant now) {
+    const WaysUp::Way* way = ways_.present(now);
+    if (way == nullptr) return {.closed = true};
+    const LinkState& link = *way->link;
+    const float longer = std::max(way->planned.mean - ways_.all().front().planned.mean, 0.0F);
+    const Duration cycle = clock_.timing.cycle();
+    const double waiting = now < left_over_at_ + 2 * cycle ? left_over_ : 0;
+    // A link that has just broken is likely to mend before a child could do better.
+    const bool closed = WaysUp::is_closed(now, link) || ways_.cut_off_since() < now - cycles_before_search * cycle;
+    return {ways_.excess(now, link) + Delay::fixed(from_ms(longer)), WaysUp::queues(now, link) + scaled(cycle, waiting),
+            level(now), closed};
+}
+
+std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow) {
+    const WaysUp::Way* way = ways_.present(now);
+    if (way == nullptr) return std::nullopt;
+    const LinkState& link = *way->link;
+    const Duration wait = WaysUp::queues(now, link) + scaled(clock_.timing.cycle(), std::floor(backlog(now)));
+    const Delay path = way->planned + ways_.excess(now, link) + Delay::fixed(wait);
+    PathReport report{.bound = delay_bound(path, ways_.theta, flow.q),
+                      .chebyshev_bound = chebyshev_bound(path, flow.q),
+                      .hops = link.plan.hops,
+                      .via = link.plan.neighbour};
+    const auto fits = [&](const std::optional<Duration>& bound) { return bound && *bound <= flow.deadline; };
+    if (rank_of(flow) > level(now)) {
+        report.verdict = Verdict::shed;
+    } else if (link.is_broken()) {
+        report.verdict = Verdict::weak_link;
+    } else if (!fits(report.bound)) {
+        const bool idle_fits = fits(delay_bound(way->planned + ways_.planned_excess(link), ways_.theta, flow.q));
+        report.verdict = !idle_fits                     ? Verdict::path_too_slow
+                         : ways_.success < weak_success ? Verdict::weak_link
+                                                        : Verdict::busy_relay;
+    }
+    return report;
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <vector>
+
+#include "punctual/core/evidence.hpp"
+#include "punctual/core/random.hpp"
+#include "punctual/mesh/forward/merging.hpp"
+#include "punctual/mesh/forward/parcel_queue.hpp"
+#include "punctual/mesh/forward/shedding.hpp"
+#include "punctual/mesh/forward/ways_up.hpp"
+#include "punctual/mesh/link/hop_watch.hpp"
+
+namespace punctual::mesh {
+
+/// Picks a device's slots towards the gateways, and what goes in each.
+///
+/// A promised reading goes only in a slot whose bound fits its time left. One that no slot fits is counted, and takes
+/// the room that the others leave.
+class Upward {
+public:
+    Upward(const SlotClock& clock, WaysUp& ways, Queue& queue, Random& random)
+        : clock_(clock), ways_(ways), queue_(queue), random_(random) {}
+
+    /// The next turn of an appointment that is worth using. With `hurry`, none is left unused.
+    [[nodiscard]] std::optional<Slot> choose_appointment(Instant now, Instant from, bool hurry);
+    /// A window, for a device that has no appointment or can't wait for it.
+    std::optional<Slot> choose_window(Instant now, Instant from);
+
+    /// The slot's time has come, whether or not it can be used.
+    void on_turn(const Slot& slot);
+    void pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch);
+    /// Before the queue lets go of the slot's messages.
+    void on_try(Instant now, const Slot& slot, bool delivered);
+    void on_objection(Instant now, const Objection& objection) { merging_.on_objection(now, objection); }
+
+    void on_queued(Instant now, const Message& message);
+    void on_loss(Instant now, const Queued& item, DropReason reason);
+    /// Of its own shedding, or of a relay's on its way.
+    [[nodiscard]] Rank level(Instant now) const;
+    [[nodiscard]] bool is_crowded() const { return shedding_.is_crowded(); }
+    [[nodiscard]] WayUpNews news(Instant now);
+    std::optional<PathReport> assess(Instant now, const FlowSpec& flow);
+
+private:
+    /// A slot with its bounds.
+    struct Option {
+        Slot slot;
+        Instant arrival;  ///< By the plan, and behind the present queues.
+        ClassBounds bounds;
+
+        [[nodiscard]] bool fits(const Queued& item, Duration wait = {}) const;
+        [[nodiscard]] bool is_hopeless(const Queued& item) const;
+    };
+
+    [[nodiscard]] Option option(Instant now, const Slot& slot) const;
+    void list_windows(Instant now, Instant from);
+    [[nodiscard]] bool a_window_fits(const Queued& item) const;
+    [[nodiscard]] const Queued* first_to_spill(const Option& appointment) const;
+    const Queued* first_to_go();
+    [[nodiscard]] double cost(Instant now, const Option& window, const Queued& first, std::size_t waiting_bits);
+    /// The cycles that the appointments need for what is due soon.
+    [[nodiscard]] double backlog(Instant now) const;
+    [[nodiscard]] double bits_per_cycle() const { return ways_.capacity() * density_; }
+    void review_load(Instant now);
+
+    const SlotClock& clock_;
+    WaysUp& ways_;
+    Queue& queue_;
+    Random& random_;
+    Merging merging_;
+    Shedding shedding_;
+    Instant reviewed_at_ = Instant::min();
+    std::vector<Option> windows_;  ///< As last listed.
+    /// How many `Queued::bits` a full frame holds for each bit of its room. Messages share their headers and tags.
+    double density_ = 1.2;
+    double left_over_ = 0;  ///< The backlog after the last appointment.
+    Instant left_over_at_;
+    bool missed_appointment_ = false;
+    Cycle spill_cycle_ = 0;
+    int spills_ = 0;  ///< In that cycle.
+};
+
+}  // namespace punctual::mesh

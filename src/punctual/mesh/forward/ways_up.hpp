@@ -1,0 +1,65 @@
+#pragma once
+
+#include <vector>
+
+#include "punctual/mesh/access/slot.hpp"
+
+namespace punctual::mesh {
+
+/// What a hop costs a message of its time left, beyond the time that passes: rounding, and doubt of the far clock.
+Delay hop_toll(Instant now, const HopGuard& guard, const LinkState& link);
+
+/// A device's planned links towards the gateways, and the statistics of the paths that begin with them.
+///
+/// The plan says when a reading reaches a gateway from each slot, if nothing fails. Each hop measures its excess over
+/// that, and a path's excess is the sum.
+class WaysUp {
+public:
+    struct Way {
+        LinkState* link = nullptr;
+        Delay planned;  ///< From a random instant until a gateway has the reading.
+    };
+
+    WaysUp(const SlotClock& clock, const HopGuard& guard);
+
+    void set_links(std::span<LinkState> links);
+    /// The parent's is first.
+    [[nodiscard]] std::span<const Way> all() const { return ways_; }
+    /// Null unless it has appointments.
+    [[nodiscard]] LinkState* appointed() const;
+    /// The bits that the parent's slots hold in a cycle.
+    [[nodiscard]] double capacity() const { return capacity_; }
+
+    [[nodiscard]] bool has_clock(Instant now, const LinkState& link) const;
+    [[nodiscard]] static bool is_closed(Instant now, const LinkState& link);
+    /// It is not broken or closed, and frames can be sealed for it.
+    [[nodiscard]] bool works(Instant now, const LinkState& link) const;
+    /// The parent's if that works, or else the quickest that does, or else any that has a clock.
+    [[nodiscard]] const Way* present(Instant now) const;
+    [[nodiscard]] Instant cut_off_since() const;
+
+    /// Of a reading that is first tried on this link, until its controller has it.
+    [[nodiscard]] Delay excess(Instant now, const LinkState& link) const;
+    /// The same as the plan expects it.
+    [[nodiscard]] Delay planned_excess(const LinkState& link) const;
+    /// The backlogs beyond the link, which drain while no news comes.
+    [[nodiscard]] static Duration queues(Instant now, const LinkState& link);
+    [[nodiscard]] static Rank level(Instant now, const LinkState& link);
+    [[nodiscard]] Slot appointment_slot(std::size_t index, SlotClock::Turn turn) const;
+
+    Theta theta;
+    HopMeter meter;      ///< This hop's excess.
+    double success = 1;  ///< Of recent tries with messages.
+
+private:
+    [[nodiscard]] Delay planned_beyond(const LinkState& link) const;
+
+    const SlotClock& clock_;
+    const HopGuard& guard_;
+    std::vector<Way> ways_;
+    Delay usual_hop_;
+    Delay planned_hop_;
+    double capacity_ = 1;
+};
+
+}  // namespace punctual::mesh

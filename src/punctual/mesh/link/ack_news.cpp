@@ -1,0 +1,93 @@
+#include "punctual/mesh/link/ack_news.hpp"
+
+#include <cmath>
+
+#include "punctual/core/overloaded.hpp"
+#include "punctual/mesh/frame/log_code.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+enum class Topic : std::uint8_t { way_up, way_down, objection };
+constexpr std::size_t topic_bits = 2;
+constexpr std::size_t id_bits = 16;
+/// Milliseconds up to 6,600, in steps of 7%.
+using TimeCode = LogCode<7, 10>;
+/// From 0.0002 to 1, in steps of 26%.
+using DropCode = LogCode<5, 3, 1280>;
+
+template <class Code>
+void put_at_least(auto& out, float value) {
+    const std::uint32_t nearest = Code::encode(value);
+    out.put(nearest + (nearest < Code::largest && Code::decode(nearest) < value ? 1 : 0), Code::bits);
+}
+
+template <class Code>
+float take(BitReader& in) {
+    return Code::decode(in.take<std::uint32_t>(Code::bits));
+}
+
+void put_delay(auto& out, const Delay& delay) {
+    put_at_least<TimeCode>(out, delay.mean);
+    put_at_least<TimeCode>(out, std::sqrt(delay.variance));
+    put_at_least<TimeCode>(out, delay.tail_mean);
+    put_at_least<DropCode>(out, delay.drop);
+}
+
+Delay take_delay(BitReader& in) {
+    Delay delay{.mean = take<TimeCode>(in)};
+    const float deviation = take<TimeCode>(in);
+    delay.variance = deviation * deviation;
+    delay.tail_mean = take<TimeCode>(in);
+    delay.drop = take<DropCode>(in);
+    return delay;
+}
+
+}  // namespace
+
+AckNews encode(const News& news) {
+    AckNews bytes;
+    BasicBitWriter out(bytes);
+    out.put(news.index(), topic_bits);
+    std::visit(Overloaded{[&](const WayUpNews& up) {
+                              put_delay(out, up.excess);
+                              put_at_least<TimeCode>(out, static_cast<float>(to_ms(up.queues)));
+                              out.put(up.level, byte_bits);
+                              out.put_flag(up.closed);
+                          },
+                          [&](const WayDownNews& down) {
+                              out.put(number(down.flow), id_bits);
+                              put_delay(out, down.delay);
+                              out.put_flag(down.closed);
+                          },
+                          [&](const Objection& objection) {
+                              out.put(number(objection.relay), id_bits);
+                              out.put_flag(objection.flow.has_value());
+                              if (objection.flow) out.put(number(*objection.flow), id_bits);
+                          }},
+               news);
+    out.finish();
+    return bytes;
+}
+
+std::optional<News> decode_news(const AckNews& bytes) {
+    BitReader in(view(bytes));
+    const auto topic = in.take<Topic>(topic_bits);
+    News news;
+    if (topic == Topic::way_up) {
+        news = WayUpNews{take_delay(in), from_ms(take<TimeCode>(in)), in.take_byte(), in.take_flag()};
+    } else if (topic == Topic::way_down) {
+        auto& down = news.emplace<WayDownNews>();
+        down.flow = in.take<FlowId>(id_bits);
+        down.delay = take_delay(in);
+        down.closed = in.take_flag();
+    } else {
+        auto& objection = news.emplace<Objection>();
+        objection.relay = in.take<Address>(id_bits);
+        if (in.take_flag()) objection.flow = in.take<FlowId>(id_bits);
+    }
+    if (topic > Topic::objection || !in.ok() || !in.at_end()) return std::nullopt;
+    return news;
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <variant>
+
+#include "punctual/mesh/forward/bound.hpp"
+#include "punctual/mesh/frame/objection.hpp"
+#include "punctual/mesh/link/hop_guard.hpp"
+
+// What a long acknowledgement tells its receiver. Every delay is rounded up.
+namespace punctual::mesh {
+
+/// Flows are shed from the highest rank down: see forward/shedding.hpp.
+using Rank = std::uint8_t;
+inline constexpr Rank last_rank = 255;
+
+/// From the acknowledging node to the controller.
+struct WayUpNews {
+    Delay excess;            ///< Over the plan's time.
+    Duration queues{};       ///< The present backlogs on the way.
+    Rank level = last_rank;  ///< Flows of a higher rank are shed.
+    bool closed = false;     ///< Its ways are all broken, or end at gateways that don't serve.
+};
+
+/// From the acknowledging node to one valve.
+struct WayDownNews {
+    FlowId flow{};
+    Delay delay;
+    bool closed = false;
+};
+
+using News = std::variant<WayUpNews, WayDownNews, Objection>;
+
+AckNews encode(const News& news);
+/// Nothing if it is malformed.
+std::optional<News> decode_news(const AckNews& bytes);
+
+}  // namespace punctual::mesh

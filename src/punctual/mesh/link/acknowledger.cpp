@@ -1,0 +1,87 @@
+#include "punctual/mesh/link/acknowledger.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// A radio is busy from a frame in every other cycle, over about this many.
+constexpr int busy_memory_cycles = 16;
+constexpr double busy_frames_per_cycle = 0.5;
+/// A tag must not run out while a late host renews it.
+constexpr Duration renewal_gap = HopGuard::ack_life * 9 / 10;
+/// Long enough for a sender that has an appointment, or retries, to come again.
+constexpr int cycles_after_refusal = 5;
+
+}  // namespace
+
+Acknowledger::Acknowledger(Address self, bool is_gateway, SharedRadios& radios, const SlotClock& clock,
+                           const HopGuard& guard, Ask ask)
+    : self_(self),
+      is_gateway_(is_gateway),
+      radios_(radios),
+      clock_(clock),
+      guard_(guard),
+      ask_(std::move(ask)),
+      states_(radios.count(), {FadingRate(busy_memory_cycles * clock.timing.cycle())}) {}
+
+void Acknowledger::set_power(float dbm) {
+    power_dbm_ = dbm;
+    refresh();
+}
+
+void Acknowledger::refresh() {
+    for (std::size_t radio = 0; radio < states_.size(); ++radio) {
+        states_[radio].is_long = true;
+        refresh(radio);
+    }
+}
+
+void Acknowledger::stop() {
+    for (std::size_t radio = 0; radio < states_.size(); ++radio) radios_[radio].load_ack({}, power_dbm_);
+    refresh();
+}
+
+bool Acknowledger::is_busy(Instant now, const State& state) const {
+    return state.frames.at(now) * to_ms(clock_.timing.cycle()) > busy_frames_per_cycle;
+}
+
+void Acknowledger::on_messages(Instant now, std::size_t radio, bool is_full) {
+    State& state = states_.at(radio);
+    state.frames.add(now, is_full && !is_busy(now, state) ? busy_memory_cycles : 1);
+    if (state.is_long) refresh(radio);
+}
+
+void Acknowledger::on_refused(Instant now, std::size_t radio) {
+    states_.at(radio).refused_until = now + cycles_after_refusal * clock_.timing.cycle();
+    refresh(radio);
+}
+
+void Acknowledger::run(Instant now) {
+    if (now < due_) return;
+    due_ = never;
+    for (std::size_t radio = 0; radio < states_.size(); ++radio) {
+        if (now >= states_[radio].due) load(now, radio);
+        due_ = std::min(due_, states_[radio].due);
+    }
+}
+
+void Acknowledger::load(Instant now, std::size_t radio) {
+    State& state = states_[radio];
+    state.due = now + renewal_gap;
+    bool has_room = !is_busy(now, state) || now < state.refused_until;
+    if (!has_room && !is_gateway_) {
+        // The mapping rounds, so a wake-up at a cycle's start may find the cycle before.
+        Cycle cycle = clock_.cycle_at(now + clock_.timing.tick);
+        has_room = is_news_cycle(self_, cycle);
+        for (++cycle; !has_room && !is_news_cycle(self_, cycle);) ++cycle;
+        state.due = clock_.start_of(cycle);
+    }
+    const Word word = ask_(now, radio);
+    const bool was_long = std::exchange(state.is_long, has_room || word.urgent);
+    if (state.is_long) {
+        radios_[radio].load_ack(guard_.seal_ack(now, encode(word.news)), power_dbm_);
+    } else if (was_long) {
+        radios_[radio].load_ack({}, power_dbm_);
+    }
+}
+
+}  // namespace punctual::mesh

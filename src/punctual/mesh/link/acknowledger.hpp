@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "punctual/core/fading_rate.hpp"
+#include "punctual/mesh/access/shared_radios.hpp"
+#include "punctual/mesh/access/slot_clock.hpp"
+#include "punctual/mesh/link/ack_news.hpp"
+
+namespace punctual::mesh {
+
+/// One cycle in `cycles_per_long_ack`, in which all of a device's senders leave room for its news.
+constexpr bool is_news_cycle(Address receiver, Cycle cycle) {
+    return (cycle + number(receiver)) % cycles_per_long_ack == 0;
+}
+
+/// Keeps each radio loaded with its acknowledgement.
+///
+/// A long one has news, and its tag shows that this node is awake and has not restarted. It takes 0.5 ms more of the
+/// air. So a quiet radio always gives one, a busy device only in its news cycles, and a busy gateway only when it must.
+class Acknowledger {
+public:
+    struct Word {
+        News news;
+        bool urgent = false;  ///< It goes even where no sender has left room.
+    };
+    using Ask = std::function<Word(Instant now, std::size_t radio)>;
+
+    Acknowledger(Address self, bool is_gateway, SharedRadios& radios, const SlotClock& clock, const HopGuard& guard,
+                 Ask ask);
+
+    void set_power(float dbm);
+    /// A frame with messages has come. `is_full` if its slot had no room for a long acknowledgement.
+    void on_messages(Instant now, std::size_t radio, bool is_full);
+    /// A frame has failed its tag. Its sender may not know that this node has restarted.
+    void on_refused(Instant now, std::size_t radio);
+    /// The news or the key has changed in a way that can't wait.
+    void refresh();
+    void refresh(std::size_t radio) { due_ = states_.at(radio).due = Instant::min(); }
+    /// Leaves the radios with bare acknowledgements, for whoever has them next.
+    void stop();
+
+    void run(Instant now);
+    [[nodiscard]] Instant next_wakeup() const { return due_; }
+
+private:
+    struct State {
+        FadingRate frames;
+        Instant refused_until = Instant::min();
+        Instant due = Instant::min();
+        bool is_long = true;
+    };
+
+    [[nodiscard]] bool is_busy(Instant now, const State& state) const;
+    void load(Instant now, std::size_t radio);
+
+    Address self_;
+    bool is_gateway_;
+    SharedRadios& radios_;
+    const SlotClock& clock_;
+    const HopGuard& guard_;
+    Ask ask_;
+    std::vector<State> states_;
+    float power_dbm_ = 0;
+    Instant due_ = Instant::min();
+};
+
+}  // namespace punctual::mesh

@@ -1,0 +1,100 @@
+#include "punctual/mesh/link/link_state.hpp"
+
+#include <cmath>
+
+namespace punctual::mesh {
+namespace {
+
+/// Between a rival's burst, which is over in a cycle or two, and a fade, which lasts for seconds.
+constexpr Duration trouble_memory = 400ms;
+/// The share of failures whose cause is still there at the next try.
+constexpr float lasting_failures = 0.3F;
+/// The long run is about the last 30 tries.
+constexpr float learning_rate = 1.0F / 32;
+/// An acknowledgement with this margin leaves an even chance for the next frame, and each `fade_step_db` more makes a
+/// failure e times less likely.
+constexpr double even_margin_db = 2;
+constexpr double fade_step_db = 1.5;
+/// A change of channel risks a cycle, if the acknowledgement of the frame that names it is lost.
+constexpr double gain_for_a_change = 0.02;
+/// A broken link is left for a cycle, and then for twice as long after each failure, up to about a second.
+constexpr int most_rest_doublings = 5;
+
+/// The ticks from `start` until the first of these appointments, less the pause that a radio needs between frames.
+Tick room_before(Tick start, std::span<const Appointment> own, const Timing& timing) {
+    int room = cycle_ticks;
+    for (const Appointment& appointment : own)
+        room = std::min(room, (appointment.start - start + cycle_ticks) % cycle_ticks - timing.ticks_for(timing.turn));
+    return static_cast<Tick>(std::max(room, 0));
+}
+
+}  // namespace
+
+LinkState::LinkState(const Link& link, std::span<const Appointment> own, const Timing& timing, const LinkState* before)
+    : cycle_(timing.cycle()) {
+    if (before != nullptr) *this = *before;
+    plan = link;
+    windows.clear();
+    appointments.clear();
+    const std::size_t ack_bytes = goes_down() || link.gateway ? 0 : long_ack_bytes;
+    for (const FarWindow& window : link.windows) {
+        const Tick clear = std::min(window.clear_length, room_before(window.start, own, timing));
+        windows.push_back({window.channel.success, timing.body_bytes_in(clear, ack_bytes),
+                           timing.body_bytes_in(std::max(clear, window.longest), ack_bytes)});
+    }
+    for (const Appointment& appointment : link.appointments) {
+        AppointmentState& state = appointments.emplace_back();
+        for (const LinkChannel& channel : appointment.channels) state.success.push_back(channel.success);
+        for (std::size_t old = 0; before != nullptr && old < before->appointments.size(); ++old) {
+            const Appointment& was = before->plan.appointments[old];
+            if (was.start == appointment.start && std::ranges::equal(was.channels, appointment.channels, {},
+                                                                     &LinkChannel::channel, &LinkChannel::channel))
+                state = before->appointments[old];
+        }
+    }
+}
+
+float LinkState::Trouble::left(Instant now) const {
+    return risk == 0 ? 0 : risk * std::exp(static_cast<float>(to_ms(at - now) / to_ms(trouble_memory)));
+}
+
+double LinkState::chance(Instant now, Channel channel, float success) const {
+    return std::max(success, learning_rate) * (1 - troubles_[channel].left(now));
+}
+
+std::uint8_t LinkState::best_channel(Instant now, std::size_t appointment, std::uint8_t present) const {
+    const auto& channels = plan.appointments[appointment].channels;
+    const auto chance_of = [&](std::size_t index) {
+        return chance(now, channels[index].channel, appointments[appointment].success[index]);
+    };
+    std::uint8_t best = present;
+    double to_beat = chance_of(present) + gain_for_a_change;
+    for (std::size_t index = 0; index < channels.size() && to_beat < 1; ++index) {
+        if (const double other = chance_of(index); other > to_beat) {
+            to_beat = other;
+            best = static_cast<std::uint8_t>(index);
+        }
+    }
+    return best;
+}
+
+void LinkState::on_success(Instant now, Channel channel, float& success, double margin_db) {
+    success += learning_rate * (1 - success);
+    const double risk = 1 / (1 + std::exp((std::max(margin_db, even_margin_db) - even_margin_db) / fade_step_db));
+    troubles_[channel] = {static_cast<float>(risk), now};
+    failures_ = 0;
+    failing_since_ = never;
+    retry_at_ = never;
+}
+
+void LinkState::on_failure(Instant now, Channel channel, float& success) {
+    const float risk = troubles_[channel].left(now);
+    // What the trouble explains says nothing of the long run.
+    success -= learning_rate * success * (1 - risk);
+    troubles_[channel] = {std::min(risk + lasting_failures * (1 - risk), 1 - learning_rate), now};
+    failing_since_ = std::min(failing_since_, now);
+    failures_ = std::min(failures_ + 1, INT16_MAX);
+    if (is_broken()) retry_at_ = now + cycle_ * (1 << std::min(failures_ - failures_to_break, most_rest_doublings));
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <vector>
+
+#include "punctual/mesh/access/channel_search.hpp"
+#include "punctual/mesh/link/ack_news.hpp"
+#include "punctual/mesh/plan/plan.hpp"
+#include "punctual/mesh/plan/survey.hpp"
+
+namespace punctual::mesh {
+
+/// So many failed tries in a row mean that a link is broken. A good link does that about once in 10,000 tries.
+inline constexpr int failures_to_break = 3;
+
+/// What a sender has learnt of one planned link.
+class LinkState {
+public:
+    struct WindowState {
+        float success = 1;            ///< In the long run. It starts as planned.
+        std::size_t clear_bytes = 0;  ///< The longest body that costs no appointment.
+        std::size_t most_bytes = 0;
+    };
+    struct AppointmentState {
+        Few<float, most_appointment_channels> success;
+        ChannelSearch search;
+    };
+
+    /// `own` are the sender's appointments. `before` is the same link in the last plan, if that had it.
+    LinkState(const Link& link, std::span<const Appointment> own, const Timing& timing, const LinkState* before);
+
+    [[nodiscard]] bool goes_down() const { return plan.use == Link::Use::down; }
+    /// That a try succeeds now, given how such tries go in the long run.
+    [[nodiscard]] double chance(Instant now, Channel channel, float success) const;
+    [[nodiscard]] double window_chance(Instant now, std::size_t window) const {
+        return chance(now, plan.windows[window].channel.channel, windows[window].success);
+    }
+    /// Which of an appointment's channels to use next.
+    [[nodiscard]] std::uint8_t best_channel(Instant now, std::size_t appointment, std::uint8_t present) const;
+
+    /// `margin_db` is by how much the acknowledgement was stronger than the weakest that can be heard.
+    void on_success(Instant now, Channel channel, float& success, double margin_db);
+    void on_failure(Instant now, Channel channel, float& success);
+    [[nodiscard]] int failures() const { return failures_; }
+    [[nodiscard]] bool is_broken() const { return failures_ >= failures_to_break; }
+    /// When to find out whether a broken link has mended. The wait grows with each failure.
+    [[nodiscard]] Instant retry_at() const { return retry_at_; }
+    [[nodiscard]] Instant failing_since() const { return failing_since_; }
+
+    Link plan;
+    std::vector<WindowState> windows;
+    std::vector<AppointmentState> appointments;
+
+    WayUpNews news;
+    Instant news_at = Instant::min();
+    int false_acks = 0;  ///< Long acknowledgements in a row whose tags were wrong.
+
+    Instant may_ask_at = Instant::min();  ///< For the neighbour's clock.
+    int unanswered_asks = 0;
+
+    bool carries_commands = false;  ///< It is the first way of a route.
+    bool needs_clock = true;        ///< One that carries only parcels does not.
+    HopMeter meter;                 ///< Of commands, from their arrival here.
+    HopMeter tries_meter;           ///< The same from their first try.
+
+private:
+    /// A passing reason to expect failures on a channel: a fade, or a rival.
+    struct Trouble {
+        float risk = 0;
+        Instant at;
+
+        [[nodiscard]] float left(Instant now) const;
+    };
+
+    ByChannel<Trouble> troubles_;
+    Duration cycle_;
+    int failures_ = 0;
+    Instant failing_since_ = never;
+    Instant retry_at_ = never;
+};
+
+}  // namespace punctual::mesh

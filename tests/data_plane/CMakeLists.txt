@@ -1,0 +1,1 @@
+punctual_tests(data_plane punctual_mesh punctual_air)
