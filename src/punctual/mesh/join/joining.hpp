@@ -19,6 +19,15 @@ struct SharedTime {
     ClockMapping mapping;
 };
 
+/// How many parcels a node has dropped, by reason.
+struct ParcelDrops {
+    std::uint64_t copies = 0;
+    std::uint64_t no_room = 0;
+    std::uint64_t unanswered = 0;  ///< The next node took none of many tries.
+    std::uint64_t expired = 0;     ///< It waited too long, or its epoch ended.
+    std::uint64_t astray = 0;      ///< It went round a loop, or its route does not lead through this node.
+};
+
 /// These may call back into `Joining`.
 class JoiningListener {
 public:
@@ -63,6 +72,7 @@ public:
     /// The parcels that wait to contend.
     [[nodiscard]] std::size_t backlog() const;
     static constexpr std::size_t most_gateway_backlog = 1024;
+    [[nodiscard]] const ParcelDrops& drops() const;
 
     // Only at a gateway.
 

@@ -1,0 +1,252 @@
+#include "punctual/mesh/join/air_time.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// A busy neighbour misses a call about every other time, so it is wrongly taken for gone once in a hundred.
+constexpr int probe_calls = 7;
+constexpr int candidate_calls = 4;
+/// In beacon periods without a newer stamp. The rate holds for far longer, so an orphan keeps its plan while it
+/// searches.
+constexpr int overdue_after = 3;
+constexpr int orphan_life = 12;
+/// In cycles. A device that is cut off for less may still be rescued by its plan.
+constexpr int cut_off_patience = 30;
+/// In cycles: a searcher that is not calling stays this long on a channel.
+constexpr int resting_stay = 16;
+/// A device that searched for more sweeps than this had no neighbour with the time, and others will be waiting too.
+constexpr int lonely_sweeps = 2;
+
+ClockServo::Sample sample_of(const HeardBeacon& heard) { return {heard.reception.started_at, heard.beacon.sent_at}; }
+
+Duration lead_over(const ClockServo& clock, const HeardBeacon& heard) {
+    return heard.beacon.sent_at - clock.mapping().to_network(heard.reception.started_at);
+}
+
+}  // namespace
+
+AirTime::AirTime(Instant now, JoinState& state, Caller& caller, BeaconSender& beacons)
+    : state_(state),
+      caller_(caller),
+      beacons_(beacons),
+      resting_channel_(state.hardware.channels.back()),
+      rests_until_(now) {}
+
+void AirTime::back_off(Instant now, Backoff& backoff, int first_cycles, int most_doublings) {
+    const Duration gap = (first_cycles << std::min(backoff.times++, most_doublings)) * state_.timing.cycle();
+    backoff.until = now + state_.random.between(gap, gap * 3 / 2);
+}
+
+bool AirTime::on_beacon(Instant now, const HeardBeacon& heard) {
+    if (state_.synced && heard.beacon.epoch == state_.synced->epoch) return follow(now, heard);
+    const std::optional<Epoch> before = state_.synced ? std::optional(state_.synced->epoch) : std::nullopt;
+    consider(now, heard);
+    return state_.synced && state_.synced->epoch != before;
+}
+
+bool AirTime::follow(Instant now, const HeardBeacon& heard) {
+    JoinState::Synced& synced = *state_.synced;
+    const Beacon& beacon = heard.beacon;
+    const Address sender = heard.reception.frame.source;
+    // A recording is always behind.
+    if (!heard.is_on_time && !heard.is_answer && lead_over(synced.clock, heard) < 0us) return false;
+    const bool is_parent = sender == state_.parent();
+    const bool is_upstream = is_parent || beacon.rank < state_.rank(now);
+    const bool is_newer = beacon.stamp > synced.stamp;
+    if (beacon.rank == no_rank || (!is_newer && !is_upstream && !is_parent)) return heard.is_on_time;
+    // An orphan may have missed a change of the hop key, and needs the time in order to ask for it.
+    const bool is_trusted =
+        heard.is_vouched || (heard.is_answer && now >= state_.orphaned_at()) || !state_.has_hop_key(now);
+    if (!is_trusted) return heard.is_on_time;
+
+    if (is_parent) parent_is_gone_ = false;
+    if (probe_ && probe_->neighbour == sender) probe_.reset();
+    if (!is_newer && beacon.stamp != synced.stamp && !heard.is_answer) return heard.is_on_time;
+    if (heard.is_on_time) {
+        synced.clock.take(sample_of(heard));
+    } else {
+        synced.clock = ClockServo(state_.hardware.clock_ppm, sample_of(heard), synced.clock.mapping().rate);
+        synced.stamp = beacon.stamp;
+        beacons_.restart();
+        state_.wakeup = now;
+    }
+    if (is_newer) {
+        synced.stamp = beacon.stamp;
+        synced.stamp_rose_at = now;
+        sweeps_ = {};
+    }
+    if (now < sample_overdue_at()) overdue_probes_ = {};
+    state_.publish_time(now);
+    return true;
+}
+
+bool AirTime::may_leave_for(Instant now, const HeardBeacon& heard) const {
+    const Rank own = state_.rank(now);
+    const Rank offered = heard.beacon.rank;
+    if (own == no_rank) return true;
+    if (offered >= unserved_rank) return own >= unserved_rank && parent_is_gone_;
+    if (own >= unserved_rank || parent_is_gone_) return true;
+    // Without a plan it has nothing to lose. The margin keeps it from going back and forth.
+    if (!state_.has_hop_key(now)) return offered + 2 * perfect_hop <= own || (offered == 0 && own > 2 * perfect_hop);
+    return state_.runner.cut_off_since() <= now - cut_off_patience * state_.timing.cycle();
+}
+
+void AirTime::consider(Instant now, const HeardBeacon& heard) {
+    const Beacon& beacon = heard.beacon;
+    const Address sender = heard.reception.frame.source;
+    if (beacon.rank == no_rank) return;
+    if (dropped_ && now < dropped_->forgotten_at && beacon.epoch == dropped_->epoch && beacon.stamp <= dropped_->stamp)
+        return;
+    if (state_.synced && !may_leave_for(now, heard)) {
+        const std::optional<Address> parent = state_.parent();
+        if (parent && !probe_ && beacon.rank < unserved_rank && now >= stranger_probes_.until) {
+            back_off(now, stranger_probes_, 4, 6);
+            start_probe(now, *parent);
+        }
+        // The stranger may hold a dead time, and not know it.
+        if (heard.is_answer && now >= announcements_.until) {
+            back_off(now, announcements_, 64, 4);
+            beacons_.announce(now);
+        }
+        return;
+    }
+
+    const bool agrees = candidate_ && candidate_->epoch == beacon.epoch &&
+                        beacon.sent_at > candidate_->clock.mapping().network &&
+                        std::chrono::abs(lead_over(candidate_->clock, heard)) <=
+                            2 * (state_.timing.guard + candidate_->clock.doubt(now));
+    if (heard.is_answer || (agrees && !state_.synced)) {
+        ClockServo clock(state_.hardware.clock_ppm, sample_of(heard));
+        if (agrees && candidate_->sender == sender) (clock = candidate_->clock).take(sample_of(heard));
+        return adopt(now, heard, clock);
+    }
+    if (candidate_) return;
+    const Timetable timetable(state_.hardware, beacon.size);
+    // In a survey the next beacon usually comes by itself, and many calls would spoil it.
+    const Duration wait = beacon.sent_at < timetable.survey_end() ? timetable.round() : state_.timing.cycle();
+    candidate_ = {sender,
+                  beacon.epoch,
+                  timetable,
+                  ClockServo(state_.hardware.clock_ppm, sample_of(heard)),
+                  beacon.gateway ? beacon.gateway->count : 1U,
+                  now + state_.random.between(wait / 4, wait)};
+    if (!state_.synced && beacon.sent_at < timetable.survey_end()) caller_.stop();
+    state_.wakeup = now;
+}
+
+void AirTime::adopt(Instant now, const HeardBeacon& heard, const ClockServo& clock) {
+    const bool others_wait = state_.last_epoch.has_value() || sweeps_.times > lonely_sweeps;
+    state_.start_time(now, heard.beacon.epoch, heard.beacon.size, clock);
+    state_.synced->stamp = heard.beacon.stamp;
+    beacons_.restart();
+    candidate_.reset();
+    probe_.reset();
+    parent_is_gone_ = false;
+    sweeps_ = overdue_probes_ = stranger_probes_ = {};
+    state_.is_surveying(now) ? caller_.stop() : caller_.sweep(now);
+    if (others_wait || state_.is_surveying(now)) beacons_.announce(now);
+}
+
+void AirTime::start_probe(Instant now, Address neighbour) {
+    probe_ = {neighbour, now + state_.random.between(0us, state_.timing.cycle() / 2)};
+    state_.wakeup = now;
+}
+
+Instant AirTime::sample_overdue_at() const {
+    const JoinState::Synced& synced = *state_.synced;
+    const Instant overdue = std::min(synced.clock.doubt_reaches(state_.timing.guard / 2),
+                                     synced.stamp_rose_at + overdue_after * Timetable::beacon_period(state_.timing));
+    return std::max(overdue, state_.local(synced.timetable.survey_end()));
+}
+
+Channel AirTime::search_channel(Instant now) const {
+    if (!candidate_) return resting_channel_;
+    const auto radio = static_cast<std::uint8_t>(candidate_->calls % candidate_->radios);
+    return candidate_->timetable
+        .home({candidate_->sender, radio}, candidate_->radios, candidate_->clock.mapping().to_network(now))
+        .channel;
+}
+
+Instant AirTime::run_candidate(Instant now) {
+    if (!candidate_) return never;
+    const ClockMapping mapping = candidate_->clock.mapping();
+    const Instant moves_at = mapping.to_local(candidate_->timetable.home({}, 1, mapping.to_network(now)).until) + 1us;
+    if (now < candidate_->call_at) return std::min(candidate_->call_at, moves_at);
+    if (!caller_.is_free()) return moves_at;
+    if (candidate_->calls == candidate_calls) {
+        candidate_.reset();
+        return never;
+    }
+    caller_.call(now, candidate_->sender, search_channel(now));
+    ++candidate_->calls;
+    candidate_->call_at = now + state_.random.between(state_.timing.cycle() / 2, 2 * state_.timing.cycle());
+    return std::min(candidate_->call_at, moves_at);
+}
+
+Instant AirTime::run_probe(Instant now) {
+    if (!state_.synced) return never;
+    NeighbourTable& table = state_.tables.front();
+    if (!probe_) {
+        const Instant due = std::max(sample_overdue_at(), overdue_probes_.until);
+        if (now < due) return due;
+        const bool tries_another = overdue_probes_.times % 2 == 1 && table.best() != nullptr;
+        const std::optional<Address> neighbour = tries_another ? table.best()->address : state_.parent();
+        back_off(now, overdue_probes_, 4, 6);
+        if (!neighbour) return overdue_probes_.until;
+        start_probe(now, *neighbour);
+    }
+    if (now < probe_->call_at) return probe_->call_at;
+    if (!caller_.is_free()) return never;
+    if (probe_->calls == probe_calls) {
+        parent_is_gone_ |= probe_->neighbour == state_.parent();
+        for (int call = 0; call < probe_calls; ++call) table.on_silence(probe_->neighbour);
+        probe_.reset();
+        return now;
+    }
+    const Neighbour* known = table.find(probe_->neighbour);
+    const std::size_t radios = known != nullptr && known->gateway ? known->gateway->count : 1;
+    const RadioId radio{probe_->neighbour, static_cast<std::uint8_t>(probe_->calls++ % radios)};
+    caller_.call(now, radio.node, state_.synced->timetable.home(radio, radios, state_.network(now)).channel);
+    return probe_->call_at = now + state_.random.between(0us, state_.timing.cycle());
+}
+
+Instant AirTime::run_search(Instant now) {
+    Instant due = never;
+    if (state_.synced) {
+        const Duration life = orphan_life * Timetable::beacon_period(state_.timing);
+        due = state_.orphaned_at() + life;
+        if (now >= due) {
+            dropped_ = {state_.synced->epoch, state_.synced->stamp, now + 4 * life};
+            probe_.reset();
+            state_.drop_time(now);
+        } else if (state_.rank(now) < unserved_rank) {
+            return state_.orphaned_at();
+        } else if (const Instant setup_end = state_.local(state_.synced->timetable.setup_end());
+                   state_.rank(now) < no_rank && now < setup_end) {
+            // Its gateways may be about to serve.
+            return setup_end;
+        }
+    }
+    if (!state_.synced) {
+        if (now >= rests_until_) {
+            resting_channel_ = state_.hardware.channels[state_.random.below(state_.hardware.channels.size())];
+            rests_until_ = now + resting_stay * state_.timing.cycle();
+        }
+        due = rests_until_;
+    }
+    if (caller_.is_sweeping() || candidate_) return due;
+    if (now >= sweeps_.until) {
+        // The first gap is about a sweep's own length, and the last 17 s: those who find the time announce it.
+        back_off(now, sweeps_, 8, 6);
+        caller_.sweep(now);
+    }
+    return std::min(due, sweeps_.until);
+}
+
+Instant AirTime::run(Instant now) {
+    const Instant candidate = run_candidate(now);
+    const Instant search = run_search(now);
+    return std::min({candidate, search, run_probe(now)});
+}
+
+}  // namespace punctual::mesh

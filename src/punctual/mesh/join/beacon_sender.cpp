@@ -1,0 +1,161 @@
+#include "punctual/mesh/join/beacon_sender.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// Those that hear a call to all spread their answers over this many beacons' lengths. More would collide less, and
+/// make a search longer by 25 ms each.
+constexpr int answer_places = 7;
+/// An announcement is repeated, after this many cycles and twice as many, if there are few others to make up for a
+/// loss.
+constexpr int most_passes = 3;
+constexpr int pass_gap = 2;
+constexpr std::size_t enough_announcers = 6;
+
+Duration answer_spread(const Timing& timing) { return answer_places * timing.frame_time(most_beacon_bytes); }
+
+}  // namespace
+
+/// The rest is for a host that is late.
+Duration answer_time(const Timing& timing) {
+    return answer_spread(timing) + timing.frame_time(most_beacon_bytes) + timing.interframe + 1ms;
+}
+
+Duration BeaconSender::lead() const { return state_.timing.turn + 2 * state_.timing.tick + lateness_.allowance(); }
+
+Duration BeaconSender::length() const { return state_.timing.frame_time(most_beacon_bytes) + state_.timing.interframe; }
+
+void BeaconSender::restart() {
+    scheduled_.reset();
+    answer_.reset();
+}
+
+void BeaconSender::announce(Instant now) {
+    announcement_ = {now + state_.random.between(0us, answer_spread(state_.timing)),
+                     state_.random.below(state_.hardware.channels.size())};
+}
+
+void BeaconSender::on_call(Instant now, std::size_t radio, const Reception& reception, const Call& call) {
+    const bool to_all = reception.frame.destination == broadcast;
+    if (state_.rank(now) == no_rank || (answer_ && (to_all || !answer_->to_all))) return;
+    if (std::exchange(last_called_, call.challenge) == call.challenge) return;
+    const Duration spread = answer_spread(state_.timing);
+    answer_ = {call.challenge, radio, reception.channel, now + (to_all ? state_.random.between(0us, spread) : 0us),
+               now + spread,   to_all};
+}
+
+void BeaconSender::on_answer(Instant now, Challenge challenge) {
+    // In a survey every neighbour has heard the call, and one answer is enough to follow the others' beacons.
+    if (answer_ && answer_->challenge == challenge && state_.is_surveying(now)) answer_.reset();
+}
+
+void BeaconSender::send(Instant now, std::size_t radio, Channel channel, NetworkTime at,
+                        std::optional<Challenge> answers) {
+    const JoinState::Synced& synced = *state_.synced;
+    Beacon beacon{synced.epoch,
+                  synced.timetable.size(),
+                  at,
+                  state_.is_gateway ? stamp_at(at, state_.timing) : synced.stamp,
+                  state_.rank(now),
+                  state_.gateway,
+                  answers};
+    const Instant first_bit = state_.local(at);
+    beacon.statement = state_.runner.state_clock(view(state_.codec.before_statement(beacon)),
+                                                 first_bit - state_.radios[radio].time_doubt());
+    Transmission transmission = state_.transmission(beacon, broadcast, channel);
+    transmission.at = first_bit;
+    rested_at_ = first_bit + state_.timing.frame_time(transmission.frame.body.size()) + state_.timing.interframe;
+    state_.radios.transmit(radio, transmission, *this);
+}
+
+void BeaconSender::on_transmit_done(Instant now, std::size_t /*radio*/, const TransmitResult& result) {
+    if (result.outcome == TransmitResult::Outcome::too_late) lateness_.on_missed_order();
+    state_.wakeup = now;
+}
+
+Instant BeaconSender::run_scheduled(Instant now) {
+    const Timing& timing = state_.timing;
+    for (;; scheduled_ = state_.synced->timetable.next_beacon(state_.self, scheduled_->at + timing.tick)) {
+        if (!scheduled_ || state_.local(scheduled_->at) < now + timing.turn)
+            scheduled_ = state_.synced->timetable.next_beacon(state_.self, state_.network(now + lead()));
+        const Instant at = state_.local(scheduled_->at);
+        // Without a plan the radio has nothing better to do. A firm beacon takes it before any slot that is in the way.
+        const Duration early_lead = lead() + timing.slot_ticks(max_body_bytes) * timing.tick;
+        const bool may_be_early = state_.runner.active() == nullptr || scheduled_->is_firm();
+        if (now < at - (may_be_early ? early_lead : lead())) return at - (may_be_early ? early_lead : lead());
+
+        // A gateway's radios take turns, with a shift for each pass over the band so that each uses every channel.
+        const std::size_t radios = state_.radios.count();
+        const auto turn = static_cast<std::size_t>(scheduled_->number + scheduled_->number / 16);
+        const auto is_clear = [&](std::size_t radio) {
+            const Instant from = std::max(now, at - lead());
+            return !state_.radios.is_sending(radio) && state_.next_gap(radio, from, at + length() - from) == from;
+        };
+        std::size_t radio = turn % radios;
+        for (std::size_t other = 1; other < radios && !is_clear(radio); ++other) radio = (turn + other) % radios;
+
+        if (is_clear(radio) && state_.runner.active() != nullptr && now < at - lead()) return at - lead();
+        if (!is_clear(radio) && !may_be_early) continue;
+        if (!state_.radios.is_sending(radio)) {
+            send(now, radio, scheduled_->channel, scheduled_->at, std::nullopt);
+        } else if (now < at - lead()) {
+            return std::min(now + timing.interframe, at - lead());
+        }
+    }
+}
+
+std::optional<Instant> BeaconSender::send_soon(Instant now, std::size_t radio, Channel channel,
+                                               std::optional<Challenge> answers) {
+    const Timing& timing = state_.timing;
+    if (state_.radios.is_sending(radio)) return now + length();
+    const NetworkTime earliest = std::max(state_.network(std::max(now + lead(), rested_at_)), NetworkTime());
+    const NetworkTime at((earliest.time_since_epoch() / timing.tick + 1) * timing.tick);
+    const Instant end = state_.local(at) + length();
+    if (end + lead() > next_scheduled()) return next_scheduled() + length();
+    if (const Instant gap = state_.next_gap(radio, now, end - now); gap > now) return gap;
+    send(now, radio, channel, at, answers);
+    return std::nullopt;
+}
+
+Instant BeaconSender::run_answer(Instant now) {
+    if (!answer_) return never;
+    if (now < answer_->at) return answer_->at;
+    const std::optional<Instant> retry =
+        now <= answer_->latest ? send_soon(now, answer_->radio, answer_->channel, answer_->challenge) : std::nullopt;
+    if (retry && *retry <= answer_->latest) return *retry;
+    answer_.reset();
+    return never;
+}
+
+Instant BeaconSender::run_announcement(Instant now) {
+    if (!announcement_) return never;
+    if (now < announcement_->at) return announcement_->at;
+    const bool has_helpers = !state_.is_gateway && state_.tables.front().current() >= enough_announcers;
+    const std::vector<Channel>& band = state_.hardware.channels;
+    std::optional<Instant> retry = never;
+    if (announcement_->passes == 0 || (announcement_->passes < most_passes && !has_helpers))
+        retry = send_soon(now, 0, band[announcement_->place % band.size()], std::nullopt);
+    if (retry == never) announcement_.reset();
+    if (retry) return *retry;
+
+    announcement_->place += wide_stride(band.size());
+    announcement_->at = rested_at_ - lead() + state_.random.between(0us, state_.timing.interframe);
+    if (++announcement_->sent == band.size()) {
+        announcement_->sent = 0;
+        const Duration gap = (pass_gap << announcement_->passes++) * state_.timing.cycle();
+        announcement_->at += state_.random.between(gap / 2, gap);
+    }
+    return announcement_->at;
+}
+
+Instant BeaconSender::run(Instant now) {
+    if (!state_.synced) return ordering_at_ = never;
+    if (now >= ordering_at_) lateness_.on_wakeup(now - ordering_at_);
+    if (ordering_at_ != never) lateness_.forget(now - last_run_);
+    last_run_ = now;
+    const Instant scheduled = run_scheduled(now);
+    const Instant answer = run_answer(now);
+    return ordering_at_ = std::min({scheduled, answer, run_announcement(now)});
+}
+
+}  // namespace punctual::mesh

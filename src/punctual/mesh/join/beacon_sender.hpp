@@ -1,0 +1,71 @@
+#pragma once
+
+#include "punctual/mesh/access/host_lateness.hpp"
+#include "punctual/mesh/join/join_state.hpp"
+
+namespace punctual::mesh {
+
+/// Sends a node's beacons: those of the timetable, answers to calls, and announcements.
+///
+/// An announcement is a beacon on each channel in turn. It reaches the neighbours that have no time or another epoch's,
+/// wherever they listen, so a new epoch floods a plant and no channel is needed more than another.
+class BeaconSender final : public RadioUser {
+public:
+    explicit BeaconSender(JoinState& state) : state_(state) {}
+
+    /// Call it when the time is new, or has jumped.
+    void restart();
+    void announce(Instant now);
+    [[nodiscard]] bool is_announcing() const { return announcement_ && announcement_->passes == 0; }
+
+    void on_call(Instant now, std::size_t radio, const Reception& reception, const Call& call);
+    /// A neighbour has answered a call.
+    void on_answer(Instant now, Challenge challenge);
+
+    Instant run(Instant now);
+    /// When the next of the timetable's beacons begins.
+    [[nodiscard]] Instant next_scheduled() const { return scheduled_ ? state_.local(scheduled_->at) : never; }
+
+private:
+    struct Answer {
+        Challenge challenge{};
+        std::size_t radio = 0;
+        Channel channel = 11;
+        Instant at;
+        Instant latest;
+        bool to_all = false;  ///< Whether the call was.
+    };
+    struct Announcement {
+        Instant at;
+        std::size_t place = 0;  ///< In the band.
+        std::size_t sent = 0;   ///< In this pass.
+        int passes = 0;
+    };
+
+    void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override;
+    Instant run_scheduled(Instant now);
+    Instant run_answer(Instant now);
+    Instant run_announcement(Instant now);
+    /// Sends a beacon that has no slot, unless the radio is needed. Returns when to try again, or nothing if it went.
+    std::optional<Instant> send_soon(Instant now, std::size_t radio, Channel channel, std::optional<Challenge> answers);
+    void send(Instant now, std::size_t radio, Channel channel, NetworkTime at, std::optional<Challenge> answers);
+    /// How long before its first bit a beacon is ordered.
+    [[nodiscard]] Duration lead() const;
+    /// From its first bit until the radio can send again.
+    [[nodiscard]] Duration length() const;
+
+    JoinState& state_;
+    HostLateness lateness_;
+    Instant ordering_at_ = never;  ///< When `run` has asked to be called.
+    Instant last_run_;
+    Instant rested_at_;  ///< The end of the interframe space after the last beacon.
+    std::optional<Timetable::BeaconSlot> scheduled_;
+    std::optional<Answer> answer_;
+    std::optional<Challenge> last_called_;
+    std::optional<Announcement> announcement_;
+};
+
+/// How long a caller listens for answers.
+Duration answer_time(const Timing& timing);
+
+}  // namespace punctual::mesh

@@ -1,0 +1,86 @@
+#include "punctual/mesh/join/join_state.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// In beacon periods. A device calls its parent before that, so an alarm alone does not make it an orphan.
+constexpr int orphan_patience = 5;
+/// Keeps the draws apart from those of the node's other parts.
+constexpr std::uint64_t random_stream = 0x6a6f696e;
+
+}  // namespace
+
+JoinState::JoinState(const StationConfig& config, bool at_gateway, const Key& join_key, SharedRadios& its_radios,
+                     PlanRunner& its_runner)
+    : self(config.address),
+      is_gateway(at_gateway),
+      hardware(config.hardware),
+      timing(hardware),
+      codec(join_key, timing),
+      radios(its_radios),
+      runner(its_runner),
+      random(config.random_seed, random_stream),
+      tables(radios.count(), NeighbourTable(hardware, is_gateway)),
+      sequence_(static_cast<std::uint8_t>(random.bits())) {}
+
+void JoinState::start_time(Instant now, Epoch epoch, PlantSize size, const ClockServo& clock) {
+    if (last_epoch && last_epoch != epoch) runner.abandon(now);
+    last_epoch = epoch;
+    for (NeighbourTable& table : tables) table.begin_epoch();
+    synced = {epoch, Timetable(hardware, size), clock, 0, now};
+    wakeup = now;
+    publish_time(now);
+}
+
+void JoinState::drop_time(Instant now) {
+    synced.reset();
+    publish_time(now);
+}
+
+void JoinState::publish_time(Instant now) {
+    time = synced ? std::optional(SharedTime{synced->epoch, synced->clock.mapping()}) : std::nullopt;
+    runner.set_time(now, time ? std::optional(time->mapping) : std::nullopt);
+}
+
+Duration JoinState::tolerance(Instant now) const {
+    // In a survey the neighbour may not yet know its own rate.
+    const Duration unsettled = is_surveying(now) ? scaled(synced->timetable.round(), 4e-6 * hardware.clock_ppm) : 0us;
+    return 2 * (timing.guard + synced->clock.doubt(now)) + unsettled + radios[0].time_doubt();
+}
+
+Instant JoinState::orphaned_at() const {
+    return is_gateway ? never : synced->stamp_rose_at + orphan_patience * Timetable::beacon_period(timing);
+}
+
+Rank JoinState::rank(Instant now) const {
+    if (is_gateway) return serving ? 0 : unserved_rank;
+    return synced && now < orphaned_at() ? tables.front().rank() : no_rank;
+}
+
+std::optional<Address> JoinState::parent() const {
+    if (is_gateway) return std::nullopt;
+    if (const NodePlan* plan = runner.active(); plan != nullptr && !plan->links.empty())
+        return plan->links.front().neighbour;
+    const Neighbour* best = tables.front().best();
+    return best != nullptr ? std::optional(best->address) : std::nullopt;
+}
+
+Instant JoinState::next_gap(std::size_t radio, Instant from, Duration length) const {
+    return time && runner.active() != nullptr ? runner.next_gap(radio, from, length) : from;
+}
+
+Transmission JoinState::transmission(const JoinFrame& contents, Address to, Channel channel) {
+    Transmission sent{
+        .frame = {self, to, ++sequence_}, .channel = channel, .power_dbm = static_cast<float>(hardware.tx_power_dbm)};
+    codec.seal(contents, sent.frame);
+    return sent;
+}
+
+Csma JoinState::assessment(int times_busy) const {
+    constexpr double lowest_threshold_dbm = -95;
+    constexpr int free_tries = 4;
+    const double quiet_dbm = std::max(hardware.sensitivity_dbm + 3, lowest_threshold_dbm);
+    return {0, 0, 0, static_cast<float>(quiet_dbm + 2 * std::max(times_busy - free_tries, 0)), true};
+}
+
+}  // namespace punctual::mesh

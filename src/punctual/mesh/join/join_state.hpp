@@ -1,0 +1,72 @@
+#pragma once
+
+#include "punctual/core/random.hpp"
+#include "punctual/mesh/join/clock_servo.hpp"
+#include "punctual/mesh/join/neighbour_table.hpp"
+
+namespace punctual::mesh {
+
+/// What the parts of `Joining` share. Each part has a `run`, which does what is due and returns when to run again.
+struct JoinState {
+    /// What a node has while it has the time.
+    struct Synced {
+        Epoch epoch{};
+        Timetable timetable;
+        ClockServo clock;
+        Stamp stamp = 0;
+        Instant stamp_rose_at;
+    };
+
+    JoinState(const StationConfig& config, bool at_gateway, const Key& join_key, SharedRadios& its_radios,
+              PlanRunner& its_runner);
+
+    /// Begins to keep this time, in place of any other. The plan goes if it is of another epoch.
+    void start_time(Instant now, Epoch epoch, PlantSize size, const ClockServo& clock);
+    void drop_time(Instant now);
+    /// Tells the runner and the owner of a change to `synced`.
+    void publish_time(Instant now);
+
+    // These need `synced`.
+
+    [[nodiscard]] NetworkTime network(Instant instant) const { return time->mapping.to_network(instant); }
+    [[nodiscard]] Instant local(NetworkTime network) const { return time->mapping.to_local(network); }
+    [[nodiscard]] bool is_surveying(Instant now) const { return network(now) < synced->timetable.survey_end(); }
+    /// How far from this node's time a neighbour's beacon may be, and be of the present.
+    [[nodiscard]] Duration tolerance(Instant now) const;
+    /// From then on a device takes it that it has no way to a gateway, unless a newer stamp comes.
+    [[nodiscard]] Instant orphaned_at() const;
+
+    [[nodiscard]] Rank rank(Instant now) const;
+    /// The plan's parent, or without a plan the neighbour with the cheapest way.
+    [[nodiscard]] std::optional<Address> parent() const;
+    [[nodiscard]] bool has_hop_key(Instant now) const { return !runner.state_clock({}, now).empty(); }
+    /// As `PlanRunner::next_gap`, with or without a plan.
+    [[nodiscard]] Instant next_gap(std::size_t radio, Instant from, Duration length) const;
+    /// At full power.
+    Transmission transmission(const JoinFrame& contents, Address to, Channel channel);
+    /// One assessment and no backoff, so that the host knows when the radio is taken. A channel that has been found
+    /// busy several times has a crowd or an interferer, and only what is ever louder then counts.
+    [[nodiscard]] Csma assessment(int times_busy) const;
+
+    const Address self;
+    const bool is_gateway;
+    const Hardware hardware;
+    const Timing timing;
+    const JoinCodec codec;
+    SharedRadios& radios;
+    PlanRunner& runner;
+    Random random;
+
+    std::optional<Synced> synced;
+    std::optional<SharedTime> time;        ///< As last published.
+    std::optional<Epoch> last_epoch;       ///< Stays when the time is lost.
+    std::vector<NeighbourTable> tables;    ///< One for each radio.
+    std::optional<GatewayRadios> gateway;  ///< Once a gateway is on the air.
+    bool serving = true;
+    Instant wakeup = never;  ///< When the parts next run. An event brings it forward.
+
+private:
+    std::uint8_t sequence_;
+};
+
+}  // namespace punctual::mesh

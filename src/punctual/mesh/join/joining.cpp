@@ -1,0 +1,255 @@
+#include "punctual/mesh/join/joining.hpp"
+
+#include "punctual/core/overloaded.hpp"
+#include "punctual/mesh/join/air_time.hpp"
+#include "punctual/mesh/join/beacon_watch.hpp"
+#include "punctual/mesh/join/noise_meter.hpp"
+#include "punctual/mesh/join/parcel_relay.hpp"
+#include "punctual/mesh/join/wire_time.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// A gateway has more neighbours than a device, so more of their answers collide.
+constexpr int late_gateway_sweeps = 4;
+/// In cycles: a gateway that restarts has its plan from its peers by then, and needs no survey.
+constexpr int late_gateway_wait = 8;
+
+}  // namespace
+
+class Joining::Logic {
+public:
+    Logic(Instant now, const StationConfig& config, bool is_gateway, const Key& join_key, SharedRadios& radios,
+          PlanRunner& runner, JoiningListener& listener)
+        : state(config, is_gateway, join_key, radios, runner),
+          noise(config.hardware, radios),
+          parcels(state, listener),
+          wire_time(state, listener),
+          beacons(state),
+          watch_(state),
+          caller_(state),
+          air_time_(now, state, caller_, beacons),
+          tuned_(radios.count()) {
+        if (!is_gateway) state.wakeup = now;
+    }
+
+    [[nodiscard]] bool is_on_air() const { return !state.is_gateway || state.gateway; }
+
+    void on_frame(Instant now, std::size_t radio, const Reception& reception) {
+        const Frame& frame = reception.frame;
+        const std::optional<JoinFrame> contents =
+            is_on_air() && frame.source != state.self ? state.codec.open(frame) : std::nullopt;
+        if (!contents) return;
+        std::visit(Overloaded{[&](const Beacon& beacon) { on_beacon(now, radio, reception, beacon); },
+                              [&](const Call& call) {
+                                  if (state.synced) beacons.on_call(now, radio, reception, call);
+                                  state.wakeup = now;
+                              },
+                              [&](const ParcelFrame& carried) { parcels.on_frame(now, frame.source, carried); }},
+                   *contents);
+    }
+
+    void run(Instant now) {
+        if (now < state.wakeup || !is_on_air()) return;
+        caller_.expire(now);
+        Instant due = state.is_gateway ? wire_time.run(now) : air_time_.run(now);
+        follow_epoch(now);
+        due = std::min(due, run_late_survey(now));
+        due = std::min(due, beacons.run(now));
+        due = std::min(due, caller_.run(now));
+        due = std::min(due, tune(now));
+        due = std::min(due, watch_.run(now));
+        // A parcel's frame would drown the answers to a call.
+        const Instant radio_needed_at = caller_.is_free() && state.synced ? beacons.next_scheduled() : now;
+        const Instant parcels_due = parcels.run(now, radio_needed_at);
+        if (parcels_due > now || caller_.is_free()) due = std::min(due, parcels_due);
+        // Rounding between the two clocks can leave a part one microsecond short of its time.
+        state.wakeup = std::max(due, now + 1us);
+    }
+
+    /// Notices that the node has taken a time, or lost it.
+    void follow_epoch(Instant now) {
+        const std::optional<Epoch> epoch = state.synced ? std::optional(state.synced->epoch) : std::nullopt;
+        if (std::exchange(epoch_, epoch) == epoch) return;
+        parcels.end_epoch();
+        counted_round_.reset();
+        came_late = epoch && !state.is_surveying(now);
+        late_survey_end = never;
+        if (!state.is_gateway || !epoch) return;
+        beacons.restart();
+        caller_.stop();
+        if (!came_late) beacons.announce(now);
+        sweep_at_ = came_late ? now + late_gateway_wait * state.timing.cycle() : never;
+    }
+
+    JoinState state;
+    NoiseMeter noise;
+    ParcelRelay parcels;
+    WireTime wire_time;
+    BeaconSender beacons;
+    bool came_late = false;  ///< After its epoch's survey.
+    Instant late_survey_end = never;
+
+private:
+    void on_beacon(Instant now, std::size_t radio, const Reception& reception, const Beacon& beacon) {
+        HeardBeacon heard{reception, beacon, caller_.take_answer(now, beacon)};
+        const bool is_own_epoch = state.synced && beacon.epoch == state.synced->epoch;
+        heard.is_on_time = is_own_epoch && std::chrono::abs(beacon.sent_at - state.network(reception.started_at)) <=
+                                               state.tolerance(reception.started_at);
+        if (is_own_epoch && (heard.is_on_time || heard.is_answer) && !beacon.statement.empty()) {
+            heard.is_vouched =
+                state.runner.take_clock(reception, view(state.codec.before_statement(beacon)), view(beacon.statement));
+        }
+        const bool is_present = state.is_gateway ? heard.is_on_time : air_time_.on_beacon(now, heard);
+        follow_epoch(now);
+        // A survey's beacons are many, and change nothing that is due.
+        if (!state.synced || !state.is_surveying(now) || heard.is_answer) state.wakeup = now;
+        if (!is_present) return;
+
+        const Address sender = reception.frame.source;
+        const bool is_due = counted_round_ && beacon.sent_at >= counted_round_->from &&
+                            beacon.sent_at < counted_round_->until && reception.channel == counted_round_->channel &&
+                            !beacon.answers;
+        state.tables[radio].on_beacon(reception, beacon, is_due);
+        watch_.on_beacon(now, sender);
+        if (beacon.answers) beacons.on_answer(now, *beacon.answers);
+    }
+
+    /// A node that has missed the survey has only the answers to its calls.
+    Instant run_late_survey(Instant now) {
+        if (!came_late || late_survey_end != never) return never;
+        if (sweep_at_ != never) {
+            if (now < sweep_at_) return sweep_at_;
+            sweep_at_ = never;
+            if (!state.has_hop_key(now)) {
+                caller_.sweep(now, late_gateway_sweeps);
+                beacons.announce(now);
+            }
+        }
+        if (!caller_.is_sweeping()) late_survey_end = now;
+        return never;
+    }
+
+    void begin_round(Instant now, const Timetable::Stay& round) {
+        const Instant quiet_end = state.local(round.from + state.synced->timetable.quiet());
+        const bool is_counted = counted_round_ && counted_round_->from == round.from;
+        if (is_counted || now >= quiet_end || beacons.is_announcing()) return;
+        counted_round_ = round;
+        for (NeighbourTable& table : state.tables) table.begin_round(round.channel);
+        // The neighbours' announcements are over by the second round.
+        if (now >= state.synced->clock.started_at() + state.synced->timetable.round())
+            noise.measure_until(now, quiet_end - state.timing.guard);
+    }
+
+    Instant tune(Instant now) {
+        std::optional<Timetable::Stay> stay;
+        for (std::size_t radio = 0; radio < tuned_.size(); ++radio) {
+            const RadioId id{state.self, static_cast<std::uint8_t>(radio)};
+            if (state.synced) stay = state.synced->timetable.home(id, tuned_.size(), state.network(now));
+            if (!stay && state.is_gateway) return never;
+            const Channel channel = caller_.channel().value_or(stay ? stay->channel : air_time_.search_channel(now));
+            if (std::exchange(tuned_[radio], channel) != channel) state.radios[radio].listen(channel);
+        }
+        if (!stay) return never;
+        if (state.is_surveying(now)) begin_round(now, *stay);
+        return state.local(stay->until);
+    }
+
+    BeaconWatch watch_;
+    Caller caller_;
+    AirTime air_time_;
+    std::vector<Channel> tuned_;
+    std::optional<Epoch> epoch_;
+    std::optional<Timetable::Stay> counted_round_;
+    Instant sweep_at_ = never;
+};
+
+Joining::Joining(Instant now, const StationConfig& config, bool is_gateway, const Key& join_key, SharedRadios& radios,
+                 PlanRunner& runner, JoiningListener& listener)
+    : logic_(std::make_unique<Logic>(now, config, is_gateway, join_key, radios, runner, listener)) {}
+
+Joining::~Joining() = default;
+
+void Joining::on_frame(Instant now, std::size_t radio, const Reception& reception) {
+    logic_->on_frame(now, radio, reception);
+}
+
+void Joining::on_energy(Instant now, std::size_t /*radio*/, Channel channel, float dbm) {
+    logic_->noise.on_energy(now, channel, dbm);
+}
+
+void Joining::on_parcel(Instant now, const Parcel& parcel) { logic_->parcels.on_parcel(now, parcel); }
+void Joining::on_returned(Instant now, const Parcel& parcel) { logic_->parcels.on_returned(now, parcel); }
+void Joining::run(Instant now) { logic_->run(now); }
+Instant Joining::next_wakeup() const { return logic_->is_on_air() ? logic_->state.wakeup : never; }
+
+const std::optional<SharedTime>& Joining::time() const { return logic_->state.time; }
+
+Instant Joining::surveyed_at() const {
+    const JoinState& state = logic_->state;
+    if (!state.synced) return never;
+    return logic_->came_late ? logic_->late_survey_end : state.local(state.synced->timetable.survey_end());
+}
+
+Duration Joining::report_spread() const {
+    const JoinState& state = logic_->state;
+    return state.synced && !logic_->came_late ? state.synced->timetable.report_spread() : 0us;
+}
+
+std::vector<RadioSurvey> Joining::survey(Instant /*now*/) const {
+    const JoinState& state = logic_->state;
+    const ByChannel<float> noise_dbm = logic_->noise.noise_dbm();
+    std::vector<RadioSurvey> radios;
+    for (const NeighbourTable& table : state.tables) {
+        RadioSurvey& radio =
+            radios.emplace_back(RadioSurvey{{state.self, static_cast<std::uint8_t>(radios.size())}, noise_dbm});
+        if (!state.synced) continue;
+        const Timetable& timetable = state.synced->timetable;
+        radio.heard = table.links(noise_dbm, !timetable.has_slot_for_each(), timetable.survey_end().time_since_epoch());
+    }
+    return radios;
+}
+
+void Joining::send(Instant now, const Parcel& parcel) { logic_->parcels.send(now, parcel); }
+std::size_t Joining::backlog() const { return logic_->parcels.backlog(); }
+const ParcelDrops& Joining::drops() const { return logic_->parcels.drops(); }
+
+void Joining::set_plant(const std::vector<Address>& gateways, std::size_t devices) {
+    logic_->wire_time.set_plant(gateways, devices);
+}
+
+void Joining::go_on_air(Instant now, RadioGroup group) {
+    JoinState& state = logic_->state;
+    state.gateway = {group, static_cast<std::uint8_t>(state.radios.count())};
+    for (std::uint8_t radio = 0; radio < state.gateway->count; ++radio)
+        state.radios[radio].join_group(radio_address(group, radio));
+    logic_->wire_time.go_on_air(now);
+    state.wakeup = now;
+}
+
+void Joining::set_serving(Instant now, bool serving) {
+    JoinState& state = logic_->state;
+    if (std::exchange(state.serving, serving) == serving) return;
+    // Devices of another epoch have ignored it so far.
+    if (serving && state.synced && !state.has_hop_key(now)) logic_->beacons.announce(now);
+    state.wakeup = now;
+}
+
+void Joining::on_peer_link(Instant now, Address gateway, bool up) {
+    logic_->wire_time.on_link(gateway, up);
+    logic_->state.wakeup = now;
+}
+
+void Joining::on_peer(Instant now, Address gateway, ByteView bytes) {
+    logic_->wire_time.on_message(now, gateway, bytes);
+}
+
+std::vector<std::uint8_t> Joining::save() const { return logic_->wire_time.save(); }
+
+bool Joining::resume(Instant now, ByteView saved) {
+    if (!logic_->wire_time.resume(now, saved)) return false;
+    logic_->follow_epoch(now);
+    return true;
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,187 @@
+#include "punctual/mesh/join/neighbour_table.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "punctual/mesh/join/noise_meter.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// One sample's error: fading and the channel's own multipath, of 3 dB each, and a little for being the one heard.
+constexpr float sample_doubt_db = 5;
+/// The mean follows about this many beacons.
+constexpr std::uint16_t mean_memory = 64;
+/// A full frame needs this much more than the sensitivity for an even chance, and a beacon this much.
+constexpr float frame_margin_db = 3;
+constexpr float beacon_margin_db = 0.5;
+/// Above this margin fading loses no beacons, and more signal makes a link no better.
+constexpr float strong_margin_db = 9;
+constexpr float ample_margin_db = 19;
+/// The tries of a link that hardly works. More would hide the only way up of a device at the edge.
+constexpr float most_tries = 11;
+/// A crowd causes this many silences in a row. Each one beyond makes the way dearer, up to a hopeless link's cost.
+constexpr int excused_silences = 8;
+/// A newcomer must be better by this much of rank, since the samples of the one that it replaces are lost.
+constexpr float replacing_margin = perfect_hop / 4.F;
+/// Fading forgets its state in about this time.
+constexpr Duration fade_length = 4s;
+
+}  // namespace
+
+float Neighbour::cautious_dbm() const { return mean_dbm - sample_doubt_db / std::sqrt(static_cast<float>(heard)); }
+
+Rank Neighbour::way() const {
+    if (rank == no_rank) return no_rank;
+    const int way = rank + cost + perfect_hop * std::max(silences - excused_silences, 0) / 2;
+    return static_cast<Rank>(std::min<int>(way, rank < unserved_rank ? unserved_rank - 1 : no_rank));
+}
+
+NeighbourTable::NeighbourTable(const Hardware& hardware, bool at_gateway)
+    : hardware_(hardware), at_gateway_(at_gateway) {}
+
+float NeighbourTable::tries_at(float dbm) const {
+    const auto even_dbm = static_cast<float>(hardware_.sensitivity_dbm) + frame_margin_db;
+    return 1 + (most_tries - 1) * normal_below((even_dbm - dbm) / 2.5F);
+}
+
+float NeighbourTable::signal_in(float rssi_dbm) const {
+    const float noise_share = std::pow(10.F, (noise_floor_dbm(hardware_) - rssi_dbm) / 10);
+    return rssi_dbm + 10 * std::log10(std::max(1 - noise_share, 0.3F));
+}
+
+float NeighbourTable::worth(const Neighbour& neighbour) const {
+    if (!neighbour.is_current) return 2 * no_rank;
+    if (at_gateway_) return -2 * neighbour.cautious_dbm();
+    const float margin = neighbour.cautious_dbm() - static_cast<float>(hardware_.sensitivity_dbm);
+    return static_cast<float>(neighbour.way()) - 0.3F * std::min(margin, ample_margin_db);
+}
+
+const Neighbour* NeighbourTable::find(Address address) const {
+    const auto place = std::ranges::find(neighbours_, address, &Neighbour::address);
+    return place == neighbours_.end() ? nullptr : &*place;
+}
+
+Neighbour* NeighbourTable::find(Address address) {
+    const auto place = std::ranges::find(neighbours_, address, &Neighbour::address);
+    return place == neighbours_.end() ? nullptr : &*place;
+}
+
+std::size_t NeighbourTable::current() const { return std::ranges::count(neighbours_, true, &Neighbour::is_current); }
+
+Neighbour* NeighbourTable::admit(const Neighbour& newcomer) {
+    if (neighbours_.size() < hardware_.neighbours) {
+        samples_.push_back(unheard_);
+        return &neighbours_.emplace_back(newcomer);
+    }
+    const auto worst = std::ranges::max_element(neighbours_, {}, [&](const Neighbour& one) { return worth(one); });
+    if (worth(newcomer) + replacing_margin > worth(*worst)) return nullptr;
+    // It may have been heard before and turned away, so its earlier beacons don't count as missed.
+    samples_[worst - neighbours_.begin()] = {};
+    return &(*worst = newcomer);
+}
+
+void NeighbourTable::on_beacon(const Reception& reception, const Beacon& beacon, bool is_due) {
+    const float dbm = signal_in(reception.rssi_dbm);
+    Neighbour* known = find(reception.frame.source);
+    Neighbour heard = known != nullptr ? *known : Neighbour{reception.frame.source};
+    heard.heard = std::min<std::uint16_t>(heard.heard + 1, mean_memory);
+    heard.mean_dbm += (dbm - heard.mean_dbm) / static_cast<float>(heard.heard);
+    heard.cost = static_cast<Rank>(perfect_hop * tries_at(heard.cautious_dbm()));
+    heard.rank = beacon.rank;
+    heard.gateway = beacon.gateway;
+    heard.is_current = true;
+    heard.has_plan = !beacon.statement.empty();
+    // The link may work in one direction only.
+    heard.silences /= 2;
+
+    const Neighbour* kept = known != nullptr ? &(*known = heard) : admit(heard);
+    if (kept == nullptr) return;
+    ChannelSamples& samples = samples_[kept - neighbours_.data()][reception.channel];
+    samples.add(dbm);
+    if (is_due && samples.arrived < samples.due) ++samples.arrived;
+    if (kept == best() || kept->way() < rank()) find_best();
+}
+
+void NeighbourTable::begin_round(Channel channel) {
+    unheard_[channel].expect();
+    for (LinkSamples& samples : samples_) samples[channel].expect();
+}
+
+void NeighbourTable::begin_epoch() {
+    for (Neighbour& neighbour : neighbours_)
+        neighbour = {.address = neighbour.address, .heard = neighbour.heard, .mean_dbm = neighbour.mean_dbm};
+    unheard_ = {};
+    best_.reset();
+}
+
+void NeighbourTable::find_best() {
+    const auto best = std::ranges::min_element(neighbours_, {}, &Neighbour::way);
+    best_.reset();
+    if (best != neighbours_.end() && best->way() < no_rank) best_ = best - neighbours_.begin();
+}
+
+void NeighbourTable::on_rank(Address neighbour, Rank rank) {
+    Neighbour* known = find(neighbour);
+    if (known == nullptr || !known->is_current || std::exchange(known->rank, rank) == rank) return;
+    find_best();
+}
+
+void NeighbourTable::on_answer(Address neighbour) {
+    Neighbour* known = find(neighbour);
+    if (known != nullptr && std::exchange(known->silences, 0) > excused_silences) find_best();
+}
+
+void NeighbourTable::on_silence(Address neighbour) {
+    Neighbour* known = find(neighbour);
+    if (known == nullptr || known->silences == UINT8_MAX) return;
+    if (++known->silences > excused_silences) find_best();
+}
+
+float NeighbourTable::tries_on(const Neighbour& neighbour, Channel channel) const {
+    // Each of a gateway's radios has its own multipath, and the samples don't say whose they are.
+    if (neighbour.gateway) return tries_at(neighbour.cautious_dbm());
+    const ChannelSamples& samples = samples_[&neighbour - neighbours_.data()][channel];
+    const auto heard = static_cast<float>(samples.heard);
+    return tries_at(neighbour.cautious_dbm() + (samples.sum_dbm - heard * neighbour.mean_dbm) / (heard + 1));
+}
+
+/// The median share that arrived on the links that are too strong to fade away.
+float NeighbourTable::clear_share() const {
+    std::vector<float> shares;
+    for (std::size_t place = 0; place < neighbours_.size(); ++place) {
+        int due = 0;
+        int arrived = 0;
+        for (const ChannelSamples& samples : samples_[place].values) {
+            due += samples.due;
+            arrived += samples.arrived;
+        }
+        if (due > 0 && neighbours_[place].mean_dbm >= hardware_.sensitivity_dbm + strong_margin_db)
+            shares.push_back(static_cast<float>(arrived) / static_cast<float>(due));
+    }
+    if (shares.empty()) return 1;
+    std::ranges::sort(shares);
+    return std::max(shares[shares.size() / 2], 0.1F);
+}
+
+std::vector<HeardLink> NeighbourTable::links(const ByChannel<float>& noise_dbm, bool collides, Duration span) const {
+    ListeningConditions conditions{.band = hardware_.channels,
+                                   .clear = collides ? clear_share() : 1,
+                                   .fades = 1 + static_cast<float>(to_seconds(span) / to_seconds(fade_length))};
+    for (const Channel channel : hardware_.channels) {
+        conditions.threshold_dbm[channel] =
+            std::max(static_cast<float>(hardware_.sensitivity_dbm), noise_dbm[channel] + 1) + beacon_margin_db;
+    }
+    std::vector<std::size_t> order(neighbours_.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, {}, [&](std::size_t place) { return worth(neighbours_[place]); });
+    std::vector<HeardLink> links;
+    for (const std::size_t place : order) {
+        if (neighbours_[place].is_current)
+            links.push_back(estimate_link(neighbours_[place].address, samples_[place], conditions));
+    }
+    return links;
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "punctual/mesh/join/join_frames.hpp"
+#include "punctual/mesh/join/link_samples.hpp"
+
+namespace punctual::mesh {
+
+struct Neighbour {
+    Address address{};
+    Rank rank = no_rank;
+    Rank cost = perfect_hop;  ///< Of the hop to it.
+    std::optional<GatewayRadios> gateway;
+    bool is_current = false;  ///< Heard in this epoch.
+    bool has_plan = false;
+    std::uint8_t silences = 0;  ///< Frames in a row that it has not answered.
+    std::uint16_t heard = 0;
+    float mean_dbm = 0;
+    float trouble = 0;  ///< Recent frames that did not get through to it. It fades.
+    float queued = 0;   ///< Its parcels, as it last told. This fades too.
+
+    /// The mean, less what so few samples may have flattered it by.
+    [[nodiscard]] float cautious_dbm() const;
+    /// The rank that a way through it gives.
+    [[nodiscard]] Rank way() const;
+};
+
+/// The neighbours that one radio has heard, up to the hardware's `neighbours`. A device keeps those through which a
+/// gateway is cheapest, and a gateway the strongest.
+class NeighbourTable {
+public:
+    NeighbourTable(const Hardware& hardware, bool at_gateway);
+
+    /// `is_due` marks the beacon of the round that was last begun.
+    void on_beacon(const Reception& reception, const Beacon& beacon, bool is_due);
+    /// The radio listens to all of a round of the survey.
+    void begin_round(Channel channel);
+    /// Forgets the ranks, and keeps the links.
+    void begin_epoch();
+
+    void on_rank(Address neighbour, Rank rank);
+    void on_answer(Address neighbour);
+    void on_silence(Address neighbour);
+
+    [[nodiscard]] std::span<Neighbour> all() { return neighbours_; }
+    [[nodiscard]] const Neighbour* find(Address address) const;
+    Neighbour* find(Address address);
+    /// The one with the cheapest way, if any has a way.
+    [[nodiscard]] const Neighbour* best() const { return best_ ? &neighbours_[*best_] : nullptr; }
+    [[nodiscard]] Rank rank() const { return best_ ? best()->way() : no_rank; }
+    [[nodiscard]] std::size_t current() const;
+
+    /// The tries that a frame to this one of `all` is expected to take.
+    [[nodiscard]] float tries_on(const Neighbour& neighbour, Channel channel) const;
+    /// The links of this epoch, with the most useful first. `collides` says whether beacons may have shared slots.
+    [[nodiscard]] std::vector<HeardLink> links(const ByChannel<float>& noise_dbm, bool collides, Duration span) const;
+
+private:
+    /// Lower is better.
+    [[nodiscard]] float worth(const Neighbour& neighbour) const;
+    [[nodiscard]] float tries_at(float dbm) const;
+    [[nodiscard]] float signal_in(float rssi_dbm) const;
+    [[nodiscard]] float clear_share() const;
+    /// Null if it is worth less than all that the table has.
+    Neighbour* admit(const Neighbour& newcomer);
+    void find_best();
+
+    Hardware hardware_;
+    bool at_gateway_;
+    std::vector<Neighbour> neighbours_;
+    std::vector<LinkSamples> samples_;  ///< One for each neighbour.
+    LinkSamples unheard_;               ///< Those of a neighbour that has not been heard in any round.
+    std::optional<std::size_t> best_;
+};
+
+}  // namespace punctual::mesh

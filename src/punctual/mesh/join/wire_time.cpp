@@ -1,0 +1,191 @@
+#include "punctual/mesh/join/wire_time.hpp"
+
+#include "punctual/core/overloaded.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// A gateway waits this long for listed peers before it draws an epoch without them. One that restarts must have linked
+/// by then, and a cold start with a gateway missing takes this much longer.
+constexpr Duration wait_for_peers = 1s;
+/// The least of this many delays is within a twenty-fourth of their spread from the wire's own.
+constexpr int batch_pings = 24;
+constexpr Duration ping_gap = 1ms;
+/// For the last answers. A slower wire still works, since the wait goes on until the first.
+constexpr Duration batch_patience = 5ms;
+constexpr Duration lost_batch_after = 2s;
+constexpr Duration longest_batch_gap = 2s;
+/// Of two epochs with as many gateways, that of the lower address stays unless the other is older by this much. The
+/// ages that the two compare differ by the wire's delay, and epochs that begin together are common.
+constexpr Duration age_margin = 1s;
+
+struct Saved {
+    Epoch epoch{};
+    PlantSize size{};
+    NetworkTime since;
+    ClockServo clock;
+
+    static auto fields(auto& self) { return std::tie(self.epoch, self.size, self.since, self.clock); }
+};
+
+}  // namespace
+
+void WireTime::set_plant(const std::vector<Address>& gateways, std::size_t devices) {
+    listed_ = gateways;
+    size_ = plant_size(devices + gateways.size());
+}
+
+void WireTime::on_link(Address gateway, bool up) { up ? void(peers_[gateway] = {}) : void(peers_.erase(gateway)); }
+
+void WireTime::send(Address gateway, const Message& message) { listener_.send_to_peer(gateway, encoded(message)); }
+
+void WireTime::on_message(Instant now, Address gateway, ByteView bytes) {
+    const std::optional<Message> message = decode<Message>(bytes, codec::Source::message);
+    const auto peer = peers_.find(gateway);
+    if (!message || peer == peers_.end()) return;
+    std::visit(Overloaded{[&](const Status& status) {
+                              if (status.standing && number(status.standing->size) >> plant_size_bits != 0) return;
+                              peer->second.status = status;
+                              peer->second.status_at = state_.wakeup = now;
+                          },
+                          [&](const Ping& ping) {
+                              if (state_.synced)
+                                  send(gateway, Pong{ping.sent_at, state_.synced->epoch, state_.network(now)});
+                          },
+                          [&](const Pong& pong) {
+                              if (!batch_ || batch_->source != gateway || batch_->standing.epoch != pong.epoch ||
+                                  pong.ping_sent_at < batch_->guess.local || pong.ping_sent_at > now)
+                                  return;
+                              const ClockMapping& guess = batch_->guess;
+                              batch_->most_lead =
+                                  std::min(batch_->most_lead, pong.time - guess.to_network(pong.ping_sent_at));
+                              batch_->least_lead = std::max(batch_->least_lead, pong.time - guess.to_network(now));
+                              batch_->last_pong_at = now;
+                              ++batch_->pongs;
+                          }},
+               *message);
+}
+
+std::optional<WireTime::Standing> WireTime::standing() const {
+    if (!state_.synced) return std::nullopt;
+    Standing own{state_.synced->epoch, state_.synced->timetable.size(), since_};
+    for (const auto& [address, peer] : peers_)
+        own.members += peer.status && peer.status->standing && peer.status->standing->epoch == own.epoch ? 1 : 0;
+    return own;
+}
+
+void WireTime::tell_status(Instant now) {
+    const std::optional<Standing> own = standing();
+    for (auto& [address, peer] : peers_) {
+        if (peer.told && *peer.told == own) continue;
+        peer.told.emplace(own);
+        send(address, Status{own, own ? state_.network(now) : NetworkTime()});
+    }
+}
+
+std::optional<Address> WireTime::choose_source(Instant now) const {
+    Address best = state_.self;
+    std::optional<Standing> best_standing = standing();
+    NetworkTime best_time = best_standing ? state_.network(now) : NetworkTime();
+    for (const auto& [address, peer] : peers_) {
+        if (!peer.status || !peer.status->standing) continue;
+        const Standing& other = *peer.status->standing;
+        const NetworkTime time = peer.status->time + (now - peer.status_at);
+        const auto is_better = [&, address = address](const Standing& than) {
+            if (other.epoch == than.epoch) return std::tie(other.since, address) < std::tie(than.since, best);
+            if (other.members != than.members) return other.members > than.members;
+            return time + (address < best ? age_margin : -age_margin) > best_time;
+        };
+        if (best_standing && !is_better(*best_standing)) continue;
+        best = address;
+        best_standing = other;
+        best_time = time;
+    }
+    return best == state_.self ? std::nullopt : std::optional(best);
+}
+
+Instant WireTime::run_draw(Instant now) {
+    const auto is_on_air = [&](Address gateway) {
+        const auto peer = peers_.find(gateway);
+        return gateway == state_.self || (peer != peers_.end() && peer->second.status);
+    };
+    const bool is_first =
+        std::ranges::none_of(peers_, [&](const auto& peer) { return peer.first < state_.self && peer.second.status; });
+    // The first may be frozen.
+    const Duration wait = !is_first                                 ? 3 * wait_for_peers
+                          : std::ranges::all_of(listed_, is_on_air) ? 0s
+                                                                    : wait_for_peers;
+    if (now < on_air_since_ + wait) return on_air_since_ + wait;
+    since_ = {};
+    state_.start_time(now, static_cast<Epoch>(state_.random.bits()), size_,
+                      ClockServo(state_.hardware.clock_ppm, {now, since_}));
+    return never;
+}
+
+void WireTime::end_batch(Instant now, const Batch& batch) {
+    if (batch.pongs == 0) return;
+    const Duration round_trip = batch.most_lead - batch.least_lead;
+    const Instant middle = batch.guess.local + (batch.last_pong_at - batch.guess.local) / 2;
+    const Duration lead = batch.least_lead + round_trip / 2;
+    const ClockServo::Sample sample{middle, batch.guess.to_network(middle) + lead};
+    const double ppm = state_.hardware.clock_ppm;
+    if (!state_.synced || state_.synced->epoch != batch.standing.epoch) {
+        since_ = std::max(sample.network, batch.standing.since + 1us);
+        usual_round_trip_ = round_trip;
+        return state_.start_time(now, batch.standing.epoch, batch.standing.size, ClockServo(ppm, sample));
+    }
+    // A wire that is congested for a whole batch may be so in one direction only.
+    const bool is_congested = round_trip > usual_round_trip_ + state_.timing.guard / 2;
+    usual_round_trip_ = std::min(round_trip, usual_round_trip_ + state_.timing.guard / 4);
+    if (is_congested) return;
+    ClockServo& clock = state_.synced->clock;
+    // After a long partition the two may have drifted apart, which says nothing of their rates now.
+    const bool jumps = std::chrono::abs(lead) > state_.tolerance(now);
+    jumps ? void(clock = ClockServo(ppm, sample, clock.mapping().rate)) : clock.take(sample);
+    state_.publish_time(now);
+}
+
+Instant WireTime::run_batch(Instant now) {
+    const std::optional<Address> source = choose_source(now);
+    if (batch_ && batch_->source != source) batch_.reset();
+    if (!source) return state_.synced ? now + longest_batch_gap : run_draw(now);
+    const Standing& standing = *peers_.at(*source).status->standing;
+    const bool is_own = state_.synced && state_.synced->epoch == standing.epoch;
+    if (now < next_ping_at_ && (is_own || batch_)) return next_ping_at_;
+
+    if (!batch_) {
+        batch_ = {*source, standing, {now, NetworkTime()}};
+        if (is_own) batch_->guess = {now, state_.network(now), state_.time->mapping.rate};
+    }
+    if (batch_->pings < batch_pings) {
+        send(*source, Ping{now});
+        return next_ping_at_ = now + (++batch_->pings < batch_pings ? ping_gap : batch_patience);
+    }
+    if (batch_->pongs == 0 && now < batch_->guess.local + lost_batch_after) return next_ping_at_ = now + batch_patience;
+    end_batch(now, *std::exchange(batch_, std::nullopt));
+    const Duration life = state_.synced ? now - state_.synced->clock.started_at() : 0us;
+    return next_ping_at_ = now + std::clamp(life / 2, ping_gap, longest_batch_gap);
+}
+
+Instant WireTime::run(Instant now) {
+    if (on_air_since_ == never) return never;
+    const Instant due = run_batch(now);
+    tell_status(now);
+    return due;
+}
+
+Buffer WireTime::save() const {
+    std::optional<Saved> saved;
+    if (const auto& synced = state_.synced) saved = {synced->epoch, synced->timetable.size(), since_, synced->clock};
+    return encoded(saved);
+}
+
+bool WireTime::resume(Instant now, ByteView bytes) {
+    const auto saved = decode<std::optional<Saved>>(bytes);
+    if (!saved || !*saved || number((*saved)->size) >> plant_size_bits != 0) return false;
+    since_ = (*saved)->since;
+    state_.start_time(now, (*saved)->epoch, (*saved)->size, (*saved)->clock);
+    return true;
+}
+
+}  // namespace punctual::mesh
