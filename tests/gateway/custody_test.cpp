@@ -367,19 +367,25 @@ TEST_F(Custody, KnownIssueAnOlderDiskInAGatewaysOwnFolderCountsAsWhole) {
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(custody(0).whole), "whole");
 }
 
-TEST_F(Custody, KnownIssueAGatewayThatLostAConfirmedCheckpointBeforeItsSyncCountsAsWhole) {
-    for (const std::size_t gateway : {0, 2}) {
-        cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
-        cluster.send(gateway, wire::CheckpointsKept{7});
+TEST_F(Custody, ACheckpointThatIsConfirmedOutlastsAPowerCutInThatInstant) {
+    for (const Duration sync_time : {1ms, 25ms, 300ms}) {
+        const auto serial = static_cast<Serial>(sync_time.count());
+        cluster[0].sync_time = sync_time;
+        // Another write is under way, which does not have it.
+        cluster.hear(0);
+        cluster.send(0, wire::Checkpoints{{{other_sensor, serial, {1}}}});
+        cluster.run_for(500us);
+        cluster.send(0, wire::Checkpoints{{{sensor, serial + 1, {1}}}});
+        cluster.send(0, wire::CheckpointsKept{7});
+        const Instant latest = cluster.now() + 2 * sync_time + 2ms;
+        while (from<wire::CheckpointsKept>(0).empty() && cluster.now() < latest) cluster.run_for(100us);
+        ASSERT_EQ(from<wire::CheckpointsKept>(0).size(), 1);
+        for (const std::size_t gateway : {0, 1, 2}) cluster.power_off(gateway);
+        cluster.received.clear();
+        for (const std::size_t gateway : {0, 1, 2}) cluster.start(gateway);
+        cluster.run_for(2s);
+        EXPECT_TRUE(gave(0, serial + 1)) << to_ms(sync_time);
     }
-    cluster.run_for(10ms);
-    for (const std::size_t gateway : {0, 2}) ASSERT_EQ(from<wire::CheckpointsKept>(gateway).size(), 1);
-    for (const std::size_t gateway : {0, 1, 2}) cluster.power_off(gateway);
-    cluster.received.clear();
-    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
-    cluster.run_for(2s);
-    const bool vouch_without_it = custody(0).whole && custody(1).whole && !gave(0, 9) && !gave(1, 9);
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(vouch_without_it), "vouch_without_it");
 }
 
 TEST_F(Custody, AnEmptyDiskEndsWithTheLaterOfTwoCheckpointsWithOneSerial) {

@@ -7,8 +7,8 @@ namespace punctual {
 CheckpointKeeper::CheckpointKeeper(const GatewayConfig& config, const Notes& notes, const Neighbours& neighbours)
     : config_(config),
       gateway_(neighbours),
-      kept_(checkpoint_notes, notes, gateway_.log),
-      custodian_(config, gateway_.directory.directory(), notes, gateway_.log, gateway_.ring) {}
+      store_(notes, gateway_.log),
+      custodian_(config, gateway_.directory.directory(), notes, gateway_.log, gateway_.ring, store_.was_damaged()) {}
 
 void CheckpointKeeper::on_directory(Instant now) {
     const bool changed = custodian_.set_directory(gateway_.directory.directory());
@@ -16,7 +16,7 @@ void CheckpointKeeper::on_directory(Instant now) {
     for (const Ring::Member& member : gateway_.ring.others()) peers.push_back(member.address);
     // A gateway that was not listed until now has been ignored, and may have ignored this one.
     if (std::exchange(peers_, peers) == peers && !changed) return;
-    kept_.save_all();
+    store_.append();
     tell_custody(now);
 }
 
@@ -24,14 +24,23 @@ void CheckpointKeeper::tick() {
     std::erase_if(feeds_, [this](const auto& feed) { return gateway_.clients.find(feed.first) == nullptr; });
     std::erase_if(peers_, [this](Address peer) { return gateway_.directory.clashes_with(peer); });
     custodian_.tick();
-    kept_.save_some();
+    store_.tick();
 }
 
-void CheckpointKeeper::close() { kept_.save_all(); }
+void CheckpointKeeper::advance() {
+    store_.advance();
+    for (; !unconfirmed_.empty() && store_.has_synced(unconfirmed_.front().mark); unconfirmed_.pop_front()) {
+        const Unconfirmed& synced = unconfirmed_.front();
+        if (const auto feed = feeds_.find(synced.link); feed != feeds_.end()) feed->second.offer();
+        gateway_.to_clients.send(synced.link, synced.answer);
+    }
+}
+
+void CheckpointKeeper::close() { store_.append(); }
 
 void CheckpointKeeper::on_hello(Instant now, const Clients::Client& client) {
     std::vector<CheckpointFeed::List> all;
-    for (auto& list : kept_.all()) all.push_back(CheckpointList::of({std::move(list)}));
+    for (auto& list : store_.kept().all()) all.push_back(CheckpointList::of({std::move(list)}));
     // A valve that was never admitted has no checkpoint, yet refuses any serial below those that it has had.
     for (auto& blocks : gateway_.serial_blocks.all()) {
         std::erase_if(blocks, [this](const wire::Checkpoint& block) {
@@ -66,15 +75,15 @@ void CheckpointKeeper::on_request(Instant now, Clients::Client& client, const wi
 
 void CheckpointKeeper::on_request(Instant now, Clients::Client& client, const wire::Checkpoints& news) {
     for (const wire::Checkpoint& checkpoint : news.checkpoints) {
-        if (gateway_.directory.find(checkpoint.flow) != nullptr) kept_.keep(checkpoint);
+        if (gateway_.directory.find(checkpoint.flow) != nullptr) store_.keep(checkpoint);
     }
     pass_on(now, news, client.link);
 }
 
 void CheckpointKeeper::on_request(Instant now, Clients::Client& client, const wire::CheckpointsKept& kept) {
     client.saving = true;
-    if (CheckpointFeed* feed = feed_of(client)) feed->offer();
-    if (gateway_.log.health_as_keeper(now) != wire::DiskHealth::failed) gateway_.to_clients.send(client.link, kept);
+    if (gateway_.log.health_as_keeper(now) != wire::DiskHealth::failed)
+        unconfirmed_.push_back({client.link, kept, store_.mark()});
 }
 
 void CheckpointKeeper::on_request(Instant /*now*/, Clients::Client& client, const wire::CheckpointsWithheld& /*word*/) {
@@ -82,7 +91,7 @@ void CheckpointKeeper::on_request(Instant /*now*/, Clients::Client& client, cons
 }
 
 void CheckpointKeeper::on_peer_link(Address peer) {
-    for (auto& list : kept_.all()) gateway_.ring.send(peer, wire::Checkpoints{std::move(list)});
+    for (auto& list : store_.kept().all()) gateway_.ring.send(peer, wire::Checkpoints{std::move(list)});
     std::visit([&](const auto& word) { gateway_.ring.send(peer, word); }, custodian_.word());
 }
 
@@ -95,14 +104,14 @@ void CheckpointKeeper::on_boot_counts(Instant now, const wire::BootCounts& news)
 }
 
 void CheckpointKeeper::on_peer(Instant now, Address /*peer*/, wire::Checkpoints& theirs) {
-    std::erase_if(theirs.checkpoints, [this](const wire::Checkpoint& each) { return !kept_.keep_if_later(each); });
+    std::erase_if(theirs.checkpoints, [this](const wire::Checkpoint& each) { return !store_.keep_if_later(each); });
     if (!theirs.checkpoints.empty()) pass_on(now, theirs);
 }
 
 void CheckpointKeeper::on_peer(Instant now, Address peer, const Custodian::Word& theirs) {
     if (!custodian_.on_told(peer, theirs, gateway_.directory.directory())) return;
     // The disk must not call itself whole before it has them.
-    kept_.save_all();
+    store_.append();
     tell_custody(now);
 }
 

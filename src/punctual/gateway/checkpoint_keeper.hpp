@@ -1,10 +1,10 @@
 #pragma once
 
 #include "punctual/gateway/checkpoint_feed.hpp"
+#include "punctual/gateway/checkpoint_store.hpp"
 #include "punctual/gateway/clients.hpp"
 #include "punctual/gateway/custodian.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
-#include "punctual/gateway/flow_notes.hpp"
 
 namespace punctual {
 
@@ -26,6 +26,8 @@ public:
     /// Call it once the ring has the directory.
     void on_directory(Instant now);
     void tick();
+    /// Confirms what has been synced. Call it at the end of each event, before the log is flushed.
+    void advance();
     /// The disk is about to be closed.
     void close();
 
@@ -47,9 +49,18 @@ public:
     /// Whether this disk lacks nothing that it has ever confirmed.
     [[nodiscard]] bool whole() const;
     /// One more than the highest number of a flow that has a checkpoint or a block of serials.
-    [[nodiscard]] std::uint32_t flows_used() const { return std::max(kept_.end(), gateway_.serial_blocks.end()); }
+    [[nodiscard]] std::uint32_t flows_used() const {
+        return std::max(store_.kept().end(), gateway_.serial_blocks.end());
+    }
 
 private:
+    /// A controller's `CheckpointsKept`, until the disk has all that came before it.
+    struct Unconfirmed {
+        LinkId link{};
+        wire::CheckpointsKept answer;
+        CheckpointStore::Mark mark = 0;
+    };
+
     /// Null unless the client has a place.
     CheckpointFeed* feed_of(const Clients::Client& client);
     /// Gives the news to every client but the one that it came from.
@@ -62,9 +73,10 @@ private:
 
     const GatewayConfig& config_;
     Neighbours gateway_;
-    FlowNotes kept_;
+    CheckpointStore store_;
     Custodian custodian_;
     std::map<LinkId, CheckpointFeed> feeds_;
+    std::deque<Unconfirmed> unconfirmed_;  ///< Oldest first. A disk that has failed or hangs adds none.
     /// The peers at the last change of the directory, less any with which it has clashed since.
     std::vector<Address> peers_;
 };

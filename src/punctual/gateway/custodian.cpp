@@ -18,7 +18,7 @@ bool is_of_earlier_release(const Notes& notes, const BatchLog& log) {
 }  // namespace
 
 Custodian::Custodian(const GatewayConfig& config, const Directory& directory, const Notes& notes, BatchLog& log,
-                     const Ring& ring)
+                     const Ring& ring, bool checkpoints_damaged)
     : log_(log),
       ring_(ring),
       address_(config.address),
@@ -33,12 +33,7 @@ Custodian::Custodian(const GatewayConfig& config, const Directory& directory, co
         custody_.whole = new_ = config.first_start;
     }
     // A backup lacks what was confirmed after it was made.
-    if (config.folder == wire::Folder::copied) custody_.whole = new_ = false;
-    for (const auto& [name, note] : notes) {
-        if (!name.starts_with(checkpoint_notes) || open_record(note)) continue;
-        custody_.whole = new_ = false;
-        log_.set_note(name, {});
-    }
+    if (config.folder == wire::Folder::copied || checkpoints_damaged) custody_.whole = new_ = false;
     if (new_) {
         // Majorities of the earlier lists may have confirmed checkpoints without this gateway.
         first_start_ = {config.address >= directory.past.named_from.value_or(broadcast) ||

@@ -10,8 +10,6 @@
 
 namespace punctual {
 
-inline constexpr const char* checkpoint_notes = "checkpoints/";
-
 /// Whether this gateway's checkpoints are whole: it has every one that it has ever confirmed, or a later one.
 ///
 /// That takes the word of its own disk, and not a copy's, or the first start of a new plant. Any other is whole once it
@@ -25,7 +23,7 @@ public:
     using Word = std::variant<wire::Custody, wire::FirstStart, wire::FormerCustody>;
 
     Custodian(const GatewayConfig& config, const Directory& directory, const Notes& notes, BatchLog& log,
-              const Ring& ring);
+              const Ring& ring, bool checkpoints_damaged);
 
     /// A disk with these is that of a gateway that has never run, whatever its boot counter says.
     static Notes notes_of_new_disk();

@@ -42,20 +42,28 @@ bool FlowNotes::keep(const wire::Checkpoint& checkpoint) {
     if (old && !old->precedes(checkpoint) && checkpoint.state == old->state) return false;
     old = checkpoint;
     end_ = std::max<std::uint32_t>(end_, number(checkpoint.flow) + 1U);
-    changed_groups_.insert(group);
+    changed_groups_.try_emplace(group, changes_++);
     return true;
 }
 
-bool FlowNotes::keep_if_later(const wire::Checkpoint& checkpoint) {
-    const auto& old = kept_[number(checkpoint.flow) / flows_per_note][number(checkpoint.flow) % flows_per_note];
-    return (!old || old->precedes(checkpoint)) && keep(checkpoint);
+const wire::Checkpoint* FlowNotes::find(FlowId flow) const {
+    const auto group = kept_.find(number(flow) / flows_per_note);
+    if (group == kept_.end()) return nullptr;
+    const std::optional<wire::Checkpoint>& kept = group->second[number(flow) % flows_per_note];
+    return kept ? &*kept : nullptr;
+}
+
+std::uint64_t FlowNotes::changes_in_log() const {
+    std::uint64_t given = changes_;
+    for (const auto& [group, before] : changed_groups_) given = std::min(given, before);
+    return given;
 }
 
 void FlowNotes::save_some() {
     for (std::size_t saved = 0; saved < notes_per_save && !changed_groups_.empty(); ++saved) {
         const auto next = changed_groups_.lower_bound(next_group_);
         const std::size_t group =
-            changed_groups_.extract(next != changed_groups_.end() ? next : changed_groups_.begin()).value();
+            changed_groups_.extract(next != changed_groups_.end() ? next : changed_groups_.begin()).key();
         next_group_ = group + 1;
         log_.set_note(prefix_ + std::to_string(group), to_note(wire::Checkpoints{listed(kept_.at(group))}));
     }

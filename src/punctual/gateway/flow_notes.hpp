@@ -3,7 +3,6 @@
 #include <array>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "punctual/gateway/batch_log.hpp"
@@ -18,14 +17,17 @@ public:
 
     /// Of equals, the later call counts. Returns whether anything changed.
     bool keep(const wire::Checkpoint& checkpoint);
-    /// Takes another gateway's, which may be the earlier of two equals. Returns whether it was news.
-    bool keep_if_later(const wire::Checkpoint& checkpoint);
     /// Writes a few of the changes, so that no sync gets much longer.
     void save_some();
     void save_all() {
         while (!changed_groups_.empty()) save_some();
     }
 
+    [[nodiscard]] const wire::Checkpoint* find(FlowId flow) const;
+    /// How often `keep` has changed something, and how many of those changes, from the first on, the log has been
+    /// given.
+    [[nodiscard]] std::uint64_t changes() const { return changes_; }
+    [[nodiscard]] std::uint64_t changes_in_log() const;
     /// A list for each group of flows that has any. Gateways that keep the same checkpoints give the same lists.
     [[nodiscard]] std::vector<std::vector<wire::Checkpoint>> all() const;
     /// One more than the highest flow number that is kept.
@@ -38,7 +40,8 @@ private:
     std::string prefix_;
     BatchLog& log_;
     std::map<std::size_t, Group> kept_;
-    std::set<std::size_t> changed_groups_;
+    std::map<std::size_t, std::uint64_t> changed_groups_;  ///< With the count of changes before the first.
+    std::uint64_t changes_ = 0;
     std::size_t next_group_ = 0;
     std::uint32_t end_ = 0;
 };

@@ -54,6 +54,7 @@ void WiredSide::Parts::advance(Instant now) {
     if (now >= replicator.next_wakeup()) replicator.on_wakeup(now);
     if (now >= repair.next_wakeup()) repair.on_wakeup(now);
     if (now >= clients.next_wakeup()) clients.deliver(now, {});
+    checkpoints.advance();
     log.flush(now);
     administrators.report(now);
 }
