@@ -1,0 +1,135 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <variant>
+
+#include "punctual/mesh/manage/courier.hpp"
+#include "punctual/mesh/manage/dispatcher.hpp"
+
+namespace punctual::mesh {
+
+/// What the gateways' coordinators tell each other.
+namespace between_gateways {
+
+/// Sent when a link comes up, and after each change.
+struct Status {
+    std::optional<Epoch> epoch;
+    std::optional<PlannedGateway> ready;  ///< Only if it serves, and its own links are known.
+
+    static auto fields(auto& self) { return std::tie(self.epoch, self.ready); }
+    bool operator==(const Status&) const = default;
+};
+
+/// Any part of what the sender knows.
+struct Knowledge {
+    std::vector<RadioReport> survey;
+    std::vector<Holding> holdings;
+    PlanUpdate plans;
+    bool is_all = false;
+
+    static auto fields(auto& self) { return std::tie(self.survey, self.holdings, self.plans, self.is_all); }
+};
+
+/// A device's parcel, opened.
+struct Report {
+    Address device{};
+    NetworkTime sent_at;
+    Buffer contents;
+
+    static auto fields(auto& self) { return std::tie(self.device, self.sent_at, self.contents); }
+};
+
+struct Order {
+    Dispatcher::Ticket ticket;
+    PlanOrder order;
+
+    static auto fields(auto& self) { return std::tie(self.ticket, self.order); }
+};
+
+struct Plans {
+    Dispatcher::Ticket ticket;
+    std::vector<EncodedPlan> plans;
+
+    static auto fields(auto& self) { return std::tie(self.ticket, self.plans); }
+};
+
+/// It is ignored in any other epoch.
+struct InEpoch {
+    Epoch epoch{};
+    std::variant<Knowledge, Report, Order, Plans> body;
+
+    static auto fields(auto& self) { return std::tie(self.epoch, self.body); }
+};
+
+using Message = std::variant<Status, InEpoch>;
+
+}  // namespace between_gateways
+
+/// A gateway's part in managing the mesh. It opens the devices' reports and shares all that it learns with its peers,
+/// so that each holds the whole survey and every plan. The `Dispatcher` and the `Courier` act on that.
+class Coordinator {
+public:
+    using SendToPeer = std::function<void(Address gateway, ByteView bytes)>;
+
+    Coordinator(Instant now, const RootCarrierPorts& ports, Joining& joining, PlanRunner& runner,
+                SendToPeer send_to_peer);
+
+    void set_directory(const Directory& directory);
+    [[nodiscard]] const Lists& lists() const { return view_.lists; }
+    void go_on_air(RadioGroup group) { group_ = group; }
+    void set_serving(bool serving) { serving_ = serving; }
+    void on_parcel(Instant now, const Parcel& parcel);
+    void send_grant(Instant now, const Grant& grant);
+    void on_peer_link(Instant now, Address gateway, bool up);
+    void on_peer(Instant now, Address gateway, ByteView bytes);
+    void run(Instant now);
+    [[nodiscard]] Instant next_wakeup() const;
+
+    [[nodiscard]] Buffer save() const;
+    /// Call it once `Joining` has resumed.
+    void resume(Instant now, ByteView saved);
+
+private:
+    struct Peer {
+        std::optional<between_gateways::Status> told;
+        between_gateways::Status status;
+        bool has_our_knowledge = false;
+        bool gave_its_knowledge = false;
+    };
+    /// All that is begun anew with each epoch.
+    struct Acting {
+        Dispatcher dispatcher;
+        Courier courier;
+        Instant since;
+        PlanVersion adopted = 0;
+        bool surveyed = false;
+    };
+
+    void follow_epoch(Instant now);
+    void tell_status(Instant now);
+    void send(Address gateway, decltype(between_gateways::InEpoch::body) body);
+    void send_to_all(decltype(between_gateways::InEpoch::body) body);
+    [[nodiscard]] between_gateways::Knowledge all_knowledge() const;
+    void learn(Instant now, const between_gateways::Knowledge& knowledge);
+    void learn(Instant now, const Holding& holding);
+    void learn(Instant now, const between_gateways::Report& report);
+    void fulfil_order(Address asker, Dispatcher::Ticket ticket, PlanOrder order);
+    template <class Result>
+    void compute(std::function<Computed<Result>()> work, std::function<void(Instant, const Result&)> done);
+
+    PlantView view_;
+    Key secret_;
+    std::size_t radios_;
+    std::uint64_t random_seed_;
+    Joining& joining_;
+    PlanRunner& runner_;
+    SendToPeer send_to_peer_;
+    std::optional<RadioGroup> group_;
+    bool serving_ = false;
+    std::map<Address, Peer> peers_;
+    std::optional<Acting> acting_;
+    Instant review_at_;
+};
+
+}  // namespace punctual::mesh

@@ -1,0 +1,64 @@
+#include "punctual/mesh/manage/link_report.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "punctual/mesh/frame/bits.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// Levels go in half decibels from here, below the quietest site's noise.
+constexpr float least_dbm = -135;
+/// A plan uses a link's better channels, so the steps are finest there.
+constexpr std::array<float, 1 << LinkReport::bits_per_channel> gaps_db{0, 2, 4, 6, 8, 11, 15, 25};
+static_assert(LinkReport::bits_per_channel == NoiseReport::bits_per_channel);
+constexpr float most_delivery = (1 << LinkReport::delivery_bits) - 1;
+
+std::uint8_t to_level(float dbm) { return std::lround(std::clamp(2 * (dbm - least_dbm), 0.F, 255.F)); }
+float from_level(std::uint8_t level) { return least_dbm + static_cast<float>(level) / 2; }
+
+std::uint64_t to_gaps(const ByChannel<float>& dbm, float reference, const Hardware& hardware) {
+    std::uint64_t codes = 0;
+    for (auto channel = hardware.channels.rbegin(); channel != hardware.channels.rend(); ++channel) {
+        const float gap = std::abs(dbm[*channel] - reference);
+        const auto* nearest = std::ranges::min_element(gaps_db, {}, [&](float step) { return std::abs(step - gap); });
+        codes = codes << LinkReport::bits_per_channel | static_cast<std::uint64_t>(nearest - gaps_db.begin());
+    }
+    return codes;
+}
+
+ByChannel<float> from_gaps(std::uint64_t codes, float reference, float sign, const Hardware& hardware) {
+    ByChannel<float> dbm;
+    for (const Channel channel : hardware.channels) {
+        dbm[channel] = reference + sign * gaps_db.at(low_bits(codes, LinkReport::bits_per_channel));
+        codes >>= LinkReport::bits_per_channel;
+    }
+    return dbm;
+}
+
+}  // namespace
+
+LinkReport to_report(const HeardLink& link, const Hardware& hardware) {
+    const float best =
+        link.signal_dbm[std::ranges::max(hardware.channels, {}, [&](Channel one) { return link.signal_dbm[one]; })];
+    return {link.from, to_level(best),
+            static_cast<std::uint8_t>(std::lround(std::clamp(link.delivery, 0.F, 1.F) * most_delivery)),
+            to_gaps(link.signal_dbm, best, hardware)};
+}
+
+HeardLink from_report(const LinkReport& report, const Hardware& hardware) {
+    return {report.from, from_gaps(report.below, from_level(report.best), -1, hardware),
+            std::min(static_cast<float>(report.delivery) / most_delivery, 1.F)};
+}
+
+NoiseReport to_report(const ByChannel<float>& noise_dbm, const Hardware& hardware) {
+    const float least = noise_dbm[std::ranges::min(hardware.channels, {}, [&](Channel one) { return noise_dbm[one]; })];
+    return {to_level(least), to_gaps(noise_dbm, least, hardware)};
+}
+
+ByChannel<float> from_report(const NoiseReport& report, const Hardware& hardware) {
+    return from_gaps(report.above, from_level(report.quietest), 1, hardware);
+}
+
+}  // namespace punctual::mesh

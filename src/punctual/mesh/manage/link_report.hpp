@@ -1,0 +1,38 @@
+#pragma once
+
+#include <tuple>
+
+#include "punctual/mesh/plan/survey.hpp"
+
+// A survey's figures, rounded to the few bits in which they travel and are kept.
+namespace punctual::mesh {
+
+struct LinkReport {
+    static constexpr std::size_t delivery_bits = 4;
+    static constexpr std::size_t bits_per_channel = 3;
+
+    Address from{};
+    std::uint8_t best = 0;      ///< The signal on the best channel.
+    std::uint8_t delivery = 0;  ///< 0 for none.
+    std::uint64_t below = 0;    ///< How far below the best each channel is, with the band's first in the lowest bits.
+
+    static auto fields(auto& self) { return std::tie(self.from, self.best, self.delivery, self.below); }
+    bool operator==(const LinkReport&) const = default;
+};
+
+struct NoiseReport {
+    static constexpr std::size_t bits_per_channel = 3;
+
+    std::uint8_t quietest = 0;
+    std::uint64_t above = 0;  ///< How far above it each channel is.
+
+    static auto fields(auto& self) { return std::tie(self.quietest, self.above); }
+    bool operator==(const NoiseReport&) const = default;
+};
+
+LinkReport to_report(const HeardLink& link, const Hardware& hardware);
+HeardLink from_report(const LinkReport& report, const Hardware& hardware);
+NoiseReport to_report(const ByChannel<float>& noise_dbm, const Hardware& hardware);
+ByChannel<float> from_report(const NoiseReport& report, const Hardware& hardware);
+
+}  // namespace punctual::mesh

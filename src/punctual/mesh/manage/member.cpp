@@ -1,0 +1,146 @@
+#include "punctual/mesh/manage/member.hpp"
+
+#include <algorithm>
+
+#include "punctual/wire/core_fields.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// Nine links fit a part. With eleven links a device in all, two radios a gateway lose 0.05 of their share.
+constexpr std::size_t most_survey_parts = 4;
+/// A device that reports in a cold start's crowd leaves the gateways this many spreads to plan and deliver.
+constexpr int spreads_before_asking = 4;
+/// In cycles. The gap between asks is about a second, and doubles up to eight.
+constexpr int ask_gap = 30;
+constexpr int most_ask_doublings = 3;
+/// In cycles. Rescue links and fades take their course in less.
+constexpr int cut_off_patience = 60;
+/// In cycles. The pieces of one repeat earn one confirmation.
+constexpr int confirm_gap = 15;
+
+}  // namespace
+
+Member::Member(const StationConfig& config, const Key& device_key, Epoch epoch)
+    : self_(config.address),
+      hardware_(config.hardware),
+      epoch_(epoch),
+      key_(device_key, epoch),
+      random_(config.random_seed, number(epoch)) {}
+
+Member::News Member::open(Instant now, const SharedTime& time, const Parcel& parcel) {
+    if (parcel.direction != Direction::down || parcel.device != self_) return {};
+    const std::optional<ParcelKey::Opened> opened = key_.open(time.mapping.to_network(now), parcel);
+    const std::optional<ToDevice> contents = opened ? decode_to_device(view(opened->contents)) : std::nullopt;
+    if (!contents) return {};
+    if (const auto* grant = std::get_if<Grant>(&*contents)) return take_grant(opened->sent_at, *grant);
+    News news = take_piece(now, std::get<PlanPiece>(*contents));
+    if (const auto* assignment = std::get_if<Assignment>(&news))
+        held_from_ = std::max(now, time.mapping.to_local(assignment->starts_at));
+    return news;
+}
+
+Member::News Member::take_grant(NetworkTime sent_at, const Grant& grant) {
+    const auto [last, is_first] = granted_at_.try_emplace(grant.flow, sent_at);
+    if (!is_first && sent_at <= last->second) return {};
+    last->second = sent_at;
+    return grant;
+}
+
+Member::News Member::take_piece(Instant now, const PlanPiece& piece) {
+    if (piece.version <= held_) {
+        confirm_at_ = std::max(now, confirmed_at_ + confirm_gap * Timing(hardware_).cycle());
+        return {};
+    }
+    if (piece.version < incomplete_.version) return {};
+    if (piece.version > incomplete_.version || piece.total_bytes != incomplete_.bytes.size())
+        incomplete_ = {piece.version, Buffer(piece.total_bytes), std::vector<bool>(piece.total_bytes)};
+    std::ranges::copy(piece.bytes, incomplete_.bytes.begin() + piece.offset);
+    std::fill_n(incomplete_.present.begin() + piece.offset, piece.bytes.size(), true);
+    if (std::ranges::count(incomplete_.present, false) > 0) return {};
+
+    const std::optional<SealedAssignment> sealed = decode<SealedAssignment>(std::exchange(incomplete_, {}).bytes);
+    std::optional<Assignment> assignment =
+        sealed ? sealed->open(key_, piece.version, self_, 1, hardware_) : std::nullopt;
+    if (!assignment) return {};
+    held_ = piece.version;
+    asks_ = 0;
+    ask_at_ = confirm_at_ = now;
+    return std::move(*assignment);
+}
+
+std::size_t Member::fill(DeviceReport& report, const RadioSurvey& survey, std::size_t next,
+                         std::size_t parcel_bytes) const {
+    for (; next < survey.heard.size(); ++next) {
+        report.links.push_back(to_report(survey.heard[next], hardware_));
+        if (encode_contents(report, hardware_).size() > ParcelKey::room(0, parcel_bytes)) {
+            report.links.pop_back();
+            break;
+        }
+    }
+    return next;
+}
+
+void Member::split_survey(Instant now, const Situation& situation, const RadioSurvey& survey) {
+    const Duration spread = situation.report_spread;
+    ask_at_ = now + spreads_before_asking * spread;
+    // A device that comes late has heard too little to replace what the gateways know. It only asks.
+    if (spread == 0s) return;
+    ask_at_ += ask_gap * Timing(hardware_).cycle() + random_.between(0s, spread);
+    std::vector<DeviceReport> parts;
+    for (std::size_t next = 0; parts.empty() || (next < survey.heard.size() && parts.size() < most_survey_parts);) {
+        DeviceReport& part = parts.emplace_back(DeviceReport{.purpose = DeviceReport::Purpose::survey});
+        if (parts.size() == 1) part.noise = to_report(survey.noise_dbm, hardware_);
+        next = fill(part, survey, next, most_parcel_bytes);
+    }
+    parts.back().ends_survey = true;
+    const Duration turn = spread / std::ssize(parts);
+    for (std::int64_t index = std::ssize(parts) - 1; index >= 0; --index)
+        survey_parts_.emplace_back(now + index * turn + random_.between(0s, turn), std::move(parts[index]));
+}
+
+DeviceReport Member::ask(Instant now, const RadioSurvey& survey) {
+    DeviceReport report{.purpose = held_ ? DeviceReport::Purpose::cut_off : DeviceReport::Purpose::ask, .held = held_};
+    // Each ask is small enough for any planned link, and tells of other neighbours than the last.
+    if (next_link_to_tell_ >= survey.heard.size() || asks_ == 0) next_link_to_tell_ = 0;
+    next_link_to_tell_ = fill(report, survey, next_link_to_tell_, small_parcel_bytes);
+    const Duration gap = ask_gap * Timing(hardware_).cycle() * (1 << std::min(asks_++, most_ask_doublings));
+    ask_at_ = now + random_.between(gap, gap * 3 / 2);
+    return report;
+}
+
+Instant Member::ask_due(const Situation& situation) const {
+    if (!held_) return ask_at_;
+    if (situation.cut_off_since == never) return never;
+    const Instant patient_until =
+        std::max(situation.cut_off_since, held_from_) + cut_off_patience * Timing(hardware_).cycle();
+    return std::max(ask_at_, patient_until);
+}
+
+Instant Member::next_due(const Situation& situation) const {
+    if (!surveyed_) return std::min(situation.surveyed_at, confirm_at_);
+    return std::min({survey_parts_.empty() ? never : survey_parts_.back().first, confirm_at_, ask_due(situation)});
+}
+
+std::optional<Parcel> Member::poll(Instant now, const Situation& situation, const Measure& measure) {
+    if (!surveyed_ && now >= situation.surveyed_at) {
+        surveyed_ = true;
+        split_survey(now, situation, measure());
+    }
+    if (now < next_due(situation)) return std::nullopt;
+    DeviceReport report{.held = held_};
+    if (now >= confirm_at_) {
+        confirm_at_ = never;
+        confirmed_at_ = now;
+    } else if (!survey_parts_.empty() && now >= survey_parts_.back().first) {
+        report = std::move(survey_parts_.back().second);
+        survey_parts_.pop_back();
+    } else {
+        report = ask(now, measure());
+    }
+    Parcel parcel{.device = self_};
+    key_.seal(situation.time.mapping.to_network(now), encode_contents(report, hardware_), parcel);
+    return parcel;
+}
+
+}  // namespace punctual::mesh

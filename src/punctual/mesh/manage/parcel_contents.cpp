@@ -1,0 +1,97 @@
+#include "punctual/mesh/manage/parcel_contents.hpp"
+
+#include "punctual/mesh/manage/bit_fields.hpp"
+#include "punctual/mesh/manage/plan_codec.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+constexpr std::size_t piece_length_bits = 7;
+constexpr std::size_t piece_header_bits = 1 + plan_version_bits + 2 * PlanPiece::size_bits + piece_length_bits;
+
+void code_report(auto& io, auto& report, const Hardware& hardware) {
+    const std::size_t channels = hardware.channels.size();
+    io.field(report.purpose, 2);
+    io.field(report.ends_survey, 1);
+    io.maybe(report.held, [&](auto& version) { io.field(version, plan_version_bits); });
+    io.maybe(report.noise, [&](auto& noise) {
+        io.field(noise.quietest, byte_bits);
+        io.field(noise.above, channels * NoiseReport::bits_per_channel);
+    });
+    io.list(report.links, 5, [&](auto& link) {
+        io.field(link.from, 16);
+        io.field(link.best, byte_bits);
+        io.field(link.delivery, LinkReport::delivery_bits);
+        io.field(link.below, channels * LinkReport::bits_per_channel);
+    });
+}
+
+void code_piece(auto& io, auto& piece) {
+    io.field(piece.version, plan_version_bits);
+    io.field(piece.total_bytes, PlanPiece::size_bits);
+    io.field(piece.offset, PlanPiece::size_bits);
+    io.list(piece.bytes, piece_length_bits, [&](auto& byte) { io.field(byte, byte_bits); });
+}
+
+void code_grant(auto& io, auto& grant) {
+    io.field(grant.flow, 16);
+    io.field(grant.state, 3);
+    io.field(grant.spare, 1);
+}
+
+}  // namespace
+
+std::size_t PlanPiece::room(std::size_t content_bytes) {
+    return content_bytes - std::min(content_bytes, bytes_for(piece_header_bits));
+}
+
+Buffer encode_contents(const DeviceReport& report, const Hardware& hardware) {
+    Buffer bytes;
+    FieldWriter out(bytes);
+    code_report(out, report, hardware);
+    out.finish();
+    return bytes;
+}
+
+std::optional<DeviceReport> decode_report(ByteView contents, const Hardware& hardware) {
+    FieldReader in(contents);
+    DeviceReport report;
+    code_report(in, report, hardware);
+    return in.finished() ? std::optional(report) : std::nullopt;
+}
+
+Buffer encode_contents(const ToDevice& contents) {
+    Buffer bytes;
+    FieldWriter out(bytes);
+    const auto* piece = std::get_if<PlanPiece>(&contents);
+    out.field(piece != nullptr, 1);
+    piece != nullptr ? code_piece(out, *piece) : code_grant(out, std::get<Grant>(contents));
+    out.finish();
+    return bytes;
+}
+
+std::optional<ToDevice> decode_to_device(ByteView contents) {
+    FieldReader in(contents);
+    bool is_piece = false;
+    in.field(is_piece, 1);
+    if (is_piece) {
+        PlanPiece piece;
+        code_piece(in, piece);
+        if (!in.finished() || piece.offset + piece.bytes.size() > piece.total_bytes) return std::nullopt;
+        return piece;
+    }
+    Grant grant;
+    code_grant(in, grant);
+    if (!in.finished() || grant.state > FlowState::closed) return std::nullopt;
+    return grant;
+}
+
+std::optional<Assignment> SealedAssignment::open(const ParcelKey& key, PlanVersion version, Address node,
+                                                 std::size_t radios, const Hardware& hardware) const {
+    const Duration cycle = Timing(hardware).cycle();
+    std::optional<NodePlan> decoded = decode_plan(plan, node, radios, hardware);
+    if (!decoded || start_cycle < 0 || start_cycle > codec::max_ticks / cycle.count()) return std::nullopt;
+    return Assignment{std::move(*decoded), NetworkTime{start_cycle * cycle}, key.wrap(wrapped_key, version)};
+}
+
+}  // namespace punctual::mesh

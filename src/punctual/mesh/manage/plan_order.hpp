@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "punctual/mesh/manage/survey_pool.hpp"
+#include "punctual/mesh/scheduler/scheduler.hpp"
+#include "punctual/wire/core_fields.hpp"
+
+// The scheduler's work in a form that one gateway can hand to another, or to another thread.
+namespace punctual {
+
+template <>
+struct Fields<mesh::PlannedGateway> {
+    static auto of(auto& self) {
+        auto& [address, group, radios] = self;
+        return std::tie(address, group, radios);
+    }
+};
+
+namespace mesh {
+
+struct EncodedPlan {
+    Address node{};
+    std::optional<Address> parent;  ///< A gateway has none.
+    Buffer bytes;
+
+    static auto fields(auto& self) { return std::tie(self.node, self.parent, self.bytes); }
+};
+
+/// Who is planned together.
+struct Members {
+    std::vector<PlannedGateway> gateways;
+    std::vector<Address> devices;  ///< Sorted.
+
+    static auto fields(auto& self) { return std::tie(self.gateways, self.devices); }
+    /// Both kinds, sorted.
+    [[nodiscard]] std::vector<Address> nodes() const;
+};
+
+struct PlanOrder {
+    Members members;
+    std::vector<FlowSpec> flows;
+    std::vector<RadioReport> survey;
+    /// If there is one, it is extended by the devices that it lacks.
+    std::vector<EncodedPlan> running;
+
+    static auto fields(auto& self) { return std::tie(self.members, self.flows, self.survey, self.running); }
+};
+
+/// The regions of a whole plant.
+Computed<std::vector<Members>> divide(const PlanOrder& plant, const Hardware& hardware);
+
+/// Empty if the plan did not pass the checker.
+Computed<std::vector<EncodedPlan>> fulfil(const PlanOrder& order, const Hardware& hardware);
+
+}  // namespace mesh
+}  // namespace punctual

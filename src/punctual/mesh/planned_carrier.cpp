@@ -1,0 +1,82 @@
+#include "punctual/mesh/frame/data_frame.hpp"
+#include "punctual/mesh/manage/member.hpp"
+#include "punctual/mesh/planned_carriers.hpp"
+#include "punctual/mesh/planned_node.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+class PlannedCarrier final : public PlannedNode<Carrier> {
+public:
+    PlannedCarrier(Instant now, const CarrierPorts& ports)
+        : PlannedNode(now, ports.config, ports.keys, {&ports.radio}, ports.listener, ports.drops),
+          config_(ports.config),
+          device_key_(ports.keys.device),
+          listener_(ports.listener) {}
+
+    void set_flow(Instant now, const FlowSpec& flow, bool open) override { data().set_flow(now, flow, open); }
+    std::optional<PathReport> assess(Instant now, const FlowSpec& flow, const Offered& offered) override {
+        return data().assess(now, flow, offered);
+    }
+    [[nodiscard]] bool warns_of_way_up(Instant now) const override { return data().warns_of_way_up(now); }
+    [[nodiscard]] bool is_shaky(Instant now) const override { return data().is_shaky(now); }
+    [[nodiscard]] bool is_crowded() const override { return data().is_crowded(); }
+    [[nodiscard]] bool has_waiting(FlowId flow, Instant since) const override {
+        return data().has_waiting(flow, since);
+    }
+    [[nodiscard]] std::size_t queued() const override { return data().queued(); }
+
+    void on_wakeup(Instant now) override {
+        const auto measure = [&] { return joining().survey(now).front(); };
+        while (now >= member_due()) {
+            const std::optional<Parcel> parcel = member().poll(now, situation(), measure);
+            if (parcel) joining().send(now, *parcel);
+        }
+        run_parts(now);
+    }
+    [[nodiscard]] Instant next_wakeup() const override { return std::min(parts_wakeup(), member_due()); }
+
+private:
+    void on_parcel_arrived(Instant now, const Parcel& parcel) override {
+        if (!joining().time()) return;
+        Member::News news = member().open(now, *joining().time(), parcel);
+        if (auto* assignment = std::get_if<Assignment>(&news)) data().adopt(now, std::move(*assignment));
+        if (const auto* grant = std::get_if<Grant>(&news)) listener_.on_grant(now, *grant);
+    }
+
+    [[nodiscard]] bool has_member() const { return member_ && member_->epoch() == joining().time()->epoch; }
+    Member& member() {
+        if (!has_member()) member_.emplace(config_, device_key_, joining().time()->epoch);
+        return *member_;
+    }
+    [[nodiscard]] Member::Situation situation() const {
+        return {*joining().time(), joining().surveyed_at(), joining().report_spread(), data().cut_off_since()};
+    }
+    [[nodiscard]] Instant member_due() const {
+        if (!joining().time()) return never;
+        return has_member() ? member_->next_due(situation()) : joining().surveyed_at();
+    }
+
+    StationConfig config_;
+    Key device_key_;
+    CarrierListener& listener_;
+    std::optional<Member> member_;  ///< Each epoch has its own.
+};
+
+}  // namespace
+
+std::unique_ptr<Carrier> make_planned_carrier(Instant now, const CarrierPorts& ports) {
+    return std::make_unique<PlannedCarrier>(now, ports);
+}
+
+bool read_planned_messages(const Frame& frame, MessageList& list) {
+    HopHeader header;
+    DataFrame data;
+    if (frame.body.size() <= tag_bytes ||
+        !decode(view(frame.body).first(frame.body.size() - tag_bytes), {}, header, data))
+        return false;
+    list = data.list;
+    return true;
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "punctual/mesh/forward/data_plane.hpp"
+#include "punctual/mesh/frame/frame_kind.hpp"
+#include "punctual/mesh/join/joining.hpp"
+
+namespace punctual::mesh {
+
+/// What a device's carrier and a gateway's have in common: the radios, and the two parts that take their events.
+/// `Interface` is `Carrier` or `RootCarrier`.
+template <class Interface>
+class PlannedNode : public Interface, protected JoiningListener, private ParcelHandler {
+public:
+    void on_frame(Instant now, std::size_t radio, const Reception& reception) override {
+        const std::optional<FrameKind> kind = kind_of(reception.frame);
+        if (kind == FrameKind::data || kind == FrameKind::clock) return data_.on_frame(now, radio, reception);
+        if (kind) joining_.on_frame(now, radio, reception);
+    }
+    void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override {
+        radios_.on_transmit_done(now, radio, result);
+    }
+    void on_energy(Instant now, std::size_t radio, Channel channel, float dbm) override {
+        joining_.on_energy(now, radio, channel, dbm);
+    }
+    void on_window_failed(Instant now, std::size_t radio, const WindowFailure& failure) override {
+        data_.on_window_failed(now, radio, failure);
+    }
+    void submit(Instant now, const Message& message) override { data_.submit(now, message); }
+
+protected:
+    /// `ends` are the data plane's last arguments.
+    PlannedNode(Instant now, const StationConfig& config, const DeviceKeys& keys, std::vector<Radio*> radios,
+                auto&... ends)
+        : radios_(std::move(radios)),
+          data_(now, config, radios_, *this, ends...),
+          joining_(now, config, std::is_same_v<Interface, RootCarrier>, keys.frame, radios_, data_, *this) {}
+
+    DataPlane& data() { return data_; }
+    [[nodiscard]] const DataPlane& data() const { return data_; }
+    Joining& joining() { return joining_; }
+    [[nodiscard]] const Joining& joining() const { return joining_; }
+
+    /// The data plane goes first, since a slot can't wait. Each part may give the other a parcel, and the data plane
+    /// runs again for that.
+    void run_parts(Instant now) {
+        data_.run(now);
+        joining_.run(now);
+        if (data_.next_wakeup() <= now) data_.run(now);
+    }
+    [[nodiscard]] Instant parts_wakeup() const { return std::min(data_.next_wakeup(), joining_.next_wakeup()); }
+
+private:
+    void on_parcel(Instant now, const Parcel& parcel) override { joining_.on_parcel(now, parcel); }
+    void on_returned(Instant now, const Parcel& parcel) override { joining_.on_returned(now, parcel); }
+
+    SharedRadios radios_;
+    DataPlane data_;
+    Joining joining_;
+};
+
+}  // namespace punctual::mesh

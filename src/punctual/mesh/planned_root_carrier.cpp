@@ -1,0 +1,105 @@
+#include "punctual/mesh/manage/coordinator.hpp"
+#include "punctual/mesh/planned_carriers.hpp"
+#include "punctual/mesh/planned_node.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// The first byte of what goes to a peer.
+enum class Addressee : std::uint8_t { joining, coordinator };
+
+struct SavedPlace {
+    static constexpr std::string_view format = "planned mesh 1";
+
+    std::string name{format};
+    Buffer joining;
+    Buffer data_plane;
+    Buffer coordinator;
+
+    static auto fields(auto& self) { return std::tie(self.name, self.joining, self.data_plane, self.coordinator); }
+};
+
+class PlannedRootCarrier final : public PlannedNode<RootCarrier> {
+public:
+    PlannedRootCarrier(Instant now, const RootCarrierPorts& ports)
+        : PlannedNode(now, ports.config, ports.keys, ports.radios, ports.host, ports.tags, ports.drops),
+          self_(ports.config.address),
+          host_(ports.host),
+          coordinator_(now, ports, joining(), data(),
+                       [this](Address gateway, ByteView bytes) { send(gateway, Addressee::coordinator, bytes); }) {}
+
+    void set_directory(const Directory& directory) override {
+        coordinator_.set_directory(directory);
+        joining().set_plant(coordinator_.lists().gateways, coordinator_.lists().devices.size());
+    }
+    void go_on_air(Instant now, bool /*new_life*/) override {
+        const std::vector<Address>& gateways = coordinator_.lists().gateways;
+        const RadioGroup group = radio_group(std::ranges::lower_bound(gateways, self_) - gateways.begin());
+        joining().go_on_air(now, group);
+        coordinator_.go_on_air(group);
+    }
+    void set_serving(Instant now, bool serving) override {
+        data().set_serving(now, serving);
+        joining().set_serving(now, serving);
+        coordinator_.set_serving(serving);
+    }
+    /// The other gateways plan for every device that they can reach, so those that still send here have no other way.
+    [[nodiscard]] bool cell_is_stranded(Instant since) const override { return data().last_received() >= since; }
+    void set_wired_time(const WiredTime& time) override { data().set_wired_time(time); }
+    void set_grant(const Grant& grant) override { data().set_grant(grant); }
+    void carry(Instant /*now*/, const Grant& grant) override { grants_.push_back(grant); }
+    [[nodiscard]] bool idle() const override { return data().queued() == 0; }
+    void report_ways_down(Instant now) override { data().report_ways_down(now); }
+
+    [[nodiscard]] Buffer save() const override {
+        return encoded(
+            SavedPlace{.joining = joining().save(), .data_plane = data().save(), .coordinator = coordinator_.save()});
+    }
+    bool resume(Instant now, ByteView saved) override {
+        const std::optional<SavedPlace> place = decode<SavedPlace>(saved);
+        if (!place || place->name != SavedPlace::format || !joining().resume(now, place->joining)) return false;
+        data().resume(now, place->data_plane);
+        coordinator_.resume(now, place->coordinator);
+        return true;
+    }
+
+    void on_peer_link(Instant now, Address gateway, bool up) override {
+        joining().on_peer_link(now, gateway, up);
+        coordinator_.on_peer_link(now, gateway, up);
+    }
+    void on_peer(Instant now, Address gateway, ByteView bytes) override {
+        if (bytes.empty()) return;
+        if (bytes.front() == number(Addressee::joining)) joining().on_peer(now, gateway, bytes.subspan(1));
+        if (bytes.front() == number(Addressee::coordinator)) coordinator_.on_peer(now, gateway, bytes.subspan(1));
+    }
+
+    void on_wakeup(Instant now) override {
+        for (const Grant& grant : std::exchange(grants_, {})) coordinator_.send_grant(now, grant);
+        coordinator_.run(now);
+        run_parts(now);
+    }
+    [[nodiscard]] Instant next_wakeup() const override { return std::min(parts_wakeup(), coordinator_.next_wakeup()); }
+
+private:
+    void on_parcel_arrived(Instant now, const Parcel& parcel) override { coordinator_.on_parcel(now, parcel); }
+    void send_to_peer(Address gateway, ByteView bytes) override { send(gateway, Addressee::joining, bytes); }
+    void send(Address gateway, Addressee addressee, ByteView bytes) {
+        Buffer message(1 + bytes.size(), number(addressee));
+        std::ranges::copy(bytes, message.begin() + 1);
+        host_.send_to_peer(gateway, message);
+    }
+
+    Address self_;
+    RootCarrierHost& host_;
+    Coordinator coordinator_;
+    /// They come while the data plane is taking a frame in, and go at the wake-up that follows.
+    std::vector<Grant> grants_;
+};
+
+}  // namespace
+
+std::unique_ptr<RootCarrier> make_planned_root_carrier(Instant now, const RootCarrierPorts& ports) {
+    return std::make_unique<PlannedRootCarrier>(now, ports);
+}
+
+}  // namespace punctual::mesh
