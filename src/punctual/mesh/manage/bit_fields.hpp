@@ -66,8 +66,9 @@ public:
         fits_ = fits_ && length <= items.max_size();
         for (std::size_t i = 0; i < length && fits_ && in_.ok(); ++i) each(items.emplace_back());
     }
-    void maybe(auto& value, const auto& present) {
-        if (in_.take_flag()) present(value.emplace());
+    template <class Value>
+    void maybe(std::optional<Value>& value, const auto& present) {
+        if (in_.take_flag()) present(value.emplace(Value{}));
     }
     /// Whether all was read, and nothing was missing.
     [[nodiscard]] bool finished() const { return fits_ && in_.ok() && in_.at_end(); }

@@ -83,7 +83,8 @@ void Coordinator::follow_epoch(Instant now) {
                 send_to_all(news);
                 learn(at, news);
             }};
-    acting_.emplace(Dispatcher(view_, secret_, std::move(ports)), Courier(view_, joining_, radios_, random_seed_), now);
+    acting_.emplace(
+        Acting{Dispatcher(view_, secret_, std::move(ports)), Courier(view_, joining_, radios_, random_seed_), now});
 }
 
 void Coordinator::send(Address gateway, decltype(InEpoch::body) body) {

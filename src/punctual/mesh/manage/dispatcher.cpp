@@ -151,6 +151,7 @@ void Dispatcher::begin_round(Instant now) {
 void Dispatcher::on_regions(Instant now, std::uint64_t round, const std::vector<Members>& regions) {
     if (!round_ || round_->id != round) return;
     std::vector<Job> jobs;
+    jobs.reserve(regions.size());
     for (const Members& members : regions) jobs.push_back({{members}, Work::replace});
     send_orders(now, std::move(jobs));
 }

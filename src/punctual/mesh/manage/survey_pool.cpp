@@ -24,7 +24,8 @@ Survey from_reports(const std::vector<RadioReport>& reports, const Hardware& har
 }
 
 void SurveyPool::add(const RadioReport& report, bool replaces) {
-    RadioReport& kept = reports_.try_emplace({report.node, report.radio}, report.node, report.radio).first->second;
+    RadioReport& kept =
+        reports_.try_emplace({report.node, report.radio}, RadioReport{report.node, report.radio}).first->second;
     if (report.noise && (replaces || !kept.noise)) kept.noise = report.noise;
     for (const LinkReport& link : report.links) {
         const auto known = std::ranges::find(kept.links, link.from, &LinkReport::from);

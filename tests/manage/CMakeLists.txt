@@ -1,0 +1,1 @@
+punctual_tests(manage punctual_mesh)
