@@ -5,6 +5,7 @@
 #include "punctual/core/check.hpp"
 #include "punctual/mesh/carrier.hpp"
 #include "punctual/mesh/old/carriers.hpp"
+#include "punctual/mesh/planned_carriers.hpp"
 #include "punctual/mesh/root_carrier.hpp"
 
 namespace punctual::mesh {
@@ -23,6 +24,7 @@ std::vector<Stack> stacks() {
     std::vector<Stack> all;
     for (const std::string_view name : old::names())
         all.push_back({name, old::make_carrier, old::make_root_carrier, old::read_messages});
+    all.push_back({"planned", make_planned_carrier, make_planned_root_carrier, read_planned_messages});
     return all;
 }
 

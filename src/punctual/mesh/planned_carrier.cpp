@@ -14,7 +14,7 @@ public:
           device_key_(ports.keys.device),
           listener_(ports.listener) {}
 
-    void set_flow(Instant now, const FlowSpec& flow, bool open) override { data().set_flow(now, flow, open); }
+    void set_flow(Instant /*now*/, const FlowSpec& /*flow*/, bool /*open*/) override {}
     std::optional<PathReport> assess(Instant now, const FlowSpec& flow, const Offered& offered) override {
         return data().assess(now, flow, offered);
     }

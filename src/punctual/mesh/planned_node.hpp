@@ -22,9 +22,6 @@ public:
     void on_energy(Instant now, std::size_t radio, Channel channel, float dbm) override {
         joining_.on_energy(now, radio, channel, dbm);
     }
-    void on_window_failed(Instant now, std::size_t radio, const WindowFailure& failure) override {
-        data_.on_window_failed(now, radio, failure);
-    }
     void submit(Instant now, const Message& message) override { data_.submit(now, message); }
 
 protected:

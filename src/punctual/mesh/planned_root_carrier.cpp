@@ -46,7 +46,7 @@ public:
     /// The other gateways plan for every device that they can reach, so those that still send here have no other way.
     [[nodiscard]] bool cell_is_stranded(Instant since) const override { return data().last_received() >= since; }
     void set_wired_time(const WiredTime& time) override { data().set_wired_time(time); }
-    void set_grant(const Grant& grant) override { data().set_grant(grant); }
+    void set_grant(const Grant& /*grant*/) override {}
     void carry(Instant /*now*/, const Grant& grant) override { grants_.push_back(grant); }
     [[nodiscard]] bool idle() const override { return data().queued() == 0; }
     void report_ways_down(Instant now) override { data().report_ways_down(now); }
