@@ -83,8 +83,10 @@ protected:
         builder.plant.directory.flows[0].loop = std::string("PIC-1");
     }
 
-    void begin(std::vector<Event> events) {
-        simulation.emplace(builder.plant, Scenario{.duration = 400s, .events = std::move(events)});
+    /// The page starts a second after `before`.
+    void begin(std::vector<Event> events, Duration before = 0s) {
+        simulation.emplace(builder.plant, Scenario{.duration = 600s, .events = std::move(events)});
+        simulation->run_for(before);
         observer = &simulation->add_controller({.name = "page", .role = ControllerRole::observer, .mirror = true});
         simulation->run_for(1s);
         observer->act(
@@ -193,9 +195,9 @@ TEST_F(LivePast, ARemovedFlowKeepsItsOutageAndItsPlaceForAsLongAsTheyAreShown) {
     const json now = moment();
     EXPECT_EQ(now["alarms"], json::array());
     EXPECT_EQ(now["flows"][1]["state"], "closed");
-    EXPECT_EQ(now["devices"][4]["removed"], true);
+    EXPECT_EQ(now["devices"][4]["unlisted"], true);
     EXPECT_EQ(now["timeline"]["marked"][45], 1);
-    EXPECT_EQ(now["timeline"]["loops"][0]["closed"], true);
+    EXPECT_EQ(now["timeline"]["loops"][0]["taken_out"], listed()["flows"][1]["name"]);
 
     run_for(300s);
     EXPECT_EQ(listed()["flows"].size(), 1U);
@@ -236,6 +238,94 @@ TEST_F(LivePast, ARemovedGatewaysOutageIsKeptAndEndsWithoutItsReturn) {
     EXPECT_EQ(listed()["devices"][moment(55)["alarms"][0]["blame"].get<std::size_t>()]["at"], json({-10, 0}));
     EXPECT_EQ(moment()["alarms"], json::array());
     EXPECT_EQ(moment()["timeline"]["spells"].back()["closed"], true);
+}
+
+TEST_F(LivePast, AFlowsMarksStayWithTheLoopThatItWasIn) {
+    begin({{40s, 5s, event::PowerOff{{3}}}, {120s, {}, event::PowerOff{{3}}}});
+    run_for(100s);
+    const json before = moment()["timeline"]["loops"];
+    ASSERT_EQ(before.size(), 1U);
+    builder.plant.directory.flows[0].loop = std::string("PIC-2");
+    apply();
+    EXPECT_EQ(moment()["timeline"]["loops"], before);
+
+    run_for(30s);
+    builder.plant.directory.flows[0].loop = std::string("PIC-3");
+    apply();
+    const json loops = moment()["timeline"]["loops"];
+    ASSERT_EQ(loops.size(), 3U);
+    EXPECT_EQ(loops[1]["loop"], "PIC-2");
+    EXPECT_EQ(loops[1]["taken_out"], builder.plant.directory.flows[0].name);
+    EXPECT_EQ(loops[2]["since_s"], loops[1]["until_s"]);
+}
+
+TEST_F(LivePast, AnEarlierMomentHasTheListsOfItsTime) {
+    begin({{40s, 10s, event::PowerOff{{3}}}});
+    run_for(100s);
+    const json row = listed()["flows"][0];
+    const json before = moment(45);
+    builder.plant.directory.flows[0].spec.deadline = 500ms;
+    builder.plant.directory.flows[0].spec.priority = 3;
+    builder.add_flow(builder.add_device(Role::sensor, {7, 9}), {.period = 1s, .deadline = 500ms, .q = 0.9});
+    apply();
+    run_for(2s);
+
+    json then = moment(45);
+    EXPECT_EQ(then["flows"][0]["entry"], row);
+    EXPECT_EQ(then["alarms"], before["alarms"]);
+    EXPECT_EQ(then["flows"][1]["state"], "closed");
+    EXPECT_EQ(then["flows"][1]["unlisted"], true);
+    EXPECT_EQ(then["devices"][4]["unlisted"], true);
+    const json now = moment();
+    EXPECT_FALSE(now["flows"][0].contains("entry") || now["flows"][1].contains("unlisted") ||
+                 now["devices"][4].contains("unlisted"));
+    const json steps = json::parse(flow_document(live->source(), 0))["steps"];
+    EXPECT_EQ(steps[45]["deadline_ms"], 120);
+    EXPECT_EQ(steps.back()["deadline_ms"], 500);
+}
+
+TEST_F(LivePast, TroubleFromBeforeThePageIsNotDatedByItsStart) {
+    builder.add_flow(builder.add_device(Role::sensor, {7, 9}), {.period = 1s, .deadline = 500ms, .q = 0.9});
+    begin({{60s, {}, event::PowerOff{{2, 3}}}, {95s, {}, event::PowerOff{{4}}}}, 75s);
+    run_for(30s);
+    json now = moment();
+    ASSERT_EQ(now["alarms"].size(), 3U) << now["alarms"];
+    for (json& alarm : now["alarms"]) EXPECT_EQ(alarm["or_earlier"], alarm["blame"] != 4) << alarm;
+    for (const char* events : {"spells", "loops"}) EXPECT_EQ(now["timeline"][events][0]["or_earlier"], true) << events;
+    EXPECT_EQ(moment(0)["devices"][2].value("state", ""), "lost");
+}
+
+TEST_F(LivePast, TheFirstControllerRaisesNoAlarm) {
+    builder.add_flow(builder.add_device(Role::actuator, {0, 5}),
+                     {.direction = Direction::down, .period = 250ms, .deadline = 500ms, .q = 0.9});
+    builder.plant.directory.flows[1].loop = std::string("PIC-2");
+    begin({});
+    simulation->controller().power_off();
+    run_for(70s);
+    ASSERT_EQ(moment()["flows"][0]["state"], "admitted");
+    simulation->controller().power_on();
+    run_for(30s);
+    const json now = moment();
+    EXPECT_EQ(now["flows"][1]["state"], "admitted");
+    EXPECT_THAT(now["timeline"]["marked"], testing::Each(0));
+    EXPECT_EQ(now["timeline"]["loops"], json::array());
+}
+
+TEST(Load, TheMessagesOfADeviceThatHasNotStatedItsRouteMayPassAnyRelay) {
+    sim::PlantBuilder builder;
+    const std::size_t gateway = builder.add_device(Role::gateway, {});
+    for (int i = 0; i < 2; ++i) builder.add_flow(builder.add_device(Role::sensor, {}), {.period = 1s});
+    Source source(builder.plant, Board(builder.plant.directory, 1s, 100));
+    source.started = UtcTime{};
+    source.board.advance(TrueTime{9s});
+    for (Duration at = 0s; at < 9s; at += 250ms) source.board.add_on_time(1, TrueTime{at}, 5ms);
+    source.board.add_path(0, path_row({.hops = 1, .parent = static_cast<Address>(gateway)}, TrueTime{5s}));
+    source.board.add_path(1, path_row({.hops = 1, .parent = static_cast<Address>(gateway)}, TrueTime{6s}));
+    for (const auto& [step, unrouted] : {std::pair{5, 1}, {6, 0}}) {
+        json moment = json::parse(moment_document(source, step));
+        EXPECT_EQ(moment["unrouted"], unrouted);
+        EXPECT_EQ(moment["devices"][1]["untraced"], 4 * unrouted);
+    }
 }
 
 /// A valve behind a repeater, and a sensor that the repeater may or may not use.

@@ -3,28 +3,21 @@ import contextlib
 import csv
 import http.client
 import json
-import os
 import re
 import shutil
 import socket
 import subprocess
-import tempfile
 import time
-import unittest
-from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import urlsplit
 from urllib.request import urlopen
 
-from selenium.webdriver import ActionChains, Chrome, ChromeOptions, Keys
-from selenium.webdriver.chrome.service import Service
+from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.by import By
-from selenium.webdriver.support.wait import WebDriverWait
 
-PUNCTUAL = os.environ["PUNCTUAL"]
-PILOT = Path(__file__).resolve().parents[2] / "plants" / "pilot"
+from browser import PATIENCE_S, PILOT, PUNCTUAL, PageTest
+
 MARKUP = "<img src=x onerror=alert(1)>"
-PATIENCE_S = 90
 SCENARIO = """
 duration_s = 83
 score = [60, 80]
@@ -85,59 +78,13 @@ def free_ports(count: int) -> int:
             return first
 
 
-def start_browser() -> Chrome:
-    options = ChromeOptions()
-    for flag in ("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-                 "--disable-component-update", "--disable-sync", "--window-size=1400,1000"):
-        options.add_argument(flag)
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    return Chrome(service=Service(shutil.which("chromedriver") or "chromedriver"), options=options)
-
-
-class Page(unittest.TestCase):
-    browser: Chrome
-    folder: Path
-
+class Page(PageTest):
     @classmethod
     def setUpClass(cls) -> None:
-        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        super().setUpClass()
         (cls.folder / "scenario.toml").write_text(SCENARIO)
         subprocess.run([PUNCTUAL, "sim", PILOT, cls.folder / "scenario.toml", "--record", cls.folder / "record"],
                        stdout=subprocess.DEVNULL, check=True)
-        cls.browser = cls.enterClassContext(start_browser())
-
-    def start(self, *arguments: str | Path) -> subprocess.Popen[str]:
-        process = self.enterContext(subprocess.Popen([PUNCTUAL, *arguments], stdout=subprocess.PIPE, text=True))
-        self.addCleanup(process.terminate)
-        return process
-
-    def view(self, *arguments: str | Path) -> str:
-        """Starts the server and gives its address, or nothing if it ends at once."""
-        self.server = self.start("view", *arguments, "--port", "0")
-        assert self.server.stdout
-        return self.server.stdout.readline().strip().rpartition(" ")[2]
-
-    def live_view(self, plant: Path, state: Path) -> str:
-        urls: list[str] = []
-
-        def connects() -> str:
-            urls.append(self.view(plant, "--state", state))
-            return urls[-1]
-
-        self.wait_for(connects)
-        return urls[-1]
-
-    def texts(self, selector: str) -> list[str]:
-        found: list[str] = self.browser.execute_script(
-            "return [...document.querySelectorAll(arguments[0])].map((each) => each.innerText)", selector)
-        return found
-
-    def wait_for(self, condition: Callable[[], object]) -> None:
-        WebDriverWait(self.browser, PATIENCE_S, 0.05).until(lambda _: condition())
-
-    def wait_for_text(self, selector: str, text: str) -> None:
-        self.wait_for(lambda: any(text in each for each in self.texts(selector)))
 
     def test_a_dead_device_is_an_alarm_that_leads_to_its_flow(self) -> None:
         self.browser.get_log("browser")
@@ -380,6 +327,7 @@ class Page(unittest.TestCase):
             return [(name, int(headroom), int(load), int(carried))
                     for name, headroom, load, carried in re.findall(pattern, "|".join(self.texts("#loads .entry")))]
 
+        self.wait_for(lambda: self.texts("#route-note") == [""])
         # No controller runs, so there are no commands.
         sensors = sum(1000 / float(flow["period_ms"]) for flow in csv.DictReader(
             (plant / "flows.csv").read_text().splitlines()) if flow["direction"] == "up")
@@ -389,6 +337,8 @@ class Page(unittest.TestCase):
             rows = shown(kind)
             self.assertEqual({row[3] for row in rows}, limits)
             self.assertEqual([row[1] for row in rows], sorted(carried - load for _, _, load, carried in rows))
+        rooms = [row[1] for row in shown("(?:Gateway|Relay)")]
+        self.assertEqual(rooms, sorted(rooms))
 
         def metric() -> float:
             with urlopen(f"http://127.0.0.1:{port}/metrics") as answer:

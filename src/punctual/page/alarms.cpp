@@ -24,6 +24,8 @@ struct Mark {
     TrueTime since;  ///< The start of the unbroken run of marks, whose causes may differ.
     TrueTime cause_since;
     Key key;
+    std::uint8_t priority = 0;
+    bool first_known = false;
 };
 
 std::vector<Mark> marks_at(const Board& board, Board::Step step) {
@@ -34,13 +36,18 @@ std::vector<Mark> marks_at(const Board& board, Board::Step step) {
         TrueTime since;
         TrueTime cause_since;
         const report::Change* before = nullptr;
+        bool first_known = false;
         for (const report::Change& change : board.changes(i)) {
-            if (before == nullptr || !before->is_mark()) since = cause_since = change.at;
+            if (before == nullptr || !before->is_mark()) {
+                since = cause_since = change.at;
+                first_known = before == nullptr || before->state == report::State::pending;
+            }
             if (before != nullptr && before->cause != change.cause) cause_since = change.at;
             before = &change;
             if (&change == &now) break;
         }
-        marks.push_back({i, board.directory().flows[i].spec.device, &now, since, cause_since, {now.cause, now.blame}});
+        const FlowSpec& spec = board.listing(i, step).entry.spec;
+        marks.push_back({i, spec.device, &now, since, cause_since, {now.cause, now.blame}, spec.priority, first_known});
     }
     std::ranges::stable_sort(marks, {}, [](const Mark& mark) { return mark.cause_since; });
     return marks;
@@ -98,12 +105,12 @@ std::vector<Alarm> gateway_alarms(const Board& board, Board::Step step, std::vec
                     .reason = spell->reason,
                     .since = spell->from,
                     .marked_since = spell->from,
-                    .spell = spell};
+                    .spell = spell,
+                    .first_known = spell->first_known};
         const auto own = std::stable_partition(marks.begin(), marks.end(),
                                                [&](const Mark& mark) { return !accounts_for(*spell, mark); });
         for (const Mark& mark : std::span(own, marks.end())) {
-            const std::uint8_t priority = board.directory().flows[mark.flow].spec.priority;
-            alarm.priority = alarm.flows.empty() ? priority : std::min(alarm.priority, priority);
+            alarm.priority = alarm.flows.empty() ? mark.priority : std::min(alarm.priority, mark.priority);
             alarm.flows.push_back(mark.flow);
         }
         marks.erase(own, marks.end());
@@ -122,19 +129,19 @@ std::vector<Alarm> alarms_at(const Board& board, Board::Step step) {
     std::map<Key, std::size_t> places;
     std::set<Key> explained;
     for (const Mark& mark : marks) {
-        const std::uint8_t priority = board.directory().flows[mark.flow].spec.priority;
         const auto [place, added] = places.try_emplace(mark.key, alarms.size());
         if (added)
             alarms.push_back(
-                {mark.key.first, mark.key.second, mark.change->reason, mark.cause_since, mark.since, priority});
+                {mark.key.first, mark.key.second, mark.change->reason, mark.cause_since, mark.since, mark.priority});
         Alarm& alarm = alarms[place->second];
         const bool own_cause = mark.change->cause == alarm.cause && (!alarm.blame || mark.change->blame == alarm.blame);
         if (own_cause && explained.insert(mark.key).second) {
             alarm.reason = mark.change->reason;
             alarm.since = mark.cause_since;
         }
+        if (mark.since <= alarm.marked_since) alarm.first_known = mark.first_known;
         alarm.marked_since = std::min(alarm.marked_since, mark.since);
-        alarm.priority = std::min(alarm.priority, priority);
+        alarm.priority = std::min(alarm.priority, mark.priority);
         alarm.flows.push_back(mark.flow);
     }
     std::ranges::stable_sort(alarms, {}, [](const Alarm& alarm) {

@@ -19,6 +19,7 @@ struct Alarm {
     std::uint8_t priority = 0;            ///< The most important among its flows.
     std::vector<std::size_t> flows;
     const Spell* spell = nullptr;  ///< If it is a gateway's. It lies in the board.
+    bool first_known = false;      ///< Before `marked_since` its flow was pending, or its gateway's state was unknown.
 };
 
 /// Groups the flows that are degraded or refused at `step`, by cause and device to blame. The gravest comes first.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
-#include <set>
 #include <utility>
 
 namespace punctual::page {
@@ -13,13 +12,17 @@ void end_last(std::deque<Spell>& spells, TrueTime at) {
     if (!spells.empty() && !spells.back().until) spells.back().until = at;
 }
 
+/// When a device was taken off the list, if it has not come back.
+std::optional<TrueTime> removal(const Spans& absences) {
+    return !absences.empty() && absences.back().until == end_of_time ? std::optional(absences.back().from)
+                                                                     : std::nullopt;
+}
+
 }  // namespace
 
-Board::Board(Directory directory, Duration step, std::size_t steps)
-    : directory_(std::move(directory)),
-      step_(step),
-      flows_(directory_.flows.size(), {std::vector<Slot>(steps)}),
-      totals_(steps) {}
+Board::Board(Directory directory, Duration step, std::size_t steps) : step_(step), totals_(steps) {
+    set_directory(std::move(directory), {});
+}
 
 void Board::set_directory(Directory directory, TrueTime now) {
     const Directory old = std::exchange(directory_, std::move(directory));
@@ -27,54 +30,75 @@ void Board::set_directory(Directory directory, TrueTime now) {
     for (std::size_t i = 0; i < flows_.size(); ++i) before[old.flows[i].spec.id] = std::move(flows_[i]);
     flows_.clear();
     for (const FlowEntry& entry : directory_.flows) {
-        auto kept = before.extract(entry.spec.id);
-        flows_.push_back(kept ? std::move(kept.mapped()) : Flow{std::vector<Slot>(totals_.size())});
-        flows_.back().removed.reset();
+        if (auto kept = before.extract(entry.spec.id)) {
+            flows_.push_back(std::move(kept.mapped()));
+        } else {
+            const bool from_start = old.devices.empty();
+            flows_.push_back({.slots = std::vector<Slot>(totals_.size()), .listings = {{{}, entry, from_start}}});
+            if (!from_start)
+                flows_.back().changes = {{{}, report::State::closed, "closed", "it was not on the plant's list yet"}};
+        }
+        relist(flows_.size() - 1, {now, entry});
     }
     for (const FlowEntry& entry : old.flows) {
         auto gone = before.extract(entry.spec.id);
         if (!gone) continue;
         directory_.flows.push_back(entry);
         flows_.push_back(std::move(gone.mapped()));
-        if (flows_.back().removed) continue;
-        flows_.back().removed = now;
-        add_change(flows_.size() - 1, {now, report::State::closed, "closed", "it was taken off the plant's list"});
+        relist(flows_.size() - 1, {now, entry, false});
     }
+    if (!old.devices.empty()) relist_devices(old, now);
+}
 
-    std::set<Address> listed;
+void Board::relist(std::size_t flow, Listing listing) {
+    std::deque<Listing>& listings = flows_[flow].listings;
+    if (listing.listed != listings.back().listed) {
+        add_change(flow, listing.listed ? report::Change{listing.from}
+                                        : report::Change{listing.from, report::State::closed, "closed",
+                                                         "it was taken off the plant's list"});
+    } else if (listing.entry == listings.back().entry) {
+        return;
+    }
+    listings.push_back(std::move(listing));
+    if (listings.size() > most_changes) listings.pop_front();
+}
+
+void Board::relist_devices(const Directory& old, TrueTime now) {
+    std::map<Address, const DeviceEntry*> gone;
+    for (const DeviceEntry& device : old.devices) gone.emplace(device.address, &device);
     for (const DeviceEntry& device : directory_.devices) {
-        listed.insert(device.address);
-        removed_devices_.erase(device.address);
+        if (gone.erase(device.address) == 0) {
+            absences_[device.address] = {{{}, now}};
+        } else if (removal(absences(device.address))) {
+            absences_[device.address].back().until = now;
+        }
         if (device.role != Role::gateway) forget_gateway(device.address);
     }
-    for (const DeviceEntry& device : old.devices) {
-        if (listed.contains(device.address)) continue;
-        directory_.devices.push_back(device);
-        removed_devices_.try_emplace(device.address, now);
-        if (const auto spells = spells_.find(device.address); spells != spells_.end()) end_last(spells->second, now);
+    for (const auto& [address, device] : gone) {
+        directory_.devices.push_back(*device);
+        if (!removal(absences(address))) absences_[address].push_back({now, end_of_time});
+        if (const auto spells = spells_.find(address); spells != spells_.end()) end_last(spells->second, now);
     }
 }
 
 bool Board::forget_removed() {
-    const auto long_gone = [this](std::optional<TrueTime> removed) {
-        return removed && step_of(*removed) < first_step();
-    };
     bool any = false;
     for (std::ptrdiff_t i = std::ssize(flows_) - 1; i >= 0; --i) {
         const auto flow = flows_.begin() + i;
-        if (!long_gone(flow->removed)) continue;
+        if (flow->listings.back().listed || step_of(flow->listings.back().from) >= first_step()) continue;
         flows_.erase(flow);
         directory_.flows.erase(directory_.flows.begin() + i);
         any = true;
     }
-    for (auto gone = removed_devices_.begin(); gone != removed_devices_.end();) {
-        if (!long_gone(gone->second)) {
+    for (auto gone = absences_.begin(); gone != absences_.end();) {
+        const std::optional<TrueTime> removed = removal(gone->second);
+        if (!removed || step_of(*removed) >= first_step()) {
             ++gone;
             continue;
         }
         std::erase_if(directory_.devices, [&](const DeviceEntry& device) { return device.address == gone->first; });
         forget_gateway(gone->first);
-        gone = removed_devices_.erase(gone);
+        gone = absences_.erase(gone);
         any = true;
     }
     return any;
@@ -83,11 +107,24 @@ bool Board::forget_removed() {
 void Board::forget_gateway(Address gateway) {
     spells_.erase(gateway);
     loads_.erase(gateway);
+    known_gateways_.erase(gateway);
 }
 
-std::optional<TrueTime> Board::removed(Address device) const {
-    const auto found = removed_devices_.find(device);
-    return found == removed_devices_.end() ? std::nullopt : std::optional{found->second};
+const Spans& Board::absences(Address device) const {
+    static const Spans none;
+    const auto found = absences_.find(device);
+    return found == absences_.end() ? none : found->second;
+}
+
+bool Board::is_listed(Address device, Step step) const {
+    return std::ranges::none_of(absences(device),
+                                [&](Span away) { return step_of(away.from) <= step && step < step_of(away.until); });
+}
+
+const Listing& Board::listing(std::size_t flow, Step step) const {
+    const auto& all = listings(flow);
+    return *std::prev(std::partition_point(std::next(all.begin()), all.end(),
+                                           [&](const Listing& each) { return step_of(each.from) <= step; }));
 }
 
 void Board::advance(TrueTime time) {
@@ -139,7 +176,9 @@ void Board::add_change(std::size_t flow, report::Change change) {
     change.at = std::max(change.at, changes.back().at);
     changes.push_back(std::move(change));
     // A loop's loss may have begun with a mark of one flow that ended long ago, and gone on with another's.
-    while (directory_.flows[flow].loop.empty() && changes.size() > 2) {
+    const bool in_no_loop =
+        std::ranges::all_of(listings(flow), [](const Listing& each) { return each.entry.loop.empty(); });
+    while (in_no_loop && changes.size() > 2) {
         const auto next = std::find_if_not(changes.begin() + 1, changes.end(), std::mem_fn(&report::Change::is_mark));
         if (next == changes.end() || step_of(next->at) >= first_step()) break;
         changes.erase(changes.begin(), next);
@@ -152,8 +191,10 @@ void Board::add_change(std::size_t flow, report::Change change) {
 void Board::add_gateway(const GatewayRow& row) {
     std::deque<Spell>& spells = spells_[row.gateway];
     end_last(spells, row.at);
-    if (row.state == name(GatewayState::working) || row.state == name(GatewayState::unknown)) return;
-    spells.push_back({row.gateway, std::string(row.state), std::string(row.reason), row.at});
+    if (row.state == name(GatewayState::unknown)) return;
+    const bool first_known = known_gateways_.insert(row.gateway).second;
+    if (row.state == name(GatewayState::working)) return;
+    spells.push_back({row.gateway, std::string(row.state), std::string(row.reason), row.at, {}, first_known});
     if (spells.size() > most_changes) spells.pop_front();
 }
 

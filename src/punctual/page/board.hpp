@@ -4,11 +4,13 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "punctual/controller/gateway_status.hpp"
 #include "punctual/core/directory.hpp"
 #include "punctual/report/flow_rows.hpp"
+#include "punctual/scenario/flow_events.hpp"
 
 namespace punctual::page {
 
@@ -34,10 +36,18 @@ struct Spell {
     std::string reason;
     TrueTime from;
     std::optional<TrueTime> until;  ///< Absent while it lasts.
+    bool first_known = false;       ///< Nothing is known of the gateway before it.
 
     [[nodiscard]] bool lost() const { return state == name(GatewayState::lost); }
     /// Whether the gateway itself needs looking at.
     [[nodiscard]] bool at_fault() const { return state != name(GatewayState::alone); }
+};
+
+/// What the plant's list said of a flow from some time on.
+struct Listing {
+    TrueTime from;
+    FlowEntry entry;
+    bool listed = true;  ///< If not, `entry` is the nearest in time that was.
 };
 
 /// What the page shows: each flow's states, delays and path over the newest steps of time. Older steps are forgotten.
@@ -49,7 +59,8 @@ public:
 
     Board(Directory directory, Duration step, std::size_t steps);
 
-    /// Everything keeps its past. What is no longer listed ends `now`, and follows the rest in `directory()`.
+    /// Everything keeps its past. What is new begins `now`, unless the directory was empty. What is no longer listed
+    /// ends `now`, and follows the rest in `directory()`.
     void set_directory(Directory directory, TrueTime now);
     /// Drops the flows and devices that were removed before the first step, and says whether there were any.
     bool forget_removed();
@@ -82,14 +93,19 @@ public:
     /// What held at the end of `step`. A step of over a second gives its first mark, if it had any, or an incident
     /// could hide in it.
     [[nodiscard]] const report::Change& state(std::size_t flow, Step step) const;
+    /// In order. The first holds from the start.
+    [[nodiscard]] const std::deque<Listing>& listings(std::size_t flow) const { return flows_[flow].listings; }
+    /// What held at the end of `step`.
+    [[nodiscard]] const Listing& listing(std::size_t flow, Step step) const;
     /// Each gateway's, in order.
     [[nodiscard]] const std::map<Address, std::deque<Spell>>& spells() const { return spells_; }
     /// The spell that `step` shows, by the same rule as for marks. Of several, the gateway's loss comes first.
     [[nodiscard]] const Spell* spell(Address gateway, Step step) const;
     /// Nothing for a device that states no load of its own.
     [[nodiscard]] std::optional<double> load(Address device, Step step) const;
-    /// When it was taken off the list, if it was.
-    [[nodiscard]] std::optional<TrueTime> removed(Address device) const;
+    /// The times for which it was not on the plant's list, in order.
+    [[nodiscard]] const Spans& absences(Address device) const;
+    [[nodiscard]] bool is_listed(Address device, Step step) const;
     /// The last step that shows a mark or spell which ended at this time.
     [[nodiscard]] Step last_showing(TrueTime until) const { return step_of(until) - (step_ > 1s ? 0 : 1); }
 
@@ -97,11 +113,13 @@ private:
     struct Flow {
         std::vector<Slot> slots;
         std::deque<report::Change> changes{1};
-        std::optional<TrueTime> removed;
+        std::deque<Listing> listings;
     };
 
     [[nodiscard]] std::size_t place(Step step) const { return static_cast<std::size_t>(step) % totals_.size(); }
     [[nodiscard]] std::optional<std::size_t> place(TrueTime time) const;
+    void relist(std::size_t flow, Listing listing);
+    void relist_devices(const Directory& old, TrueTime now);
     void forget_gateway(Address gateway);
 
     Directory directory_;
@@ -111,7 +129,8 @@ private:
     std::vector<Slot> totals_;
     std::map<Address, std::deque<Spell>> spells_;
     std::map<Address, std::map<Step, double>> loads_;
-    std::map<Address, TrueTime> removed_devices_;
+    std::set<Address> known_gateways_;
+    std::map<Address, Spans> absences_;
 };
 
 }  // namespace punctual::page

@@ -58,6 +58,21 @@ Json devices_json(const Source& source) {
     return devices;
 }
 
+Json flow_json(const FlowEntry& flow, const DevicePlaces& place_of) {
+    return {{"name", flow.name},
+            {"device", place_of(flow.spec.device)},
+            {"down", flow.spec.direction == Direction::down},
+            {"deadline_ms", to_ms(flow.spec.deadline)},
+            {"q", flow.spec.q},
+            {"priority", flow.spec.priority},
+            {"loop", flow.loop},
+            {"budget", report::miss_budget(flow.spec.q)}};
+}
+
+/// A running plant was there before its page, so what the page finds amiss at first sight may be older than that.
+/// A record begins with its plant.
+bool or_earlier(const Source& source, bool first_known) { return first_known && source.started.has_value(); }
+
 Json started_json(const Source& source) {
     return source.started ? Json(to_ms(source.started->time_since_epoch())) : Json();
 }
@@ -83,6 +98,7 @@ struct Recent {
     std::uint32_t missed = 0;
     float longest_ms = Slot::unknown;
     double per_second = 0;
+    bool heard = false;
 };
 
 Recent recent_of(const Source& source, std::size_t flow, Step step) {
@@ -95,9 +111,10 @@ Recent recent_of(const Source& source, std::size_t flow, Step step) {
         found.missed += slot.missed;
         found.longest_ms = std::fmax(found.longest_ms, slot.longest_delay_ms);
         sent += slot.on_time + slot.missed;
+        found.heard = found.heard || slot.on_time > 0;
     }
     found.per_second = sent / to_seconds((step - first + 1) * board.step_length());
-    const FlowSpec& spec = board.directory().flows[flow].spec;
+    const FlowSpec& spec = board.listing(flow, step).entry.spec;
     // An observer sees no commands, but a valve that has been admitted has a controller that sends them.
     const report::Change& now = board.state(flow, step);
     const bool commanded =
@@ -112,7 +129,8 @@ Json until_json(const Spell* spell) {
     return spell != nullptr && spell->until ? Json(in_seconds(*spell->until)) : Json();
 }
 
-Json spells_json(const Board& board, const DevicePlaces& place_of) {
+Json spells_json(const Source& source, const DevicePlaces& place_of) {
+    const Board& board = source.board;
     Json found = Json::array();
     for (const auto& [gateway, spells] : board.spells()) {
         for (const Spell& spell : spells) {
@@ -122,19 +140,22 @@ Json spells_json(const Board& board, const DevicePlaces& place_of) {
                              {"state", spell.state},
                              {"since_s", in_seconds(spell.from)},
                              {"until_s", until_json(&spell)},
-                             {"closed", spell.until && spell.until == board.removed(spell.gateway)}});
+                             {"or_earlier", or_earlier(source, spell.first_known)},
+                             {"closed", spell.until && std::ranges::count(board.absences(spell.gateway), *spell.until,
+                                                                          &Span::from) > 0}});
         }
     }
     return found;
 }
 
-Json loops_json(const Board& board) {
+Json loops_json(const Source& source) {
     Json found = Json::array();
-    for (const auto& [loop, from, until, closed] : loop_outages(board)) {
+    for (const auto& [loop, from, until, taken_out, first_known] : loop_outages(source.board)) {
         found.push_back({{"loop", loop},
                          {"since_s", in_seconds(from)},
                          {"until_s", until ? Json(in_seconds(*until)) : Json()},
-                         {"closed", closed}});
+                         {"or_earlier", or_earlier(source, first_known)},
+                         {"taken_out", taken_out}});
     }
     return found;
 }
@@ -166,17 +187,18 @@ Json timeline_json(const Source& source, const DevicePlaces& place_of) {
             {"on_time", on_time},
             {"missed", missed},
             {"marked", marked},
-            {"spells", spells_json(board, place_of)},
-            {"loops", loops_json(board)}};
+            {"spells", spells_json(source, place_of)},
+            {"loops", loops_json(source)}};
 }
 
-Json alarms_json(const Board& board, Step step, const DevicePlaces& place_of) {
+Json alarms_json(const Source& source, Step step, const DevicePlaces& place_of) {
     Json alarms = Json::array();
-    for (const Alarm& alarm : alarms_at(board, step)) {
+    for (const Alarm& alarm : alarms_at(source.board, step)) {
         alarms.push_back({{"title", report::cause_title(alarm.cause)},
                           {"blame", place_of(alarm.blame)},
                           {"reason", alarm.reason},
                           {"since_s", in_seconds(alarm.marked_since)},
+                          {"or_earlier", or_earlier(source, alarm.first_known)},
                           {"cause_since_s", in_seconds(alarm.since)},
                           {"until_s", until_json(alarm.spell)},
                           {"gateway", alarm.spell != nullptr ? Json(alarm.spell->state) : Json()},
@@ -192,16 +214,7 @@ std::string plant_document(const Source& source) {
     const Directory& directory = source.board.directory();
     const DevicePlaces place_of(directory);
     Json flows = Json::array();
-    for (const auto& [name, loop, spec] : directory.flows) {
-        flows.push_back({{"name", name},
-                         {"device", place_of(spec.device)},
-                         {"down", spec.direction == Direction::down},
-                         {"deadline_ms", to_ms(spec.deadline)},
-                         {"q", spec.q},
-                         {"priority", spec.priority},
-                         {"loop", loop},
-                         {"budget", report::miss_budget(spec.q)}});
-    }
+    for (const FlowEntry& flow : directory.flows) flows.push_back(flow_json(flow, place_of));
     Json links = Json::array();
     for (const LinkLoad& link : source.links) links.push_back({place_of(link.from), place_of(link.to), link.frames});
     return report::json_text({{"name", source.plant.name},
@@ -229,7 +242,13 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
         const report::Change& state = board.state(i, step);
         const Slot& path = board.path(i, step);
         const Recent lately = recent_of(source, i, step);
-        loads.add(directory.flows[i].spec.device, path.hops, lately.per_second);
+        const Listing& listing = board.listing(i, step);
+        // Devices state their first hops only now and then, so a page that has just started knows few.
+        if (!path.via && state.state != report::State::closed && (lately.heard || !state.is_mark())) {
+            loads.add_unrouted(listing.entry.spec.device, lately.per_second);
+        } else {
+            loads.add(listing.entry.spec.device, path.hops, lately.per_second);
+        }
         flows.push_back({{"state", state.state_text},
                          {"reason", state.reason},
                          {"hops", path.hops},
@@ -237,6 +256,8 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
                          {"budget_left", path.budget_left},
                          {"longest_ms", tenths(lately.longest_ms)},
                          {"missed", lately.missed}});
+        if (!listing.listed) flows.back()["unlisted"] = true;
+        if (listing.entry != directory.flows[i]) flows.back()["entry"] = flow_json(listing.entry, place_of);
     }
     Json devices = Json::array();
     for (const DeviceEntry& device : directory.devices) {
@@ -244,8 +265,7 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
         devices.push_back({{"via", hop == routes.first_hops().end() ? Json() : place_of(hop->second)},
                            {"load", tenths(loads.known(device))},
                            {"untraced", tenths(loads.untraced(device))}});
-        if (const auto removed = board.removed(device.address); removed && board.step_of(*removed) <= step)
-            devices.back()["removed"] = true;
+        if (!board.is_listed(device.address, step)) devices.back()["unlisted"] = true;
         if (const Spell* spell = board.spell(device.address, step))
             devices.back().update({{"state", spell->state}, {"reason", spell->reason}});
     }
@@ -255,7 +275,8 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
                               {"step", step},
                               {"flows", flows},
                               {"devices", devices},
-                              {"alarms", alarms_json(board, step, place_of)},
+                              {"unrouted", loads.unrouted_devices()},
+                              {"alarms", alarms_json(source, step, place_of)},
                               {"timeline", timeline_json(source, place_of)}});
 }
 
@@ -265,15 +286,19 @@ std::string flow_document(const Source& source, std::size_t flow) {
     for (Step step = board.first_step(); step <= last_whole_step(source); ++step) {
         const Slot& slot = board.slot(flow, step);
         const Slot& path = board.path(flow, step);
+        const FlowSpec& spec = board.listing(flow, step).entry.spec;
         steps.push_back(
             {{"state", board.state(flow, step).state_text},
              {"missed", slot.missed},
              {"mean_ms", slot.timed > 0 ? tenths(slot.total_delay_ms / static_cast<float>(slot.timed)) : Slot::unknown},
              {"longest_ms", tenths(slot.longest_delay_ms)},
              {"bound_ms", tenths(path.bound_ms)},
+             {"deadline_ms", to_ms(spec.deadline)},
+             {"budget", report::miss_budget(spec.q)},
              {"budget_left", path.budget_left}});
     }
-    return report::json_text({{"first", board.first_step()}, {"steps", steps}});
+    return report::json_text(
+        {{"name", board.directory().flows[flow].name}, {"first", board.first_step()}, {"steps", steps}});
 }
 
 }  // namespace punctual::page

@@ -108,8 +108,12 @@ void LiveSource::on_status(const FlowStatus& status) {
 }
 
 void LiveSource::on_gateway(const GatewayStatus& status) {
+    // It takes seconds to be sure that a gateway which has never answered is lost, and it was so all that time.
+    const bool from_start = unheard_.erase(status.gateway) > 0 && status.state == GatewayState::lost;
+    if (status.state == GatewayState::unknown) unheard_.insert(status.gateway);
     const std::scoped_lock lock(source_.mutex);
-    source_.board.add_gateway(gateway_row(status, since_start(std::max(status.since, started_))));
+    source_.board.add_gateway(
+        gateway_row(status, since_start(from_start ? started_ : std::max(status.since, started_))));
 }
 
 }  // namespace punctual::page

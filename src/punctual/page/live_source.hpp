@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
 #include "punctual/controller/control_port.hpp"
@@ -54,6 +55,7 @@ private:
     Instant resumed_ = Instant::min();
     Source source_;
     std::unordered_map<FlowId, Watched> flows_;
+    std::set<Address> unheard_;  ///< The gateways that have had no state since the start.
     std::vector<Seen> waiting_;  ///< For the board, while another thread has it.
 };
 

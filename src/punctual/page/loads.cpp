@@ -29,6 +29,14 @@ void Loads::add(Address device, std::uint8_t hops, double per_second) {
     ending_at_[way.back()] += per_second;
 }
 
+void Loads::add_unrouted(Address device, double per_second) {
+    unrouted_.insert(device);
+    known_[device] += per_second;
+    short_of_a_gateway_ += per_second;
+    short_of_a_relay_ += per_second;
+    ending_at_[device] += per_second;
+}
+
 double Loads::known(const DeviceEntry& device) const {
     return board_.load(device.address, step_).value_or(amount_at(known_, device.address));
 }

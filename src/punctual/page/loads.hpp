@@ -17,7 +17,10 @@ public:
 
     /// A flow of this device, whose path has so many hops, or 0 if that is not known.
     void add(Address device, std::uint8_t hops, double per_second);
+    /// A flow of a device that has a way up, but has not stated it yet.
+    void add_unrouted(Address device, double per_second);
 
+    [[nodiscard]] std::size_t unrouted_devices() const { return unrouted_.size(); }
     [[nodiscard]] double known(const DeviceEntry& device) const;
     /// The most that may pass it besides, by ways that nobody states.
     [[nodiscard]] double untraced(const DeviceEntry& device) const;
@@ -27,6 +30,7 @@ private:
     const Routes& routes_;
     Board::Step step_;
     std::set<Address> gateways_;
+    std::set<Address> unrouted_;
     std::unordered_map<Address, double> known_;
     double short_of_a_gateway_ = 0;  ///< Of the ways that end before one.
     /// Of those with a relay still to come: in all, and by the device at which they end.

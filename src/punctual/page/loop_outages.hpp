@@ -9,7 +9,10 @@ struct LoopOutage {
     std::string loop;
     TrueTime from;
     std::optional<TrueTime> until;  ///< Absent while it lasts.
-    bool closed = false;  ///< It ended because the flow at fault was closed or removed, and not because that was back.
+    /// The flow at fault, if it ended because that was closed, removed or put in another loop, and not because it was
+    /// back.
+    std::string taken_out;
+    bool first_known = false;  ///< It began with a flow that had been pending.
 
     bool operator==(const LoopOutage&) const = default;
 };

@@ -131,6 +131,12 @@ bool Mirror::review(Instant now, bool hears_gateways) {
 const Mirror::Taken* Mirror::believed(FlowId flow) const {
     const auto found = taken_.find(flow);
     if (found == taken_.end()) return nullptr;
+    // A keeper that has yet to decide a sensor's flow takes nothing away from the observer's own judgement.
+    if (const auto told = told_.find(flow); told != told_.end() && authority(found->second.stated) == 0) {
+        const FlowStatus& shown = told->second.status;
+        const bool judged = shown.state != FlowState::pending && shown.cause != Cause::other_controller;
+        if (judged && !told->second.speaker) return nullptr;
+    }
     return !found->second.doubted || found->second.stated.cause != number(Cause::none) ? &found->second : nullptr;
 }
 

@@ -144,7 +144,8 @@ export function drawFlow(plant, flow, { first, steps }, step) {
   }
   // Delays take the upper band, up to a little over D, and the budget the lower.
   const divide = chart.floor - Math.min(40, chart.floor / 3);
-  const most = flow.deadline_ms * 1.12;
+  const deadlines = steps.map((each) => each.deadline_ms);
+  const most = Math.max(...deadlines) * 1.12;
   chart.bottom = divide - 6;
   chart.level(0, most, "0 ms");
   chart.level(flow.deadline_ms / 2, most, String(flow.deadline_ms / 2));
@@ -163,15 +164,16 @@ export function drawFlow(plant, flow, { first, steps }, step) {
     most,
     "bound",
   );
-  chart.level(flow.deadline_ms, most, String(flow.deadline_ms), "refused");
-  chart.label("D", chart.right + 5, chart.y(flow.deadline_ms, most), "left", "refused");
+  chart.line(deadlines, most, "refused");
+  chart.label(String(flow.deadline_ms), MARGIN - 5, chart.y(flow.deadline_ms, most), "right", "refused");
+  chart.label("D", chart.right + 5, chart.y(deadlines[deadlines.length - 1], most), "left", "refused");
 
   chart.top = divide + 6;
   chart.bottom = chart.floor;
-  const budget = Math.max(1, flow.budget);
+  const budget = Math.max(1, ...steps.map((each) => each.budget));
   const worst = Math.max(1, ...steps.map((each) => each.missed));
   chart.level(0, budget, "0");
-  chart.level(budget, budget, String(flow.budget));
+  chart.level(flow.budget, budget, String(flow.budget));
   chart.bars(
     steps.map((each) => each.missed),
     worst,

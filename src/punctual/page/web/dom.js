@@ -113,6 +113,20 @@ export function timeText(plant, seconds) {
 }
 
 /**
+ * @param {import("./types.js").Plant} plant
+ * @param {{since_s: number, or_earlier: boolean}} trouble
+ */
+export function startText(plant, { since_s, or_earlier }) {
+  return timeText(plant, since_s) + (or_earlier ? " or earlier" : "");
+}
+
+/** @param {number} devices */
+export function unroutedText(devices) {
+  if (devices === 0) return "";
+  return `The ${devices === 1 ? "route of 1 device is" : `routes of ${counted(devices, "device")} are`} not known yet.`;
+}
+
+/**
  * The smallest of 1, 2 or 5 times a power of ten that is at least `value`.
  * @param {number} value
  */

@@ -1,4 +1,4 @@
-import { button, counted, element, find, gatewayTone, refill, setText, timeText } from "./dom.js";
+import { button, counted, element, find, gatewayTone, refill, setText, startText, timeText } from "./dom.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
 /** @typedef {import("./types.js").Filter} Filter */
@@ -11,7 +11,7 @@ const MOST_ALARMS = 100;
 
 /** @param {Moment} moment @param {string} state */
 function flowsIn(moment, state) {
-  return moment.flows.flatMap((flow, i) => (flow.state === state ? [i] : []));
+  return moment.flows.flatMap((flow, i) => (flow.state === state && !flow.unlisted ? [i] : []));
 }
 
 /** @param {Moment} moment @param {string} chosen @param {(filter: Filter) => void} onFilter */
@@ -23,7 +23,7 @@ export function showStates(moment, chosen, onFilter) {
         state,
         state,
         state === chosen,
-        () => onFilter({ key: state, label: state, flows: (now) => flowsIn(now, state) }),
+        () => onFilter({ key: state, label: state, flows: (_, now) => flowsIn(now, state) }),
         [element("span", state), element("b", flowsIn(moment, state).length.toLocaleString())],
       ),
     ),
@@ -33,7 +33,7 @@ export function showStates(moment, chosen, onFilter) {
 /** @param {Plant} plant @param {Moment} moment */
 export function showGateways(plant, moment) {
   const states = moment.devices
-    .filter(({ removed }, i) => plant.devices[i].role === "gateway" && !removed)
+    .filter(({ unlisted }, i) => plant.devices[i].role === "gateway" && !unlisted)
     .map(({ state }) => state);
   const faulty = states.filter((state) => gatewayTone(state) !== "ink").length;
   setText("gateways", `${states.length - faulty} of ${states.length}`);
@@ -42,38 +42,40 @@ export function showGateways(plant, moment) {
   find("gateway-figure", HTMLElement).hidden = !plant.has_gateway_states;
 }
 
-/** @param {Alarm} alarm */
-function keyOf(alarm) {
-  return `${alarm.title} ${alarm.blame}`;
+/** @param {Plant} plant @param {Alarm} alarm */
+function labelOf(plant, alarm) {
+  const title = alarm.title.charAt(0).toUpperCase() + alarm.title.slice(1) || "Marked";
+  if (alarm.blame === null) return title;
+  const { name, role } = plant.devices[alarm.blame];
+  // A repeater is never heard, so nothing shows that it is the one that has stopped.
+  return role === "repeater" && alarm.title === "device silent" ? `Devices silent behind ${name}` : `${title}: ${name}`;
 }
 
 /** @param {Plant} plant @param {Moment} moment @param {string} chosen @param {(filter: Filter) => void} onFilter */
 export function showAlarms(plant, moment, chosen, onFilter) {
   const { alarms } = moment;
   const entries = alarms.slice(0, MOST_ALARMS).map((alarm) => {
-    const key = keyOf(alarm);
-    const title = alarm.title.charAt(0).toUpperCase() + alarm.title.slice(1) || "Marked";
-    const label = alarm.blame === null ? title : `${title}: ${plant.devices[alarm.blame].name}`;
+    const label = labelOf(plant, alarm);
     const flows = alarm.flows.map((i) => plant.flows[i]);
     const valves = flows.filter((flow) => flow.down).length;
     const loops = [...new Set(flows.map((flow) => flow.loop).filter(Boolean))];
     const facts = [
       alarm.until_s === null
-        ? `since ${timeText(plant, alarm.since_s)}`
-        : `from ${timeText(plant, alarm.since_s)} to ${timeText(plant, alarm.until_s)}`,
+        ? `since ${startText(plant, alarm)}`
+        : `from ${startText(plant, alarm)} to ${timeText(plant, alarm.until_s)}`,
       alarm.cause_since_s > alarm.since_s + 2 && `this cause since ${timeText(plant, alarm.cause_since_s)}`,
       flows.length && `priority ${alarm.priority}`,
       valves && counted(valves, "valve"),
       loops.length && `${counted(loops.length, "loop")}: ${loops.join(", ")}`,
     ];
     const sample = alarm.blame === null && flows.length > 1 ? "First: " : "";
-    /** @param {Moment} now */
-    const members = (now) => now.alarms.flatMap((each) => (keyOf(each) === key ? each.flows : []));
+    /** @type {Filter["flows"]} */
+    const members = (lists, now) => now.alarms.flatMap((each) => (labelOf(lists, each) === label ? each.flows : []));
     return button(
-      key,
+      label,
       `entry alarm ${alarm.gateway ? gatewayTone(alarm.gateway) : moment.flows[alarm.flows[0]].state}`,
-      key === chosen,
-      () => onFilter({ key, label, flows: members }),
+      label === chosen,
+      () => onFilter({ key: label, label, flows: members }),
       [
         element("b", label),
         element("b", flows.length ? counted(flows.length, "flow") : ""),
@@ -111,6 +113,12 @@ function gauge(flow, now) {
   return made;
 }
 
+/** @param {number} row */
+export function scrollToRow(row) {
+  const scroller = find("scroller", HTMLElement);
+  scroller.scrollTop = (row + 0.5) * ROW_HEIGHT - scroller.clientHeight / 2;
+}
+
 /**
  * Makes only the rows that are in view, so the number of flows does not matter.
  * @param {Plant} plant
@@ -132,7 +140,7 @@ export function showFlows(plant, moment, shown, chosen, onChoose) {
       const flow = plant.flows[i];
       const now = moment.flows[i];
       const unseen = flow.down && plant.started_ms !== null;
-      return button(String(i), "row", i === chosen, () => onChoose(i), [
+      return button(flow.name, "row", i === chosen, () => onChoose(i), [
         element("span", flow.name),
         element("span", now.state, `state ${now.state}`),
         element("span", String(flow.priority)),

@@ -1,8 +1,9 @@
 import { drawFlow, drawTimeline } from "./charts.js";
 import { counted, element, find, setText, timeText } from "./dom.js";
-import { STATES, showAlarms, showFlows, showGateways, showStates, termsText } from "./lists.js";
+import { STATES, scrollToRow, showAlarms, showFlows, showGateways, showStates, termsText } from "./lists.js";
 import { PlantMap, wayUp } from "./map.js";
 import { showEvents, showLoads } from "./panels.js";
+import { scrubWith } from "./scrub.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
 /** @typedef {import("./types.js").Filter} Filter */
@@ -33,14 +34,16 @@ function showTrouble(error) {
   setText("trouble", `punctual view does not answer, so what is shown is old (${error}).`);
 }
 
-/** @param {Plant} plant */
-function showHeading({ name, summary, devices, flows, links }) {
+/** @param {Plant} plant @param {Moment} moment */
+function showHeading({ name, summary, links }, moment) {
   document.title = `${name} · Punctual`;
   setText("plant-name", name);
   const kind = summary
     ? `${summary.driver === "sim" ? "Simulated" : "Recorded"} run · router ${summary.router} · seed ${summary.seed}`
     : "Live";
-  setText("subtitle", `${kind} · ${counted(devices.length, "device")} · ${counted(flows.length, "flow")}`);
+  const devices = moment.devices.filter((device) => !device.unlisted).length;
+  const flows = moment.flows.filter((flow) => !flow.unlisted).length;
+  setText("subtitle", `${kind} · ${counted(devices, "device")} · ${counted(flows, "flow")}`);
   linkKind.hidden = links.length === 0;
   if (!summary) return;
   const broken = Object.keys(summary.broken).join(", ");
@@ -77,6 +80,15 @@ function worstStep({ summary, step_s, flows }, { timeline }) {
   return from + scored.lastIndexOf(Math.max(...scored));
 }
 
+/**
+ * Whether the places of devices and flows in a moment are those of these lists.
+ * @param {Plant} plant
+ * @param {Moment} moment
+ */
+function fits(plant, moment) {
+  return plant.version === moment.version && plant.moves === moment.moves;
+}
+
 /** @param {string} chosen */
 function showTab(chosen) {
   for (const tab of TABS) {
@@ -89,6 +101,9 @@ function showTab(chosen) {
 class Page {
   /** @param {Plant} plant @param {Moment} moment */
   constructor(plant, moment) {
+    /** The plant's newest lists. */
+    this.lists = plant;
+    /** The same, with each flow's row as it was at the moment that is shown. */
     this.plant = plant;
     this.moment = moment;
     /**
@@ -99,17 +114,20 @@ class Page {
     this.flow = -1;
     /** The flow that the address names, if the plant has no such flow. */
     this.unlisted = "";
+    /** Whether the next drawing scrolls to the flow, as after a link. */
+    this.reveal = false;
     /** @type {Filter | null} */
     this.filter = null;
     /** @type {import("./types.js").FlowSeries} */
-    this.series = { first: 0, steps: [] };
+    this.series = { name: "", first: 0, steps: [] };
     /** @type {number[]} */
     this.shown = [];
     this.fetching = false;
     this.outdated = false;
     this.map = new PlantMap((device) => this.pickDevice(device));
     slider.oninput = () => this.goTo(slider.valueAsNumber);
-    find("follow", HTMLElement).onclick = () => this.goTo(null);
+    scrubWith(find("timeline", HTMLElement), slider);
+    for (const id of ["follow", "past"]) find(id, HTMLElement).onclick = () => this.goTo(null);
     find("clear", HTMLElement).onclick = () => {
       search.value = "";
       this.narrow(null);
@@ -122,21 +140,38 @@ class Page {
     linkKind.onchange = () => this.draw();
     window.onresize = () => this.draw();
     scroller.onscroll = () => this.drawTable();
-    window.onhashchange = () => this.obeyAddress();
+    window.onhashchange = ({ newURL }) => this.obeyAddress(new URL(newURL).hash, false);
   }
 
-  /** A record's moment is in seconds. A live plant's is a time of day, which outlasts a restart of the server. */
-  obeyAddress() {
+  /**
+   * A record's moment is in seconds. A live plant's is a time of day, which outlasts a restart of the server.
+   * An address that was taken at "Now" leads to that moment for as long as it is kept, and after that to the present.
+   * @param {string} hash
+   * @param {boolean} reloaded In the tab that wrote the address, which goes on following the plant if it did.
+   */
+  obeyAddress(hash, reloaded) {
     const { plant } = this;
-    const address = new URLSearchParams(location.hash.slice(1));
+    const address = new URLSearchParams(hash.slice(1));
     const t = address.get("t") || "";
     const seconds = plant.started_ms === null ? parseFloat(t) : (Date.parse(t) - Math.floor(plant.started_ms)) / 1000;
     this.step = Number.isFinite(seconds) ? Math.ceil(seconds / plant.step_s) - 1 : worstStep(plant, this.moment);
-    this.flow = plant.flows.findIndex((flow) => flow.name === address.get("flow"));
-    this.unlisted = this.flow < 0 ? address.get("flow") || "" : "";
+    if (address.has("now") && (reloaded || Number(this.step) < this.moment.timeline.first)) this.step = null;
+    this.findFlow(address.get("flow") || "");
+    this.reveal = this.flow >= 0;
+    if (this.reveal && !reloaded) find("table-panel", HTMLElement).scrollIntoView({ block: "start" });
     this.filter = null;
     search.value = "";
     return this.refresh();
+  }
+
+  /** @param {string} name */
+  findFlow(name) {
+    this.flow = this.lists.flows.findIndex((flow) => flow.name === name);
+    this.unlisted = this.flow < 0 ? name : "";
+  }
+
+  flowName() {
+    return this.flow < 0 ? this.unlisted : this.lists.flows[this.flow].name;
   }
 
   /** One request at a time: dragging the slider asks faster than a large plant can answer. */
@@ -148,14 +183,23 @@ class Page {
       while (this.outdated) {
         this.outdated = false;
         const step = this.step === null ? "newest" : Math.min(Math.max(0, this.step), LAST_STEP);
+        /** @type {Moment} */
         const moment = await fetchJson(`moment/${step}.json`);
-        const { version, started_ms, moves } = this.plant;
-        const changed = moment.version !== version || moment.started_ms !== started_ms || moment.moves !== moves;
-        if (changed || !find("trouble", HTMLElement).hidden) return location.reload();
-        this.moment = moment;
+        // Another server may have another page. Only a live one can be told from its predecessor.
+        const wasAway = !find("trouble", HTMLElement).hidden;
+        if (moment.started_ms !== this.lists.started_ms || (wasAway && moment.started_ms === null))
+          return location.reload();
+        const lists = fits(this.lists, moment) ? this.lists : await fetchJson("plant.json");
+        if (!fits(lists, moment)) {
+          this.outdated = true;
+          continue;
+        }
+        this.take(lists, moment);
         if (this.flow < 0 && !this.unlisted) this.flow = this.flowsToShow().concat(-1)[0];
         if (this.flow >= 0) this.series = await fetchJson(`flow/${this.flow}.json`);
+        showTrouble(null);
         this.draw();
+        if (lists.started_ms !== null && !this.outdated) this.writeAddress();
       }
     } catch (error) {
       showTrouble(error);
@@ -164,16 +208,30 @@ class Page {
     }
   }
 
-  /** The address keeps the choice, for a reload or a colleague. */
-  remember() {
-    const address = new URLSearchParams(this.flow < 0 ? {} : { flow: this.plant.flows[this.flow].name });
-    if (this.unlisted) address.set("flow", this.unlisted);
-    const { started_ms, step_s } = this.plant;
-    if (this.step !== null) {
-      const seconds = (this.step + 1) * step_s;
-      address.set("t", started_ms === null ? String(seconds) : new Date(started_ms + 1000 * seconds).toISOString());
+  /** @param {Plant} lists @param {Moment} moment */
+  take(lists, moment) {
+    if (lists !== this.lists) {
+      const name = this.flowName();
+      this.lists = lists;
+      this.findFlow(name);
+      this.map.cursor = -1;
     }
-    history.replaceState(null, "", `#${address}`);
+    this.moment = moment;
+    this.plant = { ...lists, flows: lists.flows.map((flow, i) => moment.flows[i].entry || flow) };
+    this.shown = this.flowsToShow();
+  }
+
+  /** The address keeps the choice, for a reload or a colleague. */
+  writeAddress() {
+    const address = new URLSearchParams(this.flowName() ? { flow: this.flowName() } : {});
+    const { started_ms, step_s } = this.plant;
+    const seconds = ((this.step === null ? this.moment.step : this.step) + 1) * step_s;
+    address.set("t", started_ms === null ? String(seconds) : new Date(started_ms + 1000 * seconds).toISOString());
+    history.replaceState({ own: true }, "", `#${address}${this.step === null ? "&now" : ""}`);
+  }
+
+  remember() {
+    this.writeAddress();
     this.refresh();
   }
 
@@ -218,13 +276,14 @@ class Page {
 
   /** @param {number} device */
   pickDevice(device) {
-    const { devices, flows } = this.plant;
-    const own = flows.findIndex((flow) => flow.device === device);
+    const { name } = this.plant.devices[device];
+    const own = this.plant.flows.findIndex((flow) => flow.device === device);
     if (own >= 0) this.flow = own;
     this.narrow({
-      key: `device ${device}`,
-      label: `at or through ${devices[device].name}`,
-      flows: (now) => flows.flatMap((flow, i) => (wayUp(now, flow.device).includes(device) ? [i] : [])),
+      key: `device ${name}`,
+      label: `at or through ${name}`,
+      flows: ({ devices, flows }, now) =>
+        flows.flatMap((flow, i) => (wayUp(now, flow.device).some((hop) => devices[hop].name === name) ? [i] : [])),
     });
   }
 
@@ -238,7 +297,7 @@ class Page {
       return [name, loop, plant.devices[device].name].some((text) => text.toLowerCase().includes(wanted));
     };
     const ranks = moment.flows.map(({ state }, i) => 100 * STATES.indexOf(state) + plant.flows[i].priority);
-    return (this.filter ? this.filter.flows(moment) : [...plant.flows.keys()])
+    return (this.filter ? this.filter.flows(plant, moment) : [...plant.flows.keys()])
       .filter(matches)
       .sort((a, b) => ranks[a] - ranks[b] || a - b);
   }
@@ -262,7 +321,7 @@ class Page {
     const unseen = flow.down && !this.plant.summary ? " Only the valve's controller sees its commands' delays." : "";
     setText("flow-name", `${flow.name} ${termsText(flow)}`);
     setText("flow-note", `${now.reason ? `${now.state}: ${now.reason}` : `${now.state}; way up: ${way}`}.${unseen}`);
-    if (this.series.steps.length > 0) drawFlow(this.plant, flow, this.series, this.moment.step);
+    if (this.series.name === flow.name) drawFlow(this.plant, flow, this.series, this.moment.step);
   }
 
   clockText() {
@@ -279,6 +338,7 @@ class Page {
     /** @param {Filter} clicked */
     const toggle = (clicked) => this.narrow(clicked.key === key ? null : clicked);
     this.shown = this.flowsToShow();
+    showHeading(plant, moment);
     showStates(moment, key, toggle);
     showGateways(plant, moment);
     showAlarms(plant, moment, key, toggle);
@@ -287,7 +347,8 @@ class Page {
     setText("flow-count", this.shown.length.toLocaleString() + (filter ? `, ${filter.label}` : ""));
     setText("clock", this.clockText());
     find("clear", HTMLElement).hidden = !filter && !search.value;
-    find("follow", HTMLElement).hidden = this.step === null || plant.summary !== null;
+    for (const id of ["follow", "past"]) find(id, HTMLElement).hidden = this.step === null || plant.summary !== null;
+    setText("past", `This is the past, ${timeText(plant, (moment.step + 1) * plant.step_s)}. Back to now`);
     const { first, marked } = moment.timeline;
     Object.assign(slider, {
       min: first,
@@ -295,6 +356,10 @@ class Page {
       value: this.step === null ? moment.step : this.step,
     });
     this.drawTable();
+    if (this.reveal && !this.outdated) {
+      this.reveal = false;
+      scrollToRow(this.shown.indexOf(this.flow));
+    }
     this.drawChosenFlow();
     drawTimeline(plant, moment);
     this.map.draw({ plant, moment, flow: this.flow, shown: this.shown, measured: linkKind.value === "measured" });
@@ -303,10 +368,9 @@ class Page {
 
 async function start() {
   const plant = await fetchJson("plant.json");
-  showHeading(plant);
   const page = new Page(plant, await fetchJson("moment/newest.json"));
   if (!plant.summary) setInterval(() => page.refresh(), 1000);
-  await page.obeyAddress();
+  await page.obeyAddress(location.hash, history.state !== null);
 }
 
 start().catch(showTrouble);

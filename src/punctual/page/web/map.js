@@ -1,4 +1,4 @@
-import { colour, counted, find, freshPen, gatewayTone, loadText, roundUp, setText } from "./dom.js";
+import { colour, counted, find, freshPen, gatewayTone, loadText, roundUp, setText, unroutedText } from "./dom.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
 /** @typedef {{plant: Plant, moment: Moment, flow: number, shown: number[], measured: boolean}} Scene */
@@ -182,11 +182,11 @@ export class PlantMap {
     const flows = plant.flows.flatMap((flow, i) =>
       flow.device === device ? [`${flow.name}: ${moment.flows[i].state}`] : [],
     );
-    const { load, untraced, state, removed } = moment.devices[device];
+    const { load, untraced, state, unlisted } = moment.devices[device];
     const [x, y] = this.points[device];
     this.tip.textContent = [
       `${name}, ${role}${state ? `: ${state.replace("_", " ")}` : ""}`,
-      removed ? "taken off the plant's list" : `${loadText(load, untraced)} by preferred routes`,
+      unlisted ? "not on the plant's list" : `${loadText(load, untraced)} by preferred routes`,
       ...flows,
     ].join("\n");
     this.tip.style.left = `${Math.min(x + 14, this.canvas.clientWidth - this.tip.offsetWidth)}px`;
@@ -245,6 +245,8 @@ export class PlantMap {
       : moment.devices.flatMap(({ via, load }, i) => (via === null ? [] : [[i, via, load]]));
     const most = links.reduce((sofar, link) => Math.max(sofar, link[2]), 1);
     setText("load-legend", `up to ${measured ? counted(most, "frame") : `${Math.round(most)} messages/s`}`);
+    setText("route-note", measured ? "" : unroutedText(moment.unrouted));
+    find("load-legend", HTMLElement).hidden = links.length === 0;
     pen.strokeStyle = colour("route");
     pen.lineCap = "round";
     for (const [from, to, load] of links) {
@@ -328,7 +330,7 @@ export class PlantMap {
     Object.assign(pen, { lineWidth: 2.5, strokeStyle: colour("chosen") });
     if (chosen) this.trace(pen, wayUp(moment, chosen.device));
     const gateways = plant.devices.flatMap(({ role }, i) =>
-      role === "gateway" && !moment.devices[i].removed ? [i] : [],
+      role === "gateway" && !moment.devices[i].unlisted ? [i] : [],
     );
     for (const i of gateways) name(i, gatewayTone(moment.devices[i].state));
     if (chosen) ring(chosen.device, "chosen");

@@ -1,4 +1,15 @@
-import { button, counted, element, find, gatewayTone, loadText, refill, timeText } from "./dom.js";
+import {
+  button,
+  counted,
+  element,
+  find,
+  gatewayTone,
+  loadText,
+  refill,
+  startText,
+  timeText,
+  unroutedText,
+} from "./dom.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
 
@@ -14,22 +25,26 @@ const MOST_PLANNED_RELAYS = 5; // As in planner/headroom.cpp: the plan's limit i
  */
 export function showEvents(plant, { timeline }, onPick) {
   const events = [
-    ...timeline.spells.map(({ gateway, state, since_s, until_s, closed }) => ({
-      title: `Gateway ${plant.devices[gateway].name}: ${state.replace("_", " ")}`,
-      tone: gatewayTone(state),
-      since_s,
-      until_s,
-      closed,
+    ...timeline.spells.map((spell) => ({
+      title: `Gateway ${plant.devices[spell.gateway].name}: ${spell.state.replace("_", " ")}`,
+      tone: gatewayTone(spell.state),
+      ending: spell.closed ? "taken out of use" : "back",
+      ...spell,
     })),
-    ...timeline.loops.map((outage) => ({ title: `Loop ${outage.loop}: lost`, tone: "degraded", ...outage })),
+    ...timeline.loops.map((outage) => ({
+      title: `Loop ${outage.loop}: lost`,
+      tone: "degraded",
+      ending: outage.taken_out ? `${outage.taken_out} taken out of it` : "back",
+      ...outage,
+    })),
   ].sort((a, b) => b.since_s - a.since_s);
-  const entries = events.slice(0, MOST_EVENTS).map(({ title, tone, since_s, until_s, closed }) => {
-    const ending = closed ? "taken out of use" : "back";
+  const entries = events.slice(0, MOST_EVENTS).map((event) => {
+    const { title, tone, ending, since_s, or_earlier, until_s } = event;
     const back = until_s === null ? "not back" : `${ending} at ${timeText(plant, until_s)}`;
     return button(`${title} ${since_s}`, `entry ${tone}`, false, () => onPick(since_s), [
       element("b", title),
-      element("b", until_s === null ? "" : `${(until_s - since_s).toFixed(1)} s`),
-      element("span", `at ${timeText(plant, since_s)}, ${back}`, "note"),
+      element("b", until_s === null ? "" : `${(until_s - since_s).toFixed(1)} s${or_earlier ? " or more" : ""}`),
+      element("span", `at ${startText(plant, event)}, ${back}`, "note"),
     ]);
   });
   if (events.length > MOST_EVENTS)
@@ -64,13 +79,14 @@ function roomText(headroom, untraced, orMore) {
 }
 
 /**
- * Every gateway and then the busiest relays, the least headroom first. Without a plan's limits, the highest load first.
+ * Every gateway and the busiest relays, the least headroom first. Without a plan's limits, the gateways and then the
+ * relays, each by load.
  * @param {Plant} plant
  * @param {Moment} moment
  * @param {string} chosen
  * @param {(device: number) => void} onPick
  */
-export function showLoads(plant, { devices }, chosen, onPick) {
+export function showLoads(plant, { devices, unrouted }, chosen, onPick) {
   const { limits } = plant;
   /** @param {{name: string, gateway: boolean}} device */
   const limitOf = ({ name, gateway }) =>
@@ -78,7 +94,7 @@ export function showLoads(plant, { devices }, chosen, onPick) {
   const relaying = new Set(devices.map(({ via }) => via));
   const ranked = plant.devices
     .map(({ name, role }, i) => ({ i, name, gateway: role === "gateway", load: Math.round(devices[i].load) }))
-    .filter(({ i, gateway }) => (gateway || relaying.has(i)) && !devices[i].removed)
+    .filter(({ i, gateway }) => (gateway || relaying.has(i)) && !devices[i].unlisted)
     .map((row) => {
       const limit = limitOf(row);
       const out = ["lost", "not_ready"].includes(devices[row.i].state || "");
@@ -87,7 +103,9 @@ export function showLoads(plant, { devices }, chosen, onPick) {
     })
     .sort((a, b) => a.headroom - a.untraced - (b.headroom - b.untraced));
   const relays = ranked.filter((row) => !row.gateway).slice(0, limits ? MOST_PLANNED_RELAYS : MOST_RELAYS);
-  const shown = [...ranked.filter((row) => row.gateway), ...relays];
+  const shown = limits
+    ? ranked.filter((row) => row.gateway || relays.includes(row))
+    : [...ranked.filter((row) => row.gateway), ...relays];
   const entries = shown.map(({ i, name, gateway, load, untraced, limit, out, headroom }) => {
     const title = element("b", `${gateway ? "Gateway" : "Relay"} ${name}`);
     const parts = limit
@@ -98,10 +116,11 @@ export function showLoads(plant, { devices }, chosen, onPick) {
         ]
       : [title, element("span", loadText(load, untraced))];
     const tone = out || (limit && !limit.or_more && headroom < 0) ? " degraded" : "";
-    return button(`device ${i}`, `entry${tone}`, chosen === `device ${i}`, () => onPick(i), parts);
+    return button(name, `entry${tone}`, chosen === `device ${name}`, () => onPick(i), parts);
   });
   const notes = planNotes(plant);
-  if (devices.some(({ untraced }, i) => untraced && plant.devices[i].role !== "gateway"))
+  if (unrouted) notes.unshift(`${unroutedText(unrouted)} The busiest relay may be missing here for up to a minute.`);
+  else if (devices.some(({ untraced }, i) => untraced && plant.devices[i].role !== "gateway"))
     notes.push("A repeater does not state where it passes messages on, so a busy relay may be missing here.");
   refill(find("loads", HTMLElement), notes.length ? [element("p", notes.join(" "), "note"), ...entries] : entries);
 }

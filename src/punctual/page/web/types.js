@@ -13,26 +13,30 @@
  *            devices: Device[], flows: Flow[], links: [number, number, number][], has_gateway_states: boolean,
  *            limits: Limits | null, moves: number}} Plant
  *
+ * A flow has an `entry` if its row was another at that moment. What is `or_earlier` was so when it was first seen.
  * @typedef {{state: string, reason: string, hops: number, bound_ms: number | null, budget_left: number | null,
- *            longest_ms: number | null, missed: number}} FlowNow
+ *            longest_ms: number | null, missed: number, entry?: Flow, unlisted?: boolean}} FlowNow
  * @typedef {{title: string, blame: number | null, reason: string, since_s: number, until_s: number | null,
- *            cause_since_s: number, gateway: string | null, priority: number, flows: number[]}} Alarm
- * @typedef {{gateway: number, state: string, since_s: number, until_s: number | null, closed: boolean}} Spell
- * @typedef {{loop: string, since_s: number, until_s: number | null, closed: boolean}} LoopOutage
+ *            cause_since_s: number, or_earlier: boolean, gateway: string | null, priority: number,
+ *            flows: number[]}} Alarm
+ * @typedef {{gateway: number, state: string, since_s: number, or_earlier: boolean, until_s: number | null,
+ *            closed: boolean}} Spell
+ * @typedef {{loop: string, since_s: number, or_earlier: boolean, until_s: number | null, taken_out: string}} LoopOutage
  * @typedef {{first: number, on_time: number[], missed: number[], marked: number[], spells: Spell[],
  *            loops: LoopOutage[]}} Timeline
  * A device has a state and a reason only if it is a gateway, and not simply working. Up to `untraced` messages
  * a second may pass it besides its load, by ways that no flow states.
  * @typedef {{via: number | null, load: number, untraced: number, state?: string, reason?: string,
- *            removed?: boolean}} DeviceNow
+ *            unlisted?: boolean}} DeviceNow
+ * `unrouted` counts the devices that have not stated a first hop yet.
  * @typedef {{version: number, started_ms: number | null, step: number, flows: FlowNow[], devices: DeviceNow[],
- *            alarms: Alarm[], timeline: Timeline, moves: number}} Moment
+ *            alarms: Alarm[], timeline: Timeline, moves: number, unrouted: number}} Moment
  *
  * @typedef {{state: string, missed: number, mean_ms: number | null, longest_ms: number | null,
- *            bound_ms: number | null, budget_left: number | null}} FlowStep
- * @typedef {{first: number, steps: FlowStep[]}} FlowSeries
+ *            bound_ms: number | null, deadline_ms: number, budget: number, budget_left: number | null}} FlowStep
+ * @typedef {{name: string, first: number, steps: FlowStep[]}} FlowSeries
  *
- * What the user has narrowed the flows to.
- * @typedef {{key: string, label: string, flows: (moment: Moment) => number[]}} Filter
+ * What the user has narrowed the flows to. It goes by names, since places change with the plant's lists.
+ * @typedef {{key: string, label: string, flows: (plant: Plant, moment: Moment) => number[]}} Filter
  */
 export {};
