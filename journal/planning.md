@@ -130,4 +130,8 @@ All five offers were luck: a longer deadline for a budget that was too small, an
 | Offer nothing that costs any flow its place | Not built. On a large plant some flow falls by chance in every run |
 | Make the plan's own runs again with all offers, compare by priority, and name what fell | Chosen. The unit gets one offer, with 276 admitted. It costs up to three more pairs of runs |
 
-It is still one seed, and taking only some of the offers is untried.
+Offers are still judged on one seed, and taking only some of them is untried. That is what the tester did: all five together were no worse.
+
+**Luck.** On seeds 1 to 8 the unit admits 274, 279, 275, 279, 279, 275, 279 and 279 flows, and with those two offers 237, 279, 275, 263, 279, 275, 279
+and 279. So one run can still say that nothing is needed. `--fix` now runs two more seeds before it says so, and adds what the worse one needs.
+The price is hardware: the 60 crowded sensors of `test_sizing.py` get 12 radios and a third gateway, where 8 radios hold the share but lose up to three flows.

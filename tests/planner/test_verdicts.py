@@ -36,6 +36,11 @@ class Verdicts(ProgramTest):
         self.assertFalse(fix["enough_under_other_site_seeds"] and any(left[1:]), left)
         self.assertEqual(self.plan("fixed", "--no-headroom")["quiet"]["not_admitted"], 0)
 
+    def test_one_lucky_run_does_not_show_that_nothing_is_needed(self) -> None:
+        fix = self.plan(SOURCE / "plants/pilot", "--fix", "fixed")
+        self.assertEqual(len({run["seed"] for run in fix["after"]}), 3)
+        self.assertEqual(fix["enough_under_other_site_seeds"], not any(run["not_admitted"] for run in fix["after"][1:]))
+
     def test_taking_the_offers_admits_those_flows_and_leaves_the_plant_no_worse(self) -> None:
         plan = self.plan(UNIT, "--no-headroom")
         offers = {flow["flow"]: flow["offer"] for flow in plan["flows"] if flow["offer"]}
@@ -47,3 +52,5 @@ class Verdicts(ProgramTest):
         taken = self.plan("taken", "--no-headroom")
         self.assertGreaterEqual(taken["quiet"]["admitted"], plan["quiet"]["admitted"])
         self.assertLessEqual(offers.keys(), {flow["flow"] for flow in taken["flows"] if flow["quiet"]["admitted"]})
+        if offers and not plan["with_offers"]["in_vain"]:
+            self.assertEqual(taken["quiet"]["admitted"], plan["with_offers"]["quiet"]["admitted"])

@@ -59,11 +59,12 @@ public:
         Fix fix{.before = trial_};
         const RadioSettings given = plant_.radio;
         grow();
-        const bool grown =
-            plant_.directory.devices.size() > given_devices_ || plant_.radio.gateway_radios != given.gateway_radios;
         std::vector<Proof> unseen;
-        for (std::uint64_t round = 0; grown && !given.links; ++round) {
-            unseen = unseen_sites(round);
+        for (std::uint64_t round = 0;; ++round) {
+            const bool grown =
+                plant_.directory.devices.size() > given_devices_ || plant_.radio.gateway_radios != given.gateway_radios;
+            if (!grown && !enough()) break;
+            unseen = unseen_runs(round, grown && !given.links);
             if (round == most_mendings || !enough() ||
                 !mend(std::ranges::max(unseen, {}, [&](const Proof& proof) { return shortfall(proof.trial); })))
                 break;
@@ -93,28 +94,31 @@ private:
         }
     }
 
-    /// Two runs under site seeds that no survey and no earlier round has had.
-    [[nodiscard]] std::vector<Proof> unseen_sites(std::uint64_t round) const {
+    /// Two runs with seeds that no survey and no earlier round has had. What was added must also suit `other_sites`.
+    [[nodiscard]] std::vector<Proof> unseen_runs(std::uint64_t round, bool other_sites) const {
         std::vector<Run> runs;
-        for (const std::uint64_t step : {3, 4})
-            runs.push_back(run_of(with_site_seed(plant_, step + 4 * round), scenario_));
-        const std::vector<Trial> trials = run_trials("Other site seeds", runs, options_);
+        for (const std::uint64_t step : {3 + 4 * round, 4 + 4 * round}) {
+            runs.push_back(run_of(with_site_seed(plant_, other_sites ? step : 0), scenario_));
+            runs.back().scenario.seed += step;
+        }
+        const std::vector<Trial> trials = run_trials("Other seeds", runs, options_);
         std::vector<Proof> proofs;
         for (std::size_t i = 0; i < runs.size(); ++i) proofs.push_back({runs[i].plant.radio.site_seed, trials[i]});
         return proofs;
     }
 
-    /// The real site's shadowing is not known, so the plant gets what this other one needs too.
+    /// Neither the real site's shadowing nor its luck is known, so the plant gets what this other run needs too.
     /// False if that is nothing, or nothing helps, or it would spoil the plant under its own seed.
     bool mend(const Proof& other) {
         if (shortfall(other.trial) == 0) return false;
         Search there = *this;
         there.plant_.radio.site_seed = other.site_seed;
+        there.scenario_.seed = other.trial.scenario.seed;
         there.trial_ = other.trial;
         there.grow();
         if (shortfall(there.trial_) >= shortfall(other.trial)) return false;
         there.plant_.radio.site_seed = plant_.radio.site_seed;
-        Trial own = run_trials("The plant's own site seed", {run_of(there.plant_, scenario_)}, options_).front();
+        Trial own = run_trials("The plant's own seeds", {run_of(there.plant_, scenario_)}, options_).front();
         if (shortfall(own) > 0) return false;
         plant_ = there.plant_;
         trial_ = std::move(own);

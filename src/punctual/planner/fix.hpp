@@ -13,16 +13,17 @@ struct Fix {
     /// The given plant, with any new devices after its own.
     Plant plant;
     Trial before;
-    /// The new plant under its own site seed and, if anything was added, under two that the search never saw.
+    /// The new plant on its own seeds and, unless nothing helps it, on two that the search never saw. If anything was
+    /// added, those have other site seeds too.
     std::vector<Proof> proofs;
     /// Under its own site seed it has `enough_share`, and admits every flow.
     /// Flows whose device the scenario stops or cuts off are left out of that.
     bool enough = false;
-    bool sturdy = false;  ///< That holds under the other site seeds too.
+    bool sturdy = false;  ///< That holds on the other seeds too.
 };
 
 /// Adds repeaters, then radios, then gateways, each only if simulation shows that it helps.
-/// Where the result falls short under another site seed, it adds what that one needs too.
+/// Where the result falls short on another seed, it adds what that one needs too.
 /// A plant with measured links can only get radios.
 Fix find_fix(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options);
 

@@ -102,10 +102,9 @@ std::string verdict_text(const Plant& plant, const Fix& fix, bool added) {
         return fmt::format("{}. {} gained too little to tell from chance.",
                            added ? "That is NOT enough" : "Nothing helps, and the plant is NOT enough as it is", tried);
     }
-    const std::string_view verdict = !fix.sturdy
-                                         ? "That is enough under the plant's own site_seed, but NOT under all others"
-                                     : added ? "That is enough"
-                                             : "The plant needs nothing added";
+    const std::string_view verdict = !fix.sturdy ? "That is enough on the plant's own seeds, but NOT on all others"
+                                     : added     ? "That is enough"
+                                                 : "The plant needs nothing added";
     const bool all = std::ranges::all_of(fix.proofs.front().trial.admitted, std::identity{});
     return fmt::format("{}{}.", verdict, all ? "" : ", leaving aside the devices that the scenario stops or cuts off");
 }
@@ -239,7 +238,7 @@ std::string fix_json(const Plant& plant, const Fix& fix, const PlanOptions& opti
     }
     for (const Proof& proof : fix.proofs) {
         result["after"].push_back(trial_json(fix.plant, proof.trial));
-        result["after"].back()["site_seed"] = proof.site_seed;
+        result["after"].back().update({{"site_seed", proof.site_seed}, {"seed", proof.trial.scenario.seed}});
     }
     return report::json_text(result, 1) + '\n';
 }
@@ -247,11 +246,10 @@ std::string fix_json(const Plant& plant, const Fix& fix, const PlanOptions& opti
 std::string fix_text(const Plant& plant, const Fix& fix, const PlanOptions& options) {
     std::string text = heading_text(plant, options) + "As it is: " + totals_text(plant, fix.before);
     const std::string additions = additions_text(plant, fix);
-    if (!additions.empty()) {
-        text += "\nAdded:\n" + additions + '\n';
-        for (const Proof& proof : fix.proofs) {
-            text += fmt::format("With these, site_seed {}: {}", proof.site_seed, totals_text(fix.plant, proof.trial));
-        }
+    if (!additions.empty()) text += "\nAdded:\n" + additions + '\n';
+    for (const Proof& proof : std::span(fix.proofs).subspan(additions.empty() ? 1 : 0)) {
+        text += fmt::format("With {}site_seed {}, seed {}: {}", additions.empty() ? "" : "these, ", proof.site_seed,
+                            proof.trial.scenario.seed, totals_text(fix.plant, proof.trial));
     }
     return text + remainder_text(fix.plant, fix.proofs.front().trial) + '\n' +
            verdict_text(plant, fix, !additions.empty()) + '\n';
