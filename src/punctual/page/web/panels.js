@@ -101,7 +101,7 @@ export function showLoads(plant, { devices, unrouted }, chosen, onPick) {
       const untraced = Math.ceil(devices[row.i].untraced);
       return { ...row, limit, out, untraced, headroom: (limit && !out ? limit.carried : 0) - row.load };
     })
-    .sort((a, b) => a.headroom - a.untraced - (b.headroom - b.untraced));
+    .sort((a, b) => a.headroom - b.headroom + (limits ? b.untraced - a.untraced : 0));
   const relays = ranked.filter((row) => !row.gateway).slice(0, limits ? MOST_PLANNED_RELAYS : MOST_RELAYS);
   const shown = limits
     ? ranked.filter((row) => row.gateway || relays.includes(row))
