@@ -267,38 +267,66 @@ TEST(Directory, AChangeReachesAGatewayThatWasOffAndSurvivesABlackout) {
     EXPECT_EQ(cluster[2].mesh_directory, changed);
 }
 
-TEST(Directory, AGatewayWhoseDiskHasFailedGivesClientsAChangeOnceAPeerHasSavedIt) {
-    Cluster cluster(2);
+TEST(Directory, ClientsGetAChangeOnceAMajorityHasSavedItThoughTheirOwnGatewayHasNot) {
+    Cluster cluster(3);
     Directory changed = cluster.directory;
     changed.version = 2;
     changed.flows[0].spec.q = 0.99;
-    const auto given = [&] {
-        const auto update = last_from<wire::DirectoryUpdate>(cluster, 0).value();
-        return std::pair{update.directory.version, update.unsaved};
+    const auto given = [&](std::size_t gateway) {
+        return last_from<wire::DirectoryUpdate>(cluster, gateway).value().directory.version;
     };
     for (const std::size_t gateway : {0, 1}) cluster[gateway].disk_full = true;
     cluster.send(0, wire::DirectoryUpdate{changed});
     cluster.run_for(3s);
-    EXPECT_THAT(given(), ::testing::Pair(1, false));
+    for (const std::size_t gateway : {0, 1, 2}) EXPECT_EQ(given(gateway), 1);
     cluster[1].disk_full = false;
     cluster.run_for(3s);
-    EXPECT_THAT(given(), ::testing::Pair(2, true));
-    cluster[0].disk_full = false;
+    for (const std::size_t gateway : {0, 1, 2}) EXPECT_EQ(given(gateway), 2);
+}
+
+TEST(Directory, GatewaysWithoutAMajorityTakeNoChangeFromAController) {
+    Cluster cluster(4);
+    cluster.partition({0, 1, cluster.client()});
+    Directory changed = cluster.directory;
+    changed.version = 2;
+    changed.flows[0].spec.q = 0.99;
+    cluster.send(0, wire::DirectoryUpdate{changed});
     cluster.run_for(3s);
-    EXPECT_THAT(given(), ::testing::Pair(2, false));
+    cluster.partition({});
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster[0].mesh_directory.version, 1);
+    cluster.send(0, wire::DirectoryUpdate{changed});
+    cluster.run_for(10ms);
+    EXPECT_EQ(cluster[3].mesh_directory.version, 2);
+}
+
+TEST(Directory, EachGatewayFetchesAChangeOnce) {
+    Cluster cluster(12);
+    Directory changed = cluster.directory;
+    changed.version = 2;
+    for (std::uint16_t added = 0; added < 2000; ++added)
+        changed.devices.push_back({"a long name of a sensor " + std::to_string(added), Address(2000 + added)});
+    // Half of them have it at once, as from `apply`.
+    for (std::size_t gateway = 0; gateway < 6; ++gateway) cluster.send(gateway, wire::DirectoryUpdate{changed});
+    cluster.client_stopped = true;
+    cluster.run_for(100ms);
+    std::uint64_t sent = 0;
+    for (std::size_t gateway = 0; gateway < 12; ++gateway) {
+        EXPECT_EQ(cluster[gateway].mesh_directory.version, 2);
+        sent += cluster[gateway].counters().wire_bytes_sent;
+    }
+    // Twelve copies go to the client.
+    EXPECT_LE(sent / encoded(changed).size(), 12 + 12);
 }
 
 TEST(Directory, TwoChangesWithOneVersionEndTheSameEverywhere) {
     Cluster cluster(4);
-    cluster.partition({0, 1});
     for (const std::size_t gateway : {0, 2}) {
         Directory changed = cluster.directory;
         changed.version = 2;
         changed.flows[0].spec.q = gateway == 0 ? 0.9 : 0.99;
         cluster.send(gateway, wire::DirectoryUpdate{changed});
     }
-    cluster.run_for(10ms);
-    cluster.partition({});
     cluster.run_for(10ms);
     EXPECT_EQ(cluster[0].mesh_directory.version, 2);
     for (std::size_t i = 1; i < 4; ++i) EXPECT_EQ(cluster[i].mesh_directory, cluster[0].mesh_directory);

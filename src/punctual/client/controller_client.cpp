@@ -96,8 +96,6 @@ void ControllerClient::connect(Duration patience) {
 
 bool ControllerClient::unreachable() const { return parts_->wire.all_dials_failed(); }
 
-bool ControllerClient::lists_unsaved() const { return parts_->controller.lists_heard().some_unsaved; }
-
 std::string ControllerClient::refusal() const {
     std::string refusal = parts_->controller.refusal();
     return refusal.empty() && !parts_->wire.understands_some() ? parts_->wire.other_versions() : refusal;

@@ -38,8 +38,6 @@ public:
     void connect(Duration patience = 5s);
     /// Whether its last try at every gateway has failed. It goes on trying.
     [[nodiscard]] bool unreachable() const;
-    /// Whether a gateway has given it lists that are only on other gateways' disks, since its own has failed.
-    [[nodiscard]] bool lists_unsaved() const;
     /// Why the gateways turn it away: it has been revoked, they have no place for it, or they speak another version.
     /// Empty while any serves it.
     [[nodiscard]] std::string refusal() const;

@@ -53,8 +53,7 @@ std::string Controller::obstacle(const FlowSpec& wanted) const { return logic_->
 Controller::ListsHeard Controller::lists_heard() const {
     const control::GatewayLinks& links = logic_->around.gateways;
     const auto heard = static_cast<std::size_t>(std::ranges::count_if(links.all(), &control::GatewayLink::gave_lists));
-    return {heard >= links.majority(), heard == links.all().size(),
-            std::ranges::any_of(links.all(), &control::GatewayLink::lists_unsaved)};
+    return {heard >= links.majority(), heard == links.all().size()};
 }
 
 std::string Controller::refusal() const { return logic_->around.refusal(); }

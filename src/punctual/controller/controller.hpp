@@ -62,7 +62,6 @@ public:
     struct ListsHeard {
         bool from_majority = false;
         bool from_all_links = false;
-        bool some_unsaved = false;
     };
     [[nodiscard]] ListsHeard lists_heard() const;
     /// Why the gateways turn this controller away. Empty while any serves it, and if none has done so lately.

@@ -178,7 +178,6 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::StillSearching
 
 void Controller::Logic::handle(GatewayLink& from, const wire::DirectoryUpdate& update) {
     from.gave_lists = true;
-    from.lists_unsaved = update.unsaved;
     from.other_lists.reset();
     if (update.directory == directory) return;
     // The application holds numbers, and would move one valve for another.

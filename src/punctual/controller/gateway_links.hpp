@@ -21,7 +21,6 @@ struct GatewayLink {
     Instant pulse_at;  ///< Or when the link came up.
     bool ready = false;
     bool gave_lists = false;
-    bool lists_unsaved = false;
     bool gave_checkpoints = false;
     std::optional<wire::Custody> custody;  ///< Once it has given them all.
     bool owes_checkpoints = false;         ///< It has offered some that have yet to come.

@@ -72,8 +72,8 @@ DirectoryKeeper::DirectoryKeeper(const std::shared_ptr<const Directory>& given, 
         // Every later version descends from the first.
         if (stamp_.version > 1) save();
     }
-    safe_ = directory_;
-    safe_stamp_ = saved_stamp_ = stamp_;
+    confirm();
+    saved_stamp_ = stamp_;
 }
 
 bool DirectoryKeeper::adopt(const Directory& directory) {
@@ -97,12 +97,16 @@ bool DirectoryKeeper::offer(Instant now, const Directory& given) {
     return !waits && follow(given);
 }
 
+bool DirectoryKeeper::offers(const wire::DirectoryStamp& stamp) const {
+    return offer_ && stamp_of(*offer_->directory) == stamp;
+}
+
 bool DirectoryKeeper::follow_folder(Instant current_to) {
     if (!offer_ || current_to == Instant::min() || current_to < offer_->since) return false;
     const Offer offer = *std::exchange(offer_, std::nullopt);
     const bool changed = follow(*offer.directory);
     // The first clients must not be given the lists from before the start, and a power cut leaves the folder's.
-    if (changed && !offer.since) safe_ = directory_;
+    if (!offer.since) confirm();
     return changed;
 }
 
@@ -160,16 +164,8 @@ void DirectoryKeeper::save() {
 }
 
 bool DirectoryKeeper::note_saving() {
-    if ((safe_ == directory_ && saved_stamp_ == stamp_) || !log_.has_saved(directory_note)) return false;
-    safe_ = directory_;
-    safe_stamp_ = saved_stamp_ = stamp_;
-    return true;
-}
-
-bool DirectoryKeeper::rely_on_peer(const wire::DirectoryStamp& saved) {
-    if (saved != stamp_ || safe_stamp_ == stamp_) return false;
-    safe_ = directory_;
-    safe_stamp_ = stamp_;
+    if (saved_stamp_ == stamp_ || !log_.has_saved(directory_note)) return false;
+    saved_stamp_ = stamp_;
     return true;
 }
 

@@ -21,13 +21,15 @@ public:
     /// missed, so it waits for `follow_folder`, unless it names other gateways: the quorum is then another too.
     bool offer(Instant now, const Directory& given);
     [[nodiscard]] bool has_offer() const { return offer_.has_value(); }
+    [[nodiscard]] bool offers(const wire::DirectoryStamp& stamp) const;
     /// The peers' lists have arrived up to `current_to`. If the offer is new and can't be put in force, there is
     /// `trouble`.
     bool follow_folder(Instant current_to);
-    /// Returns true if `for_clients` has changed. Call it after each write.
+    /// Returns true if `saved_stamp` has changed. Call it after each write.
     bool note_saving();
-    /// This disk has failed, and a peer's has that directory. Returns true if `for_clients` has changed.
-    bool rely_on_peer(const wire::DirectoryStamp& saved);
+    /// A majority has saved the one in force.
+    void confirm() { confirmed_ = directory_; }
+    [[nodiscard]] bool is_confirmed() const { return confirmed_ == directory_; }
 
     /// Returns true on first finding that this peer's numbers mean other names.
     bool finds_clash(Address peer, const Directory& theirs);
@@ -37,8 +39,8 @@ public:
     /// With its cure. Empty if there is none.
     [[nodiscard]] const std::string& trouble() const;
 
-    /// The newest that a power cut can't take back. Clients hear of no other, since they take it for confirmed.
-    [[nodiscard]] wire::DirectoryUpdate for_clients() const { return {*safe_, safe_stamp_ != saved_stamp_}; }
+    /// The last that was confirmed, or that the gateway started with. Clients hear of no other.
+    [[nodiscard]] wire::DirectoryUpdate for_clients() const { return {*confirmed_}; }
     /// Of the one on this disk.
     [[nodiscard]] const wire::DirectoryStamp& saved_stamp() const { return saved_stamp_; }
     [[nodiscard]] const Directory& directory() const { return *directory_; }
@@ -63,8 +65,7 @@ private:
     BatchLog& log_;
     Buffer names_;  ///< The note of every flow's name, in its stored form, which is the smallest.
     std::shared_ptr<const Directory> directory_;
-    std::shared_ptr<const Directory> safe_;
-    wire::DirectoryStamp safe_stamp_;
+    std::shared_ptr<const Directory> confirmed_;
     wire::DirectoryStamp saved_stamp_;
     wire::DirectoryStamp stamp_;
     wire::DirectoryStamp followed_;  ///< Of the last given one that was in force. Later changes may have come by wire.

@@ -22,13 +22,9 @@ bool makes_sense(const wire::ToPeer& message, Address sender) {
 void WiredSide::Parts::on_peer_link(Instant now, LinkId link, Address peer) {
     std::erase_if(peer_links, [&](const auto& known) { return known.second == peer; });
     peer_links[link] = peer;
-    directory.on_link_up(peer);
     to_peers.send(link, wire::Revoked{revocations.names()});
     ring.on_link_up(now, link, peer);
-    to_peers.send(link, directory.stamp());
-    // A peer that began from its files lacks these, whatever its version.
-    if (!directory.directory().past.deadlines.empty())
-        to_peers.send(link, wire::DirectoryUpdate{directory.directory()});
+    lists.on_link_up(link, peer);
     if (ring.find(peer) == nullptr) return;
     boots.on_link_up(peer);
     for (auto& blocks : serial_blocks.all()) {
@@ -42,21 +38,17 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
     if (!makes_sense(message, peer)) return false;
     // A gateway that is not listed may be new, and may tell this one so. It gets nothing else.
     const bool about_directory =
-        std::holds_alternative<wire::DirectoryStamp>(message) || std::holds_alternative<wire::DirectoryUpdate>(message);
+        std::visit([]<class Message>(const Message&) { return ListsMessage<Message>; }, message);
     if ((ring.find(peer) == nullptr || directory.clashes_with(peer)) && !about_directory) return true;
 
     std::visit(Overloaded{
                    [&](const wire::Batch& batch) { log.append(batch, BatchLog::Source::peer); },
                    [&](const wire::Synced& synced) { replicator.on_synced(now, synced.id, peer); },
                    [&](const wire::Ping& ping) {
-                       to_peers.send(link,
-                                     wire::Pong{ping.sent_at, ports.wall_clock.utc(now), log.health_as_keeper(now),
-                                                clients.controllers(now), directory.saved_stamp()});
+                       to_peers.send(link, wire::Pong{ping.sent_at, ports.wall_clock.utc(now),
+                                                      log.health_as_keeper(now), clients.controllers(now)});
                    },
-                   [&](const wire::Pong& pong) {
-                       ring.on_pong(now, peer, pong);
-                       if (counters.disk_fails && directory.rely_on_peer(pong.saved)) confirm_directory();
-                   },
+                   [&](const wire::Pong& pong) { ring.on_pong(now, peer, pong); },
                    [&](const wire::Offer& offer) { repair.on_offer(now, peer, offer); },
                    [&](wire::Want& want) { repair.on_want(peer, std::move(want)); },
                    [&](const wire::Page& page) { repair.on_page(now, peer, page); },
@@ -76,21 +68,10 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                    [&](const wire::Poll& poll) { quorum.on_poll(peer, poll); },
                    [&](const wire::PollAnswer& answer) {
                        quorum.on_answer(now, peer, answer);
-                       follow_folder(now);
+                       lists.advance(now);
                        revocations.let_in(now);
                    },
-                   [&](const wire::DirectoryStamp& theirs) {
-                       if (theirs < directory.stamp())
-                           to_peers.send(link, wire::DirectoryUpdate{directory.directory()});
-                       if (theirs <= directory.stamp()) return;
-                       to_peers.send(link, directory.stamp());
-                       quorum.poll_again(now, peer);
-                   },
-                   [&](const wire::DirectoryUpdate& update) {
-                       if (directory.finds_clash(peer, update.directory))
-                           to_peers.send(link, wire::DirectoryUpdate{directory.directory()});
-                       adopt(now, update.directory);
-                   },
+                   [&](const ListsMessage auto& theirs) { lists.on_peer(now, link, theirs); },
                },
                message);
     return true;

@@ -9,20 +9,23 @@ void ReadQuorum::poll(Instant now) {
     if (std::exchange(polled_at_, now) != now) ring_.send_to_all(wire::Poll{now});
 }
 
-void ReadQuorum::poll_again(Instant now, Address peer) {
-    void_before_[peer] = now;
-    poll(now, peer);
-}
-
 void ReadQuorum::renew(Instant now) {
     if (polled_at_ <= now - lease / 4) poll(now);
 }
 
 void ReadQuorum::on_answer(Instant now, Address peer, const wire::PollAnswer& answer) {
-    const auto earliest = void_before_.find(peer);
-    if (answer.poll_sent_at > now || (earliest != void_before_.end() && answer.poll_sent_at < earliest->second)) return;
+    if (answer.poll_sent_at > now) return;
     answers_[peer] = answer;
     has_answered_ = has_answered_ || answer.whole || current_to(now) != Instant::min();
+}
+
+bool ReadQuorum::majority_answered(Instant since) const {
+    const auto answered = [&](const Ring::Member& member) {
+        const auto found = answers_.find(member.address);
+        return found != answers_.end() && found->second.poll_sent_at >= since;
+    };
+    const std::size_t majority = wire::majority_of(ring_.others().size() + 1);
+    return std::cmp_greater_equal(1 + std::ranges::count_if(ring_.others(), answered), majority);
 }
 
 Instant ReadQuorum::current_to(Instant now) const {

@@ -23,9 +23,6 @@ public:
 
     void poll(Instant now);
     void poll(Instant now, Address peer) { ring_.send(peer, wire::Poll{now}); }
-    /// The peer has news that is yet to be fetched, so its answers to earlier polls prove nothing. Call it after
-    /// asking.
-    void poll_again(Instant now, Address peer);
     /// Polls often enough that the lease outlasts a round trip of 1.5 s.
     void renew(Instant now);
     void on_poll(Address peer, const wire::Poll& poll) { ring_.send(peer, wire::PollAnswer{poll.sent_at, whole()}); }
@@ -34,6 +31,8 @@ public:
     [[nodiscard]] bool whole() const { return whole_(); }
     /// Instant::min() if no quorum has answered since the start.
     [[nodiscard]] Instant current_to(Instant now) const;
+    /// Whether this gateway and those that have answered a poll of then or later are a majority.
+    [[nodiscard]] bool majority_answered(Instant since) const;
     /// Whether a whole peer, or every peer, has answered since the start. This gateway is then no further behind than
     /// one that has only been off.
     [[nodiscard]] bool has_answered() const { return has_answered_ || ring_.others().empty(); }
@@ -43,7 +42,6 @@ private:
     std::function<bool()> whole_;
     Instant polled_at_ = Instant::min();
     bool has_answered_ = false;
-    std::map<Address, Instant> void_before_;
     std::map<Address, wire::PollAnswer> answers_;
 };
 

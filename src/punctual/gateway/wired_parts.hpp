@@ -10,6 +10,7 @@
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/flow_notes.hpp"
 #include "punctual/gateway/grant_book.hpp"
+#include "punctual/gateway/lists_exchange.hpp"
 #include "punctual/gateway/mesh_peers.hpp"
 #include "punctual/gateway/repair.hpp"
 #include "punctual/gateway/replicator.hpp"
@@ -34,10 +35,7 @@ struct WiredSide::Parts {
     void report(Instant now, const std::string& not_ready);
     void on_synced(Instant now, const BatchId& batch, BatchLog::Source source);
     void on_safe(Instant now, const std::vector<Arrival>& arrivals, std::optional<Replicator::Writer> writer);
-    void adopt(Instant now, const Directory& newer);
-    void follow_folder(Instant now);
     void spread_directory(Instant now);
-    void confirm_directory();
     /// Why devices should not send here; empty if they may.
     [[nodiscard]] std::string obstacle(Instant now) const;
 
@@ -73,6 +71,7 @@ struct WiredSide::Parts {
     Clients clients;
     CheckpointKeeper checkpoints;
     ReadQuorum quorum;
+    ListsExchange lists;
     Revocations revocations;
     Administrators administrators;
     GrantBook grants{ports.mesh};

@@ -28,13 +28,14 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       clients(to_clients),
       checkpoints(config, notes_at_start, {log, directory, serial_blocks, ring, clients, to_clients}),
       quorum(ring, [this] { return checkpoints.whole(); }),
+      lists({directory, ring, quorum, clients, to_peers, to_clients, std::bind_front(&Parts::spread_directory, this)}),
       revocations(notes_at_start, {log, ring, quorum, clients, std::bind_front(&Parts::on_client_bytes, this)}),
       administrators({{ports.wire, counters},
                       log,
                       directory,
                       revocations,
                       quorum,
-                      std::bind_front(&Parts::adopt, this),
+                      std::bind_front(&ListsExchange::adopt, &lists),
                       [this] { return checkpoints.flows_used(); }}),
       started_at(now),
       tick_at(now),
@@ -49,7 +50,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
 }
 
 void WiredSide::Parts::advance(Instant now) {
-    follow_folder(now);
+    lists.advance(now);
     if (now >= tick_at) tick(now);
     if (now >= replicator.next_wakeup()) replicator.on_wakeup(now);
     if (now >= repair.next_wakeup()) repair.on_wakeup(now);
@@ -79,7 +80,6 @@ void WiredSide::Parts::tick(Instant now) {
 
     for (const LinkId link : clients.take_expired(now)) ports.wire.close(link);
     revocations.tick(now);
-    if (directory.has_offer()) quorum.renew(now);
     const std::string not_ready = obstacle(now);
     for (const Clients::Client& client : clients.all()) {
         send_pulse(now, client, not_ready);
@@ -137,14 +137,6 @@ void WiredSide::Parts::on_safe(Instant now, const std::vector<Arrival>& arrivals
     }
 }
 
-void WiredSide::Parts::adopt(Instant now, const Directory& newer) {
-    if (directory.adopt(newer)) spread_directory(now);
-}
-
-void WiredSide::Parts::follow_folder(Instant now) {
-    if (directory.has_offer() && directory.follow_folder(quorum.current_to(now))) spread_directory(now);
-}
-
 void WiredSide::Parts::spread_directory(Instant now) {
     const Directory& newer = directory.directory();
     std::vector<LinkId> ignored;
@@ -163,13 +155,6 @@ void WiredSide::Parts::spread_directory(Instant now) {
     // A gateway that was not listed until now has been ignored, and may have ignored this one.
     ring.send_to_all(wire::Revoked{revocations.names()});
     checkpoints.on_directory(now);
-}
-
-void WiredSide::Parts::confirm_directory() {
-    const wire::DirectoryUpdate update = directory.for_clients();
-    for (const Clients::Client& client : clients.all()) {
-        if (client.hello) to_clients.send(client.link, update);
-    }
 }
 
 std::string WiredSide::Parts::obstacle(Instant now) const {
@@ -244,6 +229,7 @@ void WiredSide::on_link_message(Instant now, LinkId link, ByteView message) {
 
 void WiredSide::on_link_down(Instant now, LinkId link) {
     parts_->peer_links.erase(link);
+    parts_->lists.on_link_down(link);
     parts_->ring.on_link_down(now, link);
     parts_->clients.remove(now, link);
     parts_->administrators.on_link_down(link);
@@ -254,7 +240,7 @@ void WiredSide::on_link_down(Instant now, LinkId link) {
 
 void WiredSide::on_written(Instant now, const std::optional<std::string>& error) {
     parts_->log.on_written(now, error);
-    if (parts_->directory.note_saving()) parts_->confirm_directory();
+    parts_->lists.on_written();
     parts_->advance(now);
 }
 
@@ -273,8 +259,7 @@ wire::Revoked WiredSide::revoked() const {
 }
 
 void WiredSide::follow(Instant now, const Directory& given) {
-    if (parts_->directory.offer(now, given)) parts_->spread_directory(now);
-    if (parts_->directory.has_offer()) parts_->quorum.poll(now);
+    parts_->lists.on_folder(now, given);
     parts_->advance(now);
 }
 

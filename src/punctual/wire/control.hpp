@@ -292,8 +292,7 @@ struct StillSearching {
 /// From a gateway, the directory in force. To a gateway, a change, which counts if its version is higher.
 struct DirectoryUpdate {
     Directory directory;
-    bool unsaved = false;  ///< The gateway's disk has failed, and only a peer's has it.
-    static auto fields(auto& self) { return std::tie(self.directory, self.unsaved); }
+    static auto fields(auto& self) { return std::tie(self.directory); }
 };
 
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,

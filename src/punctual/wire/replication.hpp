@@ -45,15 +45,18 @@ struct DirectoryStamp {
     static auto fields(auto& self) { return std::tie(self.version, self.checksum); }
 };
 
+/// The directory on the sender's disk. It opens each link, and is sent again when it has changed.
+struct DirectorySaved {
+    DirectoryStamp stamp;
+    static auto fields(auto& self) { return std::tie(self.stamp); }
+};
+
 struct Pong {
     Instant ping_sent_at;
     UtcTime utc;  ///< The sender's own time of day, uncorrected.
     DiskHealth disk = DiskHealth::good;
     std::vector<HeardController> controllers;
-    DirectoryStamp saved;  ///< Of the directory on its disk.
-    static auto fields(auto& self) {
-        return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers, self.saved);
-    }
+    static auto fields(auto& self) { return std::tie(self.ping_sent_at, self.utc, self.disk, self.controllers); }
 };
 
 /// Asks for one Page with the newest of these batches.
@@ -133,9 +136,9 @@ struct MeshBytes {
     static auto fields(auto& self) { return std::tie(self.bytes); }
 };
 
-using ToPeer =
-    std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
-                 BootCounts, Revoked, Checkpoints, Custody, FirstStart, FormerCustody, MeshBytes, Poll, PollAnswer>;
+using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
+                            BootCounts, Revoked, Checkpoints, Custody, FirstStart, FormerCustody, MeshBytes, Poll,
+                            PollAnswer, DirectorySaved>;
 
 }  // namespace punctual::wire
 

@@ -1,0 +1,115 @@
+#include "punctual/gateway/lists_exchange.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace punctual {
+namespace {
+
+/// After this, another peer is asked. Shorter would fetch a large directory twice on a busy machine.
+constexpr Duration fetch_patience = 2s;
+
+}  // namespace
+
+void ListsExchange::on_link_up(LinkId link, Address peer) {
+    std::erase_if(peers_, [&](const auto& known) { return known.second.address == peer; });
+    peers_[link] = {peer};
+    const DirectoryKeeper& directory = gateway_.directory;
+    gateway_.directory.on_link_up(peer);
+    gateway_.to_peers.send(link, directory.stamp());
+    gateway_.to_peers.send(link, wire::DirectorySaved{directory.saved_stamp()});
+    // A peer that began from its files lacks these, whatever its version.
+    if (!directory.directory().past.deadlines.empty())
+        gateway_.to_peers.send(link, wire::DirectoryUpdate{directory.directory()});
+}
+
+void ListsExchange::on_peer(Instant now, LinkId link, const wire::DirectoryStamp& theirs) {
+    // That peer has taken the same from its own folder, so there is nothing to wait for or to fetch.
+    if (gateway_.directory.offers(theirs) && gateway_.directory.follow_folder(now)) gateway_.on_change(now);
+    if (theirs < gateway_.directory.stamp())
+        gateway_.to_peers.send(link, wire::DirectoryUpdate{gateway_.directory.directory()});
+    peers_.at(link).in_force = theirs;
+    is_behind_ = is_behind_ || theirs > gateway_.directory.stamp();
+}
+
+void ListsExchange::on_peer(Instant now, LinkId link, const wire::DirectoryUpdate& update) {
+    PeerLists& peer = peers_.at(link);
+    peer.in_force = {};
+    if (link == asked_) asked_at_ = Instant::min();
+    if (gateway_.directory.finds_clash(peer.address, update.directory))
+        gateway_.to_peers.send(link, wire::DirectoryUpdate{gateway_.directory.directory()});
+    adopt(now, update.directory);
+}
+
+void ListsExchange::on_peer(Instant /*now*/, LinkId link, const wire::DirectorySaved& saved) {
+    peers_.at(link).saved = saved.stamp;
+    confirm();
+}
+
+void ListsExchange::on_folder(Instant now, const Directory& given) {
+    if (gateway_.directory.offer(now, given)) gateway_.on_change(now);
+    if (gateway_.directory.has_offer()) gateway_.quorum.poll(now);
+}
+
+void ListsExchange::on_proposal(Instant now, const Directory& proposed) {
+    if (proposal_ || proposed.version <= gateway_.directory.stamp().version) return;
+    proposal_ = {proposed, now};
+    gateway_.quorum.poll(now);
+}
+
+void ListsExchange::adopt(Instant now, const Directory& newer) {
+    if (!gateway_.directory.adopt(newer)) return;
+    gateway_.on_change(now);
+    // This disk may have failed, and the others may have said already that they have it.
+    confirm();
+}
+
+void ListsExchange::on_written() {
+    if (!gateway_.directory.note_saving()) return;
+    for (const auto& [link, peer] : peers_)
+        gateway_.to_peers.send(link, wire::DirectorySaved{gateway_.directory.saved_stamp()});
+    confirm();
+}
+
+void ListsExchange::advance(Instant now) {
+    // Its controller may have given up, or have stopped.
+    if (proposal_ && proposal_->since < now - ReadQuorum::lease) proposal_.reset();
+    is_behind_ = is_behind_ && fetch_newer(now);
+    if (is_behind_ || (!proposal_ && !gateway_.directory.has_offer())) return;
+    gateway_.quorum.renew(now);
+    const Instant current_to = gateway_.quorum.current_to(now);
+    if (gateway_.directory.follow_folder(current_to)) gateway_.on_change(now);
+    if (!proposal_ || current_to < proposal_->since || !gateway_.quorum.majority_answered(proposal_->since)) return;
+    const Directory proposed = std::exchange(proposal_, std::nullopt)->directory;
+    if (proposed.version > gateway_.directory.stamp().version) adopt(now, proposed);
+}
+
+bool ListsExchange::fetch_newer(Instant now) {
+    const auto is_ahead = [this](const auto& peer) { return peer.second.in_force > gateway_.directory.stamp(); };
+    auto next = std::find_if(peers_.upper_bound(asked_), peers_.end(), is_ahead);
+    if (next == peers_.end()) next = std::ranges::find_if(peers_, is_ahead);
+    if (next == peers_.end()) return false;
+    if (peers_.contains(asked_) && asked_at_ > now - fetch_patience) return true;
+    asked_ = next->first;
+    asked_at_ = now;
+    gateway_.to_peers.send(asked_, gateway_.directory.stamp());
+    return true;
+}
+
+void ListsExchange::confirm() {
+    DirectoryKeeper& directory = gateway_.directory;
+    if (directory.is_confirmed()) return;
+    const auto has_saved = [&](const auto& peer) {
+        return peer.second.saved == directory.stamp() && gateway_.ring.find(peer.second.address) != nullptr;
+    };
+    const auto disks =
+        std::ranges::count_if(peers_, has_saved) + (directory.saved_stamp() == directory.stamp() ? 1 : 0);
+    if (std::cmp_less(disks, wire::majority_of(gateway_.ring.others().size() + 1))) return;
+    directory.confirm();
+    const wire::DirectoryUpdate update = directory.for_clients();
+    for (const Clients::Client& client : gateway_.clients.all()) {
+        if (client.hello) gateway_.to_clients.send(client.link, update);
+    }
+}
+
+}  // namespace punctual
