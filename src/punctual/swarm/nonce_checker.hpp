@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <unordered_set>
 
 #include "punctual/sim/tap.hpp"
@@ -9,6 +10,7 @@
 namespace punctual::swarm {
 
 /// All stations seal frames with one key, so no two frames on the air may have the same nonce, whoever sends them.
+/// In a mesh whose hosts make their own tags there is no nonce, and frames that differ must differ in their last bytes.
 class NonceChecker final : public sim::Tap {
 public:
     explicit NonceChecker(Failures& failures) : failures_(failures) {}
@@ -16,10 +18,16 @@ public:
     void on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) override;
     void on_transmit_done(TrueTime now, RadioPlace place, TransmitResult& result) override;
 
-    [[nodiscard]] std::size_t nonces() const { return used_.size(); }
+    [[nodiscard]] std::size_t nonces() const { return used_.size() + host_tags_; }
 
 private:
+    bool ends_in_tag(std::size_t device, const Frame& frame);
+
     Failures& failures_;
+    std::optional<bool> radios_seal_;  ///< As the run's first frame was tagged, so must all be.
+    std::map<std::size_t, FrameBody> last_bodies_;
+    std::size_t host_tags_ = 0;
+    int equal_ends_ = 0;
     std::unordered_set<std::string> used_;
     std::map<std::pair<std::size_t, std::size_t>, std::string> under_way_;
 };
