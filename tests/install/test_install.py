@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import time
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 from program import SOURCE, ProgramTest
@@ -16,6 +17,8 @@ BUILD = Path(os.environ["PUNCTUAL_BUILD"])
 RELEASED = SOURCE / "tests/install/release-0.1.0.tar.xz"
 # Likewise by f5a17a5, which had the same number, after `apply` had removed a sensor.
 RELEASED_LATER = SOURCE / "tests/install/release-f5a17a5.tar.xz"
+# Likewise by 0.2.0, after `apply` had removed a sensor and added another.
+RELEASED_0_2_0 = SOURCE / "tests/install/release-0.2.0.tar.xz"
 
 
 class Installed(ProgramTest):
@@ -66,16 +69,32 @@ class Installed(ProgramTest):
     def test_the_second_releases_state_opens_whole_and_its_example_controller_works(self) -> None:
         self.upgrade(RELEASED_LATER)
 
+    def test_the_third_releases_state_opens_whole_and_its_example_controller_works(self) -> None:
+        self.upgrade(RELEASED_0_2_0)
+
+    def numbering(self) -> dict[str, Any]:
+        numbering = json.loads((self.scratch / "state/numbering.json").read_text())
+        return {kind: numbering[kind] for kind in ("addresses", "flows")}
+
     def upgrade(self, release: Path) -> None:
         prefix = self.install()
         self.call("tar", "xf", release)
+        # Unpacking makes a copy of each gateway's folder, which its mark shows. Two copies at once are a possible loss.
+        for mark in self.scratch.glob("state/gateways/GW-[12]/folder.mark"):
+            mark.unlink()
+        numbering = self.numbering()
+        fences = {file: int(file.read_text().split()[-1]) for file in self.scratch.glob("state/devices/*.fence")}
         self.build(self.scratch / "minimal_controller", prefix)
         for gateway in "GW-1", "GW-2", "GW-3":
             self.assertEqual(self.punctual("stored", f"state/gateways/{gateway}"),
                              (self.scratch / f"stored/{gateway}.csv").read_text())
 
         log = self.scratch / "plant.log"
-        self.wait_for("is running", log, self.start(log, prefix / "bin/punctual", "run", "plant", "--state", "state"))
+        plant = self.start(log, prefix / "bin/punctual", "run", "plant", "--state", "state")
+        self.wait_for("is running", log, plant)
+        for file, serial in fences.items():
+            address, flow, _ = file.name.split(".")
+            self.wait_for(f"{flow:<10} {serial:020}", file.with_name(f"{address}.boot"), plant)
         log = self.scratch / "controller.log"
         controller = "minimal_controller/build/minimal_controller", "state/clients/operator", "PT-1.PV", "PV-1.OUT"
         self.wait_for("confirmed", log, self.start(log, *controller))
@@ -89,6 +108,17 @@ class Installed(ProgramTest):
             [(row["flow"], row["unit"], row["value_address"]) for row in csv.DictReader(table.splitlines())]
             for table in (self.punctual("modbus", "--map", *reader), (self.scratch / "registers.csv").read_text())))
         self.assertIn("revoked", self.punctual("watch", "--for", "1", "--access", "state/clients/gone", status=3))
+
+        # Every sensor's key still works, and no name loses its number to a new one.
+        sensors = {row["flow"] for row in csv.DictReader((self.scratch / "plant/flows.csv").read_text().splitlines())
+                   if row["direction"] == "up"}
+        events = map(json.loads, self.punctual("watch", "--for", "5", "--json", *reader).splitlines())
+        self.assertEqual({event["flow"] for event in events if event["event"] == "reading"}, sensors)
+        with open(self.scratch / "plant/flows.csv", "a") as flows:
+            flows.write("PV-1.B,PV-1,down,250,500,0.9\n")
+        self.punctual("apply", "plant", "--state", "state")
+        numbering["flows"]["pv-1.b"] = len(numbering["flows"])
+        self.assertEqual(self.numbering(), numbering)
 
     def test_the_demo_runs_from_the_debian_package(self) -> None:
         self.call("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", self.scratch)
