@@ -11,3 +11,5 @@ Found by the record's tester, a model.
 **Cost.** A new controller's first command waits for a sync, and on a slow disk is lost. Each `punctual send` is a new controller. A valve whose flash has failed obeys no new one. A deleted file, or a `BootCounter` that keeps no fence, still forgets it.
 
 **Test.** `Commands.OfANewController*`, `Commands.ASlowFlash*`, `BootCounterFile.*Fence*`. `BootCounterFile.KnownIssue*` for a deleted file, and `LostFence.KnownIssue*` for a counter that keeps none, are expected to fail.
+
+**Since.** [The fence has moved into the boot counter](fences-with-the-boot-count.md), and both expected failures are plain tests.

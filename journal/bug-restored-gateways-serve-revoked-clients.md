@@ -21,3 +21,5 @@ folder has told it the names, or all peers have. Clients say hello only once, wh
 plant in which nobody was revoked.
 
 **Tests.** `RestoredPair.*`, `NewFolders.*`, `FolderMark.*`. `RestoredPair.KnownIssue*`, `MissedRevocation.KnownIssue*`, `FolderMark.KnownIssue*` and `test_known_issue_a_backup*` show what is left.
+
+**Since.** [Going by a majority](lists-by-majority.md) closed what was left here, and names the tests that took the place of the expected failures.

@@ -17,3 +17,5 @@ its count jumps above any that the column allows.
 A `provision` from such a backup with no gateway in reach makes no jump either.
 
 **Tests.** `UpgradedPlant.*`, of which `KnownIssueGivesNoFlowTheNumberOfOneThatNobodyRemembers` and `KnownIssueRevivesNoKeyFromABackupWithNoGatewayInReach` are expected to fail.
+
+**Since.** [Going by a majority](lists-by-majority.md) closed what was left here, and names the tests that took the place of the expected failures.

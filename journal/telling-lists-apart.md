@@ -25,3 +25,5 @@ A client that meets a clash stops. Following it was rejected, since applications
 **Left open.** A flow's name is in no key. If a blind `provision` swaps the numbers of two new flows of one device, and that device is given
 its file while the gateways report the clash, it takes one flow for the other until `apply` has run.
 `RestoredState.KnownIssueOnAnotherMachineGivesAFlowTheNumberAndKeyOfAnotherOfItsDevice` shows that, and is expected to fail.
+
+**Since.** [Going by a majority](lists-by-majority.md) closed what was left here, and names the tests that took the place of the expected failures.
