@@ -40,7 +40,7 @@ public:
     /// The first bit of the earliest frame that can still be booked.
     [[nodiscard]] Instant free_from(Instant now, std::size_t radio) const;
     /// Takes the booking whose time has come.
-    std::optional<Due> take_due(Instant now, std::size_t radio);
+    std::optional<Due> take_due(Instant now, std::size_t index);
     [[nodiscard]] Instant next_wakeup() const;
     /// When the radio could send again after the slot.
     [[nodiscard]] Instant end_of(const Slot& slot) const;

@@ -23,7 +23,7 @@ constexpr int checks_per_report = 4;
 constexpr int hop_ticks = 40;
 /// While its ways to a valve are failing, a gateway claims this many more hops, so that another may take over.
 constexpr int failing_hops = 6;
-/// A device whose tries succeed less often than this may well be cut off for a second.
+/// A device with one link, whose tries succeed less often than this, may well be cut off for a second.
 constexpr double shaky_success = 0.7;
 /// The wire to the controller.
 constexpr Duration wire_time = 300us;
@@ -122,7 +122,11 @@ public:
                 appointment != nullptr &&
                 reception.frame.body.size() > clock.timing.body_bytes_in(appointment->length, long_ack_bytes);
             last_went_down_ = data.list.messages.front().goes_down();
-            acknowledger.on_messages(now, radio, is_full);
+            using Room = Acknowledger::Room;
+            acknowledger.on_messages(now, radio,
+                                     is_full                  ? Room::full_appointment
+                                     : appointment != nullptr ? Room::appointment
+                                                              : Room::window);
             take_messages(now, radio, reception.frame.source, data.list);
         } else if (appointment != nullptr && std::exchange(last_went_down_, false)) {
             acknowledger.refresh(radio);
@@ -323,7 +327,7 @@ std::optional<PathReport> DataPlane::assess(Instant now, const FlowSpec& flow, c
 bool DataPlane::warns_of_way_up(Instant now) const { return logic_->watch.warns_of_way_up(now); }
 
 bool DataPlane::is_shaky(Instant /*now*/) const {
-    return logic_->sender.ways_up().success < shaky_success && !is_crowded();
+    return logic_->sender.ways_up().success < shaky_success && logic_->sender.ways_up().all().size() == 1;
 }
 
 bool DataPlane::is_crowded() const { return logic_->sender.upward().is_crowded(); }
@@ -371,6 +375,8 @@ const NodePlan* DataPlane::active() const { return logic_->active(); }
 
 Instant DataPlane::cut_off_since() const { return logic_->sender.ways_up().cut_off_since(); }
 
+BrokenLinks DataPlane::broken_links() const { return logic_->sender.broken_links(); }
+
 Instant DataPlane::next_gap(std::size_t radio, Instant from, Duration length) const {
     return logic_->next_gap(radio, from, length);
 }
@@ -391,11 +397,5 @@ bool DataPlane::take_clock(const Reception& reception, ByteView beacon, ByteView
     if (!was_known && logic_->guard.clock_doubt(first_bit, from)) logic_->sender.reconsider();
     return true;
 }
-
-void DataPlane::on_window_failed(Instant /*now*/, std::size_t /*radio*/, const WindowFailure& /*failure*/) {}
-
-void DataPlane::set_flow(Instant /*now*/, const FlowSpec& /*flow*/, bool /*open*/) {}
-
-void DataPlane::set_grant(const Grant& /*grant*/) {}
 
 }  // namespace punctual::mesh

@@ -27,7 +27,6 @@ public:
 
     /// For `FrameKind::data` and `FrameKind::clock`.
     void on_frame(Instant now, std::size_t radio, const Reception& reception);
-    void on_window_failed(Instant now, std::size_t radio, const WindowFailure& failure);
     void run(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
 
@@ -36,7 +35,6 @@ public:
 
     // Only at a device.
 
-    void set_flow(Instant now, const FlowSpec& flow, bool open);
     std::optional<PathReport> assess(Instant now, const FlowSpec& flow, const Offered& offered);
     [[nodiscard]] bool warns_of_way_up(Instant now) const;
     [[nodiscard]] bool is_shaky(Instant now) const;
@@ -48,7 +46,6 @@ public:
     /// While it does not serve, it reports no way down, and its acknowledgements send devices to their other ways.
     void set_serving(Instant now, bool serving);
     void set_wired_time(const WiredTime& time);
-    void set_grant(const Grant& grant);
     void report_ways_down(Instant now);
     /// When it last accepted a frame with messages.
     [[nodiscard]] Instant last_received() const;
@@ -61,6 +58,7 @@ public:
     void abandon(Instant now) override;
     [[nodiscard]] const NodePlan* active() const override;
     [[nodiscard]] Instant cut_off_since() const override;
+    [[nodiscard]] BrokenLinks broken_links() const override;
     [[nodiscard]] Instant next_gap(std::size_t radio, Instant from, Duration length) const override;
     bool carry(Instant now, const Parcel& parcel) override;
     [[nodiscard]] ClockStatement state_clock(ByteView beacon, Instant first_bit) const override;

@@ -13,7 +13,7 @@ constexpr double theta_per_cycle = 10;
 constexpr int usual_windows = 8;
 constexpr double usual_success = 0.97;
 constexpr std::size_t usual_body_bytes = 22;
-constexpr Duration news_life = 10s;
+constexpr Duration news_life = 20s;
 /// A closed way is tried again after this time.
 constexpr Duration closed_life = 1s;
 /// Beyond this, a command's slack makes it no more patient.
@@ -22,7 +22,7 @@ constexpr int calm_ticks = 400;
 constexpr double weak_chance = 0.8;
 
 // What a window costs, in ticks of waiting for it.
-constexpr double cost_of_a_failure = 28;  ///< For each that is expected: about the gap to the next window.
+constexpr double cost_of_a_failure = 60;  ///< For each that is expected: its own air, and the gap to the next window.
 constexpr double cost_of_slack = 0.1;     ///< For each tick, so that the more urgent of two links goes first.
 constexpr double gain_of_company = 5;     ///< For each command that goes along.
 constexpr double cost_of_preempting = 80;
@@ -179,6 +179,7 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
         std::tuple<bool, bool, std::uint8_t> importance;
         double cost = 0;
         Slot slot;
+        std::size_t bits = 0;  ///< Of its first command.
     };
     boost::container::small_vector<Candidate, 32> candidates;
     for (const Load& load : loads) {
@@ -200,15 +201,25 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
             const double cost = ticks(slot.first_bit - now) + cost_of_a_failure / link.window_chance(now, index) +
                                 cost_of_slack * slack - gain_of_company * load.count +
                                 (slot.preempts ? calm * preempting : 0) + cost_of_chance * random_.uniform();
-            candidates.push_back({load.importance(), cost, slot});
+            candidates.push_back({load.importance(), cost, slot, first.bits});
         }
     }
     std::ranges::sort(candidates, {}, [](const Candidate& one) { return std::pair(one.importance, one.cost); });
-    for (const Candidate& candidate : candidates) {
-        const Slot& slot = candidate.slot;
-        if (std::ranges::none_of(
-                slots, [&](const Slot& taken) { return taken.radio == slot.radio || taken.link == slot.link; }))
+    const Timing& timing = clock_.timing;
+    for (Candidate& candidate : candidates) {
+        Slot& slot = candidate.slot;
+        if (std::ranges::count(slots, slot.link, &Slot::link) > 0) continue;
+        const auto taken = std::ranges::find(slots, slot.radio, &Slot::radio);
+        if (taken == slots.end()) {
             slots.push_back(slot);
+            continue;
+        }
+        // A lesser frame goes first if it is over in time. The other is booked again after it.
+        const Duration room =
+            taken->first_bit - slot.first_bit - timing.interframe + timing.window_length() + timing.turn;
+        slot.body_bytes =
+            std::min(slot.body_bytes, timing.body_bytes_in(static_cast<Tick>(std::max(room, 0us) / timing.tick)));
+        if (slot.holds(candidate.bits)) *taken = slot;
     }
     return slots;
 }

@@ -22,6 +22,7 @@ struct Queued {
     std::uint8_t tries = 0;
     bool has_fitted = false;  ///< A bound here has fitted it, so its delay is part of the hop's statistics.
     bool unfit = false;       ///< It has been counted as one that no bound fits.
+    bool measured = false;
     Message message;
 
     [[nodiscard]] bool waits(Direction direction) const {

@@ -72,8 +72,11 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
     for (std::optional<Try>& sent : tries_) {
         if (sent) sent->slot.link = nullptr;
     }
+    answer_power_dbm_ = plan.ack_power_dbm;
+    own_windows_ = plan.windows;
     ways_up_.set_links(links_);
     downward_.set_plan(plan, links_, ways_up_.all().empty() && radios_.count() <= few_radios);
+    list_broken_links();
 }
 
 void Sender::reconsider() {
@@ -133,9 +136,11 @@ void Sender::run(Instant now) {
         while (const std::optional<SlotRunner::Due> due = runner_.take_due(now, radio)) {
             const Slot& slot = due->booking.slot;
             must_plan_ = true;
-            if (slot.link != nullptr && !slot.link->goes_down()) upward_.on_turn(slot);
-            if (!due->may_go || !is_free_for(now, due->booking)) continue;
-            slot.link != nullptr ? send(now, slot) : send_answer(slot);
+            if (due->may_go && is_free_for(now, due->booking)) {
+                slot.link != nullptr ? send(now, slot) : send_answer(slot);
+            } else if (slot.link != nullptr && !slot.link->goes_down()) {
+                upward_.on_missed(slot);
+            }
         }
     }
     if (must_plan_ || now >= std::min(errands_at_, probe_at_)) plan(now);
@@ -221,9 +226,10 @@ void Sender::offer_errand(Instant now, LinkState& link, std::size_t bits) {
         if (!slot.holds(needed) && (bits == 0 || link.goes_down())) slot = preempting(slot);
         if (!slot.holds(needed)) continue;
         if (slot.preempts) slot.body_bytes = bytes_for(data_overhead_bits + needed);
-        // One of the asker's own windows may hide the answer in a slot for good, so questions vary theirs.
+        const bool is_hidden = bits == 0 && clocks_.would_hide_answer(own_windows_, link.plan.windows[index]);
+        // The answerer may be taken in a slot for good, so questions vary theirs.
         const double cost = to_ms(slot.first_bit - now) / to_ms(cycle) + 1 / link.window_chance(now, index) +
-                            (slot.preempts ? 2 : 0) +
+                            (slot.preempts ? 2 : 0) + (is_hidden ? 4 : 0) +
                             (bits == 0 ? link.unanswered_asks + 0.5 : 0.1) * random_.uniform();
         if (!best || cost < best->first) best = {cost, slot};
     }
@@ -286,7 +292,7 @@ void Sender::send(Instant now, const Slot& slot) {
         upward_.pack(now, slot, packer, parcels_, watch_);
     }
     const bool is_empty = data.list.messages.empty() && data.parcels.empty();
-    Try sent{slot, neighbour};
+    Try sent{.slot = slot, .neighbour = neighbour, .is_errand = is_errand};
     sent.asks_clock = should_ask(now, slot, !data.list.messages.empty());
     sent.is_probe = probe_ && probe_->link == &link;
     if (is_errand || sent.asks_clock) errands_at_ = now;
@@ -334,7 +340,7 @@ void Sender::send_answer(const Slot& slot) {
     radios_.transmit(slot.radio,
                      {.frame = clocks_.make_answer(*answer),
                       .channel = answer->channel,
-                      .power_dbm = full_power_dbm_,
+                      .power_dbm = answer_power_dbm_,
                       .at = answer->first_bit},
                      *this);
 }
@@ -394,21 +400,34 @@ void Sender::learn(Instant now, const Try& ended, const TransmitResult& result, 
     LinkState& link = *slot.link;
     const bool acknowledged = result.outcome == TransmitResult::Outcome::acknowledged;
     const bool was_broken = link.is_broken();
+    const Instant was_bad_since = link.bad_since();
     float& success =
         slot.appointed ? link.appointments[slot.index].success[ended.choice.channel] : link.windows[slot.index].success;
     if (slot.appointed) link.appointments[slot.index].search.on_try(slot.cycle, ended.choice, acknowledged);
     // A neighbour that acknowledges and never answers has another key, or is frozen.
-    if (acknowledged && (link.unanswered_asks <= failures_to_break || guard_.clock_doubt(now, ended.neighbour))) {
+    if (acknowledged && (link.unanswered_asks <= 2 * failures_to_break || guard_.clock_doubt(now, ended.neighbour))) {
         link.on_success(now, ended.channel, success, result.ack_rssi_dbm - sensitivity_dbm_);
     } else {
         link.on_failure(now, ended.channel, success);
     }
+    if (link.bad_since() != was_bad_since) list_broken_links();
     if (was_broken || link.is_broken()) errands_at_ = now;
     if (ended.asks_clock) clocks_.on_asked(now, slot, ended.channel, acknowledged);
     if (WaysUp::is_closed(now, link)) link.may_ask_at = std::max(link.may_ask_at, now + closed_way_gap / 2);
-    if (ended.asks_clock || !slot.appointed) errands_at_ = std::min(errands_at_, errand_due(now, link));
+    if (ended.asks_clock || ended.is_errand) errands_at_ = now;
     tell_watch(now, ended, acknowledged);
     link.goes_down() ? downward_.on_try(now, slot, delivered) : upward_.on_try(now, slot, delivered);
+}
+
+void Sender::list_broken_links() {
+    std::vector<BrokenLink> all;
+    for (const LinkState& link : links_) {
+        if ((link.plan.use == Link::Use::parent || link.carries_commands) && link.bad_since() != never)
+            all.push_back({link.plan.neighbour, link.bad_since()});
+    }
+    std::ranges::stable_sort(all, {}, &BrokenLink::since);
+    all.resize(std::min(all.size(), broken_links_.capacity()));
+    broken_links_.assign(all.begin(), all.end());
 }
 
 void Sender::tell_watch(Instant now, const Try& ended, bool delivered) {

@@ -38,6 +38,7 @@ public:
     /// See `SlotRunner`. It counts an awaited answer too.
     [[nodiscard]] std::optional<Instant> booked_until(std::size_t radio, Instant from, Instant until) const;
 
+    [[nodiscard]] const BrokenLinks& broken_links() const { return broken_links_; }
     [[nodiscard]] const Queue& queue() const { return queue_; }
     ParcelQueue& parcels() { return parcels_; }
     [[nodiscard]] const WaysUp& ways_up() const { return ways_up_; }
@@ -53,6 +54,7 @@ private:
         Channel channel = 0;
         ChannelSearch::Choice choice;
         bool asks_clock = false;
+        bool is_errand = false;
         bool is_probe = false;
     };
     /// An empty frame that `HopWatch` wants sent.
@@ -77,11 +79,13 @@ private:
     /// Whether the neighbour has taken the frame.
     bool read_acknowledgement(Instant now, LinkState& link, const AckBody& body);
     void learn(Instant now, const Try& ended, const TransmitResult& result, bool delivered);
+    void list_broken_links();
     void tell_watch(Instant now, const Try& ended, bool delivered);
     void on_loss(Instant now, const Queued& item, DropReason reason);
 
     Address self_;
     float full_power_dbm_;
+    float answer_power_dbm_ = 0;
     double sensitivity_dbm_;
     SharedRadios& radios_;
     const SlotClock& clock_;
@@ -89,6 +93,7 @@ private:
     HopWatch& watch_;
     Random random_;
     std::vector<LinkState> links_;
+    std::vector<Window> own_windows_;
     Queue queue_;
     ParcelQueue parcels_;
     WaysUp ways_up_;
@@ -99,6 +104,7 @@ private:
     std::vector<std::optional<Try>> tries_;                        ///< By radio.
     std::vector<std::optional<std::pair<double, Slot>>> errands_;  ///< By radio, with what each costs.
     std::optional<Probe> probe_;
+    BrokenLinks broken_links_;
     Instant errands_at_ = never;  ///< When they must be chosen again.
     Instant probe_at_ = never;
     Instant expiry_ = never;

@@ -23,6 +23,8 @@ constexpr double backlog_for_priority = 1.6;
 constexpr int overdue_cycles = 6;
 /// A link that fails more than this is to blame for a bound that does not fit.
 constexpr double weak_success = 0.8;
+/// Fades alone seldom cost a planned link this much.
+constexpr double crowded_success = 0.9;
 constexpr double learning_rate = 1.0 / 32;
 
 // What a window costs, in cycles.
@@ -202,9 +204,16 @@ std::optional<Slot> Upward::choose_window(Instant now, Instant from) {
     return best != nullptr ? std::optional(best->slot) : std::nullopt;
 }
 
-void Upward::on_turn(const Slot& slot) {
-    // A window that is taken for one message is no turn of those that are waiting for the appointment.
-    if (!slot.appointed && ways_.appointed() != nullptr && !slot.preempts) return;
+bool Upward::is_turn_of_all(const Slot& slot) const {
+    return slot.appointed || slot.preempts || ways_.appointed() == nullptr;
+}
+
+void Upward::measure(Instant now, Queued& item, Duration excess) {
+    if (item.has_fitted && !std::exchange(item.measured, true)) ways_.meter.add(now, std::max(excess, 0us));
+}
+
+void Upward::on_missed(const Slot& slot) {
+    if (!is_turn_of_all(slot)) return;
     missed_appointment_ |= slot.appointed;
     for (Queued& item : queue_.items()) {
         if (item.waits(Direction::up) && item.planned_arrival == never) item.planned_arrival = slot.arrival;
@@ -278,6 +287,15 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
         packed_bits += item->bits;
     }
     if (!has_parcels) parcels.pack(slot, packer);
+    for (const auto& [tier, priority, item] : order) {
+        if (item->radio != Queued::waiting || !is_turn_of_all(slot)) continue;
+        // A message that gives way, while its bound still fits the next turn, says nothing of how quick the hop can be.
+        if (!here.fits(*item, cycle)) {
+            item->planned_arrival = std::min(item->planned_arrival, slot.arrival);
+        } else if (item->planned_arrival != never) {
+            measure(now, *item, slot.arrival - item->planned_arrival);
+        }
+    }
     if (slot.appointed && packer.is_full() && packed_bits > 0 && packer.data().parcels.empty()) {
         const auto room = static_cast<double>(byte_bits * slot.body_bytes - data_overhead_bits);
         density_ += learning_rate * (packed_bits / room - density_);
@@ -287,11 +305,11 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
 
 void Upward::on_try(Instant now, const Slot& slot, bool delivered) {
     bool had_messages = false;
-    for (const Queued& item : queue_.items()) {
+    for (Queued& item : queue_.items()) {
         if (item.radio != slot.radio) continue;
         had_messages = true;
         if (!delivered) continue;
-        if (item.has_fitted) ways_.meter.add(now, std::max(slot.arrival - item.planned_arrival, 0us));
+        measure(now, item, slot.arrival - item.planned_arrival);
         if (item.has_fitted && item.unfit) shedding_.on_lost(item.bits);
         if (slot.link->plan.gateway) merging_.on_taken(now, slot.link->plan.neighbour, item.message);
     }
@@ -329,7 +347,7 @@ void Upward::on_loss(Instant now, const Queued& item, DropReason reason) {
     shedding_.on_lost(item.bits);
     if (reason == DropReason::queue_full && !item.unfit) {
         ways_.meter.add_drop(now);
-    } else if (item.has_fitted && item.planned_arrival != never) {
+    } else if (item.has_fitted && !item.measured && item.planned_arrival != never) {
         // It would have taken at least this much longer, and a message with more time would still be waiting.
         ways_.meter.add(now, std::max(now - item.planned_arrival, 0us) + clock_.timing.cycle());
     }
@@ -338,6 +356,11 @@ void Upward::on_loss(Instant now, const Queued& item, DropReason reason) {
 Rank Upward::level(Instant now) const {
     const WaysUp::Way* way = ways_.present(now);
     return std::min(shedding_.level(), way != nullptr ? WaysUp::level(now, *way->link) : last_rank);
+}
+
+bool Upward::is_crowded() const {
+    return shedding_.is_crowded() || ways_.success < crowded_success ||
+           (!ways_.all().empty() && ways_.all().front().link->news.crowded);
 }
 
 WayUpNews Upward::news(Instant now) {
@@ -350,7 +373,7 @@ WayUpNews Upward::news(Instant now) {
     // A link that has just broken is likely to mend before a child could do better.
     const bool closed = WaysUp::is_closed(now, link) || ways_.cut_off_since() < now - cycles_before_search * cycle;
     return {ways_.excess(now, link) + Delay::fixed(from_ms(longer)), WaysUp::queues(now, link) + scaled(cycle, waiting),
-            level(now), closed};
+            level(now), closed, is_crowded()};
 }
 
 std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow) {
@@ -358,9 +381,9 @@ std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow) {
     if (way == nullptr) return std::nullopt;
     const LinkState& link = *way->link;
     const Duration wait = WaysUp::queues(now, link) + scaled(clock_.timing.cycle(), std::floor(backlog(now)));
-    const Delay path = way->planned + ways_.excess(now, link) + Delay::fixed(wait);
-    PathReport report{.bound = delay_bound(path, ways_.theta, flow.q),
-                      .chebyshev_bound = chebyshev_bound(path, flow.q),
+    const Delay excess = ways_.excess(now, link) + Delay::fixed(wait);
+    PathReport report{.bound = ways_.bound(*way, excess, flow.q),
+                      .chebyshev_bound = chebyshev_bound(way->planned + excess, flow.q),
                       .hops = link.plan.hops,
                       .via = link.plan.neighbour};
     const auto fits = [&](const std::optional<Duration>& bound) { return bound && *bound <= flow.deadline; };
@@ -369,7 +392,7 @@ std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow) {
     } else if (link.is_broken()) {
         report.verdict = Verdict::weak_link;
     } else if (!fits(report.bound)) {
-        const bool idle_fits = fits(delay_bound(way->planned + ways_.planned_excess(link), ways_.theta, flow.q));
+        const bool idle_fits = fits(ways_.bound(*way, ways_.planned_excess(link), flow.q));
         report.verdict = !idle_fits                     ? Verdict::path_too_slow
                          : ways_.success < weak_success ? Verdict::weak_link
                                                         : Verdict::busy_relay;

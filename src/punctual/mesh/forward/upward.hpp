@@ -26,8 +26,8 @@ public:
     /// A window, for a device that has no appointment or can't wait for it.
     std::optional<Slot> choose_window(Instant now, Instant from);
 
-    /// The slot's time has come, whether or not it can be used.
-    void on_turn(const Slot& slot);
+    /// The radio was not free for a slot.
+    void on_missed(const Slot& slot);
     void pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch);
     /// Before the queue lets go of the slot's messages.
     void on_try(Instant now, const Slot& slot, bool delivered);
@@ -37,7 +37,8 @@ public:
     void on_loss(Instant now, const Queued& item, DropReason reason);
     /// Of its own shedding, or of a relay's on its way.
     [[nodiscard]] Rank level(Instant now) const;
-    [[nodiscard]] bool is_crowded() const { return shedding_.is_crowded(); }
+    /// Its appointments are half full, its tries collide, or its parent says so.
+    [[nodiscard]] bool is_crowded() const;
     [[nodiscard]] WayUpNews news(Instant now);
     std::optional<PathReport> assess(Instant now, const FlowSpec& flow);
 
@@ -62,6 +63,9 @@ private:
     [[nodiscard]] double backlog(Instant now) const;
     [[nodiscard]] double bits_per_cycle() const { return ways_.capacity() * density_; }
     void review_load(Instant now);
+    /// A window that is taken for one message is no turn of those that are waiting for the appointment.
+    [[nodiscard]] bool is_turn_of_all(const Slot& slot) const;
+    void measure(Instant now, Queued& item, Duration excess);
 
     const SlotClock& clock_;
     WaysUp& ways_;

@@ -14,7 +14,7 @@ constexpr double usual_success = 0.98;
 /// From a gateway's radio to two disks and the controller, until the gateway says otherwise.
 constexpr Delay usual_wired{.mean = 3.5F, .variance = 1, .tail_mean = 3.6F};
 /// A slow sensor hears news with one heartbeat in four.
-constexpr Duration news_life = 10s;
+constexpr Duration news_life = 20s;
 /// Shedding and a closed way are asked about again within this time.
 constexpr Duration order_life = 4s;
 constexpr Duration queue_memory = 500ms;
@@ -51,7 +51,8 @@ double planned_success(const Link& link) {
 }  // namespace
 
 Delay hop_toll(Instant now, const HopGuard& guard, const LinkState& link) {
-    return Delay::fixed(brief_time_unit + guard.clock_doubt(now, link.plan.neighbour).value_or(0us));
+    // Each is spread evenly up to its most.
+    return Delay::fixed((brief_time_unit + guard.clock_doubt(now, link.plan.neighbour).value_or(0us)) / 2);
 }
 
 WaysUp::WaysUp(const SlotClock& clock, const HopGuard& guard)
@@ -69,7 +70,7 @@ void WaysUp::set_links(std::span<LinkState> links) {
         std::array<Duration, sampled_phases> delays{};
         for (int phase = 0; phase < sampled_phases; ++phase)
             samples.add(delays.at(phase) = planned_delay(link, timing.cycle() * phase / sampled_phases, timing), theta);
-        ways_.push_back({&link, samples.delay(theta)});
+        ways_.push_back({&link, samples.delay(theta), std::ranges::max(delays) + timing.cycle() / sampled_phases});
         if (ways_.size() > 1) continue;
         // A failed try costs about as much as just missing the best slot.
         const DelaySamples prior =
@@ -144,6 +145,12 @@ Delay WaysUp::excess(Instant now, const LinkState& link) const {
 }
 
 Delay WaysUp::planned_excess(const LinkState& link) const { return planned_hop_ + planned_beyond(link); }
+
+std::optional<Duration> WaysUp::bound(const Way& way, const Delay& excess, double q) const {
+    // The wait for a slot has no tail, so where little else varies, its longest is less than its variance would add.
+    return std::min(delay_bound(way.planned + excess, theta, q),
+                    delay_bound(Delay::fixed(way.longest) + excess, theta, q));
+}
 
 Duration WaysUp::queues(Instant now, const LinkState& link) {
     if (link.news.queues == 0us) return {};

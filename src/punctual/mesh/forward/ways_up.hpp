@@ -17,7 +17,8 @@ class WaysUp {
 public:
     struct Way {
         LinkState* link = nullptr;
-        Delay planned;  ///< From a random instant until a gateway has the reading.
+        Delay planned;       ///< From a random instant until a gateway has the reading.
+        Duration longest{};  ///< The same from the worst instant.
     };
 
     WaysUp(const SlotClock& clock, const HopGuard& guard);
@@ -42,6 +43,8 @@ public:
     [[nodiscard]] Delay excess(Instant now, const LinkState& link) const;
     /// The same as the plan expects it.
     [[nodiscard]] Delay planned_excess(const LinkState& link) const;
+    /// On the whole delay of a reading that may come at any instant.
+    [[nodiscard]] std::optional<Duration> bound(const Way& way, const Delay& excess, double q) const;
     /// The backlogs beyond the link, which drain while no news comes.
     [[nodiscard]] static Duration queues(Instant now, const LinkState& link);
     [[nodiscard]] static Rank level(Instant now, const LinkState& link);

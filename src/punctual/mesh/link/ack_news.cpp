@@ -17,9 +17,8 @@ using TimeCode = LogCode<7, 10>;
 using DropCode = LogCode<5, 3, 1280>;
 
 template <class Code>
-void put_at_least(auto& out, float value) {
-    const std::uint32_t nearest = Code::encode(value);
-    out.put(nearest + (nearest < Code::largest && Code::decode(nearest) < value ? 1 : 0), Code::bits);
+void put(auto& out, float value) {
+    out.put(Code::encode(value), Code::bits);
 }
 
 template <class Code>
@@ -28,10 +27,10 @@ float take(BitReader& in) {
 }
 
 void put_delay(auto& out, const Delay& delay) {
-    put_at_least<TimeCode>(out, delay.mean);
-    put_at_least<TimeCode>(out, std::sqrt(delay.variance));
-    put_at_least<TimeCode>(out, delay.tail_mean);
-    put_at_least<DropCode>(out, delay.drop);
+    put<TimeCode>(out, delay.mean);
+    put<TimeCode>(out, std::sqrt(delay.variance));
+    put<TimeCode>(out, delay.tail_mean);
+    put<DropCode>(out, delay.drop);
 }
 
 Delay take_delay(BitReader& in) {
@@ -51,9 +50,10 @@ AckNews encode(const News& news) {
     out.put(news.index(), topic_bits);
     std::visit(Overloaded{[&](const WayUpNews& up) {
                               put_delay(out, up.excess);
-                              put_at_least<TimeCode>(out, static_cast<float>(to_ms(up.queues)));
+                              put<TimeCode>(out, static_cast<float>(to_ms(up.queues)));
                               out.put(up.level, byte_bits);
                               out.put_flag(up.closed);
+                              out.put_flag(up.crowded);
                           },
                           [&](const WayDownNews& down) {
                               out.put(number(down.flow), id_bits);
@@ -75,7 +75,7 @@ std::optional<News> decode_news(const AckNews& bytes) {
     const auto topic = in.take<Topic>(topic_bits);
     News news;
     if (topic == Topic::way_up) {
-        news = WayUpNews{take_delay(in), from_ms(take<TimeCode>(in)), in.take_byte(), in.take_flag()};
+        news = WayUpNews{take_delay(in), from_ms(take<TimeCode>(in)), in.take_byte(), in.take_flag(), in.take_flag()};
     } else if (topic == Topic::way_down) {
         auto& down = news.emplace<WayDownNews>();
         down.flow = in.take<FlowId>(id_bits);

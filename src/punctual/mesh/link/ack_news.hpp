@@ -6,7 +6,8 @@
 #include "punctual/mesh/frame/objection.hpp"
 #include "punctual/mesh/link/hop_guard.hpp"
 
-// What a long acknowledgement tells its receiver. Every delay is rounded up.
+// What a long acknowledgement tells its receiver. Figures are rounded to the nearest 7%: rounding up
+// would compound along a path.
 namespace punctual::mesh {
 
 /// Flows are shed from the highest rank down: see forward/shedding.hpp.
@@ -19,6 +20,7 @@ struct WayUpNews {
     Duration queues{};       ///< The present backlogs on the way.
     Rank level = last_rank;  ///< Flows of a higher rank are shed.
     bool closed = false;     ///< Its ways are all broken, or end at gateways that don't serve.
+    bool crowded = false;    ///< Air is short on the way.
 };
 
 /// From the acknowledging node to one valve.

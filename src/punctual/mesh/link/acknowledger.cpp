@@ -3,9 +3,11 @@
 namespace punctual::mesh {
 namespace {
 
-/// A radio is busy from a frame in every other cycle, over about this many.
+/// A radio is busy from an appointed frame in every other cycle, over about this many.
 constexpr int busy_memory_cycles = 16;
 constexpr double busy_frames_per_cycle = 0.5;
+/// News is given twice a second. More would keep bounds fresher, and in a crowd would cost tries.
+constexpr int bare_cycles = 15;
 /// A tag must not run out while a late host renews it.
 constexpr Duration renewal_gap = HopGuard::ack_life * 9 / 10;
 /// Long enough for a sender that has an appointment, or retries, to come again.
@@ -44,10 +46,13 @@ bool Acknowledger::is_busy(Instant now, const State& state) const {
     return state.frames.at(now) * to_ms(clock_.timing.cycle()) > busy_frames_per_cycle;
 }
 
-void Acknowledger::on_messages(Instant now, std::size_t radio, bool is_full) {
+void Acknowledger::on_messages(Instant now, std::size_t radio, Room room) {
     State& state = states_.at(radio);
-    state.frames.add(now, is_full && !is_busy(now, state) ? busy_memory_cycles : 1);
-    if (state.is_long) refresh(radio);
+    if (room != Room::window)
+        state.frames.add(now, room == Room::full_appointment && !is_busy(now, state) ? busy_memory_cycles : 1);
+    if (!state.is_long) return;
+    state.bare_until = now + bare_cycles * clock_.timing.cycle();
+    refresh(radio);
 }
 
 void Acknowledger::on_refused(Instant now, std::size_t radio) {
@@ -67,8 +72,14 @@ void Acknowledger::run(Instant now) {
 void Acknowledger::load(Instant now, std::size_t radio) {
     State& state = states_[radio];
     state.due = now + renewal_gap;
-    bool has_room = !is_busy(now, state) || now < state.refused_until;
-    if (!has_room && !is_gateway_) {
+    const bool busy = is_busy(now, state);
+    bool has_room = !busy && now >= state.bare_until;
+    if (now < state.refused_until) {
+        has_room = true;
+        state.due = state.refused_until;
+    } else if (!busy && !has_room) {
+        state.due = state.bare_until;
+    } else if (busy && !is_gateway_) {
         // The mapping rounds, so a wake-up at a cycle's start may find the cycle before.
         Cycle cycle = clock_.cycle_at(now + clock_.timing.tick);
         has_room = is_news_cycle(self_, cycle);

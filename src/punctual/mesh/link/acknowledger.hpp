@@ -18,7 +18,8 @@ constexpr bool is_news_cycle(Address receiver, Cycle cycle) {
 /// Keeps each radio loaded with its acknowledgement.
 ///
 /// A long one has news, and its tag shows that this node is awake and has not restarted. It takes 0.5 ms more of the
-/// air. So a quiet radio always gives one, a busy device only in its news cycles, and a busy gateway only when it must.
+/// air. So a radio gives one only now and then. While its appointments are busy, a device gives them in its news
+/// cycles, and a gateway only when it must.
 class Acknowledger {
 public:
     struct Word {
@@ -31,8 +32,9 @@ public:
                  Ask ask);
 
     void set_power(float dbm);
-    /// A frame with messages has come. `is_full` if its slot had no room for a long acknowledgement.
-    void on_messages(Instant now, std::size_t radio, bool is_full);
+    /// Where a frame came. A full appointment has no room for a long acknowledgement.
+    enum class Room : std::uint8_t { window, appointment, full_appointment };
+    void on_messages(Instant now, std::size_t radio, Room room);
     /// A frame has failed its tag. Its sender may not know that this node has restarted.
     void on_refused(Instant now, std::size_t radio);
     /// The news or the key has changed in a way that can't wait.
@@ -48,6 +50,7 @@ private:
     struct State {
         FadingRate frames;
         Instant refused_until = Instant::min();
+        Instant bare_until = Instant::min();
         Instant due = Instant::min();
         bool is_long = true;
     };

@@ -5,13 +5,13 @@
 namespace punctual::mesh {
 namespace {
 
-/// The doubt at which a link that is in use asks: every 12 s at 40 ppm. A hop then costs a message 0.5 ms on average.
-constexpr Duration working_doubt = 2ms;
+/// The doubt at which a link that is in use asks: every 19 s at 40 ppm. A hop then costs a message 0.75 ms on average.
+constexpr Duration working_doubt = 3ms;
 /// For a link that is kept in reserve, and for a question that displaces messages.
 constexpr Duration standby_doubt = 4 * working_doubt;
 /// With poor crystals the air would fill with questions. Messages then bear the doubt, which their bounds allow for.
 constexpr int least_cycles_between_asks = 16;
-/// A question is repeated after two cycles, and then half as often each time, down to about once a second.
+/// A question is repeated after two cycles, and half as often after every three, down to about once a second.
 constexpr int most_ask_doublings = 4;
 /// An answer is tied to the network time in these steps, so that a recorded one is soon worthless.
 constexpr Duration context_step = 100ms;
@@ -42,6 +42,13 @@ const ClockExchange::Answer* ClockExchange::awaited(Instant now, std::size_t rad
     return found != awaited_.end() && now < found->first_bit ? &*found : nullptr;
 }
 
+bool ClockExchange::would_hide_answer(std::span<const Window> own, const FarWindow& window) const {
+    return std::ranges::any_of(own, [&](const Window& other) {
+        const int later = (other.start - window.start + cycle_ticks) % cycle_ticks;
+        return other.radio == window.radio && later > 0 && later <= clock_.timing.window_ticks();
+    });
+}
+
 Instant ClockExchange::free_at(Instant now, std::size_t radio) const {
     const Answer* answer = awaited(now, radio);
     return answer != nullptr ? answer->first_bit + clock_.timing.frame_time(answer_bytes) : now;
@@ -50,8 +57,9 @@ Instant ClockExchange::free_at(Instant now, std::size_t radio) const {
 void ClockExchange::on_asked(Instant now, const Slot& slot, Channel channel, bool acknowledged) {
     const Timing& timing = clock_.timing;
     LinkState& link = *slot.link;
-    link.may_ask_at =
-        now + timing.cycle() * (2 << std::min(link.unanswered_asks, most_ask_doublings)) - timing.cycle() / 2;
+    link.may_ask_at = now +
+                      timing.cycle() * (2 << std::min(link.unanswered_asks / failures_to_break, most_ask_doublings)) -
+                      timing.cycle() / 2;
     link.unanswered_asks = std::min(link.unanswered_asks + 1, INT16_MAX);
     if (!acknowledged) return;
     const Instant first_bit = slot.first_bit + timing.cycle();

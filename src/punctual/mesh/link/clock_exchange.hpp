@@ -28,6 +28,8 @@ public:
     [[nodiscard]] Instant ask_at(Instant now, const LinkState& link, bool at_a_cost) const;
     /// A radio awaits one answer at a time.
     [[nodiscard]] const Answer* awaited(Instant now, std::size_t radio) const;
+    /// Whether one of the asker's own windows would turn its radio away just before an answer in this one.
+    [[nodiscard]] bool would_hide_answer(std::span<const Window> own, const FarWindow& window) const;
     /// When a radio can next ask.
     [[nodiscard]] Instant free_at(Instant now, std::size_t radio) const;
     void on_asked(Instant now, const Slot& slot, Channel channel, bool acknowledged);

@@ -11,6 +11,9 @@ constexpr Duration trouble_memory = 400ms;
 constexpr float lasting_failures = 0.3F;
 /// The long run is about the last 30 tries.
 constexpr float learning_rate = 1.0F / 32;
+/// A link is poor from the first of these, until it is back at the second.
+constexpr float poor_success = 0.5F;
+constexpr float mended_success = 0.6F;
 /// An acknowledgement with this margin leaves an even chance for the next frame, and each `fade_step_db` more makes a
 /// failure e times less likely.
 constexpr double even_margin_db = 2;
@@ -82,6 +85,13 @@ void LinkState::on_success(Instant now, Channel channel, float& success, double 
     success += learning_rate * (1 - success);
     const double risk = 1 / (1 + std::exp((std::max(margin_db, even_margin_db) - even_margin_db) / fade_step_db));
     troubles_[channel] = {static_cast<float>(risk), now};
+    success_ += learning_rate * (1 - success_);
+    if (success_ > mended_success) poor_since_ = never;
+    // What an outage has cost says nothing of a link that is back.
+    if (failures_ > cycles_before_search) {
+        success_ = 1;
+        poor_since_ = never;
+    }
     failures_ = 0;
     failing_since_ = never;
     retry_at_ = never;
@@ -93,6 +103,8 @@ void LinkState::on_failure(Instant now, Channel channel, float& success) {
     success -= learning_rate * success * (1 - risk);
     troubles_[channel] = {std::min(risk + lasting_failures * (1 - risk), 1 - learning_rate), now};
     failing_since_ = std::min(failing_since_, now);
+    success_ -= learning_rate * success_;
+    if (success_ < poor_success) poor_since_ = std::min(poor_since_, now);
     failures_ = std::min(failures_ + 1, INT16_MAX);
     if (is_broken()) retry_at_ = now + cycle_ * (1 << std::min(failures_ - failures_to_break, most_rest_doublings));
 }

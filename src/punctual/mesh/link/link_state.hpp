@@ -45,6 +45,8 @@ public:
     /// When to find out whether a broken link has mended. The wait grows with each failure.
     [[nodiscard]] Instant retry_at() const { return retry_at_; }
     [[nodiscard]] Instant failing_since() const { return failing_since_; }
+    /// Since when it has been broken, or has failed most of its tries. Otherwise `never`.
+    [[nodiscard]] Instant bad_since() const { return std::min(is_broken() ? failing_since_ : never, poor_since_); }
 
     Link plan;
     std::vector<WindowState> windows;
@@ -75,6 +77,8 @@ private:
     Duration cycle_;
     int failures_ = 0;
     Instant failing_since_ = never;
+    float success_ = 1;  ///< Of its recent tries.
+    Instant poor_since_ = never;
     Instant retry_at_ = never;
 };
 

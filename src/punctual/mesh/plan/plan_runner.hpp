@@ -20,6 +20,12 @@ struct Assignment {
 /// What a beacon's sender says of its own clock, under the hop key: see link/hop_guard.hpp.
 using ClockStatement = Bytes<11>;
 
+struct BrokenLink {
+    Address neighbour{};
+    Instant since;
+};
+using BrokenLinks = Few<BrokenLink, 4>;
+
 /// The data plane, as the rest of a node sees it: beacons, joining, and the delivery of plans.
 class PlanRunner {
 public:
@@ -34,6 +40,9 @@ public:
     [[nodiscard]] virtual const NodePlan* active() const = 0;
     /// Since when every try on every planned link up has failed, or `never`. A device that stays so asks for a plan.
     [[nodiscard]] virtual Instant cut_off_since() const = 0;
+    /// Of the link to the parent and those that are a route's first way, the ones that fail every try or most of them,
+    /// the longest first.
+    [[nodiscard]] virtual BrokenLinks broken_links() const { return {}; }
 
     /// The first instant from `from` on at which the radio can be taken for `length`, without touching an appointment
     /// or a frame that is waiting for its window. `never` if no cycle has such a gap. Own windows don't count.
