@@ -33,7 +33,11 @@ AirTime::AirTime(Instant now, JoinState& state, Caller& caller, BeaconSender& be
       rests_until_(now) {}
 
 void AirTime::back_off(Instant now, Backoff& backoff, int first_cycles, int most_doublings) {
-    const Duration gap = (first_cycles << std::min(backoff.times++, most_doublings)) * state_.timing.cycle();
+    const auto gap_after = [&](int times) {
+        return (first_cycles << std::min(times, most_doublings)) * state_.timing.cycle();
+    };
+    if (now > backoff.until + gap_after(most_doublings)) backoff.times = 0;
+    const Duration gap = gap_after(backoff.times++);
     backoff.until = now + state_.random.between(gap, gap * 3 / 2);
 }
 
@@ -53,7 +57,7 @@ bool AirTime::follow(Instant now, const HeardBeacon& heard) {
     const bool is_parent = sender == state_.parent();
     const bool is_upstream = is_parent || beacon.rank < state_.rank(now);
     const bool is_newer = beacon.stamp > synced.stamp;
-    if (beacon.rank == no_rank || (!is_newer && !is_upstream && !is_parent)) return heard.is_on_time;
+    if (beacon.rank == no_rank || (!is_newer && !is_upstream)) return heard.is_on_time;
     // An orphan may have missed a change of the hop key, and needs the time in order to ask for it.
     const bool is_trusted =
         heard.is_vouched || (heard.is_answer && now >= state_.orphaned_at()) || !state_.has_hop_key(now);
@@ -80,15 +84,29 @@ bool AirTime::follow(Instant now, const HeardBeacon& heard) {
     return true;
 }
 
-bool AirTime::may_leave_for(Instant now, const HeardBeacon& heard) const {
+bool AirTime::may_leave_for(Instant now, Rank offered) const {
     const Rank own = state_.rank(now);
-    const Rank offered = heard.beacon.rank;
     if (own == no_rank) return true;
     if (offered >= unserved_rank) return own >= unserved_rank && parent_is_gone_;
     if (own >= unserved_rank || parent_is_gone_) return true;
     // Without a plan it has nothing to lose. The margin keeps it from going back and forth.
-    if (!state_.has_hop_key(now)) return offered + 2 * perfect_hop <= own || (offered == 0 && own > 2 * perfect_hop);
+    if (!state_.has_hop_key(now)) return offered + 2 * perfect_hop <= own;
     return state_.runner.cut_off_since() <= now - cut_off_patience * state_.timing.cycle();
+}
+
+void AirTime::on_stranger(Instant now, const HeardBeacon& heard) {
+    const std::optional<Address> parent = state_.parent();
+    Backoff& backoff = heard.reception.frame.source == parent ? deserter_probes_ : stranger_probes_;
+    if (parent && !probe_ && heard.beacon.rank < unserved_rank && now >= backoff.until) {
+        // On a border between two epochs that both work, this goes on for good.
+        back_off(now, backoff, 4, 8);
+        start_probe(now, *parent);
+    }
+    // The stranger may hold a dead time, and not know it.
+    if (heard.is_answer && now >= announcements_.until) {
+        back_off(now, announcements_, 64, 4);
+        beacons_.announce(now);
+    }
 }
 
 void AirTime::consider(Instant now, const HeardBeacon& heard) {
@@ -97,25 +115,17 @@ void AirTime::consider(Instant now, const HeardBeacon& heard) {
     if (beacon.rank == no_rank) return;
     if (dropped_ && now < dropped_->forgotten_at && beacon.epoch == dropped_->epoch && beacon.stamp <= dropped_->stamp)
         return;
-    if (state_.synced && !may_leave_for(now, heard)) {
-        const std::optional<Address> parent = state_.parent();
-        if (parent && !probe_ && beacon.rank < unserved_rank && now >= stranger_probes_.until) {
-            back_off(now, stranger_probes_, 4, 6);
-            start_probe(now, *parent);
-        }
-        // The stranger may hold a dead time, and not know it.
-        if (heard.is_answer && now >= announcements_.until) {
-            back_off(now, announcements_, 64, 4);
-            beacons_.announce(now);
-        }
-        return;
-    }
+    const bool may_leave = may_leave_for(now, beacon.rank);
+    if (!may_leave) on_stranger(now, heard);
+    if (!may_leave && !probe_) return;
 
     const bool agrees = candidate_ && candidate_->epoch == beacon.epoch &&
                         beacon.sent_at > candidate_->clock.mapping().network &&
                         std::chrono::abs(lead_over(candidate_->clock, heard)) <=
                             2 * (state_.timing.guard + candidate_->clock.doubt(now));
-    if (heard.is_answer || (agrees && !state_.synced)) {
+    // Whoever plays back all of a past epoch's beacons, each as late as the others, makes them agree too.
+    const bool is_past = std::ranges::count(left_, beacon.epoch) > 0;
+    if (may_leave && (heard.is_answer || (agrees && !is_past))) {
         ClockServo clock(state_.hardware.clock_ppm, sample_of(heard));
         if (agrees && candidate_->sender == sender) (clock = candidate_->clock).take(sample_of(heard));
         return adopt(now, heard, clock);
@@ -126,23 +136,28 @@ void AirTime::consider(Instant now, const HeardBeacon& heard) {
     const Duration wait = beacon.sent_at < timetable.survey_end() ? timetable.round() : state_.timing.cycle();
     candidate_ = {sender,
                   beacon.epoch,
+                  beacon.rank,
                   timetable,
                   ClockServo(state_.hardware.clock_ppm, sample_of(heard)),
                   beacon.gateway ? beacon.gateway->count : 1U,
                   now + state_.random.between(wait / 4, wait)};
-    if (!state_.synced && beacon.sent_at < timetable.survey_end()) caller_.stop();
+    if (may_leave && beacon.sent_at < timetable.survey_end()) caller_.stop();
     state_.wakeup = now;
 }
 
 void AirTime::adopt(Instant now, const HeardBeacon& heard, const ClockServo& clock) {
     const bool others_wait = state_.last_epoch.has_value() || sweeps_.times > lonely_sweeps;
+    if (state_.last_epoch && state_.last_epoch != heard.beacon.epoch) {
+        if (left_.size() == left_.capacity()) left_.erase(left_.begin());
+        left_.push_back(*state_.last_epoch);
+    }
     state_.start_time(now, heard.beacon.epoch, heard.beacon.size, clock);
     state_.synced->stamp = heard.beacon.stamp;
     beacons_.restart();
     candidate_.reset();
     probe_.reset();
     parent_is_gone_ = false;
-    sweeps_ = overdue_probes_ = stranger_probes_ = {};
+    sweeps_ = overdue_probes_ = stranger_probes_ = deserter_probes_ = {};
     state_.is_surveying(now) ? caller_.stop() : caller_.sweep(now);
     if (others_wait || state_.is_surveying(now)) beacons_.announce(now);
 }
@@ -159,8 +174,9 @@ Instant AirTime::sample_overdue_at() const {
     return std::max(overdue, state_.local(synced.timetable.survey_end()));
 }
 
-Channel AirTime::search_channel(Instant now) const {
-    if (!candidate_) return resting_channel_;
+std::optional<Channel> AirTime::search_channel(Instant now) const {
+    if (!candidate_ || !may_leave_for(now, candidate_->rank))
+        return state_.synced ? std::nullopt : std::optional(resting_channel_);
     const auto radio = static_cast<std::uint8_t>(candidate_->calls % candidate_->radios);
     return candidate_->timetable
         .home({candidate_->sender, radio}, candidate_->radios, candidate_->clock.mapping().to_network(now))
@@ -168,6 +184,11 @@ Channel AirTime::search_channel(Instant now) const {
 }
 
 Instant AirTime::run_candidate(Instant now) {
+    if (candidate_ && !may_leave_for(now, candidate_->rank)) {
+        // It waits for the parent's answer.
+        if (!probe_) candidate_.reset();
+        return never;
+    }
     if (!candidate_) return never;
     const ClockMapping mapping = candidate_->clock.mapping();
     const Instant moves_at = mapping.to_local(candidate_->timetable.home({}, 1, mapping.to_network(now)).until) + 1us;
@@ -177,7 +198,7 @@ Instant AirTime::run_candidate(Instant now) {
         candidate_.reset();
         return never;
     }
-    caller_.call(now, candidate_->sender, search_channel(now));
+    caller_.call(now, candidate_->sender, search_channel(now).value_or(resting_channel_));
     ++candidate_->calls;
     candidate_->call_at = now + state_.random.between(state_.timing.cycle() / 2, 2 * state_.timing.cycle());
     return std::min(candidate_->call_at, moves_at);
@@ -201,13 +222,15 @@ Instant AirTime::run_probe(Instant now) {
         parent_is_gone_ |= probe_->neighbour == state_.parent();
         for (int call = 0; call < probe_calls; ++call) table.on_silence(probe_->neighbour);
         probe_.reset();
+        // Its calls wait for beacons that may come by themselves.
+        if (candidate_) candidate_->call_at = now + state_.random.between(0us, candidate_->timetable.round());
         return now;
     }
     const Neighbour* known = table.find(probe_->neighbour);
     const std::size_t radios = known != nullptr && known->gateway ? known->gateway->count : 1;
     const RadioId radio{probe_->neighbour, static_cast<std::uint8_t>(probe_->calls++ % radios)};
     caller_.call(now, radio.node, state_.synced->timetable.home(radio, radios, state_.network(now)).channel);
-    return probe_->call_at = now + state_.random.between(0us, state_.timing.cycle());
+    return probe_->call_at = now + state_.random.between(0us, state_.timing.cycle() * 2 / 3);
 }
 
 Instant AirTime::run_search(Instant now) {

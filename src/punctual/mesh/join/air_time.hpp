@@ -21,8 +21,8 @@ struct HeardBeacon {
 /// - **Keeping.** It takes samples from beacons with a newer stamp, which can't have come from itself. When they are
 ///   overdue it calls its parent. With no newer stamp for long it is an orphan and searches, and at last drops the
 ///   time.
-/// - **Moving.** On hearing another epoch it calls its parent in its own. Only if that one is gone does it call the
-///   stranger, and it moves on the answer. So neither a recording nor a forgery takes it off a working plan.
+/// - **Moving.** On hearing another epoch it calls its parent in its own. Only if that one is gone does it
+///   confirm the stranger's time and move. So neither a recording nor a forgery takes it off a working plan.
 class AirTime {
 public:
     AirTime(Instant now, JoinState& state, Caller& caller, BeaconSender& beacons);
@@ -30,14 +30,15 @@ public:
     /// True if it is now known to be of this node's epoch and of the present.
     bool on_beacon(Instant now, const HeardBeacon& heard);
     Instant run(Instant now);
-    /// Where a device without the time listens between calls.
-    [[nodiscard]] Channel search_channel(Instant now) const;
+    /// Where it listens between calls, if not on its home channel.
+    [[nodiscard]] std::optional<Channel> search_channel(Instant now) const;
 
 private:
     /// A time that has been heard of, and not yet confirmed.
     struct Candidate {
         Address sender{};
         Epoch epoch{};
+        Rank rank = no_rank;
         Timetable timetable;
         ClockServo clock;
         std::size_t radios = 1;
@@ -58,7 +59,9 @@ private:
 
     bool follow(Instant now, const HeardBeacon& heard);
     void consider(Instant now, const HeardBeacon& heard);
-    [[nodiscard]] bool may_leave_for(Instant now, const HeardBeacon& heard) const;
+    [[nodiscard]] bool may_leave_for(Instant now, Rank offered) const;
+    /// Another epoch has been heard, while this one seems to work.
+    void on_stranger(Instant now, const HeardBeacon& heard);
     void adopt(Instant now, const HeardBeacon& heard, const ClockServo& clock);
     void start_probe(Instant now, Address neighbour);
     [[nodiscard]] Instant sample_overdue_at() const;
@@ -74,6 +77,7 @@ private:
     std::optional<Candidate> candidate_;
     std::optional<Probe> probe_;
     std::optional<Dropped> dropped_;
+    Few<Epoch, 4> left_;
     bool parent_is_gone_ = false;
     /// Each kind of call backs off while it finds nothing.
     struct Backoff {
@@ -84,6 +88,7 @@ private:
     Backoff sweeps_;
     Backoff overdue_probes_;
     Backoff stranger_probes_;
+    Backoff deserter_probes_;  ///< For a parent that has been heard in another epoch.
     Backoff announcements_;
     Channel resting_channel_;
     Instant rests_until_;

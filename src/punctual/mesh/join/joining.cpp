@@ -142,12 +142,14 @@ private:
     }
 
     Instant tune(Instant now) {
+        std::optional<Channel> elsewhere = caller_.channel();
+        if (!elsewhere && !state.is_gateway) elsewhere = air_time_.search_channel(now);
         std::optional<Timetable::Stay> stay;
         for (std::size_t radio = 0; radio < tuned_.size(); ++radio) {
             const RadioId id{state.self, static_cast<std::uint8_t>(radio)};
             if (state.synced) stay = state.synced->timetable.home(id, tuned_.size(), state.network(now));
-            if (!stay && state.is_gateway) return never;
-            const Channel channel = caller_.channel().value_or(stay ? stay->channel : air_time_.search_channel(now));
+            if (!stay && !elsewhere) return never;
+            const Channel channel = elsewhere ? *elsewhere : stay->channel;
             if (std::exchange(tuned_[radio], channel) != channel) state.radios[radio].listen(channel);
         }
         if (!stay) return never;

@@ -25,6 +25,12 @@ constexpr float most_tries = 11;
 constexpr int excused_silences = 8;
 /// A newcomer must be better by this much of rank, since the samples of the one that it replaces are lost.
 constexpr float replacing_margin = perfect_hop / 4.F;
+/// A full table takes a neighbour in for one lucky beacon, and can't count those that it missed before. So a link that
+/// was heard less often than this is left out, if the radio has listened for long and has a few others.
+constexpr int least_heard = 3;
+constexpr std::size_t least_links = 3;
+/// That luck, which further samples dilute.
+constexpr float flattery_db = 4;
 /// Fading forgets its state in about this time.
 constexpr Duration fade_length = 4s;
 
@@ -176,10 +182,15 @@ std::vector<HeardLink> NeighbourTable::links(const ByChannel<float>& noise_dbm, 
     std::vector<std::size_t> order(neighbours_.size());
     std::iota(order.begin(), order.end(), 0);
     std::ranges::stable_sort(order, {}, [&](std::size_t place) { return worth(neighbours_[place]); });
+    const bool has_surveyed =
+        std::ranges::any_of(neighbours_, [](const Neighbour& one) { return one.heard >= 3 * least_heard; });
     std::vector<HeardLink> links;
     for (const std::size_t place : order) {
-        if (neighbours_[place].is_current)
-            links.push_back(estimate_link(neighbours_[place].address, samples_[place], conditions));
+        const Neighbour& neighbour = neighbours_[place];
+        const bool is_fluke = has_surveyed && neighbour.heard < least_heard && links.size() >= least_links;
+        if (!neighbour.is_current || is_fluke) continue;
+        HeardLink& link = links.emplace_back(estimate_link(neighbour.address, samples_[place], conditions));
+        for (float& dbm : link.signal_dbm.values) dbm -= flattery_db / static_cast<float>(neighbour.heard);
     }
     return links;
 }
