@@ -48,6 +48,23 @@ Rig::Rig(Plant given, std::uint64_t seed)
     for (std::size_t node = 0; node < size(); ++node) power_on(node);
 }
 
+std::uint64_t Rig::usual_seed() {
+    const char* given = std::getenv("PUNCTUAL_JOIN_SEED");
+    return given != nullptr ? std::stoull(given) : 1;
+}
+
+std::vector<std::size_t> Rig::settle() {
+    run_until([&] { return all_surveyed(); }, 10min);
+    give_plans();
+    return tree();
+}
+
+void Rig::inject(std::size_t node, Reception reception) {
+    reception.started_at = local(node) - Timing(plant.radio.hardware).frame_time(reception.frame.body.size());
+    nodes[node]->joining.on_frame(local(node), 0, reception);
+    touch(node);
+}
+
 bool Rig::is_gateway(std::size_t node) const { return plant.directory.devices[node].role == Role::gateway; }
 
 void Rig::start(std::size_t node) {

@@ -36,11 +36,15 @@ public:
     };
 
     /// Every node has power from time 0.
-    explicit Rig(Plant given, std::uint64_t seed = 1);
+    explicit Rig(Plant given, std::uint64_t seed = usual_seed());
+    /// 1, unless PUNCTUAL_JOIN_SEED gives another.
+    static std::uint64_t usual_seed();
 
     void run_for(Duration duration);
     /// How long it took, or `limit` if it did not come true.
     Duration run_until(const std::function<bool()>& condition, Duration limit);
+    /// Runs until every node is surveyed, and gives them plans. Returns their tree.
+    std::vector<std::size_t> settle();
     [[nodiscard]] Duration now() const { return air.now().time_since_epoch(); }
     [[nodiscard]] Instant local(std::size_t node) const { return air.clock(node).local(air.now()); }
 
@@ -51,6 +55,8 @@ public:
     /// Cuts the wire between these gateways and the rest. An empty set heals it.
     void partition(const std::set<std::size_t>& side);
     void send(std::size_t node, const Parcel& parcel);
+    /// As if its radio had just received it.
+    void inject(std::size_t node, Reception reception);
     /// Calls `run`, as an owner does after it has used a node's `Joining`.
     void touch(std::size_t node);
 

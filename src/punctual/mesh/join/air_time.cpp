@@ -14,13 +14,13 @@ constexpr int orphan_life = 12;
 constexpr int cut_off_patience = 30;
 /// In cycles: a searcher that is not calling stays this long on a channel.
 constexpr int resting_stay = 16;
-/// A device that searched for more sweeps than this had no neighbour with the time, and others will be waiting too.
-constexpr int lonely_sweeps = 2;
 
-ClockServo::Sample sample_of(const HeardBeacon& heard) { return {heard.reception.started_at, heard.beacon.sent_at}; }
+ClockEstimate first_estimate(const HeardBeacon& heard, const Hardware& hardware) {
+    return {{heard.reception.started_at, heard.beacon.sent_at}, most_drift(hardware.clock_ppm)};
+}
 
-Duration lead_over(const ClockServo& clock, const HeardBeacon& heard) {
-    return heard.beacon.sent_at - clock.mapping().to_network(heard.reception.started_at);
+Duration lead_over(const ClockEstimate& clock, const HeardBeacon& heard) {
+    return heard.beacon.sent_at - clock.mapping.to_network(heard.reception.started_at);
 }
 
 }  // namespace
@@ -29,6 +29,7 @@ AirTime::AirTime(Instant now, JoinState& state, Caller& caller, BeaconSender& be
     : state_(state),
       caller_(caller),
       beacons_(beacons),
+      crystals_(state.hardware.clock_ppm),
       resting_channel_(state.hardware.channels.back()),
       rests_until_(now) {}
 
@@ -65,11 +66,12 @@ bool AirTime::follow(Instant now, const HeardBeacon& heard) {
 
     if (is_parent) parent_is_gone_ = false;
     if (probe_ && probe_->neighbour == sender) probe_.reset();
+    crystals_.on_beacon(sender, heard.reception.started_at, beacon.crystal, is_parent);
     if (!is_newer && beacon.stamp != synced.stamp && !heard.is_answer) return heard.is_on_time;
-    if (heard.is_on_time) {
-        synced.clock.take(sample_of(heard));
-    } else {
-        synced.clock = ClockServo(state_.hardware.clock_ppm, sample_of(heard), synced.clock.mapping().rate);
+    synced.clock.mapping = {heard.reception.started_at, beacon.sent_at, synced.clock.mapping.rate};
+    if (!heard.is_on_time) synced.clock.rate_doubt = most_drift(state_.hardware.clock_ppm);
+    crystals_.correct_rate(sender, beacon.crystal, synced.clock);
+    if (!heard.is_on_time) {
         synced.stamp = beacon.stamp;
         beacons_.restart();
         state_.wakeup = now;
@@ -99,13 +101,8 @@ void AirTime::on_stranger(Instant now, const HeardBeacon& heard) {
     Backoff& backoff = heard.reception.frame.source == parent ? deserter_probes_ : stranger_probes_;
     if (parent && !probe_ && heard.beacon.rank < unserved_rank && now >= backoff.until) {
         // On a border between two epochs that both work, this goes on for good.
-        back_off(now, backoff, 4, 8);
+        back_off(now, backoff, 4, 5);
         start_probe(now, *parent);
-    }
-    // The stranger may hold a dead time, and not know it.
-    if (heard.is_answer && now >= announcements_.until) {
-        back_off(now, announcements_, 64, 4);
-        beacons_.announce(now);
     }
 }
 
@@ -120,15 +117,13 @@ void AirTime::consider(Instant now, const HeardBeacon& heard) {
     if (!may_leave && !probe_) return;
 
     const bool agrees = candidate_ && candidate_->epoch == beacon.epoch &&
-                        beacon.sent_at > candidate_->clock.mapping().network &&
+                        beacon.sent_at > candidate_->clock.mapping.network &&
                         std::chrono::abs(lead_over(candidate_->clock, heard)) <=
                             2 * (state_.timing.guard + candidate_->clock.doubt(now));
     // Whoever plays back all of a past epoch's beacons, each as late as the others, makes them agree too.
     const bool is_past = std::ranges::count(left_, beacon.epoch) > 0;
     if (may_leave && (heard.is_answer || (agrees && !is_past))) {
-        ClockServo clock(state_.hardware.clock_ppm, sample_of(heard));
-        if (agrees && candidate_->sender == sender) (clock = candidate_->clock).take(sample_of(heard));
-        return adopt(now, heard, clock);
+        return adopt(now, heard);
     }
     if (candidate_) return;
     const Timetable timetable(state_.hardware, beacon.size);
@@ -138,20 +133,20 @@ void AirTime::consider(Instant now, const HeardBeacon& heard) {
                   beacon.epoch,
                   beacon.rank,
                   timetable,
-                  ClockServo(state_.hardware.clock_ppm, sample_of(heard)),
+                  first_estimate(heard, state_.hardware),
                   beacon.gateway ? beacon.gateway->count : 1U,
                   now + state_.random.between(wait / 4, wait)};
     if (may_leave && beacon.sent_at < timetable.survey_end()) caller_.stop();
     state_.wakeup = now;
 }
 
-void AirTime::adopt(Instant now, const HeardBeacon& heard, const ClockServo& clock) {
-    const bool others_wait = state_.last_epoch.has_value() || sweeps_.times > lonely_sweeps;
+void AirTime::adopt(Instant now, const HeardBeacon& heard) {
     if (state_.last_epoch && state_.last_epoch != heard.beacon.epoch) {
         if (left_.size() == left_.capacity()) left_.erase(left_.begin());
         left_.push_back(*state_.last_epoch);
     }
-    state_.start_time(now, heard.beacon.epoch, heard.beacon.size, clock);
+    state_.start_time(now, heard.beacon.epoch, heard.beacon.size, first_estimate(heard, state_.hardware));
+    crystals_.on_beacon(heard.reception.frame.source, heard.reception.started_at, heard.beacon.crystal, true);
     state_.synced->stamp = heard.beacon.stamp;
     beacons_.restart();
     candidate_.reset();
@@ -159,7 +154,7 @@ void AirTime::adopt(Instant now, const HeardBeacon& heard, const ClockServo& clo
     parent_is_gone_ = false;
     sweeps_ = overdue_probes_ = stranger_probes_ = deserter_probes_ = {};
     state_.is_surveying(now) ? caller_.stop() : caller_.sweep(now);
-    if (others_wait || state_.is_surveying(now)) beacons_.announce(now);
+    owes_announcement_ = true;
 }
 
 void AirTime::start_probe(Instant now, Address neighbour) {
@@ -179,7 +174,7 @@ std::optional<Channel> AirTime::search_channel(Instant now) const {
         return state_.synced ? std::nullopt : std::optional(resting_channel_);
     const auto radio = static_cast<std::uint8_t>(candidate_->calls % candidate_->radios);
     return candidate_->timetable
-        .home({candidate_->sender, radio}, candidate_->radios, candidate_->clock.mapping().to_network(now))
+        .home({candidate_->sender, radio}, candidate_->radios, candidate_->clock.mapping.to_network(now))
         .channel;
 }
 
@@ -190,7 +185,7 @@ Instant AirTime::run_candidate(Instant now) {
         return never;
     }
     if (!candidate_) return never;
-    const ClockMapping mapping = candidate_->clock.mapping();
+    const ClockMapping mapping = candidate_->clock.mapping;
     const Instant moves_at = mapping.to_local(candidate_->timetable.home({}, 1, mapping.to_network(now)).until) + 1us;
     if (now < candidate_->call_at) return std::min(candidate_->call_at, moves_at);
     if (!caller_.is_free()) return moves_at;
@@ -267,6 +262,9 @@ Instant AirTime::run_search(Instant now) {
 }
 
 Instant AirTime::run(Instant now) {
+    // Its neighbours may have no time, or a dead one.
+    if (!caller_.is_sweeping() && std::exchange(owes_announcement_, false))
+        beacons_.announce(now, !left_.empty() && state_.synced && !state_.is_surveying(now));
     const Instant candidate = run_candidate(now);
     const Instant search = run_search(now);
     return std::min({candidate, search, run_probe(now)});

@@ -40,7 +40,7 @@ private:
         Epoch epoch{};
         Rank rank = no_rank;
         Timetable timetable;
-        ClockServo clock;
+        ClockEstimate clock;
         std::size_t radios = 1;
         Instant call_at;
         int calls = 0;
@@ -62,7 +62,7 @@ private:
     [[nodiscard]] bool may_leave_for(Instant now, Rank offered) const;
     /// Another epoch has been heard, while this one seems to work.
     void on_stranger(Instant now, const HeardBeacon& heard);
-    void adopt(Instant now, const HeardBeacon& heard, const ClockServo& clock);
+    void adopt(Instant now, const HeardBeacon& heard);
     void start_probe(Instant now, Address neighbour);
     [[nodiscard]] Instant sample_overdue_at() const;
 
@@ -74,11 +74,13 @@ private:
     Caller& caller_;
     BeaconSender& beacons_;
 
+    Crystals crystals_;
     std::optional<Candidate> candidate_;
     std::optional<Probe> probe_;
     std::optional<Dropped> dropped_;
     Few<Epoch, 4> left_;
     bool parent_is_gone_ = false;
+    bool owes_announcement_ = false;
     /// Each kind of call backs off while it finds nothing.
     struct Backoff {
         Instant until = Instant::min();
@@ -89,7 +91,7 @@ private:
     Backoff overdue_probes_;
     Backoff stranger_probes_;
     Backoff deserter_probes_;  ///< For a parent that has been heard in another epoch.
-    Backoff announcements_;
+
     Channel resting_channel_;
     Instant rests_until_;
 };

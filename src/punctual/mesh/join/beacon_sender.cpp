@@ -30,8 +30,8 @@ void BeaconSender::restart() {
     answer_.reset();
 }
 
-void BeaconSender::announce(Instant now) {
-    announcement_ = {now + state_.random.between(0us, answer_spread(state_.timing)),
+void BeaconSender::announce(Instant now, bool to_each) {
+    announcement_ = {to_each, now + state_.random.between(0us, answer_spread(state_.timing)),
                      state_.random.below(state_.hardware.channels.size())};
 }
 
@@ -52,14 +52,17 @@ void BeaconSender::on_answer(Instant now, Challenge challenge) {
 void BeaconSender::send(Instant now, std::size_t radio, Channel channel, NetworkTime at,
                         std::optional<Challenge> answers) {
     const JoinState::Synced& synced = *state_.synced;
+    const Instant first_bit = state_.local(at);
+
     Beacon beacon{synced.epoch,
                   synced.timetable.size(),
                   at,
                   state_.is_gateway ? stamp_at(at, state_.timing) : synced.stamp,
                   state_.rank(now),
+                  read_crystal(first_bit, synced.clock),
                   state_.gateway,
                   answers};
-    const Instant first_bit = state_.local(at);
+
     beacon.statement = state_.runner.state_clock(view(state_.codec.before_statement(beacon)),
                                                  first_bit - state_.radios[radio].time_doubt());
     Transmission transmission = state_.transmission(beacon, broadcast, channel);
@@ -130,7 +133,7 @@ Instant BeaconSender::run_answer(Instant now) {
 Instant BeaconSender::run_announcement(Instant now) {
     if (!announcement_) return never;
     if (now < announcement_->at) return announcement_->at;
-    const bool has_helpers = !state_.is_gateway && state_.tables.front().current() >= enough_announcers;
+    const bool has_helpers = !announcement_->to_each && state_.tables.front().current() >= enough_announcers;
     const std::vector<Channel>& band = state_.hardware.channels;
     std::optional<Instant> retry = never;
     if (announcement_->passes == 0 || (announcement_->passes < most_passes && !has_helpers))

@@ -15,7 +15,8 @@ public:
 
     /// Call it when the time is new, or has jumped.
     void restart();
-    void announce(Instant now);
+    /// Unless it is `to_each`, it is not repeated where others will reach those that have missed it.
+    void announce(Instant now, bool to_each = true);
     [[nodiscard]] bool is_announcing() const { return announcement_ && announcement_->passes == 0; }
 
     void on_call(Instant now, std::size_t radio, const Reception& reception, const Call& call);
@@ -36,6 +37,7 @@ private:
         bool to_all = false;  ///< Whether the call was.
     };
     struct Announcement {
+        bool to_each = false;
         Instant at;
         std::size_t place = 0;  ///< In the band.
         std::size_t sent = 0;   ///< In this pass.

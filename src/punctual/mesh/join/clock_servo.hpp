@@ -6,10 +6,21 @@
 
 namespace punctual::mesh {
 
-/// Follows another node's network time, from samples of it.
-///
-/// The offset is that of the last sample. The rate is taken over at least half of the servo's life, or over one to two
-/// minutes: over less, each hop would amplify the errors of the one before.
+/// A mapping, and how far it may be from that of the node that it was taken from.
+struct ClockEstimate {
+    ClockMapping mapping;
+    double rate_doubt = 0;
+
+    [[nodiscard]] Duration doubt(Instant now) const;
+    /// When `doubt` reaches this, if no sample comes.
+    [[nodiscard]] Instant doubt_reaches(Duration doubt) const;
+};
+
+/// The most that two crystals' rates differ by.
+double most_drift(double clock_ppm);
+
+/// Follows a clock that runs steadily, from samples of it. The offset is that of the last sample. The rate is taken
+/// over at least half of the servo's life, or over one to two minutes.
 class ClockServo {
 public:
     struct Sample {
@@ -19,32 +30,22 @@ public:
         static auto fields(auto& self) { return std::tie(self.local, self.network); }
     };
 
-    ClockServo() = default;
     /// `rate` is used until one has been measured.
     ClockServo(double clock_ppm, Sample first, double rate = 1);
 
     void take(Sample sample);
 
-    [[nodiscard]] ClockMapping mapping() const { return {last_.local, last_.network, rate_}; }
+    [[nodiscard]] const ClockEstimate& estimate() const { return estimate_; }
     [[nodiscard]] Instant started_at() const { return started_at_; }
-    /// How far the mapping may be from its source's.
-    [[nodiscard]] Duration doubt(Instant now) const;
-    /// When `doubt` reaches this, if no sample comes.
-    [[nodiscard]] Instant doubt_reaches(Duration doubt) const;
-
-    static auto fields(auto& self) {
-        return std::tie(self.most_drift_, self.started_at_, self.last_, self.base_, self.next_base_, self.rate_,
-                        self.rate_doubt_);
-    }
+    /// The sample that the rate is taken from.
+    [[nodiscard]] Sample base() const { return base_; }
 
 private:
-    double most_drift_ = 0;  ///< Between any two crystals.
+    double most_drift_;
     Instant started_at_;
-    Sample last_;
-    Sample base_;  ///< The rate is taken from here to `last_`.
+    Sample base_;
     Sample next_base_;
-    double rate_ = 1;
-    double rate_doubt_ = 0;
+    ClockEstimate estimate_;
 };
 
 }  // namespace punctual::mesh

@@ -21,7 +21,9 @@ constexpr std::size_t queued_bits = 8;
 constexpr std::size_t ack_tag_bytes = 2;
 
 constexpr std::size_t gateway_beacon_bits = frame_kind_bits + epoch_bits + plant_size_bits + 1 + short_time_bits +
-                                            age_bits + rank_bits + 1 + group_bits + radios_bits + 1;
+                                            age_bits + rank_bits + CrystalReading::phase_bits +
+                                            CrystalReading::rate_bits + CrystalReading::doubt_bits + 1 + group_bits +
+                                            radios_bits + 1;
 static_assert(bytes_for(gateway_beacon_bits) + tag_bytes == survey_beacon_bytes);
 static_assert(bytes_for(gateway_beacon_bits - short_time_bits + long_time_bits + challenge_bits) +
                   ClockStatement::static_capacity + tag_bytes ==
@@ -33,6 +35,10 @@ static_assert(bytes_for(rank_bits + queued_bits + 1) + ack_tag_bytes == relay_st
 
 Stamp stamp_at(NetworkTime time, const Timing& timing) {
     return time.time_since_epoch() / (stamp_cycles * timing.cycle());
+}
+
+bool is_in_range(NetworkTime time, const Timing& timing) {
+    return time >= NetworkTime() && time.time_since_epoch() / timing.tick >> long_time_bits == 0;
 }
 
 Tag JoinCodec::tag(Address source, Address destination, ByteView body) const {
@@ -59,6 +65,9 @@ FrameBody JoinCodec::before_statement(const Beacon& beacon) const {
     out.put(ticks, is_long ? long_time_bits : short_time_bits);
     out.put(std::clamp<Stamp>(stamp_at(beacon.sent_at, timing_) - beacon.stamp, 0, most_age), age_bits);
     out.put(beacon.rank, rank_bits);
+    out.put(beacon.crystal.phase, CrystalReading::phase_bits);
+    out.put(beacon.crystal.rate, CrystalReading::rate_bits);
+    out.put(beacon.crystal.doubt, CrystalReading::doubt_bits);
     out.put_flag(beacon.gateway.has_value());
     if (beacon.gateway) {
         out.put(number(beacon.gateway->group), group_bits);
@@ -76,6 +85,9 @@ std::optional<Beacon> JoinCodec::take_beacon(BitReader& in) const {
     beacon.sent_at = NetworkTime(in.take<std::int64_t>(is_long ? long_time_bits : short_time_bits) * timing_.tick);
     beacon.stamp = stamp_at(beacon.sent_at, timing_) - in.take<Stamp>(age_bits);
     beacon.rank = in.take<Rank>(rank_bits);
+    beacon.crystal = {in.take<std::uint16_t>(CrystalReading::phase_bits),
+                      in.take<std::uint16_t>(CrystalReading::rate_bits),
+                      in.take<std::uint8_t>(CrystalReading::doubt_bits)};
     if (in.take_flag()) {
         beacon.gateway = {in.take<RadioGroup>(group_bits), static_cast<std::uint8_t>(1 + in.take(radios_bits))};
         if (number(beacon.gateway->group) >= radio_groups) return std::nullopt;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <variant>
 
+#include "punctual/mesh/join/crystals.hpp"
 #include "punctual/mesh/join/joining.hpp"
 #include "punctual/mesh/join/rank.hpp"
 #include "punctual/mesh/join/timetable.hpp"
@@ -27,12 +28,16 @@ using Stamp = std::int64_t;
 inline constexpr int stamp_cycles = 16;
 Stamp stamp_at(NetworkTime time, const Timing& timing);
 
+/// Whether a beacon can state it.
+bool is_in_range(NetworkTime time, const Timing& timing);
+
 struct Beacon {
     Epoch epoch{};
     PlantSize size{};
     NetworkTime sent_at;  ///< Its first bit, on a whole tick.
     Stamp stamp = 0;      ///< One that is over nine minutes old arrives as that old.
     Rank rank = no_rank;  ///< With `no_rank` it offers neither time nor a way up.
+    CrystalReading crystal;
     std::optional<GatewayRadios> gateway;
     std::optional<Challenge> answers;
     ClockStatement statement;  ///< Covers all before it.
@@ -40,8 +45,8 @@ struct Beacon {
     bool operator==(const Beacon&) const = default;
 };
 /// The longest body of a survey's scheduled beacons.
-inline constexpr std::size_t survey_beacon_bytes = 16;
-inline constexpr std::size_t most_beacon_bytes = 33;
+inline constexpr std::size_t survey_beacon_bytes = 20;
+inline constexpr std::size_t most_beacon_bytes = 38;
 
 /// Asks for a beacon at once, on the same channel.
 struct Call {

@@ -23,11 +23,11 @@ JoinState::JoinState(const StationConfig& config, bool at_gateway, const Key& jo
       tables(radios.count(), NeighbourTable(hardware, is_gateway)),
       sequence_(static_cast<std::uint8_t>(random.bits())) {}
 
-void JoinState::start_time(Instant now, Epoch epoch, PlantSize size, const ClockServo& clock) {
+void JoinState::start_time(Instant now, Epoch epoch, PlantSize size, const ClockEstimate& clock) {
     if (last_epoch && last_epoch != epoch) runner.abandon(now);
     last_epoch = epoch;
     for (NeighbourTable& table : tables) table.begin_epoch();
-    synced = {epoch, Timetable(hardware, size), clock, 0, now};
+    synced = {epoch, Timetable(hardware, size), clock, now, 0, now};
     wakeup = now;
     publish_time(now);
 }
@@ -38,7 +38,7 @@ void JoinState::drop_time(Instant now) {
 }
 
 void JoinState::publish_time(Instant now) {
-    time = synced ? std::optional(SharedTime{synced->epoch, synced->clock.mapping()}) : std::nullopt;
+    time = synced ? std::optional(SharedTime{synced->epoch, synced->clock.mapping}) : std::nullopt;
     runner.set_time(now, time ? std::optional(time->mapping) : std::nullopt);
 }
 

@@ -12,7 +12,8 @@ struct JoinState {
     struct Synced {
         Epoch epoch{};
         Timetable timetable;
-        ClockServo clock;
+        ClockEstimate clock;
+        Instant since;
         Stamp stamp = 0;
         Instant stamp_rose_at;
     };
@@ -21,7 +22,7 @@ struct JoinState {
               PlanRunner& its_runner);
 
     /// Begins to keep this time, in place of any other. The plan goes if it is of another epoch.
-    void start_time(Instant now, Epoch epoch, PlantSize size, const ClockServo& clock);
+    void start_time(Instant now, Epoch epoch, PlantSize size, const ClockEstimate& clock);
     void drop_time(Instant now);
     /// Tells the runner and the owner of a change to `synced`.
     void publish_time(Instant now);

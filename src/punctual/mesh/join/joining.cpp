@@ -137,7 +137,7 @@ private:
         counted_round_ = round;
         for (NeighbourTable& table : state.tables) table.begin_round(round.channel);
         // The neighbours' announcements are over by the second round.
-        if (now >= state.synced->clock.started_at() + state.synced->timetable.round())
+        if (now >= state.synced->since + state.synced->timetable.round())
             noise.measure_until(now, quiet_end - state.timing.guard);
     }
 

@@ -26,8 +26,9 @@ constexpr double trouble_life = 45;
 
 /// FNV-1a.
 std::uint64_t digest(const Parcel& parcel) {
-    std::uint64_t hash = 0xcbf29ce484222325 ^ number(parcel.device);
-    for (const std::uint8_t byte : parcel.sealed) hash = (hash ^ byte) * 0x100000001b3;
+    constexpr std::uint64_t prime = 0x100000001b3;
+    std::uint64_t hash = (0xcbf29ce484222325 ^ number(parcel.device)) * prime;
+    for (const std::uint8_t byte : parcel.sealed) hash = (hash ^ byte) * prime;
     return hash;
 }
 

@@ -60,7 +60,7 @@ Timetable::Timetable(const Hardware& hardware, PlantSize size)
     : band_(hardware.channels),
       timing_(hardware),
       size_(size),
-      slot_(timing_.ticks_for(timing_.frame_time(survey_beacon_bytes) + timing_.turn + timing_.guard / 4) *
+      slot_(timing_.ticks_for(timing_.frame_time(survey_beacon_bytes) + timing_.turn + timing_.guard / 10) *
             timing_.tick),
       slots_(std::clamp<std::int64_t>(std::lround(nodes_in(size)), least_slots, most_slots)),
       has_slot_for_each_(nodes_in(size) <= most_slots),

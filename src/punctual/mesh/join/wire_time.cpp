@@ -23,9 +23,10 @@ struct Saved {
     Epoch epoch{};
     PlantSize size{};
     NetworkTime since;
-    ClockServo clock;
+    ClockServo::Sample base;
+    ClockServo::Sample last;
 
-    static auto fields(auto& self) { return std::tie(self.epoch, self.size, self.since, self.clock); }
+    static auto fields(auto& self) { return std::tie(self.epoch, self.size, self.since, self.base, self.last); }
 };
 
 }  // namespace
@@ -54,7 +55,8 @@ void WireTime::on_message(Instant now, Address gateway, ByteView bytes) {
                           },
                           [&](const Pong& pong) {
                               if (!batch_ || batch_->source != gateway || batch_->standing.epoch != pong.epoch ||
-                                  pong.ping_sent_at < batch_->guess.local || pong.ping_sent_at > now)
+                                  pong.ping_sent_at < batch_->guess.local || pong.ping_sent_at > now ||
+                                  !is_in_range(pong.time, state_.timing))
                                   return;
                               const ClockMapping& guess = batch_->guess;
                               batch_->most_lead =
@@ -104,6 +106,11 @@ std::optional<Address> WireTime::choose_source(Instant now) const {
     return best == state_.self ? std::nullopt : std::optional(best);
 }
 
+void WireTime::start_time(Instant now, Epoch epoch, PlantSize size, const ClockServo& servo) {
+    servo_ = servo;
+    state_.start_time(now, epoch, size, servo.estimate());
+}
+
 Instant WireTime::run_draw(Instant now) {
     const auto is_on_air = [&](Address gateway) {
         const auto peer = peers_.find(gateway);
@@ -117,8 +124,8 @@ Instant WireTime::run_draw(Instant now) {
                                                                     : wait_for_peers;
     if (now < on_air_since_ + wait) return on_air_since_ + wait;
     since_ = {};
-    state_.start_time(now, static_cast<Epoch>(state_.random.bits()), size_,
-                      ClockServo(state_.hardware.clock_ppm, {now, since_}));
+    start_time(now, static_cast<Epoch>(state_.random.bits()), size_,
+               ClockServo(state_.hardware.clock_ppm, {now, since_}));
     return never;
 }
 
@@ -132,23 +139,29 @@ void WireTime::end_batch(Instant now, const Batch& batch) {
     if (!state_.synced || state_.synced->epoch != batch.standing.epoch) {
         since_ = std::max(sample.network, batch.standing.since + 1us);
         usual_round_trip_ = round_trip;
-        return state_.start_time(now, batch.standing.epoch, batch.standing.size, ClockServo(ppm, sample));
+        return start_time(now, batch.standing.epoch, batch.standing.size, ClockServo(ppm, sample));
     }
     // A wire that is congested for a whole batch may be so in one direction only.
     const bool is_congested = round_trip > usual_round_trip_ + state_.timing.guard / 2;
     usual_round_trip_ = std::min(round_trip, usual_round_trip_ + state_.timing.guard / 4);
     if (is_congested) return;
-    ClockServo& clock = state_.synced->clock;
+
     // After a long partition the two may have drifted apart, which says nothing of their rates now.
-    const bool jumps = std::chrono::abs(lead) > state_.tolerance(now);
-    jumps ? void(clock = ClockServo(ppm, sample, clock.mapping().rate)) : clock.take(sample);
+    const bool jumps = std::chrono::abs(lead) > state_.timing.guard + servo_->estimate().doubt(now);
+    jumps ? void(servo_.emplace(ppm, sample, batch.guess.rate)) : servo_->take(sample);
+    state_.synced->clock = servo_->estimate();
     state_.publish_time(now);
 }
 
 Instant WireTime::run_batch(Instant now) {
     const std::optional<Address> source = choose_source(now);
     if (batch_ && batch_->source != source) batch_.reset();
-    if (!source) return state_.synced ? now + longest_batch_gap : run_draw(now);
+    if (!source) {
+        const Instant due = state_.synced ? never : run_draw(now);
+        // The source's time is right by definition.
+        if (state_.synced) state_.synced->clock.rate_doubt = 0;
+        return std::min(due, now + longest_batch_gap);
+    }
     const Standing& standing = *peers_.at(*source).status->standing;
     const bool is_own = state_.synced && state_.synced->epoch == standing.epoch;
     if (now < next_ping_at_ && (is_own || batch_)) return next_ping_at_;
@@ -163,7 +176,7 @@ Instant WireTime::run_batch(Instant now) {
     }
     if (batch_->pongs == 0 && now < batch_->guess.local + lost_batch_after) return next_ping_at_ = now + batch_patience;
     end_batch(now, *std::exchange(batch_, std::nullopt));
-    const Duration life = state_.synced ? now - state_.synced->clock.started_at() : 0us;
+    const Duration life = servo_ ? now - servo_->started_at() : 0us;
     return next_ping_at_ = now + std::clamp(life / 2, ping_gap, longest_batch_gap);
 }
 
@@ -175,16 +188,25 @@ Instant WireTime::run(Instant now) {
 }
 
 Buffer WireTime::save() const {
-    std::optional<Saved> saved;
-    if (const auto& synced = state_.synced) saved = {synced->epoch, synced->timetable.size(), since_, synced->clock};
-    return encoded(saved);
+    if (!state_.synced) return {};
+    // Two points of the mapping, as far apart as the rate has been measured over, and at least a second.
+    const ClockMapping& mapping = state_.synced->clock.mapping;
+    const Instant base = std::min(servo_->base().local, mapping.local - 1s);
+    return encoded(Saved{state_.synced->epoch,
+                         state_.synced->timetable.size(),
+                         since_,
+                         {base, mapping.to_network(base)},
+                         {mapping.local, mapping.network}});
 }
 
 bool WireTime::resume(Instant now, ByteView bytes) {
-    const auto saved = decode<std::optional<Saved>>(bytes);
-    if (!saved || !*saved || number((*saved)->size) >> plant_size_bits != 0) return false;
-    since_ = (*saved)->since;
-    state_.start_time(now, (*saved)->epoch, (*saved)->size, (*saved)->clock);
+    const std::optional<Saved> saved = decode<Saved>(bytes);
+    if (!saved || number(saved->size) >> plant_size_bits != 0 || saved->last.local > now) return false;
+    ClockServo servo(state_.hardware.clock_ppm, saved->base);
+    servo.take(saved->last);
+    if (!is_in_range(servo.estimate().mapping.to_network(now), state_.timing)) return false;
+    since_ = saved->since;
+    start_time(now, saved->epoch, saved->size, servo);
     return true;
 }
 

@@ -81,6 +81,7 @@ private:
     void tell_status(Instant now);
     Instant run_draw(Instant now);
     Instant run_batch(Instant now);
+    void start_time(Instant now, Epoch epoch, PlantSize size, const ClockServo& servo);
     void end_batch(Instant now, const Batch& batch);
 
     JoinState& state_;
@@ -90,6 +91,7 @@ private:
     Instant on_air_since_ = never;
     std::map<Address, Peer> peers_;
     NetworkTime since_;
+    std::optional<ClockServo> servo_;
     std::optional<Batch> batch_;
     Instant next_ping_at_ = Instant::min();
     Duration usual_round_trip_ = 1s;
