@@ -51,6 +51,19 @@ Flow numbers whose names 0.1.0 forgot are still in the stores' serials and check
 
 A heartbeat that speaks for a device's other flows still names them by number. It carries no reading or command.
 
+## `apply` at 60 gateways
+
+It now opens one light link to each gateway, waits while they answer, and a gateway fetches new lists from one peer at a time. These were not measured apart.
+Removing one sensor from `make_plant.py site --scale 10`, twice, with 60 gateways and no devices on four busy cores:
+
+| | 0.2.0 | now |
+|---|---|---|
+| result | "no gateway has taken the change" | in force on all 60 |
+| time | 19.8 and 18.3 s | 11.1 and 11.9 s |
+| its memory | 3.2 and 4.8 GB | 0.56 GB |
+
+Whole directories still travel, to each gateway and from each to the observer that watches the flows.
+
 ## Left open
 
 A backup from while a gateway was off the list still turns that one away. Exchanging lists first would let a removed gateway write lists, and such a backup could serve no client beside that one alone anyway.
