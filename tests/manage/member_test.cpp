@@ -108,13 +108,14 @@ TEST_F(AMember, ThatHaveRestartedTakeNoRecordedPlan) {
     EXPECT_FALSE(give(recorded));
 }
 
-TEST_F(AMember, AskAgainOnceTheyHaveBeenCutOffForSeconds) {
+TEST_F(AMember, ReportALinkOnceItHasBeenBrokenForOverASecond) {
     ASSERT_TRUE(give(pieces(7, key)));
     reports_within(10s);
-    situation.cut_off_since = now;
+    situation.broken = {{Address{1}, now}, {Address{2}, now + 1s}};
     EXPECT_TRUE(reports_within(1s).empty());
     const DeviceReport report = reports_within(2s).at(0);
-    EXPECT_EQ(report.purpose, Purpose::cut_off);
+    EXPECT_EQ(report.purpose, Purpose::broken);
+    EXPECT_TRUE(std::ranges::equal(report.broken, std::array{Address{1}}));
     EXPECT_EQ(report.held, 7);
 }
 

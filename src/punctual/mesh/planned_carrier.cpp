@@ -24,6 +24,8 @@ public:
     [[nodiscard]] bool has_waiting(FlowId flow, Instant since) const override {
         return data().has_waiting(flow, since);
     }
+    /// A receipt takes as much room as a reading, so bundles pay wherever air is short.
+    [[nodiscard]] bool receipts_contend() const override { return true; }
     [[nodiscard]] std::size_t queued() const override { return data().queued(); }
 
     void on_wakeup(Instant now) override {
@@ -50,7 +52,7 @@ private:
         return *member_;
     }
     [[nodiscard]] Member::Situation situation() const {
-        return {*joining().time(), joining().surveyed_at(), joining().report_spread(), data().cut_off_since()};
+        return {*joining().time(), joining().surveyed_at(), joining().report_spread(), data().broken_links()};
     }
     [[nodiscard]] Instant member_due() const {
         if (!joining().time()) return never;

@@ -12,6 +12,8 @@ using namespace between_gateways;
 namespace {
 
 constexpr Duration review_gap = 50ms;
+constexpr Duration status_gap = 100ms;
+constexpr Duration longest_silence = 3 * status_gap;
 /// A gateway that has just started gives its peers this long to link, and to tell it of a plan that is running.
 constexpr Duration time_to_learn = 1s;
 
@@ -130,9 +132,10 @@ void Coordinator::learn(Instant now, const Knowledge& knowledge) {
 
 void Coordinator::learn(Instant now, const Report& report) {
     const std::optional<DeviceReport> contents = decode_report(report.contents, view_.hardware);
-    if (!contents || !std::ranges::binary_search(view_.lists.devices, report.device)) return;
+    if (!contents || !std::ranges::binary_search(view_.lists.nodes, report.device)) return;
     const bool is_survey = contents->purpose == DeviceReport::Purpose::survey;
-    view_.survey.add({report.device, 0, contents->noise, contents->links}, is_survey);
+    if (contents->noise || !contents->links.empty())
+        view_.survey.add({report.device, 0, contents->noise, contents->links}, is_survey);
     if (!is_survey) learn(now, Holding{report.device, report.sent_at, contents->held.value_or(0)});
     const bool asks = !is_survey && contents->purpose != DeviceReport::Purpose::confirm;
     if (asks && !view_.is_current(report.device)) acting_->courier.on_asked(now, report.device);
@@ -170,8 +173,8 @@ void Coordinator::on_peer(Instant now, Address gateway, ByteView bytes) {
     if (!message || peer == peers_.end()) return;
     if (const auto* status = std::get_if<Status>(&*message)) {
         if (status->epoch != peer->second.status.epoch) peer->second.has_our_knowledge = false;
-        peer->second.status = *status;
-        review_at_ = now;
+        if (std::exchange(peer->second.status, *status) != *status) review_at_ = now;
+        peer->second.heard_at = now;
         return;
     }
     auto& [epoch, body] = std::get<InEpoch>(*message);
@@ -186,6 +189,10 @@ void Coordinator::on_peer(Instant now, Address gateway, ByteView bytes) {
                body);
 }
 
+bool Coordinator::is_with_us(Instant now, const Peer& peer) const {
+    return acting_ && peer.status.epoch == view_.time.epoch && now < peer.heard_at + longest_silence;
+}
+
 void Coordinator::tell_status(Instant now) {
     Status own;
     if (acting_) own.epoch = view_.time.epoch;
@@ -194,14 +201,30 @@ void Coordinator::tell_status(Instant now) {
     std::vector<PlannedGateway> ready;
     if (own.ready) ready.push_back(*own.ready);
     for (auto& [address, peer] : peers_) {
-        if (std::exchange(peer.told, own) != own) send_to_peer_(address, encoded(between_gateways::Message{own}));
-        if (!own.epoch || peer.status.epoch != own.epoch) continue;
+        if (std::exchange(peer.told, own) != own || now >= peer.told_at + status_gap) {
+            peer.told_at = now;
+            send_to_peer_(address, encoded(between_gateways::Message{own}));
+        }
+        if (!is_with_us(now, peer)) continue;
         if (!std::exchange(peer.has_our_knowledge, true)) send(address, all_knowledge());
         if (peer.status.ready && peer.status.ready->address == address && peer.status.ready->radios > 0)
             ready.push_back(*peer.status.ready);
     }
     std::ranges::sort(ready, {}, &PlannedGateway::address);
     if (acting_) acting_->dispatcher.set_ready(now, ready);
+}
+
+void Coordinator::report_broken_links(Instant now) {
+    if (now < acting_->may_report_at) return;
+    DeviceReport own{.purpose = DeviceReport::Purpose::broken, .held = acting_->adopted};
+    for (const auto& [neighbour, since] : runner_.broken_links()) {
+        if (now >= worth_reporting_at(since, view_.hardware)) own.broken.push_back(neighbour);
+    }
+    if (own.broken.empty()) return;
+    acting_->may_report_at = worth_reporting_at(now, view_.hardware);
+    const Report report{view_.self, view_.time.mapping.to_network(now), encode_contents(own, view_.hardware)};
+    send_to_all(report);
+    learn(now, report);
 }
 
 void Coordinator::run(Instant now) {
@@ -220,10 +243,10 @@ void Coordinator::run(Instant now) {
         }
     }
     tell_status(now);
+    if (acting_) report_broken_links(now);
     if (!acting_ || now < acting_->since + time_to_learn) return;
-    const bool knows_all = std::ranges::all_of(peers_, [&](const auto& peer) {
-        return peer.second.status.epoch != view_.time.epoch || peer.second.gave_its_knowledge;
-    });
+    const bool knows_all = std::ranges::all_of(
+        peers_, [&](const auto& peer) { return !is_with_us(now, peer.second) || peer.second.gave_its_knowledge; });
     const Instant reports_end = acting_->surveyed ? joining_.surveyed_at() + joining_.report_spread() : never;
     if (knows_all) acting_->dispatcher.review(now, reports_end);
 }

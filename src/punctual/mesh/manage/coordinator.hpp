@@ -12,7 +12,7 @@ namespace punctual::mesh {
 /// What the gateways' coordinators tell each other.
 namespace between_gateways {
 
-/// Sent when a link comes up, and after each change.
+/// Sent after each change, and ten times a second, since a link does not show that its far end has stopped.
 struct Status {
     std::optional<Epoch> epoch;
     std::optional<PlannedGateway> ready;  ///< Only if it serves, and its own links are known.
@@ -31,7 +31,7 @@ struct Knowledge {
     static auto fields(auto& self) { return std::tie(self.survey, self.holdings, self.plans, self.is_all); }
 };
 
-/// A device's parcel, opened.
+/// A device's parcel, opened, or the same from a gateway.
 struct Report {
     Address device{};
     NetworkTime sent_at;
@@ -93,6 +93,8 @@ public:
 private:
     struct Peer {
         std::optional<between_gateways::Status> told;
+        Instant told_at;
+        Instant heard_at = Instant::min();
         between_gateways::Status status;
         bool has_our_knowledge = false;
         bool gave_its_knowledge = false;
@@ -104,10 +106,13 @@ private:
         Instant since;
         PlanVersion adopted = 0;
         bool surveyed = false;
+        Instant may_report_at = Instant::min();
     };
 
     void follow_epoch(Instant now);
+    [[nodiscard]] bool is_with_us(Instant now, const Peer& peer) const;
     void tell_status(Instant now);
+    void report_broken_links(Instant now);
     void send(Address gateway, decltype(between_gateways::InEpoch::body) body);
     void send_to_all(decltype(between_gateways::InEpoch::body) body);
     [[nodiscard]] between_gateways::Knowledge all_knowledge() const;

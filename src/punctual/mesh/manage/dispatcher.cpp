@@ -8,18 +8,15 @@ namespace punctual::mesh {
 namespace {
 
 /// A gateway that is gone for less is in a planned restart, or its link has had a hiccup.
-constexpr Duration patience_with_a_loss = 500ms;
+constexpr Duration patience_with_a_loss = 300ms;
 /// One that comes back may go again, and the plan works without it.
 constexpr Duration patience_with_a_return = 5s;
 /// In cycles: with no report for this long, the rest are lost or their devices are off.
 constexpr int reports_quiet = 20;
 /// In cycles: the longest wait for a cold start's reports after the last has set out.
 constexpr int reports_journey = 150;
-/// The gateways' plans cost air, so a device that stays cut off can't have one more often.
+/// The gateways' plans cost air, so broken links earn a region one no more often.
 constexpr Duration replanning_gap = 5s;
-constexpr Duration link_forgiven_after = 5min;
-/// Of 15. A link that has failed is still better than none.
-constexpr std::uint8_t failed_delivery = 2;
 constexpr Duration rest_after_unsound_plan = 2s;
 
 Tag digest(const std::vector<FlowSpec>& flows) { return CmacKey(Key{}).tag(encoded(flows)); }
@@ -42,16 +39,13 @@ void Dispatcher::set_ready(Instant now, const std::vector<PlannedGateway>& ready
     if (round_ && round_->gateways != ready_) round_.reset();
 }
 
-void Dispatcher::on_report(Instant now, Address device, const DeviceReport& report) {
+void Dispatcher::on_report(Instant now, Address node, const DeviceReport& report) {
     using enum DeviceReport::Purpose;
-    const Part* part = view_.deployment.find(device);
+    const Part* part = view_.deployment.find(node);
     if (report.purpose == survey) last_survey_at_ = now;
-    if (report.ends_survey) surveyed_.insert(device);
-    if (part == nullptr && report.purpose != confirm) newcomers_.insert(device);
-    if (part != nullptr && part->parent && report.purpose == cut_off && report.held == part->version) {
-        cut_off_.insert(device);
-        failed_links_[std::minmax(device, *part->parent)] = now + link_forgiven_after;
-    }
+    if (report.ends_survey) surveyed_.insert(node);
+    if (part == nullptr && report.purpose != confirm) newcomers_.insert(node);
+    if (part != nullptr) faults_.on_report(now, node, report, view_);
 }
 
 bool Dispatcher::has_all_reports(Instant now, Instant reports_end) const {
@@ -75,11 +69,11 @@ void Dispatcher::review(Instant now, Instant reports_end) {
     if (ready_.empty() || ready_.front().address != view_.self || round_ || now < rests_until_) return;
     // With outdated lists it would leave out new devices, and give the hop key to revoked ones.
     if (view_.lists.version < layout.lists_version) return;
-    std::erase_if(failed_links_, [&](const auto& link) { return now >= link.second; });
+    faults_.forgive(now);
     if (layout.version == 0 ? has_all_reports(now, reports_end) : needs_new_regions(now)) {
         begin_round(now);
         ports_.divide(round_->id, order_for({ready_, view_.lists.devices}));
-    } else if (layout.version != 0 && (lists_changed_ || !newcomers_.empty() || !cut_off_.empty())) {
+    } else if (layout.version != 0 && (lists_changed_ || !newcomers_.empty() || !faults_.unplanned().empty())) {
         const bool all_ready = std::ranges::all_of(
             layout.regions, [&](const Region& region) { return includes(ready_, region.members.gateways); });
         if (!all_ready) return;
@@ -112,13 +106,11 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(Instant now) {
         const bool outdated = lists_changed_ && (std::erase_if(devices, std::not_fn(is_listed)) > 0 ||
                                                  digest(view_.lists.flows_of(devices)) != region.flows_digest);
         const bool may_replan = view_.cycle_at(now - replanning_gap) >= region.start_cycle;
-        const bool broken = may_replan && std::ranges::any_of(cut_off_, [&](Address device) {
-                                return std::ranges::binary_search(devices, device);
+        const bool broken = may_replan && std::ranges::any_of(faults_.unplanned(), [&](Address node) {
+                                return view_.deployment.region_of(node) == jobs.size() - 1;
                             });
         if (outdated || broken) job.work = Work::replace;
     }
-    // Those that are still in need will ask again.
-    cut_off_.clear();
     lists_changed_ = false;
     for (const Address newcomer : std::exchange(newcomers_, {})) {
         const std::optional<std::size_t> place = region_for(newcomer);
@@ -133,12 +125,7 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(Instant now) {
 
 PlanOrder Dispatcher::order_for(const Members& members) const {
     PlanOrder order{members, round_->lists.flows_of(members.devices), view_.survey.among(members.nodes())};
-    for (RadioReport& report : order.survey) {
-        for (LinkReport& link : report.links) {
-            if (failed_links_.contains(std::minmax(report.node, link.from)))
-                link.delivery = std::min(link.delivery, failed_delivery);
-        }
-    }
+    faults_.discount(order.survey);
     return order;
 }
 
@@ -162,6 +149,7 @@ void Dispatcher::send_orders(Instant now, std::vector<Job> jobs) {
         const Job& job = round_->jobs[place];
         if (job.work == Work::none) continue;
         PlanOrder order = order_for(job.region.members);
+        if (job.work == Work::replace) faults_.on_planned(job.region.members.nodes());
         for (const Address node : job.work == Work::extend ? job.region.members.nodes() : std::vector<Address>()) {
             if (const Part* part = view_.deployment.find(node))
                 order.running.push_back({node, part->parent, part->assignment.plan});

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "punctual/mesh/manage/plant_view.hpp"
+#include "punctual/mesh/manage/link_faults.hpp"
 
 namespace punctual::mesh {
 
@@ -36,7 +36,7 @@ public:
 
     /// The gateways that serve, have a survey and share this epoch, in order.
     void set_ready(Instant now, const std::vector<PlannedGateway>& ready);
-    void on_report(Instant now, Address device, const DeviceReport& report);
+    void on_report(Instant now, Address node, const DeviceReport& report);
     void on_lists() { lists_changed_ = true; }
     void on_regions(Instant now, std::uint64_t round, const std::vector<Members>& regions);
     void on_plans(Instant now, Ticket ticket, const std::vector<EncodedPlan>& plans);
@@ -76,9 +76,7 @@ private:
     std::set<Address> surveyed_;
     Instant last_survey_at_ = Instant::min();
     std::set<Address> newcomers_;
-    std::set<Address> cut_off_;
-    /// Planned links that have failed, each with when it is forgiven.
-    std::map<std::pair<Address, Address>, Instant> failed_links_;
+    LinkFaults faults_;
     bool lists_changed_ = true;
     std::optional<Round> round_;
     std::uint64_t rounds_ = 0;

@@ -14,8 +14,6 @@ constexpr int spreads_before_asking = 4;
 /// In cycles. The gap between asks is about a second, and doubles up to eight.
 constexpr int ask_gap = 30;
 constexpr int most_ask_doublings = 3;
-/// In cycles. Rescue links and fades take their course in less.
-constexpr int cut_off_patience = 60;
 /// In cycles. The pieces of one repeat earn one confirmation.
 constexpr int confirm_gap = 15;
 
@@ -99,8 +97,11 @@ void Member::split_survey(Instant now, const Situation& situation, const RadioSu
         survey_parts_.emplace_back(now + index * turn + random_.between(0s, turn), std::move(parts[index]));
 }
 
-DeviceReport Member::ask(Instant now, const RadioSurvey& survey) {
-    DeviceReport report{.purpose = held_ ? DeviceReport::Purpose::cut_off : DeviceReport::Purpose::ask, .held = held_};
+DeviceReport Member::ask(Instant now, const Situation& situation, const RadioSurvey& survey) {
+    DeviceReport report{.purpose = held_ ? DeviceReport::Purpose::broken : DeviceReport::Purpose::ask, .held = held_};
+    for (const auto& [neighbour, since] : situation.broken) {
+        if (held_ && now >= worth_reporting_at(since, hardware_)) report.broken.push_back(neighbour);
+    }
     // Each ask is small enough for any planned link, and tells of other neighbours than the last.
     if (next_link_to_tell_ >= survey.heard.size() || asks_ == 0) next_link_to_tell_ = 0;
     next_link_to_tell_ = fill(report, survey, next_link_to_tell_, small_parcel_bytes);
@@ -111,10 +112,8 @@ DeviceReport Member::ask(Instant now, const RadioSurvey& survey) {
 
 Instant Member::ask_due(const Situation& situation) const {
     if (!held_) return ask_at_;
-    if (situation.cut_off_since == never) return never;
-    const Instant patient_until =
-        std::max(situation.cut_off_since, held_from_) + cut_off_patience * Timing(hardware_).cycle();
-    return std::max(ask_at_, patient_until);
+    if (situation.broken.empty()) return never;
+    return std::max(ask_at_, worth_reporting_at(std::max(situation.broken.front().since, held_from_), hardware_));
 }
 
 Instant Member::next_due(const Situation& situation) const {
@@ -136,7 +135,7 @@ std::optional<Parcel> Member::poll(Instant now, const Situation& situation, cons
         report = std::move(survey_parts_.back().second);
         survey_parts_.pop_back();
     } else {
-        report = ask(now, measure());
+        report = ask(now, situation, measure());
     }
     Parcel parcel{.device = self_};
     key_.seal(situation.time.mapping.to_network(now), encode_contents(report, hardware_), parcel);

@@ -10,8 +10,8 @@
 
 namespace punctual::mesh {
 
-/// A device's dealings with the gateways. It reports its survey, asks for a plan while it has none that works, puts a
-/// plan's pieces together, and confirms it. It sends nothing itself: its owner takes the parcels from `poll`.
+/// A device's dealings with the gateways. It reports its survey, asks for a plan while it has none or a broken one,
+/// puts a plan's pieces together, and confirms it. It sends nothing itself: its owner takes the parcels from `poll`.
 class Member {
 public:
     /// What the rest of the device knows just now.
@@ -19,7 +19,7 @@ public:
         SharedTime time;
         Instant surveyed_at = never;
         Duration report_spread{};
-        Instant cut_off_since = never;
+        BrokenLinks broken;
     };
     using Measure = std::function<RadioSurvey()>;
     using News = std::variant<std::monostate, Assignment, Grant>;
@@ -43,7 +43,7 @@ private:
     News take_piece(Instant now, const PlanPiece& piece);
     News take_grant(NetworkTime sent_at, const Grant& grant);
     void split_survey(Instant now, const Situation& situation, const RadioSurvey& survey);
-    DeviceReport ask(Instant now, const RadioSurvey& survey);
+    DeviceReport ask(Instant now, const Situation& situation, const RadioSurvey& survey);
     [[nodiscard]] Instant ask_due(const Situation& situation) const;
     /// Adds links from `next` on for as long as the report fits. Returns the first that it left out.
     std::size_t fill(DeviceReport& report, const RadioSurvey& survey, std::size_t next, std::size_t parcel_bytes) const;

@@ -1,5 +1,7 @@
 #include "punctual/mesh/manage/parcel_contents.hpp"
 
+#include <bit>
+
 #include "punctual/mesh/manage/bit_fields.hpp"
 #include "punctual/mesh/manage/plan_codec.hpp"
 
@@ -18,6 +20,7 @@ void code_report(auto& io, auto& report, const Hardware& hardware) {
         io.field(noise.quietest, byte_bits);
         io.field(noise.above, channels * NoiseReport::bits_per_channel);
     });
+    io.list(report.broken, std::bit_width(most_broken_links), [&](auto& neighbour) { io.field(neighbour, 16); });
     io.list(report.links, 5, [&](auto& link) {
         io.field(link.from, 16);
         io.field(link.best, byte_bits);
@@ -40,6 +43,11 @@ void code_grant(auto& io, auto& grant) {
 }
 
 }  // namespace
+
+Instant worth_reporting_at(Instant broken_since, const Hardware& hardware) {
+    constexpr int patience_cycles = 45;
+    return broken_since + patience_cycles * Timing(hardware).cycle();
+}
 
 std::size_t PlanPiece::room(std::size_t content_bytes) {
     return content_bytes - std::min(content_bytes, bytes_for(piece_header_bits));

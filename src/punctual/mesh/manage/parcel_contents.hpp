@@ -13,12 +13,18 @@
 // What parcels hold once they are opened.
 namespace punctual::mesh {
 
+using BrokenLinks = decltype(std::declval<PlanRunner>().broken_links());
+inline constexpr std::size_t most_broken_links = BrokenLinks::static_capacity;
+
+/// When a link that has failed since then is worth a report. Rescue links and fades take their course in less.
+Instant worth_reporting_at(Instant broken_since, const Hardware& hardware);
+
 /// All that goes up.
 struct DeviceReport {
     enum class Purpose : std::uint8_t {
         survey,   ///< Some of its links, well measured. They replace what the gateways know.
         ask,      ///< It has no plan. Its links may rest on a few beacons, so they only fill gaps.
-        cut_off,  ///< Its plan has no way up that works. Likewise.
+        broken,   ///< Links of its plan have failed. Likewise.
         confirm,  ///< It only names its plan.
     };
 
@@ -26,6 +32,7 @@ struct DeviceReport {
     bool ends_survey = false;
     std::optional<PlanVersion> held;  ///< The latest plan that it has whole.
     std::optional<NoiseReport> noise;
+    Few<Address, most_broken_links> broken;  ///< The neighbours at their far ends.
     std::vector<LinkReport> links;
 
     bool operator==(const DeviceReport&) const = default;
