@@ -10,15 +10,6 @@
 namespace punctual::live {
 namespace {
 
-struct FileIdentity {
-    std::uint64_t inode = 0;
-    std::uint64_t born_s = 0;
-    std::uint64_t born_ns = 0;
-
-    bool operator==(const FileIdentity&) const = default;
-    static auto fields(auto& self) { return std::tie(self.inode, self.born_s, self.born_ns); }
-};
-
 struct Mark {
     static constexpr std::string_view heading = "punctual folder mark 1\n";
     FileIdentity file;
@@ -26,13 +17,13 @@ struct Mark {
     static auto fields(auto& self) { return std::tie(self.file, self.revoked.folder, self.revoked.names); }
 };
 
+}  // namespace
+
 FileIdentity identity_of(const Path& file) {
     struct statx found {};
     net::require_success(statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &found) == 0, file.native());
     return {found.stx_ino, static_cast<std::uint64_t>(found.stx_btime.tv_sec), found.stx_btime.tv_nsec};
 }
-
-}  // namespace
 
 wire::Revoked read_folder_mark(const Path& folder, bool has_run) {
     const Path file = folder / folder_mark_file;

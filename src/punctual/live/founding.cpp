@@ -1,9 +1,10 @@
 #include "punctual/live/founding.hpp"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <fstream>
+
+#include "punctual/live/folder_mark.hpp"
 
 namespace punctual::live {
 namespace {
@@ -12,11 +13,9 @@ namespace fs = std::filesystem;
 
 Path mark_file(const StateFolder& state) { return state.root / "new.mark"; }
 
-/// No copy of a file has its inode and its time of birth.
 std::string mark_text(const Path& file) {
-    struct statx found {};
-    net::require_success(statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &found) == 0, file.native());
-    return fmt::format("{} {}.{:09}\n", found.stx_ino, found.stx_btime.tv_sec, found.stx_btime.tv_nsec);
+    const FileIdentity identity = identity_of(file);
+    return fmt::format("{} {}.{:09}\n", identity.inode, identity.born_s, identity.born_ns);
 }
 
 }  // namespace
