@@ -178,7 +178,7 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
         }
     };
     if (const auto* hello = std::get_if<wire::Hello>(&message)) {
-        gateway.last_mark = hello->last_mark;
+        gateway.marks = hello->marks;
         wire::Checkpoints kept;
         for (const auto& entry : checkpoints) kept.checkpoints.push_back(entry.second);
         post(from, link, kept);

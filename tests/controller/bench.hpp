@@ -70,7 +70,7 @@ struct FakeGateway {
     std::string gap;
     std::vector<wire::SoleHolder> sole_holders;
     std::optional<wire::StoreMark> mark;
-    std::optional<wire::StoreMark> last_mark;  ///< From the last `Hello`.
+    std::vector<wire::StoreMark> marks;  ///< From the last `Hello`.
     wire::Custody custody;
 };
 

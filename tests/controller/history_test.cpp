@@ -71,7 +71,7 @@ TEST_F(HistoryTest, AGatewayIsToldTheLastMarkThatItNamed) {
     seat.controller.on_link_down(now, LinkId{1});
     seat.controller.on_link_up(now, LinkId{1}, {.gateway = Address{1}});
     run_for(1s);
-    EXPECT_EQ(gateways[1].last_mark, mark);
+    EXPECT_EQ(gateways[1].marks, std::vector{mark});
 }
 
 TEST_F(HistoryTest, GatewaysWhoseLinksHadClosedAreAskedAgainOnTheirNewOnes) {

@@ -81,8 +81,10 @@ TEST_F(Journal, SyncsOnlyTheChange) {
     end_write();
     store->keep({FlowId{7}, 2, Buffer(100)});
     end_event();
-    ASSERT_EQ(writing.value().notes.size(), 1);
-    EXPECT_LT(writing.value().notes.begin()->second.size(), 200);
+    Notes notes = writing.value().notes;
+    notes.erase("note-syncs");  // The log's own count.
+    ASSERT_EQ(notes.size(), 1);
+    EXPECT_LT(notes.begin()->second.size(), 200);
 }
 
 TEST_F(Journal, DoesNotCountAWriteThatFailed) {

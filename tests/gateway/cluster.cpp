@@ -138,14 +138,16 @@ void Cluster::start(std::size_t gateway) {
     }
     connect(gateway, client());
     clocks_[gateway] = PeerClock();
-    send(gateway, wire::Hello{1, client_.name, !client_.may_command, known_lives[gateway]});
+    std::vector<wire::StoreMark> marks;
+    for (const auto& [index, mark] : known_lives) marks.push_back(mark.value());
+    send(gateway, wire::Hello{1, client_.name, !client_.may_command, marks});
     send(gateway, clocks_[gateway].beat(now_));
 }
 
 void Cluster::stop(std::size_t gateway) {
     Node& node = *nodes_[gateway];
     run_for(10ms);
-    act(gateway, [&](WiredSide& logic, Instant at) { logic.close_disk(at, node.boots); });
+    act(gateway, [&](WiredSide& logic, Instant at) { logic.close_disk(at); });
     while (node.side && !node.side->disk_closed()) run_for(1ms);
     power_off(gateway);
 }

@@ -87,7 +87,7 @@ TEST_F(UndoneDeparture, IsNoneIfTheGatewayHasItsDisk) {
 }
 
 TEST_F(UndoneDeparture, CountsIfItIsBackOnANewMachineThatHasRunAndThatNoPeerKnows) {
-    for (const std::size_t gateway : {0, 1, 2}) replace_machine(cluster, gateway);
+    for (const std::size_t gateway : {0, 1, 2}) replace_machine(cluster, gateway, Provisioned::later);
     cluster.known_lives.clear();
     for (const std::size_t gateway : {0, 2}) cluster.start(gateway);
     cluster.run_for(2s);
@@ -96,14 +96,14 @@ TEST_F(UndoneDeparture, CountsIfItIsBackOnANewMachineThatHasRunAndThatNoPeerKnow
     EXPECT_FALSE(run().whole);
 }
 
-TEST(Departures, KnownIssueOfTwoGatewaysThatNeverRanAreALoss) {
+TEST(Departures, OfTwoGatewaysThatNeverRanAreNoLoss) {
     Cluster cluster(4);
     for (const std::size_t gateway : {0, 1, 2, 3}) replace_machine(cluster, gateway);
     cluster.known_lives.clear();
     for (const std::size_t gateway : {2, 3}) cluster.remove(gateway);
     for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
     cluster.run_for(10s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(called_whole(cluster)), "called_whole");
+    EXPECT_TRUE(called_whole(cluster));
 }
 
 TEST(Departures, AreNotReadFromTheOldListsOfAnEarlierReleasesStore) {
@@ -113,8 +113,10 @@ TEST(Departures, AreNotReadFromTheOldListsOfAnEarlierReleasesStore) {
     for (const std::size_t gateway : {0, 1, 2, 3}) cluster.stop(gateway);
     cluster.directory.version = 2;
     for (const std::size_t gateway : {0, 1}) cluster[gateway].disk.notes["directory"] = to_note(cluster.directory);
+    for (const std::size_t gateway : {0, 1}) make_released(cluster[gateway].disk);
     for (const std::size_t gateway : {2, 3}) cluster.remove(gateway);
     cluster.directory.past.departures.clear();
+    cluster.known_lives.clear();
     for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
     cluster.run_for(10s);
     const Answer answer = ask_all(cluster);
@@ -220,19 +222,18 @@ TEST(Departures, APeerThatMissedAReturnDoesNotExcuseTheLossOfThatDisk) {
     EXPECT_FALSE(answer.whole);
 }
 
-TEST_F(Relisted, KnownIssueInItsFirstLifeIsALossThoughItNeverLeft) {
+TEST_F(Relisted, InItsFirstLifeIsNoLossIfItNeverLeft) {
     Directory undone = all;
     undone.past.departures = {{Address{2}, 1, "GW-2"}, {Address{9}, 1, "GW-9"}};
     put_in_force(undone, 10s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(called_whole(cluster)), "called_whole");
+    EXPECT_TRUE(called_whole(cluster));
 }
 
-// To the gateways this is the case above, so no cure of that can go by the time at which they learn of a departure.
 TEST(Departures, ThatNewMachinesLearnOfLateAreStillALoss) {
     Cluster cluster(4);
     for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
     cluster.run_with_readings(2s, 10ms);
-    for (const std::size_t gateway : {0, 1, 2, 3}) replace_machine(cluster, gateway);
+    for (const std::size_t gateway : {0, 1, 2, 3}) replace_machine(cluster, gateway, Provisioned::later);
     cluster.known_lives.clear();
     for (const std::size_t gateway : {0, 1, 2, 3}) cluster.start(gateway);
     cluster.run_for(5s);
@@ -270,7 +271,7 @@ TEST_F(RemovedWitness, CostsASoundPlantNothing) {
     EXPECT_TRUE(answer.whole);
 }
 
-TEST_F(RemovedWitness, KnownIssueConfirmsAFolderThatWasRolledBack) {
+TEST_F(RemovedWitness, LimitLeavesNobodyToShowThatAFolderWasRolledBack) {
     const Backup backup{cluster[0].disk, cluster[0].boots};
     cluster.start(0);
     cluster.run_for(1s);
@@ -324,7 +325,8 @@ TEST_P(RemovedOnASlowWire, DoesNotSettleItsDepartureWithPeersThatHaveYetToHearOf
 
 TEST_F(RemovedButRunning, DoesNotSettleADepartureThatItKnowsOnlyFromAnOffer) {
     wire::Offer offer;
-    offer.departed.open = without_it.past.departures;
+    const wire::GoneStore gone{{UtcTime{}, cluster.utc()}};
+    offer.stores.stores = {{cluster.known_lives.at(0).value().store, Address{0}, "GW-0", 1, gone}};
     Buffer bytes;
     cluster.send_bytes(1, 0, encode_message<wire::ToPeer>(bytes, offer));
     expect_a_warning_without_the_other_holder();
@@ -394,14 +396,14 @@ TEST_F(Renamings, BackToAFormerNameAreNoLossBesideAGatewayThatNeverKnewIt) {
     EXPECT_EQ(answer.serials.size(), cluster.heard.size());
 }
 
-TEST_F(Renamings, KnownIssueBackToAFormerNameAreALossIfNoGatewayKnewIt) {
+TEST_F(Renamings, BackToAFormerNameAreNoLossIfNoGatewayKnewIt) {
     begin_with(2);
     rename(0, 2);
     rename(1, 0);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(called_whole(cluster)), "called_whole");
+    EXPECT_TRUE(called_whole(cluster));
 }
 
-TEST_F(Renamings, KnownIssueBackToAFormerNameAreALossAfterARestartBesideANewerGateway) {
+TEST_F(Renamings, BackToAFormerNameAreNoLossAfterARestartBesideANewerGateway) {
     begin_with(3);
     rename(0, 3);
     for (const std::size_t gateway : {1, 2, 3}) cluster.stop(gateway);
@@ -417,7 +419,7 @@ TEST_F(Renamings, KnownIssueBackToAFormerNameAreALossAfterARestartBesideANewerGa
     cluster.run_for(15s);
     const Answer answer = ask_all(cluster);
     EXPECT_EQ(answer.serials.size(), cluster.heard.size());
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answer.whole), "whole");
+    EXPECT_TRUE(answer.whole);
 }
 
 /// GW-0 has left, and GW-1 is renamed to it. GW-3 is late to start.
@@ -453,13 +455,13 @@ TEST_F(ReturningName, IsNoLossThoughItIsRestartedBeforeItHasHeardEveryPeer) {
     EXPECT_EQ(answer.serials.size(), cluster.heard.size());
 }
 
-TEST_F(ReturningName, KnownIssueIsALossIfItIsStoppedAndStartedBeforeThen) {
+TEST_F(ReturningName, IsNoLossIfItIsStoppedAndStartedBeforeThen) {
     back_up(cluster, 0);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(with_the_late_one().whole), "whole");
+    EXPECT_TRUE(with_the_late_one().whole);
 }
 
-// To the gateways this is the case above.
-TEST_F(ReturningName, IsALossIfItIsRolledBackToThatStopWithItsOnlyWitness) {
+// Without the controller, the surviving bytes are those of the case above.
+TEST_F(ReturningName, IsALossIfItIsRolledBackToThatStopWithTheOnlyGatewayThatSawIt) {
     for (const std::size_t gateway : {0, 2}) cluster.stop(gateway);
     const Backup first{cluster[0].disk, cluster[0].boots};
     const Backup third{cluster[2].disk, cluster[2].boots};
@@ -468,7 +470,6 @@ TEST_F(ReturningName, IsALossIfItIsRolledBackToThatStopWithItsOnlyWitness) {
     cluster.run_with_readings(2s, 10ms);
     restore(cluster, 0, first);
     restore(cluster, 2, third);
-    cluster.known_lives.clear();
     for (const std::size_t gateway : {0, 2}) cluster.start(gateway);
     const Answer answer = with_the_late_one();
     EXPECT_LT(answer.serials.size(), cluster.heard.size());

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "gateway/cluster.hpp"
+#include "punctual/gateway/stored_format.hpp"
 
 // Ways for a gateway to lose its past, and what a controller then makes of the answers.
 namespace punctual::testing {
@@ -28,16 +29,33 @@ inline void restore(Cluster& cluster, std::size_t gateway, const Backup& backup)
     cluster[gateway].boots = backup.boots;
 }
 
-inline void replace_machine(Cluster& cluster, std::size_t gateway) {
+/// Whether a folder is from before the plant's first start.
+enum class Provisioned : bool { for_founding, later };
+
+inline void replace_machine(Cluster& cluster, std::size_t gateway, Provisioned folder = Provisioned::for_founding) {
+    cluster[gateway].plant_has_run = folder == Provisioned::later;
     restore(cluster, gateway, {});
     cluster[gateway].life = 0;
 }
 
+/// As if 0.2.0 had written it.
+inline void make_released(DiskImage& disk) {
+    for (const char* name : {"stores", "starts", "witnessed", "note-syncs"}) disk.notes.erase(name);
+    for (auto& [name, note] : disk.notes) {
+        note.resize(open_record(note).value().size() + 1);
+        note[0] = 2;
+        seal_record(note);
+    }
+}
+
 /// As by `punctual restart`.
 inline void restart(Cluster& cluster, std::size_t gateway) {
-    const PlantClock::Reckoning plant_time = cluster[gateway].side->plant_time();
+    PlantClock::Reckoning plant_time = cluster[gateway].side->plant_time();
     cluster.stop(gateway);
+    // The cluster gives each start another monotonic clock, which a planned restart does not.
+    plant_time.offset += cluster[gateway].clock_offset;
     cluster.start(gateway);
+    plant_time.offset -= cluster[gateway].clock_offset;
     cluster.act(gateway, [&](WiredSide& logic, Instant at) {
         logic.resume(at, true, plant_time);
         logic.take_over();

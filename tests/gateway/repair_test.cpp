@@ -229,7 +229,9 @@ TEST(Retention, TheSizeIsBounded) {
     for (const auto& [position, entry] : cluster[0].disk.entries) bytes += entry.size();
     EXPECT_LT(bytes, 1'100'000);
     EXPECT_GT(bytes, 700'000);
-    EXPECT_LT(cluster[0].disk.notes.size(), 10);
+    const Notes& notes = cluster[0].disk.notes;
+    EXPECT_LE(std::distance(notes.lower_bound("segment/"), notes.lower_bound("segment0")), 4);
+    EXPECT_LT(notes.size(), 13);
 }
 
 TEST(Retention, EveryClockLeapingAYearAheadWipesNothing) {

@@ -10,12 +10,18 @@ using ::testing::HasSubstr;
 
 constexpr Duration month = std::chrono::days{30};
 
-void reboot_with_clocks(Cluster& cluster, Duration step) {
+void reboot_with_clocks(Cluster& cluster, Duration step, wire::Folder folder = wire::Folder::own) {
     cluster.run_for(10ms);
     for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
     cluster.run_for(10s);
-    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster[gateway].clock_step = step;
-    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.start(gateway);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) {
+        cluster[gateway].clock_step = step;
+        cluster[gateway].folder = folder;
+    }
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) {
+        cluster.start(gateway);
+        cluster[gateway].folder = wire::Folder::own;
+    }
     cluster.run_for(1s);
 }
 
@@ -52,15 +58,15 @@ TEST_P(ClocksAhead, SpoilNoLaterQueryOfThePresentAndWipeNothing) {
     const UtcTime before = cluster.utc();
     run_ahead(cluster, 10s);
     expect_the_present_whole(cluster);
-    EXPECT_THAT(since(cluster, before).loss, HasSubstr("both restarted"));
+    EXPECT_EQ(since(cluster, before).loss, "");
     EXPECT_EQ(cluster.on_disk(0).size(), cluster.heard.size());
 
-    // A later power cut is reported like any other, and a restart of one gateway changes nothing.
+    // A later restore of every folder is reported like any other, and a restart of one gateway changes nothing.
     cluster.run_for(1min);
     const UtcTime cut = cluster.utc();
     EXPECT_EQ(since(cluster, cut).loss, "");
-    reboot_with_clocks(cluster, 0s);
-    EXPECT_THAT(since(cluster, cut).loss, HasSubstr("both restarted"));
+    reboot_with_clocks(cluster, 0s, wire::Folder::copied);
+    EXPECT_THAT(since(cluster, cut).loss, HasSubstr("may have been only on"));
     const UtcTime after = cluster.utc();
     cluster.run_for(1min);
     cluster.power_off(2);
@@ -87,7 +93,7 @@ TEST(WrongClocks, ABootInThePastForgetsNoLossAndNoTrim) {
     const UtcTime trimmed = cluster.utc() + 1s;
     cluster.run_with_readings(1min, 3ms);
     const UtcTime lost = cluster.utc() + 5s;
-    reboot_with_clocks(cluster, 0s);
+    reboot_with_clocks(cluster, 0s, wire::Folder::copied);
     reboot_with_clocks(cluster, -12 * month);
     cluster.run_with_readings(5s, 100ms);
     const auto loss_at = [&](UtcTime at) {

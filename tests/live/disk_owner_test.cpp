@@ -112,7 +112,8 @@ TEST_F(DiskOwners, RefuseAReleasedStoreWhoseNumbersMeanOtherNames) {
     EXPECT_THAT(own.start(), HasSubstr("BENCH"));
 }
 
-TEST_F(DiskOwners, KnownIssueRefuseAnotherPlantsReleasedStoreThatIsThereAtTheUpgrade) {
+// Nothing in a store of 0.1.0 depends on a key, so these bytes could be this plant's own.
+TEST_F(DiskOwners, LimitCannotRefuseAnotherPlantsReleasedStoreThatIsThereAtTheUpgrade) {
     own.count_boot();
     own.put_in(released);
     EXPECT_NONFATAL_FAILURE(EXPECT_NE(own.start(), ""), "");

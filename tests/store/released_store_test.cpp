@@ -4,7 +4,9 @@
 
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/flow_notes.hpp"
+#include "punctual/gateway/store_tracker.hpp"
 #include "punctual/store/database.hpp"
+#include "punctual/store/mended.hpp"
 #include "punctual/store/sqlite_disk.hpp"
 #include "store/running_log.hpp"
 #include "support/scratch_folder.hpp"
@@ -65,7 +67,7 @@ TEST_F(ReleasedStore, ThatWasTrimmedHasAllItsRowsAndKnowsWhatWent) {
     EXPECT_EQ(rows, 9329);
 }
 
-// Both releases refuse any version but 1.
+// Earlier releases refuse any version after their own.
 TEST_F(ReleasedStore, IsOfANewVersionFromItsFirstChange) {
     const auto version = [&] {
         const sql::Database database(folder / "store.sqlite", sql::Database::Access::read);
@@ -74,7 +76,7 @@ TEST_F(ReleasedStore, IsOfANewVersionFromItsFirstChange) {
     DiskWriter writer(folder);
     EXPECT_EQ(version(), 1);
     ASSERT_FALSE(writer.write({{}, {{"any", to_note(1)}}}));
-    EXPECT_EQ(version(), 2);
+    EXPECT_EQ(version(), 3);
 }
 
 TEST_F(ReleasedStore, HasAllItsNotes) {
@@ -86,9 +88,61 @@ TEST_F(ReleasedStore, HasAllItsNotes) {
     EXPECT_THAT(keeper.directory().flows, ElementsAre(named("PT-2.PV"), named("PT-3.PV"), named("PV-1.OUT")));
     EXPECT_EQ(FlowNotes("checkpoints/", running.notes, running.log).all().at(0).size(), 4);
     EXPECT_EQ(FlowNotes("serials/", running.notes, running.log).all().at(0).size(), 4);
-    EXPECT_EQ(find_note<std::vector<wire::PossibleLoss>>(running.notes, "losses").value().size(), 1);
     EXPECT_TRUE(find_note<std::uint64_t>(running.notes, "stopped"));
     EXPECT_TRUE(find_note<Segment>(running.notes, "segment/0000000000000000"));
+}
+
+struct Release {
+    std::string file;
+    std::uint16_t gateway = 0;
+    std::size_t rows = 0;
+    std::size_t losses = 0;
+};
+
+class AdoptedStore : public ReleasedStore, public ::testing::WithParamInterface<Release>, Wire, WallClock {
+protected:
+    /// One start, with no peer on its lists. Gives the store's id.
+    StoreId start() {
+        RunningLog running(folder, 0);
+        const Address address{GetParam().gateway};
+        const Directory lists{.devices = {{"GW", address, Role::gateway}}};
+        Outlet<wire::ToPeer> outlet(*this, running.counters);
+        const Ring ring(address, outlet);
+        const PlantClock clock(Instant{}, *this, 100);
+        StoreTracker stores(Instant{}, {.address = address, .life = ++life_}, lists, running.notes,
+                            {running.log, ring, clock});
+        stores.on_offer(Instant{}, Address{99}, {});
+        running.scrub();
+        EXPECT_TRUE(stores.born_whole());
+        EXPECT_TRUE(stores.caught_up()) << stores.trouble() << stores.repair_trouble();
+        EXPECT_EQ(stores.possible_losses(), GetParam().losses);
+        return stores.id();
+    }
+
+private:
+    void send(LinkId /*link*/, ByteView /*message*/) override {}
+    void close(LinkId /*link*/) override {}
+    [[nodiscard]] UtcTime utc(Instant /*now*/) const override { return UtcTime{std::chrono::days{30'000}}; }
+
+    std::uint64_t life_ = 0;
+};
+
+// format-2.sqlite is as bb34710 left it after four runs. A gateway was renamed after the first, and the third ended in
+// a kill of every process, which that release put on record as a possible loss.
+INSTANTIATE_TEST_SUITE_P(Releases, AdoptedStore,
+                         ::testing::Values(Release{"format-1.sqlite", 0, 14579, 1},
+                                           Release{"format-1-trimmed.sqlite", 0, 9329, 0},
+                                           Release{"format-2.sqlite", 0, 424, 1}));
+
+TEST_P(AdoptedStore, KeepsItsRowsItsLossesAndItsNewId) {
+    copy_file(PUNCTUAL_SOURCE_DIR "/tests/store/" + GetParam().file, folder / "store.sqlite",
+              std::filesystem::copy_options::overwrite_existing);
+    const StoreId id = start();
+    EXPECT_EQ(start(), id);
+    EXPECT_TRUE(is_mended(folder));
+    std::size_t rows = 0;
+    EXPECT_TRUE(read_back(folder, [&](FlowId, Serial, const Payload&) { ++rows; }));
+    EXPECT_EQ(rows, GetParam().rows);
 }
 
 }  // namespace

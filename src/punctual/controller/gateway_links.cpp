@@ -36,7 +36,7 @@ void GatewayLinks::add(Instant now, LinkId link, Address gateway, wire::Hello he
         place,
         GatewayLink{
             .link = link, .gateway = gateway, .clock = PeerClock(worst_clock_ppm), .linked_at = now, .pulse_at = now});
-    hello.last_mark = marks_[gateway];
+    for (const auto& [address, mark] : marks_) hello.marks.push_back(mark);
     send(link, hello);
     send(link, added->clock.beat(now));
 }
@@ -100,7 +100,7 @@ bool GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     from.trouble = pulse.trouble;
     from.disk = pulse.disk;
     from.load = pulse.load;
-    if (pulse.mark) marks_[from.gateway] = pulse.mark;
+    if (pulse.mark) marks_[from.gateway] = *pulse.mark;
     // A pulse may have lain in a socket. It is only as fresh as the beat of ours that it answers.
     const Instant answered = from.clock.answered().value_or(long_ago);
     if (now - heard_ > listening_gap) listening_since_ = now;

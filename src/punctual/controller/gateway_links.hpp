@@ -143,7 +143,7 @@ private:
     std::vector<Instant> answers_;                                 ///< Kept only so that it need not be allocated.
     std::vector<GatewayLink> links_;                               ///< One a gateway, by address.
     std::map<Address, std::pair<std::string, Instant>> refusals_;  ///< Why, and when.
-    std::map<Address, std::optional<wire::StoreMark>> marks_;
+    std::map<Address, wire::StoreMark> marks_;
     Buffer buffer_;
     std::size_t turn_ = 0;
     std::ptrdiff_t working_ = 0;

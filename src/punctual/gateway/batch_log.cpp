@@ -23,6 +23,7 @@ constexpr Duration longest_uncertainty = std::chrono::years(10'000);
 
 constexpr std::string_view segment_prefix = "segment/";
 constexpr const char* damage_note = "damaged";
+constexpr const char* note_syncs_note = "note-syncs";
 constexpr const char* uncertainty_note = "uncertainty";
 
 std::string note_name(const Segment& segment) { return fmt::format("{}{:016x}", segment_prefix, segment.from); }
@@ -53,6 +54,7 @@ BatchLog::BatchLog(Store& store, const Retention& retention, GatewayCounters& co
       expiry_(retention, contents.notes, trim_.notes),
       misdating_(contents.notes, next_notes_) {
     found = std::move(contents.notes);
+    note_syncs_ = find_note<std::uint64_t>(found, note_syncs_note).value_or(0);
     flawed_ = Expiry::is_damaged(found) || is_damaged_note(found, damage_note);
     if (is_damaged_note(found, damage_note)) set_note(damage_note, {});
     open_.from = open_.to = std::min(expiry_.untrimmed_from(), contents.end);
@@ -140,6 +142,11 @@ void BatchLog::add_to(Entry& entry, const wire::Batch& batch, UtcTime date, Sour
 }
 
 void BatchLog::set_note(const std::string& name, Buffer note) {
+    set_passing_note(name, std::move(note));
+    set_passing_note(note_syncs_note, to_note(note_syncs_ + (writing_since_ ? 2 : 1)));
+}
+
+void BatchLog::set_passing_note(const std::string& name, Buffer note) {
     if (!closed_) next_notes_[name] = std::move(note);
 }
 
@@ -195,6 +202,7 @@ void BatchLog::on_written(Instant now, const std::optional<std::string>& error) 
         return;
     }
     ++counters_.syncs;
+    note_syncs_ = find_note<std::uint64_t>(writing_notes_, note_syncs_note).value_or(note_syncs_);
     if (writing_bytes_ > 0) ++open_.to;
     open_.bytes += writing_bytes_;
     for (const Waiter& waiter : writing_waiters_) {

@@ -44,6 +44,8 @@ public:
     [[nodiscard]] bool hangs() const;
     /// Goes with the next write, and is tried again until it is written.
     void set_note(const std::string& name, Buffer note);
+    /// The same for a note that confirms nothing, and so is no `progress`.
+    void set_passing_note(const std::string& name, Buffer note);
     /// Whether the last `set_note` of this name is known to be synced.
     [[nodiscard]] bool has_saved(const std::string& name) const;
     /// Starts a write if one is needed and none is under way. Call it at the end of each event.
@@ -65,6 +67,10 @@ public:
     void on_written(Instant now, const std::optional<std::string>& error) override;
     void on_read(Instant now, const std::vector<StoreEntry>& entries) override;
 
+    /// Where the next entry goes.
+    [[nodiscard]] LogPosition end() const { return open_.to; }
+    /// Grows with every synced entry, and with every sync of notes. So a disk that has less has gone back.
+    [[nodiscard]] std::uint64_t progress() const { return open_.to + note_syncs_; }
     /// What is synced.
     [[nodiscard]] const Holdings& holdings() const { return holdings_; }
     /// The batches that a read has found damaged, and that have not been fetched again.
@@ -146,6 +152,7 @@ private:
     bool closed_ = false;
     Entry next_;
     Notes next_notes_;
+    std::uint64_t note_syncs_ = 0;
     Misdating misdating_;
     /// Each becomes a segment of its own, so that it is trimmed by its own date. They take turns with live batches.
     std::deque<Entry> old_pages_;

@@ -26,7 +26,7 @@ struct GatewayCounters {
 
     std::uint64_t stored_bytes = 0;
     std::uint64_t batches_to_repair = 0;
-    std::uint64_t possible_losses = 0;  ///< Spans of the past for which two disks were in doubt at once.
+    std::uint64_t possible_losses = 0;  ///< Spans of the past for which two stores were lost together.
     std::uint64_t working_peers = 0;
     std::uint64_t clients = 0;
     double load = 0;  ///< Arrivals a second, over the last few seconds.

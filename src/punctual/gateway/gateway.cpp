@@ -122,7 +122,7 @@ wire::Revoked Gateway::revoked() const { return logic_->wired.revoked(); }
 
 void Gateway::follow(Instant now, const Directory& given) { logic_->wired.follow(now, given); }
 
-void Gateway::close_disk(Instant now) { logic_->wired.close_disk(now, logic_->boot_counter.read()); }
+void Gateway::close_disk(Instant now) { logic_->wired.close_disk(now); }
 
 bool Gateway::disk_closed() const { return logic_->wired.disk_closed(); }
 

@@ -8,7 +8,6 @@ namespace {
 constexpr Duration offer_period = 2s;
 constexpr Duration offer_life = 3 * offer_period;
 constexpr Duration settling_time = 50ms;
-constexpr Duration first_want_time = 500ms;
 constexpr Duration answer_time = 1s;
 constexpr Duration recent = 10min;
 // A page is fetched while the last is being synced, but no more pile up in front of live batches.
@@ -24,10 +23,9 @@ void Repair::tick(Instant now) {
         if (member.works(now)) working.push_back(member.link.value());
     }
     if (!std::exchange(had_room_, log_.has_room()) && log_.has_room()) declined_ = {};
-    const bool taken = std::erase_if(takers_, [&](const auto& taker) { return now >= taker.second.until; }) > 0;
-    const bool news = std::exchange(offered_trust_, stores_.trust()) != stores_.trust() ||
-                      (taken && ring_.others().size() >= home_disks);
-    if (news || working != working_links_ || !offered_at_ || now - *offered_at_ >= offer_period) {
+    const bool news = stores_.take_news();
+    if (std::exchange(owes_answer_, false) || news || working != working_links_ || !offered_at_ ||
+        now - *offered_at_ >= offer_period) {
         working_links_ = std::move(working);
         offered_at_ = now;
         make_offers(now);
@@ -52,48 +50,42 @@ void Repair::make_offers(Instant now) {
     for (const Holdings::Stream& stream : log_.holdings().streams()) {
         for (const Address keeper : ring_.keepers(now, stream.id.origin, own_disk_works)) offers[keeper].add(stream);
     }
-    const std::set<Address> earlier = std::exchange(keepers_, {});
-    for (const auto& [keeper, batches] : offers) {
-        keepers_.insert(keeper);
-        if (!earlier.contains(keeper)) takers_[keeper] = {UtcTime{}, now + first_want_time};
-    }
-    // An empty offer is sent too, since a peer may be waiting for one to end its doubt.
+    // An empty offer is sent too, since a peer may be waiting for one, to catch up.
     for (const Ring::Member& member : ring_.others()) {
         if (!member.works(now)) continue;
         wire::Offer offer{std::move(offers[member.address])};
         stores_.describe(member.address, offer);
-        if (offer.batches != log_.holdings()) offer.handing_out = handing_out(member.address);
+        if (const auto donor = donors_.find(member.address); donor != donors_.end() && donor->second.awaits_taken) {
+            offer.taken = donor->second.offered;
+            offer.taken.remove(donor->second.missing);
+        }
         ring_.send(member, offer);
     }
 }
 
-// A stand-in that has lost its disk is not offered its copies again. So it stays in doubt until their home has them.
-std::optional<UtcTime> Repair::handing_out(Address but) const {
-    std::optional<UtcTime> earliest;
-    for (const auto& [address, taker] : takers_) {
-        if (address != but) earliest = std::min(earliest.value_or(taker.earliest), taker.earliest);
-    }
-    return earliest;
-}
-
 void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
-    stores_.on_offer(from, offer);
+    stores_.on_offer(now, from, offer);
     Donor& donor = donors_[from];
     if (donor.missing.empty()) donor.not_before = now + settling_time;
     donor.missing = offer.batches;
+    donor.offered = offer.awaits_taken ? offer.batches : Holdings{};
+    const bool begins_to_wait = !std::exchange(donor.awaits_taken, offer.awaits_taken) && offer.awaits_taken;
+    owes_answer_ = owes_answer_ || begins_to_wait;
     donor.offered_at = now;
     donor.reached.reset();
     settle(from, donor);
     // It may be far off in the ring, and neither a fetch nor an offer goes to a peer that is not watched.
-    if (!offer.doubt && offer.departed.open.empty() && donor.missing.empty()) return;
-    const bool wants_one_offer = offer.trust == wire::Offer::Trust::unconfirmed && donor.missing.empty();
-    ring_.take_interest(from, now + (wants_one_offer ? 2 * beat_period : offer_life));
+    if (offer.awaits_taken || !donor.missing.empty()) ring_.take_interest(from, now + offer_life);
+    if (offer.awaits_offer) ring_.take_interest(from, now + 2 * beat_period);
 }
 
 void Repair::settle(Address address, Donor& donor) {
+    const bool lacked_some = !donor.missing.empty();
     donor.missing.remove(log_.holdings());
     donor.missing.remove(declined_);
-    if (donor.missing.empty()) stores_.on_level_with(address);
+    if (!donor.missing.empty()) return;
+    stores_.on_level_with(address);
+    owes_answer_ = owes_answer_ || (lacked_some && donor.awaits_taken);
 }
 
 void Repair::on_wakeup(Instant now) {
@@ -145,7 +137,7 @@ void Repair::on_want(Address from, wire::Want want) {
 
     log_.read(*extent, std::nullopt,
               [this, from, wanted = std::move(want.batches), reached = extent->date](
-                  Instant now, const std::vector<wire::Batch>& batches) {
+                  Instant /*now*/, const std::vector<wire::Batch>& batches) {
                   reading_for_.erase(from);
                   wire::Page page{{}, reached};
                   std::size_t bytes = 0;
@@ -153,10 +145,6 @@ void Repair::on_want(Address from, wire::Want want) {
                       if (!wanted.contains(batch->id)) continue;
                       page.batches.push_back(*batch);
                       bytes += sizeof(wire::Batch) + batch->rows.size();
-                  }
-                  if (!page.batches.empty()) {
-                      const bool last = page.batches.size() == wanted.size();
-                      takers_[from] = {last ? page.batches.back().times.from : UtcTime{}, now + offer_period};
                   }
                   std::reverse(page.batches.begin(), page.batches.end());
                   ring_.send(from, page);

@@ -29,7 +29,9 @@ public:
 private:
     /// A peer that has made an offer.
     struct Donor {
+        Holdings offered;
         Holdings missing;
+        bool awaits_taken = false;
         Instant offered_at;
         /// Batches in an offer may still be on their way here from their origin.
         Instant not_before;
@@ -37,14 +39,7 @@ private:
         std::optional<Instant> answer_by;
     };
 
-    /// A peer that has lately fetched from this disk, or has just been asked to.
-    struct Taker {
-        UtcTime earliest;
-        Instant until;
-    };
-
     void make_offers(Instant now);
-    [[nodiscard]] std::optional<UtcTime> handing_out(Address but) const;
     void settle(Address address, Donor& donor);
     [[nodiscard]] bool is_old(Instant now, std::optional<UtcTime> reached) const;
 
@@ -56,10 +51,8 @@ private:
     GatewayCounters& counters_;
 
     std::optional<Instant> offered_at_;
-    wire::Offer::Trust offered_trust_{};
+    bool owes_answer_ = false;  ///< A donor waits to hear that this disk has all that it offered.
     std::vector<LinkId> working_links_;
-    std::set<Address> keepers_;
-    std::map<Address, Taker> takers_;
     std::set<Address> reading_for_;
 
     std::map<Address, Donor> donors_;

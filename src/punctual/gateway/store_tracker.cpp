@@ -4,21 +4,28 @@
 
 #include <algorithm>
 
+#include "punctual/gateway/adoption.hpp"
+
 namespace punctual {
 namespace {
 
-constexpr const char* doubt_note = "doubt";
-constexpr const char* losses_note = "losses";
-constexpr const char* stop_note = "stopped";
-constexpr const char* stopped_new_note = "stopped-new";
+using wire::GoneStore;
+using wire::StoreRecord;
+
+constexpr const char* stores_note = "stores";
+/// Says whether the plant had run when this store was made.
+constexpr const char* first_note = "first-start";
 // A reading reaches its gateway some time after it is sampled, so one that is missing may be older than the newest.
 constexpr Duration longest_travel = 2s;
+// Times of day that differ by less have not stepped.
 constexpr Duration clock_step = 1s;
-constexpr Duration news_life = 6s;
-constexpr std::size_t max_losses = 32;
-constexpr wire::TimeSpan all_time{UtcTime{}, UtcTime::max()};
+// Three periods of offers.
+constexpr Duration offer_life = 6s;
+constexpr UtcTime the_beginning{};
+constexpr wire::TimeSpan all_time{the_beginning, UtcTime::max()};
 
 std::string to_text(UtcTime time) {
+    if (time == the_beginning) return "the beginning";
     const auto day = std::chrono::floor<std::chrono::days>(time);
     const std::chrono::year_month_day date{day};
     const std::chrono::hh_mm_ss clock{time - day};
@@ -26,9 +33,16 @@ std::string to_text(UtcTime time) {
                        unsigned{date.day()}, clock.hours().count(), clock.minutes().count(), clock.seconds().count());
 }
 
-/// An empty disk lacks all that the other doubts, even if its own time of day was behind when it started.
-wire::TimeSpan beside(const wire::TimeSpan& doubt, const wire::TimeSpan& other) {
-    return doubt.from == UtcTime{} ? doubt.joined(other) : doubt;
+std::string in_words(const StoreLoss& loss) {
+    const std::string span = fmt::format("from {} to {}", to_text(loss.span.from), to_text(loss.span.to));
+    if (loss.first.empty()) {
+        return fmt::format("an earlier release found that two gateways were off {}, or that their disks lost that time",
+                           span);
+    }
+    return fmt::format(
+        "rows {} may have been only on the disks of {} and {}, which were lost, damaged, put back or taken out of the "
+        "plant before other copies were made",
+        span, loss.first, loss.second);
 }
 
 }  // namespace
@@ -38,276 +52,364 @@ StoreTracker::StoreTracker(Instant now, const GatewayConfig& config, const Direc
     : log_(neighbours.log),
       ring_(neighbours.ring),
       clock_(neighbours.clock),
+      address_(config.address),
+      ids_(config.life),
       started_at_(now),
-      own_{config.address, config.life},
-      started_(clock_.utc(now)),
-      life_{started_, started_},
-      relived_(notes, log_),
-      lives_(config.life, notes, log_),
-      departures_(config.address, notes, log_, ring_),
-      damage_losses_(config.life, notes, log_),
-      new_(config.first_start && !log_.newest_time()) {
-    if (auto kept = find_note<std::vector<wire::PossibleLoss>>(notes, losses_note)) lasting_losses_ = std::move(*kept);
-    list_losses();
-    const std::optional<UtcTime> newest = log_.newest_time();
-    // Rows that are dated after the start don't show how far the disk goes.
-    const std::optional<UtcTime> reached = log_.newest_time(started_);
-    doubt_ = {reached ? *reached - longest_travel : UtcTime{}, std::max(newest.value_or(started_), started_)};
-    // The doubt of a start that never caught up still stands.
-    const auto earlier = find_note<wire::TimeSpan>(notes, doubt_note);
-    if (earlier) doubt_ = doubt_.joined(*earlier);
-
-    // Every start raises the boot counter, so this folder has seen no other between that stop and this start.
-    const bool stopped = find_note<std::uint64_t>(notes, stop_note) == config.boot_count;
-    const bool losses_damaged = is_damaged_note(notes, losses_note) || DamageLosses::is_damaged(notes);
-    if (is_damaged_note(notes, losses_note)) log_.set_note(losses_note, {});
-    if (log_.flawed() || (stopped && log_.ended_torn()) || losses_damaged || is_damaged_note(notes, doubt_note)) {
-        doubt_.from = UtcTime{};
-    } else if (new_ || (stopped && config.folder != wire::Folder::copied)) {
-        trust_ = Trust::unconfirmed;
-        presumed_ = true;
-        one_witness_will_do_ = !new_ && !earlier && config.folder == wire::Folder::own;
-        stopped_new_ = find_note<std::uint64_t>(notes, stopped_new_note) == config.boot_count;
-    }
-    log_.set_note(doubt_note, to_note(doubt_));
-    departures_.set_directory(directory);
+      now_(now),
+      marks_(config.life, notes, log_),
+      second_copies_(log_) {
+    set_directory(directory);
+    open(config, directory, notes);
+    review();
 }
 
-bool StoreTracker::has_doubt(const Notes& notes) { return notes.contains(doubt_note); }
+Notes StoreTracker::first_notes(bool plant_has_run) { return {{first_note, to_note(plant_has_run)}}; }
 
-void StoreTracker::tick(Instant now) {
-    life_ = {clock_.utc(started_at_), clock_.utc(now)};
-    lives_.follow(ring_);
-    correct_start(life_.from);
-    relived_.tick(life_.to, losses_);
-    conclude();
-    if (trust_ != Trust::whole) return;
-    departures_.settle_own();
-    if (departures_.repaired()) settle_departures();
+bool StoreTracker::is_catching_up(const Notes& notes) {
+    if (!notes.contains(stores_note)) return has_released_doubt(notes);
+    return find_note<Kept>(notes, stores_note).value_or(Kept{}).catching_up;
+}
+
+void StoreTracker::open(const GatewayConfig& config, const Directory& directory, const Notes& notes) {
+    const UtcTime started = clock_.utc(started_at_);
+    // Rows that are dated after the start don't show how far the disk goes.
+    const std::optional<UtcTime> reached = log_.newest_time(started);
+    wire::TimeSpan doubt{reached ? *reached - longest_travel : the_beginning, started};
+    bool is_damaged = log_.flawed() || marks_.fell_short();
+
+    std::optional<Kept> found = find_note<Kept>(notes, stores_note);
+    if (found && !found->table.well_formed()) found.reset();
+    const StoreRecord* own = found ? find_store(found->table, found->id) : nullptr;
+    const bool had_id = notes.contains(stores_note);
+    if (own != nullptr && own->address == address_) {
+        kept_ = std::move(*found);
+        had_caught_up_ = !std::exchange(kept_.catching_up, true);
+        kept_.doubt.span = had_caught_up_ ? doubt : doubt.joined(kept_.doubt.span);
+        if (had_caught_up_) kept_.doubt = {doubt};
+    } else if (auto adopted = had_id ? std::nullopt : adopt_store(config, directory, notes, log_)) {
+        kept_ = {adopted->id, true, true, {doubt.joined(adopted->doubt.value_or(doubt))}, {}, adopted->table};
+        merge(kept_.table, StoreRecord{kept_.id, address_, name_});
+        is_damaged = is_damaged || adopted->was_refilling;
+    } else {
+        // It is blank, or it is another gateway's, or its note is damaged.
+        const std::optional<bool> plant_had_run = find_note<bool>(notes, first_note);
+        const bool never_ran = !had_id && (config.first_start || plant_had_run);
+        const bool founds = never_ran && !plant_had_run.value_or(config.plant_has_run);
+        kept_.doubt = {{the_beginning, doubt.to}, true, !never_ran};
+        kept_.table = found ? found->table : StoreTable{.founded = founds};
+        take_new_id();
+        kept_.born_whole = founds;
+        return;
+    }
+    if (is_damaged) kept_.doubt.span.from = the_beginning;
+    if (is_damaged || config.folder == wire::Folder::copied) retire_own_id(UtcTime::max());
 }
 
 void StoreTracker::set_directory(const Directory& directory) {
-    departures_.set_directory(directory);
-    lives_.follow(ring_);
+    lists_version_ = directory.version;
+    listed_.clear();
+    for (const Departure& left : directory.past.departures) names_[left.address] = left.name;
+    for (const DeviceEntry& node : directory.devices) {
+        if (node.role != Role::gateway) continue;
+        names_[node.address] = node.name;
+        listed_.push_back(node.address);
+    }
+    name_ = names_[address_];
+    has_news_ = true;
 }
 
 void StoreTracker::take_over() {
-    took_over_ = true;
-    new_ = new_ || stopped_new_;
+    if (!had_caught_up_ || !kept_.doubt.retired.empty()) return;
+    kept_.catching_up = false;
+    review();
 }
 
-void StoreTracker::correct_start(UtcTime started) {
-    if (met_ && started > started_ + clock_step) {
-        // The loss was put on record by a time of day that was behind.
-        met_->span.to = std::max(met_->span.to, started);
-        record(*met_);
+void StoreTracker::tick(Instant now) {
+    now_ = now;
+    if (!mark() && log_.has_saved(stores_note) && (start_saved_ || marks_.saved())) {
+        start_saved_ = has_news_ = true;
+        table_before_id_.reset();
     }
-    started_ = std::max(started_, started);
-    doubt_.to = std::max(doubt_.to, started_);
-}
-
-void StoreTracker::close(std::uint64_t boot_count) {
-    closed_ = true;
-    if (trust_ == Trust::in_doubt || has_unexplained_life()) return;
-    log_.set_note(stop_note, to_note(boot_count));
-    const bool has_come_back = !departures_.name_of(own_.origin).empty();
-    if (new_ && trust_ == Trust::unconfirmed && has_come_back) log_.set_note(stopped_new_note, to_note(boot_count));
-}
-
-void StoreTracker::describe(Address peer, wire::Offer& offer) {
-    if (lacks_word_of(peer)) offer.doubt = doubt_;
-    offer.trust = trust_;
-    offer.losses = lasting_losses_;
-    offer.damage_losses = damage_losses_.all();
-    offer.misdated = log_.misdating().known();
-    offer.damage = log_.damage();
-    offer.trimmed = log_.expiry().trimmed();
-    offer.departed = departures_.describe();
-    lives_.describe(peer, offer);
-    const auto names_peer = [&](const std::vector<Departure>& list) {
-        return std::ranges::count(list, peer, &Departure::address) > 0;
-    };
-    offer.receiver_had_left =
-        lives_.had_left(peer) && names_peer(offer.departed.settled) && !names_peer(offer.departed.open);
-}
-
-void StoreTracker::on_offer(Address from, const wire::Offer& offer) {
-    // A gateway that joins the plant may outlast those that know what has been trimmed.
-    if (new_ && trust_ == Trust::unconfirmed) log_.inherit(offer.trimmed, doubt_);
-    const std::size_t settled = departures_.settled().size();
-    departures_.on_offer(from, offer);
-    // The copies that were made for a departure may be of any age, and this disk may be from before it got them.
-    if (departures_.settled().size() > settled) doubt_all_the_past();
-    if (!departures_.open().empty()) log_.inherit(offer.trimmed, all_time);
-    check_lives(from, offer);
-    log_.learn(offer.misdated);
-    for (const wire::PossibleLoss& loss : offer.losses) record(loss);
-    if (damage_losses_.on_offer(offer)) {
-        for (const wire::PossibleLoss& loss : damage_losses_.take_surplus()) record(loss);
-        list_losses();
-    }
-    const bool in_doubt = trust_ == Trust::in_doubt;
-    const bool copied = !offer.handing_out || *offer.handing_out > doubt_.to;
-    const bool informed = std::ranges::includes(offer.departed.settled, departures_.settled());
-    heard_[from] = {life_.to, offer.damage, offer.trimmed,
-                    in_doubt && copied && informed && offer.trust != Trust::unconfirmed};
-    if (!in_doubt || !lacks_word_of(from)) return;
-    log_.inherit(offer.trimmed, doubt_);
-    if (offer.trust == Trust::in_doubt && offer.doubt) meet(from, *offer.doubt);
-}
-
-void StoreTracker::check_lives(Address from, const wire::Offer& offer) {
-    lives_.on_offer(from, offer);
-    // A name that comes back is a new gateway, which nobody counts on for what the old one held.
-    const bool excuses = new_ && offer.receiver_had_left;
-    if (excuses) excused_[from] = offer.receivers_lives;
-    const bool knows_a_life = !offer.receivers_lives.empty() && !excuses;
-    const bool unknown_life = knows_a_life && !lives_.accounts_for(offer.receivers_lives.back());
-    // A peer that has only just been upgraded knows no lives, but may hold their batches.
-    bool earlier_life = false;
-    // So may one that has joined since this name left. Another may yet say that those lives were the former gateway's.
-    const bool may_wait =
-        trust_ == Trust::unconfirmed && std::ranges::count(departures_.settled(), own_.origin, &Departure::address) > 0;
-    for (const Holdings::Stream& stream : offer.batches.streams()) {
-        if (!new_ || stream.id.origin != own_.origin || is_explained(stream.id.life)) continue;
-        if (may_wait) former_lives_.insert(stream.id.life);
-        earlier_life = !may_wait;
-    }
-    if (presumed_ && (unknown_life || earlier_life)) begin_doubt();
-    // A closed disk takes no note, so the peer has to tell the next start too. One that has excused a life may have
-    // missed the gateway's return in it, and the others would forget that life once this disk accounts for it.
-    if (!closed_ && !(excuses && trust_ == Trust::unconfirmed)) lives_.account_for(offer.receivers_lives);
-    if (trust_ != Trust::unconfirmed) return;
-    done_with_.insert(from);
-    met_whole_ = met_whole_ || offer.trust == Trust::whole;
-    met_empty_ = met_empty_ || (offer.trust == Trust::in_doubt && offer.doubt && offer.doubt->from == UtcTime{});
-    if (offer.trust == Trust::whole && knows_a_life && one_witness_will_do_ && took_over_) end_doubt();
-    conclude();
-}
-
-void StoreTracker::on_mark(Instant /*now*/, const wire::StoreMark& mark) {
-    const std::uint64_t life = mark.life;
-    if (!presumed_ || closed_ || is_explained(life)) return;
-    unknown_lives_.insert(life);
-    one_witness_will_do_ = false;
-    trust_ = Trust::unconfirmed;
-    conclude();
+    review();
 }
 
 std::optional<wire::StoreMark> StoreTracker::mark() const {
-    return !heard_.empty() && unknown_lives_.empty() && lives_.saved()
-               ? std::optional(wire::StoreMark{.life = own_.life})
-               : std::nullopt;
+    if (!start_saved_ || table_before_id_) return std::nullopt;
+    return marks_.own(kept_.id, address_, clock_.utc(now_));
 }
 
-void StoreTracker::conclude() {
-    if (trust_ == Trust::whole || awaits_anyone()) return;
-    // A peer that has lost its disk may have been the only one to know of an earlier machine.
-    if (trust_ == Trust::unconfirmed && new_ && met_empty_ && !met_whole_) return begin_doubt();
-    if (has_unexplained_life()) return begin_doubt();
-    end_doubt();
+void StoreTracker::take_new_id() {
+    if (!table_before_id_) table_before_id_ = kept_.table;
+    kept_.id = StoreId{ids_.bits()};
+    kept_.born_whole = false;
+    kept_.catching_up = true;
+    level_with_.clear();
+    merge(kept_.table, StoreRecord{kept_.id, address_, name_, lists_version_});
 }
 
-void StoreTracker::begin_doubt() {
-    presumed_ = false;
-    trust_ = Trust::in_doubt;
-    done_with_.clear();
-    log_.set_note(doubt_note, to_note(doubt_));
+void StoreTracker::retire_own_id(UtcTime whole_at) {
+    // No older copy of this disk accounts for this mark, so none will pass for the whole store.
+    const wire::StoreMark own_mark = marks_.own(kept_.id, address_, clock_.utc(now_));
+    merge(kept_.table, kept_.id,
+          {.span = kept_.doubt.span, .lost_with = copied_for_since(whole_at), .last_seen = own_mark});
+    kept_.doubt.retired.push_back(kept_.id);
+    kept_.returning.reset();
+    found_gone_[kept_.id] = started_at_;
+    take_new_id();
 }
 
-void StoreTracker::doubt_all_the_past() {
-    doubt_.from = UtcTime{};
-    if (trust_ == Trust::whole) return;
-    log_.set_note(doubt_note, to_note(doubt_));
-    if (trust_ != Trust::in_doubt) return;
-    // Peers that are in doubt too have to be met again, with the longer span.
-    done_with_.clear();
-    for (auto& [peer, heard] : heard_) heard.can_vouch = false;
+void StoreTracker::retire_unknown(StoreId id) {
+    const GoneStore gone{.span = {the_beginning, kept_.doubt.span.to}, .lost_with = copied_for_since(the_beginning)};
+    merge(kept_.table, StoreRecord{id, address_, name_, 0, gone});
+    found_gone_[id] = started_at_;
 }
 
-// Neither has had what the other holds. The times of day only say where to look: they may be wrong.
-void StoreTracker::meet(Address peer, const wire::TimeSpan& doubt) {
-    const wire::TimeSpan own = beside(doubt_, doubt);
-    const wire::TimeSpan theirs = beside(doubt, doubt_);
-    const wire::TimeSpan both{std::max(own.from, theirs.from), std::min(own.to, theirs.to)};
-    met_ = {own.overlaps(theirs) ? both : own.joined(theirs), std::min(own_.origin, peer), std::max(own_.origin, peer)};
-    record(*met_);
-    // Rows that are dated ahead give each start the same end, and an earlier start's loss is relived by now.
-    if (met_->span.from < started_ && met_->span.to > life_.to + clock_step) {
-        record({{met_->span.from, started_}, met_->first, met_->second});
+void StoreTracker::on_marks(Instant now, const std::vector<wire::StoreMark>& marks) {
+    now_ = now;
+    for (const wire::StoreMark& mark : marks) {
+        if (mark.address == address_) {
+            check(mark);
+        } else if (find_store(kept_.table, mark.store) == nullptr && names_.contains(mark.address)) {
+            // Every gateway that knew of it may have lost its disk.
+            merge(kept_.table, StoreRecord{mark.store, mark.address, names_.at(mark.address), lists_version_});
+        }
+        note_last_seen(mark);
+    }
+    review();
+}
+
+void StoreTracker::check(const wire::StoreMark& mark) {
+    if (mark.store == kept_.id && !marks_.accounts_for(mark)) retire_own_id(mark.at);
+    if (find_store(kept_.table, mark.store) == nullptr) {
+        retire_unknown(mark.store);
+        succeed_earlier_store();
+    }
+    retire_others();
+    note_last_seen(mark);
+}
+
+void StoreTracker::note_last_seen(const wire::StoreMark& mark) {
+    const StoreRecord* store = find_store(kept_.table, mark.store);
+    if (store != nullptr && store->gone) merge(kept_.table, mark.store, {.span = store->gone->span, .last_seen = mark});
+}
+
+void StoreTracker::describe(Address peer, wire::Offer& offer) const {
+    offer.stores = table_before_id_.value_or(kept_.table);
+    offer.mark = mark();
+    if (const auto seen = marks_.witnessed().find(peer); seen != marks_.witnessed().end())
+        offer.receivers_mark = seen->second;
+    if (const auto heard = heard_.find(peer); heard != heard_.end()) offer.checked_mark = heard->second.checked;
+    offer.awaits_offer = awaits(peer);
+    offer.awaits_taken = second_copies_.any_owed();
+    offer.damage = log_.damage();
+    offer.trimmed = log_.expiry().trimmed();
+    offer.misdated = log_.misdating().known();
+}
+
+void StoreTracker::on_offer(Instant now, Address from, const wire::Offer& offer) {
+    now_ = now;
+    // The peer takes this start's mark only once it hears that its old one was checked.
+    const std::optional<wire::StoreMark>& theirs = offer.receivers_mark;
+    if (theirs && theirs->life != marks_.life() && theirs != heard_[from].checked) has_news_ = true;
+    heard_[from] = {now, offer.damage, offer.trimmed, theirs};
+    log_.learn(offer.misdated);
+    inherit_trims();
+    widen_doubt(offer.stores);
+    merge(kept_.table, offer.stores);
+    if (theirs) check(*theirs);
+    retire_others();
+    // Only now, since a table that is out of date would find stores gone again, and at a later time.
+    for (const StoreId id : retire_unlisted(kept_.table)) found_gone_[id] = now;
+    for (const auto& [peer, mark] : marks_.witnessed()) note_last_seen(mark);
+    if (offer.mark && offer.mark->address == from) marks_.witness(*offer.mark, offer.checked_mark);
+    if (offer.mark && is_live(offer.mark->store)) second_copies_.confirm(offer.taken);
+    inherit_trims();
+    review();
+}
+
+// If this disk has gone back, it may have been given that store's rows, however old, in the time that it lacks.
+void StoreTracker::widen_doubt(const StoreTable& news) {
+    for (const StoreRecord& store : news.stores) {
+        const StoreRecord* known = find_store(kept_.table, store.id);
+        const bool was_settled = known != nullptr && known->gone && !is_open(*known);
+        if (store.gone && !was_settled && store.gone->span.to < clock_.utc(started_at_) - clock_step)
+            kept_.doubt.span.from = std::min(kept_.doubt.span.from, store.gone->span.from);
     }
 }
 
-void StoreTracker::on_level_with(Address peer) {
-    if (trust_ == Trust::whole) departures_.on_level_with(peer);
-    if (trust_ != Trust::in_doubt || !heard_[peer].can_vouch) return;
-    done_with_.insert(peer);
-    conclude();
+void StoreTracker::retire_others() {
+    // A gateway that is off its own lists may run on, but nobody counts on it.
+    if (!is_listed(address_)) return;
+    std::vector<StoreId> earlier;
+    for (const StoreRecord& store : kept_.table.stores) {
+        if (store.address == address_ && store.id != kept_.id && !store.gone) earlier.push_back(store.id);
+    }
+    for (const StoreId id : earlier) {
+        merge(kept_.table, id, {.span = {the_beginning, kept_.doubt.span.to}});
+        found_gone_[id] = started_at_;
+    }
+    if (!earlier.empty() || !is_live(kept_.id)) succeed_earlier_store();
 }
 
-bool StoreTracker::awaits_anyone() const {
-    return std::ranges::any_of(ring_.others(),
-                               [&](const Ring::Member& member) { return lacks_word_of(member.address); });
+// The plant has gone on without this disk. Whether it also lacks rows of its own, only the witnesses can say.
+void StoreTracker::succeed_earlier_store() {
+    kept_.doubt.span.from = the_beginning;
+    kept_.born_whole = false;
+    if (is_live(kept_.id)) {
+        // A store that is being filled has nothing to take back.
+        if (kept_.doubt.blank && kept_.catching_up) return;
+        merge(kept_.table, kept_.id, {kept_.doubt.span});
+    }
+    kept_.returning = kept_.id;
+    take_new_id();
 }
 
-bool StoreTracker::has_unexplained_life() const {
-    const auto explained = [&](std::uint64_t life) { return is_explained(life); };
-    return trust_ == Trust::unconfirmed && !std::ranges::all_of(former_lives_, explained);
+std::vector<StoreId> StoreTracker::retire_unlisted(StoreTable& table) const {
+    std::vector<StoreId> unlisted;
+    for (const StoreRecord& store : table.stores) {
+        if (!store.gone && store.listed_in <= lists_version_ && !is_listed(store.address)) unlisted.push_back(store.id);
+    }
+    for (const StoreId id : unlisted) merge(table, id, {.span = {the_beginning, clock_.utc(now_) + clock_.error()}});
+    return unlisted;
 }
 
-bool StoreTracker::is_explained(std::uint64_t life) const {
-    const auto excuses = [&](const auto& peer) { return std::ranges::count(peer.second, life) > 0; };
-    return lives_.accounts_for(life) || std::ranges::any_of(excused_, excuses);
+void StoreTracker::follow_clock() {
+    // Once it has caught up, the clocks have had their say, and a later disagreement is no news of the start.
+    const Duration error = kept_.catching_up ? clock_.error() : 0us;
+    const auto raise = [&](UtcTime& time, Instant at) {
+        if (clock_.utc(at) + error > time + clock_step) time = clock_.utc(at) + error;
+    };
+    raise(kept_.doubt.span.to, started_at_);
+    for (StoreRecord& store : kept_.table.stores) {
+        if (!store.gone) continue;
+        wire::TimeSpan& span = store.gone->span;
+        if (const auto found = found_gone_.find(store.id); found != found_gone_.end()) raise(span.to, found->second);
+        if (std::ranges::count(kept_.doubt.retired, store.id) > 0)
+            span.from = std::min(span.from, kept_.doubt.span.from);
+    }
+}
+
+// What a peer has trimmed early may have had its other copy on a store that is gone.
+void StoreTracker::inherit_trims() {
+    const bool has_lost_rows = kept_.catching_up && (kept_.doubt.blank || !kept_.doubt.retired.empty());
+    const bool one_has_left = std::ranges::any_of(
+        kept_.table.stores, [&](const StoreRecord& store) { return is_open(store) && !is_listed(store.address); });
+    if (!has_lost_rows && !one_has_left) return;
+    for (const auto& [peer, heard] : heard_) log_.inherit(heard.trimmed, one_has_left ? all_time : kept_.doubt.span);
+}
+
+void StoreTracker::make_second_copies() {
+    const bool was_owing = second_copies_.any_owed();
+    std::vector<StoreId> owing;
+    for (const StoreRecord& store : kept_.table.stores) {
+        if (store.gone && !has_made_copies_for(store, *store.gone)) owing.push_back(store.id);
+    }
+    has_news_ = has_news_ || (!owing.empty() && !was_owing);
+    second_copies_.keep_only(owing);
+}
+
+bool StoreTracker::has_made_copies_for(const StoreRecord& store, const GoneStore& gone) {
+    using Left = SecondCopies::Left;
+    // A store that the lists still have may go on taking copies, until another has its place.
+    const auto succeeds = [&](const StoreRecord& other) { return other.address == store.address && !other.gone; };
+    const bool is_due = !has_copied({kept_.id, address_}, store) &&
+                        (!is_listed(store.address) || std::ranges::any_of(kept_.table.stores, succeeds));
+    const bool is_own = store.id == kept_.returning && !kept_.catching_up;
+    const wire::DamagedRows* damaged = unmended_rows_in(gone);
+    if (!is_due && !is_own && damaged == nullptr) return true;
+    const Left left = second_copies_.left_for(store.id, gone.span);
+    if (left == Left::some) return false;
+
+    GoneStore news{gone.span};
+    if (is_own) {
+        if (left == Left::nothing && gone.last_seen && marks_.accounts_for(*gone.last_seen))
+            news.state = GoneStore::State::returned;
+        kept_.returning.reset();
+    } else if (left == Left::only_damaged) {
+        news.damaged = {{kept_.id, log_.damage().times}};
+    } else if (damaged != nullptr && !log_.is_past_retention(damaged->times.to)) {
+        news.damaged = {{kept_.id, damaged->times, true}};
+    }
+    if (is_due) {
+        news.copied = {kept_.id};
+        kept_.doubt.copied_for.push_back({store.id, marks_.life(), clock_.utc(now_)});
+    }
+    merge(kept_.table, store.id, news);
+    return left == Left::nothing;
+}
+
+const wire::DamagedRows* StoreTracker::unmended_rows_in(const GoneStore& gone) const {
+    const auto rows = std::ranges::find(gone.damaged, kept_.id, &wire::DamagedRows::holder);
+    return rows != gone.damaged.end() && !rows->mended ? &*rows : nullptr;
+}
+
+void StoreTracker::finish_catching_up() {
+    if (std::ranges::any_of(ring_.others(), [&](const Ring::Member& member) { return awaits(member.address); })) return;
+    kept_.catching_up = false;
+    // A plant whose stores are all blank, and none from its founding, has lost every one that it had.
+    const bool all_are_blank = !kept_.table.founded && losses_.empty();
+    const auto is_earlier = [&](const StoreRecord& store) { return store.address == address_ && store.gone; };
+    if (kept_.doubt.blank && (kept_.doubt.ran_before || all_are_blank) &&
+        std::ranges::none_of(kept_.table.stores, is_earlier)) {
+        retire_unknown(StoreId{ids_.bits()});
+    }
+}
+
+void StoreTracker::review() {
+    follow_clock();
+    if (!heard_.empty()) {
+        if (kept_.catching_up) finish_catching_up();
+        if (is_live(kept_.id)) make_second_copies();
+        settle(kept_.table, listed_);
+    }
+    Buffer note = to_note(kept_);
+    if (note == note_) return;
+    note_ = note;
+    log_.set_note(stores_note, std::move(note));
+    losses_ = losses(kept_.table);
+    has_news_ = true;
+}
+
+std::vector<StoreId> StoreTracker::copied_for_since(UtcTime time) const {
+    std::vector<StoreId> gone;
+    for (const Copied& each : kept_.doubt.copied_for) {
+        if (each.life == marks_.life() || each.at > time) gone.push_back(each.gone);
+    }
+    return gone;
+}
+
+bool StoreTracker::is_listed(Address gateway) const { return std::ranges::count(listed_, gateway) > 0; }
+
+bool StoreTracker::is_live(StoreId id) const {
+    const StoreRecord* store = find_store(kept_.table, id);
+    return store != nullptr && !store->gone;
+}
+
+bool StoreTracker::is_trimmed(const StoreLoss& loss) const { return loss.span.to <= log_.expiry().trimmed().for_good; }
+
+bool StoreTracker::caught_up() const {
+    return !kept_.catching_up && !kept_.returning && !awaits_mending() && repair_trouble().empty();
 }
 
 bool StoreTracker::awaits_mending() const {
-    return !log_.damaged().empty() && std::ranges::none_of(losses_, [&](const wire::PossibleLoss& loss) {
-        return loss.first == loss.second && loss.span.joined(log_.damage().times) == loss.span;
-    });
+    const auto says_so = [&](const StoreRecord& store) { return store.gone && unmended_rows_in(*store.gone); };
+    return !log_.damaged().empty() && std::ranges::none_of(kept_.table.stores, says_so);
 }
 
-// It is not put on record, which is for good: either disk may yet be read again, or be mended.
 std::size_t StoreTracker::possible_losses() const {
-    const auto shares = [&](const auto& peer) { return peer.second.damage.batches.overlaps(log_.damaged()); };
-    return losses_.size() + (awaits_mending() && std::ranges::any_of(heard_, shares) ? 1 : 0);
-}
-
-bool StoreTracker::caught_up() const {
-    return trust_ == Trust::whole && departures_.open().empty() && !awaits_mending();
-}
-
-void StoreTracker::end_doubt() {
-    departures_.settle_own();
-    if (trust_ == Trust::in_doubt) {
-        for (const auto& [peer, heard] : heard_) record_damage(peer, heard.damage, doubt_);
-        for (const Departure& gone : departures_.open()) {
-            // No row had both of its copies under one address.
-            if (gone.address != own_.origin) record({doubt_, own_.origin, gone.address});
-        }
-    } else if (!unknown_lives_.empty()) {
-        record({{UtcTime{}, doubt_.to}, own_.origin, broadcast});
-    }
-    for (const auto& [peer, lives] : excused_) {
-        if (!closed_) lives_.account_for(lives);
-    }
-    for (const std::uint64_t life : std::exchange(unknown_lives_, {})) {
-        if (!lives_.accounts_for(life)) lives_.account_for({life});
-    }
-    trust_ = Trust::whole;
-    log_.set_note(doubt_note, {});
-}
-
-void StoreTracker::settle_departures() {
-    const std::vector<Departure> gone = departures_.describe().open;
-    if (gone.size() > 1) record({{UtcTime{}, life_.to}, gone.front().address, gone.back().address});
-    for (const auto& [peer, heard] : heard_) record_damage(peer, heard.damage, all_time);
-    record_damage(own_.origin, log_.damage(), all_time);
-    departures_.settle(gone);
+    const auto shares_damage = [&](const auto& peer) { return peer.second.damage.batches.overlaps(log_.damaged()); };
+    const bool lacks_copies = awaits_mending() && std::ranges::any_of(heard_, shares_damage);
+    return losses_.size() - std::ranges::count_if(losses_, std::bind_front(&StoreTracker::is_trimmed, this)) +
+           (lacks_copies ? 1 : 0);
 }
 
 std::string StoreTracker::repair_trouble() const {
-    if (departures_.open().empty()) return {};
-    return departures_.open().begin()->name + " has left the plant, and not every gateway has yet made its copies";
+    for (const StoreRecord& store : kept_.table.stores) {
+        if (!is_open(store) && (store.gone || is_listed(store.address))) continue;
+        return fmt::format("{} has {}, and not every gateway has yet made its copies", store.name,
+                           is_listed(store.address) ? "lost its store" : "left the plant");
+    }
+    return {};
 }
 
 std::string StoreTracker::trouble() const {
@@ -315,121 +417,44 @@ std::string StoreTracker::trouble() const {
     return trouble_in(always, always);
 }
 
-void StoreTracker::qualify(const wire::TimeSpan& asked, wire::RowKind kind, wire::HistoryReply& reply) const {
-    if (reply.gap.empty()) reply.gap = gap_in(asked, kind);
-    reply.loss = loss_in(asked, kind);
-    if (reply.loss.empty() && departures_.open().size() > 1) reply.loss = "two gateways have left the plant together";
-    for (const Departure& gone : departures_.open()) {
-        reply.sole_holders.push_back({own_.origin, gone.name});
-        for (const Ring::Member& member : ring_.others()) reply.sole_holders.push_back({member.address, gone.name});
-    }
-}
-
-void StoreTracker::record_damage(Address gateway, wire::Damage damage, const wire::TimeSpan& lost) {
-    damage.batches.remove(log_.holdings());
-    if (damage.batches.empty() || !damage.times.overlaps(lost)) return;
-    damage_losses_.add({damage.times, gateway, gateway}, std::move(damage.batches));
-    list_losses();
-}
-
-void StoreTracker::record(const wire::PossibleLoss& loss) {
-    if (!add_to(lasting_losses_, loss)) return;
-    log_.set_note(losses_note, to_note(lasting_losses_));
-    list_losses();
-}
-
-void StoreTracker::list_losses() {
-    losses_ = lasting_losses_;
-    for (const wire::DamageLoss& each : damage_losses_.all()) {
-        if (!each.unseen.empty()) add_to(losses_, each.loss);
-    }
-}
-
-bool StoreTracker::add_to(std::vector<wire::PossibleLoss>& list, const wire::PossibleLoss& loss) const {
-    const auto trimmed = [&](const wire::PossibleLoss& any) { return any.span.to <= log_.expiry().trimmed().for_good; };
-    const auto known = [&](const wire::PossibleLoss& old) { return relived_.covers(old.span, loss.span); };
-    if (trimmed(loss) || std::any_of(list.begin(), list.end(), known)) return false;
-    std::erase_if(
-        list, [&](const wire::PossibleLoss& old) { return loss.span.joined(old.span) == loss.span || trimmed(old); });
-    list.push_back(loss);
-    if (list.size() > max_losses) {
-        // Joining the two oldest doubts more than is needed, and forgets nothing.
-        std::sort(list.begin(), list.end(), [](const auto& a, const auto& b) { return a.span.to < b.span.to; });
-        list[1].span = list[1].span.joined(list[0].span);
-        list.erase(list.begin());
-    }
-    return true;
-}
-
 std::string StoreTracker::trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const {
-    if (log_.error()) return fmt::format("{}'s disk has failed: {}", ring_.name_of(own_.origin), *log_.error());
-    if (log_.hangs()) return fmt::format("{}'s disk does not answer", ring_.name_of(own_.origin));
-    if (log_.damaged_in(dated))
-        return fmt::format("part of {}'s disk is damaged, and not yet mended", ring_.name_of(own_.origin));
-    if (trust_ == Trust::whole) return {};
-    // However far ahead its rows are dated, the disk lacks nothing from after this start.
-    const bool is_later = stored.from > life_.from && stored.from <= life_.to + clock_step;
-    // Unless another has taken its place. Only in a plant of two would its word then be enough.
-    const bool may_be_replaced = heard_.empty() && ring_.others().size() == 1 && stored.to >= doubt_.from;
-    if ((!doubt_.overlaps(stored) || is_later) && !may_be_replaced) return {};
+    if (log_.error()) return fmt::format("{}'s disk has failed: {}", name_, *log_.error());
+    if (log_.hangs()) return fmt::format("{}'s disk does not answer", name_);
+    if (log_.damaged_in(dated)) return fmt::format("part of {}'s disk is damaged, and not yet mended", name_);
+    if (!kept_.catching_up) return {};
+    // The disk lacks nothing from after this start, unless another has taken its place, which any peer would say.
+    const bool is_later = stored.from > clock_.utc(started_at_) && stored.from <= clock_.utc(now_) + clock_step;
+    if (stored.to < kept_.doubt.span.from || (is_later && !heard_.empty())) return {};
     std::vector<std::string> awaited;
     for (const Ring::Member& member : ring_.others()) {
-        if (lacks_word_of(member.address)) awaited.push_back(member.name);
+        if (awaits(member.address)) awaited.push_back(member.name);
     }
-    return fmt::format("{} has restarted, and has not yet caught up with {}", ring_.name_of(own_.origin),
-                       fmt::join(awaited, ", "));
+    return fmt::format("{} has restarted, and has not yet caught up with {}", name_, fmt::join(awaited, ", "));
 }
 
-std::string StoreTracker::gap_in(const wire::TimeSpan& span, wire::RowKind kind) const {
-    const std::string trouble = trouble_in(span, log_.misdating().stored_in(span, kind));
-    return trouble.empty() && log_.is_past_retention(span.from) ? past_retention() : trouble;
-}
+void StoreTracker::qualify(const wire::TimeSpan& asked, wire::RowKind kind, wire::HistoryReply& reply) const {
+    const wire::TimeSpan stored = log_.misdating().stored_in(asked, kind);
+    const std::string past_retention =
+        log_.is_past_retention(asked.from) ? fmt::format("part of this time is past {}'s retention", name_) : "";
+    if (reply.gap.empty()) reply.gap = trouble_in(asked, stored);
+    if (reply.gap.empty()) reply.gap = past_retention;
 
-std::string StoreTracker::loss_in(const wire::TimeSpan& span, wire::RowKind kind) const {
-    const wire::TimeSpan stored = log_.misdating().stored_in(span, kind);
-    for (const wire::PossibleLoss& loss : losses_) {
-        if (!loss.span.overlaps(stored) || relived_.excuses(loss.span, {stored.from, span.to})) continue;
-        return in_words(loss) + (span.to < loss.span.from ? ". Rows with earlier times may have been stored then" : "");
+    // The lists may have changed since the last offer.
+    StoreTable table = kept_.table;
+    retire_unlisted(table);
+    for (wire::SoleHolder& holder : sole_holders(table, listed_, stored)) {
+        if (std::ranges::count(reply.sole_holders, holder) == 0) reply.sole_holders.push_back(std::move(holder));
+    }
+    for (const StoreLoss& loss : losses(table)) {
+        if (!loss.span.overlaps(stored) || is_trimmed(loss)) continue;
+        reply.loss = in_words(loss);
+        if (asked.to < loss.span.from) reply.loss += ". Rows with earlier times may have been stored then";
+        return;
     }
     const auto trimmed_there = [&](const auto& peer) {
-        return abs(life_.to - peer.second.at) < news_life && log_.expiry().is_past(peer.second.trimmed, span.from);
+        return now_ - peer.second.at < offer_life && log_.expiry().is_past(peer.second.trimmed, asked.from);
     };
-    return log_.is_past_retention(span.from) && std::ranges::any_of(heard_, trimmed_there) ? past_retention() : "";
-}
-
-std::string StoreTracker::in_words(const wire::PossibleLoss& loss) const {
-    const std::string span =
-        fmt::format("from {} to {}", loss.span.from == UtcTime{} ? "the beginning" : to_text(loss.span.from),
-                    to_text(loss.span.to));
-    const auto has_left = [&](Address gateway) {
-        return gateway != own_.origin && ring_.find(gateway) == nullptr && !departures_.name_of(gateway).empty();
-    };
-    const auto name = [&](Address gateway) {
-        return has_left(gateway) ? departures_.name_of(gateway) : ring_.name_of(gateway);
-    };
-    if (loss.second == broadcast) {
-        return fmt::format(
-            "a controller has seen {} run at a time of which no gateway's disk knows, so rows {} may be lost",
-            name(loss.first), span);
-    }
-    if (loss.first == loss.second) {
-        return fmt::format("rows {} were damaged on {}'s disk, and their other copies may be lost", span,
-                           name(loss.first));
-    }
-    if (has_left(loss.first) || has_left(loss.second)) {
-        return fmt::format(
-            "rows {} may have been only on the disks of {} and {}, which were lost or taken out of the "
-            "plant before other copies were made",
-            span, name(loss.first), name(loss.second));
-    }
-    return fmt::format(
-        "{} and {} both restarted with nothing on their disks {}: either they were off then, or both disks have lost "
-        "it",
-        name(loss.first), name(loss.second), span);
-}
-
-std::string StoreTracker::past_retention() const {
-    return fmt::format("part of this time is past {}'s retention", ring_.name_of(own_.origin));
+    if (reply.loss.empty() && std::ranges::any_of(heard_, trimmed_there)) reply.loss = past_retention;
 }
 
 }  // namespace punctual

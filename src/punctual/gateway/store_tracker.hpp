@@ -5,28 +5,24 @@
 #include <string>
 #include <vector>
 
-#include "punctual/gateway/batch_log.hpp"
-#include "punctual/gateway/damage_losses.hpp"
-#include "punctual/gateway/departures.hpp"
-#include "punctual/gateway/lives.hpp"
+#include "punctual/core/random.hpp"
 #include "punctual/gateway/plant_clock.hpp"
-#include "punctual/gateway/relived.hpp"
 #include "punctual/gateway/ring.hpp"
+#include "punctual/gateway/second_copies.hpp"
+#include "punctual/gateway/store_marks.hpp"
+#include "punctual/gateway/store_table.hpp"
 
 namespace punctual {
 
-/// How far this gateway's disk can be trusted about the past.
+/// Keeps this gateway's table of stores, and knows which of them is its own.
 ///
-/// An old disk looks like one that was only switched off, so every start doubts the time from its newest row until
-/// then. The doubt ends when it has all that every other gateway offers. A reading is on two disks, so if two gateways
-/// each wait for the other, it may be lost, and that is kept on record.
+/// A store takes a new id, and its old one is gone, when it is found to be a copy, damaged or behind a witness. An
+/// earlier store at this address is gone too, and so is one that the lists lack.
 ///
-/// A first start, or one after a clean stop, seems to lack nothing. But so does a new machine or a backup, so it is
-/// unconfirmed until peers have said that they know of no other life. Until then it vouches for nobody.
+/// A restart makes nothing gone. But a peer may yet show that the disk has gone back, so until the store has all that
+/// every peer offers, it does not answer for the time since its newest row.
 class StoreTracker {
 public:
-    using Trust = wire::Offer::Trust;
-
     struct Neighbours {
         BatchLog& log;
         const Ring& ring;
@@ -36,119 +32,146 @@ public:
     StoreTracker(Instant now, const GatewayConfig& config, const Directory& directory, const Notes& notes,
                  const Neighbours& neighbours);
 
+    /// For the blank store of a gateway that has never run. They are written before its boot counter is raised, or a
+    /// start that fails would look like a lost disk.
+    [[nodiscard]] static Notes first_notes(bool plant_has_run);
     /// Whether a disk with these notes has yet to catch up.
-    [[nodiscard]] static bool has_doubt(const Notes& notes);
+    [[nodiscard]] static bool is_catching_up(const Notes& notes);
 
-    void tick(Instant now);
-
-    /// Call it after the ring's.
     void set_directory(const Directory& directory);
-
-    /// Its last life has itself started this one, so no other can have come between. Call it before any offer.
+    void tick(Instant now);
+    /// Its last life has itself started this one, so the disk can't have gone back. Call it before any offer.
     void take_over();
+    void close() { marks_.close(); }
 
-    /// Notes that this disk is the whole of a life that ended at `boot_count`.
-    void close(std::uint64_t boot_count);
+    /// It changes, at the start or later, whenever the store may lack something that it has confirmed.
+    [[nodiscard]] StoreId id() const { return kept_.id; }
+    /// This id is from the plant's founding, or an earlier release's store was adopted under it. It turns false
+    /// if an earlier store is found at this address.
+    [[nodiscard]] bool born_whole() const { return kept_.born_whole; }
+    [[nodiscard]] const StoreTable& table() const { return kept_.table; }
+    /// Nothing until the id and this start are synced.
+    [[nodiscard]] std::optional<wire::StoreMark> mark() const;
+    /// A controller hands back the last mark that it has seen at each address.
+    void on_marks(Instant now, const std::vector<wire::StoreMark>& marks);
 
     /// Fills in all of an offer but its batches.
-    void describe(Address peer, wire::Offer& offer);
-    /// Takes in what a peer says of this gateway's lives, of what it lacks itself, and of earlier losses.
-    void on_offer(Address from, const wire::Offer& offer);
-    /// A controller has known this gateway in that life. If no gateway does, all that did have lost their disks.
-    void on_mark(Instant now, const wire::StoreMark& mark);
-    /// This life, once a controller may take it in place of the one that it knew.
-    [[nodiscard]] std::optional<wire::StoreMark> mark() const;
-    /// This disk has all that the peer has offered since this start.
-    void on_level_with(Address peer);
+    void describe(Address peer, wire::Offer& offer) const;
+    void on_offer(Instant now, Address from, const wire::Offer& offer);
+    /// This disk has all of an offer that the peer has made since this start.
+    void on_level_with(Address peer) { level_with_.insert(peer); }
+    /// Whether peers should get an offer now, and not at the usual time.
+    bool take_news() { return std::exchange(has_news_, false); }
 
-    [[nodiscard]] Trust trust() const { return trust_; }
-    /// Those on record, and one more while rows that are damaged here are damaged on a peer's disk too.
-    [[nodiscard]] std::size_t possible_losses() const;
-    /// It lacks nothing but what is on record as lost, and no gateway has lately left.
+    [[nodiscard]] bool awaits(Address peer) const { return kept_.catching_up && !level_with_.contains(peer); }
+    /// It lacks nothing but what is lost, and every row that is left has two copies again.
     [[nodiscard]] bool caught_up() const;
-    [[nodiscard]] bool awaits(Address peer) const { return !departures_.open().empty() || lacks_word_of(peer); }
-    [[nodiscard]] std::string repair_trouble() const;
-    /// What keeps this disk from being whole for that span, but for its retention; empty if nothing.
+    /// Those of the table, and one more while rows that are damaged here are damaged on a peer's disk too.
+    [[nodiscard]] std::size_t possible_losses() const;
+    /// What keeps this disk from being whole, but for its retention; empty if nothing.
     [[nodiscard]] std::string trouble() const;
+    /// Which store's copies have not all been made again; empty if none.
+    [[nodiscard]] std::string repair_trouble() const;
+    /// Adds what it knows against this reply's being whole.
     void qualify(const wire::TimeSpan& asked, wire::RowKind kind, wire::HistoryReply& reply) const;
-    /// Why this disk may lack rows of that span; empty if it does not.
-    [[nodiscard]] std::string gap_in(const wire::TimeSpan& span, wire::RowKind kind) const;
-    /// Why every disk may lack them; empty if not.
-    [[nodiscard]] std::string loss_in(const wire::TimeSpan& span, wire::RowKind kind) const;
 
 private:
-    /// What a peer's last offer said that it lacks.
-    struct Heard {
+    /// This disk had all its rows copied after that store went. That is no help to rows that it lacked by then.
+    struct Copied {
+        StoreId gone{};
+        std::uint64_t life = 0;
         UtcTime at;
+        static auto fields(auto& self) { return std::tie(self.gone, self.life, self.at); }
+    };
+    /// What the disk lacks if it was put back before this start, or before one that never caught up.
+    struct Doubt {
+        wire::TimeSpan span;
+        bool blank = false;
+        bool ran_before = false;       ///< The disk was blank, though the gateway had run.
+        std::vector<StoreId> retired;  ///< The ids that it has given up since, as it did lack something.
+        std::vector<Copied> copied_for;
+        static auto fields(auto& self) {
+            return std::tie(self.span, self.blank, self.ran_before, self.retired, self.copied_for);
+        }
+    };
+    /// One note, so that no power cut parts an id from its record.
+    struct Kept {
+        StoreId id{};
+        bool born_whole = false;
+        bool catching_up = true;
+        Doubt doubt;
+        /// An earlier id, which was taken for gone while this disk was away.
+        std::optional<StoreId> returning;
+        StoreTable table;
+        static auto fields(auto& self) {
+            return std::tie(self.id, self.born_whole, self.catching_up, self.doubt, self.returning, self.table);
+        }
+    };
+    /// From a peer's last offer.
+    struct Heard {
+        Instant at;
         wire::Damage damage;
         wire::Trimmed trimmed;
-        /// Both knew by then whether they are in doubt, and it had no copies left to make of what this disk may have
-        /// held. It also knew of every departure that is settled here, so its own doubt was no shorter than it must be.
-        bool can_vouch = false;
+        std::optional<wire::StoreMark> checked;
     };
 
-    [[nodiscard]] bool lacks_word_of(Address peer) const {
-        return trust_ != Trust::whole && !done_with_.contains(peer);
-    }
-    void correct_start(UtcTime started);
-    void check_lives(Address from, const wire::Offer& offer);
-    void meet(Address peer, const wire::TimeSpan& doubt);
-    /// Settles its trust, if no peer is awaited any more.
-    void conclude();
-    void begin_doubt();
-    void doubt_all_the_past();
-    void end_doubt();
-    void settle_departures();
-    /// What is damaged on that gateway's disk, and is not here, may have had its other copy on one that was lost.
-    void record_damage(Address gateway, wire::Damage damage, const wire::TimeSpan& lost);
-    void record(const wire::PossibleLoss& loss);
-    /// Returns false if the list needs no change for it.
-    bool add_to(std::vector<wire::PossibleLoss>& list, const wire::PossibleLoss& loss) const;
-    void list_losses();
-    [[nodiscard]] std::string trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const;
-    /// Part of this disk is damaged, and no loss on record says so.
+    void open(const GatewayConfig& config, const Directory& directory, const Notes& notes);
+    void take_new_id();
+    /// The disk lacks what it stored in the doubt, and still had that at this time.
+    void retire_own_id(UtcTime whole_at);
+    /// An earlier store at this address is gone with all its rows, and no table knew of it.
+    void retire_unknown(StoreId id);
+    void check(const wire::StoreMark& mark);
+    void note_last_seen(const wire::StoreMark& mark);
+    void widen_doubt(const StoreTable& news);
+    void retire_others();
+    void succeed_earlier_store();
+    /// Returns the stores that it has found gone.
+    std::vector<StoreId> retire_unlisted(StoreTable& table) const;
+    void follow_clock();
+    void inherit_trims();
+    void make_second_copies();
+    /// Notes in the table what this store has done about that one. Returns false while it has more to do.
+    bool has_made_copies_for(const wire::StoreRecord& store, const wire::GoneStore& gone);
+    void finish_catching_up();
+    /// Draws the conclusions of any change, and saves them.
+    void review();
+
+    [[nodiscard]] std::vector<StoreId> copied_for_since(UtcTime time) const;
+    [[nodiscard]] bool is_listed(Address gateway) const;
+    [[nodiscard]] bool is_live(StoreId id) const;
+    [[nodiscard]] const wire::DamagedRows* unmended_rows_in(const wire::GoneStore& gone) const;
+    /// Part of this disk is damaged, and the table has no loss for it.
     [[nodiscard]] bool awaits_mending() const;
-    [[nodiscard]] bool awaits_anyone() const;
-    /// A peer holds batches of a life of this name that no peer has yet explained.
-    [[nodiscard]] bool has_unexplained_life() const;
-    [[nodiscard]] bool is_explained(std::uint64_t life) const;
-    [[nodiscard]] std::string past_retention() const;
-    [[nodiscard]] std::string in_words(const wire::PossibleLoss& loss) const;
+    [[nodiscard]] bool is_trimmed(const StoreLoss& loss) const;
+    [[nodiscard]] std::string trouble_in(const wire::TimeSpan& dated, const wire::TimeSpan& stored) const;
 
     BatchLog& log_;
     const Ring& ring_;
     const PlantClock& clock_;
+    Address address_;
+    std::string name_;
+    std::vector<Address> listed_;
+    std::map<Address, std::string> names_;  ///< Of the gateways that are listed, or have been.
+    std::uint64_t lists_version_ = 0;
+    Random ids_;
     Instant started_at_;
-    StreamId own_;
-    UtcTime started_;  ///< The latest that it has ever seemed to be.
-    wire::TimeSpan life_;
-    Relived relived_;
-    Lives lives_;
-    Departures departures_;
-    DamageLosses damage_losses_;
-    /// As far as it knows, this gateway has never run before.
-    bool new_;
-    /// Its last life was the first start of a name that had come back, and still awaited a peer when it stopped.
-    bool stopped_new_ = false;
-    Trust trust_ = Trust::in_doubt;
-    wire::TimeSpan doubt_;
-    /// It has been level with nobody, so a peer that tells of another life still puts it in doubt.
-    bool presumed_ = false;
-    /// It was whole when it stopped, so one peer that is whole can confirm it if it has taken over.
-    bool one_witness_will_do_ = false;
-    bool met_whole_ = false;  ///< These two are of the peers that it has heard while unconfirmed.
-    bool met_empty_ = false;
-    bool took_over_ = false;
-    bool closed_ = false;
-    std::set<std::uint64_t> unknown_lives_;  ///< That controllers have named. Every peer is asked about them.
-    std::set<std::uint64_t> former_lives_;   ///< Whose batches peers hold, and that may be from before it left.
-    std::optional<wire::PossibleLoss> met_;  ///< The last that this start itself was part of.
-    std::set<Address> done_with_;            ///< Those that have confirmed it or, in doubt, that it is level with.
+    Instant now_;
+    StoreMarks marks_;
+    SecondCopies second_copies_;
+
+    Kept kept_;
+    Buffer note_;  ///< `kept_`, as it was last given to the log.
+    bool had_caught_up_ = false;
+    bool start_saved_ = false;
+    /// What peers are told while a new id is not synced. If they knew of it, a crash would make it a gone store.
+    std::optional<StoreTable> table_before_id_;
+    /// When this start found stores gone. Their spans follow the time of day, which may have been behind then.
+    std::map<StoreId, Instant> found_gone_;
+    std::vector<StoreLoss> losses_;
     std::map<Address, Heard> heard_;
-    /// The lives that each peer knows from before this name left. They are taken over only when no peer has objected.
-    std::map<Address, std::vector<std::uint64_t>> excused_;
-    std::vector<wire::PossibleLoss> lasting_losses_;
-    std::vector<wire::PossibleLoss> losses_;  ///< Those, and the losses by damage that have not been withdrawn.
+    std::set<Address> level_with_;
+    bool has_news_ = false;
 };
 
 }  // namespace punctual

@@ -10,7 +10,7 @@
 namespace punctual {
 
 /// The first byte of every entry and note that is written. Those of earlier versions are read as they are.
-inline constexpr std::uint8_t store_version = 2;
+inline constexpr std::uint8_t store_version = 3;
 
 /// One row of a batch. Its views point into whatever it was made from.
 struct BatchRow {

@@ -263,11 +263,11 @@ void WiredSide::follow(Instant now, const Directory& given) {
     parts_->advance(now);
 }
 
-void WiredSide::close_disk(Instant now, std::uint64_t boot_count) {
+void WiredSide::close_disk(Instant now) {
     parts_->boots.close();
     parts_->serial_blocks.save_all();
     parts_->checkpoints.close();
-    parts_->stores.close(boot_count);
+    parts_->stores.close();
     parts_->log.close();
     parts_->advance(now);
 }

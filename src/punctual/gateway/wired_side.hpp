@@ -65,8 +65,8 @@ public:
     /// The lists in its folder have changed.
     void follow(Instant now, const Directory& given);
 
-    /// Stops storing. A start that finds the boot counter at `boot_count` need not doubt the disk.
-    void close_disk(Instant now, std::uint64_t boot_count);
+    /// Stops storing.
+    void close_disk(Instant now);
     [[nodiscard]] bool disk_closed() const;
     [[nodiscard]] bool drained() const;
     /// Whether its boot count has been confirmed.

@@ -73,6 +73,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
           clock.now(),
           {.directory = std::make_shared<const Directory>(setup.directory),
            .life = host::random_value<std::uint64_t>(),
+           .plant_has_run = fs::exists(folder_ / founded_file),
            .folder = marked_.folder,
            .clock_ppm = host::drift_allowance_ppm(setup.hardware.clock_ppm),
            .retention = settings.retention},

@@ -58,7 +58,7 @@ std::vector<MetricFamily> families_of(const std::string& gateway, const GatewayF
     out.add("history_pages_total", counters.history_pages, "Pages of history served");
     out.add("stored_bytes", counters.stored_bytes, "Bytes of history on the disk");
     out.add("batches_to_repair", counters.batches_to_repair, "Batches that wait to be copied again");
-    out.add("possible_losses", counters.possible_losses, "Spans of the past for which two disks were in doubt at once");
+    out.add("possible_losses", counters.possible_losses, "Spans of the past for which two stores were lost together");
     out.add("working_peers", counters.working_peers, "Other gateways that can take a copy");
     out.add("clients", counters.clients, "Connected clients");
     out.add("serving", counters.serving, "1 while devices are told to send here");

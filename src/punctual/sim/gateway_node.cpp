@@ -1,6 +1,7 @@
 #include "punctual/sim/gateway_node.hpp"
 
 #include "punctual/gateway/custodian.hpp"
+#include "punctual/gateway/store_tracker.hpp"
 
 namespace punctual::sim {
 
@@ -18,12 +19,16 @@ void GatewayNode::start() {
     GatewayConfig config = world().options.gateway;
     config.directory = world().directory;
     config.folder = folder_;
+    config.plant_has_run = is_replacement_;
     config.life = random().bits();
     config.clock_ppm = world().plant.radio.hardware.clock_ppm;
     // A real gateway makes its store before it opens its boot counter, or a first life without a sync would look like a
     // lost disk.
-    if (boot_counter().read() == 0 && disk_.contents().notes.empty())
-        disk_.write_now({.notes = Custodian::notes_of_new_disk()});
+    if (boot_counter().read() == 0 && disk_.contents().notes.empty()) {
+        Notes first = StoreTracker::first_notes(config.plant_has_run);
+        first.merge(Custodian::notes_of_new_disk());
+        disk_.write_now({.notes = first});
+    }
     const GatewayPorts ports{start_radios(), boot_counter(), port_, disk_, processor_, *this, world().drops};
     gateway_.emplace(now(), std::move(config), RootConfig{next_config(), world().plant_key}, ports);
     disk_.attach(*gateway_);
@@ -49,6 +54,7 @@ void GatewayNode::replace_machine() {
     boot_counter().write(0);
     place_.clear();
     folder_ = wire::Folder::fresh;
+    is_replacement_ = true;
 }
 
 void GatewayNode::begin_planned_stop() {

@@ -43,6 +43,7 @@ private:
     Processor processor_;
     Network::Port& port_;
     wire::Folder folder_ = wire::Folder::own;
+    bool is_replacement_ = false;
     std::uint64_t backed_up_boots_ = 0;
     Duration time_of_day_error_{};
     TrueTime leaves_at_ = end_of_time;

@@ -28,7 +28,7 @@ bool is_mended(const std::filesystem::path& folder) {
         GatewayCounters counters;
         Notes notes;
         const BatchLog log(store, {}, counters, notes, {});
-        if (log.flawed() || log.ended_torn() || StoreTracker::has_doubt(notes)) return false;
+        if (log.flawed() || log.ended_torn() || StoreTracker::is_catching_up(notes)) return false;
         Holdings readable;
         store.reader.for_each_entry(
             [&](ByteView entry) { for_each_batch(entry, [&](const wire::Batch& batch) { readable.add(batch.id); }); });

@@ -19,9 +19,9 @@ namespace punctual::wire {
 struct Hello {
     std::uint64_t controller = 0;  ///< Random, and new at each start.
     std::string name;
-    bool observer = false;               ///< It sends no commands, claims, checkpoints or notes.
-    std::optional<StoreMark> last_mark;  ///< The last that this gateway's pulses have named, on any link.
-    static auto fields(auto& self) { return std::tie(self.controller, self.name, self.observer, self.last_mark); }
+    bool observer = false;         ///< It sends no commands, claims, checkpoints or notes.
+    std::vector<StoreMark> marks;  ///< The last that each gateway's pulses have named, on any link.
+    static auto fields(auto& self) { return std::tie(self.controller, self.name, self.observer, self.marks); }
 };
 
 /// How a gateway's own disk is doing.

@@ -6,29 +6,6 @@
 // The message by which gateways repair each other's stores.
 namespace punctual::wire {
 
-/// Two gateways lacked this span of the past at once, before either had been repaired. If both are the same, its
-/// copies were damaged, and another's disk was lost. If the second is `broadcast`, no disk knows of a life of the
-/// first.
-struct PossibleLoss {
-    TimeSpan span;
-    Address first{};
-    Address second{};
-
-    bool operator==(const PossibleLoss&) const = default;
-    static auto fields(auto& self) { return std::tie(self.span, self.first, self.second); }
-};
-
-/// A possible loss of damaged batches. It is withdrawn once none of them is unseen.
-struct DamageLoss {
-    std::uint64_t life = 0;  ///< Of the gateway that put it on record. With the number, this names it.
-    std::uint64_t number = 0;
-    PossibleLoss loss;
-    Holdings unseen;  ///< Those that have not been on two disks since.
-
-    bool operator==(const DamageLoss&) const = default;
-    static auto fields(auto& self) { return std::tie(self.life, self.number, self.loss, self.unseen); }
-};
-
 /// What a disk has found damaged, and has not fetched again.
 struct Damage {
     Holdings batches;
@@ -63,49 +40,28 @@ struct Misdated {
     static auto fields(auto& self) { return std::tie(self.step, self.ahead); }
 };
 
-/// The gateways that the sender knows to have left the plant.
-struct Departed {
-    std::vector<Departure> open;     ///< Their copies may not all have been made again.
-    std::vector<Departure> settled;  ///< They have, or a loss is on record.
-    bool level = false;              ///< It has had all that every other gateway has offered since the open ones.
-    static auto fields(auto& self) { return std::tie(self.open, self.settled, self.level); }
-};
-
-/// What the sender holds that the receiver should hold too, and what it knows that it lacks.
+/// What the sender holds that the receiver should hold too, and what it knows of every store.
 struct Offer {
     Holdings batches;
-    /// The span that the sender's disk may lack, until it has caught up with the receiver after its start.
-    std::optional<TimeSpan> doubt;
-    std::vector<PossibleLoss> losses;
+    StoreTable stores;
+    std::optional<StoreMark> mark;
+    std::optional<StoreMark> receivers_mark;  ///< The last that the sender has seen at the receiver's address.
+    std::optional<StoreMark> checked_mark;    ///< The `receivers_mark` of the last offer that the sender has had.
+    bool awaits_offer = false;                ///< It has yet to catch up with the receiver after its start.
+    bool awaits_taken = false;                ///< A store has gone, so some of the batches may be last copies.
+    Holdings taken;                           ///< What the sender has of the receiver's last offer, if that awaited it.
     Damage damage;
     Trimmed trimmed;
-    /// The sender's last lives that its disk accounts for, ending with this one.
-    std::vector<std::uint64_t> lives;
-    /// The receiver's, ending with the last that the sender has known it in.
-    std::vector<std::uint64_t> receivers_lives;
-    /// Whether the sender's disk is whole, may be an old one that only looks whole, or is being caught up.
-    enum class Trust : std::uint8_t { whole, unconfirmed, in_doubt } trust = Trust::whole;
     Misdated misdated;
-    /// The earliest time of what others may still have to fetch from the sender, if the receiver is not offered all.
-    std::optional<UtcTime> handing_out;
-    Departed departed;
-    std::vector<DamageLoss> damage_losses;
-    /// The receiver has left the plant since the last of `receivers_lives`, and its copies have been made again.
-    bool receiver_had_left = false;
 
     [[nodiscard]] bool well_formed() const {
-        return batches.well_formed() && damage.batches.well_formed() && trimmed.batches.well_formed() &&
-               std::ranges::all_of(damage_losses, &Holdings::well_formed, &DamageLoss::unseen);
+        return batches.well_formed() && stores.well_formed() && taken.well_formed() && damage.batches.well_formed() &&
+               trimmed.batches.well_formed();
     }
     static auto fields(auto& self) {
-        return std::tie(self.batches, self.doubt, self.losses, self.damage, self.trimmed, self.lives,
-                        self.receivers_lives, self.trust, self.misdated, self.handing_out, self.departed,
-                        self.damage_losses, self.receiver_had_left);
+        return std::tie(self.batches, self.stores, self.mark, self.receivers_mark, self.checked_mark, self.awaits_offer,
+                        self.awaits_taken, self.taken, self.damage, self.trimmed, self.misdated);
     }
 };
 
 }  // namespace punctual::wire
-
-template <>
-inline constexpr punctual::wire::Offer::Trust punctual::last_value<punctual::wire::Offer::Trust> =
-    wire::Offer::Trust::in_doubt;

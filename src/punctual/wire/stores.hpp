@@ -32,9 +32,23 @@ struct StoreMark {
     std::uint64_t start = 0;     ///< Counts the starts on this disk.
     std::uint64_t progress = 0;  ///< See `BatchLog::progress`.
     std::uint64_t life = 0;      ///< Tells that start from one of the same number after a rollback.
+    Address address{};
+    UtcTime at;  ///< When it was given out.
 
     auto operator<=>(const StoreMark&) const = default;
-    static auto fields(auto& self) { return std::tie(self.store, self.start, self.progress, self.life); }
+    static auto fields(auto& self) {
+        return std::tie(self.store, self.start, self.progress, self.life, self.address, self.at);
+    }
+};
+
+/// Rows that a store could not have copied when another went, because they were damaged.
+struct DamagedRows {
+    StoreId holder{};
+    TimeSpan times;
+    bool mended = false;  ///< They have been read or fetched again, and copied.
+
+    bool operator==(const DamagedRows&) const = default;
+    static auto fields(auto& self) { return std::tie(self.holder, self.times, self.mended); }
 };
 
 /// A store that is lost, damaged, put back or taken off the lists.
@@ -51,11 +65,12 @@ struct GoneStore {
     std::vector<StoreId> copied;
     /// The stores that went too before their rows were copied. In order.
     std::vector<StoreId> lost_with;
+    std::vector<DamagedRows> damaged;  ///< In order of holder.
     std::optional<StoreMark> last_seen;
 
     bool operator==(const GoneStore&) const = default;
     static auto fields(auto& self) {
-        return std::tie(self.span, self.state, self.copied, self.lost_with, self.last_seen);
+        return std::tie(self.span, self.state, self.copied, self.lost_with, self.damaged, self.last_seen);
     }
 };
 

@@ -9,7 +9,7 @@ namespace {
 
 using ::testing::HasSubstr;
 
-TEST(Standing, ARestoredFolderIsInDoubtUntilItHasCaughtUp) {
+TEST(Stores, ARestoredFolderIsInDoubtUntilItHasCaughtUp) {
     Cluster cluster(3);
     cluster.run_with_readings(5s, 10ms);
     const Backup backup = back_up(cluster, 0);
@@ -23,7 +23,7 @@ TEST(Standing, ARestoredFolderIsInDoubtUntilItHasCaughtUp) {
     EXPECT_THAT(cluster.history(0).gap, HasSubstr("caught up with GW-2"));
 }
 
-TEST(Standing, ARestoreCausesNoLossAndALaterPlannedRestartNoDoubt) {
+TEST(Stores, ARestoreCausesNoLossAndALaterPlannedRestartNoDoubt) {
     Cluster cluster(3);
     const Backup backup = back_up(cluster, 0);
     cluster.run_with_readings(5s, 10ms);
@@ -64,7 +64,7 @@ TEST_F(RebootBesideADeadGateway, IsWarnedOfOnlyUntilThatOneIsBack) {
     }
 }
 
-TEST_F(RebootBesideADeadGateway, KnownIssueWidensTheLossOfALaterCrash) {
+TEST_F(RebootBesideADeadGateway, LeavesNoLossAfterALaterCrash) {
     cluster.run_with_readings(10s, 10ms);
     const UtcTime between = cluster.utc();
     cluster.run_with_readings(10s, 10ms);
@@ -73,11 +73,12 @@ TEST_F(RebootBesideADeadGateway, KnownIssueWidensTheLossOfALaterCrash) {
     cluster.run_for(10s);
     const wire::HistoryReply reply =
         cluster.ask(1, {1, sensor, wire::RowKind::arrival, between - 1s, between, 0, 1000});
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.loss, ""), "both restarted");
+    EXPECT_EQ(reply.loss + reply.gap, "");
+    EXPECT_TRUE(called_whole(cluster));
 }
 
-// To the gateways this is the case above.
-TEST(Standing, RowsThatTwoRollbacksErasedAreWarnedOfAfterALaterCrash) {
+// Without a controller that saw the later state, the surviving bytes are those of the case above.
+TEST(Stores, RowsThatTwoRollbacksErasedAreWarnedOfIfAControllerSawThem) {
     Cluster cluster(3);
     cluster.run_with_readings(2s, 10ms);
     const Backup running{cluster[2].disk, cluster[2].boots};
@@ -92,7 +93,6 @@ TEST(Standing, RowsThatTwoRollbacksErasedAreWarnedOfAfterALaterCrash) {
     restore(cluster, 0, stopped);
     restore(cluster, 2, running);
     cluster.partition({});
-    cluster.known_lives.clear();
     cluster.start(0);
     cluster.run_with_readings(10s, 10ms);
     cluster.power_off(0);
@@ -105,7 +105,7 @@ TEST(Standing, RowsThatTwoRollbacksErasedAreWarnedOfAfterALaterCrash) {
 
 /// The parameter is whether the snapshot is so young that its place in the mesh is still good.
 class APeerThatWasAway : public ::testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(Standing, APeerThatWasAway, ::testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Stores, APeerThatWasAway, ::testing::Bool());
 
 TEST_P(APeerThatWasAway, DoesNotConfirmAFolderThatWasRolledBack) {
     Cluster cluster(3);
@@ -128,7 +128,7 @@ TEST_P(APeerThatWasAway, DoesNotConfirmAFolderThatWasRolledBack) {
     EXPECT_FALSE(answer.whole);
 }
 
-TEST(Standing, ABackupThatIsOlderThanAPeersDiskCausesNoLoss) {
+TEST(Stores, ABackupThatIsOlderThanAPeersDiskCausesNoLoss) {
     Cluster cluster(3);
     cluster.run_with_readings(2s, 10ms);
     const Backup backup = back_up(cluster, 0);
@@ -145,7 +145,7 @@ TEST(Standing, ABackupThatIsOlderThanAPeersDiskCausesNoLoss) {
     EXPECT_TRUE(called_whole(cluster));
 }
 
-TEST(Standing, ABackupThatIsAHundredOfAPeersRestartsOldCausesNoLoss) {
+TEST(Stores, ABackupThatIsAHundredOfAPeersRestartsOldCausesNoLoss) {
     for (const int nights : {100, 520}) {
         Cluster cluster(3);
         cluster.run_with_readings(2s, 10ms);
@@ -158,7 +158,7 @@ TEST(Standing, ABackupThatIsAHundredOfAPeersRestartsOldCausesNoLoss) {
     }
 }
 
-TEST(Standing, AStopOfTheWholePlantCausesNoDoubt) {
+TEST(Stores, AStopOfTheWholePlantCausesNoDoubt) {
     Cluster cluster(5);
     cluster.run_with_readings(5s, 10ms);
     // The first time, some are stopped again before the rest have started.
@@ -173,7 +173,7 @@ TEST(Standing, AStopOfTheWholePlantCausesNoDoubt) {
 
 /// The parameters are whether the machines are new or restored, and the order in which the three start.
 class TwoFolders : public ::testing::TestWithParam<std::tuple<bool, std::array<std::size_t, 3>>> {};
-INSTANTIATE_TEST_SUITE_P(Standing, TwoFolders,
+INSTANTIATE_TEST_SUITE_P(Stores, TwoFolders,
                          ::testing::Combine(::testing::Bool(), ::testing::Values(std::array<std::size_t, 3>{0, 1, 2},
                                                                                  std::array<std::size_t, 3>{2, 0, 1},
                                                                                  std::array<std::size_t, 3>{1, 2, 0})));
@@ -195,7 +195,7 @@ TEST_P(TwoFolders, ThatLackTheSameRowsAreNeverCalledWhole) {
     expect_a_loss_on_record(cluster);
 }
 
-TEST(Standing, CopiesOfEveryFolderAreReportedThoughNobodyKnowsOfALaterLife) {
+TEST(Stores, CopiesOfEveryFolderAreReportedThoughNobodyKnowsOfALaterLife) {
     Cluster cluster(2);
     cluster.run_with_readings(5s, 10ms);
     for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
@@ -210,7 +210,7 @@ TEST(Standing, CopiesOfEveryFolderAreReportedThoughNobodyKnowsOfALaterLife) {
     expect_a_loss_on_record(cluster);
 }
 
-TEST(Standing, ANewMachineIsNotConfirmedByAnEmptyDiskAlone) {
+TEST(Stores, ANewMachineIsNotConfirmedByAnEmptyDiskAlone) {
     Cluster cluster(2);
     cluster.run_with_readings(5s, 10ms);
     replace_machine(cluster, 0);
@@ -236,7 +236,7 @@ TEST_F(EveryGateway, OnANewMachineIsReportedByAControllerThatKnewThem) {
     for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway);
     start();
     expect_a_loss_on_record(cluster);
-    EXPECT_THAT(cluster.history(0).loss, HasSubstr("a controller has seen"));
+    EXPECT_THAT(cluster.history(0).loss, HasSubstr("GW-0 and GW-1"));
 }
 
 TEST_F(EveryGateway, RolledBackInPlaceIsReportedByAControllerThatKnewThem) {
@@ -250,28 +250,42 @@ TEST_F(EveryGateway, RolledBackInPlaceIsReportedByAControllerThatKnewThem) {
 
 TEST_F(EveryGateway, OnANewMachineIsReportedByAControllerThatComesBackLater) {
     for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway);
-    const auto known = std::exchange(cluster.known_lives, {}).at(0);
+    const auto known = std::exchange(cluster.known_lives, {});
     start();
-    cluster.send(0, wire::Hello{2, "late", false, known});
+    for (const auto& [gateway, mark] : known) {
+        cluster.send(gateway, wire::Hello{2, "late", false, std::vector{mark.value()}});
+        cluster.run_for(3s);
+    }
     cluster.run_for(5s);
     expect_a_loss_on_record(cluster);
 }
 
-TEST_F(EveryGateway, OnANewMachineIsReportedThoughTheControllerHasRestartedTooKnownIssue) {
+TEST_F(EveryGateway, OnANewMachineIsReportedThoughTheControllerHasRestartedToo) {
+    for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway, Provisioned::later);
+    cluster.known_lives.clear();
+    start();
+    expect_a_loss_on_record(cluster);
+}
+
+// Every byte is then that of a new plant.
+TEST_F(EveryGateway, LimitFromItsFoundingFolderWithNoControllerRunningIsNotReported) {
     for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway);
     cluster.known_lives.clear();
     start();
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(called_whole(cluster)), "called_whole");
 }
 
-TEST(Standing, AClientThatOnlyReadsCannotPutALossOnRecord) {
+TEST(Stores, AClientThatOnlyReadsCannotPutALossOnRecord) {
     Cluster cluster(2, {}, {std::nullopt, "reader", true, false});
-    cluster.send(0, wire::Hello{2, "reader", true, wire::StoreMark{.life = 7}});
+    for (const std::size_t gateway : {0, 1})
+        cluster.send(gateway, wire::Hello{2, "reader", true,
+                                          std::vector<wire::StoreMark>{{.store = wire::StoreId{7 + gateway},
+                                                                        .address = static_cast<Address>(gateway)}}});
     cluster.run_for(5s);
     EXPECT_TRUE(called_whole(cluster));
 }
 
-TEST(Standing, ANewMachineIsInDoubtThoughItsPredecessorOnlyLentItsDisk) {
+TEST(Stores, ANewMachineIsInDoubtThoughItsPredecessorOnlyLentItsDisk) {
     Cluster cluster(3);
     cluster.hear(0);
     cluster.run_for(1s);
@@ -285,7 +299,7 @@ TEST(Standing, ANewMachineIsInDoubtThoughItsPredecessorOnlyLentItsDisk) {
 
 /// The parameter is how many gateways there are. With three, one has a sound copy.
 class DamageAndANewDisk : public ::testing::TestWithParam<std::size_t> {};
-INSTANTIATE_TEST_SUITE_P(Standing, DamageAndANewDisk, ::testing::Values(2, 3));
+INSTANTIATE_TEST_SUITE_P(Stores, DamageAndANewDisk, ::testing::Values(2, 3));
 
 TEST_P(DamageAndANewDisk, AreALossIfNoCopyIsLeft) {
     Cluster cluster(GetParam());
@@ -300,7 +314,7 @@ TEST_P(DamageAndANewDisk, AreALossIfNoCopyIsLeft) {
     EXPECT_TRUE(called_whole(cluster));
 }
 
-TEST(Standing, ABackupThatIsHundredsOfAPeersRestartsOldCausesNoLossThoughEveryDiskIsNewSince) {
+TEST(Stores, ABackupThatIsHundredsOfAPeersRestartsOldCausesNoLossThoughEveryDiskIsNewSince) {
     Cluster cluster(3);
     cluster.run_with_readings(2s, 10ms);
     const Backup backup = back_up(cluster, 0);
@@ -356,6 +370,17 @@ TEST_F(DamageOnEveryDisk, ShowsInTheMetrics) {
     EXPECT_FALSE(called_whole(cluster));
 }
 
+TEST_F(DamageOnEveryDisk, ThatPassesLeavesNoTraceThoughAGatewayHasCrashedMeanwhile) {
+    cluster.power_off(0);
+    cluster.start(0);
+    cluster.run_for(8s);
+    EXPECT_FALSE(called_whole(cluster));
+    flip_bits();
+    cluster.run_for(20s);
+    expect_metrics(true);
+    EXPECT_TRUE(called_whole(cluster));
+}
+
 TEST_F(DamageOnEveryDisk, ThatPassesLeavesNoTrace) {
     flip_bits();
     cluster.run_for(10s);
@@ -367,33 +392,35 @@ TEST_F(DamageOnEveryDisk, ThatPassesLeavesNoTrace) {
 }
 
 /// The parameter is how many gateways there are. With six, most never hold the damaged rows.
-class DamageAndACrash : public ::testing::TestWithParam<std::size_t> {
+class DamageAndALostDisk : public ::testing::TestWithParam<std::size_t> {
 protected:
-    DamageAndACrash() {
+    DamageAndALostDisk() {
         for (int count = 0; count < 500; ++count, cluster.run_for(10ms)) cluster.hear(0);
         flip_bits();
+        cluster.power_off(0);
         for (const std::size_t gateway : homes) cluster.history(gateway);
         cluster.run_for(100ms);
-        crash();
+        lose_third_home();
     }
     void flip_bits() {
         for (const std::size_t gateway : homes) {
             for (LogPosition entry = 10; entry < 400; ++entry) cluster[gateway].disk.entries.at(entry).at(8) ^= 1;
         }
     }
-    void crash() {
+    void lose_third_home() {
         cluster.power_off(0);
+        cluster[0].disk = {};
         cluster.start(0);
         cluster.run_for(8s);
     }
 
-    static constexpr std::array<std::size_t, 3> homes{0, 1, 2};
+    static constexpr std::array<std::size_t, 2> homes{1, 2};
     Cluster cluster{GetParam()};
 };
-INSTANTIATE_TEST_SUITE_P(Standing, DamageAndACrash, ::testing::Values(3, 6));
+INSTANTIATE_TEST_SUITE_P(Stores, DamageAndALostDisk, ::testing::Values(3, 6));
 
-TEST_P(DamageAndACrash, AreALossOnlyUntilTheRowsAreReadAgain) {
-    EXPECT_THAT(cluster.history(1).loss, HasSubstr("were damaged"));
+TEST_P(DamageAndALostDisk, AreALossOnlyUntilTheRowsAreReadAgain) {
+    EXPECT_THAT(cluster.history(1).loss, HasSubstr("may have been only on"));
     // The last gateway misses the news, and comes back with the loss on its disk.
     const std::size_t last = GetParam() - 1;
     cluster.stop(last);
@@ -407,17 +434,18 @@ TEST_P(DamageAndACrash, AreALossOnlyUntilTheRowsAreReadAgain) {
     EXPECT_EQ(answer.serials.size(), cluster.heard.size());
 }
 
-TEST_P(DamageAndACrash, ThatComeAgainAreALossAgain) {
+TEST_P(DamageAndALostDisk, ThatComeAgainAreALossAgain) {
     flip_bits();
     cluster.run_for(20s);
     ASSERT_TRUE(called_whole(cluster));
     flip_bits();
+    cluster.power_off(0);
     for (const std::size_t gateway : homes) cluster.history(gateway);
-    crash();
-    EXPECT_THAT(cluster.history(GetParam() - 1).loss, HasSubstr("were damaged"));
+    lose_third_home();
+    EXPECT_THAT(cluster.history(GetParam() - 1).loss, HasSubstr("may have been only on"));
 }
 
-TEST_P(DamageAndACrash, StayALossWhenTheDamagedDisksHaveBeenReplaced) {
+TEST_P(DamageAndALostDisk, StayALossWhenTheDamagedDisksHaveBeenReplaced) {
     for (const std::size_t gateway : homes) {
         cluster.stop(gateway);
         cluster[gateway].disk = {};
@@ -426,7 +454,7 @@ TEST_P(DamageAndACrash, StayALossWhenTheDamagedDisksHaveBeenReplaced) {
     }
     for (std::size_t gateway = 0; gateway < GetParam(); ++gateway) back_up(cluster, gateway);
     for (std::size_t gateway = 0; gateway < GetParam(); ++gateway)
-        EXPECT_THAT(cluster.history(gateway).loss, HasSubstr("were damaged"));
+        EXPECT_THAT(cluster.history(gateway).loss, HasSubstr("may have been only on"));
 }
 
 class DamageFoundAtTheStart : public ::testing::TestWithParam<int> {
@@ -438,7 +466,7 @@ protected:
         if (GetParam() == 3) disk.notes.lower_bound("segment/")->second.at(8) ^= 1;
     }
 };
-INSTANTIATE_TEST_SUITE_P(Standing, DamageFoundAtTheStart, ::testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Stores, DamageFoundAtTheStart, ::testing::Range(0, 4));
 
 TEST_P(DamageFoundAtTheStart, IsAGapUntilItIsMended) {
     Cluster cluster(2);
@@ -459,7 +487,7 @@ TEST_P(DamageFoundAtTheStart, IsAGapUntilItIsMended) {
     EXPECT_EQ(cluster.history(0).rows.size(), cluster.heard.size());
 }
 
-TEST(Standing, RowsThatAStartCouldNotReadAreCopiedOnceTheyCanBe) {
+TEST(Stores, RowsThatAStartCouldNotReadAreCopiedOnceTheyCanBe) {
     Cluster cluster(2);
     cluster.run_with_readings(2s, 10ms);
     for (const std::size_t gateway : {0, 1}) cluster.stop(gateway);
@@ -481,7 +509,7 @@ TEST(Standing, RowsThatAStartCouldNotReadAreCopiedOnceTheyCanBe) {
     EXPECT_FALSE(cluster.ask(0, {1, sensor, wire::RowKind::arrival, first - 1ms, first + 1ms, 0, 10}).rows.empty());
 }
 
-TEST(Standing, AStandInsNewDiskIsInDoubtUntilTheHomeOfItsCopiesHasThem) {
+TEST(Stores, AStandInsNewDiskIsInDoubtUntilTheHomeOfItsCopiesHasThem) {
     Cluster cluster(6, {.old_repair_bytes_per_s = 200'000});
     cluster.partition({0, 3, cluster.client()});
     cluster.run_for(1s);
@@ -511,7 +539,7 @@ void lose_both_disks_after(Cluster& cluster, const std::function<void()>& meanwh
 }
 
 class MisdatedRows : public ::testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(Standing, MisdatedRows, ::testing::Values(1, -1));
+INSTANTIATE_TEST_SUITE_P(Stores, MisdatedRows, ::testing::Values(1, -1));
 
 TEST_P(MisdatedRows, OfAControllerAreWarnedOfAtTheirOwnTimes) {
     Cluster cluster(3);
@@ -561,14 +589,14 @@ wire::HistoryRequest write_late_row(Cluster& cluster, Duration waited) {
     return {1, valve, wire::RowKind::command, at - 1s, at + 1s, 0, 10};
 }
 
-TEST(Standing, ALossIsWarnedOfAtTheTimesOfRowsThatHadWaitedForAGateway) {
+TEST(Stores, ALossIsWarnedOfAtTheTimesOfRowsThatHadWaitedForAGateway) {
     Cluster cluster(3);
     wire::HistoryRequest request;
     lose_both_disks_after(cluster, [&] { request = write_late_row(cluster, 50s); });
     EXPECT_NE(cluster.ask(2, request).loss, "");
 }
 
-TEST(Standing, ALossIsWarnedOfAtTheTimesOfRowsThatHadWaitedForMinutes) {
+TEST(Stores, ALossIsWarnedOfAtTheTimesOfRowsThatHadWaitedForMinutes) {
     Cluster cluster(3);
     wire::HistoryRequest request;
     lose_both_disks_after(cluster, [&] { request = write_late_row(cluster, 5min); });
@@ -576,7 +604,7 @@ TEST(Standing, ALossIsWarnedOfAtTheTimesOfRowsThatHadWaitedForMinutes) {
     EXPECT_EQ(cluster.ask(2, {1, valve, wire::RowKind::command, cluster.utc() - 1s, cluster.utc(), 0, 10}).loss, "");
 }
 
-TEST(Standing, AnOldDiskDoubtsRowsThatHadWaitedForAnyTime) {
+TEST(Stores, AnOldDiskDoubtsRowsThatHadWaitedForAnyTime) {
     Cluster cluster(3);
     cluster.run_with_readings(5s, 10ms);
     const DiskImage old = cluster[1].disk;
@@ -589,7 +617,8 @@ TEST(Standing, AnOldDiskDoubtsRowsThatHadWaitedForAnyTime) {
     EXPECT_NE(cluster.ask(1, request).gap, "");
 }
 
-TEST(Standing, ALossIsWarnedOfAtTheRowsOwnTimesThoughNoDiskSawTheirClocksStepKnownIssue) {
+// Only the lost disks knew those dates.
+TEST(Stores, LimitALossIsNotWarnedOfAtTheRowsOwnTimesIfNoDiskSawTheirClocksStep) {
     Cluster cluster(3);
     UtcTime at;
     lose_both_disks_after(cluster, [&] {
@@ -603,7 +632,7 @@ TEST(Standing, ALossIsWarnedOfAtTheRowsOwnTimesThoughNoDiskSawTheirClocksStepKno
     EXPECT_NONFATAL_FAILURE(EXPECT_NE(reply.loss, ""), "reply.loss");
 }
 
-TEST(Standing, ADiskThatHangsSaysSoInsteadOfKeepingAQueryWaiting) {
+TEST(Stores, ADiskThatHangsSaysSoInsteadOfKeepingAQueryWaiting) {
     Cluster cluster(3);
     cluster.run_with_readings(1s, 10ms);
     cluster[0].read_time = 2min;
@@ -618,7 +647,7 @@ TEST(Standing, ADiskThatHangsSaysSoInsteadOfKeepingAQueryWaiting) {
     EXPECT_EQ(cluster.history(0).rows.size(), cluster.heard.size());
 }
 
-TEST(Standing, ADiskWhoseSyncHangsIsNotFitForARestart) {
+TEST(Stores, ADiskWhoseSyncHangsIsNotFitForARestart) {
     Cluster cluster(3);
     cluster[0].sync_time = 10s;
     cluster.run_with_readings(6s, 100ms);
