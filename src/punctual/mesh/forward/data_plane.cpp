@@ -110,12 +110,16 @@ public:
         const std::optional<HopGuard::Opened> opened = guard.open(reception, data);
         sender.on_received(radio, reception, opened && data.asks_clock);
         if (!opened) {
-            watch.on_tag(now, false);
-            sender.reconsider();
+            // It may be anyone's. If it was a neighbour's, the gap in its numbers will show that.
             return acknowledger.on_refused(now, radio);
         }
-        for (int lost = std::min(opened->lost_before, failures_to_break); lost > 0; --lost) watch.on_tag(now, false);
+        for (int lost = std::min(opened->lost_before, failures_to_break); lost > 0; --lost) {
+            watch.on_tag(now, false);
+            acknowledger.on_damage(now);
+            acknowledger.on_refused(now, radio);
+        }
         watch.on_tag(now, true);
+        if (opened->lost_before > 0) sender.reconsider();
         const IncomingAppointment* appointment = schedule_.on_frame(radio, reception, data.next_channel);
         if (!data.list.messages.empty()) {
             const bool is_full =

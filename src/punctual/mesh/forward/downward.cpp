@@ -256,7 +256,7 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
 
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
     for (const Queued& item : queue_.items()) {
-        if (item.radio != slot.radio || !delivered || !item.has_fitted) continue;
+        if (item.radio != slot.radio || !delivered || !item.has_fitted || item.delivered) continue;
         slot.link->meter.add(now, now - item.arrived);
         slot.link->tries_meter.add(now, now - item.planned_arrival);
     }

@@ -36,17 +36,17 @@ void Queue::push(Instant now, const Message& message, Address from) {
         const Message& held = item.message;
         // Losing a proof of life costs its flow far more than one miss.
         const bool ordinary = held.kind == Kind::reading || held.kind == Kind::command || held.kind == Kind::receipt;
-        return std::tuple(item.radio == Queued::waiting, held.is_spare(), ordinary, item.unfit, held.priority,
-                          item.turn);
+        return std::tuple(item.radio == Queued::waiting, item.delivered, held.is_spare(), ordinary, item.unfit,
+                          held.priority, item.turn);
     });
     give_up(now, least - items_.begin(), DropReason::queue_full);
 }
 
 void Queue::give_up(Instant now, std::size_t place, DropReason reason) {
     const Queued& item = items_[place];
-    on_loss_(now, item, reason);
+    if (!item.delivered) on_loss_(now, item, reason);
     const Kind kind = item.message.kind;
-    if (kind != Kind::proof && kind != Kind::late_reading) drops_.on_drop(item.message.flow, reason);
+    if (!item.delivered && kind != Kind::proof && kind != Kind::late_reading) drops_.on_drop(item.message.flow, reason);
     items_.erase(items_.begin() + static_cast<std::ptrdiff_t>(place));
 }
 
@@ -66,15 +66,19 @@ void Queue::expire(Instant now) {
     }
 }
 
-void Queue::finish(std::size_t radio, bool delivered) {
-    if (delivered) std::erase_if(items_, [&](const Queued& item) { return item.radio == radio; });
+void Queue::finish(std::size_t radio, bool delivered, bool twice) {
+    if (delivered)
+        std::erase_if(items_, [&](const Queued& item) { return item.radio == radio && (!twice || item.delivered); });
     for (Queued& item : items_) {
-        if (item.radio == radio) item.radio = Queued::waiting;
+        if (item.radio != radio) continue;
+        item.radio = Queued::waiting;
+        item.delivered |= delivered;
     }
 }
 
 void Queue::count_unfit(Queued& item) {
-    if (!std::exchange(item.unfit, true)) drops_.on_drop(item.message.flow, DropReason::no_bound_fits);
+    if (!item.delivered && !std::exchange(item.unfit, true))
+        drops_.on_drop(item.message.flow, DropReason::no_bound_fits);
 }
 
 Instant Queue::first_expiry() const {

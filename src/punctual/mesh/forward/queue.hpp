@@ -23,6 +23,7 @@ struct Queued {
     bool has_fitted = false;  ///< A bound here has fitted it, so its delay is part of the hop's statistics.
     bool unfit = false;       ///< It has been counted as one that no bound fits.
     bool measured = false;
+    bool delivered = false;  ///< It is only waiting to go a second time.
     Message message;
 
     [[nodiscard]] bool waits(Direction direction) const {
@@ -43,8 +44,8 @@ public:
     void push(Instant now, const Message& message, Address from);
     /// Gives up the waiting messages whose time is over. A vital reading goes on as a late one.
     void expire(Instant now);
-    /// The radio's frame has ended. Its messages are gone, or wait again.
-    void finish(std::size_t radio, bool delivered);
+    /// The radio's frame has ended. Its messages are gone, or wait again. With `twice`, one delivery is not enough.
+    void finish(std::size_t radio, bool delivered, bool twice);
     /// No neighbour's bound fits the message. It is counted once, and stays.
     void count_unfit(Queued& item);
 

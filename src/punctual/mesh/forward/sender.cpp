@@ -9,8 +9,10 @@ constexpr std::size_t gateway_scale = 16;
 constexpr std::size_t few_radios = 2;
 /// After so many failures in a row, a frame goes at full power.
 constexpr int failures_for_full_power = 2;
-/// One wrong tag may be damage. A second means that the neighbour has restarted, or is frozen.
-constexpr int false_acks_to_forget = 2;
+/// A wrong tag may be damage. So many in a row mean that the neighbour has restarted, or is frozen.
+constexpr int false_acks_to_forget = 3;
+/// For how long after a neighbour's word of damage its acknowledgements are distrusted.
+constexpr Duration distrust_time = 10s;
 /// How often a closed way is asked whether it still is.
 constexpr Duration closed_way_gap = 1s;
 /// At a plan's start, links in reserve ask for their clocks at random within so many cycles.
@@ -296,7 +298,8 @@ void Sender::send(Instant now, const Slot& slot) {
     sent.asks_clock = should_ask(now, slot, !data.list.messages.empty());
     sent.is_probe = probe_ && probe_->link == &link;
     if (is_errand || sent.asks_clock) errands_at_ = now;
-    if (is_empty && !sent.asks_clock && !(has_clock && (slot.appointed || is_errand))) return;
+    const bool keeps_alive = slot.appointed && (!link.is_broken() || now >= link.retry_at() || sent.is_probe);
+    if (is_empty && !sent.asks_clock && !(has_clock && (keeps_alive || is_errand))) return;
     // Without the neighbour's clock, only a question can be sealed. Nobody need listen for its answer.
     data.asks_clock = sent.asks_clock || !has_clock;
 
@@ -358,8 +361,9 @@ bool Sender::read_acknowledgement(Instant now, LinkState& link, const AckBody& b
         return false;
     }
     link.false_acks = 0;
-    if (const auto* down = std::get_if<WayDownNews>(&*news)) downward_.on_news(now, link, *down);
-    if (const auto* up = std::get_if<WayUpNews>(&*news); up != nullptr && !link.goes_down()) {
+    if (news->damaging) link.distrusted_until = now + distrust_time;
+    if (const auto* down = std::get_if<WayDownNews>(&news->topic)) downward_.on_news(now, link, *down);
+    if (const auto* up = std::get_if<WayUpNews>(&news->topic); up != nullptr && !link.goes_down()) {
         link.news = *up;
         link.news_at = now;
         if (up->closed) reconsider();
@@ -367,7 +371,8 @@ bool Sender::read_acknowledgement(Instant now, LinkState& link, const AckBody& b
         const WaysUp::Way* other = ways_up_.present(now);
         if (up->closed && other != nullptr && ways_up_.works(now, *other->link)) return false;
     }
-    if (const auto* objection = std::get_if<Objection>(&*news); objection != nullptr && objection->relay == self_) {
+    if (const auto* objection = std::get_if<Objection>(&news->topic);
+        objection != nullptr && objection->relay == self_) {
         upward_.on_objection(now, *objection);
         // A gateway that asks for single tags may have had to drop this frame too.
         return objection->flow.has_value();
@@ -389,7 +394,7 @@ void Sender::on_transmit_done(Instant now, std::size_t radio, const TransmitResu
     LinkState* link = ended.slot.link;
     const bool delivered = acknowledged && (link == nullptr || read_acknowledgement(now, *link, result.ack_body));
     if (link != nullptr && result.transmissions > 0) learn(now, ended, result, delivered);
-    queue_.finish(radio, delivered);
+    queue_.finish(radio, delivered, link != nullptr && now < link->distrusted_until);
     expiry_ = queue_.first_expiry();
     if (!parcels_.items().empty()) errands_at_ = now;
     parcels_.finish(radio, delivered);

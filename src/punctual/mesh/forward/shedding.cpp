@@ -45,6 +45,8 @@ Rank Shedding::level_for(double bits) const {
 }
 
 void Shedding::review(double capacity, Rank obeyed) {
+    // Windows may have carried more.
+    capacity = std::max(capacity, carried_);
     double load = unsheddable_;
     other_demand_ += gain * (unsheddable_ - other_demand_);
     for (int priority = 0; priority <= lowest_priority; ++priority) {
@@ -67,7 +69,7 @@ void Shedding::review(double capacity, Rank obeyed) {
     }
     crowded_ = load > crowded * capacity || obeyed < last_rank;
     offered_ = {};
-    unsheddable_ = lost_ = 0;
+    unsheddable_ = carried_ = lost_ = 0;
 }
 
 }  // namespace punctual::mesh

@@ -19,10 +19,13 @@ public:
     static constexpr int review_cycles = 8;
 
     void on_offered(const Message& message, std::size_t bits);
+    void on_carried(const Message& message, std::size_t bits) {
+        carried_ += message.is_spare() ? 0 : static_cast<double>(bits);
+    }
     /// A promised reading has been dropped, or has missed its bound.
     void on_lost(std::size_t bits) { lost_ += static_cast<double>(bits); }
-    /// `capacity` is the bits that could have been carried since the last review. `obeyed` is the level that the
-    /// sources have had, which is lower than this node's if a relay further up is fuller.
+    /// `capacity` is the bits that the appointments could have carried since the last review. `obeyed` is the level
+    /// that the sources have had, which is lower than this node's if a relay further up is fuller.
     void review(double capacity, Rank obeyed);
     [[nodiscard]] Rank level() const { return level_; }
     [[nodiscard]] bool is_crowded() const { return crowded_; }
@@ -32,6 +35,7 @@ private:
 
     std::array<double, lowest_priority + 1> offered_{};
     double unsheddable_ = 0;
+    double carried_ = 0;
     double lost_ = 0;
     /// In bits for each review: of each rank of a priority, shed or not, and of all that is not a reading.
     std::array<double, lowest_priority + 1> rank_demand_{};

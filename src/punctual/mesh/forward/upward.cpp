@@ -161,8 +161,9 @@ double Upward::cost(Instant now, const Option& window, const Queued& first, std:
     const int detours = &link == &parent ? 0 : 1 + std::max(link.hops - parent.hops, 0);
     const bool harms =
         link.neighbour == first.from || WaysUp::level(now, *slot.link) < first.message.priority * ranks_per_priority;
-    // A relay that has lost its appointments needs every window that it can get.
-    const double haste = slot.preempts ? 1 : cost_of_waiting;
+    // A relay that has lost its appointments needs every window that it can get, and a message may have little time.
+    const double haste =
+        std::max(slot.preempts ? 1 : cost_of_waiting, 1 / cycles(std::max(first.message.expires - now, 1us)));
     return haste * cycles(slot.first_bit - now) + cost_of_a_try / slot.link->window_chance(now, slot.index) +
            cost_of_queues * cycles(window.arrival - slot.arrival) +
            cost_of_haste * std::max(0.0, 1 + cycles(window.arrival - first.turn)) + cost_of_a_detour * detours +
@@ -310,10 +311,11 @@ void Upward::on_try(Instant now, const Slot& slot, bool delivered) {
         had_messages = true;
         if (!delivered) continue;
         measure(now, item, slot.arrival - item.planned_arrival);
+        shedding_.on_carried(item.message, item.bits);
         if (item.has_fitted && item.unfit) shedding_.on_lost(item.bits);
         if (slot.link->plan.gateway) merging_.on_taken(now, slot.link->plan.neighbour, item.message);
     }
-    if (had_messages) ways_.success += learning_rate * ((delivered ? 1 : 0) - ways_.success);
+    if (had_messages || slot.appointed) ways_.success += learning_rate * ((delivered ? 1 : 0) - ways_.success);
     if (slot.appointed) {
         missed_appointment_ = !delivered;
         left_over_ = backlog(now);
@@ -335,7 +337,8 @@ void Upward::review_load(Instant now) {
     if (now < reviewed_at_ + Shedding::review_cycles * cycle) return;
     const Duration elapsed = now - std::max(reviewed_at_, now - 2 * Shedding::review_cycles * cycle);
     reviewed_at_ = now;
-    if (ways_.appointed() == nullptr) {
+    // Nothing is gained by shedding for an outage, and the flows would be slow to return after it.
+    if (ways_.appointed() == nullptr || ways_.cut_off_since() < now - cycles_before_search * cycle) {
         shedding_ = {};
     } else {
         shedding_.review(bits_per_cycle() * ways_.success * to_ms(elapsed) / to_ms(cycle), level(now));

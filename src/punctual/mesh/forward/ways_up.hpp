@@ -52,7 +52,7 @@ public:
 
     Theta theta;
     HopMeter meter;      ///< This hop's excess.
-    double success = 1;  ///< Of recent tries with messages.
+    double success = 1;  ///< Of recent tries in appointments, or with messages.
 
 private:
     [[nodiscard]] Delay planned_beyond(const LinkState& link) const;

@@ -47,7 +47,8 @@ Delay take_delay(BitReader& in) {
 AckNews encode(const News& news) {
     AckNews bytes;
     BasicBitWriter out(bytes);
-    out.put(news.index(), topic_bits);
+    out.put(news.topic.index(), topic_bits);
+    out.put_flag(news.damaging);
     std::visit(Overloaded{[&](const WayUpNews& up) {
                               put_delay(out, up.excess);
                               put<TimeCode>(out, static_cast<float>(to_ms(up.queues)));
@@ -65,7 +66,7 @@ AckNews encode(const News& news) {
                               out.put_flag(objection.flow.has_value());
                               if (objection.flow) out.put(number(*objection.flow), id_bits);
                           }},
-               news);
+               news.topic);
     out.finish();
     return bytes;
 }
@@ -73,16 +74,17 @@ AckNews encode(const News& news) {
 std::optional<News> decode_news(const AckNews& bytes) {
     BitReader in(view(bytes));
     const auto topic = in.take<Topic>(topic_bits);
-    News news;
+    News news{.damaging = in.take_flag()};
     if (topic == Topic::way_up) {
-        news = WayUpNews{take_delay(in), from_ms(take<TimeCode>(in)), in.take_byte(), in.take_flag(), in.take_flag()};
+        news.topic =
+            WayUpNews{take_delay(in), from_ms(take<TimeCode>(in)), in.take_byte(), in.take_flag(), in.take_flag()};
     } else if (topic == Topic::way_down) {
-        auto& down = news.emplace<WayDownNews>();
+        auto& down = news.topic.emplace<WayDownNews>();
         down.flow = in.take<FlowId>(id_bits);
         down.delay = take_delay(in);
         down.closed = in.take_flag();
     } else {
-        auto& objection = news.emplace<Objection>();
+        auto& objection = news.topic.emplace<Objection>();
         objection.relay = in.take<Address>(id_bits);
         if (in.take_flag()) objection.flow = in.take<FlowId>(id_bits);
     }

@@ -30,7 +30,11 @@ struct WayDownNews {
     bool closed = false;
 };
 
-using News = std::variant<WayUpNews, WayDownNews, Objection>;
+struct News {
+    std::variant<WayUpNews, WayDownNews, Objection> topic;
+    /// The node has lately lost frames that its radio had acknowledged, so each message should be sent twice.
+    bool damaging = false;
+};
 
 AckNews encode(const News& news);
 /// Nothing if it is malformed.

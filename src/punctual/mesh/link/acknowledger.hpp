@@ -23,7 +23,7 @@ constexpr bool is_news_cycle(Address receiver, Cycle cycle) {
 class Acknowledger {
 public:
     struct Word {
-        News news;
+        decltype(News::topic) topic;
         bool urgent = false;  ///< It goes even where no sender has left room.
     };
     using Ask = std::function<Word(Instant now, std::size_t radio)>;
@@ -37,6 +37,8 @@ public:
     void on_messages(Instant now, std::size_t radio, Room room);
     /// A frame has failed its tag. Its sender may not know that this node has restarted.
     void on_refused(Instant now, std::size_t radio);
+    /// Frames that a sender took for acknowledged have turned out to be lost.
+    void on_damage(Instant now);
     /// The news or the key has changed in a way that can't wait.
     void refresh();
     void refresh(std::size_t radio) { due_ = states_.at(radio).due = Instant::min(); }
@@ -65,6 +67,7 @@ private:
     const HopGuard& guard_;
     Ask ask_;
     std::vector<State> states_;
+    FadingRate damage_;
     float power_dbm_ = 0;
     Instant due_ = Instant::min();
 };

@@ -20,8 +20,9 @@ constexpr double even_margin_db = 2;
 constexpr double fade_step_db = 1.5;
 /// A change of channel risks a cycle, if the acknowledgement of the frame that names it is lost.
 constexpr double gain_for_a_change = 0.02;
-/// A broken link is left for a cycle, and then for twice as long after each failure, up to about a second.
-constexpr int most_rest_doublings = 5;
+/// A broken link is tried often enough to lengthen an outage by an eighth at most, and at least every so many cycles.
+constexpr int outage_per_retry_gap = 8;
+constexpr int longest_retry_gap = 15;
 
 /// The ticks from `start` until the first of these appointments, less the pause that a radio needs between frames.
 Tick room_before(Tick start, std::span<const Appointment> own, const Timing& timing) {
@@ -106,7 +107,9 @@ void LinkState::on_failure(Instant now, Channel channel, float& success) {
     success_ -= learning_rate * success_;
     if (success_ < poor_success) poor_since_ = std::min(poor_since_, now);
     failures_ = std::min(failures_ + 1, INT16_MAX);
-    if (is_broken()) retry_at_ = now + cycle_ * (1 << std::min(failures_ - failures_to_break, most_rest_doublings));
+    if (is_broken())
+        retry_at_ =
+            now + std::clamp((now - failing_since_) / outage_per_retry_gap, cycle_ / 2, longest_retry_gap * cycle_);
 }
 
 }  // namespace punctual::mesh

@@ -56,6 +56,8 @@ public:
     Instant news_at = Instant::min();
     int false_acks = 0;  ///< Long acknowledgements in a row whose tags were wrong.
 
+    Instant distrusted_until = Instant::min();  ///< See `News::damaging`.
+
     Instant may_ask_at = Instant::min();  ///< For the neighbour's clock.
     int unanswered_asks = 0;
 
