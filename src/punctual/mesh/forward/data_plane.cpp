@@ -90,6 +90,7 @@ public:
 
     void abandon(Instant now) {
         stop();
+        guard.forget_keys();
         active_.reset();
         pending_.reset();
         sender.set_plan(now, {});

@@ -40,6 +40,7 @@ public:
 
     /// Tags are made with the first, and accepted under either. Until this is called, none is made or accepted.
     void use_keys(const Key& sending, const std::optional<Key>& other);
+    void forget_keys() { keys_.clear(); }
     [[nodiscard]] bool has_key() const { return !keys_.empty(); }
     /// The neighbours that this node sends to. What is known of any other is forgotten.
     void set_receivers(std::span<const Address> receivers);
