@@ -77,6 +77,14 @@ void Traffic::emit(const Emission& emission) {
     flight.fate = heard ? TryFate::receiver_left : why_unheard(signal, flight.addressee);
 }
 
+void Traffic::on_join(RadioId radio, Address group) {
+    if (group == broadcast) return;
+    const auto own = std::ranges::find_if(addressees_, [&](const Addressee& one) { return one.has(radio); });
+    const Addressee member{radio, radio + 1, own != addressees_.end() && own->is_gateway};
+    addressees_.resize(std::max<std::size_t>(addressees_.size(), number(group) + 1));
+    addressees_[number(group)] = member;
+}
+
 void Traffic::catch_up_around(const Signal& signal) {
     const auto stale = ether_.tables.stale(ether_.medium.surroundings().in_range(signal.sender), signal.channel,
                                            ether_.receivers.tuned(signal.channel), ether_.now);

@@ -17,9 +17,10 @@ public:
     void emit(const Emission& emission) override;
     void cut(const Emission& emission) override;
     void close_try(RadioId sender, bool acknowledged) override;
+    void on_join(RadioId radio, Address group) override;
 
 private:
-    /// The radios of the device that has an address.
+    /// The radios of the device that has an address, or the radio that last joined a group.
     struct Addressee {
         RadioId first = 0;
         RadioId end = 0;

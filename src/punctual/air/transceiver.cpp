@@ -61,6 +61,7 @@ void Transceiver::set_overhearing(bool all_frames) {
 
 void Transceiver::join_group(std::optional<Address> group) {
     if (powered_) ether_.receivers.filter(id_).group = group.value_or(broadcast);
+    if (powered_ && group) antenna_.on_join(id_, *group);
 }
 
 void Transceiver::load_ack(const AckBody& body, float power_dbm) {

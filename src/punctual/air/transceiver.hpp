@@ -30,6 +30,8 @@ public:
         virtual void cut(const Emission& emission) = 0;
         /// Tells the counters whether a frame that asked for an acknowledgement got one.
         virtual void close_try(RadioId sender, bool acknowledged) = 0;
+        /// Tells the counters whom the frames to this group are for.
+        virtual void on_join(RadioId radio, Address group) = 0;
     };
 
     Transceiver(RadioId id, const DriftingClock& clock, Ether& ether, Antenna& antenna)

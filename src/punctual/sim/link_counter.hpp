@@ -4,6 +4,7 @@
 
 #include "punctual/air/span.hpp"
 #include "punctual/report/run_figures.hpp"
+#include "punctual/sim/addressees.hpp"
 #include "punctual/sim/tap.hpp"
 
 namespace punctual::sim {
@@ -12,12 +13,12 @@ namespace punctual::sim {
 class LinkCounter final : public Tap {
 public:
     LinkCounter(const Plant& plant, const Scenario& scenario)
-        : scored_(scored_span(scenario)), senders_(plant.directory.devices.size()) {}
+        : scored_(scored_span(scenario)), addressees_(plant.directory), senders_(plant.directory.devices.size()) {}
 
     void on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) override {
         const Frame& frame = transmission.frame;
         if (!scored_.holds(now) || frame.destination == broadcast) return;
-        ++senders_[place.device][{frame.source, frame.destination}];
+        ++senders_[place.device][{frame.source, addressees_.node_of(frame.destination)}];
     }
 
     [[nodiscard]] std::vector<LinkLoad> loads() const {
@@ -30,6 +31,7 @@ public:
 
 private:
     Span scored_;
+    Addressees addressees_;
     std::vector<std::map<std::pair<Address, Address>, std::uint64_t>> senders_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "punctual/air/mixing.hpp"
 #include "punctual/mesh/carriers.hpp"
+#include "punctual/sim/addressees.hpp"
 
 namespace punctual::sim {
 namespace {
@@ -33,8 +34,9 @@ private:
     void tell_hops(const Frame& frame) {
         mesh::MessageList list;
         if (frame.destination == broadcast || !read_messages_(frame, list)) return;
+        const Address to = addressees_.node_of(frame.destination);
         for (const mesh::Message& message : list.messages) {
-            for (Tap* tap : world_.options.taps) tap->on_hop(world_.agenda.now(), place_, frame.destination, message);
+            for (Tap* tap : world_.options.taps) tap->on_hop(world_.agenda.now(), place_, to, message);
         }
     }
 
@@ -42,6 +44,7 @@ private:
     RadioPlace place_;
     Radio& radio_;
     mesh::ReadMessages& read_messages_;
+    Addressees addressees_{world_.plant.directory};
 };
 
 }  // namespace
