@@ -1,0 +1,42 @@
+# Who plans, and how plans reach the devices
+
+**The problem.** Gateways must turn reports that arrive at any of them into plans that fit together, and get each device its part, with no consensus and with any gateway dying at any time.
+
+## Who decides
+
+| option | why, or why not |
+|---|---|
+| Each gateway divides the plant itself | Their copies of the survey differ while reports are arriving, so two may claim a device, or none. A device that changes cells also needs both cells to switch at one instant |
+| One gateway makes every plan | The simplest. But Marrowind's six cells are charged 1.3 s each, and a complex has sixty |
+| **The first ready gateway divides and issues; each region's own gateway computes** | Chosen. An order holds all its inputs, so the computing gateway keeps no state and its copy of the survey does not matter |
+
+Every gateway holds the survey and all parts. The higher version wins, for the layout and for each node's part, so the next gateway carries on from what it has. Two that both take themselves for the first cost only share.
+The first two options were not built.
+
+## Delivery
+
+- A part goes in sealed pieces, relays first, and is repeated until the device confirms it. The prototype had no confirmations, and relied on asks. That is enough for a first plan, but a device that misses a second one believes that it has a plan.
+- The start is set when the plan is issued, from the number of pieces. A plan that started as it arrived would put flows on trial while their paths were half built.
+- A seal holds the epoch and the sending time, so a recording is dead after 65 s. Without that, a restarted device could be given an old plan, and the hop key that a revoked device knows.
+
+One cold start each, in seconds of network time:
+
+| site | devices | planning begins | issued | all have confirmed | starts |
+|---|---|---|---|---|---|
+| Marrowind, 2 radios | 2,580 | 26.9 | 28.9 | 36.9 | 40.3 |
+| `hall` 1 | 448 | 10.0 | 11.7 | 14.9 | 16.7 |
+| `skid` 1 | 390 | 8.7 | 10.6 | 14.6 | 15.0 |
+| `any` 4, 1 radio | 435 | 13.6 | 15.5 | **24.3** | 23.2 |
+| `any` 7, 1 radio | 390 | 11.1 | 13.8 | **54 never did** | 22.6 |
+
+## Wrong guesses
+
+- **That a link between gateways shows a death.** It goes down only when it is reset, so nothing was planned after a power cut. Gateways now tell their status every 100 ms.
+- **That a node always listens on its home channel.** Each of its windows drops the frame that it is receiving there. A valve's windows are 2.75 ms apart and a piece takes 3.3 ms, so 10 tries of 13 failed on a perfect link.
+- **That a suspect relay's links could all be marked alike.** The broken link then looked no worse than the others, and the next plan kept it. A broken link now counts as worse than a doubtful one.
+- **That a broken link is a fault of the plan.** When half a plant restarted, its neighbours' reports brought a new plan for every region within 0.1 s of the first ask. A restart now explains a broken link.
+
+## What is left
+
+A whole new plan for a region is the only repair that gateways make. It takes 2 s on a small plant, and would take over 10 s on Marrowind. It costs a few flows one or two messages at the switch.
+There are no patches, no stored plan for a gateway's death, no fresh samples after the start, and no survey on disk.
