@@ -59,6 +59,15 @@ Two more were the limit that the manual states: the only witness had not yet see
 Most of its first failures were the test's own: the helper for a planned restart had carried a time of day across two
 monotonic clocks.
 
+Two finds of the swarm stay, as limits:
+
+- Two stores left together, and no other gateway had met one of them. Taking every departure with no store in the table for a lost
+  store would warn of that, and would also bring back the loss after two renamings that were provisioned and undone.
+- Every gateway was renamed at once, and the old ones came back with their disks. The loss stays. A founder that returns
+  can't vouch for the stores that came after it.
+
+With 60 gateways and no radios, each sent 6.5 kB/s at 10 readings a second, and 50 kB more when one disk was replaced.
+
 ## What it gives up
 
 Two disks that are rolled back in place, with no witness left, are no longer reported. The old rule did report that

@@ -52,6 +52,34 @@ TEST_F(Departure, OfBothHoldersIsALoss) {
     EXPECT_THAT(cluster.history(2).loss, HasSubstr("GW-0 and GW-1"));
 }
 
+TEST_F(Departure, OfBothHoldersIsNoLossOnceOneIsBackWithItsDisk) {
+    const DeviceEntry entry = cluster.directory.devices.at(0);
+    for (const std::size_t gateway : {0, 1}) cluster.remove(gateway);
+    run({2, 3});
+    ASSERT_FALSE(called_whole(cluster));
+
+    for (const std::size_t gateway : {2, 3}) cluster.stop(gateway);
+    cluster.directory.devices.push_back(entry);
+    ++cluster.directory.version;
+    run({0, 2, 3});
+    cluster.power_off(0);
+    const Answer answer = ask_all(cluster);
+    EXPECT_TRUE(answer.whole);
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
+}
+
+TEST_F(Departure, OfBothHoldersAtAnUpgradeIsALoss) {
+    run({0, 1, 2, 3});
+    for (const std::size_t gateway : {0, 1, 2, 3}) {
+        cluster.stop(gateway);
+        make_released(cluster[gateway].disk);
+    }
+    cluster.known_lives.clear();
+    for (const std::size_t gateway : {0, 1}) cluster.remove(gateway);
+    run({2, 3});
+    expect_a_loss_on_record(cluster);
+}
+
 TEST_F(Departure, OfOneWhileTheOtherIsInDoubtIsALoss) {
     cluster[1].disk = {};
     run({1, 2, 3});
@@ -474,6 +502,25 @@ TEST_F(ReturningName, IsALossIfItIsRolledBackToThatStopWithTheOnlyGatewayThatSaw
     const Answer answer = with_the_late_one();
     EXPECT_LT(answer.serials.size(), cluster.heard.size());
     EXPECT_FALSE(answer.whole);
+}
+
+// To the others, GW-4 was listed and never ran.
+TEST_F(Renamings, LimitHideTheLossOfAStoreThatOnlyAnotherLostOneHadMet) {
+    begin_with(3);
+    for (const std::size_t gateway : {0, 1, 2}) cluster.stop(gateway);
+    cluster.directory.devices.push_back(all.devices.at(4));
+    ++cluster.directory.version;
+    replace_machine(cluster, 4, Provisioned::later);
+    for (const std::size_t gateway : {0, 4}) cluster.start(gateway);
+    cluster.run_with_readings(3s, 10ms);
+    for (const std::size_t gateway : {0, 4}) cluster.remove(gateway);
+    cluster.run_for(10ms);
+    cluster.known_lives.clear();
+    for (const std::size_t gateway : {1, 2}) cluster.start(gateway);
+    cluster.run_for(10s);
+    const Answer answer = ask_all(cluster);
+    ASSERT_LT(answer.serials.size(), cluster.handovers.size());
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(answer.whole), "whole");
 }
 
 TEST_F(Renamings, LeaveAnOldMachineThatIsStartedAgainUnsureOfLaterRows) {

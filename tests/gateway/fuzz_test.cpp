@@ -18,6 +18,9 @@ std::vector<Piece> sound_pieces() {
     held.add(batch.id);
     const wire::DirectoryUpdate update{Cluster(2).directory};
 
+    const wire::StoreMark mark{wire::StoreId{1}};
+    const wire::GoneStore gone{.span = batch.times, .lost_with = {mark.store}, .damaged = {{mark.store}}};
+    const wire::Offer offer{held, {{{mark.store}, {wire::StoreId{2}, Address{1}, "GW", 1, gone}}}, mark, mark};
     std::vector<Piece> pieces{{Victim::entry, encoded(batch)},
                               {Victim::segment_note, encoded(Segment{0, 1, 9, batch.times, held})}};
     const auto add = [&]<class Protocol>(Victim victim, std::initializer_list<Protocol> messages) {
@@ -26,8 +29,8 @@ std::vector<Piece> sound_pieces() {
         }
     };
     add(Victim::from_peer,
-        std::initializer_list<wire::ToPeer>{batch, wire::Synced{batch.id}, wire::Ping{}, wire::Pong{{}, at},
-                                            wire::Offer{held}, wire::Want{held, at}, wire::Page{{batch}, at},
+        std::initializer_list<wire::ToPeer>{batch, wire::Synced{batch.id}, wire::Ping{}, wire::Pong{{}, at}, offer,
+                                            wire::Want{held, at}, wire::Page{{batch}, at},
                                             wire::SerialBlocks{{{sensor, 9}}}, wire::DirectoryStamp{2, 3}, update});
     add(Victim::from_client,
         std::initializer_list<wire::ToGateway>{

@@ -285,6 +285,39 @@ TEST(Stores, AClientThatOnlyReadsCannotPutALossOnRecord) {
     EXPECT_TRUE(called_whole(cluster));
 }
 
+TEST(Stores, TwoNewMachinesAtAnUpgradeAreALossAndOneIsNone) {
+    for (const std::size_t replaced : {1, 2}) {
+        Cluster cluster(3);
+        cluster.run_with_readings(2s, 10ms);
+        for (const std::size_t gateway : {0, 1, 2}) {
+            cluster.stop(gateway);
+            make_released(cluster[gateway].disk);
+        }
+        cluster.run_for(10ms);
+        cluster.known_lives.clear();
+        for (std::size_t gateway = 0; gateway < replaced; ++gateway) replace_machine(cluster, gateway);
+        for (const std::size_t gateway : {0, 1, 2}) cluster.start(gateway);
+        cluster.run_for(5s);
+        EXPECT_EQ(called_whole(cluster), replaced == 1);
+    }
+}
+
+TEST(Stores, ThatAreReplacedInTurnBesideAnAbsentGatewayAreNoLoss) {
+    Cluster cluster(4);
+    cluster.run_with_readings(2s, 10ms);
+    cluster.power_off(3);
+    for (const std::size_t gateway : {0, 1}) {
+        restore(cluster, gateway, {{}, cluster[gateway].boots});
+        cluster.start(gateway);
+        cluster.run_with_readings(5s, 10ms);
+    }
+    cluster.start(3);
+    cluster.run_for(5s);
+    const Answer answer = ask_all(cluster);
+    EXPECT_TRUE(answer.whole);
+    EXPECT_EQ(answer.serials.size(), cluster.heard.size());
+}
+
 TEST(Stores, ANewMachineIsInDoubtThoughItsPredecessorOnlyLentItsDisk) {
     Cluster cluster(3);
     cluster.hear(0);

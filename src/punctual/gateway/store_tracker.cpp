@@ -166,7 +166,10 @@ void StoreTracker::retire_unknown(StoreId id) {
 
 void StoreTracker::on_marks(Instant now, const std::vector<wire::StoreMark>& marks) {
     now_ = now;
+    std::set<Address> seen;
     for (const wire::StoreMark& mark : marks) {
+        // Each can add a record for good, so one message gets no more than one for each gateway.
+        if (!seen.insert(mark.address).second) continue;
         if (mark.address == address_) {
             check(mark);
         } else if (find_store(kept_.table, mark.store) == nullptr && names_.contains(mark.address)) {
