@@ -7,6 +7,7 @@
 #include <set>
 
 #include "punctual/core/random.hpp"
+#include "punctual/mesh/frame/parcel.hpp"
 #include "scheduler/drawn_task.hpp"
 
 namespace punctual::mesh {
@@ -67,7 +68,8 @@ TEST(Scheduler, LeavesOutNoDeviceThatHasAGoodLinkToANodeWithRoom) {
         for (const NodePlan& node : plan) {
             if (!std::ranges::binary_search(task.devices, node.node)) continue;
             const Link& up = node.links.front();
-            ++in_tree[node.node];
+            // A device at the greatest depth can have no children.
+            in_tree[node.node] += up.hops < most_route_hops ? 1 : task.hardware.neighbours;
             if (!up.gateway) ++in_tree[up.neighbour];
         }
         for (const auto& [device, node] : good_links(task)) {

@@ -11,6 +11,10 @@ namespace {
 constexpr double wanted_room = 1.23;
 /// Added to a planned load, since a frame takes only whole messages.
 constexpr double packing_bits = 60;
+/// How many times that room a gateway gives, if it has the time.
+constexpr double gateway_surplus = 2;
+/// In bits of `shortfall`: a child that is a tenth short of its wanted room gets no second appointment.
+constexpr double least_gain = 8;
 /// The most of its time that a device sends in appointments.
 constexpr int most_sending_ticks = cycle_ticks * 2 / 3;
 
@@ -19,6 +23,8 @@ constexpr int most_sending_ticks = cycle_ticks * 2 / 3;
 constexpr double waiting_cost = 0.33;
 /// Taken off for each cycle that it is apart from another of its link.
 constexpr double spread_gain = 0.33;
+/// Beyond its first channel's, for a second or third spare. A link that moves to a worse one mostly harms others.
+constexpr double most_spare_cost = 0.3;
 /// For splitting its parent's free time. A full gateway has none to lose.
 constexpr double fragment_cost = 0.06;
 constexpr double full_gateway_fragment_cost = 100;
@@ -26,9 +32,10 @@ constexpr double full_gateway_fragment_cost = 100;
 /// A child's part of its parent's time: some appointments of one length.
 struct Share {
     RadioIndex child = 0;
-    int count = 0;
+    int count = 1;
     int length = 0;
-    bool settled = false;
+
+    bool operator==(const Share&) const = default;
 };
 
 int essential_bits(const DraftRadio& radio) { return std::max(radio.needs.largest_bits, SlotSizes::parcel_bits); }
@@ -90,32 +97,44 @@ private:
         radio.calendar.keep_stretch(start, length, sizes_.window());
     }
 
-    /// 1 when the share holds its child's planned load, and comes as often as its deadlines ask.
-    [[nodiscard]] std::pair<double, double> room_and_turns(const Share& share) const {
-        const DraftRadio& child = draft_.radios[share.child];
-        return {share.count * sizes_.bits_in(share.length) / (child.appointed_bits + packing_bits) / wanted_room,
-                static_cast<double>(share.count) / turns_for(child.needs.deadline, sizes_)};
-    }
-
-    /// Load comes first: a child that lacks only turns counts as half served.
+    /// 1 when the share holds its child's planned load with the wanted room.
     [[nodiscard]] double served(const Share& share) const {
-        const auto [room, turns] = room_and_turns(share);
-        return turns < 1 ? std::min(room, (1 + turns) / 2) : room;
+        const double bits = draft_.radios[share.child].appointed_bits + packing_bits;
+        return share.count * sizes_.bits_in(share.length) / (bits * wanted_room);
     }
 
-    [[nodiscard]] Share grown(Share share) const {
-        const int longest = sizes_.slot(SlotSizes::most_bits);
-        if (share.count > 0 && share.length < longest && served(share) == room_and_turns(share).first) {
-            ++share.length;
-            return share;
+    /// A measure of the child's readings that will be late, for lack of room or of turns.
+    [[nodiscard]] double shortfall(const Share& share) const {
+        const DraftRadio& child = draft_.radios[share.child];
+        const double lacking_room = std::max(1 - served(share), 0.0);
+        const double lacking_turns = std::max(1.0 - 1.0 * share.count / turns_for(child.needs.deadline, sizes_), 0.0);
+        return child.appointed_bits * (lacking_room * lacking_room + lacking_turns * lacking_turns / 4);
+    }
+
+    /// Gives the shares their lengths, by letting the one that is served worst grow. False if even the least won't fit.
+    bool lengthen(std::vector<Share>& shares, int ticks, double enough) const {
+        for (Share& share : shares) {
+            share.length = sizes_.slot(essential_bits(draft_.radios[share.child]));
+            ticks -= share.count * share.length;
+            if (share.count * share.length > most_sending_ticks) return false;
         }
-        const double bits = share.count * sizes_.bits_in(share.length) + packing_bits;
-        ++share.count;
-        share.length = sizes_.slot(std::max<double>(bits / share.count, essential_bits(draft_.radios[share.child])));
-        return share;
+        const int longest = sizes_.slot(SlotSizes::most_bits);
+        for (;;) {
+            Share* worst = nullptr;
+            for (Share& share : shares) {
+                const bool can_grow = share.length < longest && share.count <= ticks &&
+                                      share.count * (share.length + 1) <= most_sending_ticks;
+                if (can_grow && served(share) < (worst != nullptr ? served(*worst) : enough)) worst = &share;
+            }
+            draft_.work.add(shares.size(), 60ns);
+            if (worst == nullptr) return ticks >= 0;
+            ++worst->length;
+            ticks -= worst->count;
+        }
     }
 
-    /// Lets the share that is served worst grow, until all have enough or the time is used up.
+    /// Each child gets one appointment, the most loaded first. A further one has a slot's whole overhead, so it is
+    /// given only if it gains more than the others lose.
     [[nodiscard]] std::vector<Share> share_out(RadioIndex parent) const {
         const DraftRadio& radio = draft_.radios[parent];
         std::vector<Share> shares;
@@ -124,26 +143,30 @@ private:
         }
         std::ranges::stable_sort(shares, std::greater{},
                                  [&](const Share& share) { return draft_.radios[share.child].appointed_bits; });
-        const bool full = draft_.is_full_gateway(parent);
-        int left = radio.calendar.free_ticks();
-        if (!full) left -= static_cast<int>(std::min(radio.window_share, 0.2) * cycle_ticks);
+        int ticks = radio.calendar.free_ticks();
+        if (!draft_.is_full_gateway(parent)) ticks -= static_cast<int>(std::min(radio.window_share, 0.2) * cycle_ticks);
+        // A gateway's time has no other use, so its children get longer frames, which let them catch up sooner.
+        const double enough = draft_.is_full_gateway(parent) ? std::numeric_limits<double>::infinity()
+                              : draft_.is_gateway(parent)    ? gateway_surplus
+                                                             : 1;
+        while (!shares.empty() && !lengthen(shares, ticks, enough)) shares.pop_back();
+
+        const auto total_shortfall = [&](const std::vector<Share>& all) {
+            double sum = 0;
+            for (const Share& share : all) sum += shortfall(share);
+            return sum;
+        };
         for (;;) {
-            const auto worst = std::ranges::min_element(
-                shares, {}, [&](const Share& share) { return std::pair(share.settled, served(share)); });
-            if (worst == shares.end() || worst->settled) return shares;
-            const Share next = grown(*worst);
-            const int more = next.count * next.length - worst->count * worst->length;
-            // A gateway's time has no other use, so its children get whole frames, which let them catch up sooner.
-            const bool wants_more = served(*worst) < 1 || full ||
-                                    (draft_.is_gateway(parent) && next.count == 1 && served(*worst) < 2 * wanted_room);
-            if (wants_more && more <= left && next.count * next.length <= most_sending_ticks &&
-                (served(*worst) < 2 || next.count == worst->count)) {
-                left -= more;
-                *worst = next;
-            } else {
-                worst->settled = true;
+            std::vector<Share> best = shares;
+            for (std::size_t place = 0; place < shares.size(); ++place) {
+                if (shortfall(shares[place]) < least_gain) continue;
+                std::vector<Share> more = shares;
+                ++more[place].count;
+                if (lengthen(more, ticks, enough) && total_shortfall(more) + least_gain < total_shortfall(best))
+                    best = more;
             }
-            draft_.work.add(shares.size(), 100ns);
+            if (best == shares) return shares;
+            shares = best;
         }
     }
 
@@ -249,8 +272,8 @@ void choose_channels(Draft& draft, DraftSlot& slot, CollisionCosts& costs) {
     }
     slot.channels.clear();
     for (const auto& [cost, channel] : ranked) {
-        // One spare is worth having at any cost. More are not, if they would collide in every cycle.
-        const bool useless = slot.channels.size() >= 2 && cost > ranked.front().first + 1;
+        // One spare is worth having at any cost.
+        const bool useless = slot.channels.size() >= 2 && cost > ranked.front().first + most_spare_cost;
         if (useless || slot.channels.size() == most_appointment_channels) break;
         slot.channels.push_back({channel, costs.risk[slot.start][channel]});
     }

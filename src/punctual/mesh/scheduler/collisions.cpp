@@ -70,9 +70,11 @@ private:
     [[nodiscard]] int span(const Exchange& exchange) const { return 2 * turn_ + guard_ + exchange.frame_ticks + ack_; }
 
     /// For the starts from `first` to `last`: the chances that this exchange fails, and that the other does.
-    void add(const Placed& other, ChannelIndex channel, int first, int last, float suffered, float caused) {
+    /// `delayed` is a cost to this one that is no failure.
+    void add(const Placed& other, ChannelIndex channel, int first, int last, float suffered, float caused,
+             float delayed = 0) {
         const float risk = other.exchange.use * suffered;
-        const float total = risk + other.exchange.use * caused * other.exchange.weight / mine_.weight;
+        const float total = risk + other.exchange.use * (delayed + caused * other.exchange.weight / mine_.weight);
         if (total < 1e-4F) return;
         const auto step = [&](int tick, float sign) {
             costs_.risk[tick][channel] += sign * risk;
@@ -89,13 +91,17 @@ private:
     /// was to hear.
     void share_radio(const Placed& other) {
         const Exchange& theirs = other.exchange;
-        const float clash = theirs.from == mine_.from ? own_slot_weight : 1;
         const bool i_interrupt = theirs.to == mine_.from;
         const bool it_interrupts = theirs.from == mine_.to;
         for (const ChannelIndex channel : all_.model_.band()) {
+            if (theirs.from == mine_.from) {
+                add(other, channel, 1, span(theirs) - 1, 0, 0, own_slot_weight);
+                add(other, channel, 1 - span(mine_), 0, 0, own_slot_weight);
+                continue;
+            }
             const bool both_lost = theirs.to == mine_.to && channel == other.channel;
-            add(other, channel, 1, span(theirs) - 1, i_interrupt ? 0 : clash, i_interrupt || both_lost ? clash : 0);
-            add(other, channel, 1 - span(mine_), 0, it_interrupts || both_lost ? clash : 0, it_interrupts ? 0 : clash);
+            add(other, channel, 1, span(theirs) - 1, i_interrupt ? 0 : 1, i_interrupt || both_lost ? 1 : 0);
+            add(other, channel, 1 - span(mine_), 0, it_interrupts || both_lost ? 1 : 0, it_interrupts ? 0 : 1);
         }
     }
 

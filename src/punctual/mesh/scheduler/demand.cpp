@@ -13,6 +13,8 @@ constexpr std::uint8_t lowest_reserved_priority = 1;
 constexpr double tries_in_deadline = 3;
 /// A device that has sent nothing for this long sends a proof of life.
 constexpr Duration heartbeat_period = 1350ms;
+/// A reading that lives for more of its periods needs a longer serial.
+constexpr int most_brief_periods = 7;
 /// What a message costs, on average, by differing in form from the one before it.
 constexpr int form_change_bits = 6;
 
@@ -20,12 +22,17 @@ constexpr int form_change_bits = 6;
 /// the rest. A full gateway's children pack their frames, so it gets further.
 constexpr double planned_share = 0.42;
 constexpr double planned_share_when_full = 0.78;
+/// Some headroom is always planned, so that a flow that may burst weighs more than one that can't.
+constexpr double least_headroom = 0.01;
+/// A gateway is full if readings take this share of its radios' time, which leaves too little for windows.
+constexpr double full_share = 0.25;
 /// With more receiving radios, the first ring of relays fills before the gateway does.
 constexpr std::size_t most_radios_when_full = 2;
 /// A gateway with two radios gives one to commands if they take this share of a radio's time in calm.
 constexpr double command_radio_share = 0.35;
-/// A full gateway's radio that also sends commands keeps this share of the cycle for them.
-constexpr double command_gap_share = 0.15;
+/// A gateway's radio that also sends commands keeps a gap for those that come in calm, within these shares of a cycle.
+constexpr double least_gap_share = 0.18;
+constexpr double most_gap_share = 0.3;
 
 Message message_of(Kind kind, std::size_t payload_bytes) {
     Message message{.kind = kind};
@@ -51,7 +58,13 @@ int largest_bits(Kind kind, std::size_t payload_bytes) {
 /// Of a bundle: each receipt has its command's payload and an age.
 std::size_t receipt_bytes(const FlowSpec& flow, std::size_t receipts) { return receipts * (flow.payload_bytes + 1U); }
 
-Load load_of(const FlowSpec& flow, double headroom, const SlotSizes& sizes) {
+/// The shares of their headroom that flows are planned for, read as chances that they burst.
+struct Headroom {
+    double reserved = 0;  ///< Priorities 0 and 1.
+    double others = 0;
+};
+
+Load load_of(const FlowSpec& flow, Headroom headroom, const SlotSizes& sizes) {
     const double calm = 1 / sizes.in_cycles(flow.period);
     const double fastest = 1 / sizes.in_cycles(flow.min_period);
     if (flow.direction == Direction::down) {
@@ -61,9 +74,9 @@ Load load_of(const FlowSpec& flow, double headroom, const SlotSizes& sizes) {
         const double bundles = fastest / static_cast<double>(bundled);
         return {.messages = bundles, .bits = bundles * usual_bits(Kind::receipt, receipt_bytes(flow, bundled))};
     }
-    const bool brief = flow.deadline / flow.min_period < static_cast<std::int64_t>(most_overtakers);
+    const bool brief = flow.deadline <= most_brief_periods * flow.min_period;
     const double bits = usual_bits(Kind::reading, flow.payload_bytes, brief);
-    const double chance = flow.priority <= lowest_reserved_priority ? 1 : headroom;
+    const double chance = flow.priority <= lowest_reserved_priority ? headroom.reserved : headroom.others;
     const double burst = std::max(fastest - calm, 0.0);
     const double messages = calm + chance * burst;
     return {.messages = messages,
@@ -80,7 +93,8 @@ Needs upward_needs(const FlowSpec& flow) {
 /// The flows whose devices the model has.
 using PlacedFlows = std::vector<std::pair<RadioIndex, const FlowSpec*>>;
 
-std::vector<Load> loads_at(double headroom, const PlacedFlows& flows, const LinkModel& model, const SlotSizes& sizes) {
+std::vector<Load> loads_at(Headroom headroom, const PlacedFlows& flows, const LinkModel& model,
+                           const SlotSizes& sizes) {
     const double heartbeats = 1 / sizes.in_cycles(heartbeat_period);
     const Load idle{.messages = heartbeats, .bits = heartbeats * usual_bits(Kind::proof, 1)};
     std::vector<Load> loads(model.size());
@@ -116,13 +130,14 @@ std::vector<ValveDemand> valves_of(const PlacedFlows& flows, const SlotSizes& si
     return valves;
 }
 
-/// Both loads are one gateway's, in radios: readings with all their headroom, and commands in calm.
+/// Both loads are one gateway's, in radios: readings with half of their headroom, and commands in calm.
 GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, double commands) {
-    const std::size_t spared = radios >= 6 ? 2 : radios >= 3 || (radios == 2 && commands > command_radio_share) ? 1 : 0;
+    const bool spares_one_of_two = radios == 2 && commands > command_radio_share && readings < planned_share_when_full;
+    const std::size_t spared = radios >= 6 ? 2 : radios >= 3 || spares_one_of_two ? 1 : 0;
     const std::size_t appointed = radios - spared;
-    // Such a load leaves too little time for windows, in which frames are short and collide.
-    const bool full = appointed <= most_radios_when_full && readings > 0.3 * static_cast<double>(appointed);
-    return {node, appointed, full, spared == 0 ? 1 - command_gap_share : 1};
+    const bool full = appointed <= most_radios_when_full && readings > full_share * static_cast<double>(appointed);
+    const double gap = std::clamp(commands / static_cast<double>(radios), least_gap_share, most_gap_share);
+    return {node, appointed, full, spared == 0 ? 1 - gap : 1};
 }
 
 }  // namespace
@@ -151,21 +166,26 @@ Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const S
     }
     demand.valves = valves_of(flows, sizes);
 
-    const double least = radios_for(loads_at(0, flows, model, sizes), sizes);
-    const double most = radios_for(loads_at(1, flows, model, sizes), sizes);
+    const auto radios_at = [&](Headroom headroom) {
+        return radios_for(loads_at(headroom, flows, model, sizes), sizes);
+    };
+    const double calm = radios_at({0, 0});
+    const double least = radios_at({1, 0});
+    const double most = radios_at({1, 1});
     const auto gateways = static_cast<double>(task.gateways.size());
     double capacity = 0;
     for (const RadioIndex node : model.all()) {
         if (!model[node].gateway || model[node].node != node) continue;
-        const GatewayRoles roles = roles_of(node, model[node].node_radios, most / gateways, calm_commands / gateways);
+        const GatewayRoles roles =
+            roles_of(node, model[node].node_radios, (least + most) / 2 / gateways, calm_commands / gateways);
         capacity += static_cast<double>(roles.appointed_radios) * roles.appointed_share *
                     (roles.full ? planned_share_when_full : planned_share);
         demand.gateways.push_back(roles);
     }
-    // Some headroom is always planned, so that a flow that may burst weighs more than one that can't.
-    constexpr double least_headroom = 0.01;
-    const double headroom = most > least ? std::clamp((capacity - least) / (most - least), least_headroom, 1.0) : 1;
-    demand.loads = loads_at(headroom, flows, model, sizes);
+    const auto share_that_fits = [&](double without, double with) {
+        return with > without ? std::clamp((capacity - without) / (with - without), least_headroom, 1.0) : 1;
+    };
+    demand.loads = loads_at({share_that_fits(calm, least), share_that_fits(least, most)}, flows, model, sizes);
     return demand;
 }
 

@@ -65,8 +65,8 @@ struct Demand {
     std::vector<GatewayRoles> gateways;
 };
 
-/// Nobody knows an alarm's size. Priorities 0 and 1 count at their `min_period`, and the others get the largest common
-/// share of their headroom that the gateways can take.
+/// Nobody knows an alarm's size. Priorities 0 and 1 count at their `min_period` if the gateways can take that, and
+/// the others get the largest common share of their headroom that is left.
 Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const SlotSizes& sizes);
 
 /// How many chances to send a link needs in each cycle, for three tries to fit a deadline.

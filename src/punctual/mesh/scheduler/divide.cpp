@@ -16,9 +16,11 @@ using namespace scheduler;
 constexpr int balancing_rounds = 24;
 /// In hops: the longest way round that a device takes to relieve a gateway.
 constexpr double most_toll = 3;
+/// Commands go in short frames, so a bit of theirs takes a gateway this many times as long as a reading's.
+constexpr double command_bit_weight = 3;
 /// Two cells are one region if this share of one's links lead into the other. Planned blind to each other, the cells of
 /// a crowded hall lost a third of their valves' share.
-constexpr double shared_links = 0.12;
+constexpr double shared_links = 0.03;
 /// Cells are not joined beyond this, since one core plans a region while the plant waits.
 constexpr std::size_t most_joined_devices = 500;
 
@@ -28,7 +30,9 @@ constexpr std::size_t no_cell = std::numeric_limits<std::size_t>::max();
 class Division {
 public:
     explicit Division(const PlanningTask& plant) : plant_(plant), model_(plant), hops_(model_.size()) {
-        loads_ = estimate_demand(plant, model_, SlotSizes(plant.hardware)).loads;
+        const Demand demand = estimate_demand(plant, model_, SlotSizes(plant.hardware));
+        for (const Load& load : demand.loads) bits_.push_back(load.bits);
+        for (const ValveDemand& valve : demand.valves) bits_[valve.device] += command_bit_weight * valve.bits;
         for (const RadioIndex radio : model_.all()) {
             for (const auto neighbour : model_[radio].neighbours) {
                 if (model_[neighbour.radio].gateway || (!model_[radio].gateway && neighbour.radio < radio)) continue;
@@ -100,8 +104,7 @@ private:
         for (int round = 0; round < balancing_rounds && tolls.size() > 1; ++round) {
             std::vector<double> loads(tolls.size());
             for (const RadioIndex node : model_.all()) {
-                if (cells[node] != no_cell)
-                    loads[cells[node]] += loads_[node].bits / plant_.gateways[cells[node]].radios;
+                if (cells[node] != no_cell) loads[cells[node]] += bits_[node] / plant_.gateways[cells[node]].radios;
             }
             double squares = 0;
             for (const double load : loads) squares += load * load;
@@ -176,7 +179,7 @@ private:
     const PlanningTask& plant_;
     const LinkModel model_;
     std::vector<std::vector<Hop>> hops_;  ///< By node.
-    std::vector<Load> loads_;
+    std::vector<double> bits_;            ///< Each device's load on its gateway.
     Work work_;
 };
 

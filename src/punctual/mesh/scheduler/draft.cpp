@@ -148,11 +148,10 @@ void Draft::add_window(DraftLink& link, DraftSlot slot) {
 
 void Draft::remove_windows(DraftLink& link) {
     for (const DraftSlot& slot : link.windows) {
-        if (slot.running) continue;
         radios[slot.to].calendar.remove_sender(slot.start);
         collisions.remove(slot.exchange);
     }
-    std::erase_if(link.windows, [](const DraftSlot& slot) { return !slot.running; });
+    link.windows.clear();
 }
 
 PerTick<std::uint16_t> Draft::unspoilt_channels(RadioIndex radio, int length) const {

@@ -110,7 +110,7 @@ struct Draft {
     /// Enters a slot in its link, its ends' calendars and the collisions.
     void add_appointment(DraftLink& link, DraftSlot slot);
     void add_window(DraftLink& link, DraftSlot slot);
-    /// Takes out a link's windows, except those that are running.
+
     void remove_windows(DraftLink& link);
     [[nodiscard]] Exchange appointment_exchange(const DraftSlot& slot) const;
     [[nodiscard]] Exchange window_exchange(const DraftLink& link, RadioIndex from, RadioIndex to) const;

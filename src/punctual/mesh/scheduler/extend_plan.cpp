@@ -13,8 +13,8 @@ using namespace scheduler;
 
 /// Places one window on a link, unless it has the room already.
 bool make_room(Draft& draft, DraftLink& link, int bits) {
-    link.essential_bits = std::max(link.essential_bits, bits);
-    if (!has_room(draft, link, bits)) place_windows(draft, link);
+    link.essential_bits = bits;
+    place_windows(draft, link);
     return has_room(draft, link, bits);
 }
 
@@ -25,7 +25,6 @@ bool try_parent(Draft& draft, RadioIndex device, RadioIndex parent) {
     }
     DraftLink& up = draft.link(device, parent, Link::Use::parent);
     if (!make_room(draft, up, bits)) {
-        up.essential_bits = 0;
         std::erase(draft.radios[device].table, parent);
         std::erase(draft.radios[parent].table, device);
         return false;

@@ -16,11 +16,13 @@ constexpr float lock_db = 1;
 constexpr float unmeasured_radio_db = 1.5F;
 /// Receivers and the survey's errors explain this much of a difference between a link's two directions.
 constexpr float usual_asymmetry_db = 4;
-/// For a link that one end did not hear although its table had room: either its report was lost, or it is one-way.
-constexpr float one_way_delivery = 0.7F;
-/// Under these a link fails five tries in six.
+/// For a link that one end did not hear although its table had room. It is one-way, unless a part of that end's report
+/// was lost, so it serves only as a last resort. A weak one may just have faded.
+constexpr float one_way_delivery = 0.1F;
+constexpr float faded_link_delivery = 0.7F;
+constexpr float strong_margin_db = 6;
+/// Under this a link fails five tries in six.
 constexpr float least_margin_db = -3;
-constexpr float least_delivery = 1.0F / 6;
 /// Links get more than fading needs, to outlast weak collisions. Full power throughout cost an overloaded `skid` 0.1.
 constexpr float reading_margin_db = 19;
 constexpr float command_margin_db = 21;
@@ -103,7 +105,7 @@ LinkModel::LinkModel(const PlanningTask& task) : paths_{flat_path(silent_dbm)} {
         const auto node = find(report.at.node);
         if (!node) continue;
         reports.emplace_back(*node, &report);
-        had_room[*node] = !report.heard.empty() && report.heard.size() * 2 < task.hardware.neighbours;
+        if (!report.heard.empty() && report.heard.size() < task.hardware.neighbours) had_room[*node] = true;
         if (report.at.radio >= radios_[*node].node_radios) continue;
         for (const ChannelIndex channel : band_)
             radios_[*node + report.at.radio].noise_dbm[channel] =
@@ -157,7 +159,8 @@ void LinkModel::add_paths(std::span<const Hearing> of_one_pair) {
     if (!at_low.empty() && !at_high.empty()) {
         doubt_db = std::max(std::abs(at_low.over(band_) - at_high.over(band_)) - usual_asymmetry_db, 0.0F) / 2;
     } else if (of_one_pair.front().heard_node_had_room) {
-        delivery *= one_way_delivery;
+        const float margin_db = both_ways.over(band_) - radios_[low].noise_dbm[band_.front()] - usual::decoding_db;
+        delivery *= margin_db > strong_margin_db ? one_way_delivery : faded_link_delivery;
     }
     for (const RadioIndex one : radios_of(low)) {
         for (const RadioIndex other : radios_of(high)) {
@@ -222,7 +225,7 @@ std::optional<LinkQuality> LinkModel::quality(RadioIndex one, RadioIndex other) 
             if (margin > place) std::swap(margin, place);
         }
     }
-    if (best[0] < least_margin_db || delivery < least_delivery) return std::nullopt;
+    if (best[0] < least_margin_db || delivery <= 0) return std::nullopt;
     for (std::size_t place = band_.size(); place < best.size(); ++place) best[place] = best[place - 1];
 
     const auto failure = [&](float margin_db) { return failure_at(margin_db - taken_channel_db, delivery); };

@@ -45,6 +45,7 @@ Computed<Plan> make_plan(const PlanningTask& region) {
     const std::vector<DraftLink*> links = in_order_of_placing(draft);
     for (const bool last_round : {false, true}) {
         for (DraftLink* link : links) {
+            draft.remove_windows(*link);
             if (last_round || (link->use != Link::Use::rescue && link->messages > 0)) place_windows(draft, *link);
         }
         choose_appointment_channels(draft);

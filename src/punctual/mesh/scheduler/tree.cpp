@@ -34,6 +34,9 @@ constexpr double gateway_window_slack = 7.7;
 /// The price of a busy relay rises with the fourth power of its load. A sixth of it lost 0.02 more at a relay's death.
 constexpr double busy_relay_cost = 18;
 constexpr double full_gateway_cost = 2.5;
+/// For a full gateway's slot that is planned to be fuller than `easy_fill`. It gained 0.1 of the flows on `works`.
+constexpr double overfilling_cost = 3;
+constexpr double easy_fill = 0.7;
 /// A relay that passes commands on needs this much of its time free for their windows, and more for each command.
 constexpr double command_relay_share = 0.35;
 constexpr double share_per_command = 0.24;
@@ -92,6 +95,7 @@ private:
     CommandRouter& router_;
     std::vector<Vertex> vertices_;
     double slot_share_;  ///< Of the cycle, for a slot with an empty frame.
+    double full_slot_share_;
     double bit_share_;
     double air_price_;
     std::size_t most_children_;
@@ -104,8 +108,8 @@ TreeSearch::TreeSearch(Draft& draft, CommandRouter& router)
       router_(router),
       vertices_(draft.model.size()),
       slot_share_(static_cast<double>(draft.sizes.slot(0)) / cycle_ticks),
-      bit_share_((static_cast<double>(draft.sizes.slot(SlotSizes::most_bits)) / cycle_ticks - slot_share_) /
-                 SlotSizes::most_bits),
+      full_slot_share_(static_cast<double>(draft.sizes.slot(SlotSizes::most_bits)) / cycle_ticks),
+      bit_share_((full_slot_share_ - slot_share_) / SlotSizes::most_bits),
       air_price_(draft.air_price()),
       // A large table keeps a third of its places for other ways up, and for commands.
       most_children_(std::max(draft.hardware.neighbours * 2 / 3, std::min<std::size_t>(draft.hardware.neighbours, 8)) -
@@ -129,7 +133,8 @@ TreeSearch::Price TreeSearch::price(const Uplink& link, const Load& load) const 
     const LinkQuality& quality = link.quality;
     const double hop = load.messages * hop_cost + load.haste * haste_cost;
 
-    double bits = (load.bits + reserved_deviations * std::sqrt(load.bits_variance)) * repeats / quality.delivery;
+    double bits =
+        (load.bits + reserved_deviations * std::sqrt(load.bits_variance)) * repeats / std::max(quality.delivery, 0.5F);
     if (parent.gateway) bits *= load.last_hop_share() * (parent.full != nullptr ? taken_share_ : 1);
     constexpr double one_message_bits = 100;
     const double share =
@@ -140,8 +145,11 @@ TreeSearch::Price TreeSearch::price(const Uplink& link, const Load& load) const 
         share * (1 + air_price_ * quality.footprint) + hop + load.messages * quality.appointment_failure * failure_cost,
         std::max(bits, 1.0)};
     if (parent.full != nullptr) {
-        // Charging for most of a full frame makes a few children gather the load.
-        appointed.receiving += 0.8 * std::max(SlotSizes::most_bits - bits, 0.0) * bit_share_;
+        // It has room for a few full frames and nothing else, so a few children must gather the load, in even parts.
+        const double frames = bits / SlotSizes::most_bits;
+        const double slots = std::max(std::round(frames + 0.1), 1.0);
+        appointed.receiving = (0.8 * slots + 0.2 * std::min(frames, slots)) * full_slot_share_;
+        appointed.cost += overfilling_cost * slots * square(std::max(frames / slots - easy_fill, 0.0));
         return appointed;
     }
     if (load.messages >= most_window_messages) return appointed;
@@ -149,7 +157,7 @@ TreeSearch::Price TreeSearch::price(const Uplink& link, const Load& load) const 
     const double failure = quality.window_failure;
     const double sending = (load.messages * slot_share_ + load.bits * bit_share_) * (1 + failure);
     const double receiving = sending * (parent.gateway ? gateway_window_slack : window_slack) + slot_share_ / 4;
-    const double cost = receiving + sending * window_slack * air_price_ * quality.footprint + hop +
+    const double cost = sending * window_slack * (1 + air_price_ * quality.footprint) + slot_share_ / 4 + hop +
                         load.messages * failure * (0.3 + 2 * failure) * window_failure_cost;
     return appointed.cost < cost ? appointed : Price{sending, receiving, cost};
 }
@@ -185,7 +193,7 @@ double TreeSearch::cost_of_joining(RadioIndex device, const Uplink& link) {
         more_receiving = next.receiving - vertex.price.receiving;
     }
     draft_.work.add(hops, 60ns);
-    return vertices_[relay].gateway ? cost + strain(relay, more_receiving) : unreachable;
+    return vertices_[relay].gateway && hops <= most_route_hops ? cost + strain(relay, more_receiving) : unreachable;
 }
 
 const TreeSearch::Uplink* TreeSearch::best_uplink(RadioIndex device, const Uplink* present, double temperature) {
@@ -282,6 +290,7 @@ bool TreeSearch::attach_by_making_room(RadioIndex device) {
 
 /// For the devices whose every possible parent had a full table.
 void TreeSearch::attach_the_rest() {
+    const std::size_t usual = std::exchange(most_children_, draft_.hardware.neighbours - 1);
     for (bool progress = true; progress;) {
         progress = false;
         for (const RadioIndex device : draft_.model.all()) {
@@ -291,6 +300,7 @@ void TreeSearch::attach_the_rest() {
             progress |= link != nullptr || attach_by_making_room(device);
         }
     }
+    most_children_ = usual;
 }
 
 void TreeSearch::keep_time_for_commands() {
@@ -344,11 +354,7 @@ void TreeSearch::commit() {
 void TreeSearch::run() {
     attach_by_shortest_paths();
     attach_the_rest();
-    if (const std::size_t most = draft_.hardware.neighbours - 1; most_children_ < most) {
-        const std::size_t usual = std::exchange(most_children_, most);
-        attach_the_rest();
-        most_children_ = usual;
-    }
+
     std::vector<RadioIndex> devices;
     for (const RadioIndex radio : draft_.model.all()) {
         if (vertices_[radio].up != nullptr) devices.push_back(radio);

@@ -188,7 +188,6 @@ bool has_room(const Draft& draft, const DraftLink& link, int bits) {
 }
 
 void place_windows(Draft& draft, DraftLink& link) {
-    draft.remove_windows(link);
     if (std::ssize(link.windows) < link.wanted_windows || !has_room(draft, link, link.essential_bits))
         WindowPlacer(draft, link).run();
 }

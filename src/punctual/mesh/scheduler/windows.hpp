@@ -4,7 +4,7 @@
 
 namespace punctual::mesh::scheduler {
 
-/// Places a link's windows afresh, beside any that are running: spread over the cycle and over its good channels,
+/// Adds the windows that a link lacks: spread over the cycle and over its good channels,
 /// where they collide least. It gets fewer than it wants if the rest would be useless.
 void place_windows(Draft& draft, DraftLink& link);
 
