@@ -216,6 +216,19 @@ TEST_F(Lists, TheFirstClientsGetThoseThatTheGatewaysStartedWith) {
     EXPECT_THAT(versions, ::testing::ElementsAre(3));
 }
 
+TEST_F(Lists, ThoseOfTheFolderAreTakenAgainAfterATornWrite) {
+    propose(with_valve(first, "PV-202", 2));
+    const Buffer before = cluster[0].disk.notes.at("directory");
+    Directory third = in_force();
+    third.version = 3;
+    third.flows[0].spec.q = 0.9;
+    restart_with(third);
+    for (std::size_t i = 0; i < 3; ++i) cluster.power_off(i);
+    for (std::size_t i = 0; i < 3; ++i) cluster[i].disk.notes.at("directory") = before;
+    restart_with(third);
+    EXPECT_EQ(in_force(), third);
+}
+
 TEST_F(Lists, NewOnesWithALowVersionAreTroubleAndOldOnesAreNot) {
     propose(with_valve(first, "PV-202", 3));
     restart_with(first);

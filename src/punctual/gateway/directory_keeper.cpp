@@ -58,6 +58,8 @@ DirectoryKeeper::DirectoryKeeper(const std::shared_ptr<const Directory>& given, 
     put_in_force(
         with_past_flows(kept ? std::make_shared<const Directory>(std::move(*kept)) : given, flow_names_in(names_)));
     if (kept) {
+        // A torn write has saved this note without the lists that it speaks of.
+        if (followed_.version > stamp_.version) followed_ = stamp_;
         // An earlier release did not note which it had followed.
         knows_who_leaves_ = followed_.version > 0;
         if (followed_.version == 0 && given->version < stamp_.version) followed_ = stamp_of(*given);
