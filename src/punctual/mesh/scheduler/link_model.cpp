@@ -105,7 +105,8 @@ LinkModel::LinkModel(const PlanningTask& task) : paths_{flat_path(silent_dbm)} {
         const auto node = find(report.at.node);
         if (!node) continue;
         reports.emplace_back(*node, &report);
-        if (!report.heard.empty() && report.heard.size() < task.hardware.neighbours) had_room[*node] = true;
+        // A full table's report is shorter than the table, since it leaves out the links that were hardly heard.
+        if (!report.heard.empty() && report.heard.size() * 2 < task.hardware.neighbours) had_room[*node] = true;
         if (report.at.radio >= radios_[*node].node_radios) continue;
         for (const ChannelIndex channel : band_)
             radios_[*node + report.at.radio].noise_dbm[channel] =

@@ -34,6 +34,8 @@ constexpr double gateway_window_slack = 7.7;
 /// The price of a busy relay rises with the fourth power of its load. A sixth of it lost 0.02 more at a relay's death.
 constexpr double busy_relay_cost = 18;
 constexpr double full_gateway_cost = 2.5;
+/// For more slots than fit at their full length, which would all be shortened and hold less together.
+constexpr double extra_slot_cost = 30;
 /// For a full gateway's slot that is planned to be fuller than `easy_fill`. It gained 0.1 of the flows on `works`.
 constexpr double overfilling_cost = 3;
 constexpr double easy_fill = 0.7;
@@ -148,7 +150,7 @@ TreeSearch::Price TreeSearch::price(const Uplink& link, const Load& load) const 
         // It has room for a few full frames and nothing else, so a few children must gather the load, in even parts.
         const double frames = bits / SlotSizes::most_bits;
         const double slots = std::max(std::round(frames + 0.1), 1.0);
-        appointed.receiving = (0.8 * slots + 0.2 * std::min(frames, slots)) * full_slot_share_;
+        appointed.receiving = slots * full_slot_share_;
         appointed.cost += overfilling_cost * slots * square(std::max(frames / slots - easy_fill, 0.0));
         return appointed;
     }
@@ -166,7 +168,10 @@ TreeSearch::Price TreeSearch::price(const Uplink& link, const Load& load) const 
 double TreeSearch::strain(RadioIndex radio, double more_busy) const {
     const Vertex& vertex = vertices_[radio];
     const auto cost = [&](double busy) {
-        if (vertex.full != nullptr) return full_gateway_cost * square(square(busy / vertex.full->appointed_share));
+        if (vertex.full != nullptr) {
+            const double fill = busy / vertex.full->appointed_share;
+            return full_gateway_cost * square(square(fill)) + extra_slot_cost * std::max(fill - 1.05, 0.0);
+        }
         busy += vertex.kept_for_commands;
         // From 70% on, a relay's appointments stop fitting between each other.
         return busy_relay_cost * (square(square(busy)) + 6 * square(std::max(busy - 0.7, 0.0)));
