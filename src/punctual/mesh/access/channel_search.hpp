@@ -43,11 +43,12 @@ public:
     };
 
     [[nodiscard]] Choice choose(Cycle cycle, std::size_t channels, std::uint8_t wanted) const {
-        Choice choice = failed_ ? retry_ : Choice{agreed_.channel(cycle, channels), wanted};
-        if (agreed_.searches(cycle)) choice.channel = agreed_.channel(cycle, channels);
-        // A receiver that hears, and whose acknowledgements are lost, must be led along with the search.
-        if (agreed_.searches(cycle + 1)) choice.next = agreed_.channel(cycle + 1, channels);
-        return choice;
+        const Choice choice = failed_ ? retry_ : Choice{agreed_.channel(cycle, channels), wanted};
+        if (!agreed_.searches(cycle)) return choice;
+        // Both stay where they meet. A receiver that hears there, and whose acknowledgements are lost, would stay for
+        // good, so now and then it is led along for a round.
+        const bool leads = cycle / static_cast<Cycle>(channels) % rounds_per_lead == 0;
+        return {agreed_.channel(cycle, channels), agreed_.channel(cycle + (leads ? 1 : 0), channels)};
     }
     void on_try(Cycle cycle, Choice choice, bool acknowledged) {
         failed_ = !acknowledged;
@@ -59,6 +60,8 @@ public:
     [[nodiscard]] Cycle rests_until() const { return agreed_.last_crossing() + (failed_ ? 0 : most_resting_cycles); }
 
 private:
+    static constexpr Cycle rounds_per_lead = 4;
+
     AgreedChannel agreed_;
     Choice retry_;
     bool failed_ = false;

@@ -29,6 +29,17 @@ constexpr double cost_of_preempting = 80;
 constexpr double cost_of_preempting_in_a_crowd = 250;
 constexpr double cost_of_chance = 3;  ///< At random, so that senders that have collided part.
 
+Delay wait_for_a_window(const Link& link, const Timing& timing, Theta theta) {
+    DelaySamples samples;
+    for (int tick = 0; tick < cycle_ticks && !link.windows.empty(); ++tick) {
+        int wait = cycle_ticks;
+        for (const FarWindow& window : link.windows)
+            wait = std::min(wait, (window.start - tick + cycle_ticks) % cycle_ticks);
+        samples.add(wait * timing.tick + timing.turn, theta);
+    }
+    return samples.delay(theta);
+}
+
 }  // namespace
 
 Downward::Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, Random& random)
@@ -53,8 +64,8 @@ void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links, bool c
         for (const FarWindow& window : link.plan.windows) success = std::max<double>(success, window.channel.success);
         const Duration gap = timing.cycle() / std::max<int>(static_cast<int>(link.windows.size()), 1);
         const Duration crossing = timing.frame_time(usual_body_bytes);
-        link.meter.set_prior(planned_hop(crossing + gap, gap, success, theta_), theta_);
-        link.tries_meter.set_prior(planned_hop(crossing, gap, success, theta_), theta_);
+        link.window_wait = wait_for_a_window(link.plan, timing, theta_);
+        link.meter.set_prior(planned_hop(crossing, gap, success, theta_), theta_);
     }
     // The old routes' links are gone, and only their news is kept.
     const std::vector<Route> before = std::exchange(routes_, {});
@@ -131,14 +142,21 @@ Downward::Heading Downward::heading(Instant now, const Queued& item, Instant fro
     const Message& message = item.message;
     const Route* route = find(message.flow);
     if (route == nullptr) return {};
+    const Way* kept = nullptr;
     for (const Way& way : route->ways) {
         if (message.is_spare() || !works(now, way)) continue;
+        if (way.next == item.fitted) kept = &way;
         const std::optional<Duration> bound =
-            delay_bound(way.link->tries_meter.delay(now) + beyond(now, way), theta_, q_classes.at(message.q_class));
+            delay_bound(way.link->meter.delay(now) + beyond(now, way), theta_, q_classes.at(message.q_class));
         if (!bound) continue;
         const Instant latest = message.expires - *bound;
         if (latest >= from + clock_.timing.cycle() || latest >= soonest(*way.link, item, from))
             return {way.link, latest};
+    }
+    if (kept != nullptr) {
+        // No hop is quicker than its frame.
+        const Instant latest = message.expires - kept->hops * clock_.timing.frame_time(usual_body_bytes);
+        if (latest >= from) return {kept->link, latest, true};
     }
     const Way* way = present(now, *route);
     return {way != nullptr ? way->link : nullptr};
@@ -164,7 +182,8 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
         if (!item.waits(Direction::down)) continue;
         const Load own{heading(now, item, from), &item};
         const bool fits = own.heading.latest != Instant::min();
-        item.has_fitted |= fits;
+        if (fits) item.fitted = own.heading.link->plan.neighbour;
+        if (own.heading.is_behind) item.planned_arrival = std::min(item.planned_arrival, now);
         if (!fits && !item.message.is_spare()) queue_.count_unfit(item);
         if (own.heading.link == nullptr) continue;
         auto load = std::ranges::find(loads, own.heading.link, [](const Load& held) { return held.heading.link; });
@@ -186,15 +205,16 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
         LinkState& link = *load.heading.link;
         const Queued& first = *load.first;
         const bool fits = load.heading.latest != Instant::min();
-        const double slack = ticks((fits ? load.heading.latest : first.message.expires) - now);
+        const double slack =
+            load.heading.is_behind ? 0 : ticks((fits ? load.heading.latest : first.message.expires) - now);
         const double calm = std::clamp(2 * slack / calm_ticks, 0.05, 1.0);
         // Behind a queue, a short frame would leave the rest for a later window each time.
-        const bool is_behind = first.arrived < now - clock_.timing.cycle() / 5;
+        const bool has_waited = first.arrived < now - clock_.timing.cycle() / 5;
         for (std::size_t index = 0; index < link.windows.size(); ++index) {
             const Instant radio_free = free[link.plan.windows[index].radio];
             if (radio_free == never) continue;
             Slot slot = window_slot(clock_, link, index, radio_free);
-            if (fits && !slot.holds(is_behind ? load.bits : first.bits)) slot = preempting(slot);
+            if (fits && !slot.holds(has_waited ? load.bits : first.bits)) slot = preempting(slot);
             if (!slot.holds(first.bits) || slot.first_bit > (fits ? load.heading.latest : first.message.expires))
                 continue;
             const double preempting = crowded_radios_ ? cost_of_preempting_in_a_crowd : cost_of_preempting;
@@ -256,9 +276,8 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
 
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
     for (const Queued& item : queue_.items()) {
-        if (item.radio != slot.radio || !delivered || !item.has_fitted || item.delivered) continue;
-        slot.link->meter.add(now, now - item.arrived);
-        slot.link->tries_meter.add(now, now - item.planned_arrival);
+        if (item.radio != slot.radio || !delivered || !item.has_fitted() || item.delivered) continue;
+        slot.link->meter.add(now, now - item.planned_arrival);
     }
 }
 
@@ -268,15 +287,14 @@ void Downward::on_queued(Instant now, FlowId flow) {
 
 void Downward::on_loss(Instant now, const Queued& item, DropReason reason) {
     LinkState* link = present_link(now, item.message.flow);
-    if (link == nullptr || !item.has_fitted) return;
+    if (link == nullptr || !item.has_fitted()) return;
     if (reason == DropReason::queue_full) {
         link->meter.add_drop(now);
-        link->tries_meter.add_drop(now);
+
         return;
     }
     // It would have taken longer still.
-    link->meter.add(now, now - item.arrived);
-    if (item.planned_arrival != never) link->tries_meter.add(now, now - item.planned_arrival);
+    if (item.planned_arrival != never) link->meter.add(now, now - item.planned_arrival);
 }
 
 void Downward::on_news(Instant now, const LinkState& link, const WayDownNews& news) {
@@ -300,7 +318,7 @@ std::optional<WayDownNews> Downward::next_news(Instant now) {
     if (way == nullptr) return WayDownNews{.flow = next->flow, .closed = true};
     // A link that has just broken is likely to mend before the sender could do better.
     const bool closed = way->link->failing_since() < now - cycles_before_search * clock_.timing.cycle();
-    return WayDownNews{next->flow, way->link->meter.delay(now) + beyond(now, *way), closed};
+    return WayDownNews{next->flow, way->link->window_wait + way->link->meter.delay(now) + beyond(now, *way), closed};
 }
 
 std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec& flow) const {
@@ -313,7 +331,7 @@ std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec
                present_link(now, item.message.flow) == &link;
     });
     const Duration wait = ahead * (clock_.timing.frame_time(usual_body_bytes) - clock_.timing.frame_time(0));
-    const Delay path = link.meter.delay(now) + beyond(now, *way) + Delay::fixed(wait);
+    const Delay path = link.window_wait + link.meter.delay(now) + beyond(now, *way) + Delay::fixed(wait);
     Assessment result{{.bound = delay_bound(path, theta_, flow.q),
                        .chebyshev_bound = chebyshev_bound(path, flow.q),
                        .hops = way->hops,

@@ -59,6 +59,7 @@ private:
     struct Heading {
         LinkState* link = nullptr;
         Instant latest = Instant::min();  ///< The last first bit with which its bound fits.
+        bool is_behind = false;  ///< Its bound did fit, and it is now using what that allowed for retries and queues.
     };
 
     [[nodiscard]] const Route* find(FlowId flow) const;

@@ -20,12 +20,16 @@ struct Queued {
     Address from = broadcast;      ///< That, for one that starts here.
     std::uint8_t radio = waiting;  ///< The one that is sending it.
     std::uint8_t tries = 0;
-    bool has_fitted = false;  ///< A bound here has fitted it, so its delay is part of the hop's statistics.
-    bool unfit = false;       ///< It has been counted as one that no bound fits.
+    /// The neighbour whose bound last fitted it. That bound allowed for retries and for the queue here, so the message
+    /// keeps its claim on that hop through them.
+    Address fitted = broadcast;
+    bool unfit = false;  ///< It has been counted as one that no bound fits.
     bool measured = false;
     bool delivered = false;  ///< It is only waiting to go a second time.
     Message message;
 
+    /// If so, its delay is part of the hop's statistics.
+    [[nodiscard]] bool has_fitted() const { return fitted != broadcast; }
     [[nodiscard]] bool waits(Direction direction) const {
         return radio == waiting && message.goes_down() == (direction == Direction::down);
     }

@@ -22,7 +22,7 @@ public:
     void on_carried(const Message& message, std::size_t bits) {
         carried_ += message.is_spare() ? 0 : static_cast<double>(bits);
     }
-    /// A promised reading has been dropped, or has missed its bound.
+    /// A promised reading has been dropped.
     void on_lost(std::size_t bits) { lost_ += static_cast<double>(bits); }
     /// `capacity` is the bits that the appointments could have carried since the last review. `obeyed` is the level
     /// that the sources have had, which is lower than this node's if a relay further up is fuller.

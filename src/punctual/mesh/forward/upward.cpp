@@ -47,7 +47,12 @@ bool Upward::Option::fits(const Queued& item, Duration wait) const {
     const Message& message = item.message;
     // The others have no q, and need only a way that works.
     const Duration bound = message.has_deadline() || bounds.is_none() ? bounds.of(message) : 0us;
-    return slot.holds(item.bits) && arrival + wait + bound <= message.expires;
+    return slot.holds(item.bits) && arrival(item) + wait + bound <= message.expires;
+}
+
+bool Upward::Option::is_open_to(const Queued& item) const {
+    return fits(item) || (item.fitted == slot.link->plan.neighbour && !bounds.is_none() && slot.holds(item.bits) &&
+                          slot.arrival < item.message.expires);
 }
 
 bool Upward::Option::is_hopeless(const Queued& item) const {
@@ -57,7 +62,7 @@ bool Upward::Option::is_hopeless(const Queued& item) const {
 
 Upward::Option Upward::option(Instant now, const Slot& slot) const {
     const LinkState& link = *slot.link;
-    return {slot, slot.arrival + WaysUp::queues(now, link),
+    return {slot, WaysUp::queues(now, link),
             ways_.works(now, link) ? ClassBounds(ways_.excess(now, link), ways_.theta) : ClassBounds()};
 }
 
@@ -74,7 +79,7 @@ std::optional<Slot> Upward::choose_appointment(Instant now, Instant from, bool h
         const auto can_wait = [&](const Queued& item) {
             if (!item.waits(Direction::up)) return true;
             if (!next) next = option(now, slot);
-            const Instant arrival = slot.arrival + (next->arrival - next->slot.arrival) + 2 * cycle;
+            const Instant arrival = slot.arrival + next->queues.wait + 2 * cycle;
             const Message& message = item.message;
             return !message.urgent && item.tries == 0 &&
                    arrival + (message.is_reading() ? next->bounds.of(message) : 0us) <= item.turn;
@@ -108,7 +113,7 @@ void Upward::list_windows(Instant now, Instant from) {
                 windows_.push_back(option(now, slot));
             } else {
                 const Option& last = windows_.back();
-                windows_.push_back({slot, slot.arrival + (last.arrival - last.slot.arrival), last.bounds});
+                windows_.push_back({slot, last.queues, last.bounds});
             }
         }
     }
@@ -140,7 +145,7 @@ const Queued* Upward::first_to_go() {
         if (!item.waits(Direction::up)) continue;
         const bool has_hope = std::ranges::any_of(
             windows_, [&](const Option& window) { return window.slot.holds(item.bits) && !window.is_hopeless(item); });
-        const bool fits = a_window_fits(item);
+        const bool fits = std::ranges::any_of(windows_, [&](const Option& window) { return window.is_open_to(item); });
         if (!fits && item.message.has_deadline() && !windows_.empty()) queue_.count_unfit(item);
         const Tier tier = !has_hope                 ? Tier::hopeless
                           : item.message.is_spare() ? Tier::spare
@@ -165,10 +170,13 @@ double Upward::cost(Instant now, const Option& window, const Queued& first, std:
     const double haste =
         std::max(slot.preempts ? 1 : cost_of_waiting, 1 / cycles(std::max(first.message.expires - now, 1us)));
     return haste * cycles(slot.first_bit - now) + cost_of_a_try / slot.link->window_chance(now, slot.index) +
-           cost_of_queues * cycles(window.arrival - slot.arrival) +
-           cost_of_haste * std::max(0.0, 1 + cycles(window.arrival - first.turn)) + cost_of_a_detour * detours +
+           cost_of_queues * cycles(window.queues.wait) +
+           cost_of_haste * std::max(0.0, 1 + cycles(window.arrival(first) - first.turn)) + cost_of_a_detour * detours +
            (slot.holds(waiting_bits) ? 0 : cost_of_leaving) + cost_of_chance * random_.uniform() +
-           (harms ? cost_of_harm : 0) + (window.fits(first) ? 0 : cost_of_no_bound);
+           (harms ? cost_of_harm : 0) +
+           (window.fits(first)         ? 0
+            : window.is_open_to(first) ? cost_of_no_bound
+                                       : 2 * cost_of_no_bound);
 }
 
 std::optional<Slot> Upward::choose_window(Instant now, Instant from) {
@@ -191,8 +199,9 @@ std::optional<Slot> Upward::choose_window(Instant now, Instant from) {
         if (!slot.holds(first->bits) || window.is_hopeless(*first)) continue;
         if (appointment) {
             // Without a bound, a window is worth its air only if the appointment has just let the message down.
-            const bool helps = (missed_appointment_ || left_over_ > 0) && window.arrival <= first->message.expires &&
-                               window.arrival < appointment->arrival + clock_.timing.cycle() / 2;
+            const bool helps = (missed_appointment_ || overflowed_) &&
+                               window.arrival(*first) <= first->message.expires &&
+                               window.arrival(*first) < appointment->arrival(*first) + clock_.timing.cycle() / 2;
             if ((!window.fits(*first) && !helps) || (slot.cycle == spill_cycle_ && spills_ >= most_spills) ||
                 slot.link->window_chance(now, slot.index) < least_spill_chance)
                 continue;
@@ -210,7 +219,7 @@ bool Upward::is_turn_of_all(const Slot& slot) const {
 }
 
 void Upward::measure(Instant now, Queued& item, Duration excess) {
-    if (item.has_fitted && !std::exchange(item.measured, true)) ways_.meter.add(now, std::max(excess, 0us));
+    if (item.has_fitted() && !std::exchange(item.measured, true)) ways_.meter.add(now, std::max(excess, 0us));
 }
 
 void Upward::on_missed(const Slot& slot) {
@@ -256,8 +265,8 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
         if (!item.waits(Direction::up)) continue;
         const Message& message = item.message;
         Tier tier = Tier::spare;
-        if (!message.is_spare() && here.fits(item)) {
-            item.has_fitted = message.has_deadline();
+        if (!message.is_spare() && here.is_open_to(item)) {
+            if (message.has_deadline()) item.fitted = slot.link->plan.neighbour;
             const bool pressed =
                 message.has_deadline() ? !here.fits(item, cycle) : now > item.turn + overdue_cycles * cycle;
             tier = pressed || by_priority ? Tier::pressed : Tier::fitting;
@@ -288,20 +297,28 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
         packed_bits += item->bits;
     }
     if (!has_parcels) parcels.pack(slot, packer);
-    for (const auto& [tier, priority, item] : order) {
-        if (item->radio != Queued::waiting || !is_turn_of_all(slot)) continue;
-        // A message that gives way, while its bound still fits the next turn, says nothing of how quick the hop can be.
-        if (!here.fits(*item, cycle)) {
-            item->planned_arrival = std::min(item->planned_arrival, slot.arrival);
-        } else if (item->planned_arrival != never) {
-            measure(now, *item, slot.arrival - item->planned_arrival);
-        }
-    }
+    if (is_turn_of_all(slot)) note_left_behind(now, here);
     if (slot.appointed && packer.is_full() && packed_bits > 0 && packer.data().parcels.empty()) {
         const auto room = static_cast<double>(byte_bits * slot.body_bytes - data_overhead_bits);
         density_ += learning_rate * (packed_bits / room - density_);
     }
     packer.part_tags_if_room();
+}
+
+void Upward::note_left_behind(Instant now, const Option& here) {
+    const Duration cycle = clock_.timing.cycle();
+    Backlog left;
+    for (Queued& item : queue_.items()) {
+        if (!item.waits(Direction::up)) continue;
+        if (item.planned_arrival != never) measure(now, item, here.slot.arrival - item.planned_arrival);
+        if (item.has_fitted() && here.is_open_to(item) && !here.fits(item, cycle))
+            left = left + Backlog{scaled(cycle, item.bits / bits_per_cycle()), item.message.priority};
+    }
+    if (!here.slot.appointed) return;
+    overflowed_ = left.wait > 0us;
+    if (left.wait < own_queue(now).wait) return;
+    left_over_ = left;
+    left_over_at_ = now;
 }
 
 void Upward::on_try(Instant now, const Slot& slot, bool delivered) {
@@ -312,14 +329,11 @@ void Upward::on_try(Instant now, const Slot& slot, bool delivered) {
         if (!delivered) continue;
         measure(now, item, slot.arrival - item.planned_arrival);
         shedding_.on_carried(item.message, item.bits);
-        if (item.has_fitted && item.unfit) shedding_.on_lost(item.bits);
         if (slot.link->plan.gateway) merging_.on_taken(now, slot.link->plan.neighbour, item.message);
     }
     if (had_messages || slot.appointed) ways_.success += learning_rate * ((delivered ? 1 : 0) - ways_.success);
     if (slot.appointed) {
         missed_appointment_ = !delivered;
-        left_over_ = backlog(now);
-        left_over_at_ = now;
     } else if (had_messages) {
         spills_ = std::exchange(spill_cycle_, slot.cycle) == slot.cycle ? spills_ + 1 : 1;
     }
@@ -348,9 +362,13 @@ void Upward::review_load(Instant now) {
 void Upward::on_loss(Instant now, const Queued& item, DropReason reason) {
     if (!item.message.has_deadline()) return;
     shedding_.on_lost(item.bits);
-    if (reason == DropReason::queue_full && !item.unfit) {
-        ways_.meter.add_drop(now);
-    } else if (item.has_fitted && !item.measured && item.planned_arrival != never) {
+    if (reason == DropReason::queue_full) {
+        // The least important goes, which says nothing of the others' chances.
+        const auto is_ahead = [&](const Queued& other) {
+            return other.message.has_deadline() && other.message.priority < item.message.priority;
+        };
+        if (!item.unfit && std::ranges::none_of(queue_.items(), is_ahead)) ways_.meter.add_drop(now);
+    } else if (item.has_fitted() && !item.measured && item.planned_arrival != never) {
         // It would have taken at least this much longer, and a message with more time would still be waiting.
         ways_.meter.add(now, std::max(now - item.planned_arrival, 0us) + clock_.timing.cycle());
     }
@@ -372,10 +390,10 @@ WayUpNews Upward::news(Instant now) {
     const LinkState& link = *way->link;
     const float longer = std::max(way->planned.mean - ways_.all().front().planned.mean, 0.0F);
     const Duration cycle = clock_.timing.cycle();
-    const double waiting = now < left_over_at_ + 2 * cycle ? left_over_ : 0;
+
     // A link that has just broken is likely to mend before a child could do better.
     const bool closed = WaysUp::is_closed(now, link) || ways_.cut_off_since() < now - cycles_before_search * cycle;
-    return {ways_.excess(now, link) + Delay::fixed(from_ms(longer)), WaysUp::queues(now, link) + scaled(cycle, waiting),
+    return {ways_.excess(now, link) + Delay::fixed(from_ms(longer)), WaysUp::queues(now, link) + own_queue(now),
             level(now), closed, is_crowded()};
 }
 
@@ -383,7 +401,7 @@ std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow) {
     const WaysUp::Way* way = ways_.present(now);
     if (way == nullptr) return std::nullopt;
     const LinkState& link = *way->link;
-    const Duration wait = WaysUp::queues(now, link) + scaled(clock_.timing.cycle(), std::floor(backlog(now)));
+    const Duration wait = (WaysUp::queues(now, link) + own_queue(now)).for_priority(flow.priority);
     const Delay excess = ways_.excess(now, link) + Delay::fixed(wait);
     PathReport report{.bound = ways_.bound(*way, excess, flow.q),
                       .chebyshev_bound = chebyshev_bound(way->planned + excess, flow.q),
@@ -394,6 +412,7 @@ std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow) {
         report.verdict = Verdict::shed;
     } else if (link.is_broken()) {
         report.verdict = Verdict::weak_link;
+    } else if (0) {  // DBG
     } else if (!fits(report.bound)) {
         const bool idle_fits = fits(ways_.bound(*way, ways_.planned_excess(link), flow.q));
         report.verdict = !idle_fits                     ? Verdict::path_too_slow

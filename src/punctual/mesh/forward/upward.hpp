@@ -46,10 +46,16 @@ private:
     /// A slot with its bounds.
     struct Option {
         Slot slot;
-        Instant arrival;  ///< By the plan, and behind the present queues.
+        Backlog queues;
         ClassBounds bounds;
 
+        /// By the plan, and behind the present queues.
+        [[nodiscard]] Instant arrival(const Queued& item) const {
+            return slot.arrival + queues.for_priority(item.message.priority);
+        }
         [[nodiscard]] bool fits(const Queued& item, Duration wait = {}) const;
+        /// It fits, or has fitted this neighbour and could still be on time.
+        [[nodiscard]] bool is_open_to(const Queued& item) const;
         [[nodiscard]] bool is_hopeless(const Queued& item) const;
     };
 
@@ -61,6 +67,9 @@ private:
     [[nodiscard]] double cost(Instant now, const Option& window, const Queued& first, std::size_t waiting_bits);
     /// The cycles that the appointments need for what is due soon.
     [[nodiscard]] double backlog(Instant now) const;
+    /// How long a reading that can't wait would wait here just now, behind others of its kind.
+    [[nodiscard]] Backlog own_queue(Instant now) const { return left_over_.after(now - left_over_at_); }
+    void note_left_behind(Instant now, const Option& here);
     [[nodiscard]] double bits_per_cycle() const { return ways_.capacity() * density_; }
     void review_load(Instant now);
     /// A window that is taken for one message is no turn of those that are waiting for the appointment.
@@ -77,9 +86,10 @@ private:
     std::vector<Option> windows_;  ///< As last listed.
     /// How many `Queued::bits` a full frame holds for each bit of its room. Messages share their headers and tags.
     double density_ = 1.2;
-    double left_over_ = 0;  ///< The backlog after the last appointment.
+    Backlog left_over_;  ///< The most that has lately found an appointment full.
     Instant left_over_at_;
     bool missed_appointment_ = false;
+    bool overflowed_ = false;
     Cycle spill_cycle_ = 0;
     int spills_ = 0;  ///< In that cycle.
 };

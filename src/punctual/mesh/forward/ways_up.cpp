@@ -1,7 +1,5 @@
 #include "punctual/mesh/forward/ways_up.hpp"
 
-#include <cmath>
-
 #include "punctual/mesh/link/acknowledger.hpp"
 
 namespace punctual::mesh {
@@ -17,7 +15,6 @@ constexpr Delay usual_wired{.mean = 3.5F, .variance = 1, .tail_mean = 3.6F};
 constexpr Duration news_life = 20s;
 /// Shedding and a closed way are asked about again within this time.
 constexpr Duration order_life = 4s;
-constexpr Duration queue_memory = 500ms;
 constexpr int sampled_phases = 66;
 
 /// The planned delay on this link of a reading that comes at this place in the cycle.
@@ -150,11 +147,6 @@ std::optional<Duration> WaysUp::bound(const Way& way, const Delay& excess, doubl
     // The wait for a slot has no tail, so where little else varies, its longest is less than its variance would add.
     return std::min(delay_bound(way.planned + excess, theta, q),
                     delay_bound(Delay::fixed(way.longest) + excess, theta, q));
-}
-
-Duration WaysUp::queues(Instant now, const LinkState& link) {
-    if (link.news.queues == 0us) return {};
-    return scaled(link.news.queues, std::exp(to_ms(link.news_at - now) / to_ms(queue_memory)));
 }
 
 Rank WaysUp::level(Instant now, const LinkState& link) {

@@ -46,12 +46,14 @@ public:
     /// On the whole delay of a reading that may come at any instant.
     [[nodiscard]] std::optional<Duration> bound(const Way& way, const Delay& excess, double q) const;
     /// The backlogs beyond the link, which drain while no news comes.
-    [[nodiscard]] static Duration queues(Instant now, const LinkState& link);
+    [[nodiscard]] static Backlog queues(Instant now, const LinkState& link) {
+        return link.news_at == Instant::min() ? Backlog{} : link.news.queues.after(now - link.news_at);
+    }
     [[nodiscard]] static Rank level(Instant now, const LinkState& link);
     [[nodiscard]] Slot appointment_slot(std::size_t index, SlotClock::Turn turn) const;
 
     Theta theta;
-    HopMeter meter;      ///< This hop's excess.
+    HopMeter meter;      ///< This hop's excess from failed and missed tries. Waits for room are in `Backlog`.
     double success = 1;  ///< Of recent tries in appointments, or with messages.
 
 private:

@@ -11,6 +11,10 @@ namespace {
 enum class Topic : std::uint8_t { way_up, way_down, objection };
 constexpr std::size_t topic_bits = 2;
 constexpr std::size_t id_bits = 16;
+constexpr std::size_t priority_bits = 2;
+/// A relay that overflowed lately is likely to do so again.
+constexpr Duration backlog_memory = 500ms;
+constexpr Duration least_backlog = 500us;
 /// Milliseconds up to 6,600, in steps of 7%.
 using TimeCode = LogCode<7, 10>;
 /// From 0.0002 to 1, in steps of 26%.
@@ -44,6 +48,12 @@ Delay take_delay(BitReader& in) {
 
 }  // namespace
 
+Backlog Backlog::after(Duration time) const {
+    if (wait < least_backlog) return {};
+    const Duration left = scaled(wait, std::exp(-to_ms(time) / to_ms(backlog_memory)));
+    return left < least_backlog ? Backlog{} : Backlog{left, priority};
+}
+
 AckNews encode(const News& news) {
     AckNews bytes;
     BasicBitWriter out(bytes);
@@ -51,7 +61,8 @@ AckNews encode(const News& news) {
     out.put_flag(news.damaging);
     std::visit(Overloaded{[&](const WayUpNews& up) {
                               put_delay(out, up.excess);
-                              put<TimeCode>(out, static_cast<float>(to_ms(up.queues)));
+                              put<TimeCode>(out, static_cast<float>(to_ms(up.queues.wait)));
+                              out.put(up.queues.priority, priority_bits);
                               out.put(up.level, byte_bits);
                               out.put_flag(up.closed);
                               out.put_flag(up.crowded);
@@ -76,8 +87,11 @@ std::optional<News> decode_news(const AckNews& bytes) {
     const auto topic = in.take<Topic>(topic_bits);
     News news{.damaging = in.take_flag()};
     if (topic == Topic::way_up) {
-        news.topic =
-            WayUpNews{take_delay(in), from_ms(take<TimeCode>(in)), in.take_byte(), in.take_flag(), in.take_flag()};
+        news.topic = WayUpNews{take_delay(in),
+                               {from_ms(take<TimeCode>(in)), in.take<std::uint8_t>(priority_bits)},
+                               in.take_byte(),
+                               in.take_flag(),
+                               in.take_flag()};
     } else if (topic == Topic::way_down) {
         auto& down = news.topic.emplace<WayDownNews>();
         down.flow = in.take<FlowId>(id_bits);

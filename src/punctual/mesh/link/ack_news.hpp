@@ -14,10 +14,23 @@ namespace punctual::mesh {
 using Rank = std::uint8_t;
 inline constexpr Rank last_rank = 255;
 
+/// The wait behind readings that can't wait either.
+struct Backlog {
+    Duration wait{};
+    std::uint8_t priority = lowest_priority;  ///< The most important that has to wait. Lower numbers go ahead.
+
+    [[nodiscard]] Duration for_priority(std::uint8_t own) const { return own >= priority ? wait : 0us; }
+    /// What is likely to be left of it after this time.
+    [[nodiscard]] Backlog after(Duration time) const;
+    friend Backlog operator+(const Backlog& first, const Backlog& second) {
+        return {first.wait + second.wait, std::min(first.priority, second.priority)};
+    }
+};
+
 /// From the acknowledging node to the controller.
 struct WayUpNews {
     Delay excess;            ///< Over the plan's time.
-    Duration queues{};       ///< The present backlogs on the way.
+    Backlog queues;          ///< The present ones on the way.
     Rank level = last_rank;  ///< Flows of a higher rank are shed.
     bool closed = false;     ///< Its ways are all broken, or end at gateways that don't serve.
     bool crowded = false;    ///< Air is short on the way.

@@ -63,8 +63,8 @@ public:
 
     bool carries_commands = false;  ///< It is the first way of a route.
     bool needs_clock = true;        ///< One that carries only parcels does not.
-    HopMeter meter;                 ///< Of commands, from their arrival here.
-    HopMeter tries_meter;           ///< The same from their first try.
+    Delay window_wait;              ///< Of a command, for the link's next window.
+    HopMeter meter;                 ///< Of commands, from when they were first tried or could wait no longer.
 
 private:
     /// A passing reason to expect failures on a channel: a fade, or a rival.
