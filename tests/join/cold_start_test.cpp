@@ -169,11 +169,11 @@ TEST(LateStart, MostOfAPlantRestartsTogether) {
 }
 
 TEST(LateStart, ABranchThatHasWaitedLongJoinsWhenItsFirstRelayDoes) {
-    Rig rig(chain(10));
-    for (const std::size_t relay : {2, 3, 4, 5}) rig.power_off(relay);
+    Rig rig(chain(12));
+    for (const std::size_t relay : {2, 3, 4, 5, 6, 7}) rig.power_off(relay);
     rig.run_for(5min);
-    ASSERT_FALSE(rig.epoch(6));
-    for (const std::size_t relay : {2, 3, 4, 5}) rig.power_on(relay);
+    ASSERT_FALSE(rig.epoch(8));
+    for (const std::size_t relay : {2, 3, 4, 5, 6, 7}) rig.power_on(relay);
     EXPECT_LT(survey_time(rig, 60s), 4s);
 }
 

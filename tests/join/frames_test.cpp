@@ -23,13 +23,17 @@ std::int64_t random_number(Random& random, std::uint32_t most_bits) {
 JoinFrame random_frame(Random& random) {
     const auto rank = static_cast<Rank>(random_number(random, rank_bits));
     const auto challenge = static_cast<Challenge>(random_number(random, challenge_bits));
-    if (random.chance(0.2)) return Call{challenge};
+    if (random.chance(0.2)) return Call{challenge, random.chance(0.5)};
     if (random.chance(0.4)) {
         Parcel parcel{random.chance(0.5) ? Direction::up : Direction::down, static_cast<Address>(random.below(5))};
         while (parcel.direction == Direction::down && random.chance(0.5) && parcel.route.size() < most_route_hops)
             parcel.route.push_back(static_cast<Address>(random.below(5)));
         parcel.sealed.resize(random.below(sealed_room(parcel.route.size()) + 1), random_byte(random));
-        return ParcelFrame{rank, parcel};
+        ParcelFrame frame{rank, {parcel}};
+        while (frame.parcels.size() < most_frame_parcels &&
+               bytes_for((frame.parcels.size() + 1) * encoded_bits(parcel)) <= most_parcel_bytes && random.chance(0.7))
+            frame.parcels.push_back(parcel);
+        return frame;
     }
     Beacon beacon{static_cast<Epoch>(random_number(random, 32)),
                   static_cast<PlantSize>(random.below(1 << plant_size_bits)),

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "join/rig/rig.hpp"
 #include "punctual/mesh/frame/frame_kind.hpp"
 
@@ -49,6 +51,19 @@ TEST(Parcels, GoDownTheirRouteThroughFullQueues) {
     rig.run_for(5s);
     ASSERT_EQ(rig.arrivals.size(), 50);
     for (const Rig::Arrival& arrival : rig.arrivals) EXPECT_EQ(arrival.at, 6);
+}
+
+TEST(Parcels, SmallOnesShareFrames) {
+    Rig rig(plant_of({{0, 0}}, {{5, 0}}));
+    survey(rig);
+    int frames = 0;
+    rig.on_heard = [&](std::size_t /*node*/, const Reception& reception) {
+        frames += kind_of(reception.frame) == FrameKind::joining ? 1 : 0;
+    };
+    for (std::uint8_t label = 0; label < 41; ++label) rig.send(1, {.device = Address{1}, .sealed = {label, 1, 2, 3}});
+    rig.run_for(1s);
+    EXPECT_EQ(rig.arrivals.size(), 41);
+    EXPECT_LE(frames, 12);
 }
 
 TEST(Parcels, GoRoundADeadRelay) {
@@ -102,6 +117,61 @@ TEST(Parcels, KeepToThePlansGaps) {
     for (std::size_t label = 0; label < 20; ++label) rig.send(1, parcel_up(1, label));
     rig.run_for(3s);
     EXPECT_EQ(rig.arrivals.size(), 20);
+}
+
+/// Gives the device's link to the gateway a window, and the gateway's link to the device another.
+void plan_windows(Rig& rig, Channel channel) {
+    for (const std::size_t node : {0, 1}) {
+        const auto own = static_cast<Tick>(100 + 100 * node);
+        const auto far = static_cast<Tick>(200 - 100 * node);
+        Link& link = rig.nodes[node]->runner.assignment->plan.links.front();
+        link.windows = {{.start = far, .channel = {channel}, .clear_length = 60}};
+        if (node == 1) link.gateway = radio_group(0);
+        const Timing timing(rig.plant.radio.hardware);
+        const ClockMapping time = *rig.nodes[node]->runner.time;
+        rig.air.radio({node, 0}).load_windows({time.to_local(NetworkTime()),
+                                               timing.cycle(),
+                                               {{channel, timing.window_opens(own), timing.window_length()}}});
+    }
+}
+
+TEST(Parcels, TakeANeighboursWindowWhenItsHomeIsJammed) {
+    Plant plant = plant_of({{0, 0}}, {{10, 0}});
+    plant.radio.hardware.clock_ppm = 0;
+    Rig rig(plant);
+    rig.settle();
+    rig.run_for(20s);
+    plan_windows(rig, 26);
+    std::vector<Channel> jammed = plant.radio.hardware.channels;
+    jammed.resize(14);
+    rig.air.schedule({.at = rig.now(), .what = event::Interference{{5, 3}, 0, jammed, 1s}});
+    for (std::size_t label = 0; label < 10; ++label) {
+        rig.send(1, parcel_up(1, label));
+        rig.send(0, labelled({.direction = Direction::down, .device = Address{1}}, 100 + label));
+        rig.run_for(500ms);
+        EXPECT_EQ(rig.arrivals.size(), 2 * (label + 1));
+    }
+    // Calls and their answers do so too, and so the time lasts although most beacons are jammed.
+
+    for (int second = 0; second < 600; ++second) {
+        rig.run_for(1s);
+        ASSERT_TRUE(rig.shares_one_time());
+    }
+}
+
+TEST(Parcels, RetrySlowlyWhileAPlanRuns) {
+    Rig rig(chain(1));
+    rig.settle();
+    rig.run_for(30s);
+    rig.power_off(0);
+    const AirCounters before = rig.air.counters();
+    for (std::size_t label = 0; label < 30; ++label) rig.send(1, parcel_up(1, label));
+    rig.run_for(8s);
+    const TryFates tries = (rig.air.counters() - before).to_gateways;
+    const TryFates strays = (rig.air.counters() - before).to_devices;
+    const std::uint64_t count = std::reduce(tries.begin(), tries.end()) + std::reduce(strays.begin(), strays.end());
+    EXPECT_GE(count, 5);
+    EXPECT_LE(count, 40);
 }
 
 TEST(Parcels, GoEvenIfThePlanHasNoGap) {

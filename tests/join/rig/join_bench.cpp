@@ -106,7 +106,7 @@ private:
         return parcel;
     }
 
-    void await_arrivals(std::string_view what, std::size_t sent, Duration start) {
+    void await_arrivals(std::string_view what, std::size_t sent, Duration start, const AirCounters& before) {
         rig_.run_until(
             [&] {
                 return std::ranges::all_of(rig_.nodes, [](const auto& node) { return node->joining.backlog() == 0; });
@@ -120,10 +120,18 @@ private:
         print_spread(fmt::format("{} of {}, with {} copies, s", what, sent, rig_.arrivals.size() - times.size()),
                      times);
         rig_.arrivals.clear();
+        const AirCounters air = rig_.air.counters() - before;
+        fmt::print("  their tries: {} found the channel busy", air.busy_assessments);
+        for (std::size_t fate = 0; fate < air.to_devices.size(); ++fate) {
+            if (const std::uint64_t count = air.to_devices.at(fate) + air.to_gateways.at(fate))
+                fmt::print(", {} {}", count, name(static_cast<TryFate>(fate)));
+        }
+        fmt::print("\n");
     }
 
     void send_reports(Duration spread) {
         const Duration start = rig_.now();
+        const AirCounters before = rig_.air.counters();
         std::multimap<Duration, std::size_t> releases;
         for (const std::size_t device : devices_) {
             for (int part = 0; part < reports_each; ++part)
@@ -133,7 +141,7 @@ private:
             rig_.run_for(at - rig_.now());
             rig_.send(device, filled({.device = static_cast<Address>(device)}));
         }
-        await_arrivals("reports arrived", releases.size(), start);
+        await_arrivals("reports arrived", releases.size(), start, before);
     }
 
     /// Each gateway keeps a few parcels waiting.
@@ -141,6 +149,7 @@ private:
         const Duration start = rig_.now();
         std::map<std::size_t, std::multimap<std::uint64_t, Parcel>> waiting;
         std::size_t left = 0;
+        const AirCounters before = rig_.air.counters();
         for (const std::size_t device : devices_) {
             for (int piece = 0; piece < pieces_each && tree_[device] != device; ++piece, ++left) {
                 std::size_t gateway = 0;
@@ -158,7 +167,7 @@ private:
                 return left == 0;
             },
             60s);
-        await_arrivals("pieces of plan arrived", sent, start);
+        await_arrivals("pieces of plan arrived", sent, start, before);
     }
 
     void idle(Duration duration) {

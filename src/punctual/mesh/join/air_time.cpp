@@ -6,9 +6,9 @@ namespace {
 /// A busy neighbour misses a call about every other time, so it is wrongly taken for gone once in a hundred.
 constexpr int probe_calls = 7;
 constexpr int candidate_calls = 4;
-/// In beacon periods without a newer stamp. The rate holds for far longer, so an orphan keeps its plan while it
-/// searches.
-constexpr int overdue_after = 3;
+/// In beacon periods without a beacon from upstream: one firm beacon may be missed.
+constexpr int overdue_after = 4;
+/// In beacon periods. The rate holds for far longer, so an orphan keeps its plan while it searches.
 constexpr int orphan_life = 12;
 /// In cycles. A device that is cut off for less may still be rescued by its plan.
 constexpr int cut_off_patience = 30;
@@ -65,6 +65,7 @@ bool AirTime::follow(Instant now, const HeardBeacon& heard) {
     if (!is_trusted) return heard.is_on_time;
 
     if (is_parent) parent_is_gone_ = false;
+    if (is_newer || is_parent || heard.is_answer) synced.upstream_heard_at = now;
     if (probe_ && probe_->neighbour == sender) probe_.reset();
     crystals_.on_beacon(sender, heard.reception.started_at, beacon.crystal, is_parent);
     if (!is_newer && beacon.stamp != synced.stamp && !heard.is_answer) return heard.is_on_time;
@@ -125,7 +126,8 @@ void AirTime::consider(Instant now, const HeardBeacon& heard) {
     if (may_leave && (heard.is_answer || (agrees && !is_past))) {
         return adopt(now, heard);
     }
-    if (candidate_) return;
+    // The parent's own word counts for most.
+    if (candidate_ && (sender != state_.parent() || sender == candidate_->sender)) return;
     const Timetable timetable(state_.hardware, beacon.size);
     // In a survey the next beacon usually comes by itself, and many calls would spoil it.
     const Duration wait = beacon.sent_at < timetable.survey_end() ? timetable.round() : state_.timing.cycle();
@@ -164,8 +166,9 @@ void AirTime::start_probe(Instant now, Address neighbour) {
 
 Instant AirTime::sample_overdue_at() const {
     const JoinState::Synced& synced = *state_.synced;
-    const Instant overdue = std::min(synced.clock.doubt_reaches(state_.timing.guard / 2),
-                                     synced.stamp_rose_at + overdue_after * Timetable::beacon_period(state_.timing));
+    const Instant overdue =
+        std::min(synced.clock.doubt_reaches(state_.timing.guard * 3 / 4),
+                 synced.upstream_heard_at + overdue_after * Timetable::beacon_period(state_.timing));
     return std::max(overdue, state_.local(synced.timetable.survey_end()));
 }
 
@@ -199,14 +202,34 @@ Instant AirTime::run_candidate(Instant now) {
     return std::min(candidate_->call_at, moves_at);
 }
 
+std::optional<Address> AirTime::upstream_neighbour(int turn) const {
+    std::vector<Address> choices;
+    if (const NodePlan* plan = state_.runner.active()) {
+        for (const Link& link : plan->links) {
+            if (link.use != Link::Use::down && !link.windows.empty()) choices.push_back(link.neighbour);
+        }
+    }
+    if (const std::optional<Address> parent = state_.parent()) choices.push_back(*parent);
+    if (const Neighbour* best = state_.tables.front().best()) choices.push_back(best->address);
+    return choices.empty() ? std::nullopt : std::optional(choices[turn % choices.size()]);
+}
+
+bool AirTime::parent_seems_gone(const Probe& failed) const {
+    if (failed.neighbour != state_.parent()) return false;
+    // A parent that is reached by appointments alone may be too busy to hear calls.
+    const Link* link = state_.planned_link(failed.neighbour);
+    const bool hears_calls = link == nullptr || !link->windows.empty() || link->appointments.empty();
+    return hears_calls || (candidate_ && candidate_->sender == failed.neighbour) ||
+           state_.runner.cut_off_since() != never;
+}
+
 Instant AirTime::run_probe(Instant now) {
     if (!state_.synced) return never;
     NeighbourTable& table = state_.tables.front();
     if (!probe_) {
         const Instant due = std::max(sample_overdue_at(), overdue_probes_.until);
         if (now < due) return due;
-        const bool tries_another = overdue_probes_.times % 2 == 1 && table.best() != nullptr;
-        const std::optional<Address> neighbour = tries_another ? table.best()->address : state_.parent();
+        const std::optional<Address> neighbour = upstream_neighbour(overdue_probes_.times);
         back_off(now, overdue_probes_, 4, 6);
         if (!neighbour) return overdue_probes_.until;
         start_probe(now, *neighbour);
@@ -214,17 +237,19 @@ Instant AirTime::run_probe(Instant now) {
     if (now < probe_->call_at) return probe_->call_at;
     if (!caller_.is_free()) return never;
     if (probe_->calls == probe_calls) {
-        parent_is_gone_ |= probe_->neighbour == state_.parent();
+        parent_is_gone_ |= parent_seems_gone(*probe_);
         for (int call = 0; call < probe_calls; ++call) table.on_silence(probe_->neighbour);
         probe_.reset();
         // Its calls wait for beacons that may come by themselves.
         if (candidate_) candidate_->call_at = now + state_.random.between(0us, candidate_->timetable.round());
         return now;
     }
+    // A neighbour that has restarted opens no windows, so every third call goes to its home.
+    const bool in_window = probe_->calls % 3 != 2;
     const Neighbour* known = table.find(probe_->neighbour);
     const std::size_t radios = known != nullptr && known->gateway ? known->gateway->count : 1;
     const RadioId radio{probe_->neighbour, static_cast<std::uint8_t>(probe_->calls++ % radios)};
-    caller_.call(now, radio.node, state_.synced->timetable.home(radio, radios, state_.network(now)).channel);
+    caller_.call(now, radio.node, state_.synced->timetable.home(radio, radios, state_.network(now)).channel, in_window);
     return probe_->call_at = now + state_.random.between(0us, state_.timing.cycle() * 2 / 3);
 }
 
@@ -254,8 +279,8 @@ Instant AirTime::run_search(Instant now) {
     }
     if (caller_.is_sweeping() || candidate_) return due;
     if (now >= sweeps_.until) {
-        // The first gap is about a sweep's own length, and the last 17 s: those who find the time announce it.
-        back_off(now, sweeps_, 8, 6);
+        // The first gap is about a sweep's own length, and the last 4 s: those who find the time announce it.
+        back_off(now, sweeps_, 8, 4);
         caller_.sweep(now);
     }
     return std::min(due, sweeps_.until);

@@ -65,6 +65,9 @@ private:
     void adopt(Instant now, const HeardBeacon& heard);
     void start_probe(Instant now, Address neighbour);
     [[nodiscard]] Instant sample_overdue_at() const;
+    /// Whom to call for a sample. Those that are easiest to reach have the first turns.
+    [[nodiscard]] std::optional<Address> upstream_neighbour(int turn) const;
+    [[nodiscard]] bool parent_seems_gone(const Probe& failed) const;
 
     Instant run_candidate(Instant now);
     Instant run_probe(Instant now);

@@ -21,8 +21,6 @@ Duration answer_time(const Timing& timing) {
     return answer_spread(timing) + timing.frame_time(most_beacon_bytes) + timing.interframe + 1ms;
 }
 
-Duration BeaconSender::lead() const { return state_.timing.turn + 2 * state_.timing.tick + lateness_.allowance(); }
-
 Duration BeaconSender::length() const { return state_.timing.frame_time(most_beacon_bytes) + state_.timing.interframe; }
 
 void BeaconSender::restart() {
@@ -40,8 +38,13 @@ void BeaconSender::on_call(Instant now, std::size_t radio, const Reception& rece
     if (state_.rank(now) == no_rank || (answer_ && (to_all || !answer_->to_all))) return;
     if (std::exchange(last_called_, call.challenge) == call.challenge) return;
     const Duration spread = answer_spread(state_.timing);
-    answer_ = {call.challenge, radio, reception.channel, now + (to_all ? state_.random.between(0us, spread) : 0us),
-               now + spread,   to_all};
+    answer_ = {call.challenge,
+               radio,
+               reception.channel,
+               now + (to_all ? state_.random.between(0us, spread) : 0us),
+               now + spread + (call.in_window ? state_.timing.cycle() : 0us),
+               to_all,
+               call.in_window ? std::optional(reception.frame.source) : std::nullopt};
 }
 
 void BeaconSender::on_answer(Instant now, Challenge challenge) {
@@ -72,7 +75,7 @@ void BeaconSender::send(Instant now, std::size_t radio, Channel channel, Network
 }
 
 void BeaconSender::on_transmit_done(Instant now, std::size_t /*radio*/, const TransmitResult& result) {
-    if (result.outcome == TransmitResult::Outcome::too_late) lateness_.on_missed_order();
+    if (result.outcome == TransmitResult::Outcome::too_late) state_.lateness.on_missed_order();
     state_.wakeup = now;
 }
 
@@ -80,51 +83,66 @@ Instant BeaconSender::run_scheduled(Instant now) {
     const Timing& timing = state_.timing;
     for (;; scheduled_ = state_.synced->timetable.next_beacon(state_.self, scheduled_->at + timing.tick)) {
         if (!scheduled_ || state_.local(scheduled_->at) < now + timing.turn)
-            scheduled_ = state_.synced->timetable.next_beacon(state_.self, state_.network(now + lead()));
+            scheduled_ = state_.synced->timetable.next_beacon(state_.self, state_.network(now + state_.lead()));
         const Instant at = state_.local(scheduled_->at);
         // Without a plan the radio has nothing better to do. A firm beacon takes it before any slot that is in the way.
-        const Duration early_lead = lead() + timing.slot_ticks(max_body_bytes) * timing.tick;
+        const Duration early_lead = state_.lead() + timing.slot_ticks(max_body_bytes) * timing.tick;
         const bool may_be_early = state_.runner.active() == nullptr || scheduled_->is_firm();
-        if (now < at - (may_be_early ? early_lead : lead())) return at - (may_be_early ? early_lead : lead());
+        if (now < at - (may_be_early ? early_lead : state_.lead()))
+            return at - (may_be_early ? early_lead : state_.lead());
 
         // A gateway's radios take turns, with a shift for each pass over the band so that each uses every channel.
         const std::size_t radios = state_.radios.count();
         const auto turn = static_cast<std::size_t>(scheduled_->number + scheduled_->number / 16);
         const auto is_clear = [&](std::size_t radio) {
-            const Instant from = std::max(now, at - lead());
+            const Instant from = std::max(now, at - state_.lead());
             return !state_.radios.is_sending(radio) && state_.next_gap(radio, from, at + length() - from) == from;
         };
         std::size_t radio = turn % radios;
         for (std::size_t other = 1; other < radios && !is_clear(radio); ++other) radio = (turn + other) % radios;
 
-        if (is_clear(radio) && state_.runner.active() != nullptr && now < at - lead()) return at - lead();
+        if (is_clear(radio) && state_.runner.active() != nullptr && now < at - state_.lead()) return at - state_.lead();
         if (!is_clear(radio) && !may_be_early) continue;
         if (!state_.radios.is_sending(radio)) {
             send(now, radio, scheduled_->channel, scheduled_->at, std::nullopt);
-        } else if (now < at - lead()) {
-            return std::min(now + timing.interframe, at - lead());
+        } else if (now < at - state_.lead()) {
+            return std::min(now + timing.interframe, at - state_.lead());
         }
     }
 }
 
-std::optional<Instant> BeaconSender::send_soon(Instant now, std::size_t radio, Channel channel,
+std::optional<Instant> BeaconSender::send_soon(Instant now, Instant latest, std::size_t radio, Channel channel,
                                                std::optional<Challenge> answers) {
     const Timing& timing = state_.timing;
-    if (state_.radios.is_sending(radio)) return now + length();
-    const NetworkTime earliest = std::max(state_.network(std::max(now + lead(), rested_at_)), NetworkTime());
+    if (state_.radios.is_sending(radio)) return now + timing.interframe;
+    const NetworkTime earliest = std::max(state_.network(std::max(now + state_.lead(), rested_at_)), NetworkTime());
     const NetworkTime at((earliest.time_since_epoch() / timing.tick + 1) * timing.tick);
     const Instant end = state_.local(at) + length();
-    if (end + lead() > next_scheduled()) return next_scheduled() + length();
-    if (const Instant gap = state_.next_gap(radio, now, end - now); gap > now) return gap;
+    if (end + state_.lead() > next_scheduled()) return next_scheduled() + length();
+    if (const Instant gap = state_.next_gap(radio, now, end - now); gap > now && gap <= latest) return gap;
     send(now, radio, channel, at, answers);
     return std::nullopt;
+}
+
+Instant BeaconSender::answer_in(Instant now, const PlannedOpening& opening) {
+    if (now < opening.first_bit - state_.lead()) return opening.first_bit - state_.lead();
+    if (state_.radios.is_sending(opening.radio)) return opening.first_bit;
+    const Duration tick = state_.timing.tick;
+    const NetworkTime at((state_.network(opening.first_bit).time_since_epoch() + tick / 2) / tick * tick);
+    send(now, opening.radio, opening.channel, at, std::exchange(answer_, std::nullopt)->challenge);
+    return never;
 }
 
 Instant BeaconSender::run_answer(Instant now) {
     if (!answer_) return never;
     if (now < answer_->at) return answer_->at;
+    if (answer_->in_window_of && now <= answer_->latest) {
+        if (const auto opening = next_opening(state_, now, *answer_->in_window_of, most_beacon_bytes))
+            return answer_in(now, *opening);
+    }
     const std::optional<Instant> retry =
-        now <= answer_->latest ? send_soon(now, answer_->radio, answer_->channel, answer_->challenge) : std::nullopt;
+        now <= answer_->latest ? send_soon(now, answer_->latest, answer_->radio, answer_->channel, answer_->challenge)
+                               : std::nullopt;
     if (retry && *retry <= answer_->latest) return *retry;
     answer_.reset();
     return never;
@@ -135,14 +153,16 @@ Instant BeaconSender::run_announcement(Instant now) {
     if (now < announcement_->at) return announcement_->at;
     const bool has_helpers = !announcement_->to_each && state_.tables.front().current() >= enough_announcers;
     const std::vector<Channel>& band = state_.hardware.channels;
-    std::optional<Instant> retry = never;
-    if (announcement_->passes == 0 || (announcement_->passes < most_passes && !has_helpers))
-        retry = send_soon(now, 0, band[announcement_->place % band.size()], std::nullopt);
-    if (retry == never) announcement_.reset();
-    if (retry) return *retry;
+    if (announcement_->passes == most_passes || (announcement_->passes > 0 && has_helpers)) {
+        announcement_.reset();
+        return never;
+    }
+    const Instant latest = announcement_->at + state_.timing.cycle();
+    if (const auto retry = send_soon(now, latest, 0, band[announcement_->place % band.size()], std::nullopt))
+        return *retry;
 
     announcement_->place += wide_stride(band.size());
-    announcement_->at = rested_at_ - lead() + state_.random.between(0us, state_.timing.interframe);
+    announcement_->at = rested_at_ - state_.lead() + state_.random.between(0us, state_.timing.interframe);
     if (++announcement_->sent == band.size()) {
         announcement_->sent = 0;
         const Duration gap = (pass_gap << announcement_->passes++) * state_.timing.cycle();
@@ -152,13 +172,10 @@ Instant BeaconSender::run_announcement(Instant now) {
 }
 
 Instant BeaconSender::run(Instant now) {
-    if (!state_.synced) return ordering_at_ = never;
-    if (now >= ordering_at_) lateness_.on_wakeup(now - ordering_at_);
-    if (ordering_at_ != never) lateness_.forget(now - last_run_);
-    last_run_ = now;
+    if (!state_.synced) return never;
     const Instant scheduled = run_scheduled(now);
     const Instant answer = run_answer(now);
-    return ordering_at_ = std::min({scheduled, answer, run_announcement(now)});
+    return std::min({scheduled, answer, run_announcement(now)});
 }
 
 }  // namespace punctual::mesh

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "punctual/mesh/access/host_lateness.hpp"
-#include "punctual/mesh/join/join_state.hpp"
+#include "punctual/mesh/join/planned_opening.hpp"
 
 namespace punctual::mesh {
 
@@ -35,6 +34,7 @@ private:
         Instant at;
         Instant latest;
         bool to_all = false;  ///< Whether the call was.
+        std::optional<Address> in_window_of;
     };
     struct Announcement {
         bool to_each = false;
@@ -47,19 +47,20 @@ private:
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override;
     Instant run_scheduled(Instant now);
     Instant run_answer(Instant now);
+    Instant answer_in(Instant now, const PlannedOpening& opening);
     Instant run_announcement(Instant now);
-    /// Sends a beacon that has no slot, unless the radio is needed. Returns when to try again, or nothing if it went.
-    std::optional<Instant> send_soon(Instant now, std::size_t radio, Channel channel, std::optional<Challenge> answers);
+    /// Sends a beacon that has no slot, unless the radio is needed. It waits for a gap in the plan only if one begins
+    /// by
+    /// `latest`. Returns when to try again, or nothing if it went.
+    std::optional<Instant> send_soon(Instant now, Instant latest, std::size_t radio, Channel channel,
+                                     std::optional<Challenge> answers);
     void send(Instant now, std::size_t radio, Channel channel, NetworkTime at, std::optional<Challenge> answers);
-    /// How long before its first bit a beacon is ordered.
-    [[nodiscard]] Duration lead() const;
+
     /// From its first bit until the radio can send again.
     [[nodiscard]] Duration length() const;
 
     JoinState& state_;
-    HostLateness lateness_;
-    Instant ordering_at_ = never;  ///< When `run` has asked to be called.
-    Instant last_run_;
+
     Instant rested_at_;  ///< The end of the interframe space after the last beacon.
     std::optional<Timetable::BeaconSlot> scheduled_;
     std::optional<Answer> answer_;

@@ -6,7 +6,7 @@ namespace {
 /// Of the beacons of a neighbour that is not the parent, one in this many is heard. At 40 ppm its clock is then known
 /// within 1.4 ms.
 constexpr int others_share = 4;
-/// In beacon periods. A device that has had no newer stamp for this long gives up an appointment for a firm beacon.
+/// In beacon periods. A device that has heard nothing from upstream for this long listens to them all.
 constexpr int hunger = 2;
 
 }  // namespace
@@ -27,14 +27,14 @@ std::optional<BeaconWatch::Watched> BeaconWatch::next_of(Instant now, Address ne
         if (at > until) return std::nullopt;
         from = slot.at + timing.tick;
         const bool is_hungry =
-            !state_.is_gateway && at > synced.stamp_rose_at + hunger * Timetable::beacon_period(timing);
+            !state_.is_gateway && at > synced.upstream_heard_at + hunger * Timetable::beacon_period(timing);
         if (!is_parent && slot.number % (is_hungry ? 1 : others_share) != 0) continue;
 
-        const Duration margin = std::min(timing.guard + synced.clock.doubt(at), 2ms + 0us);
+        const Duration margin = std::min(timing.guard + synced.clock.doubt(at), Duration(2ms));
         const Instant turn = at - margin - timing.turn;
         const Duration length = 2 * (timing.turn + margin) + timing.frame_time(most_beacon_bytes);
         for (std::size_t radio = 0; radio < state_.radios.count(); ++radio) {
-            if ((is_parent && is_hungry && slot.is_firm()) || state_.next_gap(radio, turn, length) == turn)
+            if ((is_parent && slot.is_firm()) || state_.next_gap(radio, turn, length) == turn)
                 return Watched{neighbour, radio, {slot.channel, at - margin, 2 * margin}};
         }
     }

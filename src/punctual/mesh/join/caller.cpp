@@ -1,14 +1,19 @@
 #include "punctual/mesh/join/caller.hpp"
 
 #include "punctual/mesh/join/beacon_sender.hpp"
+#include "punctual/mesh/join/planned_opening.hpp"
 
 namespace punctual::mesh {
 
-void Caller::call(Instant now, Address neighbour, Channel channel) {
+void Caller::call(Instant now, Address neighbour, Channel channel, bool in_window) {
     // Devices that get power together must not call in step.
     const Instant send_at = now + state_.random.between(0us, 2 * state_.timing.interframe);
-    call_ = {neighbour, channel, static_cast<Challenge>(low_bits(state_.random.bits(), challenge_bits)), send_at,
-             send_at + state_.timing.cycle()};
+    call_ = {neighbour,
+             channel,
+             static_cast<Challenge>(low_bits(state_.random.bits(), challenge_bits)),
+             send_at,
+             send_at + 2 * state_.timing.cycle(),
+             in_window};
 }
 
 void Caller::sweep(Instant now, int times) {
@@ -28,12 +33,16 @@ bool Caller::take_answer(Instant now, const Beacon& beacon) {
     return true;
 }
 
-std::optional<Channel> Caller::channel() const { return call_ ? std::optional(call_->channel) : std::nullopt; }
+std::optional<Channel> Caller::channel() const {
+    return call_ && !call_->in_window && (call_->is_ordered || call_->to == broadcast) ? std::optional(call_->channel)
+                                                                                       : std::nullopt;
+}
 
 void Caller::on_transmit_done(Instant now, std::size_t /*radio*/, const TransmitResult& result) {
     state_.wakeup = now;
+    if (result.outcome == TransmitResult::Outcome::too_late) state_.lateness.on_missed_order();
     if (!call_ || !call_->is_ordered) return;
-    call_->ends_at = now + answer_time(state_.timing);
+    call_->ends_at = now + answer_time(state_.timing) + (call_->in_window ? state_.timing.cycle() : 0us);
     if (result.transmissions > 0) return;
     call_->is_ordered = false;
     call_->send_at = now + state_.random.between(0us, 2 * state_.timing.interframe);
@@ -59,10 +68,15 @@ Instant Caller::run(Instant now) {
     const Timing& timing = state_.timing;
     if (state_.radios.is_sending(0)) return std::min(now + timing.interframe, call_->ends_at);
     // The gap is for the answer too, if that comes at once.
-    const Instant gap = state_.next_gap(0, now, 2 * (timing.frame_time(most_beacon_bytes) + timing.turn));
-    if (gap > now && gap < call_->ends_at) return gap;
-    Transmission transmission = state_.transmission(Call{call_->challenge}, call_->to, call_->channel);
-    transmission.csma = state_.assessment(call_->times_busy);
+    const auto opening = call_->in_window ? next_opening(state_, now, call_->to, 0) : std::nullopt;
+    const Instant at = opening ? opening->first_bit - state_.lead()
+                               : state_.next_gap(0, now, timing.slot_ticks(2 * most_beacon_bytes) * timing.tick);
+    if (at > now && at < call_->ends_at) return at;
+    call_->in_window = opening.has_value();
+    Transmission transmission = state_.transmission(Call{call_->challenge, call_->in_window}, call_->to,
+                                                    opening ? opening->channel : call_->channel);
+    opening ? void(transmission.at = opening->first_bit)
+            : void(transmission.csma = state_.assessment(call_->times_busy));
     state_.radios.transmit(0, transmission, *this);
     call_->is_ordered = true;
     return call_->ends_at = never;

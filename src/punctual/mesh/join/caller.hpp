@@ -11,8 +11,10 @@ class Caller final : public RadioUser {
 public:
     explicit Caller(JoinState& state) : state_(state) {}
 
-    /// Only while it `is_free`. This goes before the rest of a sweep.
-    void call(Instant now, Address neighbour, Channel channel);
+    /// Only while it `is_free`. This goes before the rest of a sweep. With `in_window` it takes a window of the
+    /// neighbour's
+    /// in place of the channel, if the plan has one.
+    void call(Instant now, Address neighbour, Channel channel, bool in_window = false);
     void sweep(Instant now, int times = 1);
     /// Ends a sweep, and the wait for answers.
     void stop();
@@ -34,6 +36,7 @@ private:
         Challenge challenge{};
         Instant send_at;
         Instant ends_at;
+        bool in_window = false;
         int times_busy = 0;
         bool is_ordered = false;
         bool is_answered = false;

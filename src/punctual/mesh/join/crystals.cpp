@@ -15,6 +15,8 @@ constexpr double even_rate = 1 << (CrystalReading::rate_bits - 1);
 /// Doubts go in doublings from here.
 constexpr double least_doubt = 0x1p-20;
 constexpr double most_doublings = (1 << CrystalReading::doubt_bits) - 1;
+/// A rate that is older gives way to any, however unsure.
+constexpr Duration rate_life = 60s;
 /// A neighbour gives up its place when it has been silent for this many of the others' beacons.
 constexpr int most_passed_over = 64;
 
@@ -49,12 +51,15 @@ void Crystals::on_beacon(Address sender, Instant first_bit, const CrystalReading
     known->passed_over = 0;
 }
 
-void Crystals::correct_rate(Address sender, const CrystalReading& reading, ClockEstimate& clock) const {
+void Crystals::correct_rate(Address sender, const CrystalReading& reading, ClockEstimate& clock) {
     const auto known = std::ranges::find(followed_, sender, &Followed::neighbour);
     if (known == followed_.end()) return;
     const ClockEstimate& crystal = known->servo.estimate();
     const double doubt = std::max(crystal.rate_doubt, std::ldexp(least_doubt, reading.doubt));
-    if (doubt >= most_drift(clock_ppm_) || doubt > 2 * clock.rate_doubt) return;
+    const bool is_due = sender == rate_from_ || clock.mapping.local >= rate_taken_at_ + rate_life;
+    if (doubt >= most_drift(clock_ppm_) || (doubt > clock.rate_doubt && !is_due)) return;
+    rate_from_ = sender;
+    rate_taken_at_ = clock.mapping.local;
     clock.mapping.rate = (1 + (reading.rate - even_rate) * rate_step) * crystal.mapping.rate;
     clock.rate_doubt = doubt;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "punctual/core/few.hpp"
 #include "punctual/core/ids.hpp"
 #include "punctual/mesh/join/clock_servo.hpp"
@@ -29,8 +31,8 @@ public:
 
     /// For a beacon that is of the present. Few neighbours are followed, and the parent is always one.
     void on_beacon(Address sender, Instant first_bit, const CrystalReading& reading, bool is_parent);
-    /// Gives `clock` the rate that this neighbour's reading implies, unless its own is much surer.
-    void correct_rate(Address sender, const CrystalReading& reading, ClockEstimate& clock) const;
+    /// Gives `clock` the rate that this neighbour's reading implies, unless it has a surer one from another.
+    void correct_rate(Address sender, const CrystalReading& reading, ClockEstimate& clock);
 
 private:
     struct Followed {
@@ -41,6 +43,8 @@ private:
 
     double clock_ppm_;
     Few<Followed, 4> followed_;
+    std::optional<Address> rate_from_;
+    Instant rate_taken_at_ = Instant::min();
 };
 
 }  // namespace punctual::mesh

@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "punctual/core/overloaded.hpp"
-#include "punctual/mesh/frame/frame_kind.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -28,7 +27,7 @@ static_assert(bytes_for(gateway_beacon_bits) + tag_bytes == survey_beacon_bytes)
 static_assert(bytes_for(gateway_beacon_bits - short_time_bits + long_time_bits + challenge_bits) +
                   ClockStatement::static_capacity + tag_bytes ==
               most_beacon_bytes);
-static_assert(bytes_for(frame_kind_bits + 1 + rank_bits) + most_parcel_bytes + tag_bytes <= max_body_bytes);
+
 static_assert(bytes_for(rank_bits + queued_bits + 1) + ack_tag_bytes == relay_state_bytes);
 
 }  // namespace
@@ -110,11 +109,12 @@ void JoinCodec::seal(const JoinFrame& contents, Frame& frame) const {
                           [&](const Call& call) {
                               begin_joining(false);
                               out.put(number(call.challenge), challenge_bits);
+                              out.put_flag(call.in_window);
                           },
                           [&](const ParcelFrame& carried) {
                               begin_joining(true);
                               out.put(carried.rank, rank_bits);
-                              put_parcel(out, carried.parcel);
+                              for (const Parcel& parcel : carried.parcels) put_parcel(out, parcel);
                           }},
                contents);
     out.finish();
@@ -139,10 +139,14 @@ std::optional<JoinFrame> JoinCodec::open(const Frame& frame) const {
         }
         contents = *beacon;
     } else if (kind == FrameKind::joining && !in.take_flag()) {
-        contents = Call{in.take<Challenge>(challenge_bits)};
+        contents = Call{in.take<Challenge>(challenge_bits), in.take_flag()};
     } else if (kind == FrameKind::joining) {
         ParcelFrame carried{.rank = in.take<Rank>(rank_bits)};
-        if (take_parcel(in, carried.parcel)) contents = carried;
+        do {
+            if (carried.parcels.size() == most_frame_parcels || !take_parcel(in, carried.parcels.emplace_back()))
+                return std::nullopt;
+        } while (!in.at_end());
+        contents = carried;
     }
     return in.ok() && in.at_end() ? contents : std::nullopt;
 }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <variant>
 
+#include "punctual/mesh/frame/frame_kind.hpp"
 #include "punctual/mesh/join/crystals.hpp"
 #include "punctual/mesh/join/joining.hpp"
 #include "punctual/mesh/join/rank.hpp"
@@ -51,16 +52,27 @@ inline constexpr std::size_t most_beacon_bytes = 38;
 /// Asks for a beacon at once, on the same channel.
 struct Call {
     Challenge challenge{};
+    /// In one of the caller's planned windows instead. A relay's windows cut off most frames that begin outside them.
+    bool in_window = false;
 
     bool operator==(const Call&) const = default;
 };
 
+inline constexpr std::size_t most_frame_parcels = 5;
+
+/// Parcels for one next hop, of `most_parcel_bytes` in all.
 struct ParcelFrame {
     Rank rank = no_rank;  ///< Its sender's.
-    Parcel parcel;
+    Few<Parcel, most_frame_parcels> parcels;
 
     bool operator==(const ParcelFrame&) const = default;
 };
+
+/// The length of the body that holds parcels of this many bits.
+constexpr std::size_t parcel_frame_bytes(std::size_t parcel_bits) {
+    return bytes_for(frame_kind_bits + 1 + rank_bits + parcel_bits) + tag_bytes;
+}
+static_assert(parcel_frame_bytes(byte_bits * most_parcel_bytes) <= max_body_bytes);
 
 /// What the acknowledgements of a node without a plan say.
 struct RelayState {

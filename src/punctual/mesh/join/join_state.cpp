@@ -3,8 +3,10 @@
 namespace punctual::mesh {
 namespace {
 
-/// In beacon periods. A device calls its parent before that, so an alarm alone does not make it an orphan.
-constexpr int orphan_patience = 5;
+/// In beacon periods. Each device on the way calls its parent before that, so an alarm alone makes no orphans.
+constexpr int orphan_patience = 7;
+/// Of a stamp: two minutes.
+constexpr Stamp most_age = 256;
 /// Keeps the draws apart from those of the node's other parts.
 constexpr std::uint64_t random_stream = 0x6a6f696e;
 
@@ -27,7 +29,7 @@ void JoinState::start_time(Instant now, Epoch epoch, PlantSize size, const Clock
     if (last_epoch && last_epoch != epoch) runner.abandon(now);
     last_epoch = epoch;
     for (NeighbourTable& table : tables) table.begin_epoch();
-    synced = {epoch, Timetable(hardware, size), clock, now, 0, now};
+    synced = {epoch, Timetable(hardware, size), clock, now, 0, now, now};
     wakeup = now;
     publish_time(now);
 }
@@ -49,7 +51,11 @@ Duration JoinState::tolerance(Instant now) const {
 }
 
 Instant JoinState::orphaned_at() const {
-    return is_gateway ? never : synced->stamp_rose_at + orphan_patience * Timetable::beacon_period(timing);
+    if (is_gateway) return never;
+    // Stamps that have come a long way come in bunches.
+    const Stamp age = std::clamp<Stamp>(stamp_at(network(synced->stamp_rose_at), timing) - synced->stamp, 0, most_age);
+    return synced->stamp_rose_at + orphan_patience * Timetable::beacon_period(timing) +
+           age * stamp_cycles * timing.cycle() / 2;
 }
 
 Rank JoinState::rank(Instant now) const {
@@ -63,6 +69,13 @@ std::optional<Address> JoinState::parent() const {
         return plan->links.front().neighbour;
     const Neighbour* best = tables.front().best();
     return best != nullptr ? std::optional(best->address) : std::nullopt;
+}
+
+const Link* JoinState::planned_link(Address neighbour) const {
+    const NodePlan* plan = runner.active();
+    if (plan == nullptr) return nullptr;
+    const auto link = std::ranges::find(plan->links, neighbour, &Link::neighbour);
+    return link != plan->links.end() ? &*link : nullptr;
 }
 
 Instant JoinState::next_gap(std::size_t radio, Instant from, Duration length) const {

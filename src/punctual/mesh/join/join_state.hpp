@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/core/random.hpp"
+#include "punctual/mesh/access/host_lateness.hpp"
 #include "punctual/mesh/join/clock_servo.hpp"
 #include "punctual/mesh/join/neighbour_table.hpp"
 
@@ -16,6 +17,8 @@ struct JoinState {
         Instant since;
         Stamp stamp = 0;
         Instant stamp_rose_at;
+        Instant upstream_heard_at;  ///< When a neighbour nearer to the gateways last agreed with this time, or
+                                    ///< corrected it.
     };
 
     JoinState(const StationConfig& config, bool at_gateway, const Key& join_key, SharedRadios& its_radios,
@@ -40,6 +43,9 @@ struct JoinState {
     [[nodiscard]] Rank rank(Instant now) const;
     /// The plan's parent, or without a plan the neighbour with the cheapest way.
     [[nodiscard]] std::optional<Address> parent() const;
+    [[nodiscard]] const Link* planned_link(Address neighbour) const;
+    /// How long before its first bit a timed frame is ordered.
+    [[nodiscard]] Duration lead() const { return timing.turn + 2 * timing.tick + lateness.allowance(); }
     [[nodiscard]] bool has_hop_key(Instant now) const { return !runner.state_clock({}, now).empty(); }
     /// As `PlanRunner::next_gap`, with or without a plan.
     [[nodiscard]] Instant next_gap(std::size_t radio, Instant from, Duration length) const;
@@ -57,6 +63,7 @@ struct JoinState {
     SharedRadios& radios;
     PlanRunner& runner;
     Random random;
+    HostLateness lateness;
 
     std::optional<Synced> synced;
     std::optional<SharedTime> time;        ///< As last published.

@@ -51,6 +51,9 @@ public:
 
     void run(Instant now) {
         if (now < state.wakeup || !is_on_air()) return;
+        if (now >= timer_) state.lateness.on_wakeup(now - timer_);
+        if (timer_ != never) state.lateness.forget(now - ran_at_);
+        ran_at_ = now;
         caller_.expire(now);
         Instant due = state.is_gateway ? wire_time.run(now) : air_time_.run(now);
         follow_epoch(now);
@@ -64,7 +67,7 @@ public:
         const Instant parcels_due = parcels.run(now, radio_needed_at);
         if (parcels_due > now || caller_.is_free()) due = std::min(due, parcels_due);
         // Rounding between the two clocks can leave a part one microsecond short of its time.
-        state.wakeup = std::max(due, now + 1us);
+        state.wakeup = timer_ = std::max(due, now + 1us);
     }
 
     /// Notices that the node has taken a time, or lost it.
@@ -164,6 +167,8 @@ private:
     std::optional<Epoch> epoch_;
     std::optional<Timetable::Stay> counted_round_;
     Instant sweep_at_ = never;
+    Instant ran_at_;
+    Instant timer_ = never;  ///< The wake-up that the last run asked for.
 };
 
 Joining::Joining(Instant now, const StationConfig& config, bool is_gateway, const Key& join_key, SharedRadios& radios,

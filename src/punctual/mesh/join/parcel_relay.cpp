@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "punctual/mesh/join/planned_opening.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -10,6 +12,15 @@ constexpr int parcel_life = 300;
 constexpr int most_failures = 40;
 /// In cycles. A parcel that has found no gap in the plan for this long takes the radio from an appointment.
 constexpr int gap_patience = 3;
+/// In cycles. While a plan runs, each frame that contends may spoil a planned one, and a crowd that retries eagerly
+/// breaks links, which makes more parcels. So a node's tries are this far apart: more after each failure, and less
+/// after each success.
+constexpr double least_pace = 0.5;
+constexpr double most_pace = 32;
+/// Gateways are no crowd, and all parcels start or end there.
+constexpr double most_gateway_pace = 1;
+/// In cycles. A parcel that has a slot in the plan, which has no room for it yet, waits for this long.
+constexpr int slot_patience = 30;
 constexpr int tries_with_one_neighbour = 3;
 constexpr std::size_t parcels_remembered = 64;
 /// A copy comes after about as many hops as the first did. One that comes after more has been round a loop.
@@ -20,9 +31,14 @@ constexpr float for_each_queued = 0.15F;
 constexpr float for_a_busy_channel = 0.3F;
 /// A neighbour with a plan takes the parcel the rest of the way without contention.
 constexpr float for_no_plan = 5;
+constexpr float for_a_child = 20;
+constexpr float for_a_copy = 5;
 constexpr float most_at_random = 0.5F;
 /// In cycles: how long a neighbour's trouble and queue are remembered.
 constexpr double trouble_life = 45;
+
+/// It needs no room there, so it is never refused.
+bool ends_at_next_device(const Parcel& parcel) { return parcel.direction == Direction::down && parcel.route.empty(); }
 
 /// FNV-1a.
 std::uint64_t digest(const Parcel& parcel) {
@@ -42,7 +58,14 @@ ParcelRelay::ParcelRelay(JoinState& state, JoiningListener& listener)
       seen_(parcels_remembered * state.radios.count()) {}
 
 std::size_t ParcelRelay::backlog() const {
-    return queue_.size() + std::ranges::count_if(flights_, &std::optional<Flight>::has_value);
+    std::size_t count = queue_.size();
+    for (const std::optional<Flight>& flight : flights_) count += flight ? flight->load.size() : 0;
+    return count;
+}
+
+/// The rest of a device's queue is for the frame that it accepts last, and for its own parcels.
+std::size_t ParcelRelay::refusing_backlog() const {
+    return std::max<std::size_t>(state_.hardware.queue_messages * 7 / 8, 1);
 }
 
 void ParcelRelay::end_epoch() {
@@ -56,8 +79,23 @@ void ParcelRelay::enqueue(Instant now, const Parcel& parcel, bool was_returned) 
     state_.wakeup = now;
 }
 
+bool ParcelRelay::carry(Instant now, const Parcel& parcel) {
+    return state_.runner.active() != nullptr && state_.runner.carry(now, parcel);
+}
+
+bool ParcelRelay::awaits_slot(Instant now, const Waiting& waiting) const {
+    const Parcel& parcel = waiting.parcel;
+    const bool is_up = parcel.direction == Direction::up;
+    const std::optional<Address> next = is_up ? state_.parent() : parcel.next_hop_down();
+    const Link* link = next ? state_.planned_link(*next) : nullptr;
+    if (link == nullptr || now >= waiting.since + slot_patience * state_.timing.cycle()) return false;
+    if (is_up) return state_.runner.cut_off_since() == never && bytes_for(encoded_bits(parcel)) <= small_parcel_bytes;
+    const Tick needed = state_.timing.slot_ticks(parcel_frame_bytes(encoded_bits(parcel)));
+    return std::ranges::any_of(link->windows, [&](const FarWindow& window) { return window.longest >= needed; });
+}
+
 void ParcelRelay::send(Instant now, const Parcel& parcel) {
-    if (state_.runner.active() == nullptr || !state_.runner.carry(now, parcel)) enqueue(now, parcel, false);
+    if (!carry(now, parcel)) enqueue(now, parcel, false);
 }
 
 void ParcelRelay::on_returned(Instant now, const Parcel& parcel) { enqueue(now, parcel, true); }
@@ -83,16 +121,18 @@ void ParcelRelay::on_parcel(Instant now, Parcel parcel) {
 
 void ParcelRelay::on_frame(Instant now, Address sender, const ParcelFrame& frame) {
     state_.tables.front().on_rank(sender, frame.rank);
-    const bool ends_here = frame.parcel.direction == Direction::down && frame.parcel.route.empty();
-    if (!loaded_ || !loaded_->refuses || ends_here) on_parcel(now, frame.parcel);
+    const bool refuses = loaded_ && loaded_->refuses;
+    for (const Parcel& parcel : frame.parcels) {
+        if (!refuses || ends_at_next_device(parcel)) on_parcel(now, parcel);
+    }
 }
 
 void ParcelRelay::load_ack(Instant now) {
     if (state_.runner.active() != nullptr) return loaded_.reset();
-    // The rest of the queue is kept for the node's own parcels.
+
     const std::size_t queued = state_.is_gateway ? 0 : backlog();
     const RelayState news{state_.rank(now), static_cast<std::uint8_t>(std::min<std::size_t>(queued, UINT8_MAX)),
-                          queued >= std::max<std::size_t>(capacity_ * 7 / 8, 1)};
+                          queued >= refusing_backlog()};
     if (std::exchange(loaded_, news) == news) return;
     const AckBody body = state_.codec.seal_ack(state_.self, news);
     for (std::size_t radio = 0; radio < state_.radios.count(); ++radio)
@@ -127,8 +167,10 @@ std::optional<ParcelRelay::Hop> ParcelRelay::choose_way_up(Instant now) {
         if (!neighbour.has_plan && !neighbour.gateway && state_.network(now) >= state_.synced->timetable.setup_end())
             cost += for_no_plan;
         // A child would only hand the parcel back.
-        if (is_child(neighbour.address)) cost += 4 * for_no_plan;
-        if (neighbour.address == stays_with_) cost -= for_no_plan;
+        if (is_child(neighbour.address)) cost += for_a_child;
+        // Under a plan, tries are too far apart for trouble to add up, and too dear to spend on one neighbour.
+        if (plan != nullptr) cost += static_cast<float>(neighbour.silences);
+        if (plan == nullptr && neighbour.address == stays_with_) cost -= for_a_copy;
         if (cost >= least_cost) continue;
         least_cost = cost;
         best = {neighbour.address,
@@ -137,16 +179,44 @@ std::optional<ParcelRelay::Hop> ParcelRelay::choose_way_up(Instant now) {
     return best;
 }
 
-std::optional<Instant> ParcelRelay::try_to_send(Instant now, Waiting& waiting, Instant radio_needed_at) {
+ParcelRelay::Places ParcelRelay::companions(std::size_t first) const {
+    const Parcel& leader = queue_[first].parcel;
+    const std::size_t most =
+        std::clamp<std::size_t>(state_.hardware.queue_messages - refusing_backlog(), 1, most_frame_parcels);
+    Places places{first};
+    std::size_t bits = encoded_bits(leader);
+    for (std::size_t place = first + 1; place < queue_.size() && places.size() < most; ++place) {
+        const Parcel& parcel = queue_[place].parcel;
+        const bool same_way = parcel.direction == leader.direction &&
+                              (parcel.direction == Direction::up || parcel.next_hop_down() == leader.next_hop_down());
+        if (!same_way || bytes_for(bits + encoded_bits(parcel)) > most_parcel_bytes) continue;
+        bits += encoded_bits(parcel);
+        places.push_back(place);
+    }
+    return places;
+}
+
+void ParcelRelay::launch(Instant now, const Places& places, std::size_t radio, Address neighbour, Address far_address,
+                         const Transmission& how) {
+    Flight& flight = flights_[radio].emplace(Flight{.neighbour = neighbour});
+    ParcelFrame contents{state_.rank(now)};
+    for (const std::size_t place : places) contents.parcels.push_back(flight.load.emplace_back(queue_[place]).parcel);
+    for (auto place = places.rbegin(); place != places.rend(); ++place)
+        queue_.erase(queue_.begin() + static_cast<std::ptrdiff_t>(*place));
+    Transmission transmission = state_.transmission(contents, far_address, how.channel);
+    transmission.wants_ack = true;
+    transmission.at = how.at;
+    transmission.csma = how.csma;
+    state_.radios.transmit(radio, transmission, *this);
+}
+
+std::optional<Instant> ParcelRelay::try_home(Instant now, const Places& places, std::size_t bytes,
+                                             Instant radio_needed_at) {
     const Timing& timing = state_.timing;
+    Waiting& waiting = queue_[places.front()];
     const bool is_up = waiting.parcel.direction == Direction::up;
     Instant& not_before = is_up ? up_not_before_ : waiting.not_before;
-    if (now < not_before) return not_before;
-    if (state_.runner.active() != nullptr && !waiting.was_returned && state_.runner.carry(now, waiting.parcel))
-        return std::nullopt;
-
-    // With the frame's own fields, and the assessment before it.
-    const std::size_t bytes = bytes_for(encoded_bits(waiting.parcel)) + 2 + tag_bytes;
+    // With the assessment before it.
     const Duration length = timing.slot_ticks(bytes, relay_state_bytes) * timing.tick + timing.interframe;
     if (now + length > radio_needed_at) return radio_needed_at;
     std::size_t radio = 0;
@@ -166,20 +236,49 @@ std::optional<Instant> ParcelRelay::try_to_send(Instant now, Waiting& waiting, I
     const std::optional<Hop> hop =
         is_up ? choose_way_up(now) : Hop{next, next, state_.synced->timetable.home({next}, 1, state_.network(now))};
     if (!hop) return not_before = now + timing.cycle();
-    if (std::ranges::any_of(flights_,
-                            [&](const auto& flight) { return flight && flight->neighbour == hop->neighbour; }))
-        return never;
+    if (is_sending_to(hop->neighbour)) return never;
     if (const Instant moves_at = state_.local(hop->stay.until); now + length > moves_at)
         return not_before = moves_at + state_.random.between(timing.interframe, length);
-
-    Transmission transmission =
-        state_.transmission(ParcelFrame{state_.rank(now), waiting.parcel}, hop->radio_address, hop->stay.channel);
-    transmission.wants_ack = true;
     // Without a plan, a busy channel is the crowd's, and to talk over it would only make that worse.
     const bool is_setup = state_.network(now) < state_.synced->timetable.setup_end();
-    transmission.csma = state_.assessment(waiting.times_busy / (is_setup ? 4 : 1));
-    flights_[radio] = {waiting, hop->neighbour};
-    state_.radios.transmit(radio, transmission, *this);
+    launch(now, places, radio, hop->neighbour, hop->radio_address,
+           {.channel = hop->stay.channel, .csma = state_.assessment(waiting.times_busy / (is_setup ? 4 : 1))});
+    return std::nullopt;
+}
+
+bool ParcelRelay::is_sending_to(Address neighbour) const {
+    return std::ranges::any_of(flights_, [&](const auto& flight) { return flight && flight->neighbour == neighbour; });
+}
+
+std::optional<Instant> ParcelRelay::try_to_send(Instant now, std::size_t place, Instant radio_needed_at) {
+    const Timing& timing = state_.timing;
+    const Waiting& waiting = queue_[place];
+    const bool is_up = waiting.parcel.direction == Direction::up;
+    if (const Instant not_before = is_up ? up_not_before_ : waiting.not_before; now < not_before) return not_before;
+    if (!waiting.was_returned) {
+        if (carry(now, waiting.parcel))
+            return queue_.erase(queue_.begin() + static_cast<std::ptrdiff_t>(place)), std::nullopt;
+        if (awaits_slot(now, waiting)) return now + timing.cycle() / 2;
+    }
+
+    if (now < paced_until_) return waiting.was_returned ? paced_until_ : std::min(paced_until_, now + timing.cycle());
+    const Places places = companions(place);
+    std::size_t bits = 0;
+    for (const std::size_t one : places) bits += encoded_bits(queue_[one].parcel);
+    const std::size_t bytes = parcel_frame_bytes(bits);
+    // A neighbour that has restarted, or still waits for its plan, opens no windows.
+    const bool in_window = waiting.was_returned ? waiting.failures % 3 == 2 : waiting.failures % 3 != 1;
+    const std::optional<Address> next = is_up ? state_.parent() : waiting.parcel.next_hop_down();
+    const auto opening = in_window && next ? next_opening(state_, now, *next, bytes) : std::nullopt;
+    if (!opening) return try_home(now, places, bytes, radio_needed_at);
+
+    const Instant order_at = opening->first_bit - state_.lead();
+    if (now < order_at) return order_at;
+    const Instant end = opening->first_bit + timing.slot_ticks(bytes) * timing.tick;
+    if (state_.radios.is_sending(opening->radio) || is_sending_to(*next) || end > radio_needed_at)
+        return opening->first_bit;
+    launch(now, places, opening->radio, *next, opening->far_address,
+           {.channel = opening->channel, .at = opening->first_bit});
     return std::nullopt;
 }
 
@@ -188,7 +287,7 @@ void ParcelRelay::learn_from(const Flight& flight, const TransmitResult& result,
     NeighbourTable& table = state_.tables.front();
     const bool answered = result.outcome == TransmitResult::Outcome::acknowledged;
     if (result.transmissions > 0) {
-        const bool tries_again = !answered && (flight.waiting.failures + 1) % tries_with_one_neighbour != 0;
+        const bool tries_again = !answered && (flight.load.front().failures + 1) % tries_with_one_neighbour != 0;
         stays_with_ = tries_again ? std::optional(flight.neighbour) : std::nullopt;
         answered ? table.on_answer(flight.neighbour) : table.on_silence(flight.neighbour);
     }
@@ -202,17 +301,27 @@ void ParcelRelay::learn_from(const Flight& flight, const TransmitResult& result,
 
 void ParcelRelay::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
     state_.wakeup = now;
+    if (result.outcome == TransmitResult::Outcome::too_late) state_.lateness.on_missed_order();
     Flight flight = *std::exchange(flights_[radio], std::nullopt);
-    Waiting& waiting = flight.waiting;
+    Waiting& waiting = flight.load.front();
     const bool is_up = waiting.parcel.direction == Direction::up;
     const bool answered = result.outcome == TransmitResult::Outcome::acknowledged;
     const auto news = answered ? state_.codec.open_ack(flight.neighbour, result.ack_body) : std::nullopt;
-    const bool ends_there = !is_up && waiting.parcel.route.empty();
+    const bool ends_there = std::ranges::all_of(flight.load, ends_at_next_device, &Waiting::parcel);
     const bool taken = answered && (!news || !news->refuses || ends_there);
     if (is_up) learn_from(flight, result, news);
     waiting.failures += result.transmissions;
     waiting.times_busy = result.transmissions > 0 ? waiting.times_busy / 2 : waiting.times_busy + 1;
 
+    if (state_.runner.active() != nullptr) {
+        pace_ = std::clamp(pace_ * (taken                      ? 0.6
+                                    : result.transmissions > 0 ? 2
+                                                               : 1),
+                           least_pace, state_.is_gateway ? most_gateway_pace : most_pace);
+        if (now > paced_until_ + scaled(state_.timing.cycle(), 2 * most_pace)) pace_ = least_pace;
+        paced_until_ = now + scaled(state_.timing.cycle(),
+                                    (result.transmissions > 0 ? pace_ : least_pace) * state_.random.uniform() * 2);
+    }
     const Duration frame = state_.timing.frame_time(max_body_bytes);
     Duration wait{};
     if (taken) {
@@ -224,7 +333,9 @@ void ParcelRelay::on_transmit_done(Instant now, std::size_t radio, const Transmi
         const Duration most =
             std::min<Duration>(48 * frame / (1 + std::ssize(queue_)), frame * (2 << std::min(waiting.failures, 6)));
         wait = state_.random.between(0us, most + frame * 3 / 4);
-        waiting.failures < most_failures ? queue_.push_front(waiting) : void(++drops_.unanswered);
+        const bool gives_up = waiting.failures >= most_failures;
+        drops_.unanswered += gives_up ? 1 : 0;
+        queue_.insert(queue_.begin(), flight.load.begin() + (gives_up ? 1 : 0), flight.load.end());
     }
     if (is_up) up_not_before_ = now + wait;
     for (Waiting& other : queue_) {
@@ -241,14 +352,11 @@ Instant ParcelRelay::run(Instant now, Instant radio_needed_at) {
     Instant due = never;
     bool tried_up = false;
     // `carry` may hand another parcel back, which joins the queue's end.
-    for (std::size_t place = 0; place < queue_.size() && backlog() < queue_.size() + flights_.size();) {
+    for (std::size_t place = 0;
+         place < queue_.size() && !std::ranges::all_of(flights_, &std::optional<Flight>::has_value);) {
         const bool is_up = queue_[place].parcel.direction == Direction::up;
-        const std::optional<Instant> retry =
-            is_up && tried_up ? never : try_to_send(now, queue_[place], radio_needed_at);
-        if (!retry) {
-            queue_.erase(queue_.begin() + static_cast<std::ptrdiff_t>(place));
-            continue;
-        }
+        const std::optional<Instant> retry = is_up && tried_up ? never : try_to_send(now, place, radio_needed_at);
+        if (!retry) continue;
         tried_up |= is_up;
         due = std::min(due, *retry);
         ++place;

@@ -6,8 +6,9 @@
 
 namespace punctual::mesh {
 
-/// Moves parcels hop by hop: in a planned slot if the plan takes them, and otherwise by contention, to the next node's
-/// home channel. Going up, any neighbour of a lower rank will do, so a crowd spreads over all the ways that there are.
+/// Moves parcels hop by hop: in a planned slot if the plan takes them, and otherwise by contention: into a window of
+/// the next node's if the plan has one, and to its home channel. Going up, any neighbour of a lower rank will do, so a
+/// crowd spreads over all the ways that there are.
 class ParcelRelay final : public RadioUser {
 public:
     ParcelRelay(JoinState& state, JoiningListener& listener);
@@ -41,9 +42,10 @@ private:
         Timetable::Stay stay;
     };
     struct Flight {
-        Waiting waiting;
+        Few<Waiting, most_frame_parcels> load;  ///< The first one's counts stand for all.
         Address neighbour{};
     };
+    using Places = Few<std::size_t, most_frame_parcels>;
     struct Seen {
         std::uint64_t digest = 0;
         std::uint8_t hops = 0;
@@ -53,10 +55,21 @@ private:
     void learn_from(const Flight& flight, const TransmitResult& result, const std::optional<RelayState>& news);
     void enqueue(Instant now, const Parcel& parcel, bool was_returned);
     bool is_copy(const Parcel& parcel);
+    [[nodiscard]] bool is_sending_to(Address neighbour) const;
     std::optional<Hop> choose_way_up(Instant now);
-    /// Returns when to try again, or nothing if it has sent the parcel.
-    std::optional<Instant> try_to_send(Instant now, Waiting& waiting, Instant radio_needed_at);
+    /// The places in the queue of the parcels that would share a frame with this one, itself first.
+    [[nodiscard]] Places companions(std::size_t first) const;
+    bool carry(Instant now, const Parcel& parcel);
+    /// Whether the plan has a slot for it, and will soon have room.
+    [[nodiscard]] bool awaits_slot(Instant now, const Waiting& waiting) const;
+    /// Each returns when to try again, or nothing if the parcel has left the queue.
+    std::optional<Instant> try_to_send(Instant now, std::size_t place, Instant radio_needed_at);
+    std::optional<Instant> try_home(Instant now, const Places& places, std::size_t bytes, Instant radio_needed_at);
+    /// `how` has all but the frame.
+    void launch(Instant now, const Places& places, std::size_t radio, Address neighbour, Address far_address,
+                const Transmission& how);
     void load_ack(Instant now);
+    [[nodiscard]] std::size_t refusing_backlog() const;
 
     JoinState& state_;
     JoiningListener& listener_;
@@ -67,6 +80,8 @@ private:
     /// After a lost acknowledgement. Another neighbour would carry a copy all the way.
     std::optional<Address> stays_with_;
     Instant faded_at_;
+    double pace_ = 0;  ///< In cycles.
+    Instant paced_until_ = Instant::min();
     std::vector<Seen> seen_;
     std::size_t next_seen_ = 0;
     std::optional<RelayState> loaded_;

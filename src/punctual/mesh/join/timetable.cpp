@@ -69,9 +69,9 @@ Timetable::Timetable(const Hardware& hardware, PlantSize size)
                                                                least_survey_cycles, most_survey_cycles));
     rounds_ = std::max<std::int64_t>(survey / round_, std::ssize(band_) + 1);
     report_spread_ = scaled(survey, report_share);
-    // A clock's rate rests on the survey at first, and holds for about as long again.
+    // A clock's rate rests on the survey at first, and holds for about as long again. That leaves three beacons.
     const Duration steady_period = beacon_period(timing_);
-    for (setup_period_ = steady_period; 2 * setup_period_ > survey;) setup_period_ /= 2;
+    for (setup_period_ = steady_period; 3 * setup_period_ > survey;) setup_period_ /= 2;
     setup_end_ =
         NetworkTime((3 * rounds_ * round_ + setup_extra_cycles * timing_.cycle()) / steady_period * steady_period) +
         steady_period;

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "punctual/mesh/join/join_state.hpp"
+
+namespace punctual::mesh {
+
+/// A moment at which a neighbour of the plan opens a receive window. Its home channel may be one on which the link is
+/// poor, for seconds, and a busy relay is seldom there. A window is on a good channel, and sure to be open.
+struct PlannedOpening {
+    std::size_t radio = 0;
+    Address far_address{};
+    Channel channel = 11;
+    Instant first_bit;
+};
+
+/// The next that a frame can still be ordered for, among those that leave it the most room.
+/// Nothing if the plan has no window of this neighbour's.
+std::optional<PlannedOpening> next_opening(const JoinState& state, Instant now, Address neighbour,
+                                           std::size_t body_bytes);
+
+}  // namespace punctual::mesh
