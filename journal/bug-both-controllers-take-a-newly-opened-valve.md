@@ -7,4 +7,4 @@
 **Fix:** a standby waits one turn after it opens a valve.
 **Cost:** 0.15 s before a standby has a free valve that it opens. A takeover is no slower.
 **Left open:** two controllers of one role. A primary must have a vacant valve as it opens it, since Modbus answers a write at once, so it can't wait for a turn.
-**Tests:** `Budgets.AStandbyLeavesAValveToAPrimary*`; expected to fail, `Budgets.KnownIssueTwoPrimaries*`.
+**Tests:** `Budgets.AStandbyLeavesAValveToAPrimary*`. [Bids](bids.md) have since closed what was left open.

@@ -20,4 +20,4 @@
 It mends the case that was seen, and the controller's other tests pass. But it only moves the limit, and a lone standby beside two or more other controllers pays for it with up to 150 ms of the 250 that its second has to spare. It was not tried live or in the swarm.
 An overlap does less harm than a late takeover, since the fence orders the commands. A whole fix needs claims that say which valves a controller waits for, which changes the wire.
 
-**Test:** `Budgets.APrimaryThatIsRestartedAtOnceMakesNoTwoStandbysTakeTheValve`. `Budgets.KnownIssueTwoStandbys*` shows what is left.
+**Test:** `Budgets.APrimaryThatIsRestartedAtOnceMakesNoTwoStandbysTakeTheValve`. [Bids](bids.md) have since replaced the turns, and closed what was left.

@@ -194,6 +194,7 @@ void Bench::on_message(Seat& from, LinkId link, const wire::ToGateway& message) 
         on_command(gateway, *sent);
     } else if (const auto* claims = std::get_if<wire::Claims>(&message)) {
         pass_on(*claims);
+        if (!claims->bids.empty()) post(from, link, wire::ClaimsEcho{claims->number});
     } else if (const auto* saved = std::get_if<wire::Checkpoints>(&message)) {
         for (const wire::Checkpoint& checkpoint : saved->checkpoints) {
             if (checkpoint.next_serial >= checkpoints[checkpoint.flow].next_serial)

@@ -738,34 +738,6 @@ TEST_F(Budgets, AStandbyLeavesAValveToAPrimaryThatOpensItAtTheSameMoment) {
     EXPECT_TRUE(standby.controller.status(valve).in_charge);
 }
 
-TEST_F(Budgets, KnownIssueTwoPrimariesThatOpenAValveAtTheSameMomentTakeTurns) {
-    const std::array seats{&add({}), &add({})};
-    wire_lag = 5ms;
-    run_for(5s);
-    for (Seat* seat : seats) seat->controller.open(valve);
-    const auto in_charge = [](const Seat* seat) { return seat->controller.status(valve).in_charge; };
-    const bool both = std::ranges::all_of(seats, in_charge);
-    run_for(20ms);
-    EXPECT_EQ(std::ranges::count_if(seats, in_charge), 1);
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(both), "both");
-}
-
-TEST_F(Budgets, KnownIssueTwoStandbysTakeTurnsBesideAControllerOfOtherLoops) {
-    add({level});
-    Seat& primary = add({valve});
-    run_for(2s);
-    Seat& first = add({valve}, {.role = ControllerRole::standby});
-    Seat& second = add({valve}, {.role = ControllerRole::standby});
-    wire_lag = 5ms;
-    run_for(5s);
-    primary.running = false;
-    bool both = false;
-    repeat(1000, 1ms, [&](int) {
-        both = both || (first.controller.status(valve).in_charge && second.controller.status(valve).in_charge);
-    });
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(both), "both");
-}
-
 /// A path that fails for 2.5 s whenever its flow is admitted.
 struct Relapses : Budgets {
     /// How long the flow stayed admitted into the failure.

@@ -54,12 +54,15 @@ TEST(Listeners, OneThatThrowsCostsNobodyANotice) {
     EXPECT_EQ(second_told, 3);
 }
 
-/// A standby whose primary has died. Its driver has moved the clock past the takeover, and has told it nothing yet.
+/// A standby whose primary has died, as has a rival in the middle of its bid. Its driver has moved the clock past the
+/// takeover, and has told it nothing yet.
 struct UntoldTakeover : testing::Test, Bench, ControlListener {
     UntoldTakeover() {
         run_for(3s);
         standby.controller.subscribe(*this);
         primary.running = false;
+        run_for(300ms);
+        tell(wire::Claims{.instance = 99, .number = 1, .bids = {valve}});
         run_for(550ms);
         now += 100ms;
         standby.controller.advance(now);

@@ -371,6 +371,7 @@ TEST_F(Valve, IsVacantOnlyWhileOpeningItWouldTakeCharge) {
     run_for(1s);
     ASSERT_TRUE(other.controller.status(valve).vacant);
     other.controller.open(valve);
+    run_for(0ms);
     EXPECT_TRUE(in_charge(other));
 }
 

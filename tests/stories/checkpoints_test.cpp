@@ -59,5 +59,17 @@ TEST_F(CheckpointTraffic, AStandbyThatCannotReachMostRelaysMissesNoList) {
     end();
 }
 
+using SlowCheckpoints = Story;
+
+// Commands need no disk, and their receipts have a second.
+TEST_F(SlowCheckpoints, MarkNoValveThatIsOnTime) {
+    for (int i = 0; i < 3; ++i) gateway(0, 0);
+    const FlowId valve = flow(1, 0, command);
+    happens(20s, 40s, event::SlowDisk{{0, 1, 2}, 350ms});
+    begin(63s);
+    end();
+    EXPECT_TRUE(held(valve, 25s, 60s));
+}
+
 }  // namespace
 }  // namespace punctual

@@ -139,6 +139,8 @@ void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Claims& claims
     claims_.on_claims(claims);
 }
 
+void Controller::Logic::handle(GatewayLink& from, const wire::ClaimsEcho& echo) { claims_.on_echo(from.gateway, echo); }
+
 void Controller::Logic::handle(GatewayLink& /*from*/, const wire::Statuses& statuses) {
     if (!mirror_ || !mirror_->heard(around.now, statuses)) return;
     for (const wire::StatedStatus& stated : statuses.flows) {

@@ -63,7 +63,7 @@ struct FlowStatus {
     int budget = 0;  ///< The promised misses that a window of 2,000 messages may hold.
     int budget_left = 0;
     bool in_charge = false;  ///< This controller may command the valve.
-    bool vacant = false;     ///< It would take charge if it opened the valve: at once, if it is a primary.
+    bool vacant = false;     ///< It would bid for the valve if it opened it: at once, if it is a primary.
 };
 
 /// Why a valve that another controller has admitted can't have this <D, q>. Empty if it can.

@@ -13,6 +13,7 @@
 #include "punctual/controller/promise/grant_writer.hpp"
 #include "punctual/controller/promise/pool.hpp"
 #include "punctual/controller/promise/silence_watch.hpp"
+#include "punctual/controller/standby/bids.hpp"
 #include "punctual/controller/standby/others.hpp"
 
 namespace punctual::control {
@@ -63,6 +64,7 @@ struct Surroundings {
     Outages outages;
     StatusFeed feed;
     Others others;
+    Bids bids{config.instance};
     Pools pools;
     NoteWriter notes;
     GrantWriter grants;
@@ -73,10 +75,10 @@ struct Surroundings {
     std::array<std::vector<FlowId>, 2> unsaved;
     /// A flow waits for its checkpoint, which should not wait for the next beat.
     bool checkpoint_awaited = false;
-    /// It has just taken a valve, which others must hear of before they do the same.
-    bool claim_is_new = false;
     /// When the oldest checkpoint was sent that no majority has answered for.
     Instant saving_since = never;
+    /// What a majority's disks may add to the time until a checkpoint is confirmed, or a receipt comes.
+    Duration disk_wait{};
     /// Commands that have no outcome yet, and so no row.
     std::size_t commands_in_flight = 0;
     /// Set as the controller winds up: it takes no valve any more, and awaits no receipt beyond this.

@@ -116,10 +116,17 @@ struct Claims {
     Instant sent_after;
     bool keeper = false;  ///< It writes the history of status.
     std::vector<WrittenStatus> written;
+    std::vector<FlowId> bids;  ///< The vacant valves that it is about to take.
     static auto fields(auto& self) {
         return std::tie(self.controller, self.claims, self.instance, self.number, self.sent_after, self.keeper,
-                        self.written);
+                        self.written, self.bids);
     }
+};
+
+/// Answers `Claims` that have bids. The gateway has passed them on, and all that came before them.
+struct ClaimsEcho {
+    std::uint64_t number = 0;
+    static auto fields(auto& self) { return std::tie(self.number); }
 };
 
 /// A flow's state as its keeper last announced it.
@@ -298,7 +305,7 @@ struct DirectoryUpdate {
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,
                                Grants, Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted>;
 using ToController = std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate,
-                                  StillSearching, Statuses, CheckpointsKept, Custody, CheckpointsOffered>;
+                                  StillSearching, Statuses, CheckpointsKept, Custody, CheckpointsOffered, ClaimsEcho>;
 
 }  // namespace punctual::wire
 

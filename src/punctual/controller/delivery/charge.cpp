@@ -2,22 +2,21 @@
 
 #include <utility>
 
+#include "punctual/controller/standby/bids.hpp"
 #include "punctual/core/check.hpp"
 
 namespace punctual::control {
 namespace {
 
-constexpr int count_bits = 28;
 // They keep apart two controllers that start the same round on the two sides of a partition.
 constexpr int random_bits = 16;
-// Six claims in a row are missing, which leaves 400 ms of the second that a takeover may take.
-constexpr Duration claim_life = 600ms;
-// Time for a new holder's first claim to be heard.
-constexpr Duration short_turn = 150ms;
+// A primary that is restarted at once leaves its valves to a standby, which has been following their loops. This is
+// time for the standby's bid and claim to be heard.
+constexpr Duration newcomers_courtesy = 300ms;
 // A rival that is known only through the valve shows itself no more often than the valve is heard.
 constexpr Duration unheard_rival_life = 2500ms;
 
-constexpr Serial term_of(Serial serial) { return serial >> count_bits; }
+constexpr Serial term_of(Serial serial) { return serial >> term_shift; }
 
 }  // namespace
 
@@ -52,21 +51,17 @@ void Charge::on_valve(Instant now, Serial next_serial) {
 
 bool Charge::vacant(Lookout& lookout, Instant listening_since, const Others& others, Duration long_wire) const {
     if (listening_since == never) return false;
-    const Duration turn = short_turn + 2 * long_wire;
-    // One that has only begun to listen goes last, and of the rest the lowest instance first.
-    const Instant lately = lookout.now() - 2 * short_turn;
-    const std::optional<std::uint64_t> lowest = others.lowest_heard_since(lately, rival_until_ - claim_life);
-    const Instant after_rival = rival_until_ + (lowest && *lowest < instance_ ? turn : 0us);
-    const Instant after_listening = listening_since + claim_life + (others.lowest_heard_since(lately) ? 2 * turn : 0us);
+    const bool has_company = others.any_heard_since(lookout.now() - newcomers_courtesy);
+    const Instant listened = listening_since + claim_life;
     // Who is heard may have changed by the earliest that the valve can be free.
-    return lookout.passed(std::max(rival_until_, listening_since + claim_life)) &&
-           lookout.passed(std::max(after_rival, after_listening));
+    return lookout.passed(std::max(rival_until_, listened)) &&
+           (!has_company || lookout.passed(listened + newcomers_courtesy + 4 * long_wire));
 }
 
 void Charge::take() {
     if (std::exchange(released_at_, std::nullopt) != highest_) {
         const Serial round = (term_of(highest_) >> random_bits) + 1;
-        highest_ = (round << random_bits | instance_ % (Serial{1} << random_bits)) << count_bits;
+        highest_ = (round << random_bits | instance_ % (Serial{1} << random_bits)) << term_shift;
     }
     next_ = highest_;
 }

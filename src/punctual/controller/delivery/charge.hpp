@@ -25,7 +25,7 @@ public:
     void on_valve(Instant now, Serial next_serial);
 
     /// Whether no other controller has been heard of for long enough, while this one was listening.
-    /// Controllers that could take the valve at one moment do so in turn. A `long_wire` lengthens the turns.
+    /// One that has only begun to listen lets the others go first, for longer on a `long_wire`.
     bool vacant(Lookout& lookout, Instant listening_since, const Others& others, Duration long_wire = 0us) const;
     /// Starts a round, unless this controller was the last in charge and let go by itself. There are only a million
     /// rounds, which an application that opens the valve for each command would use up in weeks.

@@ -46,10 +46,24 @@ constexpr Duration longest_wait_for_a_command = 45s;
 }  // namespace
 
 void ValveFlow::send(CommandId id, const Payload& payload, Instant issued) {
-    const Instant now = around().now;
-    Sent command{.id = id, .payload = payload, .issued = issued, .promised = admission().promised(issued)};
+    const Sent command{.id = id, .payload = payload, .issued = issued, .promised = admission().promised(issued)};
     last_issued_ = issued;
-    const bool in_charge = is_open() && charge_.held() && !gain_untold_;
+    if (expects_gain_ && is_open() && awaiting_bid_.size() < max_unsettled) {
+        awaiting_bid_.push_back(command);
+        ++around().commands_in_flight;
+    } else {
+        dispatch(command, is_open() && charge_.held() && !gain_untold_);
+    }
+}
+
+void ValveFlow::on_gain_known() {
+    gain_untold_ = false;
+    expects_gain_ = around().bids.stands(spec().id);
+}
+
+void ValveFlow::dispatch(Sent command, bool in_charge) {
+    const Instant now = around().now;
+    const Instant issued = command.issued;
     if (!in_charge || sent_.size() == max_unsettled) {
         if (command.promised) count_missed({issued, 1, 1});
         if (admission().admitted()) silence().add(issued, Fate::missing);
@@ -87,7 +101,7 @@ void ValveFlow::send(CommandId id, const Payload& payload, Instant issued) {
         const bool urgent = served && pace().last() * (budget_left() - 1) < urgent_budget;
         around().gateways.send(route->gateway->link, wire::Command{spec().id,
                                                                    sent.serial,
-                                                                   payload,
+                                                                   sent.payload,
                                                                    route->gateway->clock.earliest_there(expires),
                                                                    {served, in_doubt(sent), urgent}});
     }
@@ -174,7 +188,7 @@ FlowStatus ValveFlow::status() const {
     FlowStatus status = Flow::status();
     status.in_charge = charge_.held();
     Lookout lookout(around().now);
-    status.vacant = may_take(lookout);
+    status.vacant = around().last_receipt == never && may_take(lookout);
     if (!rival().empty()) {
         status.budget_left = rival_claim_.budget_left;
         status.bound = rival_claim_.bound;
@@ -235,9 +249,7 @@ bool ValveFlow::has_listened(Lookout& lookout) const {
 }
 
 bool ValveFlow::may_take(Lookout& lookout) const {
-    if (charge_.held() || around().observer() || around().last_receipt != never ||
-        !around().gateways.serve(around().now))
-        return false;
+    if (charge_.held() || around().observer() || !around().gateways.serve(around().now)) return false;
     const Duration long_wire = around().gateways.long_wire();
     const bool may = around().config.role == ControllerRole::primary ||
                      lookout.passed(around().started + standby_courtesy + 2 * long_wire);
@@ -252,19 +264,35 @@ bool ValveFlow::has_let_a_primary_go_first(Lookout& lookout) const {
 }
 
 void ValveFlow::review_charge(Lookout& lookout) {
-    if (!is_open() || around().last_receipt != never) {
-        charge_.release();
-        insisting_until_ = long_ago;
-    } else if (may_take(lookout) && has_let_a_primary_go_first(lookout)) {
-        take_charge();
-    } else if (insisting() && charge_.held() && has_listened(lookout)) {
+    const bool wanted = is_open() && around().last_receipt == never;
+    if ((wanted || !awaiting_bid_.empty()) && may_take(lookout) && has_let_a_primary_go_first(lookout)) {
+        // One that insists is in no race.
+        if (insisting() || around().bids.contend(spec().id, lookout)) take_charge();
+    } else {
+        around().bids.withdraw(spec().id);
         // Until then, it might only have believed that it had the valve.
+        if (insisting() && charge_.held() && has_listened(lookout)) insisting_until_ = long_ago;
+    }
+    const bool expected = expects_gain_;
+    if (expected && !around().bids.stands(spec().id)) end_wait_for_bid(lookout);
+    if (!wanted) {
+        charge_.release();
         insisting_until_ = long_ago;
     }
     if (std::exchange(told_in_charge_, charge_.held()) != charge_.held()) {
         around().notices.emplace_back(ChargeChange{spec().id, charge_.held()});
-        gain_untold_ = charge_.held();
+        gain_untold_ = charge_.held() && !expected;
     }
+}
+
+void ValveFlow::end_wait_for_bid(Lookout& lookout) {
+    expects_gain_ = false;
+    for (const Sent& command : std::exchange(awaiting_bid_, {})) {
+        --around().commands_in_flight;
+        dispatch(command, charge_.held());
+    }
+    // They have yet to be settled.
+    if (!sent_.empty()) lookout.passed(around().now + 1us);
 }
 
 void ValveFlow::take_charge() {
@@ -278,8 +306,7 @@ void ValveFlow::take_charge() {
     }
     charge_.take();
     around().took_over = around().now;
-    // One that insists is in no race.
-    if (!insisting()) around().claim_is_new = true;
+    around().bids.withdraw(spec().id);
     insisting_until_ = long_ago;
     reached_ = charge_.next_serial();
     save();
@@ -361,7 +388,7 @@ int ValveFlow::reserve(int budget) const {
 
 Unsaved ValveFlow::unsaved() const {
     if (!may_promise()) return {at_risk(), at_risk()};
-    const auto on_the_wire = static_cast<int>(around().gateways.long_wire() / pace().declared());
+    const auto on_the_wire = static_cast<int>((around().gateways.long_wire() + around().disk_wait) / pace().declared());
     const int in_flight = std::max(at_risk(), usually_in_flight + on_the_wire);
     const auto while_cut_off = static_cast<int>(time_to_save / pace().declared() + 1);
     return {in_flight + std::max(least_while_cut_off, while_cut_off), in_flight};

@@ -18,7 +18,7 @@ public:
     void send(CommandId id, const Payload& payload, Instant issued);
     void take_over();
     /// The application is being told that it has the valve, or has just asked for it.
-    void on_gain_known() { gain_untold_ = false; }
+    void on_gain_known();
     /// The valve is held, but its commands are turned down until the application knows that.
     [[nodiscard]] bool gain_untold() const { return gain_untold_; }
 
@@ -73,6 +73,9 @@ private:
     bool has_let_a_primary_go_first(Lookout& lookout) const;
     void review_charge(Lookout& lookout);
     void take_charge();
+    /// Sends the commands that have waited for a bid, or turns them down if it has failed.
+    void end_wait_for_bid(Lookout& lookout);
+    void dispatch(Sent command, bool in_charge);
     /// Another controller has passed this one's own account on.
     void on_own_account(const Account& copy);
     /// The `nth` command since the last confirmed one, of those that are not yet counted. Null if there are fewer.
@@ -86,6 +89,9 @@ private:
     Charge charge_;
     bool told_in_charge_ = false;
     bool gain_untold_ = false;
+    /// The application has opened a vacant valve, and may command it at once. Those commands wait for the bid.
+    bool expects_gain_ = false;
+    std::vector<Sent> awaiting_bid_;
     Instant insisting_until_ = long_ago;
     RoutesDown routes_;
     std::uint8_t hops_up_ = UINT8_MAX;  ///< That its receipts take.

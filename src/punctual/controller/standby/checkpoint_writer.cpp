@@ -10,10 +10,22 @@ static_assert(most_in_a_batch * (wire::max_checkpoint_bytes + 32) < max_wire_mes
 constexpr Duration shortest_gap = 10ms;
 constexpr Duration patience = 1s;
 
+/// A write may have to wait for the one that is under way, so it takes up to two syncs.
+Duration disk_wait_of(const GatewayLinks& gateways) {
+    std::vector<Duration> syncs;
+    for (const GatewayLink& each : gateways.all()) syncs.push_back(each.disk.sync);
+    if (syncs.size() < gateways.majority()) return 0us;
+    std::ranges::sort(syncs);
+    // Beyond this, no receipt comes in time.
+    return std::clamp<Duration>(2 * syncs[gateways.majority() - 1], 0us, receipt_wait);
+}
+
 }  // namespace
 
 void CheckpointWriter::send() {
-    for (; !batches_.empty() && around_.now >= batches_.front().sent + patience; batches_.pop_front()) {
+    around_.disk_wait = disk_wait_of(around_.gateways);
+    const Instant given_up = around_.now - patience - around_.disk_wait;
+    for (; !batches_.empty() && batches_.front().sent <= given_up; batches_.pop_front()) {
         for (const FlowId flow : batches_.front().flows) flows_.any(flow).save();
     }
     note_oldest();

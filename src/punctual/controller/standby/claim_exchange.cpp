@@ -9,7 +9,9 @@ constexpr std::size_t least_copies = 3;
 }  // namespace
 
 std::vector<wire::Claim> ClaimExchange::gather() {
-    around_.claim_is_new = false;
+    // A gateway that has fallen silent may have been the one whose echo was lacking.
+    around_.bids.count_echoes(around_.now, around_.gateways);
+    review(around_.bids.own());
     std::vector<wire::Claim> valves;
     for (ValveFlow* each : flows_.valves()) {
         if (const auto claim = each->claim()) {
@@ -23,11 +25,15 @@ std::vector<wire::Claim> ClaimExchange::gather() {
 }
 
 void ClaimExchange::send(std::vector<wire::Claim> valves) {
-    wire::Claims claims{around_.config.name, std::move(valves), around_.config.instance, ++sent_};
+    wire::Claims claims{around_.config.name, std::move(valves), around_.config.instance};
+    around_.bids.complete(claims);
     claims.keeper = around_.keeper;
     claims.written = around_.notes.statuses_on_their_way();
+    // The first majority to echo will do, and a bid's end has to reach whoever has heard of it.
+    const bool to_all = std::exchange(had_bids_, !claims.bids.empty()) || had_bids_;
+    const std::size_t copies = to_all ? around_.gateways.all().size() : around_.gateways.majority();
     // Even with no valve, they show that this controller runs.
-    around_.gateways.send_dated(around_.now, std::max(least_copies, around_.gateways.majority()), claims);
+    around_.gateways.send_dated(around_.now, std::max(least_copies, copies), claims);
 }
 
 void ClaimExchange::send_urgent() {
@@ -36,13 +42,26 @@ void ClaimExchange::send_urgent() {
 
 void ClaimExchange::on_claims(const wire::Claims& claims) {
     // A controller takes even an old claim as a reason to hold back.
-    if (around_.observer() && !order_.is_news(around_.now, claims)) return;
+    if (around_.observer() ? !order_.is_news(around_.now, claims) : around_.bids.is_repeat(claims)) return;
     around_.others.on_claims(around_.now, claims.instance);
     for (const wire::Claim& claim : claims.claims) {
         if (ValveFlow* found = flows_.find_valve(claim.flow)) {
             found->on_claim(claims.controller, claim);
             flows_.review(*found);
         }
+    }
+    // Only now, since a bid that has ended may have become one of those claims.
+    review(around_.bids.on_claims(around_.now, claims));
+}
+
+void ClaimExchange::on_echo(Address gateway, const wire::ClaimsEcho& echo) {
+    around_.bids.on_echo(gateway, echo.number);
+    if (around_.bids.count_echoes(around_.now, around_.gateways)) review(around_.bids.own());
+}
+
+void ClaimExchange::review(const std::vector<FlowId>& valves) {
+    for (const FlowId valve : valves) {
+        if (ValveFlow* found = flows_.find_valve(valve)) flows_.review(*found);
     }
 }
 

@@ -5,7 +5,7 @@
 
 namespace punctual::control {
 
-/// Tells other controllers which valves this one is in charge of, and tells the valves what the others claim.
+/// Tells other controllers which valves this one has or bids for, and tells the valves what the others say.
 class ClaimExchange {
 public:
     ClaimExchange(Surroundings& around, FlowTable& flows) : around_(around), flows_(flows) {}
@@ -13,16 +13,19 @@ public:
     /// Those of the valves that this controller has. Each of the others gets its chance to be taken.
     std::vector<wire::Claim> gather();
     void send(std::vector<wire::Claim> valves);
-    /// Whether there is a claim that can't wait for the next beat.
-    [[nodiscard]] bool urgent() const { return around_.claim_is_new; }
+    /// Whether a bid has been made, won or withdrawn, which can't wait for the next beat.
+    [[nodiscard]] bool urgent() const { return around_.bids.changed(); }
     void send_urgent();
     void on_claims(const wire::Claims& claims);
+    void on_echo(Address gateway, const wire::ClaimsEcho& echo);
 
 private:
+    void review(const std::vector<FlowId>& valves);
+
     Surroundings& around_;
     FlowTable& flows_;
     ClaimOrder order_;
-    std::uint64_t sent_ = 0;
+    bool had_bids_ = false;  ///< In its last message.
 };
 
 }  // namespace punctual::control

@@ -59,10 +59,8 @@ bool Others::gone(std::uint64_t controller) const {
     return found != heard_.end() ? found->second.gone : listened_;
 }
 
-std::optional<std::uint64_t> Others::lowest_heard_since(Instant since, Instant known_by) const {
-    const auto found = std::ranges::find_if(
-        heard_, [&](const auto& each) { return each.second.last >= since && each.second.first <= known_by; });
-    return found != heard_.end() ? std::optional(found->first) : std::nullopt;
+bool Others::any_heard_since(Instant since) const {
+    return std::ranges::any_of(heard_, [since](const auto& each) { return each.second.last >= since; });
 }
 
 bool Others::all_gone() const {

@@ -30,8 +30,7 @@ public:
     /// It has been without a majority of the gateways for so long that its promises have ended.
     [[nodiscard]] bool gone(std::uint64_t controller) const;
     [[nodiscard]] bool all_gone() const;
-    /// Of those that were first heard by `known_by`.
-    [[nodiscard]] std::optional<std::uint64_t> lowest_heard_since(Instant since, Instant known_by = never) const;
+    [[nodiscard]] bool any_heard_since(Instant since) const;
     /// Grows whenever an answer of this class may have changed.
     [[nodiscard]] std::uint64_t version() const { return version_; }
 
