@@ -8,7 +8,7 @@ FlowSpec sensor(Duration deadline, std::uint8_t priority = 2, FlowId id = level)
 }
 
 PathReport assess(Rig& rig, std::size_t at, const FlowSpec& flow) {
-    return rig[at].assess(rig.now(at), flow, {}).value();
+    return rig[at].assess(rig.now(at), flow, {flow.period}).value();
 }
 
 void run_to_tick(Rig& rig, Tick tick) { rig.run_for(33ms - (rig.air.now().time_since_epoch() - tick * 100us) % 33ms); }
@@ -83,13 +83,17 @@ TEST(Forwarding, AReadingsBoundFollowsAHopThatItCannotSee) {
     rig.repeat(23ms, 6s, offer);
     const PathReport lossy = assess(rig, leaf, sensor(100ms));
     EXPECT_EQ(lossy.verdict, Verdict::busy_relay);
+    FlowSpec fast = sensor(100ms);
+    fast.period = 50ms;
+    EXPECT_EQ(assess(rig, leaf, fast).verdict, Verdict::fits) << "its own messages will tell";
+    EXPECT_EQ(assess(rig, leaf, fast).bound, lossy.bound);
     rig.repeat(23ms, 30s, [&] { rig.send(leaf, pressure, {.deadline = assess(rig, leaf, sensor(1s)).bound.value()}); });
     EXPECT_GE(rig.on_time(pressure), 0.95);
 }
 
 TEST(Forwarding, ACommandsBoundFollowsAHopThatItsGatewayCannotSee) {
     Rig rig(4);
-    rig.valves[valve] = {.id = valve, .direction = Direction::down, .deadline = 100ms, .q = 0.99};
+    rig.valves[valve] = {.id = valve, .direction = Direction::down, .period = 1s, .deadline = 100ms, .q = 0.99};
     rig.start(chain().plan);
     const auto offer = [&] { rig.send(0, valve, {500ms, 2, 0, Kind::command}); };
     rig.repeat(47ms, 4s, offer);

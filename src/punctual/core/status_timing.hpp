@@ -30,6 +30,9 @@ inline constexpr Duration time_to_warn = 900ms;
 /// A warning rides on each of the flow's messages while its hop is bad, so it stands until the next is overdue.
 inline constexpr Duration warning_life = heartbeat_gap + proof_jitter;
 
+/// At this pace, a flow's own messages show a bad path about as soon as the router can.
+inline constexpr Duration telling_pace = 300ms;
+
 /// For a grant to reach a sensor and take effect. It is sent in answer to one of the flow's messages.
 inline constexpr Duration time_to_serve = 1s;
 /// The same for a slow flow, whose next message may be a heartbeat.

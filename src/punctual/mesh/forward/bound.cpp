@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "punctual/core/status_timing.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -54,6 +56,8 @@ std::optional<Duration> delay_bound(const Delay& delay, Theta theta, double q) {
     const std::optional<Duration> chernoff = chernoff_bound(delay, theta, q);
     return chebyshev && chernoff ? std::min(chebyshev, chernoff) : std::max(chebyshev, chernoff);
 }
+
+double verdict_q(double q, Duration pace) { return pace <= timing::telling_pace ? std::min(q, 0.5) : q; }
 
 ClassBounds::ClassBounds(const Delay& delay, Theta theta) {
     std::ranges::transform(q_classes, bounds_.begin(),

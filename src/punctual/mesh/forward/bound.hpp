@@ -35,6 +35,11 @@ std::optional<Duration> chernoff_bound(const Delay& delay, Theta theta, double q
 /// The lesser of the two.
 std::optional<Duration> delay_bound(const Delay& delay, Theta theta, double q);
 
+/// The probability at which a flow's bound must fit, for its verdict to be `fits`. A path is feasible too if the flow's
+/// own messages prove it, which a fast flow's do within a second or two. So that is held out only if half would be
+/// late.
+double verdict_q(double q, Duration pace);
+
 /// A path's `delay_bound` for each of the `q_classes`.
 class ClassBounds {
 public:

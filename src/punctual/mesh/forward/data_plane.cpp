@@ -325,8 +325,8 @@ void DataPlane::submit(Instant now, const Message& message) { logic_->submit(now
 
 std::size_t DataPlane::queued() const { return logic_->sender.queue().size(); }
 
-std::optional<PathReport> DataPlane::assess(Instant now, const FlowSpec& flow, const Offered& /*offered*/) {
-    return logic_->is_running() ? logic_->sender.upward().assess(now, flow) : std::nullopt;
+std::optional<PathReport> DataPlane::assess(Instant now, const FlowSpec& flow, const Offered& offered) {
+    return logic_->is_running() ? logic_->sender.upward().assess(now, flow, offered.pace) : std::nullopt;
 }
 
 bool DataPlane::warns_of_way_up(Instant now) const { return logic_->watch.warns_of_way_up(now); }

@@ -17,7 +17,7 @@ constexpr Duration news_life = 20s;
 /// A closed way is tried again after this time.
 constexpr Duration closed_life = 1s;
 /// Beyond this, a command's slack makes it no more patient.
-constexpr int calm_ticks = 400;
+constexpr int calm_ticks = 200;
 /// A link that fails more than this is to blame for a bound that does not fit.
 constexpr double weak_chance = 0.8;
 
@@ -25,8 +25,8 @@ constexpr double weak_chance = 0.8;
 constexpr double cost_of_a_failure = 60;  ///< For each that is expected: its own air, and the gap to the next window.
 constexpr double cost_of_slack = 0.1;     ///< For each tick, so that the more urgent of two links goes first.
 constexpr double gain_of_company = 5;     ///< For each command that goes along.
+/// At 250, a full gateway carries 3% more readings, and loses a tenth of its valves.
 constexpr double cost_of_preempting = 80;
-constexpr double cost_of_preempting_in_a_crowd = 250;
 constexpr double cost_of_chance = 3;  ///< At random, so that senders that have collided part.
 
 Delay wait_for_a_window(const Link& link, const Timing& timing, Theta theta) {
@@ -54,9 +54,8 @@ Downward::Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, 
     usual_hop_ = planned_hop(first, gap, usual_success, theta_).delay(theta_);
 }
 
-void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links, bool crowded_radios) {
+void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links) {
     const Timing& timing = clock_.timing;
-    crowded_radios_ = crowded_radios;
     for (LinkState& link : links) {
         if (!link.goes_down()) continue;
         link.carries_commands = link.needs_clock = false;
@@ -207,7 +206,7 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
         const bool fits = load.heading.latest != Instant::min();
         const double slack =
             load.heading.is_behind ? 0 : ticks((fits ? load.heading.latest : first.message.expires) - now);
-        const double calm = std::clamp(2 * slack / calm_ticks, 0.05, 1.0);
+        const double calm = std::clamp(slack / calm_ticks, 0.05, 1.0);
         // Behind a queue, a short frame would leave the rest for a later window each time.
         const bool has_waited = first.arrived < now - clock_.timing.cycle() / 5;
         for (std::size_t index = 0; index < link.windows.size(); ++index) {
@@ -217,10 +216,9 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
             if (fits && !slot.holds(has_waited ? load.bits : first.bits)) slot = preempting(slot);
             if (!slot.holds(first.bits) || slot.first_bit > (fits ? load.heading.latest : first.message.expires))
                 continue;
-            const double preempting = crowded_radios_ ? cost_of_preempting_in_a_crowd : cost_of_preempting;
             const double cost = ticks(slot.first_bit - now) + cost_of_a_failure / link.window_chance(now, index) +
                                 cost_of_slack * slack - gain_of_company * load.count +
-                                (slot.preempts ? calm * preempting : 0) + cost_of_chance * random_.uniform();
+                                (slot.preempts ? calm * cost_of_preempting : 0) + cost_of_chance * random_.uniform();
             candidates.push_back({load.importance(), cost, slot, first.bits});
         }
     }
@@ -338,7 +336,7 @@ std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec
                        .via = way->next},
                       !works(now, *way)};
     const auto fits = [&](const std::optional<Duration>& bound) { return bound && *bound <= flow.deadline; };
-    if (fits(result.path.bound)) return result;
+    if (fits(delay_bound(path, theta_, verdict_q(flow.q, flow.period)))) return result;
     double chance = 0;
     for (std::size_t index = 0; index < link.windows.size(); ++index)
         chance = std::max(chance, link.window_chance(now, index));

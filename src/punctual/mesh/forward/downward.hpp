@@ -17,8 +17,7 @@ class Downward {
 public:
     Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, Random& random);
 
-    /// `crowded_radios` if preempting an appointment here is likely to cost its readings a cycle that they don't have.
-    void set_plan(const NodePlan& plan, std::span<LinkState> links, bool crowded_radios);
+    void set_plan(const NodePlan& plan, std::span<LinkState> links);
     [[nodiscard]] bool has_route(FlowId flow) const { return find(flow) != nullptr; }
 
     /// At most one slot for each radio and each link.
@@ -78,7 +77,6 @@ private:
     Theta theta_;
     Delay usual_hop_;
     std::vector<Route> routes_;  ///< In the order of `flow`.
-    bool crowded_radios_ = false;
 };
 
 }  // namespace punctual::mesh

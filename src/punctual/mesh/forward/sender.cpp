@@ -5,8 +5,6 @@ namespace {
 
 /// A gateway's queues, against a device's.
 constexpr std::size_t gateway_scale = 16;
-/// With more radios than this, a gateway's appointments leave room to spare.
-constexpr std::size_t few_radios = 2;
 /// After so many failures in a row, a frame goes at full power.
 constexpr int failures_for_full_power = 2;
 /// A wrong tag may be damage. So many in a row mean that the neighbour has restarted, or is frozen.
@@ -77,7 +75,7 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
     answer_power_dbm_ = plan.ack_power_dbm;
     own_windows_ = plan.windows;
     ways_up_.set_links(links_);
-    downward_.set_plan(plan, links_, ways_up_.all().empty() && radios_.count() <= few_radios);
+    downward_.set_plan(plan, links_);
     list_broken_links();
 }
 

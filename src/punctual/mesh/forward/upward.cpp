@@ -397,7 +397,7 @@ WayUpNews Upward::news(Instant now) {
             level(now), closed, is_crowded()};
 }
 
-std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow) {
+std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow, Duration pace) {
     const WaysUp::Way* way = ways_.present(now);
     if (way == nullptr) return std::nullopt;
     const LinkState& link = *way->link;
@@ -410,10 +410,10 @@ std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow) {
     const auto fits = [&](const std::optional<Duration>& bound) { return bound && *bound <= flow.deadline; };
     if (rank_of(flow) > level(now)) {
         report.verdict = Verdict::shed;
-    } else if (link.is_broken()) {
+    } else if (link.is_broken() && link.failing_since() < now - cycles_before_search * clock_.timing.cycle()) {
         report.verdict = Verdict::weak_link;
     } else if (0) {  // DBG
-    } else if (!fits(report.bound)) {
+    } else if (!fits(report.bound) && !fits(ways_.bound(*way, excess, verdict_q(flow.q, pace)))) {
         const bool idle_fits = fits(ways_.bound(*way, ways_.planned_excess(link), flow.q));
         report.verdict = !idle_fits                     ? Verdict::path_too_slow
                          : ways_.success < weak_success ? Verdict::weak_link

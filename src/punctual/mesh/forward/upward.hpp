@@ -40,7 +40,7 @@ public:
     /// Its appointments are half full, its tries collide, or its parent says so.
     [[nodiscard]] bool is_crowded() const;
     [[nodiscard]] WayUpNews news(Instant now);
-    std::optional<PathReport> assess(Instant now, const FlowSpec& flow);
+    std::optional<PathReport> assess(Instant now, const FlowSpec& flow, Duration pace);
 
 private:
     /// A slot with its bounds.
