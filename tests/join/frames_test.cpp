@@ -23,6 +23,7 @@ std::int64_t random_number(Random& random, std::uint32_t most_bits) {
 JoinFrame random_frame(Random& random) {
     const auto rank = static_cast<Rank>(random_number(random, rank_bits));
     const auto challenge = static_cast<Challenge>(random_number(random, challenge_bits));
+    if (random.chance(0.1)) return Knock{};
     if (random.chance(0.2)) return Call{challenge, random.chance(0.5)};
     if (random.chance(0.4)) {
         Parcel parcel{random.chance(0.5) ? Direction::up : Direction::down, static_cast<Address>(random.below(5))};

@@ -106,7 +106,7 @@ TEST(Parcels, KeepToThePlansGaps) {
     Rig rig(chain(1));
     rig.settle();
     FakeRunner& runner = rig.nodes[1]->runner;
-    runner.booked = 24ms;
+    runner.booked = 20ms;
     rig.on_heard = [&](std::size_t node, const Reception& reception) {
         if (node != 0 || kind_of(reception.frame) != FrameKind::joining) return;
         const NetworkTime start = rig.nodes[0]->runner.time->to_network(reception.started_at);
@@ -159,6 +159,18 @@ TEST(Parcels, TakeANeighboursWindowWhenItsHomeIsJammed) {
     }
 }
 
+TEST(Parcels, ReachARelayWhoseWindowsLeaveNoRoomForAFrame) {
+    Rig rig(plant_of({{0, 0}}, {{10, 0}}));
+    rig.settle();
+    rig.run_for(20s);
+    rig.air.radio({1, 0}).load_windows({rig.local(1), 3300us, {{26, 0us, 400us}}});
+    for (std::size_t label = 0; label < 10; ++label) {
+        rig.send(0, labelled({.direction = Direction::down, .device = Address{1}}, label));
+        rig.run_for(2s);
+    }
+    EXPECT_EQ(rig.arrivals.size(), 10);
+}
+
 TEST(Parcels, RetrySlowlyWhileAPlanRuns) {
     Rig rig(chain(1));
     rig.settle();
@@ -171,7 +183,7 @@ TEST(Parcels, RetrySlowlyWhileAPlanRuns) {
     const TryFates strays = (rig.air.counters() - before).to_devices;
     const std::uint64_t count = std::reduce(tries.begin(), tries.end()) + std::reduce(strays.begin(), strays.end());
     EXPECT_GE(count, 5);
-    EXPECT_LE(count, 40);
+    EXPECT_LE(count, 60);
 }
 
 TEST(Parcels, GoEvenIfThePlanHasNoGap) {

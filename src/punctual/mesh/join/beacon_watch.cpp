@@ -8,19 +8,16 @@ namespace {
 constexpr int others_share = 4;
 /// In beacon periods. A device that has heard nothing from upstream for this long listens to them all.
 constexpr int hunger = 2;
+/// A window is ordered this long before its turn, since a host may be late.
+constexpr Duration order_lead = 3ms;
 
 }  // namespace
-
-void BeaconWatch::on_beacon(Instant now, Address sender) {
-    if (ordered_ && ordered_->neighbour == sender && now >= ordered_->window.from) rests_until_ = now;
-}
 
 std::optional<BeaconWatch::Watched> BeaconWatch::next_of(Instant now, Address neighbour, Instant until) const {
     const Timing& timing = state_.timing;
     const JoinState::Synced& synced = *state_.synced;
     const bool is_parent = neighbour == state_.parent();
-    // A window must be ordered before its turn, by a host that may be late.
-    NetworkTime from = state_.network(now + timing.turn + 3ms);
+    NetworkTime from = state_.network(now + timing.turn);
     for (;;) {
         const Timetable::BeaconSlot slot = synced.timetable.next_beacon(neighbour, from);
         const Instant at = state_.local(slot.at);
@@ -44,22 +41,21 @@ Instant BeaconWatch::run(Instant now) {
     if (!state_.synced) return never;
     if (now < rests_until_) return rests_until_;
     if (state_.is_surveying(now)) return state_.local(state_.synced->timetable.survey_end());
+    if (next_ && now < next_->window.from - state_.timing.turn) state_.open_window(now, next_->radio, next_->window);
 
-    // A window can't be taken back, so this is how long a new parent or plan may wait.
-    rests_until_ = now + Timetable::beacon_period(state_.timing);
-    ordered_.reset();
+    // A new parent or plan is noticed by then.
+    const Instant horizon = now + Timetable::beacon_period(state_.timing);
+    const Instant after = std::max(now, next_ ? next_->window.from + next_->window.length : now);
+    next_.reset();
     const auto consider = [&](Address neighbour) {
-        if (const auto next = next_of(now, neighbour, ordered_ ? ordered_->window.from : rests_until_)) ordered_ = next;
+        if (const auto next = next_of(after, neighbour, next_ ? next_->window.from : horizon)) next_ = next;
     };
     if (const NodePlan* plan = state_.runner.active()) {
         for (const Link& link : plan->links) consider(link.neighbour);
     } else if (const std::optional<Address> parent = state_.parent()) {
         consider(*parent);
     }
-    if (!ordered_) return rests_until_;
-    const ReceiveWindow& window = ordered_->window;
-    state_.radios[ordered_->radio].open_window(window);
-    return rests_until_ = window.from + window.length + 2 * state_.timing.frame_time(most_beacon_bytes);
+    return rests_until_ = next_ ? next_->window.from - state_.timing.turn - order_lead : horizon;
 }
 
 }  // namespace punctual::mesh

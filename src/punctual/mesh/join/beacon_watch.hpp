@@ -6,13 +6,11 @@ namespace punctual::mesh {
 
 /// Opens a receive window for the beacons that a node needs after the survey: its parent's for the time, and those of
 /// its plan's other neighbours for their clocks.
-///
-/// It orders each window as soon as the last is over, so that a beacon costs one wake-up.
+
 class BeaconWatch {
 public:
     explicit BeaconWatch(JoinState& state) : state_(state) {}
 
-    void on_beacon(Instant now, Address sender);
     Instant run(Instant now);
 
 private:
@@ -26,7 +24,7 @@ private:
     [[nodiscard]] std::optional<Watched> next_of(Instant now, Address neighbour, Instant until) const;
 
     JoinState& state_;
-    std::optional<Watched> ordered_;
+    std::optional<Watched> next_;
     Instant rests_until_ = Instant::min();
 };
 

@@ -40,6 +40,11 @@ bool is_in_range(NetworkTime time, const Timing& timing) {
     return time >= NetworkTime() && time.time_since_epoch() / timing.tick >> long_time_bits == 0;
 }
 
+/// The slot's guards are what a late host has to spare.
+Duration knock_delay(const Timing& timing) {
+    return timing.slot_ticks(knock_bytes, max_ack_body_bytes) * timing.tick + timing.interframe;
+}
+
 Tag JoinCodec::tag(Address source, Address destination, ByteView body) const {
     Bytes<max_frame_bytes> covered{air_version};
     put_uint(covered, number(source), 2);
@@ -111,6 +116,7 @@ void JoinCodec::seal(const JoinFrame& contents, Frame& frame) const {
                               out.put(number(call.challenge), challenge_bits);
                               out.put_flag(call.in_window);
                           },
+                          [&](const Knock& /*knock*/) { begin_joining(false); },
                           [&](const ParcelFrame& carried) {
                               begin_joining(true);
                               out.put(carried.rank, rank_bits);
@@ -139,7 +145,7 @@ std::optional<JoinFrame> JoinCodec::open(const Frame& frame) const {
         }
         contents = *beacon;
     } else if (kind == FrameKind::joining && !in.take_flag()) {
-        contents = Call{in.take<Challenge>(challenge_bits), in.take_flag()};
+        contents = in.at_end() ? JoinFrame(Knock{}) : Call{in.take<Challenge>(challenge_bits), in.take_flag()};
     } else if (kind == FrameKind::joining) {
         ParcelFrame carried{.rank = in.take<Rank>(rank_bits)};
         do {

@@ -58,6 +58,15 @@ struct Call {
     bool operator==(const Call&) const = default;
 };
 
+/// Asks its receiver to open a window for a frame of parcels, `knock_delay` after this one's first bit. A relay's
+/// planned windows cut off any long frame that has begun outside a window, but this one is short enough to pass between
+/// them.
+struct Knock {
+    bool operator==(const Knock&) const = default;
+};
+inline constexpr std::size_t knock_bytes = 1 + tag_bytes;
+Duration knock_delay(const Timing& timing);
+
 inline constexpr std::size_t most_frame_parcels = 5;
 
 /// Parcels for one next hop, of `most_parcel_bytes` in all.
@@ -84,7 +93,7 @@ struct RelayState {
 };
 inline constexpr std::size_t relay_state_bytes = 5;
 
-using JoinFrame = std::variant<Beacon, Call, ParcelFrame>;
+using JoinFrame = std::variant<Beacon, Call, Knock, ParcelFrame>;
 
 class JoinCodec {
 public:

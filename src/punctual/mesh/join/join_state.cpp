@@ -23,7 +23,8 @@ JoinState::JoinState(const StationConfig& config, bool at_gateway, const Key& jo
       runner(its_runner),
       random(config.random_seed, random_stream),
       tables(radios.count(), NeighbourTable(hardware, is_gateway)),
-      sequence_(static_cast<std::uint8_t>(random.bits())) {}
+      sequence_(static_cast<std::uint8_t>(random.bits())),
+      windows_end_(radios.count(), Instant::min()) {}
 
 void JoinState::start_time(Instant now, Epoch epoch, PlantSize size, const ClockEstimate& clock) {
     if (last_epoch && last_epoch != epoch) runner.abandon(now);
@@ -80,6 +81,13 @@ const Link* JoinState::planned_link(Address neighbour) const {
 
 Instant JoinState::next_gap(std::size_t radio, Instant from, Duration length) const {
     return time && runner.active() != nullptr ? runner.next_gap(radio, from, length) : from;
+}
+
+bool JoinState::open_window(Instant now, std::size_t radio, const ReceiveWindow& window) {
+    if (now < windows_end_[radio]) return false;
+    windows_end_[radio] = window.from + window.length;
+    radios[radio].open_window(window);
+    return true;
 }
 
 Transmission JoinState::transmission(const JoinFrame& contents, Address to, Channel channel) {

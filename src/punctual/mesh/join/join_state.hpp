@@ -49,6 +49,8 @@ struct JoinState {
     [[nodiscard]] bool has_hop_key(Instant now) const { return !runner.state_clock({}, now).empty(); }
     /// As `PlanRunner::next_gap`, with or without a plan.
     [[nodiscard]] Instant next_gap(std::size_t radio, Instant from, Duration length) const;
+    /// False if this radio's one pending window is taken.
+    bool open_window(Instant now, std::size_t radio, const ReceiveWindow& window);
     /// At full power.
     Transmission transmission(const JoinFrame& contents, Address to, Channel channel);
     /// One assessment and no backoff, so that the host knows when the radio is taken. A channel that has been found
@@ -75,6 +77,7 @@ struct JoinState {
 
 private:
     std::uint8_t sequence_;
+    std::vector<Instant> windows_end_;  ///< For each radio.
 };
 
 }  // namespace punctual::mesh

@@ -45,6 +45,7 @@ public:
                                   if (state.synced) beacons.on_call(now, radio, reception, call);
                                   state.wakeup = now;
                               },
+                              [&](const Knock& /*knock*/) { parcels.on_knock(now, radio, reception); },
                               [&](const ParcelFrame& carried) { parcels.on_frame(now, frame.source, carried); }},
                    *contents);
     }
@@ -109,12 +110,11 @@ private:
         if (!state.synced || !state.is_surveying(now) || heard.is_answer) state.wakeup = now;
         if (!is_present) return;
 
-        const Address sender = reception.frame.source;
         const bool is_due = counted_round_ && beacon.sent_at >= counted_round_->from &&
                             beacon.sent_at < counted_round_->until && reception.channel == counted_round_->channel &&
                             !beacon.answers;
         state.tables[radio].on_beacon(reception, beacon, is_due);
-        watch_.on_beacon(now, sender);
+
         if (beacon.answers) beacons.on_answer(now, *beacon.answers);
     }
 

@@ -7,20 +7,22 @@
 namespace punctual::mesh {
 namespace {
 
-/// In cycles. Whoever sent a parcel has repeated it by then.
+/// In cycles. A cold start's reports are sent once, and wait long in its crowd. Later parcels are repeated by whoever
+/// sent them, so an old one only holds up the new.
 constexpr int parcel_life = 300;
+constexpr int planned_parcel_life = 90;
 constexpr int most_failures = 40;
 /// In cycles. A parcel that has found no gap in the plan for this long takes the radio from an appointment.
-constexpr int gap_patience = 3;
+constexpr int gap_patience = 1;
 /// In cycles. While a plan runs, each frame that contends may spoil a planned one, and a crowd that retries eagerly
 /// breaks links, which makes more parcels. So a node's tries are this far apart: more after each failure, and less
 /// after each success.
-constexpr double least_pace = 0.5;
-constexpr double most_pace = 32;
+constexpr double least_pace = 0.125;
+constexpr double most_pace = 4;
 /// Gateways are no crowd, and all parcels start or end there.
-constexpr double most_gateway_pace = 1;
+constexpr double most_gateway_pace = 0.25;
 /// In cycles. A parcel that has a slot in the plan, which has no room for it yet, waits for this long.
-constexpr int slot_patience = 30;
+constexpr int slot_patience = 8;
 constexpr int tries_with_one_neighbour = 3;
 constexpr std::size_t parcels_remembered = 64;
 /// A copy comes after about as many hops as the first did. One that comes after more has been round a loop.
@@ -127,6 +129,12 @@ void ParcelRelay::on_frame(Instant now, Address sender, const ParcelFrame& frame
     }
 }
 
+void ParcelRelay::on_knock(Instant now, std::size_t radio, const Reception& reception) {
+    const Duration guard = state_.timing.guard;
+    const Instant from = reception.started_at + knock_delay(state_.timing) - guard;
+    if (now < from) state_.open_window(now, radio, {reception.channel, from, 2 * guard});
+}
+
 void ParcelRelay::load_ack(Instant now) {
     if (state_.runner.active() != nullptr) return loaded_.reset();
 
@@ -197,7 +205,7 @@ ParcelRelay::Places ParcelRelay::companions(std::size_t first) const {
 }
 
 void ParcelRelay::launch(Instant now, const Places& places, std::size_t radio, Address neighbour, Address far_address,
-                         const Transmission& how) {
+                         const Transmission& how, bool knocks) {
     Flight& flight = flights_[radio].emplace(Flight{.neighbour = neighbour});
     ParcelFrame contents{state_.rank(now)};
     for (const std::size_t place : places) contents.parcels.push_back(flight.load.emplace_back(queue_[place]).parcel);
@@ -205,6 +213,10 @@ void ParcelRelay::launch(Instant now, const Places& places, std::size_t radio, A
         queue_.erase(queue_.begin() + static_cast<std::ptrdiff_t>(*place));
     Transmission transmission = state_.transmission(contents, far_address, how.channel);
     transmission.wants_ack = true;
+    if (knocks) {
+        flight.after_knock = std::exchange(transmission, state_.transmission(Knock{}, far_address, how.channel));
+        transmission.wants_ack = true;
+    }
     transmission.at = how.at;
     transmission.csma = how.csma;
     state_.radios.transmit(radio, transmission, *this);
@@ -216,8 +228,10 @@ std::optional<Instant> ParcelRelay::try_home(Instant now, const Places& places, 
     Waiting& waiting = queue_[places.front()];
     const bool is_up = waiting.parcel.direction == Direction::up;
     Instant& not_before = is_up ? up_not_before_ : waiting.not_before;
-    // With the assessment before it.
-    const Duration length = timing.slot_ticks(bytes, relay_state_bytes) * timing.tick + timing.interframe;
+    const bool has_plan = state_.runner.active() != nullptr;
+    // With the assessment before it, and under a plan the knock.
+    const Duration length = timing.slot_ticks(bytes, relay_state_bytes) * timing.tick + timing.interframe +
+                            (has_plan ? knock_delay(timing) : 0us);
     if (now + length > radio_needed_at) return radio_needed_at;
     std::size_t radio = 0;
     Instant gap = never;
@@ -241,8 +255,14 @@ std::optional<Instant> ParcelRelay::try_home(Instant now, const Places& places, 
         return not_before = moves_at + state_.random.between(timing.interframe, length);
     // Without a plan, a busy channel is the crowd's, and to talk over it would only make that worse.
     const bool is_setup = state_.network(now) < state_.synced->timetable.setup_end();
+    const Neighbour* known = state_.tables.front().find(hop->neighbour);
+    const bool may_have_plan = has_plan || !is_setup || (known != nullptr && known->has_plan);
+    // A knock is of no use to hosts that are too slow to follow it up.
+    const bool knocks = may_have_plan && waiting.failures % 4 != 3;
     launch(now, places, radio, hop->neighbour, hop->radio_address,
-           {.channel = hop->stay.channel, .csma = state_.assessment(waiting.times_busy / (is_setup ? 4 : 1))});
+           {.channel = hop->stay.channel,
+            .csma = state_.assessment(waiting.times_busy / (is_setup && !may_have_plan ? 4 : 1))},
+           knocks);
     return std::nullopt;
 }
 
@@ -301,7 +321,13 @@ void ParcelRelay::learn_from(const Flight& flight, const TransmitResult& result,
 
 void ParcelRelay::on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) {
     state_.wakeup = now;
-    if (result.outcome == TransmitResult::Outcome::too_late) state_.lateness.on_missed_order();
+    const bool is_late = result.outcome == TransmitResult::Outcome::too_late;
+    if (is_late) state_.lateness.on_missed_order();
+    std::optional<Transmission> parcels = std::exchange(flights_[radio]->after_knock, std::nullopt);
+    if (parcels && result.outcome == TransmitResult::Outcome::acknowledged) {
+        parcels->at = result.started_at + knock_delay(state_.timing);
+        return state_.radios.transmit(radio, *parcels, *this);
+    }
     Flight flight = *std::exchange(flights_[radio], std::nullopt);
     Waiting& waiting = flight.load.front();
     const bool is_up = waiting.parcel.direction == Direction::up;
@@ -310,15 +336,15 @@ void ParcelRelay::on_transmit_done(Instant now, std::size_t radio, const Transmi
     const bool ends_there = std::ranges::all_of(flight.load, ends_at_next_device, &Waiting::parcel);
     const bool taken = answered && (!news || !news->refuses || ends_there);
     if (is_up) learn_from(flight, result, news);
-    waiting.failures += result.transmissions;
+    waiting.failures += result.transmissions + (is_late ? 1 : 0);
     waiting.times_busy = result.transmissions > 0 ? waiting.times_busy / 2 : waiting.times_busy + 1;
 
     if (state_.runner.active() != nullptr) {
-        pace_ = std::clamp(pace_ * (taken                      ? 0.6
-                                    : result.transmissions > 0 ? 2
-                                                               : 1),
+        pace_ = std::clamp(pace_ * (taken                                  ? 0.6
+                                    : parcels || result.transmissions == 0 ? 1
+                                                                           : 2),
                            least_pace, state_.is_gateway ? most_gateway_pace : most_pace);
-        if (now > paced_until_ + scaled(state_.timing.cycle(), 2 * most_pace)) pace_ = least_pace;
+        if (now > paced_until_ + scaled(state_.timing.cycle(), 8 * most_pace)) pace_ = least_pace;
         paced_until_ = now + scaled(state_.timing.cycle(),
                                     (result.transmissions > 0 ? pace_ : least_pace) * state_.random.uniform() * 2);
     }
@@ -345,7 +371,8 @@ void ParcelRelay::on_transmit_done(Instant now, std::size_t radio, const Transmi
 }
 
 Instant ParcelRelay::run(Instant now, Instant radio_needed_at) {
-    const Duration life = parcel_life * state_.timing.cycle();
+    const Duration life =
+        (state_.runner.active() != nullptr ? planned_parcel_life : parcel_life) * state_.timing.cycle();
     drops_.expired += std::erase_if(queue_, [&](const Waiting& waiting) { return now >= waiting.since + life; });
     if (!state_.synced) return never;
     if (state_.is_surveying(now)) return state_.local(state_.synced->timetable.survey_end());

@@ -17,6 +17,7 @@ public:
     /// From a planned slot.
     void on_parcel(Instant now, Parcel parcel);
     void on_frame(Instant now, Address sender, const ParcelFrame& frame);
+    void on_knock(Instant now, std::size_t radio, const Reception& reception);
     /// One that has failed in its planned slots.
     void on_returned(Instant now, const Parcel& parcel);
     /// Drops all that wait.
@@ -44,6 +45,7 @@ private:
     struct Flight {
         Few<Waiting, most_frame_parcels> load;  ///< The first one's counts stand for all.
         Address neighbour{};
+        std::optional<Transmission> after_knock;
     };
     using Places = Few<std::size_t, most_frame_parcels>;
     struct Seen {
@@ -67,7 +69,7 @@ private:
     std::optional<Instant> try_home(Instant now, const Places& places, std::size_t bytes, Instant radio_needed_at);
     /// `how` has all but the frame.
     void launch(Instant now, const Places& places, std::size_t radio, Address neighbour, Address far_address,
-                const Transmission& how);
+                const Transmission& how, bool knocks = false);
     void load_ack(Instant now);
     [[nodiscard]] std::size_t refusing_backlog() const;
 
