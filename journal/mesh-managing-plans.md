@@ -35,6 +35,10 @@ One cold start each, in seconds of network time:
 - **That a node always listens on its home channel.** Each of its windows drops the frame that it is receiving there. A valve's windows are 2.75 ms apart and a piece takes 3.3 ms, so 10 tries of 13 failed on a perfect link.
 - **That a suspect relay's links could all be marked alike.** The broken link then looked no worse than the others, and the next plan kept it. A broken link now counts as worse than a doubtful one.
 - **That a broken link is a fault of the plan.** When half a plant restarted, its neighbours' reports brought a new plan for every region within 0.1 s of the first ask. A restart now explains a broken link.
+- **That a whole plan for a region was a safe last resort.** On `hall`, `skid` and `yard` (layout 4, 2 radios) a few broken links brought a new plan every 11 s. About 50 of 400 devices had it by its start, so each broke more links than the last.
+  Shares fell from 0.94, 0.70 and 0.98 to 0.01, 0.00 and 0.34. Only regions of up to 40 devices a gateway are now planned again for a link.
+- **That a second plan only needed more time.** With four times the lead, and retries kept to the way in force, 125 of 448, 70 of 390 and 386 of 761 devices confirmed the plan that followed a gateway's death in the alarm (`lost-gateway`, layout 1).
+  Shares were 0.46, 0.29 and 0.54. A start that is fixed beforehand turns a slow delivery into a collapse.
 
 ## What is left
 

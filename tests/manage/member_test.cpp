@@ -73,7 +73,7 @@ TEST_F(AMember, ReportEveryLinkWithinTheSpreadOfAColdStartAndAskOnlyLater) {
     EXPECT_EQ(links, 32);
     EXPECT_TRUE(reports.front().noise && reports.back().ends_survey);
     EXPECT_TRUE(reports_within(10s).empty());
-    EXPECT_EQ(reports_within(20s).at(0).purpose, Purpose::ask);
+    EXPECT_EQ(reports_within(40s).at(0).purpose, Purpose::ask);
 }
 
 TEST_F(AMember, ThatComeLateAskAtOnceAndUntilTheyHaveAPlan) {

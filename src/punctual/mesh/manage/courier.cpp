@@ -14,6 +14,10 @@ constexpr int slots_for_a_piece = 2;
 constexpr std::size_t most_useful_radios = 3;
 /// In cycles, for each hop of the deepest device.
 constexpr int hop_time = 3;
+/// While a plan runs, a relay has a few windows a cycle for its children's parcels, and no free air to contend in.
+constexpr int slower_beside_a_plan = 4;
+/// The gateway whose plan a device follows has so many tries before the one that gets the device joins in.
+constexpr int tries_of_the_way_in_force = 3;
 constexpr std::size_t most_backlog_for_a_radio = 8;
 
 Duration piece_time(const Timing& timing, std::size_t radios) {
@@ -44,6 +48,8 @@ Duration Courier::lead_time(const PlanUpdate& update, const Timing& timing) {
         for (const PlannedGateway& gateway : region.members.gateways)
             longest = std::max<Duration>(longest, pieces[gateway.address] * piece_time(timing, gateway.radios));
     }
+    if (std::ranges::any_of(update.parts, [](const Part& part) { return part.former_parent.has_value(); }))
+        longest *= slower_beside_a_plan;
     return longest * 3 / 2 + (retry_gap + hop_time * depth) * timing.cycle();
 }
 
@@ -62,7 +68,7 @@ void Courier::on_wanted(Instant now, Address device) {
     if (const auto earlier = progress_.extract(device)) queue_.erase(earlier.mapped().next);
     bypasses_.erase(device);
     const std::vector<Address> way = planned_way(device);
-    if (!starts_here(way)) return;
+    if (!starts_here(way) && !starts_here(way_in_force(now, device))) return;
     const Delivery delivery{now, way.size(), device};
     progress_[device] = {delivery};
     queue_.insert(delivery);
@@ -80,8 +86,10 @@ void Courier::on_asked(Instant now, Address device) {
 
 /// The way that is in force has slots, and the planned one has the best links. If both fail, a relay may be dead.
 std::vector<Address> Courier::choose_way(Instant now, Address device, int tries) {
-    if (std::vector<Address> way = way_in_force(now, device); tries == 0 && starts_here(way) && bypasses_.empty())
-        return way;
+    if (std::vector<Address> way = way_in_force(now, device); way != planned_way(device) && !way.empty()) {
+        const bool is_served = view_.deployment.region_of(way.back()).has_value();
+        if (is_served && (tries < tries_of_the_way_in_force || !starts_here(planned_way(device)))) return way;
+    }
     const auto way_to = [&](Address end) {
         return ancestors(end, [&](Address node) {
             const auto bypass = bypasses_.find(node);
@@ -145,13 +153,15 @@ void Courier::run(Instant now) {
         }
         const Address device = queue_.extract(queue_.begin()).value().device;
         const Part* part = view_.deployment.find(device);
-        if (part == nullptr || view_.is_current(device)) {
+        const bool is_ours = starts_here(planned_way(device)) || starts_here(way_in_force(now, device));
+        if (part == nullptr || !is_ours || view_.is_current(device)) {
             progress_.erase(device);
             if (progress_.empty()) bypasses_.clear();
             continue;
         }
         Progress& progress = progress_.at(device);
-        rests_until_ = now + piece_time(timing, radios_) * deliver(now, *part, progress.tries);
+        const int pace = part->former_parent ? slower_beside_a_plan : 1;
+        rests_until_ = now + pace * piece_time(timing, radios_) * deliver(now, *part, progress.tries);
         progress.next.due =
             now + retry_gap * timing.cycle() * (1 << std::min(progress.tries++ / 2, most_retry_doublings));
         queue_.insert(progress.next);

@@ -17,6 +17,9 @@ constexpr int reports_quiet = 20;
 constexpr int reports_journey = 150;
 /// The gateways' plans cost air, so broken links earn a region one no more often.
 constexpr Duration replanning_gap = 5s;
+/// Devices for each gateway. A whole plan for more takes so long beside a running one, and so many miss its start, that
+/// it breaks more links than it mends: `hall` fell from 0.94 to 0.01 (journal/mesh-managing-plans.md).
+constexpr std::size_t most_replanned_for_a_link = 40;
 constexpr Duration rest_after_unsound_plan = 2s;
 
 Tag digest(const std::vector<FlowSpec>& flows) { return CmacKey(Key{}).tag(encoded(flows)); }
@@ -105,7 +108,8 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(Instant now) {
         std::vector<Address>& devices = job.region.members.devices;
         const bool outdated = lists_changed_ && (std::erase_if(devices, std::not_fn(is_listed)) > 0 ||
                                                  digest(view_.lists.flows_of(devices)) != region.flows_digest);
-        const bool may_replan = view_.cycle_at(now - replanning_gap) >= region.start_cycle;
+        const bool may_replan = view_.cycle_at(now - replanning_gap) >= region.start_cycle &&
+                                devices.size() <= most_replanned_for_a_link * region.members.gateways.size();
         const bool broken = may_replan && std::ranges::any_of(faults_.unplanned(), [&](Address node) {
                                 return view_.deployment.region_of(node) == jobs.size() - 1;
                             });

@@ -11,8 +11,8 @@ constexpr Duration forgiven_after = 5min;
 constexpr Duration restart_explains = 3s;
 /// As `LinkReport::delivery`. The other links of a device that may be dead must look better than the broken one, in
 /// case the device lives.
-constexpr std::uint8_t broken_delivery = 4;
-constexpr std::uint8_t doubtful_delivery = 8;
+constexpr std::uint8_t broken_delivery = 1;
+constexpr std::uint8_t doubtful_delivery = 6;
 
 }  // namespace
 

@@ -10,7 +10,7 @@ namespace {
 /// Nine links fit a part. With eleven links a device in all, two radios a gateway lose 0.05 of their share.
 constexpr std::size_t most_survey_parts = 4;
 /// A device that reports in a cold start's crowd leaves the gateways this many spreads to plan and deliver.
-constexpr int spreads_before_asking = 4;
+constexpr int spreads_before_asking = 8;
 /// In cycles. The gap between asks is about a second, and doubles up to eight.
 constexpr int ask_gap = 30;
 constexpr int most_ask_doublings = 3;
