@@ -1,8 +1,12 @@
 // What no scenario file can do to a gateway's folder, under the swarm's check of the history.
+#include "punctual/swarm/lost_pasts.hpp"
+
 #include "stories/story.hpp"
 
 namespace punctual {
 namespace {
+
+using Kind = swarm::FolderFault::Kind;
 
 class LostPast : public Story {
 protected:
@@ -13,32 +17,28 @@ protected:
         for (Duration at = 20s; at < 70s; at += 700ms) trial.history_queries.push_back(at);
     }
 
-    /// A clean stop. `meanwhile` is done to its folder.
-    void stop(std::size_t index, Duration at, Duration lasts, std::function<void(sim::GatewayNode&)> meanwhile = {}) {
-        constexpr Duration stopping = sim::GatewayNode::stopping_time;
-        trial.mishaps.push_back({swarm::Mishap::Kind::planned_stop, at - stopping, stopping, index});
-        happens(at, lasts, event::PowerOff{{index}});
-        if (meanwhile) chores_.emplace_back(index, at + lasts / 2, std::move(meanwhile));
+    void stop(std::size_t index, Duration at, Duration lasts) { swarm::stop_gateway(trial, index, at, lasts, true); }
+    void back_up(std::size_t index, Duration at) {
+        stop(index, at, 1s);
+        trial.folder_faults.push_back({Kind::backed_up, at + 500ms, index});
     }
-    void back_up(std::size_t index, Duration at) { stop(index, at, 1s, &sim::GatewayNode::back_up); }
     /// With no backup, that is a new machine.
     void restore(std::size_t index, Duration at) {
-        stop(index, at, 4s, [](sim::GatewayNode& node) { node.restore(false); });
+        stop(index, at, 4s);
+        trial.folder_faults.push_back({Kind::rolled_back, at + 2s, index});
     }
 
-    /// Gives how many answers warned. The audit's count of copies is not asked, since rows are lost or trimmed.
+    /// Gives how many answers warned. No missing warning is excused.
     std::uint64_t play() {
-        sim::Simulation& simulation = begin(83s);
-        for (const auto& [index, at, chore] : chores_) {
-            simulation.at(TrueTime{at}, [&node = simulation.gateway(index), &action = chore] { action(node); });
-        }
+        begin(83s);
+        return finish();
+    }
+    std::uint64_t finish() {
         const swarm::Outcome outcome = run().finish();
         EXPECT_EQ(outcome.failures.text().find("history_"), std::string::npos) << outcome.failures.text();
+        EXPECT_EQ(outcome.tally.at("trials_excused_unwitnessed"), 0);
         return outcome.tally.at("history_answers_unsure");
     }
-
-private:
-    std::vector<std::tuple<std::size_t, Duration, std::function<void(sim::GatewayNode&)>>> chores_;
 };
 
 TEST_F(LostPast, OneFolderAfterAnotherIsPutBackAndEveryAnswerIsWhole) {
@@ -62,11 +62,15 @@ TEST_F(LostPast, OfTwoNewMachinesIsReported) {
 
 TEST_F(LostPast, OfADamagedDiskAndANewOneIsReported) {
     stop(2, 5s, 45s);
-    stop(0, 40s, 1s, [](sim::GatewayNode& node) {
-        for (LogPosition position = 1500; position < 2500; ++position) node.disk().damage(position);
-    });
+    stop(0, 40s, 1s);
+    // It damages no entry itself, and tells the checkers of those below.
+    trial.folder_faults.push_back({Kind::damaged, 40'500ms, 0});
     restore(1, 39s);
-    EXPECT_GT(play(), 0);
+    sim::Simulation& simulation = begin(83s);
+    simulation.at(TrueTime{40'500ms}, [&disk = simulation.gateway(0).disk()] {
+        for (LogPosition position = 1500; position < 2500; ++position) disk.damage(position);
+    });
+    EXPECT_GT(finish(), 0);
 }
 
 TEST_F(LostPast, ThatWasTrimmedIsReportedByTheMachinesThatComeAfter) {

@@ -1,3 +1,4 @@
+#include "punctual/gateway/store_tracker.hpp"
 #include "punctual/gateway/stored_format.hpp"
 #include "stories/story.hpp"
 
@@ -115,6 +116,7 @@ TEST_P(Wraps, EveryClockAndCounterStartsJustBeforeItWraps) {
         simulation.gateway(index).boot_counter().write(GetParam());
         // A gateway that has run before and has an empty disk would have lost it.
         simulation.gateway(index).disk().put_note("custody", to_note(wire::Custody{}));
+        simulation.gateway(index).disk().write_now({.notes = StoreTracker::first_notes(false)});
     }
     end();
     for (const FlowId flow : {sensor, valve}) {

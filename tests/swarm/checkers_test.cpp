@@ -5,6 +5,7 @@
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/swarm/ledger.hpp"
 #include "punctual/swarm/limits_of_promises.hpp"
+#include "punctual/swarm/lost_stores.hpp"
 #include "punctual/swarm/owed_budget.hpp"
 #include "punctual/swarm/recovery_checker.hpp"
 #include "punctual/swarm/shared_budget.hpp"

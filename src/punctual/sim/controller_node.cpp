@@ -35,7 +35,7 @@ void ControllerNode::act(const std::function<void(ControlPort&)>& action) {
 void ControllerNode::start() {
     config_.instance = random_.bits();
     config_.time_of_day = time_of_day(clock(), now());
-    controller_.emplace(now(), config_, world_.plant.directory, port_, world_.drops);
+    controller_.emplace(now(), config_, *world_.controllers_directory, port_, world_.drops);
     program_ = make_program_(now(), world_.setting(clock()), *controller_);
     port_.open(*controller_);
 }

@@ -25,6 +25,9 @@ struct Options {
 
     ClockStart clock_start = ClockStart::random;
     std::uint64_t boot_count = 0;  ///< What the devices' boot counters hold at the cold start.
+    /// Gateways that the first lists leave out, until `Simulation::list_gateways`. They are the plant's last
+    /// devices, and the scenario must keep them off.
+    DeviceIndexes spare_gateways;
 
     std::vector<Tap*> taps;
     /// These get the applications' rows and the nodes' drops as they happen, besides the report.

@@ -1,6 +1,7 @@
 #include "punctual/sim/simulation.hpp"
 
 #include "punctual/air/mixing.hpp"
+#include "punctual/core/lineage.hpp"
 #include "punctual/gateway/stored_messages.hpp"
 #include "punctual/report/findings.hpp"
 #include "punctual/sim/fan_out.hpp"
@@ -17,6 +18,16 @@ Key key_from(std::uint64_t seed) {
     Key key;
     for (std::uint8_t& byte : key) byte = static_cast<std::uint8_t>(random.below(256));
     return key;
+}
+
+std::shared_ptr<const Directory> first_lists(const Plant& plant, const Options& options) {
+    auto first = std::make_shared<Directory>(plant.directory);
+    for (const std::size_t spare : options.spare_gateways) std::erase(first->devices, plant.directory.devices[spare]);
+    return first;
+}
+
+bool lists(const Directory& directory, Address address) {
+    return std::ranges::count(directory.devices, address, &DeviceEntry::address) > 0;
 }
 
 }  // namespace
@@ -81,7 +92,16 @@ public:
     Agenda agenda;
     Air air{plant, {.seed = scenario.seed, .clock_start = options.clock_start}, *this};
     Network network{agenda, Random(mix(scenario.seed, "network"))};
-    World world{plant, scenario, options, agenda, air, network, sinks, sinks, key_from(scenario.seed)};
+    World world{plant,
+                scenario,
+                options,
+                agenda,
+                air,
+                network,
+                sinks,
+                sinks,
+                key_from(scenario.seed),
+                first_lists(plant, options)};
     std::vector<std::unique_ptr<Station>> stations;
     std::vector<DeviceNode*> devices;  ///< Null for a gateway.
     Lookahead lookahead;
@@ -93,6 +113,8 @@ public:
 
 Simulation::Simulation(Plant plant, Scenario scenario, Options options)
     : parts_(std::make_unique<Parts>(std::move(plant), std::move(scenario), std::move(options))) {
+    // A gateway that is added gets a new folder of a plant that has run.
+    for (const std::size_t spare : parts_->options.spare_gateways) gateway(spare).replace_machine();
     schedule_faults(*this);
     // After the faults, so that a node that is off from 0 never runs.
     at(TrueTime{}, [this] {
@@ -160,6 +182,33 @@ void Simulation::at(TrueTime time, std::function<void()> action) { parts_->agend
 
 void Simulation::provision(const Directory& directory) {
     parts_->world.directory = std::make_shared<const Directory>(directory);
+    parts_->world.devices = directory.devices;
+}
+
+void Simulation::list_gateways(const DeviceIndexes& listed) {
+    World& world = parts_->world;
+    const Directory& before = *world.directory;
+    Directory next = before;
+    ++next.version;
+    next.devices.clear();
+    for (std::size_t index = 0; index < world.devices.size(); ++index) {
+        const DeviceEntry& device = world.devices[index];
+        if (device.role == Role::gateway && std::ranges::count(listed, index) == 0) continue;
+        next.devices.push_back(device);
+        if (std::ranges::count(parts_->options.spare_gateways, index) > 0 && !next.past.named_from)
+            next.past.named_from = device.address;
+    }
+    replace_revoked_keys(next, before);
+    inherit_departures(next, before);
+    inherit(next, before);
+    world.controllers_directory = world.directory = std::make_shared<const Directory>(std::move(next));
+}
+
+DeviceIndexes Simulation::listed_gateways() const {
+    DeviceIndexes listed = gateways();
+    const World& world = parts_->world;
+    std::erase_if(listed, [&](std::size_t index) { return !lists(*world.directory, world.devices[index].address); });
+    return listed;
 }
 
 ControllerNode& Simulation::add_controller(ControllerConfig config, MakeControlProgram make_program) {

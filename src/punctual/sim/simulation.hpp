@@ -42,6 +42,11 @@ public:
     void at(TrueTime time, std::function<void()> action);
     /// Writes a changed list into the folders that devices and gateways start from. It keeps every device in its place.
     void provision(const Directory& directory);
+    /// Writes lists with just these gateways into every folder, as `punctual provision` does for a plant that is
+    /// stopped. The scenario must keep the others off.
+    void list_gateways(const DeviceIndexes& listed);
+    /// Those in the newest lists.
+    [[nodiscard]] DeviceIndexes listed_gateways() const;
     /// Starts at once. Its name must be new.
     ControllerNode& add_controller(ControllerConfig config, MakeControlProgram make_program = idle_controller);
 

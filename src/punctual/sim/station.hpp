@@ -49,7 +49,7 @@ protected:
     std::vector<Radio*> start_radios();
     /// Each call has a new random seed.
     [[nodiscard]] StationConfig next_config();
-    [[nodiscard]] const DeviceEntry& entry() const { return world_.directory->devices[index_]; }
+    [[nodiscard]] const DeviceEntry& entry() const { return world_.devices[index_]; }
     [[nodiscard]] World& world() const { return world_; }
     [[nodiscard]] Random& random() { return random_; }
 

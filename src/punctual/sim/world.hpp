@@ -19,7 +19,11 @@ struct World {
     DropSink& drops;
     Key plant_key;
     /// One copy for all gateways.
-    std::shared_ptr<const Directory> directory = std::make_shared<const Directory>(plant.directory);
+    std::shared_ptr<const Directory> directory;
+    /// What controllers start from. It changes only with the gateways, and they are told the rest.
+    std::shared_ptr<const Directory> controllers_directory = directory;
+    /// By their places in the plant, listed or not.
+    std::vector<DeviceEntry> devices = plant.directory.devices;
 
     [[nodiscard]] ApplicationSetting setting(const DriftingClock& clock) const {
         return {plant.directory, scenario, scenario.seed, clock, rows};

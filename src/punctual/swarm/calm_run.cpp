@@ -30,6 +30,11 @@ CalmRun::CalmRun(const Trial& trial, std::uint64_t variant, Party commander)
     options.record.reset();
     options.taps.clear();
     options.row_sinks = {this};
+    if (!trial.relistings.empty()) {
+        options.spare_gateways = trial.gateways();
+        for (const std::size_t listed : trial.relistings.back().gateways) std::erase(options.spare_gateways, listed);
+        calm.events.push_back({0s, std::nullopt, event::PowerOff{options.spare_gateways}});
+    }
     sim::Simulation simulation(trial.plant, calm, options);
     if (commander == Party::standby) {
         simulation.add_controller({.name = "standby", .role = ControllerRole::standby}, standby_program);

@@ -5,6 +5,7 @@
 #include "punctual/scenario/flow_events.hpp"
 #include "punctual/swarm/limits_of_promises.hpp"
 #include "punctual/swarm/lost_pasts.hpp"
+#include "punctual/swarm/lost_stores.hpp"
 #include "punctual/swarm/recovery_checker.hpp"
 #include "punctual/swarm/standby.hpp"
 
@@ -18,15 +19,13 @@ CheckedRun::CheckedRun(Trial trial) : trial_(std::move(trial)) {
                                                witness_.watch(Party::standby, shared_budget_.watch(program)));
     }
     for (const Mishap& mishap : trial_.mishaps) schedule(mishap);
-    for (const FolderFault& fault : trial_.folder_faults)
-        simulation_.at(TrueTime{fault.at},
-                       [&fault, &node = simulation_.gateway(fault.gateway)] { inflict(fault, node); });
+    schedule_lost_stores();
     schedule_history_queries();
 }
 
 sim::Options CheckedRun::watched_options() {
     sim::Options options = trial_.options;
-    options.taps.insert(options.taps.end(), {&ledger_, &nonces_, &replayer_});
+    options.taps.insert(options.taps.end(), {&ledger_, &nonces_, &replayer_, &rollback_witnesses_});
     options.row_sinks.push_back(&states_);
     options.device_program = witness_.watch(options.device_program);
     options.control_program = witness_.watch(Party::primary, primarys_lives_.watch(options.control_program));
@@ -37,6 +36,7 @@ sim::Options CheckedRun::watched_options() {
 Scenario CheckedRun::scenario_to_judge() const {
     Scenario scenario = trial_.scenario;
     for (const Mishap& mishap : trial_.mishaps) scenario.events.push_back({mishap.at, mishap.lasts, event::Pause{}});
+    for (const Event& outage : outages_of_unlisted(trial_)) scenario.events.push_back(outage);
     return scenario;
 }
 
@@ -73,6 +73,7 @@ void CheckedRun::schedule(const Mishap& mishap) {
             return during([this, until] { replayer_.play(simulation_, until); }, [] {});
         case Mishap::Kind::controller_off:
             during([this] { witness_.withdraw_promises(); }, [] {});
+            during([this] { rollback_witnesses_.forget(RollbackWitnesses::primary); }, [] {});
             return during([primary] { primary->power_off(); }, [primary] { primary->power_on(); });
         case Mishap::Kind::controller_paused:
             during([primary] { primary->pause(); }, [primary] { primary->resume(); });
@@ -89,11 +90,56 @@ void CheckedRun::schedule(const Mishap& mishap) {
             return schedule_cut(mishap, *primary, simulation_.gateways());
         case Mishap::Kind::standby_paused:
             return during([this] { standby_->pause(); }, [this] { standby_->resume(); });
+        case Mishap::Kind::historian_off:
+            return during([this] { history_.stop_observer(); }, [this] { history_.start_observer(); });
         default:
             // A moment later, so that its last cause can still be read at the instant of its end.
             simulation_.at(mishap.span().from + 1us,
                            [this] { shared_budget_.withdraw_promises(trial_.plant.directory); });
+            during([this] { rollback_witnesses_.forget(RollbackWitnesses::standby); }, [] {});
             return during([this] { standby_->power_off(); }, [this] { standby_->power_on(); });
+    }
+}
+
+void CheckedRun::schedule_lost_stores() {
+    for (const FolderFault& fault : trial_.folder_faults) {
+        simulation_.at(TrueTime{fault.at}, [this, &fault] {
+            using Kind = FolderFault::Kind;
+            inflict(fault, simulation_.gateway(fault.gateway));
+            if (fault.kind == Kind::backed_up) backed_up_at_[fault.gateway] = simulation_.now();
+            if (fault.kind == Kind::rolled_back) history_.note_rollback(fault.gateway, backed_up_at_[fault.gateway]);
+            if (fault.kind == Kind::restored || fault.kind == Kind::new_machine)
+                rollback_witnesses_.forget(fault.gateway);
+        });
+    }
+    // The simulation has scheduled these itself, so it has spoiled the disks by then.
+    for (const Event& event : trial_.scenario.events) {
+        using Disk = event::PowerOff::Disk;
+        const auto* off = std::get_if<event::PowerOff>(&event.what);
+        if (off == nullptr || off->disk == Disk::kept) continue;
+        simulation_.at(TrueTime{event.at}, [this, off] {
+            for (const std::size_t gateway : off->devices) {
+                rollback_witnesses_.forget(gateway);
+                if (off->disk == Disk::old) history_.note_rollback(gateway, simulation_.now() - sim::Disk::old_age);
+            }
+        });
+    }
+    // A gateway that comes in starts at this instant, by an event that was scheduled earlier.
+    for (const Relisting& relisting : trial_.relistings) {
+        simulation_.at(TrueTime{relisting.at - 1us}, [this, &relisting] { relist(relisting.gateways); });
+    }
+}
+
+void CheckedRun::relist(const DeviceIndexes& listed) {
+    const DeviceIndexes before = simulation_.listed_gateways();
+    simulation_.list_gateways(listed);
+    for (const std::size_t gateway : listed) {
+        if (std::ranges::count(before, gateway) == 0) came_in_at_[gateway] = simulation_.now();
+    }
+    for (const std::size_t gateway : before) {
+        if (std::ranges::count(listed, gateway) > 0) continue;
+        rollback_witnesses_.forget(gateway);
+        if (came_in_at_.contains(gateway)) history_.note_rollback(gateway, came_in_at_[gateway]);
     }
 }
 
@@ -115,6 +161,11 @@ void CheckedRun::schedule_history_queries() {
         simulation_.at(at, [this, id = flow.spec.id, from] { history_.ask(id, from); });
         at -= turn;
     }
+    // A loss must not spoil the answers about what was stored after it.
+    if (loses_two_disks(trial_) && !trial_.steps_a_clock()) {
+        const TrueTime end = end_of_sending(trial_.scenario);
+        simulation_.at(end, [this, id = flows.front().spec.id, end] { history_.ask(id, end - 5s); });
+    }
 }
 
 Outcome CheckedRun::finish() {
@@ -125,7 +176,7 @@ Outcome CheckedRun::finish() {
         failures_.add("crash", fmt::format("{}: {}", at_time(simulation_.now()), error.what()));
         return {failures_};
     }
-    history_.finish(trial_);
+    history_.finish();
     shared_budget_.check(trial_.plant.directory, ledger_, states_, failures_);
     RecoveryChecker recovery(trial_, ledger_, states_, shared_budget_.standbys_states(), failures_);
     recovery.check();
@@ -162,13 +213,26 @@ Outcome CheckedRun::finish() {
                           {"frames", nonces_.nonces()},
                           {"frames_replayed", replayer_.played()},
                           {"folder_faults", trial_.folder_faults.size()},
-                          {"torn_writes", ledger_.torn_entries()},
-                          {"history_answers", history_.tally().answers},
-                          {"history_answers_unsure", history_.tally().unsure},
-                          {"history_rows", history_.tally().rows},
-                          {"history_rows_gone", history_.tally().gone},
-                          {"trials_losing_two_disks", loses_two_disks(trial_) ? 1 : 0}});
+                          {"torn_writes", ledger_.torn_entries()}});
+    tally_history(outcome);
     return outcome;
+}
+
+void CheckedRun::tally_history(Outcome& outcome) const {
+    HistoryChecker::Tally history = history_.tally();
+    const bool owes_whole = history.by_duty[Whole::no_two_disks_lost] > 0;
+    const bool loses_two = loses_two_disks(trial_);
+    outcome.tally.insert({{"history_answers", history.answers},
+                          {"history_answers_unsure", history.unsure},
+                          {"history_rows", history.rows},
+                          {"history_rows_gone", history.gone},
+                          {"trials_losing_two_disks", loses_two},
+                          {"trials_relisting", !trial_.relistings.empty()},
+                          {"trials_owing_a_warning", history.lacking > 0},
+                          {"trials_excused_unwitnessed", history.unwitnessed > 0},
+                          {"trials_owing_whole", owes_whole && !loses_two},
+                          {"trials_owing_whole_blackout", owes_whole && !loses_two && has_a_blackout(trial_)},
+                          {"trials_owing_whole_later", history.by_duty[Whole::after_the_losses] > 0}});
 }
 
 }  // namespace punctual::swarm

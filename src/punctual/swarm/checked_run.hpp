@@ -38,7 +38,10 @@ private:
     void schedule(const Mishap& mishap);
     /// Parts a controller from the gateways at these places.
     void schedule_cut(const Mishap& mishap, sim::ControllerNode& controller, const DeviceIndexes& gateways);
+    void schedule_lost_stores();
+    void relist(const DeviceIndexes& listed);
     void schedule_history_queries();
+    void tally_history(Outcome& outcome) const;
 
     Trial trial_;
     Failures failures_;
@@ -47,12 +50,15 @@ private:
     StateChecker primarys_lives_{"primary", failures_};
     StateChecker standbys_lives_{"standby", failures_};
     NonceChecker nonces_{failures_};
+    RollbackWitnesses rollback_witnesses_;
     Replayer replayer_{trial_.scenario.seed};
     Witness witness_{ledger_, [this] { return simulation_.now(); }};
     SharedBudget shared_budget_{[this] { return simulation_.now(); }};
     sim::Simulation simulation_{trial_.plant, scenario_to_judge(), watched_options()};
-    HistoryChecker history_{simulation_, ledger_, failures_};
+    HistoryChecker history_{trial_, simulation_, ledger_, rollback_witnesses_, failures_};
     sim::ControllerNode* standby_ = nullptr;
+    std::map<std::size_t, TrueTime> backed_up_at_;
+    std::map<std::size_t, TrueTime> came_in_at_;  ///< Of the gateways that were added to the lists, or brought back.
     std::optional<Installer> installer_;
 };
 

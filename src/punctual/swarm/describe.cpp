@@ -8,11 +8,11 @@ namespace punctual::swarm {
 namespace {
 
 constexpr std::array disk_names{"kept", "empty", "old"};
-constexpr std::array folder_fault_names{"backed up", "restored", "new machine", "damaged"};
+constexpr std::array folder_fault_names{"backed up", "restored", "new machine", "damaged", "rolled back in place"};
 constexpr std::array<const char*, number(Mishap::Kind::count)> mishap_names{
-    "full disk",          "broken links",    "replays",         "controller off",
-    "controller paused",  "standby off",     "planned stop",    "replaced",
-    "standby apart from", "controller mute", "controller deaf", "standby paused"};
+    "full disk",       "broken links",   "replays",      "controller off",     "controller paused",
+    "standby off",     "planned stop",   "replaced",     "standby apart from", "controller mute",
+    "controller deaf", "standby paused", "historian off"};
 
 /// Devices and flows are given by their places, which end their names.
 std::string list(const auto& values) { return fmt::format("[{}]", fmt::join(values, " ")); }
@@ -88,6 +88,8 @@ std::string describe(const Trial& trial) {
         faults.emplace(std::pair{fault.at, 0s},
                        fmt::format("{}: [{}]", folder_fault_names.at(number(fault.kind)), fault.gateway));
     }
+    for (const auto& [at, gateways] : trial.relistings)
+        faults.emplace(std::pair{at, 0s}, "the lists' gateways become " + list(gateways));
     if (const Duration age = trial.options.gateway.retention.age; age < trial.scenario.duration)
         faults.emplace(std::pair{0s, trial.scenario.duration},
                        fmt::format("rows are kept for {:g} s", to_seconds(age)));

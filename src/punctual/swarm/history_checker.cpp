@@ -1,7 +1,7 @@
 #include "punctual/swarm/history_checker.hpp"
 
 #include "punctual/gateway/stored_messages.hpp"
-#include "punctual/swarm/limits_of_promises.hpp"
+#include "punctual/swarm/lost_stores.hpp"
 
 namespace punctual::swarm {
 namespace {
@@ -14,8 +14,6 @@ constexpr Duration longest_answer = 10s;
 
 UtcTime utc(TrueTime time) { return sim::midnight + time.time_since_epoch(); }
 
-bool steps_a_clock(const Event& event) { return std::holds_alternative<event::ClockStep>(event.what); }
-
 bool loses_a_disk(const Event& event) {
     const auto* off = std::get_if<event::PowerOff>(&event.what);
     return off != nullptr && off->disk != event::PowerOff::Disk::kept;
@@ -23,14 +21,18 @@ bool loses_a_disk(const Event& event) {
 
 }  // namespace
 
-HistoryChecker::HistoryChecker(sim::Simulation& simulation, const Ledger& ledger, Failures& failures)
-    : simulation_(simulation),
+HistoryChecker::HistoryChecker(const Trial& trial, sim::Simulation& simulation, const Ledger& ledger,
+                               RollbackWitnesses& witnesses, Failures& failures)
+    : trial_(trial),
+      simulation_(simulation),
       ledger_(ledger),
+      witnesses_(witnesses),
       failures_(failures),
       observer_(simulation.add_controller({.name = "historian", .role = ControllerRole::observer})),
-      clocks_step_(std::ranges::any_of(simulation.scenario().events, steps_a_clock)) {}
+      clocks_step_(trial.steps_a_clock()) {}
 
 void HistoryChecker::ask(FlowId flow, TrueTime from, TrueTime to) {
+    if (!observer_.running()) return;
     // A gateway whose time of day is wrong labels its rows wrongly, so then no range says which rows are due.
     const Question question{flow, clocks_step_ ? TrueTime::min() : from, simulation_.now(),
                             clocks_step_ ? TrueTime::max() : to};
@@ -47,7 +49,35 @@ void HistoryChecker::ask(FlowId flow, TrueTime from, TrueTime to) {
     });
 }
 
-void HistoryChecker::finish(const Trial& trial) {
+void HistoryChecker::stop_observer() {
+    observer_.power_off();
+    open_.clear();
+}
+
+void HistoryChecker::note_rollback(std::size_t gateway, TrueTime back_to) {
+    const bool is_listed = std::ranges::count(simulation_.listed_gateways(), gateway) > 0;
+    const auto left = is_listed ? rows_on(gateway) : std::set<RollbackWitnesses::Row>{};
+    std::set<RollbackWitnesses::Row> lost;
+    for (const auto& [name, loop, spec] : trial_.plant.directory.flows) {
+        const auto& messages = ledger_.messages(spec.id);
+        for (std::size_t i = 0; i < messages.size(); ++i) {
+            if (messages[i].disks.contains(gateway) && !left.contains({spec.id, i})) lost.emplace(spec.id, i);
+        }
+    }
+    witnesses_.rolled_back(simulation_.now(), gateway, back_to, std::move(lost));
+}
+
+std::set<RollbackWitnesses::Row> HistoryChecker::rows_on(std::size_t gateway) const {
+    std::set<RollbackWitnesses::Row> rows;
+    simulation_.gateway(gateway).disk().for_each_entry([&](ByteView entry) {
+        for_each_stored_message(entry, [&](FlowId flow, Serial /*serial*/, const Payload& payload) {
+            if (const auto index = ledger_.find(flow, view(payload))) rows.emplace(flow, *index);
+        });
+    });
+    return rows;
+}
+
+void HistoryChecker::finish() {
     // An answer is read page by page, so a long one may outlast the run. Each has the time for its own pages only.
     std::multimap<std::size_t, std::uint64_t> by_pages;
     for (const auto& [id, question] : open_) by_pages.emplace(ledger_.messages(question.flow).size() / page_rows, id);
@@ -57,29 +87,26 @@ void HistoryChecker::finish(const Trial& trial) {
         if (due > simulation_.now()) simulation_.run_for(due - simulation_.now());
         if (open_.contains(id)) fail("history_unanswered", open_.at(id), "no answer by the end");
     }
-    const bool trims = trial.options.gateway.retention.age < end.time_since_epoch();
-    if (trims || !trial.folder_faults.empty() || std::ranges::any_of(trial.scenario.events, loses_a_disk))
-        check_copies(trial, simulation_.now());
+    const bool trims = trial_.options.gateway.retention.age < end.time_since_epoch();
+    if (trims || !trial_.folder_faults.empty() || !trial_.relistings.empty() ||
+        std::ranges::any_of(trial_.scenario.events, loses_a_disk))
+        check_copies(simulation_.now());
 }
 
 // A row has two copies again, unless it is old enough to be trimmed, or two disks were lost and it has none.
 // Of one that has none, an answer for its very time must warn.
-void HistoryChecker::check_copies(const Trial& trial, TrueTime end) {
-    std::map<std::pair<FlowId, std::size_t>, std::set<std::size_t>> disks;
-    for (const std::size_t gateway : simulation_.gateways()) {
-        simulation_.gateway(gateway).disk().for_each_entry([&](ByteView entry) {
-            for_each_stored_message(entry, [&](FlowId flow, Serial /*serial*/, const Payload& payload) {
-                if (const auto index = ledger_.find(flow, view(payload))) disks[{flow, *index}].insert(gateway);
-            });
-        });
+void HistoryChecker::check_copies(TrueTime end) {
+    std::map<RollbackWitnesses::Row, std::size_t> disks;
+    for (const std::size_t gateway : simulation_.listed_gateways()) {
+        for (const RollbackWitnesses::Row& row : rows_on(gateway)) ++disks[row];
     }
-    const bool may_lose = loses_two_disks(trial);
-    const TrueTime kept_from = end - trial.options.gateway.retention.age + range_edge;
+    const bool may_lose = loses_two_disks(trial_);
+    const TrueTime kept_from = end - trial_.options.gateway.retention.age + range_edge;
     std::map<std::int64_t, std::pair<FlowId, std::size_t>> gone;  // One for each second.
-    for (const auto& [name, loop, spec] : trial.plant.directory.flows) {
+    for (const auto& [name, loop, spec] : trial_.plant.directory.flows) {
         const auto& messages = ledger_.messages(spec.id);
         for (std::size_t i = 0; i < messages.size(); ++i) {
-            const std::size_t copies = disks[{spec.id, i}].size();
+            const std::size_t copies = disks[{spec.id, i}];
             if (!messages[i].acknowledged || copies > 1) continue;
             short_flows_.insert(name);
             if (copies == 0) gone[messages[i].sent.time_since_epoch() / 1s] = {spec.id, i};
@@ -121,13 +148,37 @@ void HistoryChecker::check_answer(const Question& question, const History& histo
         last = *index;
         check_time(question, row, message.sent);
     }
-    if (!history.incomplete.empty()) return;
+    check_gaps(question, returned, !history.incomplete.empty());
+    check_warning(question, history.incomplete);
+}
+
+void HistoryChecker::check_gaps(const Question& question, const std::vector<bool>& returned, bool warns) {
+    const auto& messages = ledger_.messages(question.flow);
+    const TrueTime kept_from = simulation_.now() - trial_.options.gateway.retention.age;
+    bool lacks = false;
+    bool excused = false;
     for (std::size_t i = 0; i < messages.size(); ++i) {
         const auto& acknowledged = messages[i].acknowledged;
         const bool due = acknowledged && *acknowledged < question.asked &&
                          messages[i].sent - range_edge > question.from && *acknowledged + range_edge < question.to;
-        if (due && !returned[i]) fail("history_gap", question, "it lacks what was sent " + at_time(messages[i].sent));
+        if (!due || returned[i]) continue;
+        lacks = lacks || messages[i].sent > kept_from;
+        if (warns) continue;
+        if (witnesses_.lost_unwitnessed({question.flow, i})) {
+            excused = true;
+        } else {
+            fail("history_gap", question, "it lacks what was sent " + at_time(messages[i].sent));
+        }
     }
+    tally_.lacking += lacks ? 1 : 0;
+    tally_.unwitnessed += excused ? 1 : 0;
+}
+
+void HistoryChecker::check_warning(const Question& question, const std::string& warning) {
+    const Whole duty = must_be_whole(trial_, question.from, {question.asked, simulation_.now()});
+    ++tally_.by_duty[duty];
+    if (warning.empty() || duty == Whole::need_not_be) return;
+    fail(duty == Whole::no_two_disks_lost ? "history_needless_warning" : "history_endless_warning", question, warning);
 }
 
 void HistoryChecker::check_time(const Question& question, const HistoryRow& row, TrueTime sent) {

@@ -2,27 +2,41 @@
 
 #include "punctual/sim/simulation.hpp"
 #include "punctual/swarm/ledger.hpp"
+#include "punctual/swarm/needless_warnings.hpp"
+#include "punctual/swarm/rollback_witnesses.hpp"
 #include "punctual/swarm/trial.hpp"
 
 namespace punctual::swarm {
 
 /// Asks for history through an observer of its own. An answer must hold every reading or receipt that had been
-/// acknowledged when it was asked for, once and in order, or else say that it may be incomplete.
+/// acknowledged when it was asked for, once and in order, or else say that it may be incomplete. It may say so
+/// only when the fault model gives it cause.
 class HistoryChecker {
 public:
     struct Tally {
         std::uint64_t answers = 0;
         std::uint64_t rows = 0;
-        std::uint64_t unsure = 0;  ///< Answers that said that they may be incomplete.
-        std::uint64_t gone = 0;    ///< Rows on no disk that were asked about. The others leave those answers out.
+        std::uint64_t unsure = 0;   ///< Answers that said that they may be incomplete.
+        std::uint64_t gone = 0;     ///< Rows on no disk that were asked about. The others leave those answers out.
+        std::uint64_t lacking = 0;  ///< Answers that lacked an acknowledged row within the retention, so had to warn.
+        std::uint64_t unwitnessed = 0;  ///< Those of them that did not, and were excused.
+        std::map<Whole, std::uint64_t> by_duty;
     };
 
-    HistoryChecker(sim::Simulation& simulation, const Ledger& ledger, Failures& failures);
+    /// `witnesses` must be among the simulation's taps.
+    HistoryChecker(const Trial& trial, sim::Simulation& simulation, const Ledger& ledger, RollbackWitnesses& witnesses,
+                   Failures& failures);
 
     /// Asks for what was sent from `from` on, and acknowledged before `to`.
     void ask(FlowId flow, TrueTime from = TrueTime::min(), TrueTime to = TrueTime::max());
+    /// The observer's open questions go with it, and none is asked until it is back.
+    void stop_observer();
+    void start_observer() { observer_.power_on(); }
+    /// Call it once the gateway's disk is in its state of `back_to` again, with no sign of that, or once a
+    /// gateway that came into the lists at that time has left them.
+    void note_rollback(std::size_t gateway, TrueTime back_to);
     /// Fails each question that has no answer, and each row that has too few copies.
-    void finish(const Trial& trial);
+    void finish();
     /// Whether `finish` has judged rows of this flow that are not on two disks.
     [[nodiscard]] bool found_short(const std::string& flow) const { return short_flows_.contains(flow); }
 
@@ -37,13 +51,18 @@ private:
     };
 
     void check_answer(const Question& question, const History& history);
-    void check_copies(const Trial& trial, TrueTime end);
+    void check_gaps(const Question& question, const std::vector<bool>& returned, bool warns);
+    void check_warning(const Question& question, const std::string& warning);
+    void check_copies(TrueTime end);
+    [[nodiscard]] std::set<RollbackWitnesses::Row> rows_on(std::size_t gateway) const;
     void ask_about(FlowId flow, const Ledger::Message& message);
     void check_time(const Question& question, const HistoryRow& row, TrueTime sent);
     void fail(const char* kind, const Question& question, const std::string& detail);
 
+    const Trial& trial_;
     sim::Simulation& simulation_;
     const Ledger& ledger_;
+    RollbackWitnesses& witnesses_;
     Failures& failures_;
     sim::ControllerNode& observer_;
     bool clocks_step_;

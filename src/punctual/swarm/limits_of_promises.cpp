@@ -1,36 +1,12 @@
 #include "punctual/swarm/limits_of_promises.hpp"
 
 #include <algorithm>
-#include <set>
 
+#include "punctual/swarm/lost_stores.hpp"
 #include "punctual/swarm/owed_budget.hpp"
 
 namespace punctual::swarm {
 namespace {
-
-constexpr Duration repair_time = 10s;
-
-/// When a gateway, its disk or its wires do not work.
-std::vector<Span> gateway_troubles(const Trial& trial) {
-    const auto is_gateway = [&](std::size_t index) {
-        return trial.plant.directory.devices[index].role == Role::gateway;
-    };
-    std::vector<Span> troubles;
-    for (const Event& event : trial.scenario.events) {
-        const auto* off = std::get_if<event::PowerOff>(&event.what);
-        const auto* pause = std::get_if<event::Pause>(&event.what);
-        if ((off != nullptr && std::ranges::any_of(off->devices, is_gateway)) ||
-            (pause != nullptr && std::ranges::any_of(pause->devices, is_gateway)) ||
-            std::holds_alternative<event::Partition>(event.what) ||
-            std::holds_alternative<event::SlowDisk>(event.what)) {
-            troubles.push_back(span_of(event));
-        }
-    }
-    for (const Mishap& mishap : trial.mishaps) {
-        if (mishap.kind == Mishap::Kind::full_disk) troubles.push_back(mishap.span());
-    }
-    return troubles;
-}
 
 /// Whether anything happens in `span` that could hold up a flow's messages, other than its own alarms.
 bool disturbed(const Trial& trial, FlowId flow, Span span) {
@@ -59,45 +35,7 @@ Span unheard(const FlowSpec& flow, const std::vector<Ledger::Message>& messages,
     return span;
 }
 
-/// When each gateway loses its disk or part of it, in order.
-std::vector<std::pair<TrueTime, std::size_t>> disk_losses(const Trial& trial) {
-    std::vector<std::pair<TrueTime, std::size_t>> losses;
-    for (const Event& event : trial.scenario.events) {
-        const auto* off = std::get_if<event::PowerOff>(&event.what);
-        if (off == nullptr || off->disk == event::PowerOff::Disk::kept) continue;
-        for (const std::size_t gateway : off->devices) losses.emplace_back(event.at, gateway);
-    }
-    for (const FolderFault& fault : trial.folder_faults) {
-        if (fault.kind != FolderFault::Kind::backed_up) losses.emplace_back(fault.at, fault.gateway);
-    }
-    std::ranges::sort(losses);
-    return losses;
-}
-
 }  // namespace
-
-bool loses_two_disks(const Trial& trial) {
-    const auto losses = disk_losses(trial);
-    const std::vector<Span> troubles = joined(gateway_troubles(trial));
-    const auto too_close = [&](const auto& first, const auto& second) {
-        const auto calm_between = [&](const Span& before, const Span& after) {
-            return before.until >= first.first && after.from <= second.first &&
-                   after.from - before.until >= repair_time;
-        };
-        return first.second != second.second && std::ranges::adjacent_find(troubles, calm_between) == troubles.end();
-    };
-    return std::ranges::adjacent_find(losses, too_close) != losses.end();
-}
-
-bool loses_most_disks(const Trial& trial) {
-    const auto& devices = trial.plant.directory.devices;
-    std::set<std::size_t> losers;
-    for (const auto& [at, device] : disk_losses(trial)) {
-        if (devices[device].role == Role::gateway) losers.insert(device);
-    }
-    return loses_two_disks(trial) &&
-           2 * std::ssize(losers) > std::ranges::count(devices, Role::gateway, &DeviceEntry::role);
-}
 
 TrueTime wired_side_is_whole(const Trial& trial) {
     TrueTime whole{};

@@ -17,10 +17,6 @@ bool applies(report::Rule rule, std::string_view name, const Trial& trial);
 bool overdrawn_only_by_its_excess(const Trial& trial, std::string_view name, const Ledger& ledger,
                                   const StateLog& states);
 
-/// Whether two gateways lose their disks, or part of them, without ten calm seconds in between.
-bool loses_two_disks(const Trial& trial);
-/// Whether that happens, and over half of the gateways lose theirs at some time.
-bool loses_most_disks(const Trial& trial);
 /// The end of the last fault of a gateway, a controller or the wires.
 TrueTime wired_side_is_whole(const Trial& trial);
 

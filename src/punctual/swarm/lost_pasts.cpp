@@ -9,19 +9,13 @@ using Kind = FolderFault::Kind;
 
 /// Half of the stops are clean ones.
 void while_off(Dice& dice, Trial& trial, Duration lasts, FolderFault fault) {
-    constexpr Duration stopping = sim::GatewayNode::stopping_time;
-    if (dice.chance(0.5))
-        trial.mishaps.push_back({Mishap::Kind::planned_stop, fault.at - stopping, stopping, fault.gateway});
-    trial.scenario.events.push_back({fault.at, lasts, event::PowerOff{{fault.gateway}}});
+    stop_gateway(trial, fault.gateway, fault.at, lasts, dice.chance(0.5));
     fault.at += lasts / 2;
     trial.folder_faults.push_back(fault);
 }
 
 void draw_folder_faults(Dice& dice, Trial& trial) {
-    DeviceIndexes gateways;
-    for (const DeviceEntry& node : trial.plant.directory.devices) {
-        if (node.role == Role::gateway) gateways.push_back(number(node.address));
-    }
+    DeviceIndexes gateways = trial.gateways();
     // Nothing could tell that every folder had gone back. This one is often away, so that some rows have two copies.
     const std::size_t witness = dice.one_of(gateways);
     std::erase(gateways, witness);
@@ -59,9 +53,16 @@ void draw_lost_pasts(Dice& dice, Trial& trial) {
     if (dice.chance(0.1) && !steps_two_clocks(trial)) trial.options.gateway.retention.age = dice.between(10s, 100s);
 }
 
+void stop_gateway(Trial& trial, std::size_t gateway, Duration at, Duration lasts, bool cleanly) {
+    constexpr Duration stopping = sim::GatewayNode::stopping_time;
+    if (cleanly) trial.mishaps.push_back({Mishap::Kind::planned_stop, at - stopping, stopping, gateway});
+    trial.scenario.events.push_back({at, lasts, event::PowerOff{{gateway}}});
+}
+
 void inflict(const FolderFault& fault, sim::GatewayNode& gateway) {
     if (fault.kind == Kind::backed_up) return gateway.back_up();
     if (fault.kind == Kind::restored) return gateway.restore();
+    if (fault.kind == Kind::rolled_back) return gateway.restore(false);
     if (fault.kind == Kind::new_machine) return gateway.replace_machine();
     const LogPosition end = gateway.disk().contents().end;
     const auto from = static_cast<LogPosition>(fault.place * static_cast<double>(end));

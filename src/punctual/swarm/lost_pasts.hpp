@@ -9,6 +9,8 @@ namespace punctual::swarm {
 /// Call it when all other faults are drawn.
 void draw_lost_pasts(Dice& dice, Trial& trial);
 
+void stop_gateway(Trial& trial, std::size_t gateway, Duration at, Duration lasts, bool cleanly);
+
 void inflict(const FolderFault& fault, sim::GatewayNode& gateway);
 
 }  // namespace punctual::swarm

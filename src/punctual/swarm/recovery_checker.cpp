@@ -4,6 +4,7 @@
 
 #include "punctual/controller/status.hpp"
 #include "punctual/swarm/limits_of_promises.hpp"
+#include "punctual/swarm/lost_stores.hpp"
 #include "punctual/swarm/owed_budget.hpp"
 
 namespace punctual::swarm {
@@ -59,8 +60,10 @@ void RecoveryChecker::check() {
         const auto has_a_path = [&](const CalmRun& calm) { return calm.holds_with_ease(id); };
         const auto carries = [&](const CalmRun& calm) { return calm.carries_in_last(id, watched); };
         const Party commander = commander_for(flow.spec);
-        // The standby's commands are a load that the flow did not have before the faults.
-        if (carries_nothing_any_more(id) && (commander == Party::primary || in_calm_runs(commander, carries))) {
+        // The standby's commands are a load that the flow did not have before the faults, and its gateway may have
+        // left.
+        const bool as_before = commander == Party::primary && trial_.relistings.empty();
+        if (carries_nothing_any_more(id) && (as_before || in_calm_runs(commander, carries))) {
             if (excuse_as_shed(commander, flow.spec, end_)) continue;
             failures_.add("stuck", fmt::format("{} worked before the faults, and carries nothing after them: {}",
                                                flow.name, states_.cause(id, end_)));

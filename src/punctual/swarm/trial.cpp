@@ -1,11 +1,13 @@
 #include "punctual/swarm/trial.hpp"
 
+#include <algorithm>
 #include <numeric>
 
 #include "punctual/air/mixing.hpp"
 #include "punctual/sim/gateway_node.hpp"
 #include "punctual/swarm/hardships.hpp"
 #include "punctual/swarm/lost_pasts.hpp"
+#include "punctual/swarm/upheavals.hpp"
 
 namespace punctual::swarm {
 namespace {
@@ -219,6 +221,25 @@ private:
 
 }  // namespace
 
+DeviceIndexes Trial::gateways() const {
+    DeviceIndexes all;
+    for (std::size_t i = 0; i < plant.directory.devices.size(); ++i) {
+        if (plant.directory.devices[i].role == Role::gateway) all.push_back(i);
+    }
+    return all;
+}
+
+DeviceIndexes Trial::first_gateways() const {
+    DeviceIndexes first = gateways();
+    for (const std::size_t spare : options.spare_gateways) std::erase(first, spare);
+    return first;
+}
+
+bool Trial::steps_a_clock() const {
+    return std::ranges::any_of(scenario.events,
+                               [](const Event& event) { return std::holds_alternative<event::ClockStep>(event.what); });
+}
+
 Trial draw_trial(std::uint64_t seed) {
     Dice dice(mix(seed, "trial"));
     const PlantSize size = size_for(seed);
@@ -243,6 +264,8 @@ Trial draw_trial(std::uint64_t seed) {
     if (dice.chance(0.2)) faults.draw_succession();
     Dice own_dice(mix(seed, "lost pasts"));
     draw_lost_pasts(own_dice, trial);
+    Dice stores_dice(mix(seed, "upheavals"));
+    if (stores_dice.chance(0.4)) draw_upheavals(stores_dice, trial);
     return trial;
 }
 

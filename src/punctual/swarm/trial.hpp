@@ -28,6 +28,7 @@ struct Mishap {
         controller_mute,  ///< What the primary sends is held back, while it still hears.
         controller_deaf,
         standby_paused,
+        historian_off,  ///< The observer that asks for history.
         count
     };
     Kind kind = Kind::full_disk;
@@ -42,14 +43,22 @@ struct Mishap {
     }
 };
 
-/// What is done to a gateway's folder while it is off.
+/// What is done to a gateway's folder. Only a backup may be taken while the gateway runs, as a snapshot is.
 struct FolderFault {
-    enum class Kind : std::uint8_t { backed_up, restored, new_machine, damaged };
+    /// The last backup is `restored` as a copy, or `rolled_back` in place, which leaves no sign.
+    enum class Kind : std::uint8_t { backed_up, restored, new_machine, damaged, rolled_back, count };
     Kind kind = Kind::backed_up;
     Duration at{};
     std::size_t gateway = 0;
     double place = 0;  ///< How far into the log the damage begins, from 0 to 1.
     std::size_t entries = 0;
+};
+
+/// A change to the list of gateways, while all gateways and controllers are off. To rename a gateway is to list a
+/// spare one in its place.
+struct Relisting {
+    Duration at{};
+    DeviceIndexes gateways;
 };
 
 /// A plant, and all that happens to it.
@@ -66,7 +75,14 @@ struct Trial {
     /// When to ask for some of the history. All that is kept of every flow is asked for at the end.
     std::vector<Duration> history_queries;
     std::vector<FolderFault> folder_faults;
+    /// In order. No trial with one has a device that is `replaced`.
+    std::vector<Relisting> relistings;
     Duration linger{};  ///< Of the scenario's duration, what was added to give flows longer to return.
+
+    /// All of the plant's, and those of them that are not spare.
+    [[nodiscard]] DeviceIndexes gateways() const;
+    [[nodiscard]] DeviceIndexes first_gateways() const;
+    [[nodiscard]] bool steps_a_clock() const;
 
     /// Whether the other flows must fare as if the heavy ones were not there. To a baseline, which sheds nothing, they
     /// are part of the plant's load.

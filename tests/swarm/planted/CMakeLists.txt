@@ -25,3 +25,11 @@ plant_bug(reusing_serials_after_a_restart mesh/device.cpp
 # The clock is in the nonce too, and a random start keeps that apart by itself.
 plant_bug(reusing_nonces_after_a_restart mesh/old/link/frame_guard.cpp
     "blocks_.first()|1s * Random" "std::uint64_t{1}|0s * Random" nonce_reused)
+plant_bug(overlooking_a_rollback gateway/store_tracker.cpp
+    "!marks_.accounts_for(mark)" "false" history_gap)
+plant_bug(hiding_a_loss gateway/store_tracker.cpp
+    "!loss.span.overlaps(stored)" "true" history_gap)
+plant_bug(taking_a_restart_for_a_loss gateway/store_tracker.cpp
+    "config.folder == wire::Folder::copied" "true" history_needless_warning)
+plant_bug(warning_of_a_loss_at_every_date gateway/store_tracker.cpp
+    "!loss.span.overlaps(stored)" "false" history_endless_warning)

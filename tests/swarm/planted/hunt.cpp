@@ -1,16 +1,37 @@
 // Runs the swarm's seeds in order until one fails in the way that the argument names.
 #include "punctual/swarm/checked_run.hpp"
+#include "punctual/swarm/lost_stores.hpp"
+
+namespace {
+
+using namespace punctual;
+using namespace punctual::swarm;
+
+/// A bug in the history's warnings needs rare faults and no large plant, so it gets many trials that are quick.
+bool is_quick_trial_of_stores(const Trial& trial) {
+    double messages = 0;
+    for (const FlowEntry& flow : trial.plant.directory.flows)
+        messages += to_seconds(trial.scenario.duration) / to_seconds(flow.spec.period);
+    return messages < 4000 && trial.plant.directory.devices.size() < 12 &&
+           (!trial.folder_faults.empty() || has_a_blackout(trial));
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
-    using namespace punctual::swarm;
-    constexpr std::uint64_t seeds = 40;
     const std::string kind = argc == 2 ? argv[1] : "";
-    for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
-        const Failures failures = CheckedRun(draw_trial(seed)).finish().failures;
+    const bool of_stores = kind.starts_with("history_");
+    const int trials = of_stores ? 300 : 40;
+    std::uint64_t seed = 0;
+    for (int left = trials; left > 0;) {
+        const Trial trial = draw_trial(++seed);
+        if (of_stores && !is_quick_trial_of_stores(trial)) continue;
+        --left;
+        const Failures failures = CheckedRun(trial).finish().failures;
         if (!failures.kinds.contains(kind)) continue;
         fmt::print("caught by seed {}:\n{}", seed, failures.text());
         return 0;
     }
-    fmt::print("no '{}' in {} seeds. Is the line that CMakeLists.txt changes still in the source?\n", kind, seeds);
+    fmt::print("no '{}' in {} trials. Is the line that CMakeLists.txt changes still in the source?\n", kind, trials);
     return 1;
 }
