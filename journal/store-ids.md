@@ -50,7 +50,7 @@ The old tests all passed before it was written. It then found, in 600 to 3,000 s
 
 | fault | fix |
 |---|---|
-| A snapshot from during a repair was blamed for copies that it had made before it was taken: a needless loss | Marks and copies are dated, and only copies after the mark count |
+| A snapshot from during a repair was blamed for copies that it had made before it was taken: a needless loss | First, marks and copies were dated. The swarm then found a rolled-back disk that told its peers of its copies, and crashed before it had noted when it made them: a true loss went unreported. Now a store vouches for its copies only once it has heard every peer, and the dates are gone |
 | An old snapshot met a later store at its address, and declared its own id whole: a true loss was withdrawn | An id returns only if the disk accounts for the last mark that anybody saw |
 | A blank store that crashed before it had met a peer gave up its id for nothing, and that made a pair with a removed gateway | A store that is being filled keeps its id |
 | The controller's case above | |

@@ -302,6 +302,30 @@ TEST(Stores, TwoNewMachinesAtAnUpgradeAreALossAndOneIsNone) {
     }
 }
 
+TEST(Stores, ARollbackBesideALostDiskIsReportedThoughItCrashesBeforeItsWitnessIsBack) {
+    Cluster cluster(3);
+    cluster.run_with_readings(2s, 10ms);
+    const Backup snapshot{cluster[0].disk, cluster[0].boots};
+    cluster.run_with_readings(3s, 10ms);
+    cluster.power_off(2);
+    cluster.run_with_readings(2s, 10ms);
+    restore(cluster, 0, snapshot);
+    restore(cluster, 1, {{}, cluster[1].boots});
+    cluster.run_for(10ms);
+    cluster.known_lives.clear();
+    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
+    cluster.run_for(10ms);
+    cluster[0].sync_time = 4s;
+    cluster.run_for(3s);
+    cluster.power_off(0);
+    cluster[0].sync_time = 1ms;
+    for (const std::size_t gateway : {0, 2}) cluster.start(gateway);
+    cluster.run_for(5s);
+    const Answer answer = ask_all(cluster);
+    EXPECT_LT(answer.serials.size(), cluster.handovers.size());
+    EXPECT_FALSE(answer.whole);
+}
+
 TEST(Stores, ThatAreReplacedInTurnBesideAnAbsentGatewayAreNoLoss) {
     Cluster cluster(4);
     cluster.run_with_readings(2s, 10ms);

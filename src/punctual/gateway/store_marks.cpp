@@ -28,8 +28,8 @@ StoreMarks::StoreMarks(std::uint64_t life, const Notes& notes, BatchLog& log)
 
 bool StoreMarks::saved() const { return log_.has_saved(starts_note); }
 
-wire::StoreMark StoreMarks::own(wire::StoreId store, Address address, UtcTime at) const {
-    return {store, starts_.first + starts_.list.size() - 1, log_.progress(), life(), address, at};
+wire::StoreMark StoreMarks::own(wire::StoreId store, Address address) const {
+    return {store, starts_.first + starts_.list.size() - 1, log_.progress(), life(), address};
 }
 
 bool StoreMarks::accounts_for(const wire::StoreMark& mark) const {

@@ -15,7 +15,7 @@ public:
 
     /// Whether this start is on the disk's list. No mark may be given out before, or a crash would pass for a rollback.
     [[nodiscard]] bool saved() const;
-    [[nodiscard]] wire::StoreMark own(wire::StoreId store, Address address, UtcTime at) const;
+    [[nodiscard]] wire::StoreMark own(wire::StoreId store, Address address) const;
     [[nodiscard]] std::uint64_t life() const { return starts_.list.back().life; }
     [[nodiscard]] bool accounts_for(const wire::StoreMark& mark) const;
     /// Notes where the log ends, so that the disk is its own witness.

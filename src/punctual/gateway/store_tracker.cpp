@@ -102,7 +102,7 @@ void StoreTracker::open(const GatewayConfig& config, const Directory& directory,
         return;
     }
     if (is_damaged) kept_.doubt.span.from = the_beginning;
-    if (is_damaged || config.folder == wire::Folder::copied) retire_own_id(UtcTime::max());
+    if (is_damaged || config.folder == wire::Folder::copied) retire_own_id();
 }
 
 void StoreTracker::set_directory(const Directory& directory) {
@@ -135,7 +135,7 @@ void StoreTracker::tick(Instant now) {
 
 std::optional<wire::StoreMark> StoreTracker::mark() const {
     if (!start_saved_ || table_before_id_) return std::nullopt;
-    return marks_.own(kept_.id, address_, clock_.utc(now_));
+    return marks_.own(kept_.id, address_);
 }
 
 void StoreTracker::take_new_id() {
@@ -147,11 +147,10 @@ void StoreTracker::take_new_id() {
     merge(kept_.table, StoreRecord{kept_.id, address_, name_, lists_version_});
 }
 
-void StoreTracker::retire_own_id(UtcTime whole_at) {
+void StoreTracker::retire_own_id() {
     // No older copy of this disk accounts for this mark, so none will pass for the whole store.
-    const wire::StoreMark own_mark = marks_.own(kept_.id, address_, clock_.utc(now_));
-    merge(kept_.table, kept_.id,
-          {.span = kept_.doubt.span, .lost_with = copied_for_since(whole_at), .last_seen = own_mark});
+    const wire::StoreMark own_mark = marks_.own(kept_.id, address_);
+    merge(kept_.table, kept_.id, {.span = kept_.doubt.span, .lost_with = copied_for_, .last_seen = own_mark});
     kept_.doubt.retired.push_back(kept_.id);
     kept_.returning.reset();
     found_gone_[kept_.id] = started_at_;
@@ -159,7 +158,7 @@ void StoreTracker::retire_own_id(UtcTime whole_at) {
 }
 
 void StoreTracker::retire_unknown(StoreId id) {
-    const GoneStore gone{.span = {the_beginning, kept_.doubt.span.to}, .lost_with = copied_for_since(the_beginning)};
+    const GoneStore gone{.span = {the_beginning, kept_.doubt.span.to}, .lost_with = copied_for_};
     merge(kept_.table, StoreRecord{id, address_, name_, 0, gone});
     found_gone_[id] = started_at_;
 }
@@ -182,7 +181,7 @@ void StoreTracker::on_marks(Instant now, const std::vector<wire::StoreMark>& mar
 }
 
 void StoreTracker::check(const wire::StoreMark& mark) {
-    if (mark.store == kept_.id && !marks_.accounts_for(mark)) retire_own_id(mark.at);
+    if (mark.store == kept_.id && !marks_.accounts_for(mark)) retire_own_id();
     if (find_store(kept_.table, mark.store) == nullptr) {
         retire_unknown(mark.store);
         succeed_earlier_store();
@@ -317,7 +316,7 @@ bool StoreTracker::has_made_copies_for(const StoreRecord& store, const GoneStore
     const auto succeeds = [&](const StoreRecord& other) { return other.address == store.address && !other.gone; };
     const bool is_due = !has_copied({kept_.id, address_}, store) &&
                         (!is_listed(store.address) || std::ranges::any_of(kept_.table.stores, succeeds));
-    const bool is_own = store.id == kept_.returning && !kept_.catching_up;
+    const bool is_own = store.id == kept_.returning;
     const wire::DamagedRows* damaged = unmended_rows_in(gone);
     if (!is_due && !is_own && damaged == nullptr) return true;
     const Left left = second_copies_.left_for(store.id, gone.span);
@@ -335,7 +334,7 @@ bool StoreTracker::has_made_copies_for(const StoreRecord& store, const GoneStore
     }
     if (is_due) {
         news.copied = {kept_.id};
-        kept_.doubt.copied_for.push_back({store.id, marks_.life(), clock_.utc(now_)});
+        copied_for_.push_back(store.id);
     }
     merge(kept_.table, store.id, news);
     return left == Left::nothing;
@@ -362,7 +361,8 @@ void StoreTracker::review() {
     follow_clock();
     if (!heard_.empty()) {
         if (kept_.catching_up) finish_catching_up();
-        if (is_live(kept_.id)) make_second_copies();
+        // Until every peer is heard, this disk may be an old one, whose copies would prove nothing.
+        if (!kept_.catching_up && is_live(kept_.id)) make_second_copies();
         settle(kept_.table, listed_);
     }
     Buffer note = to_note(kept_);
@@ -371,14 +371,6 @@ void StoreTracker::review() {
     log_.set_note(stores_note, std::move(note));
     losses_ = losses(kept_.table);
     has_news_ = true;
-}
-
-std::vector<StoreId> StoreTracker::copied_for_since(UtcTime time) const {
-    std::vector<StoreId> gone;
-    for (const Copied& each : kept_.doubt.copied_for) {
-        if (each.life == marks_.life() || each.at > time) gone.push_back(each.gone);
-    }
-    return gone;
 }
 
 bool StoreTracker::is_listed(Address gateway) const { return std::ranges::count(listed_, gateway) > 0; }

@@ -76,23 +76,13 @@ public:
     void qualify(const wire::TimeSpan& asked, wire::RowKind kind, wire::HistoryReply& reply) const;
 
 private:
-    /// This disk had all its rows copied after that store went. That is no help to rows that it lacked by then.
-    struct Copied {
-        StoreId gone{};
-        std::uint64_t life = 0;
-        UtcTime at;
-        static auto fields(auto& self) { return std::tie(self.gone, self.life, self.at); }
-    };
     /// What the disk lacks if it was put back before this start, or before one that never caught up.
     struct Doubt {
         wire::TimeSpan span;
         bool blank = false;
         bool ran_before = false;       ///< The disk was blank, though the gateway had run.
         std::vector<StoreId> retired;  ///< The ids that it has given up since, as it did lack something.
-        std::vector<Copied> copied_for;
-        static auto fields(auto& self) {
-            return std::tie(self.span, self.blank, self.ran_before, self.retired, self.copied_for);
-        }
+        static auto fields(auto& self) { return std::tie(self.span, self.blank, self.ran_before, self.retired); }
     };
     /// One note, so that no power cut parts an id from its record.
     struct Kept {
@@ -117,8 +107,8 @@ private:
 
     void open(const GatewayConfig& config, const Directory& directory, const Notes& notes);
     void take_new_id();
-    /// The disk lacks what it stored in the doubt, and still had that at this time.
-    void retire_own_id(UtcTime whole_at);
+    /// The disk lacks what it stored in the doubt.
+    void retire_own_id();
     /// An earlier store at this address is gone with all its rows, and no table knew of it.
     void retire_unknown(StoreId id);
     void check(const wire::StoreMark& mark);
@@ -137,7 +127,6 @@ private:
     /// Draws the conclusions of any change, and saves them.
     void review();
 
-    [[nodiscard]] std::vector<StoreId> copied_for_since(UtcTime time) const;
     [[nodiscard]] bool is_listed(Address gateway) const;
     [[nodiscard]] bool is_live(StoreId id) const;
     [[nodiscard]] const wire::DamagedRows* unmended_rows_in(const wire::GoneStore& gone) const;
@@ -168,6 +157,9 @@ private:
     std::optional<StoreTable> table_before_id_;
     /// When this start found stores gone. Their spans follow the time of day, which may have been behind then.
     std::map<StoreId, Instant> found_gone_;
+    /// The gone stores for which this start has had its rows copied. If a controller then shows that the disk had gone
+    /// back, that was no help to the rows that it lacked.
+    std::vector<StoreId> copied_for_;
     std::vector<StoreLoss> losses_;
     std::map<Address, Heard> heard_;
     std::set<Address> level_with_;

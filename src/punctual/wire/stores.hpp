@@ -33,12 +33,9 @@ struct StoreMark {
     std::uint64_t progress = 0;  ///< See `BatchLog::progress`.
     std::uint64_t life = 0;      ///< Tells that start from one of the same number after a rollback.
     Address address{};
-    UtcTime at;  ///< When it was given out.
 
     auto operator<=>(const StoreMark&) const = default;
-    static auto fields(auto& self) {
-        return std::tie(self.store, self.start, self.progress, self.life, self.address, self.at);
-    }
+    static auto fields(auto& self) { return std::tie(self.store, self.start, self.progress, self.life, self.address); }
 };
 
 /// Rows that a store could not have copied when another went, because they were damaged.
