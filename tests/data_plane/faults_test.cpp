@@ -60,6 +60,29 @@ TEST(Repair, AFrozenRelayIsGoneRoundAndMakesNothingLookEarly) {
     EXPECT_EQ(rig.on_time(valve, frozen + 500ms), 1);
 }
 
+TEST(Repair, AClockThatIsNeverGivenInAWindowIsAskedInTheAppointment) {
+    Rig rig(3);
+    Sketch sketch(3);
+    sketch.appoint(1, 0, 100, 0);
+    sketch.window(1, 0, Use::parent, 40, 40);
+    // This window of its own turns the asker away from every answer.
+    sketch.window(2, 1, Use::parent, 42, 120);
+    rig.start(sketch.plan);
+    EXPECT_TRUE(rig[1].assess(rig.now(1), {}, {}));
+}
+
+TEST(Repair, ALinkHasAllItsWindowsAgainAfterALongOutage) {
+    Rig rig(2);
+    Sketch sketch(2);
+    for (Tick start = 0; start < 300; start += 40) sketch.window(0, 1, Use::down, start, 0, 26);
+    sketch.route(valve, {0, 1});
+    rig.start(sketch.plan);
+    rig.schedule({.lasts = 60s, .what = event::Obstruct{{1}, 120}});
+    const TrueTime back = rig.air.now() + 60s;
+    rig.repeat(8ms, 65s, [&] { rig.send(0, valve, {100ms, 0, 0, Kind::command}); });
+    EXPECT_EQ(rig.on_time(valve, back + 2s), 1);
+}
+
 TEST(Repair, AnAppointmentLeavesAJammedChannel) {
     Rig rig(2);
     Sketch sketch(2);
@@ -102,7 +125,7 @@ TEST(Warnings, DamageThatOnlyTheReceiverSeesIsToldAndMadeUpFor) {
     const TrueTime since = rig.air.now();
     rig.repeat(47ms, 20s, [&] { rig.send(leaf, level, {.deadline = 500ms}); });
     EXPECT_GT(std::ranges::count(rig.sent, node(1), &Rig::Sent::weak_hop), std::ssize(rig.sent) / 2);
-    EXPECT_GT(rig.on_time(level, since + 2s), 0.85);
+    EXPECT_GT(rig.on_time(level, since + 2s), 0.95);
 }
 
 }  // namespace

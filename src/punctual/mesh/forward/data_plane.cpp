@@ -114,11 +114,10 @@ public:
             // It may be anyone's. If it was a neighbour's, the gap in its numbers will show that.
             return acknowledger.on_refused(now, radio);
         }
-        for (int lost = std::min(opened->lost_before, failures_to_break); lost > 0; --lost) {
-            watch.on_tag(now, false);
-            acknowledger.on_damage(now);
-            acknowledger.on_refused(now, radio);
-        }
+        // A long gap is more likely one event than many.
+        const int lost_before = std::min(opened->lost_before, failures_to_break);
+        for (int lost = 0; lost < lost_before; ++lost) watch.on_tag(now, false);
+        acknowledger.on_accepted(now, radio, lost_before > 0);
         watch.on_tag(now, true);
         if (opened->lost_before > 0) sender.reconsider();
         const IncomingAppointment* appointment = schedule_.on_frame(radio, reception, data.next_channel);

@@ -274,7 +274,7 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
 
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
     for (const Queued& item : queue_.items()) {
-        if (item.radio != slot.radio || !delivered || !item.has_fitted() || item.delivered) continue;
+        if (item.radio != slot.radio || !delivered || !item.has_fitted() || item.deliveries > 0) continue;
         slot.link->meter.add(now, now - item.planned_arrival);
     }
 }

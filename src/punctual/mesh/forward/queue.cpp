@@ -36,7 +36,7 @@ void Queue::push(Instant now, const Message& message, Address from) {
         const Message& held = item.message;
         // Losing a proof of life costs its flow far more than one miss.
         const bool ordinary = held.kind == Kind::reading || held.kind == Kind::command || held.kind == Kind::receipt;
-        return std::tuple(item.radio == Queued::waiting, item.delivered, held.is_spare(), ordinary, item.unfit,
+        return std::tuple(item.radio == Queued::waiting, item.deliveries > 0, held.is_spare(), ordinary, item.unfit,
                           held.priority, item.turn);
     });
     give_up(now, least - items_.begin(), DropReason::queue_full);
@@ -44,9 +44,10 @@ void Queue::push(Instant now, const Message& message, Address from) {
 
 void Queue::give_up(Instant now, std::size_t place, DropReason reason) {
     const Queued& item = items_[place];
-    if (!item.delivered) on_loss_(now, item, reason);
+    if (item.deliveries == 0) on_loss_(now, item, reason);
     const Kind kind = item.message.kind;
-    if (!item.delivered && kind != Kind::proof && kind != Kind::late_reading) drops_.on_drop(item.message.flow, reason);
+    if (item.deliveries == 0 && kind != Kind::proof && kind != Kind::late_reading)
+        drops_.on_drop(item.message.flow, reason);
     items_.erase(items_.begin() + static_cast<std::ptrdiff_t>(place));
 }
 
@@ -66,18 +67,18 @@ void Queue::expire(Instant now) {
     }
 }
 
-void Queue::finish(std::size_t radio, bool delivered, bool twice) {
+void Queue::finish(std::size_t radio, bool delivered, int times) {
     if (delivered)
-        std::erase_if(items_, [&](const Queued& item) { return item.radio == radio && (!twice || item.delivered); });
+        std::erase_if(items_, [&](const Queued& item) { return item.radio == radio && item.deliveries + 1 >= times; });
     for (Queued& item : items_) {
         if (item.radio != radio) continue;
         item.radio = Queued::waiting;
-        item.delivered |= delivered;
+        item.deliveries += delivered ? 1 : 0;
     }
 }
 
 void Queue::count_unfit(Queued& item) {
-    if (!item.delivered && !std::exchange(item.unfit, true))
+    if (item.deliveries == 0 && !std::exchange(item.unfit, true))
         drops_.on_drop(item.message.flow, DropReason::no_bound_fits);
 }
 

@@ -25,7 +25,7 @@ struct Queued {
     Address fitted = broadcast;
     bool unfit = false;  ///< It has been counted as one that no bound fits.
     bool measured = false;
-    bool delivered = false;  ///< It is only waiting to go a second time.
+    std::uint8_t deliveries = 0;  ///< If any, it is only waiting to go again.
     Message message;
 
     /// If so, its delay is part of the hop's statistics.
@@ -48,8 +48,9 @@ public:
     void push(Instant now, const Message& message, Address from);
     /// Gives up the waiting messages whose time is over. A vital reading goes on as a late one.
     void expire(Instant now);
-    /// The radio's frame has ended. Its messages are gone, or wait again. With `twice`, one delivery is not enough.
-    void finish(std::size_t radio, bool delivered, bool twice);
+    /// The radio's frame has ended. Its messages are gone, or wait again. Each goes until it has been delivered `times`
+    /// times.
+    void finish(std::size_t radio, bool delivered, int times);
     /// No neighbour's bound fits the message. It is counted once, and stays.
     void count_unfit(Queued& item);
 

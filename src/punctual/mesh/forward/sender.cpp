@@ -11,6 +11,8 @@ constexpr int failures_for_full_power = 2;
 constexpr int false_acks_to_forget = 3;
 /// For how long after a neighbour's word of damage its acknowledgements are distrusted.
 constexpr Duration distrust_time = 10s;
+/// A message then goes so often. Where a quarter of all frames are damaged, that loses 2% of the messages.
+constexpr int distrusted_deliveries = 3;
 /// How often a closed way is asked whether it still is.
 constexpr Duration closed_way_gap = 1s;
 /// At a plan's start, links in reserve ask for their clocks at random within so many cycles.
@@ -21,6 +23,13 @@ constexpr int asks_in_windows = 2;
 constexpr std::size_t parcels_in_view = 16;
 /// A broken appointment gives way to windows, but for one cycle in so many.
 constexpr Cycle broken_appointment_cycles = 4;
+
+/// A link's windows may be too short for a question, or lie where the neighbour is never free to answer.
+bool asks_in_appointment(const LinkState& link) {
+    const auto is_too_short = [](const auto& window) { return window.most_bytes < ClockExchange::answer_bytes; };
+    return !link.appointments.empty() &&
+           (link.unanswered_asks >= asks_in_windows || std::ranges::all_of(link.windows, is_too_short));
+}
 
 std::uint8_t message_bytes(const DataFrame& data, const Frame& frame) {
     const auto counts = [](const Message& message) { return message.is_reading() || message.goes_down(); };
@@ -207,7 +216,7 @@ void Sender::book_appointment(Instant now) {
 }
 
 Instant Sender::errand_due(Instant now, const LinkState& link) const {
-    Instant due = link.needs_clock ? clocks_.ask_at(now, link, false) : never;
+    Instant due = link.needs_clock && !asks_in_appointment(link) ? clocks_.ask_at(now, link, false) : never;
     // An appointment tries its own link.
     if (link.appointments.empty() && link.needs_clock) due = std::min(due, link.retry_at());
     if (WaysUp::is_closed(now, link)) due = std::min(due, link.news_at + closed_way_gap);
@@ -269,11 +278,11 @@ bool Sender::is_free_for(Instant now, const Booking& booking) const {
 bool Sender::should_ask(Instant now, const Slot& slot, bool has_messages) const {
     const LinkState& link = *slot.link;
     if (!link.needs_clock || clocks_.awaited(now, slot.radio) != nullptr) return false;
-    if (!slot.appointed) return now >= clocks_.ask_at(now, link, false) && (!has_messages || !link.goes_down());
+    if (!slot.appointed)
+        return !asks_in_appointment(link) && now >= clocks_.ask_at(now, link, false) &&
+               (!has_messages || !link.goes_down());
     // The answer takes the next cycle's turn.
-    const bool has_window = std::ranges::any_of(
-        link.windows, [](const auto& window) { return window.most_bytes >= ClockExchange::answer_bytes; });
-    const bool is_needed = !has_window || link.unanswered_asks >= asks_in_windows || !ways_up_.has_clock(now, link);
+    const bool is_needed = asks_in_appointment(link) || !ways_up_.has_clock(now, link);
     return is_needed && now >= clocks_.ask_at(now, link, has_messages);
 }
 
@@ -392,7 +401,7 @@ void Sender::on_transmit_done(Instant now, std::size_t radio, const TransmitResu
     LinkState* link = ended.slot.link;
     const bool delivered = acknowledged && (link == nullptr || read_acknowledgement(now, *link, result.ack_body));
     if (link != nullptr && result.transmissions > 0) learn(now, ended, result, delivered);
-    queue_.finish(radio, delivered, link != nullptr && now < link->distrusted_until);
+    queue_.finish(radio, delivered, link != nullptr && now < link->distrusted_until ? distrusted_deliveries : 1);
     expiry_ = queue_.first_expiry();
     if (!parcels_.items().empty()) errands_at_ = now;
     parcels_.finish(radio, delivered);

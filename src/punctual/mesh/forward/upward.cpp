@@ -275,6 +275,7 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
             if (message.has_deadline()) queue_.count_unfit(item);
             tier = Tier::unfit;
         }
+        if (item.deliveries > 0) tier = std::max(tier, Tier::unfit);
         if (here.is_hopeless(item)) tier = Tier::hopeless;
         // Proofs of life are few, and a flow's lease rests on each.
         const bool vital = message.kind == Kind::proof || message.kind == Kind::late_reading;

@@ -45,7 +45,7 @@ struct WayDownNews {
 
 struct News {
     std::variant<WayUpNews, WayDownNews, Objection> topic;
-    /// The node has lately lost frames that its radio had acknowledged, so each message should be sent twice.
+    /// The node has lately lost frames that its radio had acknowledged, so each message should be sent again.
     bool damaging = false;
 };
 

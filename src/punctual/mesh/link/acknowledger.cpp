@@ -8,9 +8,9 @@ constexpr int busy_memory_cycles = 16;
 constexpr double busy_frames_per_cycle = 0.5;
 /// News is given twice a second. More would keep bounds fresher, and in a crowd would cost tries.
 constexpr int bare_cycles = 15;
-/// By chance, a frame is lost unseen every few minutes at most. So many within this time are no chance.
-constexpr Duration damage_memory = 5s;
-constexpr double damaged_frames = 2.5;
+/// By chance, far fewer than one frame in a thousand is lost unseen. Two among about this many are no chance.
+constexpr double damage_memory = 64;
+constexpr double damaging_share = 1.5 / damage_memory;
 /// A tag must not run out while a late host renews it.
 constexpr Duration renewal_gap = HopGuard::ack_life * 9 / 10;
 /// Long enough for a sender that has an appointment, or retries, to come again.
@@ -26,10 +26,12 @@ Acknowledger::Acknowledger(Address self, bool is_gateway, SharedRadios& radios, 
       clock_(clock),
       guard_(guard),
       ask_(std::move(ask)),
-      states_(radios.count(), {FadingRate(busy_memory_cycles * clock.timing.cycle())}),
-      damage_(damage_memory) {}
+      states_(radios.count(), {FadingRate(busy_memory_cycles * clock.timing.cycle())}) {}
 
-void Acknowledger::on_damage(Instant now) { damage_.add(now, 1); }
+void Acknowledger::on_accepted(Instant now, std::size_t radio, bool after_a_gap) {
+    damaged_share_ += ((after_a_gap ? 1 : 0) - damaged_share_) / damage_memory;
+    if (after_a_gap) on_refused(now, radio);
+}
 
 void Acknowledger::set_power(float dbm) {
     power_dbm_ = dbm;
@@ -95,7 +97,7 @@ void Acknowledger::load(Instant now, std::size_t radio) {
     const Word word = ask_(now, radio);
     const bool was_long = std::exchange(state.is_long, has_room || word.urgent);
     if (state.is_long) {
-        const bool damaging = damage_.at(now) * to_ms(damage_memory) > damaged_frames;
+        const bool damaging = damaged_share_ > damaging_share;
         radios_[radio].load_ack(guard_.seal_ack(now, encode(News{word.topic, damaging})), power_dbm_);
     } else if (was_long) {
         radios_[radio].load_ack({}, power_dbm_);

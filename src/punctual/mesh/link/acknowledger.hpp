@@ -37,8 +37,8 @@ public:
     void on_messages(Instant now, std::size_t radio, Room room);
     /// A frame has failed its tag. Its sender may not know that this node has restarted.
     void on_refused(Instant now, std::size_t radio);
-    /// Frames that a sender took for acknowledged have turned out to be lost.
-    void on_damage(Instant now);
+    /// A frame has passed its tag, and may have shown that some before it were lost after their acknowledgement.
+    void on_accepted(Instant now, std::size_t radio, bool after_a_gap);
     /// The news or the key has changed in a way that can't wait.
     void refresh();
     void refresh(std::size_t radio) { due_ = states_.at(radio).due = Instant::min(); }
@@ -67,7 +67,7 @@ private:
     const HopGuard& guard_;
     Ask ask_;
     std::vector<State> states_;
-    FadingRate damage_;
+    double damaged_share_ = 0;
     float power_dbm_ = 0;
     Instant due_ = Instant::min();
 };

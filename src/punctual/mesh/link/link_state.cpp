@@ -11,6 +11,7 @@ constexpr Duration trouble_memory = 400ms;
 constexpr float lasting_failures = 0.3F;
 /// The long run is about the last 30 tries.
 constexpr float learning_rate = 1.0F / 32;
+constexpr float forgiving_rate = learning_rate / 16;
 /// A link is poor from the first of these, until it is back at the second.
 constexpr float poor_success = 0.5F;
 constexpr float mended_success = 0.6F;
@@ -86,6 +87,11 @@ void LinkState::on_success(Instant now, Channel channel, float& success, double 
     success += learning_rate * (1 - success);
     const double risk = 1 / (1 + std::exp((std::max(margin_db, even_margin_db) - even_margin_db) / fade_step_db));
     troubles_[channel] = {static_cast<float>(risk), now};
+    // A window that is shunned is never measured, so it is slowly forgiven.
+    for (std::size_t index = 0; index < windows.size(); ++index) {
+        float& learnt = windows[index].success;
+        learnt += forgiving_rate * std::max(plan.windows[index].channel.success - learnt, 0.0F);
+    }
     success_ += learning_rate * (1 - success_);
     if (success_ > mended_success) poor_since_ = never;
     // What an outage has cost says nothing of a link that is back.
@@ -100,8 +106,8 @@ void LinkState::on_success(Instant now, Channel channel, float& success, double 
 
 void LinkState::on_failure(Instant now, Channel channel, float& success) {
     const float risk = troubles_[channel].left(now);
-    // What the trouble explains says nothing of the long run.
-    success -= learning_rate * success * (1 - risk);
+    // What the trouble or an outage explains says nothing of the long run.
+    if (!is_broken()) success -= learning_rate * success * (1 - risk);
     troubles_[channel] = {std::min(risk + lasting_failures * (1 - risk), 1 - learning_rate), now};
     failing_since_ = std::min(failing_since_, now);
     success_ -= learning_rate * success_;
