@@ -12,9 +12,9 @@ constexpr float lasting_failures = 0.3F;
 /// The long run is about the last 30 tries.
 constexpr float learning_rate = 1.0F / 32;
 constexpr float forgiving_rate = learning_rate / 16;
-/// A link is poor from the first of these, until it is back at the second.
-constexpr float poor_success = 0.5F;
-constexpr float mended_success = 0.6F;
+/// A link is poor from the first of these, until it is back at the second. One at a half still carries most flows.
+constexpr float poor_success = 0.3F;
+constexpr float mended_success = 0.4F;
 /// An acknowledgement with this margin leaves an even chance for the next frame, and each `fade_step_db` more makes a
 /// failure e times less likely.
 constexpr double even_margin_db = 2;
