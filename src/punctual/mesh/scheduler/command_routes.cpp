@@ -13,7 +13,8 @@ namespace {
 constexpr double hop_cost = 2.5;
 constexpr double retry_cost = 19;
 constexpr double air_cost = 1.4;
-constexpr double busy_relay_cost = 30;
+/// A command waits for a busy relay, and pre-empts its children. The first ring can least afford that.
+constexpr double busy_relay_cost = 80;
 constexpr double busy_gateway_cost = 33;
 /// A new link costs the plan a dozen windows, and a command that joins a busy link often shares a frame.
 constexpr double new_link_cost = 0.8;

@@ -28,11 +28,13 @@ constexpr double least_headroom = 0.01;
 constexpr double full_share = 0.25;
 /// With more receiving radios, the first ring of relays fills before the gateway does.
 constexpr std::size_t most_radios_when_full = 2;
-/// A gateway with two radios gives one to commands if they take this share of a radio's time in calm.
-constexpr double command_radio_share = 0.35;
-/// A gateway's radio that also sends commands keeps a gap for those that come in calm, within these shares of a cycle.
+/// What a busy gateway's frame holds, on average.
+constexpr double commands_in_frame = 3;
+/// A gateway with two radios gives one to commands if they take this share of a radio's time.
+constexpr double command_radio_share = 0.4;
+/// A gateway's radio that also sends commands keeps a gap for them, within these shares of a cycle.
 constexpr double least_gap_share = 0.18;
-constexpr double most_gap_share = 0.3;
+constexpr double most_gap_share = 0.6;
 
 Message message_of(Kind kind, std::size_t payload_bytes) {
     Message message{.kind = kind};
@@ -112,6 +114,14 @@ double radios_for(const std::vector<Load>& loads, const SlotSizes& sizes) {
     return total.bits * total.last_hop_share() / SlotSizes::most_bits * sizes.slot(SlotSizes::most_bits) / cycle_ticks;
 }
 
+/// How many radios it takes to send these commands.
+double radios_for(const std::vector<ValveDemand>& valves, const SlotSizes& sizes) {
+    double ticks = 0;
+    for (const ValveDemand& valve : valves)
+        ticks += valve.commands / commands_in_frame * sizes.slot(valve.bits / valve.commands * commands_in_frame);
+    return ticks / cycle_ticks;
+}
+
 std::vector<ValveDemand> valves_of(const PlacedFlows& flows, const SlotSizes& sizes) {
     std::map<RadioIndex, ValveDemand> by_device;
     for (const auto& [device, flow] : flows) {
@@ -130,13 +140,13 @@ std::vector<ValveDemand> valves_of(const PlacedFlows& flows, const SlotSizes& si
     return valves;
 }
 
-/// Both loads are one gateway's, in radios: readings with half of their headroom, and commands in calm.
+/// Both loads are one gateway's, in radios: readings with half of their headroom, and commands at their fastest.
 GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, double commands) {
     const bool spares_one_of_two = radios == 2 && commands > command_radio_share && readings < planned_share_when_full;
     const std::size_t spared = radios >= 6 ? 2 : radios >= 3 || spares_one_of_two ? 1 : 0;
     const std::size_t appointed = radios - spared;
     const bool full = appointed <= most_radios_when_full && readings > full_share * static_cast<double>(appointed);
-    const double gap = std::clamp(commands / static_cast<double>(radios), least_gap_share, most_gap_share);
+    const double gap = std::clamp(1 * commands / static_cast<double>(radios), least_gap_share, most_gap_share);
     return {node, appointed, full, spared == 0 ? 1 - gap : 1};
 }
 
@@ -154,17 +164,14 @@ int turns_for(Duration deadline, const SlotSizes& sizes) {
 Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const SlotSizes& sizes) {
     Demand demand{.needs = std::vector<Needs>(model.size())};
     PlacedFlows flows;
-    double calm_commands = 0;
     for (const FlowSpec& flow : task.flows) {
         const auto device = model.find(flow.device);
         if (!device || model[*device].gateway) continue;
         flows.emplace_back(*device, &flow);
         demand.needs[*device].include(upward_needs(flow));
-        if (flow.direction == Direction::down)
-            calm_commands +=
-                sizes.slot(usual_bits(Kind::command, flow.payload_bytes)) / sizes.in_cycles(flow.period) / cycle_ticks;
     }
     demand.valves = valves_of(flows, sizes);
+    const double commands = radios_for(demand.valves, sizes);
 
     const auto radios_at = [&](Headroom headroom) {
         return radios_for(loads_at(headroom, flows, model, sizes), sizes);
@@ -177,7 +184,7 @@ Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const S
     for (const RadioIndex node : model.all()) {
         if (!model[node].gateway || model[node].node != node) continue;
         const GatewayRoles roles =
-            roles_of(node, model[node].node_radios, (least + most) / 2 / gateways, calm_commands / gateways);
+            roles_of(node, model[node].node_radios, (least + most) / 2 / gateways, commands / gateways);
         capacity += static_cast<double>(roles.appointed_radios) * roles.appointed_share *
                     (roles.full ? planned_share_when_full : planned_share);
         demand.gateways.push_back(roles);

@@ -33,6 +33,8 @@ constexpr double command_cost = 3;
 constexpr double air_cost = 3;
 /// For a rescue link whose way ends in the same child of a gateway as an earlier one's.
 constexpr double same_branch_cost = 4;
+/// For an alternate whose way ends in the device's own relay of the first ring, which is where overflow begins.
+constexpr double own_branch_cost = 10;
 constexpr float most_failure = 0.6F;
 
 struct Candidate {
@@ -116,18 +118,35 @@ bool is_poor(const Draft& draft, const Candidate& candidate) {
     return candidate.failure > most_failure || draft.is_full_gateway(candidate.node);
 }
 
-/// A relay's alternates are relays nearer to a gateway, and a leaf's are relays or such leaves, so none makes a loop.
+/// The share of its appointments' room that a device's planned load takes.
+double fill_of(const Draft& draft, RadioIndex device) {
+    double room = 1;
+    for (const DraftSlot& slot : draft.radios[device].way_up->appointments) room += draft.sizes.bits_in(slot.length);
+    return draft.radios[device].appointed_bits / room;
+}
+
+/// A relay's alternates are relays nearer to a gateway or, in the first ring, emptier ones. A leaf's are relays, or
+/// leaves nearer to a gateway. So none makes a loop.
 void add_alternates(Draft& draft, RadioIndex device) {
     const DraftRadio& radio = draft.radios[device];
     const auto makes_no_loop = [&](RadioIndex node) {
         const int deeper = draft.radios[node].depth - radio.depth;
+        if (radio.depth == 1 && deeper == 0 && radio.is_appointed() && draft.radios[node].is_appointed())
+            return std::pair(fill_of(draft, node), node) < std::pair(fill_of(draft, device), device);
         if (is_relay(draft, device)) return is_relay(draft, node) && deeper < 0;
         return draft.radios[node].is_appointed() ? deeper <= 1 : deeper < 0;
     };
     const int turns = turns_for(radio.needs.deadline, draft.sizes);
+    std::vector<Candidate> found =
+        candidates(draft, device, radio.calendar.ticks_until_appointment(), window_bits(radio));
+
+    for (Candidate& candidate : found) {
+        if (radio.is_appointed() && branch_of(draft, candidate.node) == branch_of(draft, device))
+            candidate.cost += own_branch_cost;
+    }
+    std::ranges::sort(found);
     std::size_t added = 0;
-    for (const Candidate& candidate :
-         candidates(draft, device, radio.calendar.ticks_until_appointment(), window_bits(radio))) {
+    for (const Candidate& candidate : found) {
         if (candidate.node == radio.way_up->to || is_poor(draft, candidate) || !makes_no_loop(candidate.node) ||
             !draft.may_link(device, candidate.node))
             continue;

@@ -7,7 +7,8 @@
 
 namespace punctual::mesh::scheduler {
 
-/// Counts a computation's steps, each kind at about twice what a 3 GHz core takes. `plan_figures` prints both times.
+/// Counts a computation's steps, each kind at two to three times what a server's core takes. `plan_figures` prints both
+/// times.
 class Work {
 public:
     void add(std::size_t steps, std::chrono::nanoseconds each) { total_ += static_cast<std::int64_t>(steps) * each; }
