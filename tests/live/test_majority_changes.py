@@ -54,6 +54,10 @@ class Deployed(ServingTest):
     def listed(self) -> str:
         return self.start("modbus", "--map").communicate()[0]
 
+    def test_a_client_is_told_why_a_gateway_that_is_alone_does_not_serve_it(self) -> None:
+        self.start_gateways("GW-3")
+        eventually(lambda: "GW-3 says that it hears too few gateways" in self.punctual("history", status=3))
+
     def test_a_revocation_takes_a_majority_and_no_gateway_that_missed_it_serves_the_client(self) -> None:
         self.start_plant()
         self.stop_gateways("GW-2", "GW-3")

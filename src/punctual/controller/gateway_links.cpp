@@ -17,6 +17,8 @@ constexpr Duration lately = 450ms;
 constexpr Duration short_wire = 150ms;
 // A client that is turned away dials again several times a second.
 constexpr Duration refusal_life = 2s;
+// A gateway holds a new client back while it polls its peers. For longer than this, that amounts to turning it away.
+constexpr Duration longest_hold = 1s;
 // A gateway that has just started has this long to learn of a change from its peers.
 constexpr Duration catch_up_time = 2s;
 
@@ -98,6 +100,8 @@ bool GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     from.pulse_at = now;
     from.ready = pulse.ready;
     from.trouble = pulse.trouble;
+    if (!from.gave_lists && !from.trouble.empty() && now - from.linked_at > longest_hold)
+        refusals_[from.gateway] = {from.trouble, now};
     from.disk = pulse.disk;
     from.load = pulse.load;
     if (pulse.mark) marks_[from.gateway] = *pulse.mark;
