@@ -12,7 +12,7 @@
 | the same | `skid` | 0.45 | 0.63 |
 | A gateway fills the time before a command's window with a lesser frame | `skid`, on time | 0.939 | 0.951 |
 | A message keeps its claim on a hop through its retries, and a command's wait for a cheaper window is no sample | `works`, priority 0 | 0.54 | 0.69 |
-| the same | `marrowind-1000`, priority 0 | 0.974 | 0.999 |
+| the same, with the rationing of news | `marrowind-1000`, priority 0 | 0.974 | 0.999 |
 | Waits for room leave the statistics, and go in the queue term with the best priority that had to wait | a test with an overload of priority 3: priority 1 on time | 0.996 | 1 |
 | A fast flow's verdict is bad only if half its messages would be late | `works` | 0.59 | 0.72 |
 | Preempting costs a full gateway 8 ms of waiting, not 25 | `works`: share, priority 0 | 0.72, 0.65 | 0.69, 0.75 |

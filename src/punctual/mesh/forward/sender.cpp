@@ -13,23 +13,10 @@ constexpr int false_acks_to_forget = 3;
 constexpr Duration distrust_time = 10s;
 /// A message then goes so often. Where a quarter of all frames are damaged, that loses 2% of the messages.
 constexpr int distrusted_deliveries = 3;
-/// How often a closed way is asked whether it still is.
-constexpr Duration closed_way_gap = 1s;
 /// At a plan's start, links in reserve ask for their clocks at random within so many cycles.
 constexpr int first_ask_cycles = 30;
-/// So many questions in windows go unanswered before one takes the appointment.
-constexpr int asks_in_windows = 2;
-/// The parcels that are looked at for a window. The rest wait their turn.
-constexpr std::size_t parcels_in_view = 16;
 /// A broken appointment gives way to windows, but for one cycle in so many.
 constexpr Cycle broken_appointment_cycles = 4;
-
-/// A link's windows may be too short for a question, or lie where the neighbour is never free to answer.
-bool asks_in_appointment(const LinkState& link) {
-    const auto is_too_short = [](const auto& window) { return window.most_bytes < ClockExchange::answer_bytes; };
-    return !link.appointments.empty() &&
-           (link.unanswered_asks >= asks_in_windows || std::ranges::all_of(link.windows, is_too_short));
-}
 
 std::uint8_t message_bytes(const DataFrame& data, const Frame& frame) {
     const auto counts = [](const Message& message) { return message.is_reading() || message.goes_down(); };
@@ -62,7 +49,7 @@ Sender::Sender(const StationConfig& config, bool is_gateway, SharedRadios& radio
       clocks_(config.address, radios, clock, guard, config.hardware.clock_ppm),
       runner_(radios.count(), clock.timing),
       tries_(radios.count()),
-      errands_(radios.count()) {}
+      errands_(radios.count(), clock, runner_, clocks_, watch, random_) {}
 
 void Sender::set_plan(Instant now, const NodePlan& plan) {
     stop();
@@ -82,7 +69,7 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
         if (sent) sent->slot.link = nullptr;
     }
     answer_power_dbm_ = plan.ack_power_dbm;
-    own_windows_ = plan.windows;
+    errands_.set_own_windows(plan.windows);
     ways_up_.set_links(links_);
     downward_.set_plan(plan, links_);
     list_broken_links();
@@ -90,13 +77,12 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
 
 void Sender::reconsider() {
     must_plan_ = true;
-    errands_at_ = Instant::min();
+    errands_.reconsider();
 }
 
 void Sender::stop() {
     runner_.clear();
-    std::ranges::fill(errands_, std::nullopt);
-    probe_.reset();
+    errands_.clear();
     reconsider();
 }
 
@@ -152,11 +138,11 @@ void Sender::run(Instant now) {
             }
         }
     }
-    if (must_plan_ || now >= std::min(errands_at_, probe_at_)) plan(now);
+    if (must_plan_ || now >= errands_.next_wakeup()) plan(now);
 }
 
 Instant Sender::next_wakeup() const {
-    return must_plan_ ? Instant::min() : std::min({runner_.next_wakeup(), errands_at_, probe_at_, expiry_});
+    return must_plan_ ? Instant::min() : std::min({runner_.next_wakeup(), errands_.next_wakeup(), expiry_});
 }
 
 std::optional<Instant> Sender::booked_until(std::size_t radio, Instant from, Instant until) const {
@@ -181,7 +167,6 @@ void Sender::plan(Instant now) {
                 {{.radio = answer->radio, .first_bit = answer->first_bit, .body_bytes = ClockExchange::answer_bytes},
                  Claim::answer});
         }
-        if (errands_[radio] && errands_[radio]->second.first_bit < from) errands_at_ = now;
     }
     for (const Slot& slot : downward_.choose(now, {free.data(), free.size()}))
         runner_.book({slot, slot.preempts ? Claim::preempting_command : Claim::command});
@@ -189,76 +174,22 @@ void Sender::plan(Instant now) {
     if (const std::optional<Slot> slot = tries_[0] ? std::nullopt : upward_.choose_window(now, free[0]))
         runner_.book({*slot, slot->preempts ? Claim::preempting : Claim::window_up});
 
-    probe_at_ = probe_ ? never : watch_.probe_due(now);
-    if (probe_at_ <= now) {
-        const HopWatch::Hop hop = watch_.take_probe(now);
+    if (const std::optional<HopWatch::Hop> hop = errands_.take_probe(now)) {
         const WaysUp::Way* up = ways_up_.present(now);
-        if (LinkState* link = hop ? downward_.present_link(now, *hop) : up != nullptr ? up->link : nullptr)
-            probe_ = {hop, link};
-        probe_at_ = probe_ ? never : watch_.probe_due(now);
-        errands_at_ = now;
+        errands_.set_probe(now, *hop, *hop ? downward_.present_link(now, **hop) : up != nullptr ? up->link : nullptr);
     }
-    if (now >= errands_at_) choose_errands(now);
-    for (const auto& errand : errands_) {
-        if (errand) runner_.book({errand->second, errand->second.preempts ? Claim::preempting : Claim::errand});
-    }
+    errands_.book(now, links_, parcels_);
 }
 
 void Sender::book_appointment(Instant now) {
     const bool has_parcel = std::ranges::any_of(
         parcels_.items(), [](const ParcelQueue::Held& held) { return held.parcel.direction == Direction::up; });
-    const bool has_probe = probe_ && probe_->link == ways_up_.appointed();
+    const bool has_probe = errands_.probes(ways_up_.appointed());
     const std::optional<Slot> slot =
         upward_.choose_appointment(now, runner_.free_from(now, 0), has_parcel || has_probe);
     if (!slot) return;
     const bool must_try = slot->link->is_broken() && slot->cycle % broken_appointment_cycles == 0;
     runner_.book({*slot, must_try ? Booking::Claim::answer : Booking::Claim::appointment});
-}
-
-Instant Sender::errand_due(Instant now, const LinkState& link) const {
-    Instant due = link.needs_clock && !asks_in_appointment(link) ? clocks_.ask_at(now, link, false) : never;
-    // An appointment tries its own link.
-    if (link.appointments.empty() && link.needs_clock) due = std::min(due, link.retry_at());
-    if (WaysUp::is_closed(now, link)) due = std::min(due, link.news_at + closed_way_gap);
-    return std::max(due, link.may_ask_at);
-}
-
-void Sender::offer_errand(Instant now, LinkState& link, std::size_t bits) {
-    const Duration cycle = clock_.timing.cycle();
-    std::optional<std::pair<double, Slot>> best;
-    for (std::size_t index = 0; index < link.windows.size(); ++index) {
-        const std::size_t radio = link.plan.windows[index].radio;
-        const Instant free = std::max(runner_.free_from(now, radio), bits == 0 ? clocks_.free_at(now, radio) : now);
-        Slot slot = window_slot(clock_, link, index, free);
-        // Its answer is longer than a question.
-        const std::size_t needed = std::max(bits, byte_bits * ClockExchange::answer_bytes - data_overhead_bits);
-        if (!slot.holds(needed) && (bits == 0 || link.goes_down())) slot = preempting(slot);
-        if (!slot.holds(needed)) continue;
-        if (slot.preempts) slot.body_bytes = bytes_for(data_overhead_bits + needed);
-        const bool is_hidden = bits == 0 && clocks_.would_hide_answer(own_windows_, link.plan.windows[index]);
-        // The answerer may be taken in a slot for good, so questions vary theirs.
-        const double cost = to_ms(slot.first_bit - now) / to_ms(cycle) + 1 / link.window_chance(now, index) +
-                            (slot.preempts ? 2 : 0) + (is_hidden ? 4 : 0) +
-                            (bits == 0 ? link.unanswered_asks + 0.5 : 0.1) * random_.uniform();
-        if (!best || cost < best->first) best = {cost, slot};
-    }
-    if (!best) return;
-    auto& errand = errands_[best->second.radio];
-    if (!errand || best->first < errand->first) errand = best;
-}
-
-void Sender::choose_errands(Instant now) {
-    std::ranges::fill(errands_, std::nullopt);
-    errands_at_ = never;
-    const auto parcels = parcels_.items().first(std::min(parcels_.items().size(), parcels_in_view));
-    for (LinkState& link : links_) {
-        const Instant due = errand_due(now, link);
-        if (due <= now || (probe_ && probe_->link == &link)) offer_errand(now, link, 0);
-        if (due > now) errands_at_ = std::min(errands_at_, due);
-        if ((link.is_broken() && !link.goes_down()) || link.plan.use == Link::Use::rescue) continue;
-        const auto parcel = std::ranges::find_if(parcels, [&](const auto& held) { return held.may_take(link); });
-        if (parcel != parcels.end()) offer_errand(now, link, parcel->bits);
-    }
 }
 
 bool Sender::is_free_for(Instant now, const Booking& booking) const {
@@ -275,21 +206,10 @@ bool Sender::is_free_for(Instant now, const Booking& booking) const {
            });
 }
 
-bool Sender::should_ask(Instant now, const Slot& slot, bool has_messages) const {
-    const LinkState& link = *slot.link;
-    if (!link.needs_clock || clocks_.awaited(now, slot.radio) != nullptr) return false;
-    if (!slot.appointed)
-        return !asks_in_appointment(link) && now >= clocks_.ask_at(now, link, false) &&
-               (!has_messages || !link.goes_down());
-    // The answer takes the next cycle's turn.
-    const bool is_needed = asks_in_appointment(link) || !ways_up_.has_clock(now, link);
-    return is_needed && now >= clocks_.ask_at(now, link, has_messages);
-}
-
 void Sender::send(Instant now, const Slot& slot) {
     LinkState& link = *slot.link;
     const Address neighbour = link.plan.neighbour;
-    const bool is_errand = errands_[slot.radio] && errands_[slot.radio]->second.first_bit == slot.first_bit;
+    const bool is_errand = errands_.has_booked(slot);
     const bool has_clock = guard_.clock_doubt(now, neighbour).has_value();
     DataFrame data{.list = {.last_hop = link.plan.gateway.has_value()}};
     Packer packer(data, slot.body_bytes);
@@ -302,9 +222,9 @@ void Sender::send(Instant now, const Slot& slot) {
     }
     const bool is_empty = data.list.messages.empty() && data.parcels.empty();
     Try sent{.slot = slot, .neighbour = neighbour, .is_errand = is_errand};
-    sent.asks_clock = should_ask(now, slot, !data.list.messages.empty());
-    sent.is_probe = probe_ && probe_->link == &link;
-    if (is_errand || sent.asks_clock) errands_at_ = now;
+    sent.asks_clock = errands_.should_ask(now, slot, !data.list.messages.empty());
+    sent.is_probe = errands_.probes(&link);
+    if (is_errand || sent.asks_clock) errands_.reconsider();
     const bool keeps_alive = slot.appointed && (!link.is_broken() || now >= link.retry_at() || sent.is_probe);
     if (is_empty && !sent.asks_clock && !(has_clock && (keeps_alive || is_errand))) return;
     // Without the neighbour's clock, only a question can be sealed. Nobody need listen for its answer.
@@ -403,7 +323,7 @@ void Sender::on_transmit_done(Instant now, std::size_t radio, const TransmitResu
     if (link != nullptr && result.transmissions > 0) learn(now, ended, result, delivered);
     queue_.finish(radio, delivered, link != nullptr && now < link->distrusted_until ? distrusted_deliveries : 1);
     expiry_ = queue_.first_expiry();
-    if (!parcels_.items().empty()) errands_at_ = now;
+    if (!parcels_.items().empty()) errands_.reconsider();
     parcels_.finish(radio, delivered);
 }
 
@@ -423,10 +343,10 @@ void Sender::learn(Instant now, const Try& ended, const TransmitResult& result, 
         link.on_failure(now, ended.channel, success);
     }
     if (link.bad_since() != was_bad_since) list_broken_links();
-    if (was_broken || link.is_broken()) errands_at_ = now;
+    if (was_broken || link.is_broken()) errands_.reconsider();
     if (ended.asks_clock) clocks_.on_asked(now, slot, ended.channel, acknowledged);
-    if (WaysUp::is_closed(now, link)) link.may_ask_at = std::max(link.may_ask_at, now + closed_way_gap / 2);
-    if (ended.asks_clock || ended.is_errand) errands_at_ = now;
+    Errands::on_try(now, link);
+    if (ended.asks_clock || ended.is_errand) errands_.reconsider();
     tell_watch(now, ended, acknowledged);
     link.goes_down() ? downward_.on_try(now, slot, delivered) : upward_.on_try(now, slot, delivered);
 }
@@ -453,10 +373,8 @@ void Sender::tell_watch(Instant now, const Try& ended, bool delivered) {
         const bool has_few_tries = message.has_deadline() && message.expires - item.arrived <= eight_tries;
         if (!delivered && !hop && item.from == broadcast && has_few_tries) watch_.doubt_way_up(now);
     }
-    if (!ended.is_probe || !probe_) return;
-    if (std::ranges::count(hops, probe_->hop) == 0) watch_.on_probe(now, probe_->hop, outcome);
-    probe_.reset();
-    errands_at_ = now;
+    const std::optional<HopWatch::Hop> probed = ended.is_probe ? errands_.end_probe() : std::nullopt;
+    if (probed && std::ranges::count(hops, *probed) == 0) watch_.on_probe(now, *probed, outcome);
 }
 
 }  // namespace punctual::mesh

@@ -4,6 +4,7 @@
 
 #include "punctual/mesh/access/slot_runner.hpp"
 #include "punctual/mesh/forward/downward.hpp"
+#include "punctual/mesh/forward/errands.hpp"
 #include "punctual/mesh/forward/upward.hpp"
 #include "punctual/mesh/link/clock_exchange.hpp"
 #include "punctual/mesh/station_config.hpp"
@@ -57,22 +58,12 @@ private:
         bool is_errand = false;
         bool is_probe = false;
     };
-    /// An empty frame that `HopWatch` wants sent.
-    struct Probe {
-        HopWatch::Hop hop;
-        LinkState* link = nullptr;
-    };
 
     void plan(Instant now);
     void book_appointment(Instant now);
-    void choose_errands(Instant now);
-    /// When the link next needs a frame for its own sake: to ask for a clock, or to see whether it works again.
-    [[nodiscard]] Instant errand_due(Instant now, const LinkState& link) const;
-    void offer_errand(Instant now, LinkState& link, std::size_t bits);
 
     void send(Instant now, const Slot& slot);
     [[nodiscard]] bool is_free_for(Instant now, const Booking& booking) const;
-    [[nodiscard]] bool should_ask(Instant now, const Slot& slot, bool has_messages) const;
     void send_answer(const Slot& slot);
 
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override;
@@ -93,7 +84,6 @@ private:
     HopWatch& watch_;
     Random random_;
     std::vector<LinkState> links_;
-    std::vector<Window> own_windows_;
     Queue queue_;
     ParcelQueue parcels_;
     WaysUp ways_up_;
@@ -101,12 +91,9 @@ private:
     Downward downward_;
     ClockExchange clocks_;
     SlotRunner runner_;
-    std::vector<std::optional<Try>> tries_;                        ///< By radio.
-    std::vector<std::optional<std::pair<double, Slot>>> errands_;  ///< By radio, with what each costs.
-    std::optional<Probe> probe_;
+    std::vector<std::optional<Try>> tries_;  ///< By radio.
+    Errands errands_;
     BrokenLinks broken_links_;
-    Instant errands_at_ = never;  ///< When they must be chosen again.
-    Instant probe_at_ = never;
     Instant expiry_ = never;
     bool must_plan_ = true;
 };

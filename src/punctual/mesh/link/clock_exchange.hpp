@@ -24,6 +24,9 @@ public:
     ClockExchange(Address self, SharedRadios& radios, const SlotClock& clock, HopGuard& guard, double clock_ppm)
         : self_(self), radios_(radios), clock_(clock), guard_(guard), doubt_per_second_(4.02e-6 * clock_ppm) {}
 
+    [[nodiscard]] bool is_known(Instant now, const LinkState& link) const {
+        return guard_.clock_doubt(now, link.plan.neighbour).has_value();
+    }
     /// When the link's neighbour should next be asked. `at_a_cost` if that takes a slot that messages need.
     [[nodiscard]] Instant ask_at(Instant now, const LinkState& link, bool at_a_cost) const;
     /// A radio awaits one answer at a time.

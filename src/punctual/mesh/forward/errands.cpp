@@ -1,0 +1,124 @@
+#include "punctual/mesh/forward/errands.hpp"
+
+#include "punctual/mesh/forward/ways_up.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// How often a closed way is asked whether it still is.
+constexpr Duration closed_way_gap = 1s;
+/// So many questions in windows go unanswered before one takes the appointment.
+constexpr int asks_in_windows = 2;
+/// The parcels that are looked at for a window. The rest wait their turn.
+constexpr std::size_t parcels_in_view = 16;
+
+/// A link's windows may be too short for a question, or lie where the neighbour is never free to answer.
+bool asks_in_appointment(const LinkState& link) {
+    const auto is_too_short = [](const auto& window) { return window.most_bytes < ClockExchange::answer_bytes; };
+    return !link.appointments.empty() &&
+           (link.unanswered_asks >= asks_in_windows || std::ranges::all_of(link.windows, is_too_short));
+}
+
+}  // namespace
+
+void Errands::clear() {
+    std::ranges::fill(chosen_, std::nullopt);
+    probe_.reset();
+    reconsider();
+}
+
+std::optional<HopWatch::Hop> Errands::take_probe(Instant now) {
+    probe_at_ = probe_ ? never : watch_.probe_due(now);
+    if (now < probe_at_) return std::nullopt;
+    return std::make_optional<HopWatch::Hop>(watch_.take_probe(now));
+}
+
+void Errands::set_probe(Instant now, HopWatch::Hop hop, const LinkState* link) {
+    if (link != nullptr) probe_ = {hop, link};
+    probe_at_ = probe_ ? never : watch_.probe_due(now);
+    reconsider();
+}
+
+std::optional<HopWatch::Hop> Errands::end_probe() {
+    if (!probe_) return std::nullopt;
+    reconsider();
+    return std::make_optional<HopWatch::Hop>(std::exchange(probe_, std::nullopt)->hop);
+}
+
+bool Errands::has_booked(const Slot& slot) const {
+    return chosen_[slot.radio] && chosen_[slot.radio]->slot.first_bit == slot.first_bit;
+}
+
+void Errands::book(Instant now, std::span<LinkState> links, const ParcelQueue& parcels) {
+    const auto has_passed = [&](const std::optional<Choice>& errand) {
+        return errand && errand->slot.first_bit < runner_.free_from(now, errand->slot.radio);
+    };
+    if (now >= choose_at_ || std::ranges::any_of(chosen_, has_passed)) choose(now, links, parcels);
+    for (const std::optional<Choice>& errand : chosen_) {
+        if (errand)
+            runner_.book({errand->slot, errand->slot.preempts ? Booking::Claim::preempting : Booking::Claim::errand});
+    }
+}
+
+void Errands::on_try(Instant now, LinkState& link) {
+    if (WaysUp::is_closed(now, link)) link.may_ask_at = std::max(link.may_ask_at, now + closed_way_gap / 2);
+}
+
+Instant Errands::due_at(Instant now, const LinkState& link) const {
+    Instant due = link.needs_clock && !asks_in_appointment(link) ? clocks_.ask_at(now, link, false) : never;
+    // An appointment tries its own link.
+    if (link.appointments.empty() && link.needs_clock) due = std::min(due, link.retry_at());
+    if (WaysUp::is_closed(now, link)) due = std::min(due, link.news_at + closed_way_gap);
+    return std::max(due, link.may_ask_at);
+}
+
+void Errands::offer(Instant now, LinkState& link, std::size_t bits) {
+    const Duration cycle = clock_.timing.cycle();
+    std::optional<Choice> best;
+    for (std::size_t index = 0; index < link.windows.size(); ++index) {
+        const std::size_t radio = link.plan.windows[index].radio;
+        const Instant free = std::max(runner_.free_from(now, radio), bits == 0 ? clocks_.free_at(now, radio) : now);
+        Slot slot = window_slot(clock_, link, index, free);
+        // Its answer is longer than a question.
+        const std::size_t needed = std::max(bits, byte_bits * ClockExchange::answer_bytes - data_overhead_bits);
+        if (!slot.holds(needed) && (bits == 0 || link.goes_down())) slot = preempting(slot);
+        if (!slot.holds(needed)) continue;
+        if (slot.preempts) slot.body_bytes = bytes_for(data_overhead_bits + needed);
+        const bool is_hidden = bits == 0 && clocks_.would_hide_answer(own_windows_, link.plan.windows[index]);
+        // The answerer may be taken in a slot for good, so questions vary theirs.
+        const double cost = to_ms(slot.first_bit - now) / to_ms(cycle) + 1 / link.window_chance(now, index) +
+                            (slot.preempts ? 2 : 0) + (is_hidden ? 4 : 0) +
+                            (bits == 0 ? link.unanswered_asks + 0.5 : 0.1) * random_.uniform();
+        if (!best || cost < best->cost) best = {cost, slot};
+    }
+    if (!best) return;
+    auto& errand = chosen_[best->slot.radio];
+    if (!errand || best->cost < errand->cost) errand = best;
+}
+
+void Errands::choose(Instant now, std::span<LinkState> links, const ParcelQueue& waiting) {
+    std::ranges::fill(chosen_, std::nullopt);
+    choose_at_ = never;
+    const auto parcels = waiting.items().first(std::min(waiting.items().size(), parcels_in_view));
+    for (LinkState& link : links) {
+        const Instant due = due_at(now, link);
+        if (due <= now || probes(&link)) offer(now, link, 0);
+        if (due > now) choose_at_ = std::min(choose_at_, due);
+        if ((link.is_broken() && !link.goes_down()) || link.plan.use == Link::Use::rescue) continue;
+        const auto parcel = std::ranges::find_if(parcels, [&](const auto& held) { return held.may_take(link); });
+        if (parcel != parcels.end()) offer(now, link, parcel->bits);
+    }
+}
+
+bool Errands::should_ask(Instant now, const Slot& slot, bool has_messages) const {
+    const LinkState& link = *slot.link;
+    if (!link.needs_clock || clocks_.awaited(now, slot.radio) != nullptr) return false;
+    if (!slot.appointed)
+        return !asks_in_appointment(link) && now >= clocks_.ask_at(now, link, false) &&
+               (!has_messages || !link.goes_down());
+    // The answer takes the next cycle's turn.
+    const bool is_needed = asks_in_appointment(link) || !clocks_.is_known(now, link);
+    return is_needed && now >= clocks_.ask_at(now, link, has_messages);
+}
+
+}  // namespace punctual::mesh
