@@ -156,6 +156,10 @@ class CheckTest(Doctoring):
             [*shifted(line, micros(10))[:3], "who knows", *line[4:]] for line in lines])
         self.assert_caught("needless_doubt")
 
+    def test_doubt_that_outlasts_the_power_cut(self) -> None:
+        self.answer_emptily(62, -1e9, 1e9, doubt="who knows")
+        self.assert_caught("needless_doubt")
+
     def test_readings_that_wait_for_a_paused_gateway(self) -> None:
         kept = [line for line in self.lines(FIRST) if line[0] != "reading" or not 17 < int(line[1]) / 1e6 < 17.8]
         self.rewrite(FIRST, kept)

@@ -147,9 +147,16 @@ class SizingTest(ProgramTest):
         self.assertLess(fix["before"]["promised_share"], 0.97)
         self.assertEqual((fix["enough"], fix["after"][0]["not_admitted"]), (True, 0))
         self.assertTrue(fix["gateway_radios"] == 12 or not fix["added"], "devices came before radios")
+        self.assertLessEqual(len(fix["added"]), 1)
         self.assertGreater(fix["gateway_radios"], 1)
         self.assertIn("site_seed = 5", (self.scratch / "fixed/plant.toml").read_text())
         self.assertEqual(self.sim("fixed", alarm)["promised_share"], fix["after"][0]["promised_share"])
+
+    def test_a_plant_that_radios_can_carry_gets_no_device(self) -> None:
+        fix = self.plan(self.crowd(35), self.alarm(35), "--fix", "fixed", "--set", "radio.site_seed=5")
+        self.assertLess(fix["before"]["promised_share"], 0.97)
+        self.assertEqual((fix["enough"], fix["added"]), (True, []))
+        self.assertGreater(fix["gateway_radios"], 1)
 
     def test_a_cluster_too_far_for_repeaters_gets_a_gateway(self) -> None:
         plant = self.plant([*GATEWAYS, "S,sensor,2000,0"], ["S.PV,S,up,250,250,500,0.9,L"])

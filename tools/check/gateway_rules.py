@@ -12,8 +12,6 @@ from check.verdict import Verdict
 REPAIR = 10 * audit.SECOND
 # For a gateway to start, and for the others to dial it again.
 RECONNECT = 3 * audit.SECOND
-# A gateway doubts from this long before its newest row, and that row may be from before a lull.
-DOUBTED_BEFORE = 5 * audit.SECOND
 LONGEST_STALL = audit.SECOND // 2
 
 
@@ -46,16 +44,16 @@ def absences(record: Record) -> list[Absence]:
 
 
 def possible_losses(record: Record, away: list[Absence]) -> list[tuple[int, Span]]:
-    """From when on, and about which span, history may say that two disks have lost it."""
+    """From when on, and about which span, history may say that two disks have lost it. A crash alone loses none."""
+    # Any absence holds up a repair. A loss that is planned for the very end of a repair's time is after it, however
+    # punctual the script was.
+    repairs = audit.joined((absence.start, absence.fit - audit.TELLING) for absence in away)
     losses = []
-    for one, other in combinations((absence for absence in away if absence.crashed), 2):
-        # A crash that is planned for the very end of a repair's time is after it, however punctual the script was.
-        together = max(one.start, other.start) < min(one.fit, other.fit) - audit.TELLING
+    for one, other in combinations((absence for absence in away if absence.disk_lost), 2):
+        together = any(start <= one.start < end and start <= other.start < end for start, end in repairs)
         if one.gateway != other.gateway and together:
             back = max(one.end, other.end)
-            since = -record.zero_unix if one.disk_lost or other.disk_lost else min(one.start, other.start)
-            anywhere = (-record.zero_unix, record.zero_unix)
-            losses.append((back, anywhere if record.clocks_stepped else (since - DOUBTED_BEFORE, back + RECONNECT)))
+            losses.append((back, (-record.zero_unix, record.zero_unix if record.clocks_stepped else back + RECONNECT)))
     return losses
 
 
