@@ -8,5 +8,5 @@
 - **Built, and not kept.** A gateway that has never run could say nothing of its custody until it goes on the air. That is one mechanism, and does not depend on the order in which two new machines meet.
   It changes the first messages of every simulation, and with it both `failover` tests and seed 40 of the swarm failed, long after the start. There was no time to trace those.
 - **It did not hold** beside an empty disk, or under a new name: see [the later fix](bug-first-start-vouches-for-budgets.md).
-- **Still open.** A majority of new machines can't be told from a new plant with a gateway off, until each has met an old one. To wait for every gateway would keep such a plant from promising anything.
-- **Test.** `LostCheckpoints.AreUnreadAgainIfANewMachineTakesItsWordBack`, `Custody.TwoNewMachinesThatMeetEachOtherFirstDoNotVouchForEachOther`, `Custody.KnownIssueAMajorityOfNewMachinesLooksLikeANewPlant`.
+- **Closed later.** A majority of new machines could not be told from a new plant with a gateway off. [The founding](custody-by-store-id.md) now tells them apart.
+- **Test.** `LostCheckpoints.AreUnreadAgainIfANewMachineTakesItsWordBack`, `Custody.TwoNewMachinesThatMeetEachOtherFirstDoNotVouchForEachOther`, `Custody.AMajorityOfNewMachinesIsNoNewPlant`.

@@ -5,8 +5,8 @@
 - **Cause.** The gateway knew that its folder was a copy, and doubted its history, but not its checkpoints. The controller also ignored the true checkpoint when the third gateway brought it, since it had promised by then.
 - **Fix.** A copied folder is mended like [an empty disk](bug-empty-disk-vouches-for-budgets.md). A predecessor's account is [taken in whenever it comes](bug-returned-primary-forgets-sensor-budget.md).
 - **Cost.** If most gateways start from copies and the controller starts too, as after a whole state folder is restored or moved by copying, no flow is promised for 2,000 messages.
-- **Still open.** An older disk in a gateway's own folder, or a whole machine that is rolled back, looks like one that was off. So does one that lost power between confirming a checkpoint and its sync.
-- **Test.** `Custody.AGatewayFromABackupIsWholeOnlyWithTheCheckpointsOfEveryMajority`, `Custody.ADamagedNoteIsMendedLikeAnEmptyDisk`, and, expected to fail, `Custody.KnownIssueAnOlderDiskInAGatewaysOwnFolderCountsAsWhole`, `Custody.KnownIssueAGatewayThatLostAConfirmedCheckpoint*` and `Budgets.KnownIssueDisksThatAllGoBackInTimeRefillABudget`.
+- **Closed later.** An older disk in a gateway's own folder is [found by any witness](custody-by-store-id.md), and checkpoints are [confirmed after their sync](checkpoints-synced.md). A rollback with no witness is a limit, as shown below.
+- **Test.** `Custody.AGatewayFromABackupIsWholeOnlyWithTheCheckpointsOfEveryMajority`, `Custody.ADamagedNoteIsMendedLikeAnEmptyDisk` and `Custody.AnOlderDiskInAGatewaysOwnFolderIsNotWholeIfAWitnessIsLeft`. The limit has `Budgets.*DisksThatAllGoBackInTimeRefillABudget`.
 
 ## A disk that is rolled back in place
 

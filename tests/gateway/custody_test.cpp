@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
-#include "gateway/cluster.hpp"
+#include "gateway/lost_disks.hpp"
 #include "punctual/core/lineage.hpp"
 #include "punctual/gateway/stored_format.hpp"
 
@@ -39,10 +38,16 @@ struct Custody : ::testing::Test {
         for (const std::size_t gateway : gateways) cluster.start(gateway);
         cluster.run_for(500ms);
     }
-    void replace(std::size_t gateway) {
-        cluster[gateway].disk = {};
-        cluster[gateway].life = cluster[gateway].boots = 0;
+    void replace(std::size_t gateway, Provisioned folder = Provisioned::for_founding) {
+        replace_machine(cluster, gateway, folder);
         cluster.start(gateway);
+    }
+    /// All are off, and the client forgets their stores, so that the next machines found a new plant.
+    void forget_plant() {
+        for (std::size_t gateway = 0; gateway < cluster.client(); ++gateway) cluster.power_off(gateway);
+        // Their last pulses are still on the wire.
+        cluster.run_for(10ms);
+        cluster.known_lives.clear();
     }
     void restart(std::size_t gateway) {
         cluster.power_off(gateway);
@@ -74,7 +79,7 @@ TEST_F(Custody, AnEmptyDiskIsWholeOnlyWithTheCheckpointsOfEveryMajority) {
 }
 
 TEST_F(Custody, ADamagedNoteIsMendedLikeAnEmptyDisk) {
-    for (const char* note : {"checkpoints/0", "custody"}) {
+    for (const char* note : {"checkpoints/0", "checkpoint-custody"}) {
         cluster.send(0, wire::Checkpoints{{{sensor, 9, {1}}}});
         cluster.run_for(200ms);
         cluster.power_off(2);
@@ -94,14 +99,39 @@ TEST_F(Custody, ADamagedNoteIsMendedLikeAnEmptyDisk) {
 
 TEST_F(Custody, TheDiskOfAReleaseThatKeptNoSuchNoteIsWhole) {
     cluster.run_with_readings(500ms, 50ms);
-    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
-    cluster[0].disk.notes.erase("custody");
+    forget_plant();
+    cluster[0].disk.notes.erase("checkpoint-custody");
+    make_released(cluster[0].disk);
     Buffer released{1, 0};
     seal_record(released);
     cluster[1].disk = {.notes = {{"checkpoints/0", released}}};
     for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
     cluster.run_for(500ms);
     for (const std::size_t gateway : {0, 1}) EXPECT_EQ(custody(gateway), wire::Custody{});
+}
+
+TEST_F(Custody, ThatTheLastReleaseNotedStillCounts) {
+    cluster.run_with_readings(500ms, 50ms);
+    forget_plant();
+    const std::array<wire::Custody, 2> noted{{{true, {2, 3}}, {false, {2, 3}}}};
+    for (const std::size_t gateway : {0, 1}) {
+        cluster[gateway].disk.notes.erase("checkpoint-custody");
+        cluster[gateway].disk.notes["custody"] = to_note(noted.at(gateway));
+        make_released(cluster[gateway].disk);
+        for (int start = 0; start < 2; ++start) {
+            restart(gateway);
+            EXPECT_EQ(custody(gateway), noted.at(gateway));
+        }
+    }
+}
+
+TEST_F(Custody, ARestartIsSentNoCheckpointsByPeers) {
+    const wire::Checkpoints large{{{sensor, 9, std::vector<std::uint8_t>(wire::max_checkpoint_bytes)}}};
+    for (const std::size_t gateway : {0, 1, 2}) cluster.send(gateway, large);
+    cluster.run_for(200ms);
+    const std::uint64_t before = cluster[0].counters().wire_bytes_sent;
+    restart(1);
+    EXPECT_LT(cluster[0].counters().wire_bytes_sent - before, wire::max_checkpoint_bytes);
 }
 
 TEST_F(Custody, ANewMachineThatRestartsBeforeItMeetsAPeerStillLearnsOfTheOldOne) {
@@ -160,7 +190,7 @@ TEST_F(Custody, ANewMachineThatHasMetOnlyAnEmptyDiskIsNotWhole) {
 
 TEST_F(Custody, AGatewayThatIsAddedIsWholeOnlyWithTheCheckpointsOfEveryMajority) {
     // A new plant, which has never known the third.
-    for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
+    forget_plant();
     for (const std::size_t gateway : {0, 1}) replace(gateway);
     cluster.run_for(2s);
     cluster.send(0, wire::Checkpoints{{{sensor, 9, {1}}}});
@@ -168,7 +198,7 @@ TEST_F(Custody, AGatewayThatIsAddedIsWholeOnlyWithTheCheckpointsOfEveryMajority)
     for (const std::size_t gateway : {0, 1}) cluster.power_off(gateway);
     cluster.directory.past.named_from = Address{2};
     ++cluster.directory.version;
-    replace(2);
+    replace(2, Provisioned::later);
     cluster.start(1);
     cluster.run_for(2s);
     EXPECT_FALSE(custody(2).whole);
@@ -182,7 +212,7 @@ TEST_F(Custody, GatewaysThatAreAddedBeforeThePlantHasRunLoseNothing) {
     for (const std::uint16_t first_added : {0, 1, 2}) {
         std::array<std::size_t, 3> order{0, 1, 2};
         for (int turn = 0; turn < 6; ++turn, std::ranges::next_permutation(order)) {
-            for (const std::size_t gateway : order) cluster.power_off(gateway);
+            forget_plant();
             cluster.directory.past.named_from = Address{first_added};
             for (const std::size_t gateway : order) {
                 replace(gateway);
@@ -241,7 +271,7 @@ TEST_F(ShorterList, IsWholeOnceTheOthersHaveMergedTheirCheckpoints) {
 /// A new plant of this many gateways, which is stopped. The next address is free.
 struct Renaming : Custody {
     explicit Renaming(std::size_t gateways) : Custody(gateways + 1) {
-        for (std::size_t gateway = 0; gateway <= gateways; ++gateway) cluster.power_off(gateway);
+        forget_plant();
         cluster.directory.devices.erase(cluster.directory.devices.begin() + static_cast<std::ptrdiff_t>(gateways));
         cluster.directory.past.named_from = static_cast<Address>(gateways);
         for (std::size_t gateway = 0; gateway < gateways; ++gateway) replace(gateway);
@@ -260,7 +290,7 @@ struct Renaming : Custody {
         inherit_departures(lists, cluster.directory);
         cluster.directory = lists;
         cluster.received.clear();
-        keeps_its_disk ? cluster.start(next) : replace(next);
+        keeps_its_disk ? cluster.start(next) : replace(next, Provisioned::later);
     }
 };
 
@@ -342,21 +372,28 @@ TEST_F(Custody, SoundGatewaysThatLeaveOneAtATimeLoseNothing) {
 }
 
 TEST_F(Custody, APlantWhoseListShrankBeforeItRanLosesNothing) {
-    for (const std::size_t gateway : {0, 1}) cluster.power_off(gateway);
+    forget_plant();
     cluster.remove(2);
     for (const std::size_t gateway : {0, 1}) replace(gateway);
     cluster.run_for(2s);
     for (const std::size_t gateway : {0, 1}) EXPECT_EQ(custody(gateway), wire::Custody{});
 }
 
-TEST_F(Custody, KnownIssueAMajorityOfNewMachinesLooksLikeANewPlant) {
+TEST_F(Custody, AMajorityOfNewMachinesIsNoNewPlant) {
     for (std::size_t gateway = 0; gateway < 3; ++gateway) cluster.power_off(gateway);
-    for (const std::size_t gateway : {0, 1}) replace(gateway);
+    cluster.received.clear();
+    for (const std::size_t gateway : {0, 1}) replace(gateway, Provisioned::later);
     cluster.run_for(2s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(custody(0).whole), "whole");
+    EXPECT_FALSE(custody(0).whole);
+    replace(2, Provisioned::later);
+    cluster.run_for(500ms);
+    for (std::size_t gateway = 0; gateway < 3; ++gateway) {
+        EXPECT_TRUE(custody(gateway).whole);
+        for (const wire::Custody& word : from<wire::Custody>(gateway)) EXPECT_TRUE(!word.whole || word.loss.count > 0);
+    }
 }
 
-TEST_F(Custody, KnownIssueAnOlderDiskInAGatewaysOwnFolderCountsAsWhole) {
+TEST_F(Custody, AnOlderDiskInAGatewaysOwnFolderIsNotWholeIfAWitnessIsLeft) {
     const DiskImage backup = cluster[0].disk;
     for (const std::size_t gateway : {0, 2}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
     cluster.run_for(200ms);
@@ -364,7 +401,10 @@ TEST_F(Custody, KnownIssueAnOlderDiskInAGatewaysOwnFolderCountsAsWhole) {
     cluster[0].disk = backup;
     cluster.start(0);
     cluster.run_for(2s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(custody(0).whole), "whole");
+    EXPECT_FALSE(custody(0).whole);
+    restart(2);
+    EXPECT_EQ(custody(0), wire::Custody{});
+    EXPECT_TRUE(gave(0, 9));
 }
 
 TEST_F(Custody, ACheckpointThatIsConfirmedOutlastsAPowerCutInThatInstant) {

@@ -115,7 +115,6 @@ TEST_P(Wraps, EveryClockAndCounterStartsJustBeforeItWraps) {
     for (const std::size_t index : simulation.gateways()) {
         simulation.gateway(index).boot_counter().write(GetParam());
         // A gateway that has run before and has an empty disk would have lost it.
-        simulation.gateway(index).disk().put_note("custody", to_note(wire::Custody{}));
         simulation.gateway(index).disk().write_now({.notes = StoreTracker::first_notes(false)});
     }
     end();

@@ -8,27 +8,28 @@ CheckpointKeeper::CheckpointKeeper(const GatewayConfig& config, const Notes& not
     : config_(config),
       gateway_(neighbours),
       store_(notes, gateway_.log),
-      custodian_(config, gateway_.directory.directory(), notes, gateway_.log, gateway_.ring, store_.was_damaged()) {}
+      custodian_(config.address, notes, store_.was_damaged(), {gateway_.log, gateway_.ring, gateway_.stores}) {}
 
 void CheckpointKeeper::on_directory(Instant now) {
-    const bool changed = custodian_.set_directory(gateway_.directory.directory());
-    std::vector<Address> peers;
-    for (const Ring::Member& member : gateway_.ring.others()) peers.push_back(member.address);
-    // A gateway that was not listed until now has been ignored, and may have ignored this one.
-    if (std::exchange(peers_, peers) == peers && !changed) return;
-    store_.append();
-    tell_custody(now);
+    custodian_.set_directory(gateway_.directory.directory());
+    if (review_custody(now)) return;
+    // A gateway that was not listed until now may have ignored this one.
+    for (const Ring::Member& member : gateway_.ring.others()) tell_custody(member.address);
 }
 
 void CheckpointKeeper::tick() {
     std::erase_if(feeds_, [this](const auto& feed) { return gateway_.clients.find(feed.first) == nullptr; });
-    std::erase_if(peers_, [this](Address peer) { return gateway_.directory.clashes_with(peer); });
-    custodian_.tick();
     store_.tick();
 }
 
-void CheckpointKeeper::advance() {
+void CheckpointKeeper::advance(Instant now) {
+    review_custody(now);
     store_.advance();
+    // The disk must not call itself whole before it has the checkpoints that make it so.
+    if (save_custody_at_ && store_.has_synced(*save_custody_at_)) {
+        save_custody_at_.reset();
+        custodian_.save();
+    }
     for (; !unconfirmed_.empty() && store_.has_synced(unconfirmed_.front().mark); unconfirmed_.pop_front()) {
         const Unconfirmed& synced = unconfirmed_.front();
         if (const auto feed = feeds_.find(synced.link); feed != feeds_.end()) feed->second.offer();
@@ -91,16 +92,8 @@ void CheckpointKeeper::on_request(Instant /*now*/, Clients::Client& client, cons
 }
 
 void CheckpointKeeper::on_peer_link(Address peer) {
-    for (auto& list : store_.kept().all()) gateway_.ring.send(peer, wire::Checkpoints{std::move(list)});
-    std::visit([&](const auto& word) { gateway_.ring.send(peer, word); }, custodian_.word());
-}
-
-void CheckpointKeeper::on_boot_counts(Instant now, const wire::BootCounts& news) {
-    const auto earlier = [this](const wire::BootCount& boot) {
-        return boot.node == config_.address && boot.life != config_.life;
-    };
-    if (std::ranges::any_of(news.counts, earlier) && custodian_.on_earlier_life()) tell_custody(now);
-    custodian_.on_met();
+    requests_.erase(peer);
+    tell_custody(peer);
 }
 
 void CheckpointKeeper::on_peer(Instant now, Address /*peer*/, wire::Checkpoints& theirs) {
@@ -108,17 +101,10 @@ void CheckpointKeeper::on_peer(Instant now, Address /*peer*/, wire::Checkpoints&
     if (!theirs.checkpoints.empty()) pass_on(now, theirs);
 }
 
-void CheckpointKeeper::on_peer(Instant now, Address peer, const Custodian::Word& theirs) {
-    if (!custodian_.on_told(peer, theirs, gateway_.directory.directory())) return;
-    // The disk must not call itself whole before it has them.
-    store_.append();
-    tell_custody(now);
-}
-
-bool CheckpointKeeper::whole() const {
-    const Custodian::Word word = custodian_.word();
-    const auto* custody = std::get_if<wire::Custody>(&word);
-    return custody != nullptr && custody->whole;
+void CheckpointKeeper::on_peer(Instant now, Address peer, const wire::PeerCustody& theirs) {
+    custodian_.on_word(peer, theirs);
+    const bool asks_anew = std::exchange(requests_[peer], theirs.asks) != theirs.asks && theirs.asks != 0;
+    if (!review_custody(now) && asks_anew) tell_custody(peer);
 }
 
 void CheckpointKeeper::pass_on(Instant now, const wire::Checkpoints& news, std::optional<LinkId> from) {
@@ -150,12 +136,28 @@ void CheckpointKeeper::for_each_listener(Instant now, const std::function<void(L
     }
 }
 
-void CheckpointKeeper::tell_custody(Instant now) {
-    for (const Ring::Member& member : gateway_.ring.others()) on_peer_link(member.address);
-    for_each_listener(now, [&](LinkId link, CheckpointFeed& feed) {
-        feed.offer();
-        gateway_.to_clients.send(link, custodian_.custody());
-    });
+bool CheckpointKeeper::review_custody(Instant now) {
+    custodian_.review();
+    if (std::exchange(told_clients_, custodian_.custody()) != custodian_.custody()) {
+        for_each_listener(now, [&](LinkId link, CheckpointFeed& feed) {
+            feed.offer();
+            gateway_.to_clients.send(link, told_clients_);
+        });
+    }
+    const std::pair word{custodian_.word(), custodian_.is_unproven_founder()};
+    if (std::exchange(told_peers_, word) == word) return false;
+    save_custody_at_ = store_.mark();
+    for (const Ring::Member& member : gateway_.ring.others()) tell_custody(member.address);
+    return true;
+}
+
+void CheckpointKeeper::tell_custody(Address peer) {
+    wire::PeerCustody word = custodian_.word();
+    if (!custodian_.is_unproven_founder()) word.answers = requests_[peer];
+    if (word.answers != 0) {
+        for (auto& list : store_.kept().all()) gateway_.ring.send(peer, wire::Checkpoints{std::move(list)});
+    }
+    gateway_.ring.send(peer, word);
 }
 
 }  // namespace punctual

@@ -16,6 +16,7 @@ public:
         BatchLog& log;
         const DirectoryKeeper& directory;
         const FlowNotes& serial_blocks;
+        const StoreTracker& stores;
         Ring& ring;
         Clients& clients;
         Outlet<wire::ToController>& to_clients;
@@ -27,7 +28,7 @@ public:
     void on_directory(Instant now);
     void tick();
     /// Confirms what has been synced. Call it at the end of each event, before the log is flushed.
-    void advance();
+    void advance(Instant now);
     /// The disk is about to be closed.
     void close();
 
@@ -42,12 +43,11 @@ public:
     static void on_request(Instant now, Clients::Client& client, const wire::CheckpointsWithheld& word);
 
     void on_peer_link(Address peer);
-    void on_boot_counts(Instant now, const wire::BootCounts& news);
     void on_peer(Instant now, Address peer, wire::Checkpoints& theirs);
-    void on_peer(Instant now, Address peer, const Custodian::Word& theirs);
+    void on_peer(Instant now, Address peer, const wire::PeerCustody& theirs);
 
     /// Whether this disk lacks nothing that it has ever confirmed.
-    [[nodiscard]] bool whole() const;
+    [[nodiscard]] bool whole() const { return custodian_.custody().whole && !custodian_.is_unproven_founder(); }
     /// One more than the highest number of a flow that has a checkpoint or a block of serials.
     [[nodiscard]] std::uint32_t flows_used() const {
         return std::max(store_.kept().end(), gateway_.serial_blocks.end());
@@ -69,7 +69,10 @@ private:
     [[nodiscard]] bool is_relay_of(wire::CheckpointDigest digest) const;
     /// Visits the feed of each client that listens. The others are owed all checkpoints when they listen again.
     void for_each_listener(Instant now, const std::function<void(LinkId, CheckpointFeed&)>& visit);
-    void tell_custody(Instant now);
+    /// Tells clients and peers if the custody has changed. Returns whether it has.
+    bool review_custody(Instant now);
+    /// Its checkpoints go first, if the peer has asked for them.
+    void tell_custody(Address peer);
 
     const GatewayConfig& config_;
     Neighbours gateway_;
@@ -77,8 +80,11 @@ private:
     Custodian custodian_;
     std::map<LinkId, CheckpointFeed> feeds_;
     std::deque<Unconfirmed> unconfirmed_;  ///< Oldest first. A disk that has failed or hangs adds none.
-    /// The peers at the last change of the directory, less any with which it has clashed since.
-    std::vector<Address> peers_;
+    /// As last told. The flag is the custodian's `is_unproven_founder`.
+    std::pair<wire::PeerCustody, bool> told_peers_;
+    wire::Custody told_clients_;
+    std::optional<CheckpointStore::Mark> save_custody_at_;
+    std::map<Address, std::uint64_t> requests_;  ///< Each peer's last `PeerCustody::asks`.
 };
 
 /// The messages that are a CheckpointKeeper's, from clients and from peers.

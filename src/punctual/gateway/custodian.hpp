@@ -2,74 +2,74 @@
 
 #include <map>
 #include <optional>
-#include <variant>
 
-#include "punctual/gateway/batch_log.hpp"
-#include "punctual/gateway/config.hpp"
 #include "punctual/gateway/ring.hpp"
+#include "punctual/gateway/store_tracker.hpp"
 
 namespace punctual {
 
 /// Whether this gateway's checkpoints are whole: it has every one that it has ever confirmed, or a later one.
 ///
-/// That takes the word of its own disk, and not a copy's, or the first start of a new plant. Any other is whole once it
-/// has the checkpoints of enough whole peers to meet every majority. If all have told theirs and too few were whole,
-/// some may be gone for good, and that loss is kept on record.
+/// A store from the plant's founding is whole for as long as it keeps its id. Any other is whole once it has the
+/// checkpoints of enough whole peers to meet every majority. If all have answered and too few were whole, some may be
+/// gone for good, and that loss is kept on record.
 ///
 /// When the list gets shorter, majorities of the longer list have to be met too. So each of the others vouches to
 /// no controller until it has merged the checkpoints of enough disks for that, its own included.
 class Custodian {
 public:
-    using Word = std::variant<wire::Custody, wire::FirstStart, wire::FormerCustody>;
+    struct Neighbours {
+        BatchLog& log;
+        const Ring& ring;
+        const StoreTracker& stores;
+    };
 
-    Custodian(const GatewayConfig& config, const Directory& directory, const Notes& notes, BatchLog& log,
-              const Ring& ring, bool checkpoints_damaged);
+    Custodian(Address address, const Notes& notes, bool checkpoints_damaged, const Neighbours& neighbours);
 
-    /// A disk with these is that of a gateway that has never run, whatever its boot counter says.
-    static Notes notes_of_new_disk();
-
-    /// Follows the ring's. Returns whether the list has got shorter, or has been without this gateway.
-    bool set_directory(const Directory& directory);
-    /// A peer knows of an earlier life under this address, as when a machine is replaced. Returns whether `custody`
-    /// has changed.
-    bool on_earlier_life();
-    /// The peer has sent all its checkpoints, and then this. Returns whether the others have to be told again.
-    bool on_told(Address peer, const Word& theirs, const Directory& directory);
-    /// A peer has heard of this life, and will tell the next start so.
-    void on_met() { met_ = true; }
-    /// Notes that, in the same sync as the peers' boot counts.
-    void tick();
-    /// What controllers are told.
-    [[nodiscard]] wire::Custody custody() const { return {custody_.whole && !has_to_merge(), custody_.loss}; }
-    /// What peers are told.
-    [[nodiscard]] Word word() const;
-
-private:
-    /// How a peer stands, by its last word. A founder is on the plant's first list, and has never run as far as it
-    /// knows. A former one is whole by the list before a departure.
-    enum class Told : std::uint8_t { whole, lacking, founder, added, former };
-
-    bool follow_own_departures(const Directory& directory);
-    bool follow_shorter_lists(const Directory& directory);
-    [[nodiscard]] bool has_to_merge() const { return merged_ < departures_; }
-    [[nodiscard]] std::size_t count(Told told) const;
-    /// Takes the plant for a new one once a majority knows of no earlier life, unless a peer has lost checkpoints.
-    void judge_founder();
-    void judge_copies(const Directory& directory);
+    /// Call it after the ring's.
+    void set_directory(const Directory& directory);
+    void on_word(Address peer, const wire::PeerCustody& theirs);
+    /// Follows the store's id, and the peers' answers.
+    void review();
+    /// Call it once the disk has the checkpoints that made it whole.
     void save();
 
-    BatchLog& log_;
-    const Ring& ring_;
+    /// What controllers are told.
+    [[nodiscard]] wire::Custody custody() const { return {is_whole() && !has_to_merge(), kept_.loss}; }
+    /// What peers are told.
+    [[nodiscard]] wire::PeerCustody word() const;
+    /// A new machine with a founder's folder takes itself for a founder, until a peer knows better. So a founder says
+    /// nothing to peers of its checkpoints before it has met a majority.
+    [[nodiscard]] bool is_unproven_founder() const { return is_whole() && !kept_.refilled && !met_majority_; }
+    [[nodiscard]] bool is_whole() const;
+
+private:
+    struct Kept {
+        std::optional<wire::StoreId> refilled;  ///< The last id under which it has copied its peers' checkpoints.
+        bool damaged = false;                   ///< It has lacked some, even if its id is from the founding.
+        std::uint32_t merged = 0;               ///< How many of `departures_` its checkpoints make up for.
+        wire::CheckpointLoss loss;
+        static auto fields(auto& self) { return std::tie(self.refilled, self.damaged, self.merged, self.loss); }
+    };
+
+    [[nodiscard]] bool has_to_merge() const { return kept_.merged < departures_; }
+    /// The peer's answer to the present request, if it is from the store that the table has at that address.
+    [[nodiscard]] const wire::PeerCustody* answer_of(Address peer) const;
+    /// It has joined since the founding and has had no other store, so it can have lost no checkpoint.
+    [[nodiscard]] bool is_newcomer(Address gateway) const;
+    void judge_answers();
+
     Address address_;
-    std::uint32_t left_ = 0;  ///< How often it knows that it has left the list itself.
-    bool new_ = false;        ///< As far as it knows, it has never run before.
-    bool met_ = false;
-    bool noted_new_ = false;
+    Neighbours gateway_;
+    Kept kept_;
+    std::pair<wire::StoreId, bool> store_;  ///< Its id and `born_whole`, at the last review.
+    std::uint64_t request_ = 1;             ///< Goes up whenever earlier answers may lack checkpoints that it needs.
+    bool met_majority_ = false;
     std::uint32_t departures_ = 0;  ///< How often a gateway has left the list with none in its place.
-    std::uint32_t merged_ = 0;      ///< How many of those times the checkpoints here make up for.
-    wire::Custody custody_;
-    std::optional<wire::FirstStart> first_start_;
-    std::map<Address, Told> told_;
+    std::uint32_t flows_ = 0;       ///< The listed flows have lower numbers.
+    Address first_added_ = broadcast;
+    std::map<Address, wire::PeerCustody> words_;
+    wire::CheckpointLoss heard_loss_;
 };
 
 }  // namespace punctual

@@ -59,10 +59,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                        }
                    },
                    [&](CheckpointPeerMessage auto& theirs) { checkpoints.on_peer(now, peer, theirs); },
-                   [&](const wire::BootCounts& news) {
-                       checkpoints.on_boot_counts(now, news);
-                       boots.on_counts(now, peer, news);
-                   },
+                   [&](const wire::BootCounts& news) { boots.on_counts(now, peer, news); },
                    [&](const wire::MeshBytes& bytes) { mesh_peers.on_message(now, peer, bytes); },
                    [&](const wire::Revoked& revoked) { revocations.revoke(now, revoked.names); },
                    [&](const wire::Poll& poll) { quorum.on_poll(peer, poll); },

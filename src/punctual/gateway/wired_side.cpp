@@ -26,7 +26,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       replicator(config, log, ring, to_peers, clock, ports.drops, counters, std::bind_front(&Parts::on_safe, this)),
       repair(config, log, ring, stores, clock, counters),
       clients(to_clients),
-      checkpoints(config, notes_at_start, {log, directory, serial_blocks, ring, clients, to_clients}),
+      checkpoints(config, notes_at_start, {log, directory, serial_blocks, stores, ring, clients, to_clients}),
       quorum(ring, [this] { return checkpoints.whole(); }),
       lists({directory, ring, quorum, clients, to_peers, to_clients, std::bind_front(&Parts::spread_directory, this)}),
       revocations(notes_at_start, {log, ring, quorum, clients, std::bind_front(&Parts::on_client_bytes, this)}),
@@ -55,7 +55,7 @@ void WiredSide::Parts::advance(Instant now) {
     if (now >= replicator.next_wakeup()) replicator.on_wakeup(now);
     if (now >= repair.next_wakeup()) repair.on_wakeup(now);
     if (now >= clients.next_wakeup()) clients.deliver(now, {});
-    checkpoints.advance();
+    checkpoints.advance(now);
     log.flush(now);
     administrators.report(now);
 }

@@ -4,7 +4,6 @@
 #include <nettle/hmac.h>
 
 #include "punctual/core/lineage.hpp"
-#include "punctual/gateway/custodian.hpp"
 #include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/store_tracker.hpp"
 #include "punctual/gateway/stored_format.hpp"
@@ -58,7 +57,6 @@ void DiskOwner::prepare() const {
     if (has_run_) return;
     if (const auto contents = readable_contents(disk_); !contents || !is_blank(*contents)) return;
     StoreWrite first{.notes = StoreTracker::first_notes(exists(folder_ / founded_file))};
-    first.notes.merge(Custodian::notes_of_new_disk());
     first.notes[plant_note] = to_note(plant_);
     // If the disk is full, the gateway writes them when it can.
     std::ignore = DiskWriter(disk_).write(first);

@@ -1,6 +1,5 @@
 #include "punctual/sim/gateway_node.hpp"
 
-#include "punctual/gateway/custodian.hpp"
 #include "punctual/gateway/store_tracker.hpp"
 
 namespace punctual::sim {
@@ -24,11 +23,8 @@ void GatewayNode::start() {
     config.clock_ppm = world().plant.radio.hardware.clock_ppm;
     // A real gateway makes its store before it opens its boot counter, or a first life without a sync would look like a
     // lost disk.
-    if (boot_counter().read() == 0 && disk_.contents().notes.empty()) {
-        Notes first = StoreTracker::first_notes(config.plant_has_run);
-        first.merge(Custodian::notes_of_new_disk());
-        disk_.write_now({.notes = first});
-    }
+    if (boot_counter().read() == 0 && disk_.contents().notes.empty())
+        disk_.write_now({.notes = StoreTracker::first_notes(config.plant_has_run)});
     const GatewayPorts ports{start_radios(), boot_counter(), port_, disk_, processor_, *this, world().drops};
     gateway_.emplace(now(), std::move(config), RootConfig{next_config(), world().plant_key}, ports);
     disk_.attach(*gateway_);

@@ -117,17 +117,20 @@ struct PollAnswer {
     static auto fields(auto& self) { return std::tie(self.poll_sent_at, self.whole); }
 };
 
-/// Takes the place of `Custody` while the sender can't tell whether the plant has run before it.
-struct FirstStart {
-    bool added = false;  ///< It was not on the plant's first list.
-    static auto fields(auto& self) { return std::tie(self.added); }
-};
-
-/// Takes the place of `Custody` from a disk that is whole, but may lack what was confirmed with a gateway that has
-/// left.
-struct FormerCustody {
+/// How a gateway's checkpoints stand. It is sent when a link comes up, when it or the directory changes, and in answer
+/// to a new request.
+struct PeerCustody {
+    StoreId store{};
+    bool whole = false;        ///< It lacks none that it has confirmed, but for those of the `loss`.
+    std::uint32_t merged = 0;  ///< How many departures that shortened the list its checkpoints make up for.
     CheckpointLoss loss;
-    static auto fields(auto& self) { return std::tie(self.loss); }
+    std::uint64_t asks = 0;     ///< Unless 0, the number of its request for the receiver's checkpoints.
+    std::uint64_t answers = 0;  ///< Unless 0, all its checkpoints have just been sent for that request.
+
+    bool operator==(const PeerCustody&) const = default;
+    static auto fields(auto& self) {
+        return std::tie(self.store, self.whole, self.merged, self.loss, self.asks, self.answers);
+    }
 };
 
 /// From one gateway's mesh to another's. Only they know what it means.
@@ -137,8 +140,7 @@ struct MeshBytes {
 };
 
 using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
-                            BootCounts, Revoked, Checkpoints, Custody, FirstStart, FormerCustody, MeshBytes, Poll,
-                            PollAnswer, DirectorySaved>;
+                            BootCounts, Revoked, Checkpoints, PeerCustody, MeshBytes, Poll, PollAnswer, DirectorySaved>;
 
 }  // namespace punctual::wire
 
