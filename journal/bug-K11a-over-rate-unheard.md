@@ -9,4 +9,4 @@
   A sensor at six times its rate would still overdraw. It was undone.
 - **Tried at the device.** To hold the excess back or refuse it does not help: a reading counts from when its application offers it, accepted or not. The device can tell that application, though, which went on holding `admitted`
   while its readings were dropped. It now says `degraded` from the fifth reading too many (`Grants.ASensorOverItsRateMarksItselfWithoutTheControllersWord`). The controller's window is overdrawn as before.
-- **Test.** `Budgets.KnownIssueASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHeard`, expected to fail.
+- **Test.** `Budgets.LimitASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHeard`, expected to fail.

@@ -10,4 +10,4 @@
   `Status.AFlowWhoseNewsIsTooSlowForItsBudgetFailsItsTrial` failed. The rule that tells `over_rate` from `budget_spent` had its own copy of the timer, without the second reading, so it took the earlier mark for a fault of the sender's. They now share one.
 - **Left open.** At q = 0.999 the budget is 2, so allowing for two would refuse every such flow. That is worse than an overdraft of one that takes an alarm, a restart and an outage
   within one `min_period_ms`. Each further restart within the silence can add one more. Both are a sensor that breaks its rate while it can't be heard ([bug-K11a-over-rate-unheard.md](bug-K11a-over-rate-unheard.md)).
-- **Test.** `TwoAtOnce.StayWithinASmallBudget`, and `TwoAtOnce.KnownIssueOverdrawTheSmallestBudget` and `RestartsInASilence.KnownIssueASecondOverdrawsIt`, expected to fail.
+- **Test.** `TwoAtOnce.StayWithinASmallBudget`, and `TwoAtOnce.LimitOverdrawTheSmallestBudget` and `RestartsInASilence.LimitASecondOverdrawsIt`, expected to fail.

@@ -8,4 +8,4 @@
 - **Tried.** That rule for T = 2 s: admitted only with `notice / min_period + 2` misses left. It refuses every flow of 50 ms with q = 0.99 for good, though the promises name just such a flow, and the bench's tests that wait for one fail or never end.
   At q = 0.95 it would mark after 58 of 100 misses. It was undone. [What a return on a small reserve added](bug-pardoned-sensor-overdraws-in-a-stall.md) is fixed.
 - **Not taken.** To date the mark back to when the budget ran out. The audit would pass, but the application would have been told no sooner, and fewer of its real misses would be charged. As it is, all are, and the flow stays out until they age.
-- **Test.** `Budgets.KnownIssueAControllerThatStallsTellsItsApplicationNothing`, expected to fail.
+- **Test.** `Budgets.LimitAControllerThatStallsTellsItsApplicationNothing`, expected to fail.

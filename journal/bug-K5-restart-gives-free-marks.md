@@ -6,4 +6,4 @@
 - **Fix.** They are, and the gateways that a new controller meets in its first 2 s no longer count as a change. The rest of the known issue stays: a flow that returns after a long lull may fail at once, and no controller can tell that path from one that was mended unseen.
 - **Tried for the rest.** Never to readmit a flow whose allowance is used up. That keeps `relapsing` for certain, and keeps a mended flow out for good, which breaks the promise that marked flows return.
   On random trouble it gained nothing: the rule of four lulls broke `relapsing` in none of [640 runs](bug-K8-slow-return.md). It was undone.
-- **Test.** `Relapses.ARestartGivesNoMoreFreeMarks`. The rest is `Relapses.KnownIssueAPathThatFailsOnlyWhenPromisedIsReadmittedAfterEachLull` and `FourthRelapse.KnownIssueIsFreeAgainOnceAnotherGatewayHasGoneAndCome`, expected to fail.
+- **Test.** `Relapses.ARestartGivesNoMoreFreeMarks`. The rest is `Relapses.LimitAPathThatFailsOnlyWhenPromisedIsReadmittedAfterEachLull` and `FourthRelapse.LimitIsFreeAgainOnceAnotherGatewayHasGoneAndCome`, expected to fail.

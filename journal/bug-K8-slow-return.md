@@ -22,4 +22,4 @@ A rule that readmits the mended one within 60 s readmits the other every time, a
 
 The first runs made a cap look free, and it was built in. The longer ones showed that it breaks the promise on ordinary random trouble, so it was undone. A flow that is marked is still carried, so staying out is the safer failure.
 
-**Tests.** `FiveOutages.*`, of which `KnownIssueOneWhosePathFailedStaysOutForOverAMinute` is expected to fail, and `PauseWatch.*`.
+**Tests.** `FiveOutages.*`, of which `LimitOneWhosePathFailedStaysOutForOverAMinute` is expected to fail, and `PauseWatch.*`.

@@ -12,3 +12,5 @@
   A first version left the reader's own misses out of that sum, which `Absence.AStandbyHasThoseOfAControllerThatItNeverHeard` showed. The sum now counts only once a report has come.
 - **Left open.** The reading that may be on its way is charged. To rule it out, `finish` would have to wait for each sensor's next news, as above.
 - **Tests.** `CalmAcrossRestarts.*`, and `Takeover.KeepsTheMissesOfAPrimaryThatRunsOnThroughAReport` against too large a refund.
+
+What was left open here is closed by [assumed-misses.md](assumed-misses.md), which also replaced these mechanisms and their expected failures.

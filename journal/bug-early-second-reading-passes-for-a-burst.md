@@ -1,4 +1,4 @@
-# A life's early second reading passed for a burst (partly open)
+# A life's early second reading passed for a burst
 
 **Found by** a tester, a model, on real processes.
 
@@ -26,3 +26,5 @@ The records of the swarm's seeds 1 to 40 and the reports of the pilot's 11 scena
 
 **Tests.** `Bursts.WhatFollowsALifesEarlySecondReadingIsVouchedForAtOnce` and `GridSensor.IsNotTakenToBeInAlarmHoweverOftenItRestarts` fail without the fix, the second with 14 left.
 `Bursts.NoEarlyReadingIsEverVouchedFor` and `GridSensor.PaysFor*` hold the worst cases of the refund. `GridSensor.KnownIssue*` is expected to fail.
+
+What was left open here is closed by [assumed-misses.md](assumed-misses.md), which also replaced these mechanisms and their expected failures.

@@ -52,4 +52,4 @@ The fixes to the plan were measured only together.
 - The node at the neck may never have heard its neighbour, or the gateway's death may lack a witness for seconds.
 - A link of 0 dB can take seconds to book, and a cell that has given up its plan is in loops for longer than 5 s.
 
-**Tests.** `WaysOut.*`, `BandSamples.*` and `Appointed.TheFirstOnAWeakLink*`. `LoopOfThree.KnownIssue*` shows the first kind that is left, on one node with scripted neighbours. `measure_failover` shows the rate on any 100 seeds, and seed 2 of `failover.crash-in-alarm` is expected to be late.
+**Tests.** `WaysOut.*`, `BandSamples.*` and `Appointed.TheFirstOnAWeakLink*`. `LoopOfThree.KnownIssue*` shows the first kind that is left, on one node with scripted neighbours. `measure_failover` shows the rate on any 100 seeds.

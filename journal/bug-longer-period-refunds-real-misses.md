@@ -7,3 +7,5 @@
 - **Left open.** The report does not name the period, which would take a new version of the air. So a device that then pauses until its count fits, or restarts, is still refunded too much.
 - **A wrong test.** The first expected failure looked at the budget before the gap was counted, so it would have failed whatever the refund.
 - **Test.** `Budgets.ASensorThatKeepsAnOlderAndShorterPeriodIsNotRefundedItsMisses`, `OlderPeriod.ThatShowsOnlyInAnOutageIsNotRefunded`, and `OlderPeriod.KnownIssueIsRefundedIfTheSensorThenSendsNothingForAsManyPeriods` and `OneSensor.KnownIssueWithAnOlderPeriodIsRefundedIfItRestartsInTheOutage`, expected to fail.
+
+What was left open here is closed by [assumed-misses.md](assumed-misses.md), which also replaced these mechanisms and their expected failures.

@@ -1,4 +1,4 @@
-# A calm flow pays for a restart in another flow's alarm (open)
+# A calm flow pays for a restart in another flow's alarm
 
 **Found by** the tester of old leads, a model.
 
@@ -6,3 +6,5 @@
 **Cause:** the flash has one note for all of a device's flows, and any burst erases it. So the controller must assume that each flow was bursting.
 **Not built:** a note for each flow changes `BootCounter`, a released file and the reports on the air. And it takes two writes for each flow's burst, where the flash bears one a minute, so flows that burst in turn would have to be written off together all the same. The error is on the safe side.
 **Test:** `Bursts.KnownIssueACalmFlowIsVouchedForInAnothersBurst`.
+
+What was left open here is closed by [assumed-misses.md](assumed-misses.md), which also replaced these mechanisms and their expected failures.

@@ -44,7 +44,7 @@ class OneSeed(ProgramTest):
 
 
 class ValveInALowerAlarm(OneSeed):
-    arguments = ["--seed=1204"]
+    arguments = ["--seed=42"]
 
     def setUp(self) -> None:
         super().setUp()
@@ -60,14 +60,14 @@ class ValveInALowerAlarm(OneSeed):
 
 
 class ValveInALowerAlarmOnANarrowBand(ValveInALowerAlarm):
-    arguments = ["--seed=5", "--set=radio.channels=[11, 15]"]
+    arguments = ["--seed=2", "--set=radio.channels=[11, 15]"]
 
 
 class DeadValves(OneSeed):
     def setUp(self) -> None:
         super().setUp()
-        self.assertEqual(own_share(self.line(DEAD_VALVES, "without", 22, with_lesser=False)), 1)
-        self.share = own_share(self.line(DEAD_VALVES, "with", 22))
+        self.assertEqual(own_share(self.line(DEAD_VALVES, "without", 17, with_lesser=False)), 1)
+        self.share = own_share(self.line(DEAD_VALVES, "with", 17))
 
     @unittest.expectedFailure
     def test_known_issue_they_cost_a_higher_priority_nothing(self) -> None:
@@ -102,7 +102,7 @@ class CrashOfALoadedRelay(OneSeed):
 
         def on_time_share(events: str) -> float:
             scenario = self.scenario(f"duration_s = 90\nscore = [55, 85]\n{events}")
-            return float(self.sim(plant, scenario, "--seed=55")["on_time_share"])
+            return float(self.sim(plant, scenario, "--seed=10")["on_time_share"])
 
         self.assertGreater(on_time_share(""), 0.998)
         self.share = on_time_share('[[event]]\ntype = "power_off"\nat_s = 50\ndevices = ["R4b"]')

@@ -44,4 +44,4 @@ class LongCommands(ProgramTest):
 
     @unittest.expectedFailure
     def test_known_issue_the_valve_keeps_its_share_on_every_line(self) -> None:
-        self.assertGreaterEqual(self.valves_share(24), Q)
+        self.assertGreaterEqual(self.valves_share(62), Q)

@@ -1,2 +1,2 @@
-punctual_tests(controller punctual_controller)
+punctual_tests(controller punctual_controller punctual_mesh)
 punctual_python_tests(controller)

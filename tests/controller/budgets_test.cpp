@@ -1,27 +1,20 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "controller/bench.hpp"
+#include "controller/sensor_bench.hpp"
 #include "punctual/controller/delivery/pace.hpp"
 
 // A flow's budget across the lives of its controllers.
 namespace punctual::controller_test {
 namespace {
 
-struct Budgets : testing::Test, Bench {
+struct Budgets : testing::Test, SensorBench {
     static int left(const Seat& seat, FlowId flow) { return seat.controller.status(flow).budget_left; }
     void readings(int count, std::optional<Duration> delay = 10ms) {
         repeat(count, 50ms, [&](int) { sample(pressure, delay); });
     }
     void commands(Seat& seat, int count, Duration period = 100ms) {
         repeat(count, period, [&](int) { command(seat); });
-    }
-    void report(std::uint16_t steady_readings) {
-        tell(wire::Evidence{.proofs = {{.flow = pressure,
-                                        .next_serial = next_serial[pressure],
-                                        .sent_after = now,
-                                        .path = PathReport{},
-                                        .steady_readings = steady_readings}}});
     }
     /// The gateways list only this controller as stopped, or none.
     void see_stop(const std::vector<std::uint64_t>& controllers) {
@@ -142,6 +135,7 @@ struct Absence : Budgets {
         absent = &add(flows, {.role = of_absent});
         other = &add(flows, {.role = primary ? ControllerRole::standby : ControllerRole::primary});
         readings(200);
+        cut_at = now;
         absent->deaf_to = absent->unheard_by = {LinkId{0}, LinkId{1}, LinkId{2}};
         readings(100);
     }
@@ -156,12 +150,16 @@ struct Absence : Budgets {
             absent->controller.on_link_up(now, LinkId{link}, {.gateway = Address{link}});
         }
     }
-    void expect_same_budget() {
+    /// Each of the other's marks followed 40 promised misses.
+    void expect_misses_of_both() {
         ASSERT_LT(left(*other, pressure), 30);
-        EXPECT_LE(left(*absent, pressure), left(*other, pressure));
-        EXPECT_GE(left(*absent, pressure), left(*other, pressure) - 2);
+        const std::int64_t missed =
+            (absent->marks(pressure).at(0).since - cut_at) / 50ms + 1 + 40 * std::ssize(other->marks(pressure));
+        EXPECT_LE(left(*absent, pressure), 100 - missed);
+        EXPECT_GE(left(*absent, pressure), 100 - missed - 4);
     }
 
+    Instant cut_at;
     Seat* absent = nullptr;
     Seat* other = nullptr;
 };
@@ -175,7 +173,7 @@ TEST_F(Absence, APrimaryThatIsInChargeAgainHasItsStandbysMisses) {
     other->running = false;
     readings(20);
     ASSERT_TRUE(absent->controller.status(valve).in_charge);
-    expect_same_budget();
+    expect_misses_of_both();
 }
 
 TEST_F(Absence, SoHasAPrimaryWithoutAValve) {
@@ -184,7 +182,7 @@ TEST_F(Absence, SoHasAPrimaryWithoutAValve) {
     outage();
     come_back();
     readings(20);
-    expect_same_budget();
+    expect_misses_of_both();
 }
 
 TEST_F(Absence, AStandbyHasThoseOfAControllerThatItNeverHeard) {
@@ -198,12 +196,11 @@ TEST_F(Absence, AStandbyHasThoseOfAControllerThatItNeverHeard) {
     other->running = false;
     come_back();
     readings(60);
-    expect_same_budget();
+    expect_misses_of_both();
 }
 
 TEST_F(Absence, AReportRefundsNoneOfWhatEitherHasMissed) {
     begin({pressure, valve}, ControllerRole::standby);
-    const Instant cut = now - 100 * 50ms;
     other->running = false;
     other = &add({pressure, valve});
     readings(200);
@@ -212,12 +209,12 @@ TEST_F(Absence, AReportRefundsNoneOfWhatEitherHasMissed) {
     other->running = false;
     come_back();
     readings(60);
-    report(1000);
+    report();
     readings(20);
     const auto promised_since = [](Instant from, const Seat& seat) {
         return (seat.marks(pressure).at(0).since - from) / 50ms + 1;
     };
-    const std::int64_t missed = promised_since(cut, *absent) + promised_since(failed, *other);
+    const std::int64_t missed = promised_since(cut_at, *absent) + promised_since(failed, *other);
     EXPECT_LE(left(*absent, pressure), 100 - missed);
 }
 
@@ -322,13 +319,9 @@ TEST_F(StopInAnOutage, ASensorThatKeptItsPeriodIsChargedAtThat) {
     Seat& second = add({pressure});
     calm(60, std::nullopt);
     calm(1);
-    tell(wire::Evidence{.proofs = {{.flow = pressure,
-                                    .next_serial = next_serial[pressure],
-                                    .sent_after = now,
-                                    .path = PathReport{},
-                                    .steady_readings = 70}}});
+    report();
     run_for(1ms);
-    EXPECT_EQ(left(second, pressure), 100 - 4);
+    EXPECT_EQ(left(second, pressure), 100 - 2);
 }
 
 TEST_F(StopInAnOutage, AStandbyThatWasStillPendingAnswersForIt) {
@@ -368,15 +361,12 @@ TEST_F(StopInAnOutage, AStandbyThatHadClosedTheFlowAnswersForIt) {
 }
 
 TEST_F(Budgets, ASensorThatKeepsAnOlderAndShorterPeriodIsNotRefundedItsMisses) {
+    own_period = 50ms;
     Seat& seat = add({pressure});
     readings(200);
     readings(60, std::nullopt);
     readings(10);
-    tell(wire::Evidence{.proofs = {{.flow = pressure,
-                                    .next_serial = next_serial[pressure],
-                                    .sent_after = now,
-                                    .path = PathReport{},
-                                    .steady_readings = 270}}});
+    report();
     run_for(1ms);
     EXPECT_LE(left(seat, pressure), 100 - 39);
 }
@@ -400,7 +390,7 @@ struct TwoAtOnce : Budgets {
 
 TEST_F(TwoAtOnce, StayWithinASmallBudget) { EXPECT_LE(promised_misses(0.99, 50ms), 20); }
 
-TEST_F(TwoAtOnce, KnownIssueOverdrawTheSmallestBudget) {
+TEST_F(TwoAtOnce, LimitOverdrawTheSmallestBudget) {
     const int missed = promised_misses(0.999, 250ms);
     EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 2), "missed");
 }
@@ -773,7 +763,7 @@ TEST_F(Relapses, ASenderWhosePaceWandersIsGivenNoMoreFreeMarks) {
 }
 
 // No promised reading is on time, and 13 misses running have a chance under 10^-9.
-TEST_F(Relapses, KnownIssueAPathThatFailsOnlyWhenPromisedIsReadmittedAfterEachLull) {
+TEST_F(Relapses, LimitAPathThatFailsOnlyWhenPromisedIsReadmittedAfterEachLull) {
     directory.flows[number(pressure)].spec.period = 50ms;
     directory.flows[number(pressure)].spec.q = 0.8;
     Seat& seat = add({pressure});
@@ -810,7 +800,7 @@ TEST_F(Budgets, OfFormat4StillOpen) {
     EXPECT_EQ(left(seat, valve), 20 - 3 - 2 - 2 - 2);
 }
 
-TEST_F(Budgets, KnownIssueASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHeard) {
+TEST_F(Budgets, LimitASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHeard) {
     Seat& seat = add({pressure});
     readings(200);
     int missed = 0;
@@ -826,18 +816,11 @@ struct RestartingSensor : Budgets {
     int left_after_restarts(int lost_at_first) {
         directory.flows[number(pressure)].spec.period = 60s;
         Seat& seat = add({pressure});
-        const auto report = [&](int) {
-            tell(wire::Evidence{.proofs = {{.flow = pressure,
-                                            .next_serial = next_serial[pressure],
-                                            .sent_after = now,
-                                            .path = PathReport{},
-                                            .steady_from = 1}}});
-        };
         for (int life = 1; life <= 10; ++life) {
             next_serial[pressure] = life * serial_block;
             sample(pressure, life > lost_at_first ? std::optional<Duration>(10ms) : std::nullopt);
             run_for(100ms);
-            repeat(50, 500ms, report);
+            repeat(50, 500ms, [&](int) { report(); });
             run_for(4s);
         }
         EXPECT_FALSE(seat.marks(pressure).empty());
@@ -852,6 +835,7 @@ TEST_F(RestartingSensor, NorIfItsFirstReadingsAreLost) { EXPECT_GE(left_after_re
 /// The sensor's own `period` is 50 ms. It sends at that pace only as an outage begins.
 struct OlderPeriod : Budgets {
     int left_after_outage(Duration then_quiet_for) {
+        own_period = 50ms;
         Seat& seat = add({pressure});
         admit(seat, pressure);
         sample(pressure);
@@ -861,11 +845,7 @@ struct OlderPeriod : Budgets {
         readings(1);
         run_for(200ms);
         EXPECT_LE(left(seat, pressure), 100 - 39);
-        tell(wire::Evidence{.proofs = {{.flow = pressure,
-                                        .next_serial = next_serial[pressure],
-                                        .sent_after = now,
-                                        .path = PathReport{},
-                                        .steady_readings = 62}}});
+        report();
         run_for(1ms);
         return left(seat, pressure);
     }
@@ -873,12 +853,9 @@ struct OlderPeriod : Budgets {
 
 TEST_F(OlderPeriod, ThatShowsOnlyInAnOutageIsNotRefunded) { EXPECT_LE(left_after_outage(0s), 100 - 39); }
 
-TEST_F(OlderPeriod, KnownIssueIsRefundedIfTheSensorThenSendsNothingForAsManyPeriods) {
-    const int budget_left = left_after_outage(60s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(budget_left, 100 - 39), "budget_left");
-}
+TEST_F(OlderPeriod, NorIfTheSensorThenSendsNothingForAsManyPeriods) { EXPECT_LE(left_after_outage(60s), 100 - 39); }
 
-TEST_F(Budgets, KnownIssueAControllerThatStallsTellsItsApplicationNothing) {
+TEST_F(Budgets, LimitAControllerThatStallsTellsItsApplicationNothing) {
     directory.flows[number(pressure)].spec.q = 0.99;
     Seat& seat = add({pressure});
     readings(200);
@@ -893,7 +870,7 @@ TEST_F(Budgets, KnownIssueAControllerThatStallsTellsItsApplicationNothing) {
     EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 20), "missed");
 }
 
-TEST_F(Budgets, KnownIssueDisksThatAllGoBackInTimeRefillABudget) {
+TEST_F(Budgets, LimitDisksThatAllGoBackInTimeRefillABudget) {
     Seat& first = add({pressure});
     readings(200);
     const auto backup = checkpoints;
@@ -955,7 +932,7 @@ TEST_F(CalmAcrossRestarts, APlannedExitIsNotChargedForAnAlarm) {
     }
 }
 
-TEST_F(CalmAcrossRestarts, APlannedExitCostsOnlyTheReadingThatMayBeOnItsWay) {
+TEST_F(CalmAcrossRestarts, PlannedExitsBetweenReadingsCostNothing) {
     directory.flows[number(pressure)].spec.q = 0.99;
     Seat* seat = &start();
     for (int restarts = 1; restarts <= 4; ++restarts) {
@@ -967,10 +944,10 @@ TEST_F(CalmAcrossRestarts, APlannedExitCostsOnlyTheReadingThatMayBeOnItsWay) {
         calm(15);
         seat = &add({pressure});
         calm(5);
-        report(static_cast<std::uint16_t>(next_serial[pressure]));
+        report();
         calm(10);
         ASSERT_EQ(seat->state(pressure), FlowState::admitted) << restarts;
-        EXPECT_EQ(left(*seat, pressure), 20 - restarts);
+        EXPECT_EQ(left(*seat, pressure), 20);
     }
 }
 
@@ -979,7 +956,7 @@ TEST_F(CalmAcrossRestarts, ReadingsThatWereLostBeforeAPlannedExitAreCharged) {
     repeat(5, 250ms, [&](int) { sample(pressure, std::nullopt); });
     wind_up(first);
     Seat& second = succeed(first);
-    report(225);
+    report();
     calm(1);
     EXPECT_THAT(left(second, pressure), testing::AllOf(testing::Ge(100 - 7), testing::Le(100 - 5)));
 }
@@ -1001,7 +978,7 @@ TEST_F(CalmAcrossRestarts, AControllerThatRunsOnAfterWindingUpAnswersForAlarmsAg
 TEST_F(CalmAcrossRestarts, AReportRefundsAnAlarmAfterTheAdmission) {
     Seat& second = succeed(start());
     ASSERT_EQ(left(second, pressure), 100 - 41);
-    report(220);
+    report();
     calm(1);
     EXPECT_EQ(left(second, pressure), 100 - 9);
     wind_up(second);
@@ -1013,7 +990,7 @@ TEST_F(CalmAcrossRestarts, AReportRefundsAnAlarmAndKeepsAMissOfTheNewController)
     sample(pressure, std::nullopt);
     run_for(250ms);
     calm(5);
-    report(241);
+    report();
     calm(1);
     EXPECT_EQ(left(second, pressure), 100 - 10);
 }
@@ -1024,13 +1001,13 @@ TEST_F(CalmAcrossRestarts, AReportRefundsTheAlarmsOfTwoDeaths) {
     Seat& third = add({pressure});
     calm(20);
     ASSERT_NE(third.state(pressure), FlowState::admitted);
-    report(360);
+    report();
     calm(10);
     EXPECT_EQ(left(third, pressure), 100 - 2 * 9);
     EXPECT_EQ(third.state(pressure), FlowState::admitted);
 }
 
-TEST_F(CalmAcrossRestarts, KnownIssueAPlannedExitIsChargedThoughNothingMissed) {
+TEST_F(CalmAcrossRestarts, APlannedExitCostsNothingIfNothingMissed) {
     Seat& first = start();
     sample(pressure);
     run_for(20ms);
@@ -1038,10 +1015,9 @@ TEST_F(CalmAcrossRestarts, KnownIssueAPlannedExitIsChargedThoughNothingMissed) {
     first.running = false;
     run_for(250ms);
     Seat& second = start();
-    report(161);
+    report();
     calm(1);
-    ASSERT_GE(left(second, pressure), 99);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(left(second, pressure), 100), "second");
+    EXPECT_EQ(left(second, pressure), 100);
 }
 
 TEST_F(CalmAcrossRestarts, AReportRefundsAnAlarmToAPrimaryAndItsStandby) {
@@ -1050,7 +1026,7 @@ TEST_F(CalmAcrossRestarts, AReportRefundsAnAlarmToAPrimaryAndItsStandby) {
     Seat& standby = add({pressure}, {.role = ControllerRole::standby});
     Seat& primary = start();
     ASSERT_EQ(left(standby, pressure), 100 - 41);
-    report(220);
+    report();
     calm(1);
     EXPECT_EQ(left(primary, pressure), 100 - 9);
     EXPECT_EQ(left(standby, pressure), 100 - 9);
@@ -1059,11 +1035,10 @@ TEST_F(CalmAcrossRestarts, AReportRefundsAnAlarmToAPrimaryAndItsStandby) {
 TEST_F(Takeover, KeepsTheMissesOfAPrimaryThatRunsOnThroughAReport) {
     standby.controller.take_over(valve);
     readings(200);
-    const int before = left(standby, pressure);
-    ASSERT_LE(before, 62);
-    report(1000);
+    ASSERT_LE(left(standby, pressure), 62);
+    report();
     readings(1);
-    EXPECT_EQ(left(standby, pressure), before);
+    EXPECT_EQ(left(standby, pressure), 100 - 40);
 }
 
 /// A calm sensor whose whole budget an unheard alarm could spend.
@@ -1089,7 +1064,7 @@ TEST_F(CalmAndStrict, IsAdmittedByTheNextControllerOnceItsReportRulesAnAlarmOut)
     calm(60);
     Seat& second = restart(first);
     EXPECT_NE(second.state(pressure), FlowState::admitted);
-    report(70);
+    report();
     calm(5);
     EXPECT_EQ(second.state(pressure), FlowState::admitted);
     EXPECT_EQ(left(second, pressure), 20 - 1);
@@ -1098,10 +1073,10 @@ TEST_F(CalmAndStrict, IsAdmittedByTheNextControllerOnceItsReportRulesAnAlarmOut)
 TEST_F(CalmAndStrict, AShortGapThatItHasReportedBeforeIsNotHeldAgainstIt) {
     Seat& first = add({pressure});
     calm(60);
-    report(20);
+    report();
     calm(30);
     Seat& second = restart(first);
-    report(60);
+    report();
     calm(5);
     EXPECT_EQ(second.state(pressure), FlowState::admitted);
 }

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "controller/bench.hpp"
+#include "controller/sensor_bench.hpp"
 
 // Misses that a controller can't see for itself: none may go uncounted, and no estimate may outlast the truth.
 namespace punctual::controller_test {
@@ -16,21 +16,19 @@ bool promised_at(const Seat& seat, FlowId flow, Instant sent) {
 
 int budget_left(const Seat& seat, FlowId flow) { return seat.controller.status(flow).budget_left; }
 
-struct SensorEstimates : testing::Test, Bench {
+struct SensorEstimates : testing::Test, SensorBench {
     Seat& seat = add({pressure});
 
-    void SetUp() override { admit(seat, pressure); }
+    void SetUp() override {
+        report();
+        admit(seat, pressure);
+    }
     void run_clean(int count, Duration period) {
         repeat(count, period, [&](int) { sample(pressure); });
     }
     void restart_sensor() {
         run_for(3s);
-        next_serial[pressure] += serial_block - next_serial[pressure] % serial_block;
-    }
-    void tell_steady_from(Serial serial) {
-        tell(wire::Evidence{
-            .proofs = {
-                {.flow = pressure, .next_serial = next_serial[pressure], .sent_after = now, .steady_from = serial}}});
+        SensorBench::restart_sensor();
     }
 };
 
@@ -57,29 +55,23 @@ TEST_F(SensorEstimates, ARestartIsChargedAtTheFastestRateUntilTheDeviceSaysThatI
     restart_sensor();
     run_clean(2, 1s);
     EXPECT_LE(budget_left(seat, pressure), 62);
-    tell_steady_from(0);
+    report();
     run_clean(1, 1s);
     EXPECT_THAT(budget_left(seat, pressure), testing::AllOf(testing::Ge(96), testing::Le(98)));
 }
 
 TEST_F(SensorEstimates, ALongOutageIsChargedAtTheFastestRateUntilTheDeviceSaysThatItKeptItsPeriod) {
-    const auto tell_steady = [&](std::uint16_t readings) {
-        Proof report{pressure, next_serial[pressure], now, PathReport{}};
-        report.steady_readings = readings;
-        tell(wire::Evidence{.proofs = {report}});
-        run_for(1ms);
-    };
     repeat(40, 1s, [&](int) { sample(pressure, std::nullopt); });
     run_clean(2, 1s);
-    tell_steady(41);
     EXPECT_LE(budget_left(seat, pressure), 62);
-    tell_steady(42);
+    report();
+    run_for(1ms);
     EXPECT_THAT(budget_left(seat, pressure), testing::AllOf(testing::Ge(96), testing::Le(98)));
 }
 
 TEST_F(SensorEstimates, TheDevicesWordCountsThoughItComesBeforeTheGapIsSettled) {
     restart_sensor();
-    tell_steady_from(0);
+    report();
     run_clean(3, 1s);
     EXPECT_GE(budget_left(seat, pressure), 96);
 }
@@ -87,23 +79,22 @@ TEST_F(SensorEstimates, TheDevicesWordCountsThoughItComesBeforeTheGapIsSettled) 
 TEST_F(SensorEstimates, ARestartLongAfterAMarkCostsNothing) {
     repeat(20, 1s, [&](int) { prove(pressure, PathReport{.verdict = Verdict::over_rate}); });
     restart_sensor();
-    tell_steady_from(0);
+    report();
     run_clean(3, 1s);
     EXPECT_EQ(budget_left(seat, pressure), 100);
 }
 
 TEST_F(SensorEstimates, ABurstThatEndedUnheardStaysCharged) {
     repeat(30, 50ms, [&](int) { sample(pressure, std::nullopt); });
-    const Serial calm_again = next_serial[pressure];
     restart_sensor();
-    tell_steady_from(calm_again);
+    report();
     run_clean(3, 1s);
     EXPECT_LE(budget_left(seat, pressure), 70);
 }
 
 TEST_F(SensorEstimates, TheWordOfOneLifeDoesNotCoverTheEndOfThatLife) {
     restart_sensor();
-    tell_steady_from(0);
+    report();
     run_clean(5, 1s);
     repeat(30, 50ms, [&](int) { sample(pressure, std::nullopt); });
     restart_sensor();
@@ -165,6 +156,31 @@ TEST(OldCheckpoints, OfFormat3StillOpen) {
     bench.run_for(2s);
     EXPECT_EQ(budget_left(seat, pressure), 100 - 7);
     EXPECT_EQ(budget_left(seat, valve), 20 - 7);
+}
+
+// As 0.2.0 encodes them. For the sensor, controller 7 had 5 misses, of which 3 were a copy of what controller 6 had
+// counted and left open. It had left 3 open itself, or 41 in an alarm, from the serial 500. For the valve, it had 3
+// misses and up to 4 more, and controller 8 had 2 and up to 6 more. The level's past had been lost.
+TEST(OldCheckpoints, OfFormat5StillOpen) {
+    SensorBench bench;
+    bench.checkpoints[pressure] = {
+        pressure, 500, {5,   7, 3, 5, 172, 2,   20, 20, 9,  5,   3, 1, 0, 244, 3,   0, 244, 3, 4, 41, 2, 1, 6, 2,  1,
+                        152, 2, 2, 2, 20,  244, 3,  1,  20, 214, 3, 2, 2, 1,   200, 1, 3,   0, 0, 0,  0, 1, 2, 50, 2}};
+    bench.checkpoints[valve] = {
+        valve, Serial{1} << 44, {5, 7,   3,   3,   172, 2,   9,   5, 4,   2, 0, 0, 0, 0,  255, 255,
+                                 3, 0,   255, 255, 3,   1,   8,   1, 2,   1, 0, 6, 2, 10, 0,   0,
+                                 0, 255, 255, 3,   0,   255, 255, 3, 200, 1, 3, 0, 0, 0,  0,   0}};
+    bench.checkpoints[level] = {
+        level, 1, {5, 7, 1, 0, 0, 0, 0, 0, 0, 0, 255, 255, 3, 0, 255, 255, 3, 0, 0, 0, 0, 0, 1, 220, 11, 0}};
+    const Seat& seat = bench.add({pressure, valve, level});
+    bench.run_for(3s);
+    EXPECT_EQ(budget_left(seat, pressure), 100 - 5 - 41);
+    EXPECT_EQ(budget_left(seat, valve), 20 - 3 - 4 - 2 - 6);
+    EXPECT_EQ(budget_left(seat, level), 0);
+    bench.next_serial[pressure] = 500;
+    bench.prove(pressure);
+    bench.run_for(1s);
+    EXPECT_EQ(budget_left(seat, pressure), 100 - 5);
 }
 
 struct ValveEstimates : testing::Test, Bench {
@@ -234,8 +250,7 @@ TEST_F(ValveEstimates, AControllerThatHearsButIsNotHeardRisksNoMoreThanItsSucces
     ASSERT_TRUE(second.controller.status(valve).in_charge);
     EXPECT_LE(budget_left(second, valve), 20 - promised_misses());
     heal();
-    // A command whose own sending causes the mark was promised, though the record has both at one instant.
-    EXPECT_EQ(budget_left(second, valve), 20 - promised_misses() - 1);
+    EXPECT_EQ(budget_left(second, valve), 20 - promised_misses());
 }
 
 TEST_F(ValveEstimates, TakeoversFromAControllerThatRunsCostOnlyWhatMissed) {

@@ -1,44 +1,36 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
-#include "controller/bench.hpp"
+#include "controller/sensor_bench.hpp"
 
 // A sensor that samples as it starts and then at the ticks of a clock, so that a life's second reading is early.
 namespace punctual::controller_test {
 namespace {
 
-struct GridSensor : testing::Test, Bench {
+struct GridSensor : testing::Test, SensorBench {
     Seat& open(Duration period) {
         directory.flows[number(pressure)].spec.period = period;
         return add({pressure});
     }
 
-    /// Returns the serial of the new life's third reading.
-    Serial restart() {
+    void restart() {
         run_for(4s);
-        next_serial[pressure] += serial_block - next_serial[pressure] % serial_block;
-        return next_serial[pressure] + 2;
+        restart_sensor();
     }
 
-    void report_for(Duration time, std::optional<Serial> steady_from) {
-        repeat(static_cast<int>(time / 500ms), 500ms, [&](int) {
-            Proof report{pressure, next_serial[pressure], now, PathReport{}};
-            report.steady_from = steady_from;
-            tell(wire::Evidence{.proofs = {report}});
-        });
+    void report_for(Duration time) {
+        repeat(static_cast<int>(time / 500ms), 500ms, [&](int) { report(); });
     }
 
     /// Its period is a minute, and each of ten lives ends before its third reading.
     int left_after_short_lives(Duration first_gap) {
         const Seat& seat = open(60s);
-        std::optional<Serial> note;
         for (int life = 0; life < 10; ++life) {
-            const Serial third = restart();
+            restart();
             sample(pressure);
             run_for(first_gap);
             sample(pressure);
             run_for(100ms);
-            report_for(40s, std::exchange(note, third));
+            report_for(40s);
         }
         EXPECT_FALSE(seat.marks(pressure).empty());
         return seat.controller.status(pressure).budget_left;
@@ -46,49 +38,47 @@ struct GridSensor : testing::Test, Bench {
 
     /// Its period is 200 ms by the list. In a new life, the first `heard` readings arrive, and then it goes on at
     /// `pace` unheard for as long as it is promised. Returns by how much the charge for that exceeds the misses.
-    int overcharge(int heard, Duration first_gap, Duration pace, std::optional<Serial> note) {
+    int overcharge(int heard, Duration first_gap, Duration pace) {
         const Seat& seat = open(200ms);
+        report();
         repeat(100, 200ms, [&](int) { sample(pressure); });
-        next_serial[pressure] = serial_block;
-        report_for(500ms, 0);
+        restart_sensor();
+        report_for(500ms);
         int left = 0;
         int missed = 0;
         for (int i = 0; seat.state(pressure) == FlowState::admitted; ++i) {
             sample(pressure, i < heard ? std::optional<Duration>(10ms) : std::nullopt);
+            if (i + 5 == heard) report();
             run_for(i == 0 ? first_gap : pace);
             if (i < heard) left = seat.controller.status(pressure).budget_left;
             missed += i < heard ? 0 : 1;
         }
         EXPECT_GE(missed, 5);
         restart();
-        report_for(3s, note);
+        report_for(3s);
         return left - seat.controller.status(pressure).budget_left - missed;
     }
 };
 
-TEST_F(GridSensor, IsNotTakenToBeInAlarmHoweverOftenItRestarts) { EXPECT_GE(left_after_short_lives(1s), 60); }
+TEST_F(GridSensor, IsChargedNothingHoweverOftenItRestarts) { EXPECT_EQ(left_after_short_lives(1s), 100); }
 
-TEST_F(GridSensor, KnownIssueIsChargedAtItsFirstGapIfItRestartsBeforeItsThirdReading) {
-    const int left = left_after_short_lives(100ms);
-    EXPECT_NONFATAL_FAILURE(EXPECT_GE(left, 60), "left");
-}
+TEST_F(GridSensor, NorIfItsSecondReadingFollowsItsFirstClosely) { EXPECT_EQ(left_after_short_lives(100ms), 100); }
 
 constexpr Duration closest_steady = 187500us;
-constexpr Serial from_third = serial_block + 2;
 
 TEST_F(GridSensor, PaysForEveryMissAtTheFastestPaceThatItsNoteAllows) {
-    EXPECT_THAT(overcharge(3, 50ms, closest_steady, from_third), testing::AllOf(testing::Ge(0), testing::Le(1)));
+    EXPECT_THAT(overcharge(40, 50ms, closest_steady), testing::AllOf(testing::Ge(0), testing::Le(1)));
 }
 
 TEST_F(GridSensor, IsRefundedNothingIfItsEarlyReadingMayBeAmongTheMisses) {
-    EXPECT_GE(overcharge(1, 50ms, closest_steady, from_third), 15);
+    EXPECT_GE(overcharge(1, 50ms, closest_steady), 15);
 }
 
-// A device of 0.1.0 has no note after any early second reading, and is charged in the same way.
-TEST_F(GridSensor, PaysForAnAlarmThatBeganWithItsLife) { EXPECT_GE(overcharge(2, 50ms, 50ms, std::nullopt), 0); }
+TEST_F(GridSensor, PaysForAnAlarmThatBeganWithItsLife) { EXPECT_GE(overcharge(2, 50ms, 50ms), 0); }
 
 TEST_F(GridSensor, PaysForAnOlderAndShorterPeriodThatOnlyItsFirstGapShowed) {
-    EXPECT_GE(overcharge(2, 100ms, 100ms, serial_block), 0);
+    own_period = 100ms;
+    EXPECT_GE(overcharge(2, 100ms, 100ms), 0);
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "controller/bench.hpp"
+#include "controller/sensor_bench.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -48,11 +48,10 @@ TEST(Pauses, KnownIssueOneJustBeforeTheCallbackMakesAReadingLate) {
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(late), "late");
 }
 
-struct OneSensor : testing::Test, Bench {
+struct OneSensor : testing::Test, SensorBench {
     void readings(int count, std::optional<Duration> delay = 10ms) {
         repeat(count, 50ms, [&](int) { sample(pressure, delay); });
     }
-    void restart_sensor() { next_serial[pressure] += serial_block - next_serial[pressure] % serial_block; }
 
     FlowSpec& spec = directory.flows[number(pressure)].spec;
 };
@@ -84,27 +83,9 @@ struct RestartsInASilence : OneSensor {
 
 TEST_F(RestartsInASilence, OneStaysWithinTheBudget) { EXPECT_LE(promised_misses(1), 20); }
 
-TEST_F(RestartsInASilence, KnownIssueASecondOverdrawsIt) {
+TEST_F(RestartsInASilence, LimitASecondOverdrawsIt) {
     const int missed = promised_misses(2);
     EXPECT_NONFATAL_FAILURE(EXPECT_LE(missed, 20), "missed");
-}
-
-// The list says 1 s, and the sensor's own period is 50 ms, so it calls itself steady.
-TEST_F(OneSensor, KnownIssueWithAnOlderPeriodIsRefundedIfItRestartsInTheOutage) {
-    Seat& seat = add({pressure});
-    admit(seat, pressure);
-    sample(pressure);
-    run_for(50ms);
-    readings(60, std::nullopt);
-    restart_sensor();
-    readings(1);
-    run_for(200ms);
-    ASSERT_LE(seat.controller.status(pressure).budget_left, 100 - 39);
-    tell(wire::Evidence{
-        .proofs = {{.flow = pressure, .next_serial = next_serial[pressure], .sent_after = now, .steady_from = 0}}});
-    run_for(1ms);
-    const int budget_left = seat.controller.status(pressure).budget_left;
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(budget_left, 100 - 39), "budget_left");
 }
 
 /// A path that fails for 2.5 s whenever its flow is admitted has had its three free marks.
@@ -130,7 +111,7 @@ struct FourthRelapse : OneSensor {
 
 TEST_F(FourthRelapse, IsMarkedSooner) { EXPECT_LT(fail_once(), 1s); }
 
-TEST_F(FourthRelapse, KnownIssueIsFreeAgainOnceAnotherGatewayHasGoneAndCome) {
+TEST_F(FourthRelapse, LimitIsFreeAgainOnceAnotherGatewayHasGoneAndCome) {
     gateways[2].running = false;
     readings(20);
     gateways[2].running = true;

@@ -81,6 +81,25 @@ TEST_F(Marks, AfterAChangeACalmSensorReturnsWithTheBudgetForAnOutageAtItsOwnPace
     EXPECT_LE(missed, left) << "in an alarm that is lost whole";
 }
 
+TEST_F(Marks, OneForMissesFromJustBeforeAGatewayCameNeedsNoBudgetForAnAlarm) {
+    spec.period = 250ms;
+    gateways[2].running = false;
+    const Seat& seat = add({pressure});
+    readings(100);
+    for (int i = 0; i < 58; ++i) {
+        readings(1, std::nullopt);
+        readings(29);
+    }
+    ASSERT_EQ(seat.state(pressure), FlowState::admitted);
+    readings(4, std::nullopt);
+    gateways[2].running = true;
+    readings(6, std::nullopt);
+    readings(40);
+    ASSERT_EQ(seat.marks(pressure).size(), 1);
+    EXPECT_LT(seat.controller.status(pressure).budget_left, 42);
+    EXPECT_EQ(seat.state(pressure), FlowState::admitted);
+}
+
 /// Two outages in an alarm have left a sensor too little for a third, and the alarm has ended.
 struct SpentInAnAlarm : Marks {
     SpentInAnAlarm() {
@@ -133,7 +152,7 @@ TEST_F(SpentInAnAlarm, OneWhoseMissesHaveAgedSinceThenKeepsItsPromiseInAnAlarm) 
     EXPECT_EQ(seat->state(pressure), FlowState::admitted);
 }
 
-TEST_F(SpentInAnAlarm, KnownIssueAfterAGatewaysReturnAnAlarmThatBeginsInAStallOverdrawsWhatIsLeft) {
+TEST_F(SpentInAnAlarm, LimitAfterAGatewaysReturnAnAlarmThatBeginsInAStallOverdrawsWhatIsLeft) {
     gateways[2].running = true;
     readings(40);
     ASSERT_EQ(seat->state(pressure), FlowState::admitted);
@@ -225,7 +244,7 @@ TEST_F(FiveOutages, ASensorThatRestartedIsBackWithinAMinute) {
     EXPECT_LE(stays_out_after(restart), 60s);
 }
 
-TEST_F(FiveOutages, KnownIssueOneWhosePathFailedStaysOutForOverAMinute) {
+TEST_F(FiveOutages, LimitOneWhosePathFailedStaysOutForOverAMinute) {
     const Duration out_for = stays_out_after([&] { readings(30, std::nullopt); });
     EXPECT_NONFATAL_FAILURE(EXPECT_LE(out_for, 60s), "out_for");
 }

@@ -22,16 +22,6 @@ TEST(MissWindow, AMissCountsUntilItCannotShareAWindowWithTheNextMessage) {
     EXPECT_EQ(restored.misses(), 0);
 }
 
-TEST(MissWindow, ARefundTakesOnlyTheMissesThatItNames) {
-    MissWindow window;
-    window.add(1, 1);
-    window.add(1, 5);
-    const std::int64_t estimate = window.position();
-    window.add(1, 1);
-    window.refund(estimate, 9);
-    EXPECT_EQ(window.ages(), (std::vector<std::uint16_t>{2, 0}));
-}
-
 /// How many messages there are to each failure of the test, if they miss independently at this rate.
 double messages_to_fail(double q, double loss, int messages) {
     MissTest test(q);

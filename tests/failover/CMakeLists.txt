@@ -3,8 +3,7 @@ target_link_libraries(measure_failover PRIVATE punctual_swarm)
 
 set(pilot ${PROJECT_SOURCE_DIR}/plants/pilot)
 set(herd_seeds 1 2 3 4 5)
-# A known issue: journal/bug-herd-way-out-unknown.md.
-set(crash-in-alarm_seeds 1 2=8 3 4 5)
+set(crash-in-alarm_seeds 1 2 3 4 5)
 foreach(scenario herd crash-in-alarm)
     add_test(NAME failover.${scenario}
              COMMAND measure_failover ${pilot} ${pilot}/scenarios/${scenario}.toml ${${scenario}_seeds})

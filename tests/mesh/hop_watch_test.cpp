@@ -6,6 +6,7 @@
 
 #include "mesh/fakes.hpp"
 #include "punctual/core/random.hpp"
+#include "punctual/core/status_timing.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -49,7 +50,7 @@ protected:
         for (int node = 0; node < nodes; ++node) {
             watch = HopWatch(now, device_address);
             watch.on_tag(now, false);
-            probe_for(time_to_warn, [&](HopWatch::Hop) { watch.on_tag(now, !random.chance(share)); });
+            probe_for(timing::time_to_warn, [&](HopWatch::Hop) { watch.on_tag(now, !random.chance(share)); });
             warned += warning() ? 1 : 0;
         }
         return 1.0 * warned / nodes;
@@ -69,7 +70,7 @@ TEST_F(Watching, AHopThatWorksAgainAfterALossIsClearedByAFewProbes) {
 TEST_F(Watching, OneThatFailsOrStaysFaintWarnsInTimeAndUntilItIsGoodAgain) {
     for (const HopWatch::Outcome outcome : {unanswered, barely_arrived}) {
         lose_message();
-        probe_for(outcome == unanswered ? time_to_warn : 1200ms, outcome);
+        probe_for(outcome == unanswered ? timing::time_to_warn : 1200ms, outcome);
         EXPECT_EQ(warning(), device_address);
         EXPECT_LT(probe_for(1min, outcome), 6 * 60);
         EXPECT_EQ(warning(), device_address);
@@ -91,7 +92,7 @@ TEST_F(Watching, ACrowdGetsNoProbes) {
 
 TEST_F(Watching, ABadWayDownConcernsOnlyItsOwnValve) {
     lose_message(valve);
-    probe_for(time_to_warn, [&](HopWatch::Hop hop) {
+    probe_for(timing::time_to_warn, [&](HopWatch::Hop hop) {
         EXPECT_EQ(hop, valve);
         watch.on_probe(now, hop, unanswered);
     });

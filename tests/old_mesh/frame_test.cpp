@@ -238,12 +238,11 @@ TEST(Messages, QIsRoundedUpToAClass) {
 TEST(Proofs, AReportComesBackWithBoundsNoSmaller) {
     const PathReport sent{.verdict = Verdict::shed, .bound = 33'333us, .hops = 7, .via = Address{513}};
     const ProofBody got =
-        decode_proof(encode(ProofBody{9, ProofBody::Report{sent, Serial{1} << 63, 5, 40000, {300, 7}}})).value();
+        decode_proof(encode(ProofBody{9, ProofBody::Report{sent, Serial{1} << 63, {}, {300, 7}}})).value();
     EXPECT_EQ(got.beat, 9);
-    const auto& [path, next_serial, steady_from, steady_readings, boot, state, spare] = got.report.value();
+    const auto& [path, next_serial, sending, boot, state, spare] = got.report.value();
     EXPECT_EQ(std::tie(boot.count, boot.life), std::tuple(300, 7));
-    EXPECT_EQ(steady_from, 5);
-    EXPECT_EQ(steady_readings, 40000);
+    EXPECT_FALSE(sending);
     EXPECT_EQ(next_serial, Serial{1} << 63);
     EXPECT_EQ(std::tie(path.verdict, path.hops, path.via), std::tie(sent.verdict, sent.hops, sent.via));
     EXPECT_GE(path.bound, sent.bound);

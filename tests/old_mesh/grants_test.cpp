@@ -54,7 +54,10 @@ TEST_F(Grants, ASensorAnswersOneWithAReportThatSaysForHowLongItHasKeptItsPeriod)
     gateway.proofs.clear();
     grant(degraded);
     run_for(grant_answer_wait + 1500ms);
-    EXPECT_THAT(gateway.proofs, testing::Contains(testing::Field(&Proof::steady_readings, 2)));
+    const auto report =
+        std::ranges::find_if(gateway.proofs, [](const Proof& proof) { return proof.sending.has_value(); });
+    ASSERT_NE(report, gateway.proofs.end());
+    EXPECT_EQ(report->sending.value().runs.at(0), (SendingLog::Run{2, sensor_flow.period}));
 }
 
 TEST_F(Grants, ARefusedFlowSendsSpareReadingsUntilItIsOnTrial) {

@@ -50,6 +50,20 @@ protected:
     std::vector<Duration> changes;
 };
 
+TEST_F(Sensor, KeepsItsMinPeriodAcrossARestart) {
+    directory.flows[0].spec.min_period = 1s;
+    scenario.events = {{10s, 10ms, event::PowerOff{{0}}}};
+    for (seed = 1; seed <= 20; ++seed) {
+        sent.clear();
+        start();
+        run_until(10s);
+        const Duration last = sent.back();
+        start(10010ms);
+        run_until(13s);
+        EXPECT_GE(sent.at(10) - last, 1s) << seed;
+    }
+}
+
 TEST_F(Sensor, FollowsTheFastestAlarmFromItsFirstPeriodOn) {
     scenario.events = {{10s, 20s, event::Alarm{{0}, 100ms}}, {15s, 5s, event::Alarm{{0}, 1ms}}};
     start();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "punctual/controller/explain/assumed.hpp"
 #include "punctual/controller/explain/reasons.hpp"
 
 namespace punctual::control {
@@ -12,8 +13,6 @@ constexpr Duration decision_after_start = 45s;
 constexpr Duration decision_after_opening = 9s;
 // A flow that was shed reports only every 6 s.
 constexpr Duration shed_silence = 15s;
-// At this pace, a flow's own messages show a bad path about as soon as the router can.
-constexpr Duration telling_pace = 300ms;
 // At this pace, even the shortest trial has samples enough to answer a hop's warning.
 constexpr Duration fast_pace = 125ms;
 // A message that is this much past its deadline is seldom still to be heard of.
@@ -68,6 +67,7 @@ void Flow::close() {
 void Flow::pardon() {
     forget_relapses();
     pardoned_ = admission_.state() == FlowState::degraded;
+    if (admission_.admitted()) pardoned_at_ = around_.now;
 }
 
 void Flow::forget_relapses() {
@@ -129,7 +129,7 @@ Instant Flow::review() {
     lookout.passed(ready_until_);
     const Unsaved open = unsaved();
     if (std::min(open.if_cut_off, budget_) != escrow_.saved().if_cut_off ||
-        std::min(open.if_stopped, budget_) > escrow_.saved().if_stopped)
+        std::min(open.if_stopped, budget_) > escrow_.saved().if_stopped || open.until != escrow_.saved().until)
         save();
     if (wanted_) change(FlowSpec(*wanted_));
     review_grant();
@@ -196,7 +196,9 @@ Cause Flow::await_escrow(Lookout& lookout) {
         save();
         around_.checkpoint_awaited = true;
     }
-    if (escrow_.room(false) > 0 && !around_.gateways.custodians(around_.now).empty()) return Cause::none;
+    if (escrow_.room(false) > 0 && around_.now < escrow_.until() - around_.config.lateness &&
+        !around_.gateways.custodians(around_.now).empty())
+        return Cause::none;
     // A slow flow is ready only while its news is fresh, and a distant gateway's answer may come between such times.
     ready_until_ = std::max(around_.now + stays_ready, lease_.end());
     return around_.saving_since != never && lookout.passed(around_.saving_since + cut_off_after) ? Cause::no_replica
@@ -205,6 +207,7 @@ Cause Flow::await_escrow(Lookout& lookout) {
 
 bool Flow::outruns_escrow(Lookout& lookout) const {
     if (around_.observer()) return false;
+    if (escrow_.until() != never && lookout.passed(escrow_.until() - around_.config.lateness)) return true;
     const auto room = static_cast<int>(std::clamp<std::int64_t>(escrow_.room(around_.may_seem_stopped()), 0, budget_));
     // With all the room that it asks for, its lease and its budget end the promise in time.
     return room < std::min(budget_left(), unsaved().if_cut_off) && may_miss_over(lookout, room) &&
@@ -232,7 +235,7 @@ Cause Flow::own_trouble(Lookout& lookout) {
     if (failing_over) test_.restart();
     const Cause verdict = path_.trouble(lookout, spec_.direction, admitted, failing_over);
     if (verdict == Cause::no_route && admission_.state() == FlowState::pending) warnings_.await_path(around_.now);
-    if (admitted && is_forecast(verdict) && pace_.last() > telling_pace && path_.has_leapt()) path_.believe();
+    if (admitted && is_forecast(verdict) && pace_.last() > timing::telling_pace && path_.has_leapt()) path_.believe();
     if (verdict != Cause::none && !refutes(verdict)) return verdict;
     if (warnings_.at_bad_hop(lookout, silence_.accounted_until(), around_.config.lateness)) return Cause::weak_link;
     calm_only_ = calm_only_ && admitted && budget_left() < reserve(budget_);
@@ -245,7 +248,7 @@ Cause Flow::own_trouble(Lookout& lookout) {
 bool Flow::refutes(Cause verdict) const {
     if (!is_forecast(verdict) || overdue()) return false;
     if (!admission_.admitted()) return path_.refuted();
-    return !test_.suspect() && (path_.refuted() || pace_.last() <= telling_pace);
+    return !test_.suspect() && (path_.refuted() || pace_.last() <= timing::telling_pace);
 }
 
 bool Flow::misses_too_often(Lookout& lookout) {
@@ -260,7 +263,7 @@ bool Flow::misses_too_often(Lookout& lookout) {
         return true;
     if (silence_.must_mark(lookout, spec_.deadline - around_.config.lateness)) return true;
     // A slow flow would wait a whole period for a mark that is certain, and return as much later.
-    return spec_.direction == Direction::up && pace_.last() > telling_pace &&
+    return spec_.direction == Direction::up && pace_.last() > timing::telling_pace &&
            silence_.foresees_mark(pace_.expected(1), spec_);
 }
 
@@ -272,7 +275,7 @@ Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
     } else {
         trial_.stop(around_.now);
         // A way down is tried only by the valve's own commands.
-        const bool seldom_tried = spec_.direction == Direction::down && pace_.declared() > telling_pace;
+        const bool seldom_tried = spec_.direction == Direction::down && pace_.declared() > timing::telling_pace;
         if (trouble == Cause::weak_link) trial_.on_weak_link(around_.now, seldom_tried);
     }
     spare_ = is_spare(lookout, only_warned ? Cause::none : trouble);
@@ -330,6 +333,8 @@ void Flow::on_marked() {
     trial_.stop(around_.now);
     ledger_.marked(around_.now, aside_from, plant_wide ? Ledger::Mark::nothing : own);
     plant_wide ? stretches_.clear() : stretches_.marked(around_.now, aside_from);
+    // A mark can follow its misses by this long, so they may be from before the plant changed.
+    pardoned_ = around_.now <= pardoned_at_ + aside;
     marked_ = true;
     escrow_.lapse();
     silence_.clear();
@@ -358,7 +363,7 @@ void Flow::follow_pace(Instant sent, std::int64_t messages, std::optional<Serial
 
 void Flow::count_on_time(Instant sent, Duration delay) {
     path_.on_time(spec_.q, admission_.admitted());
-    add_to_window(1, 0);
+    on_counted(1, 0);
     delays_.add(around_.now, spec_, delay);
     if (admission_.promised(sent)) {
         ledger_.on_time(around_.now);
@@ -375,7 +380,7 @@ void Flow::count_missed(const MissRun& run) {
     const std::int64_t promised = run.promised_at_most;
     path_.missed(run.at_least);
     warnings_.on_misses(run.sent_after, std::min(around_.now, run.last_sent), run.at_least, promised > 0);
-    add_to_window(run.at_least, promised);
+    on_counted(run.at_least, promised);
     if (!admission_.admitted())
         trial_.missed(spec_.q, std::min(around_.now, run.last_sent), run.at_least, pace_.declared(), ledger_);
     if (promised == 0 || forced_) return;
@@ -404,17 +409,16 @@ void Flow::take_back(Instant sent, bool promised) {
     count_missed({sent, 0, promised ? 1 : 0, sent});
 }
 
-void Flow::refund(std::int64_t position, std::int64_t misses) {
-    window_.refund(position, misses);
-    ledger_.refund(misses);
-    save();
+void Flow::on_counted(std::int64_t messages, std::int64_t misses) {
+    escrow_.on_missed(misses);
+    if (past_.on_messages(messages) || misses > 0) save();
 }
 
-void Flow::add_to_window(std::int64_t messages, std::int64_t misses) {
-    const int before = window_.misses();
-    window_.add(messages, misses);
-    escrow_.on_missed(misses);
-    if (past_.on_messages(messages) || misses > 0 || window_.misses() != before) save();
+bool Flow::is_out_on_assumption() const {
+    if (admission_.cause() != Cause::budget_spent || past_is_unknown()) return false;
+    // A flow that has just been given its budget back keeps the reason until its trial is over.
+    if (budget_left() >= reserve(budget_)) return out_on_assumption_ && !admission_.admitted();
+    return budget_left() + assumed() >= reserve(budget_);
 }
 
 std::optional<Duration> Flow::bound() const {
@@ -445,6 +449,8 @@ FlowStatus Flow::status() const {
     explain(status, spec_, around_, rival(), diagnosis_);
     if (admission_.cause() == Cause::budget_spent && past_is_unknown())
         explain_unknown_past(status, around_, past_.since_loss().to_come);
+    if (is_out_on_assumption())
+        explain_assumed_misses(status, spec_.direction, budget_left() < reserve(budget_) ? assumed() : 0);
     return status;
 }
 
@@ -456,7 +462,7 @@ Diagnosis Flow::diagnose() const {
 void Flow::review_culprit() {
     if (admission_.cause() == Cause::none) return;
     const Diagnosis found = diagnose();
-    if (found == diagnosis_) return;
+    if (found == diagnosis_ && is_out_on_assumption() == out_on_assumption_) return;
     const bool hears =
         around_.gateways.listening_since(around_.now) != never && around_.now >= around_.gateways.back_at() + notice;
     // A lost gateway that is named as the cause is withdrawn at once. Other news waits, to keep the history short.
@@ -470,6 +476,7 @@ void Flow::review_culprit() {
 
 void Flow::announce() {
     diagnosis_ = diagnose();
+    out_on_assumption_ = is_out_on_assumption();
     FlowStatus now = status();
     save();
     // That a valve is another controller's is no event in its history.
@@ -523,7 +530,9 @@ std::optional<wire::Checkpoint> Flow::take_checkpoint(std::uint64_t batch) {
     to_be_saved_ = false;
     // It would take the place of checkpoints that this controller has not seen.
     if (!around_.gateways.has_read_past() && past_.within_reach_of_unread()) return std::nullopt;
-    const Unsaved open{std::min(unsaved().if_cut_off, budget_), std::min(unsaved().if_stopped, budget_)};
+    Unsaved open = unsaved();
+    open.if_cut_off = std::min(open.if_cut_off, budget_);
+    open.if_stopped = std::min(open.if_stopped, budget_);
     const bool changed = account_changed_ || open != escrow_.saved();
     SavedBudget saving{.own = {.writer = around_.config.instance,
                                .stamp = stamp_ + (changed ? 1 : 0),
@@ -534,7 +543,6 @@ std::optional<wire::Checkpoint> Flow::take_checkpoint(std::uint64_t batch) {
                        .debt = static_cast<std::uint32_t>(std::ceil(ledger_.debt())),
                        .trial = ledger_.standing_trial(),
                        .since_loss = past_.since_loss()};
-    saving.own.miss_ages = window_.ages();
     saving.stretches = stretches_.saved();
     const std::optional<Serial> serial = complete(saving);
     if (!serial) return std::nullopt;

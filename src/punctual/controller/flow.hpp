@@ -7,7 +7,6 @@
 #include "punctual/controller/promise/lease.hpp"
 #include "punctual/controller/promise/ledger.hpp"
 #include "punctual/controller/promise/miss_test.hpp"
-#include "punctual/controller/promise/miss_window.hpp"
 #include "punctual/controller/promise/path_news.hpp"
 #include "punctual/controller/promise/silence_watch.hpp"
 #include "punctual/controller/promise/stretches.hpp"
@@ -111,8 +110,10 @@ protected:
     /// Whether all that was promised is counted, and no miss is waiting to be.
     [[nodiscard]] virtual bool up_to_date() const = 0;
 
-    /// What other controllers have spent, besides the misses in this one's window.
-    [[nodiscard]] virtual int spent_by_others() const { return 0; }
+    /// The promised misses that the next message could share a window with, of this controller and those before it.
+    [[nodiscard]] virtual int charged() const = 0;
+    /// Of those, the ones that nothing has shown to have happened.
+    [[nodiscard]] virtual int assumed() const = 0;
     [[nodiscard]] virtual Unsaved unsaved() const = 0;
     /// Until when a mark for want of room in the escrow can wait for the gateways to keep a later checkpoint.
     [[nodiscard]] virtual Instant may_await_escrow_until() const;
@@ -124,12 +125,13 @@ protected:
     void heard(const Proof& proof);
     /// The last of this many further messages was sent at about `sent`.
     void follow_pace(Instant sent, std::int64_t messages, std::optional<Serial> serial = std::nullopt);
+    /// These three leave the window to the subclass.
     void count_on_time(Instant sent, Duration delay);
     void count_missed(const MissRun& run);
     /// A message that was counted as on time has missed after all.
     void take_back(Instant sent, bool promised);
-    /// This many of the misses that were counted at `position` in the window never happened.
-    void refund(std::int64_t position, std::int64_t misses);
+    /// This many of the misses that were counted never happened.
+    void refund(std::int64_t misses) { ledger_.refund(misses); }
     /// The device froze or restarted at some time after this. For `relapsing`, that is a change.
     void on_device_stopped(Instant after);
     /// Takes on the ledger and the stretches of a controller that had the flow before.
@@ -155,7 +157,6 @@ protected:
     [[nodiscard]] Admission& admission() { return admission_; }
     [[nodiscard]] const Admission& admission() const { return admission_; }
     [[nodiscard]] const Lease& lease() const { return lease_; }
-    [[nodiscard]] MissWindow& window() { return window_; }
     [[nodiscard]] Pace& pace() { return pace_; }
     [[nodiscard]] const Pace& pace() const { return pace_; }
     [[nodiscard]] PathNews& path() { return path_; }
@@ -188,10 +189,10 @@ private:
 
     void write_row(const FlowStatus& status, Instant when);
     void adopt(const FlowSpec& spec);
-    void add_to_window(std::int64_t messages, std::int64_t misses);
-    [[nodiscard]] int spent() const {
-        return std::max(window_.misses() + spent_by_others(), past_is_unknown() ? budget_ : 0);
-    }
+    void on_counted(std::int64_t messages, std::int64_t misses);
+    [[nodiscard]] int spent() const { return std::max(charged(), past_is_unknown() ? budget_ : 0); }
+    /// Whether it is marked for its budget, and would have enough of that but for the misses that were assumed.
+    [[nodiscard]] bool is_out_on_assumption() const;
 
     Surroundings& around_;
     FlowSpec spec_;
@@ -201,10 +202,10 @@ private:
     bool forced_ = false;
     bool marked_ = false;  ///< Its last promise ended in a mark, which leaves aside the misses that are found later.
     bool pardoned_ = false;
+    Instant pardoned_at_ = long_ago;  ///< When the plant last changed while it was admitted.
     bool calm_only_ = false;  ///< A pardon let it back, and it has not had the budget for an alarm's outage since.
     Admission admission_;
     Lease lease_;
-    MissWindow window_;
     MissTest test_;
     Ledger ledger_;
     Stretches stretches_;
@@ -214,6 +215,7 @@ private:
     PathNews path_;
     Warnings warnings_;
     bool spare_ = false;
+    bool out_on_assumption_ = false;  ///< As it was announced.
     Grant grant_;
     bool to_be_saved_ = false;
     bool account_changed_ = false;

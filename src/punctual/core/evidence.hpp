@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "punctual/core/bytes.hpp"
 #include "punctual/core/ids.hpp"
@@ -60,6 +61,39 @@ struct BootReport {
     std::optional<std::uint64_t> safe_count;
 };
 
+/// What a sensor's report says of when it sent its readings. A lost reading has no time stamp, so only this can show
+/// that it was sent after a promise had ended. Times are by the device's clock, rounded down to a millisecond.
+struct SendingLog {
+    /// Consecutive readings, each of which followed the one before it by `gap` or more.
+    struct Run {
+        std::uint16_t readings = 0;
+        Duration gap{};
+
+        bool operator==(const Run&) const = default;
+    };
+    /// The device's last start.
+    struct Start {
+        Serial serial = 0;  ///< Of the flow's first reading since then.
+        Duration ago{};
+        std::uint32_t spell = 0;  ///< The calm spell in which the life before ended, or 0.
+
+        bool operator==(const Start&) const = default;
+    };
+
+    /// Newest first, back from the report's `next_serial`. A life's first reading follows none, and is in no run.
+    std::vector<Run> runs;
+    /// The age of the last reading. A flow that sends every second or faster leaves it out.
+    std::optional<Duration> since_last;
+    /// Left out if the device has had no earlier life.
+    std::optional<Start> start;
+    /// Names the flow's present *calm spell*, or is 0 during a burst. A spell lasts across restarts, until a reading
+    /// follows the one before it by less than `untold_gap` of the device's own `period`, or that period changes.
+    std::uint32_t spell = 0;
+    Duration period{};  ///< Given with either spell.
+
+    bool operator==(const SendingLog&) const = default;
+};
+
 /// Proof that a flow's device was alive, with no reading to hand over: a heartbeat, a report or a late reading.
 /// A device sends a proof or a message on each open flow at least every 1.4 s, and at once when its verdict changes.
 struct Proof {
@@ -73,11 +107,7 @@ struct Proof {
     std::optional<PathReport> path;
     /// The reading `next_serial` followed the one before it by no less than this, but by less than `min_period`.
     std::optional<Duration> short_gap;
-    /// In the first reports of a sensor's life: in its earlier lives, every reading from this serial on, but for a
-    /// life's first, followed the one before by at least `untold_gap` of the flow's `period`.
-    std::optional<Serial> steady_from;
-    /// In a sensor's report: so many readings before `next_serial` each kept that distance, all in its present life.
-    std::uint16_t steady_readings = 0;
+    std::optional<SendingLog> sending;  ///< With every report of a sensor.
     /// A warning: this node, on the flow's path, has found its own hop bad. It says nothing of what the flow can bear,
     /// but a miss near that time was no chance. It comes with the flow's messages for as long as the hop is bad.
     std::optional<Address> weak_hop;
@@ -88,8 +118,5 @@ struct Proof {
 /// A hop that warns fails 85% of its tries, so a flow with time for only eight of them loses a quarter. A warning alone
 /// marks such a flow.
 inline constexpr Duration eight_tries = 32ms;
-
-/// A hop that loses a message, and has not proved itself good since, warns within this time.
-inline constexpr Duration time_to_warn = 900ms;
 
 }  // namespace punctual

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <cstdint>
 
@@ -46,6 +47,10 @@ inline constexpr std::int64_t window_messages = 2000;
 inline int miss_budget(double q) { return static_cast<int>(std::floor((1 - q) * window_messages + 1e-6)); }
 
 inline bool may_burst(const FlowSpec& flow) { return flow.min_period < flow.period; }
+
+/// How long a sensor's program waits after a start before its first reading, since it can't know when it sent its
+/// last. A budget counts on `min_period` between readings, but only within one silence, which lasts 2 s at most.
+inline Duration wait_at_start(const FlowSpec& flow) { return std::min<Duration>(flow.min_period, 2s); }
 
 /// How long a sensor at this pace is sure to send no more than `readings`. An alarm's first may follow the one before
 /// it at once.

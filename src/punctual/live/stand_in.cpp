@@ -31,7 +31,8 @@ void StandIn::add(const FlowSpec& flow) {
         const double wave = 50 + 25 * std::sin(to_seconds(now.time_since_epoch()) / 20 + number(flow.id));
         send_(flow.id, client::value_payload(static_cast<float>(wave), flow.payload_bytes));
     });
-    beat.due = net::machine_now() + Random(host::random_value<std::uint64_t>()).between(0us, flow.period);
+    const Duration phase = Random(host::random_value<std::uint64_t>()).between(0us, flow.period);
+    beat.due = net::machine_now() + wait_at_start(flow) + phase;
     beat.timer->set(beat.due);
 }
 

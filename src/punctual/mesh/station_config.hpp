@@ -19,10 +19,10 @@ public:
     /// 16,000 messages or 65,000 frames, and by the default `write_fence`.
     virtual void write(std::uint64_t value) = 0;
 
-    /// Eight more bytes, in which a sensor notes whether it is bursting. Without them, each loss of power costs it more
-    /// of its budget. Give the last value written, or 0 if that may have been lost, but never an earlier one.
+    /// Eight more bytes, in which a sensor notes which flows are bursting. Without them, each loss of power costs it
+    /// more of its budget. Give the last value written, or 0 if that may have been lost, but never an earlier one.
     [[nodiscard]] virtual std::uint64_t read_note() const { return 0; }
-    /// Called up to twice for a start, and otherwise less than once a minute on average. A reading waits for it.
+    /// Called as a burst begins or ends: but for a start's first, under once a minute on average. A reading waits.
     virtual void write_note(std::uint64_t /*value*/) {}
 
     /// Eight more for each valve, which hold the serial that it has reached. Give the last value written, or 0 if none

@@ -19,7 +19,10 @@ FlowScript::FlowScript(Instant now, const ApplicationSetting& setting, std::size
                               end_of_sending(setting.scenario))),
       payloads_(flow_, setting.seed, setting.scenario.duration),
       next_change_(now) {
-    if ((flow_.direction == Direction::up) == (end == End::device)) seek(now, now);
+    // Nothing is promised in a scenario's first seconds, so a start then has no earlier reading to keep clear of.
+    const bool restarts = end == End::device && setting.clock.when(now) > TrueTime{2s};
+    if ((flow_.direction == Direction::up) == (end == End::device))
+        seek(restarts ? now + wait_at_start(flow_) : now, now);
     next_message_ = beat_;
 }
 

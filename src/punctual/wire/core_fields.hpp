@@ -158,12 +158,28 @@ struct Fields<BootReport> {
 };
 
 template <>
+struct Fields<SendingLog::Run> {
+    static auto of(auto& self) { return std::tie(self.readings, self.gap); }
+};
+
+template <>
+struct Fields<SendingLog::Start> {
+    static auto of(auto& self) { return std::tie(self.serial, self.ago, self.spell); }
+};
+
+template <>
+struct Fields<SendingLog> {
+    static auto of(auto& self) {
+        auto& [runs, since_last, start, spell, period] = self;
+        return std::tie(runs, since_last, start, spell, period);
+    }
+};
+
+template <>
 struct Fields<Proof> {
     static auto of(auto& self) {
-        auto& [flow, next_serial, sent_after, path, short_gap, steady_from, steady_readings, weak_hop, boot, verdict] =
-            self;
-        return std::tie(flow, next_serial, sent_after, path, short_gap, steady_from, steady_readings, weak_hop, boot,
-                        verdict);
+        auto& [flow, next_serial, sent_after, path, short_gap, sending, weak_hop, boot, verdict] = self;
+        return std::tie(flow, next_serial, sent_after, path, short_gap, sending, weak_hop, boot, verdict);
     }
 };
 

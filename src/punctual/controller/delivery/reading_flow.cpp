@@ -14,7 +14,10 @@ constexpr Duration least_patience = 1s;
 constexpr double slowest_fades_by = 0.99;
 // A checkpoint allows for this much silence before its writer stops, and is written again if there is more.
 constexpr Duration usual_silence = 400ms;
-constexpr std::size_t most_estimates = 8;
+// A controller that is seen to stop had saved all that was due this long before.
+constexpr Duration unsaved_at_a_stop = usual_silence + beat_period;
+// A checkpoint is renewed so much before its time, since it waits for the next beat.
+constexpr Duration renewal_lead = 2 * beat_period;
 // A cell that has not found another gateway by then needs a second or two more.
 constexpr Duration quick_failover = 250ms;
 constexpr Serial remembered_serials = 64;
@@ -95,16 +98,7 @@ void ReadingFlow::on_proof(const Proof& proof) {
     if (!wanted(proof.sent_after)) return after_closing(proof.next_serial, proof.sent_after);
     heard(proof);
     if (proof.short_gap) told_of_gap(proof.sent_after, *proof.short_gap);
-    if (proof.steady_from) steady_ = {*proof.steady_from, proof.next_serial};
-    if (proof.steady_readings > 0) steady_run_ = {proof.next_serial - proof.steady_readings, proof.next_serial};
-    if (proof.path || proof.steady_from) settle_estimates();
-    if (proof.path) {
-        succession_.on_report(proof.sent_after, [&](Serial from) { return shows_calm(proof, from); });
-        refund_inherited();
-    }
-    // A successor can rule an alarm out only if no short gap has followed the checkpoint.
-    if (proof.path && may_speed_up() && may_promise() && saved_from_ + proof.steady_readings < proof.next_serial)
-        save();
+    succession_.on_proof(proof, !next_ || proof.next_serial <= *next_);
     path().on_sign_of_life(proof.sent_after);
     if (proof.verdict) path().on_verdict(proof.sent_after, cause_of(*proof.verdict));
     if (proof.path) {
@@ -123,7 +117,7 @@ void ReadingFlow::after_closing(Serial next_serial, Instant sent_after) {
 void ReadingFlow::on_offered(Serial next_serial, Instant sent_after) {
     if (sent_after < not_before_) return;
     if (next_ && next_serial <= *next_) {
-        if (next_serial == *next_) settled_until_ = std::max(settled_until_, sent_after);
+        if (next_serial == *next_) advance(next_serial, sent_after);
         return;
     }
     const Offered offered{next_serial, sent_after, around().now};
@@ -145,7 +139,7 @@ void ReadingFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
     const Account copy = copy_in(*saved, around().config.instance);
     if (copy.stamp == stamp() && !is_current(copy)) {
         save();
-    } else if (latest && copy.stamp != stamp() && (copy.stamp > 0 || window().misses() > 0 || may_promise())) {
+    } else if (latest && copy.stamp != stamp() && (copy.stamp > 0 || charged() > 0 || may_promise())) {
         save_again();
     }
 }
@@ -160,45 +154,6 @@ void ReadingFlow::on_replaced() {
     waiting_.clear();
     first_offered_.reset();
     last_offered_.reset();
-    estimates_.clear();
-    steady_.reset();
-    steady_run_ = {};
-}
-
-void ReadingFlow::settle_estimates() {
-    for (Estimate& estimate : estimates_) {
-        const std::int64_t too_many = estimate.charged - most_lost_in(estimate);
-        if (too_many > 0) refund(estimate.position, too_many);
-        estimate.charged -= too_many;
-    }
-}
-
-void ReadingFlow::refund_inherited() {
-    if (!admission().has_promised() || window().misses() == window().own_misses()) return;
-    MissWindow refunded = window().own_on_top_of(succession_.owed_for_others());
-    if (refunded.misses() >= window().misses()) return;
-    window() = std::move(refunded);
-    save();
-}
-
-bool ReadingFlow::shows_calm(const Proof& report, Serial from) const {
-    const Serial run_from = report.next_serial - report.steady_readings;
-    const Serial life = report.next_serial / serial_block;
-    if (from / serial_block == life) return run_from <= from && from <= report.next_serial;
-    return from < run_from && run_from % serial_block == 0 && steady_ && steady_->from <= from &&
-           steady_->life / serial_block == life;
-}
-
-std::int64_t ReadingFlow::most_lost_in(const Estimate& estimate) const {
-    const std::int64_t whole_periods = estimate.promised_for / scaled(estimate.period, untold_gap);
-    if (steady_run_.from <= estimate.from && estimate.until <= steady_run_.until)
-        return std::min(estimate.charged, whole_periods + 1);
-    const Serial life = estimate.until / serial_block;
-    if (life == (estimate.from - 1) / serial_block) return estimate.charged;
-    if (!steady_ || steady_->from > estimate.from || steady_->life / serial_block < life) return estimate.charged;
-    // Each life's first reading may come at once, and the serials of the last life say how many it had.
-    const auto besides = static_cast<std::int64_t>(life - estimate.from / serial_block + estimate.until % serial_block);
-    return std::min(estimate.charged, whole_periods + besides);
 }
 
 void ReadingFlow::settle(Lookout& lookout) {
@@ -214,14 +169,11 @@ void ReadingFlow::settle(Lookout& lookout) {
             }
             first_offered_ = std::exchange(last_offered_, std::nullopt);
         } else {
-            if (succession_.settle()) save_again();
+            const Succession::Change change = succession_.settle(admission().has_promised());
+            refund(change.given_back);
+            if (change.to_save) save_again();
             follow_exit(lookout);
-            if (!admission().has_promised()) {
-                window() = succession_.worst();
-            } else if (admission().admitted() || settled_until_ > admission().admitted_until()) {
-                // Not before its last promise is counted, whose misses the others may have too.
-                succession_.take_in(window());
-            }
+            if (const std::optional<Instant> due = renewal()) lookout.passed(*due - renewal_lead);
             // By then, its checkpoint allows for too little.
             if (admission().admitted() && pace().declared() < usual_silence)
                 lookout.passed(settled_until_ + usual_silence);
@@ -271,6 +223,9 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
         told_of_gap(arrival.sent_after, longest_gap);
     skip_to(arrival.serial, sent, Witness::reading);
     last_arrived_ = arrival.sent_after;
+    succession_.record().on_sent(arrival.serial, arrival.sent_after);
+    // It was on its way as the exit began.
+    if (left_ && arrival.sent_after <= left_->latest) save();
     if (const auto stopped = pauses_.on_reading(arrival.serial, arrival.sent_after, spec()))
         on_device_stopped(*stopped);
     // A promised reading may be missed, but none that was sampled after closing may be handed over.
@@ -299,6 +254,7 @@ void ReadingFlow::on_withheld(const DueReading& due) {
     around().drops.on_drop(spec().id, DropReason::late_at_handover);
     around().withholding.insert(spec().id);
     take_back(due.sent.earliest, due.promised);
+    if (due.promised) succession_.on_missed({.from = due.reading.serial, .count = 1}, next_.value_or(0));
     if (admission().admitted() && due.promised) silence().take_back(due.sent);
 }
 
@@ -328,18 +284,22 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     if (at_least > 2 && span / (at_least - 2) < spec().min_period) told_of_gap(witness.earliest, closest);
     const Instant from = std::max(settled_until_, admission().admitted_from());
     const Instant until = std::min(witness.latest, admission().admitted_until());
-    Estimate charge{*next_, serial, until - from, until < from ? 0 : std::min(at_most, most_lost(from, until, closest)),
-                    std::min({spec().period, pace().declared(), scaled(pace().last(), 1 / untold_gap)})};
-    // If the device says that so many kept its period, then that is a shorter one.
-    if (!restarted && at_least > span / scaled(charge.period, untold_gap) + 1) charge.period = spec().min_period;
-    if (charge.charged > 0) charge.charged = most_lost_in(charge);
-    const std::int64_t promised = charge.charged;
+    MissedReadings::Run run{.from = *next_, .ended = until};
+    run.count = until < from ? 0 : std::min(at_most, most_lost(from, until, closest));
+    // Otherwise serials say how many were lost, and all of them were promised.
+    if (run.count > 0 && (restarted || until < witness.latest || from > settled_until_)) {
+        run.exposure = exposure_until(until, closest);
+        run.exposure->end_before(serial);
+        succession_.record().leave_out_later_life(*run.exposure, until);
+        run.count = succession_.record().most_in(*run.exposure, run.count);
+    }
+    const std::int64_t promised = run.count;
 
     const auto estimate = [&](std::int64_t nth) {
         return std::max(settled_until_, std::min(pace().expected(nth), witness.earliest));
     };
     const Instant last = estimate(at_most);
-    if (at_most > 0) succession_.on_lost(serial, at_most);
+    if (at_most > 0) succession_.on_lost(*next_, serial, at_most);
     if (at_least > 0) {
         follow_pace(estimate(at_least), at_least, at_least == 1 ? std::optional(serial - 1) : std::nullopt);
         ++losses_running_;
@@ -348,13 +308,15 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
     const std::int64_t after_mark =
         settled_until_ >= admission().admitted_from() ? std::max<std::int64_t>(0, at_least - promised) : 0;
     count_missed({settled_until_, at_least - after_mark, promised, last});
-    if (promised > 0 && (restarted || promised > charge.promised_for / spec().period + 1)) {
-        if (estimates_.size() == most_estimates) estimates_.erase(estimates_.begin());
-        charge.position = window().position();
-        estimates_.push_back(charge);
-    }
+    if (promised > 0) succession_.on_missed(run, serial - static_cast<Serial>(after_mark));
     if (after_mark > 0) count_missed({settled_until_, after_mark, 0, last});
     if (admission().admitted()) silence().add_lost(std::min(promised, window_messages), {from, until});
+}
+
+Exposure ReadingFlow::exposure_until(Instant end, Duration closest) const {
+    Exposure exposure = succession_.record().exposure(next_.value_or(0), settled_until_, end);
+    if (!may_burst(spec())) exposure.least_gap = scaled(closest, untold_gap);
+    return exposure;
 }
 
 void ReadingFlow::advance(Serial next, Instant sent_after) {
@@ -478,7 +440,22 @@ Unsaved ReadingFlow::unsaved() const {
     const bool marked = admission().state() == FlowState::degraded && !may_promise();
     const Instant promised_until = std::min(left_ ? left_->latest : around().now, admission().admitted_until());
     const bool unheard = marked || promised_until >= silent_too_long_at();
-    return unsaved_at(unheard ? spec().min_period : pace().declared());
+    Unsaved open = unsaved_at(unheard ? spec().min_period : pace().declared());
+    if (const std::optional<Instant> due = renewal()) open.until = *due + notice;
+    return open;
+}
+
+// A controller that dies leaves no word of when. For most flows, the miss that its successor must then assume is soon
+// out of the window, or does no harm there. The others are saved after each reading, and twice before the next.
+std::optional<Instant> ReadingFlow::renewal() const {
+    if (pace().declared() <= notice || !may_promise() || left_ || !next_ || budget_left() > reserve(budget()))
+        return std::nullopt;
+    const std::optional<Instant> next_reading = succession_.record().due(*next_, spec().period);
+    if (!next_reading) return std::nullopt;
+    for (const Duration promised_on : {notice, unsaved_at_a_stop}) {
+        if (around().now < *next_reading - promised_on - renewal_lead) return *next_reading - promised_on;
+    }
+    return std::nullopt;
 }
 
 Unsaved ReadingFlow::unsaved_at(Duration spacing) const {
@@ -489,19 +466,27 @@ Unsaved ReadingFlow::unsaved_at(Duration spacing) const {
     const auto lost_in = [&](Duration silence) {
         return static_cast<int>(std::min({before_exit(spacing), silence / spacing + 1 + many_waiting(), before_mark}));
     };
-    return {lost_in(notice),
-            lost_in(around().now < settled_until_ + usual_silence ? usual_silence + beat_period : notice)};
+    return {lost_in(notice), lost_in(around().now < settled_until_ + usual_silence ? unsaved_at_a_stop : notice)};
 }
 
 std::optional<Serial> ReadingFlow::complete(SavedBudget& saving) {
-    // A new life's first reading may come at once.
-    saving.own.if_calm = static_cast<std::uint16_t>(
-        std::min(notice / pace().declared() + 2 + many_waiting(), before_exit(pace().declared())));
     if (may_speed_up())
         saving.own.if_alarm = static_cast<std::uint16_t>(std::min(unsaved_at(spec().min_period).if_cut_off, budget()));
-    saving.own.own_misses = static_cast<std::uint16_t>(window().own_misses());
-    saved_from_ = next_.value_or(0);
-    return succession_.complete(saving, saved_from_);
+    if (next_ && saving.own.if_cut_off > 0) {
+        const std::optional<Instant> due = renewal();
+        const Instant end =
+            std::min(left_ ? left_->latest : never, may_promise() ? never : admission().admitted_until());
+        saving.own.open = exposure_until(due ? *due + notice : std::min(end, around().now), fastest_pace());
+        if (due) {
+            saving.own.sooner_if_stopped = notice - unsaved_at_a_stop;
+        } else if (end == never) {
+            // It may stop at any time, with a lease's worth of readings and those that wait.
+            saving.own.open = {.from = *next_,
+                               .length = notice + (many_waiting() > 0 ? patience() : 0us),
+                               .least_gap = saving.own.open->least_gap};
+        }
+    }
+    return succession_.complete(saving, may_promise());
 }
 
 }  // namespace punctual::control

@@ -31,30 +31,6 @@ private:
         Instant came;
     };
 
-    /// Lost readings, of which nobody has yet said how many were sent under the promise.
-    struct Estimate {
-        Serial from = 0;
-        Serial until = 0;
-        Duration promised_for{};
-        std::int64_t charged = 0;
-        /// The device's own `period`, as far as its readings showed. Its file may be older than the directory.
-        Duration period{};
-        std::int64_t position = 0;  ///< In the window.
-    };
-
-    /// The device's word: in its lives before the one with the serial `life`, no reading from `from` on came sooner
-    /// than its `period`.
-    struct Steady {
-        Serial from = 0;
-        Serial life = 0;
-    };
-
-    /// The same for the readings of one life from `from`, and before `until`.
-    struct SteadyRun {
-        Serial from = 0;
-        Serial until = 0;
-    };
-
     enum class Witness : std::uint8_t { reading, other };
 
     void settle(Lookout& lookout) override;
@@ -67,16 +43,16 @@ private:
     bool presumed_lost(Lookout& lookout, std::int64_t messages) const override;
     std::int64_t doubted(Lookout& lookout) const override;
     [[nodiscard]] bool up_to_date() const override;
+    [[nodiscard]] int charged() const override { return succession_.spent(); }
+    [[nodiscard]] int assumed() const override { return succession_.assumed(); }
     [[nodiscard]] Unsaved unsaved() const override;
     std::optional<Serial> complete(SavedBudget& saving) override;
 
-    void settle_estimates();
-    /// Whether a report shows that the device has kept its `period` from this serial on.
-    [[nodiscard]] bool shows_calm(const Proof& report, Serial from) const;
     /// From when a silence may hide the start of an alarm that a checkpoint has to allow for.
     [[nodiscard]] Instant silent_too_long_at() const;
-    /// A report, to this controller or to another, may have lowered what the controllers before this one are charged.
-    void refund_inherited();
+    /// When a checkpoint that is written now would have to be renewed, if it is to say that the next reading is not
+    /// among its further misses.
+    [[nodiscard]] std::optional<Instant> renewal() const;
     /// Saves when a planned exit begins, and again if it does not come.
     void follow_exit(Lookout& lookout);
     /// The most readings this far apart that a planned exit has left open.
@@ -85,8 +61,8 @@ private:
     [[nodiscard]] Unsaved unsaved_at(Duration spacing) const;
     /// The readings that wait behind a gap, if they are enough to be worth a checkpoint.
     [[nodiscard]] std::int64_t many_waiting() const;
-    /// The estimate's charge, or less if the device's word shows that it was too high.
-    [[nodiscard]] std::int64_t most_lost_in(const Estimate& estimate) const;
+    /// The time until `end` in which readings from `next_` on, no closer than this, may have been promised.
+    [[nodiscard]] Exposure exposure_until(Instant end, Duration closest) const;
     /// How old a reading may be and still be expected.
     [[nodiscard]] Duration patience() const;
     [[nodiscard]] Duration fastest_pace() const { return pace().fastest(lease().heard()); }
@@ -133,14 +109,10 @@ private:
     std::optional<Offered> first_offered_;
     std::optional<Offered> last_offered_;
     Duration slowest_{};  ///< The longest that a reading has lately taken to come.
-    std::vector<Estimate> estimates_;
-    std::optional<Steady> steady_;
-    SteadyRun steady_run_;
     PauseWatch pauses_;
-    Serial saved_from_ = 0;  ///< `next_`, as of the last checkpoint.
     /// While the controller is about to exit as planned: the last of its promise, which was not settled as it ended.
     std::optional<Between> left_;
-    Succession succession_{around()};
+    Succession succession_{around(), spec()};
 };
 
 }  // namespace punctual::control

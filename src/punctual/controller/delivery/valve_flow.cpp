@@ -65,7 +65,10 @@ void ValveFlow::dispatch(Sent command, bool in_charge) {
     const Instant now = around().now;
     const Instant issued = command.issued;
     if (!in_charge || sent_.size() == max_unsettled) {
-        if (command.promised) count_missed({issued, 1, 1});
+        if (command.promised) {
+            add_to_window(true);
+            count_missed({issued, 1, 1});
+        }
         if (admission().admitted()) silence().add(issued, Fate::missing);
         around().drops.on_drop(spec().id, in_charge ? DropReason::over_rate : DropReason::fenced);
         report(command, CommandOutcome::not_sent,
@@ -158,8 +161,8 @@ void ValveFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
 void ValveFlow::on_own_account(const Account& copy) {
     if (copy.stamp == stamp()) {
         const std::int64_t later = std::max<std::int64_t>(copy.later, aged_since_saving_);
-        window().add(later - std::exchange(aged_since_saving_, later), 0);
-    } else if (window().misses() > 0 || copy.if_cut_off > 0) {
+        window_.add(later - std::exchange(aged_since_saving_, later), 0);
+    } else if (window_.misses() > 0 || copy.if_cut_off > 0) {
         save();
     }
 }
@@ -220,6 +223,7 @@ void ValveFlow::settle(Lookout& lookout) {
             if (!lookout.passed(receipt_due(first))) break;
             end(first, CommandOutcome::unknown, "no receipt came in time");
         }
+        add_to_window(first.promised && first.outcome != CommandOutcome::confirmed);
         if (first.outcome == CommandOutcome::confirmed) {
             count_on_time(first.issued, first.delay);
         } else {
@@ -231,6 +235,12 @@ void ValveFlow::settle(Lookout& lookout) {
     if (accounts_.settle(around().others) && charge_.held()) save();
     review_charge(lookout);
     review_route();
+}
+
+void ValveFlow::add_to_window(bool missed) {
+    const int before = window_.misses();
+    window_.add(1, missed ? 1 : 0);
+    if (window_.misses() < before) save();
 }
 
 void ValveFlow::on_admitted() {
@@ -300,7 +310,7 @@ void ValveFlow::take_charge() {
         const auto& [checkpoint, saved] = *predecessor_;
         const std::int64_t sent_since = charge_.sent_since(checkpoint.next_serial);
         accounts_.age_by_writer(saved.own.writer, sent_since);
-        window().add(sent_since, 0);
+        window_.add(sent_since, 0);
         inherit_ledger(saved);
         predecessor_.reset();
     }
@@ -340,7 +350,11 @@ Instant ValveFlow::may_await_escrow_until() const {
     return std::min(last_issued_ + spec().min_period / 2, Flow::may_await_escrow_until());
 }
 
-bool ValveFlow::may_miss_over(Lookout& /*lookout*/, int misses) const { return at_risk() >= misses; }
+bool ValveFlow::may_miss_over(Lookout& lookout, int misses) const {
+    // While no gateway answers, the next command would be a miss and bring the mark at once. So the mark goes first.
+    return at_risk() >= misses || (at_risk() + 1 == misses && lookout.passed(Flow::may_await_escrow_until()) &&
+                                   lookout.passed(last_issued_ + pace().present()));
+}
 
 const ValveFlow::Sent* ValveFlow::unanswered(std::int64_t nth) const {
     const auto first =
@@ -395,6 +409,7 @@ Unsaved ValveFlow::unsaved() const {
 }
 
 std::optional<Serial> ValveFlow::complete(SavedBudget& saving) {
+    saving.own.miss_ages = window_.ages();
     accounts_.pass_on(saving);
     aged_since_saving_ = 0;
     return reached_;

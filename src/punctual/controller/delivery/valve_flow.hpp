@@ -5,6 +5,7 @@
 #include "punctual/controller/delivery/charge.hpp"
 #include "punctual/controller/delivery/routes_down.hpp"
 #include "punctual/controller/flow.hpp"
+#include "punctual/controller/promise/miss_window.hpp"
 #include "punctual/controller/standby/accounts.hpp"
 
 namespace punctual::control {
@@ -60,7 +61,8 @@ private:
     bool presumed_lost(Lookout& lookout, std::int64_t messages) const override;
     std::int64_t doubted(Lookout& lookout) const override;
     [[nodiscard]] bool up_to_date() const override;
-    [[nodiscard]] int spent_by_others() const override { return accounts_.misses(); }
+    [[nodiscard]] int charged() const override { return window_.misses() + accounts_.misses(); }
+    [[nodiscard]] int assumed() const override { return accounts_.assumed(); }
     [[nodiscard]] Unsaved unsaved() const override;
     [[nodiscard]] Instant may_await_escrow_until() const override;
     std::optional<Serial> complete(SavedBudget& saving) override;
@@ -76,6 +78,8 @@ private:
     /// Sends the commands that have waited for a bid, or turns them down if it has failed.
     void end_wait_for_bid(Lookout& lookout);
     void dispatch(Sent command, bool in_charge);
+    /// A command has ended, and was a promised miss or not.
+    void add_to_window(bool missed);
     /// Another controller has passed this one's own account on.
     void on_own_account(const Account& copy);
     /// The `nth` command since the last confirmed one, of those that are not yet counted. Null if there are fewer.
@@ -101,6 +105,7 @@ private:
     Instant last_missed_issued_ = long_ago;
     Instant last_confirmed_issued_ = long_ago;
     std::optional<Serial> reached_;  ///< This controller's next serial, when it was last in charge.
+    MissWindow window_;              ///< This controller's own misses.
     Accounts accounts_{Direction::down};
     std::int64_t aged_since_saving_ = 0;  ///< By the commands of other controllers.
     /// The checkpoint of the last other controller to have been in charge, until this one is.

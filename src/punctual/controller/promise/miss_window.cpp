@@ -15,28 +15,12 @@ MissWindow::MissWindow(const std::vector<std::uint16_t>& ages, std::int64_t late
 void MissWindow::add(std::int64_t messages, std::int64_t misses) {
     position_ += messages;
     const std::int64_t oldest = position_ - (window_messages - 2);
-    for (std::vector<std::int64_t>* list : {&positions_, &own_}) {
-        if (!list->empty() && list->front() < oldest)
-            list->erase(list->begin(), std::ranges::lower_bound(*list, oldest));
-        if (misses == 0) continue;
-        list->insert(list->end(), std::min(misses, window_messages), position_);
-        if (std::ssize(*list) > window_messages) list->erase(list->begin(), list->end() - window_messages);
-    }
-}
-
-void MissWindow::refund(std::int64_t position, std::int64_t misses) {
-    for (std::vector<std::int64_t>* list : {&positions_, &own_}) {
-        const auto [first, end] = std::equal_range(list->begin(), list->end(), position);
-        list->erase(first, first + std::min<std::int64_t>(misses, end - first));
-    }
-}
-
-MissWindow MissWindow::own_on_top_of(const MissWindow& inherited) const {
-    MissWindow both = *this;
-    both.positions_ = own_;
-    for (const std::uint16_t age : inherited.ages()) both.positions_.push_back(position_ - age);
-    std::ranges::sort(both.positions_);
-    return both;
+    if (!positions_.empty() && positions_.front() < oldest)
+        positions_.erase(positions_.begin(), std::ranges::lower_bound(positions_, oldest));
+    if (misses == 0) return;
+    positions_.insert(positions_.end(), std::min(misses, window_messages), position_);
+    if (std::ssize(positions_) > window_messages)
+        positions_.erase(positions_.begin(), positions_.end() - window_messages);
 }
 
 std::vector<std::uint16_t> MissWindow::ages() const {

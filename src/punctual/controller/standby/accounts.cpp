@@ -33,9 +33,9 @@ int further_in(const Account& account, Direction direction) {
     return age_of_further(account, direction) <= oldest_age ? std::max(account.if_cut_off, account.if_alarm) : 0;
 }
 
-std::vector<std::uint16_t> ages_in(const Account& account, Direction direction, int most_further = window_messages) {
+std::vector<std::uint16_t> ages_in(const Account& account, Direction direction) {
     std::vector<std::uint16_t> ages = MissWindow(account.miss_ages, account.later).ages();
-    ages.insert(ages.end(), std::min(further_in(account, direction), most_further), age_of_further(account, direction));
+    ages.insert(ages.end(), further_in(account, direction), age_of_further(account, direction));
     return ages;
 }
 
@@ -64,8 +64,13 @@ bool Accounts::merge(const Account& account) {
             merged.if_stopped = std::min(account.if_stopped, known->if_stopped);
             merged.if_alarm = std::min(account.if_alarm, known->if_alarm);
             if (!merged.gone_for && (account.gone_for || known->gone_for)) merged.gone_for = 0;
+            merged.stopped = account.stopped || known->stopped;
+            merged.succeeded_at = known->succeeded_at ? known->succeeded_at : account.succeeded_at;
+            if (known->open) merged.open = known->open;
+            if (merged.open && account.open && account.open->until) merged.open->end_before(*account.open->until);
             const auto progress = [](const Account& one) {
-                return std::tuple(one.later, one.if_cut_off, one.if_alarm, one.gone_for);
+                return std::tuple(one.later, one.if_cut_off, one.if_alarm, one.gone_for, one.stopped, one.succeeded_at,
+                                  one.open ? one.open->until : std::nullopt);
             };
             if (progress(merged) == progress(*known)) return false;
         }
@@ -82,8 +87,9 @@ bool Accounts::settle(const Others& others) {
     bool changed = false;
     for (Account& account : accounts_) {
         if (further_in(account, direction_) == 0) continue;
-        if (account.if_cut_off > account.if_stopped && others.stopped(account.writer)) {
-            account.if_cut_off = account.if_stopped;
+        if (!account.stopped && others.stopped(account.writer)) {
+            account.stopped = true;
+            account.if_cut_off = std::min(account.if_cut_off, account.if_stopped);
             changed = true;
         }
         if (direction_ == Direction::up && !account.gone_for && others.gone(account.writer)) {
@@ -108,29 +114,29 @@ void Accounts::age_by_writer(std::uint64_t writer, std::int64_t commands) {
     }
 }
 
-void Accounts::count_to(Serial next) {
+bool Accounts::count_to(Serial next) {
+    bool left = false;
     for (Account& account : accounts_) {
         // Its writer may be a few readings ahead. One that is a block ahead wrote of another transmitter.
         if (account.counted_to >= next && account.counted_to - next < serial_block) continue;
+        const int before = further_in(account, direction_);
         add_later(account, sent_between(std::exchange(account.counted_to, next), next));
+        left = left || further_in(account, direction_) != before;
     }
+    return left;
 }
 
-bool Accounts::limit(const std::function<int(const Account&)>& most) {
-    bool changed = false;
+void Accounts::for_each_open(const std::function<void(Account&, int)>& visit) {
     for (Account& account : accounts_) {
-        if (!account.gone_for || further_in(account, direction_) == 0) continue;
-        const int misses = most(account);
-        if (misses >= further_in(account, direction_)) continue;
-        for (std::uint16_t* further : {&account.if_cut_off, &account.if_stopped, &account.if_alarm})
-            *further = std::min(*further, static_cast<std::uint16_t>(misses));
-        changed = true;
+        if (const int further = further_in(account, direction_); further > 0) visit(account, further);
     }
-    return changed;
 }
 
 void Accounts::forget_serials() {
-    for (Account& account : accounts_) account.counted_to = account.open_from = 0;
+    for (Account& account : accounts_) {
+        account.counted_to = 0;
+        account.open.reset();
+    }
 }
 
 int Accounts::misses() const {
@@ -139,29 +145,10 @@ int Accounts::misses() const {
     return misses;
 }
 
-MissWindow Accounts::worst(const std::function<std::optional<int>(const Account&)>& charge) const {
-    MissWindow worst;
-    for (const Account& account : accounts_) {
-        if (is_empty(account)) continue;
-        if (const std::optional<int> most = charge(account)) worst.merge({ages_in(account, direction_, *most), 0});
-    }
-    return worst;
-}
-
-MissWindow Accounts::without_copies(const std::function<bool(const Account&)>& whole,
-                                    const std::function<int(const Account&)>& charge) const {
-    const auto if_whole = [&](const Account& account) {
-        return whole(account) ? std::optional(charge(account)) : std::nullopt;
-    };
-    std::vector<std::uint16_t> ages = worst(if_whole).ages();
-    for (Account account : accounts_) {
-        if (whole(account)) continue;
-        // It does not say which are its own, so they are the newest.
-        std::ranges::sort(account.miss_ages);
-        account.miss_ages.resize(std::min<std::size_t>(account.miss_ages.size(), account.own_misses));
-        std::ranges::copy(ages_in(account, direction_, charge(account)), std::back_inserter(ages));
-    }
-    return {ages, 0};
+int Accounts::assumed() const {
+    int misses = 0;
+    for (const Account& account : accounts_) misses += further_in(account, direction_);
+    return misses;
 }
 
 void Accounts::pass_on(SavedBudget& saving) {
@@ -177,16 +164,27 @@ void Accounts::fold_oldest() {
     const Account& second = accounts_[1];
     std::vector<std::uint16_t> ages = ages_in(first, direction_);
     const std::vector<std::uint16_t> more = ages_in(second, direction_);
-    if (direction_ == Direction::down) ages.insert(ages.end(), more.begin(), more.end());
-    MissWindow both(ages, 0);
-    if (direction_ == Direction::up) both.merge({more, 0});
-    ages = both.ages();
+    ages.insert(ages.end(), more.begin(), more.end());
+    ages = MissWindow(ages, 0).ages();
     if (std::ssize(ages) > window_messages) ages.erase(ages.begin(), ages.end() - window_messages);
     // It has a name of its own, so that no later word of either writer can take its place.
-    accounts_[1] = {.writer = first.writer * 31 + second.writer + first.stamp,
-                    .miss_ages = std::move(ages),
-                    .counted_to = std::max(first.counted_to, second.counted_to)};
+    Account both{.writer = first.writer * 31 + second.writer + first.stamp,
+                 .counted_to = std::max(first.counted_to, second.counted_to)};
+    if (direction_ == Direction::down) {
+        both.miss_ages = std::move(ages);
+    } else if (!ages.empty()) {
+        both.if_cut_off = both.if_stopped = static_cast<std::uint16_t>(ages.size());
+        both.gone_for = ages.back();
+    }
+    accounts_[1] = std::move(both);
     accounts_.erase(accounts_.begin());
+}
+
+bool limit(Account& account, int further) {
+    if (further >= std::max(account.if_cut_off, account.if_alarm)) return false;
+    for (std::uint16_t* misses : {&account.if_cut_off, &account.if_stopped, &account.if_alarm})
+        *misses = std::min(*misses, static_cast<std::uint16_t>(further));
+    return true;
 }
 
 Account copy_in(const SavedBudget& saved, std::uint64_t instance) {

@@ -11,8 +11,8 @@ namespace punctual::control {
 /// What other controllers have spent of one flow's budget. Each writes only its own account and passes the rest on, so
 /// whenever two can hear each other, each gets the other's last word, and no miss counts twice or is lost.
 ///
-/// A valve's controllers send different commands, so their misses add up. A sensor's are all handed the same readings,
-/// so the worst account counts.
+/// A valve's controllers send different commands, so their misses add up. Of a sensor, only the further misses are
+/// here: see `Succession`.
 class Accounts {
 public:
     explicit Accounts(Direction direction) : direction_(direction) {}
@@ -25,22 +25,17 @@ public:
     void age();
     /// The writer went on to send this many commands without saving.
     void age_by_writer(std::uint64_t writer, std::int64_t commands);
-    /// The sensor has sent every reading below this serial.
-    void count_to(Serial next);
-    /// The writers that are gone had no more further misses than `most` says. Returns true if that was news.
-    bool limit(const std::function<int(const Account&)>& most);
+    /// The sensor has sent every reading below this serial. Returns true if further misses have left the window.
+    bool count_to(Serial next);
+    /// Shows `visit` each account that has further misses in the window, and their number.
+    void for_each_open(const std::function<void(Account&, int)>& visit);
     /// The sensor's serials start afresh.
     void forget_serials();
 
-    /// Of a valve: those that the next command could share a window with, estimates included.
+    /// Of a valve: those that the next command could share a window with, assumed ones included.
     [[nodiscard]] int misses() const;
-    /// Of a sensor: the worst of the windows. Each has as many of its further misses as `charge` allows, and is left
-    /// out if that gives nothing.
-    [[nodiscard]] MissWindow worst(const std::function<std::optional<int>(const Account&)>& charge) const;
-    /// Another bound, which holds no copy of an estimate: the worst of those that are taken `whole`, and on top what
-    /// each of the others has counted itself.
-    [[nodiscard]] MissWindow without_copies(const std::function<bool(const Account&)>& whole,
-                                            const std::function<int(const Account&)>& charge) const;
+    /// Of those, the ones that no controller has counted.
+    [[nodiscard]] int assumed() const;
     /// Adds them all to a checkpoint. The oldest are made one, until it is small enough for a gateway to keep.
     void pass_on(SavedBudget& saving);
 
@@ -53,6 +48,9 @@ private:
     std::vector<Account> accounts_;  ///< In the order of their last news.
     std::uint64_t settled_by_ = 0;   ///< The version of `Others`.
 };
+
+/// The account has no more further misses than this. Returns true if that is news.
+bool limit(Account& account, int further);
 
 /// A checkpoint's copy of this controller's account. An empty one if it has none.
 Account copy_in(const SavedBudget& saved, std::uint64_t instance);

@@ -13,13 +13,14 @@ constexpr std::size_t most_under_way = 64;
 void Escrow::Cover::lower_to(const Cover& other) {
     if_cut_off = std::min(if_cut_off, other.if_cut_off);
     if_stopped = std::min(if_stopped, other.if_stopped);
+    until = std::min(until, other.until);
 }
 
 void Escrow::on_sent(std::uint64_t batch, Unsaved open) {
     saved_ = open;
     missed_when_saved_ = missed_;
     if (under_way_.size() == most_under_way) under_way_.erase(under_way_.begin());
-    under_way_.push_back({batch, missed_ + open.if_cut_off, missed_ + open.if_stopped});
+    under_way_.push_back({batch, missed_ + open.if_cut_off, missed_ + open.if_stopped, open.until});
     sure_.lower_to(under_way_.back());
 }
 

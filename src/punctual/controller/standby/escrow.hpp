@@ -10,6 +10,7 @@ namespace punctual::control {
 struct Unsaved {
     int if_cut_off = 0;
     int if_stopped = 0;
+    Instant until = never;  ///< No promised message is sent after this, unless a later checkpoint allows it.
 
     bool operator==(const Unsaved&) const = default;
 };
@@ -31,6 +32,8 @@ public:
     [[nodiscard]] std::int64_t room(bool seen_to_stop) const {
         return (seen_to_stop ? sure_.if_stopped : sure_.if_cut_off) - missed_;
     }
+    /// The promise may last until then, whichever checkpoint a successor finds.
+    [[nodiscard]] Instant until() const { return sure_.until; }
 
 private:
     /// What a successor would charge, of all the misses of this controller.
@@ -38,6 +41,7 @@ private:
         std::uint64_t batch = 0;
         std::int64_t if_cut_off = 0;
         std::int64_t if_stopped = 0;
+        Instant until = never;
 
         void lower_to(const Cover& other);
     };

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "punctual/controller/promise/missed_readings.hpp"
 #include "punctual/wire/control.hpp"
 
 namespace punctual::control {
@@ -10,6 +11,7 @@ namespace punctual::control {
 struct Account {
     std::uint64_t writer = 0;  ///< The controller's instance.
     std::uint64_t stamp = 0;   ///< Goes up each time that its writer changes it.
+    /// For a sensor, only those whose serials are not known. The rest are in `SavedBudget::missed`.
     std::vector<std::uint16_t> miss_ages;
     /// The most further misses, if the writer is cut off before it saves again.
     std::uint16_t if_cut_off = 0;
@@ -22,18 +24,20 @@ struct Account {
     Serial counted_to = 0;
     /// For a sensor, the readings since its writer was found gone. Until then, the further misses don't age.
     std::optional<std::uint16_t> gone_for;
-    /// For a sensor, the first reading that can be among the further misses.
-    Serial open_from = 0;
-    /// For a sensor, the most that those can be if it has kept its `period` since.
-    std::uint16_t if_calm = UINT16_MAX;
-    /// For a sensor, the most that they can be if an alarm began unheard. It counts until that is ruled out.
+    /// For a sensor, the most that the further misses can be if an alarm began unheard. It counts until ruled out.
     std::uint16_t if_alarm = 0;
-    /// For a sensor, the most of `miss_ages` that its writer counted itself. It took the rest from other accounts.
-    std::uint16_t own_misses = UINT16_MAX;
+    /// For a sensor, what the further misses stand for. Nothing if its transmitter has been replaced since.
+    std::optional<Exposure> open;
+    /// By how much `open` is shorter if its writer only stops, and whether that has been seen.
+    Duration sooner_if_stopped{};
+    bool stopped = false;
+    /// For a sensor, the serial from which a controller promised that was charged the further misses.
+    std::optional<Serial> succeeded_at;
 
     static auto fields(auto& self) {
         return std::tie(self.writer, self.stamp, self.miss_ages, self.if_cut_off, self.if_stopped, self.later,
-                        self.counted_to, self.gone_for, self.open_from, self.if_calm, self.if_alarm, self.own_misses);
+                        self.counted_to, self.gone_for, self.if_alarm, self.open, self.sooner_if_stopped, self.stopped,
+                        self.succeeded_at);
     }
 };
 
@@ -56,7 +60,7 @@ struct SavedStretch {
 
 /// The state in a checkpoint: what has been spent of a flow's budget, for whoever promises next.
 struct SavedBudget {
-    static constexpr std::uint8_t current_version = 5;
+    static constexpr std::uint8_t current_version = 6;
 
     std::uint8_t version = current_version;
     Account own;
@@ -69,14 +73,18 @@ struct SavedBudget {
     Duration trial{};
     SinceLoss since_loss;
     std::vector<SavedStretch> stretches;
+    /// These three are a sensor's. Serials are those of this transmitter, and ages are as of `own.counted_to`.
+    std::optional<std::uint32_t> hardware;
+    std::vector<SavedMisses> missed;
+    std::optional<SensorLife> life;
 
     static auto fields(auto& self) {
         return std::tie(self.version, self.own, self.others, self.messages, self.misses, self.debt, self.trial,
-                        self.since_loss, self.stretches);
+                        self.since_loss, self.stretches, self.hardware, self.missed, self.life);
     }
 };
 
-/// Reads formats 3 and 4 too. Nothing if it is malformed or of another format.
+/// Reads formats 3 to 5 too. Nothing if it is malformed or of another format.
 std::optional<SavedBudget> saved_in(const wire::Checkpoint& checkpoint);
 
 /// How many messages are sure to have been sent from one serial to another. Across a restart, serials don't say.

@@ -1,5 +1,7 @@
 #include "punctual/controller/standby/succession.hpp"
 
+#include <limits>
+
 namespace punctual::control {
 namespace {
 
@@ -8,95 +10,133 @@ constexpr std::size_t most_gaps = 8;
 // By then, a controller that runs has been heard since a gap was found. No trial is so short.
 constexpr Duration gap_patience = 700ms;
 
+/// The further misses of one controller, and the serials between which no controller that it was charged to promised.
+struct Tenure {
+    Serial from = 0;
+    Serial until = 0;
+    int misses = 0;
+};
+
+/// Controllers that ran side by side were promising the same readings, so only the worst of them counts. Those that
+/// followed each other add up. This is the most misses of any tenures that don't overlap.
+int worst_succession(std::vector<Tenure> tenures) {
+    std::ranges::sort(tenures, {}, [](const Tenure& tenure) { return std::tie(tenure.until, tenure.from); });
+    int worst = 0;
+    for (auto tenure = tenures.begin(); tenure != tenures.end(); ++tenure) {
+        int before = 0;
+        for (auto earlier = tenures.begin(); earlier != tenure; ++earlier) {
+            if (earlier->until <= tenure->from) before = std::max(before, earlier->misses);
+        }
+        worst = std::max(worst, tenure->misses += before);
+    }
+    return worst;
+}
+
 }  // namespace
 
-bool Succession::on_checkpoint(const SavedBudget& saved, Serial place) {
+bool Succession::on_checkpoint(SavedBudget saved, Serial place) {
+    const bool same_transmitter = saved.hardware.value_or(missed_.hardware()) == missed_.hardware();
+    const auto counted_to = [&](const Account& account) {
+        return same_transmitter && account.counted_to > 0 ? std::optional(account.counted_to) : std::nullopt;
+    };
+    missed_.merge(saved.missed, counted_to(saved.own));
+    const auto take_ages = [&](Account& account) {
+        missed_.merge(std::exchange(account.miss_ages, {}), account.later, counted_to(account));
+        if (same_transmitter) return;
+        account.open.reset();
+        account.counted_to = 0;
+    };
+    take_ages(saved.own);
+    std::ranges::for_each(saved.others, take_ages);
+    if (saved.life && same_transmitter) record_.inherit(*saved.life);
     if (accounts_.merge(saved, around_.config.instance)) {
-        changed_ = true;
         promises_ended_ = around_.now;
         if (next_) accounts_.count_to(*next_);
     }
+    changed_ = true;
     if (place < place_) return false;
     place_ = place;
     return true;
 }
 
 void Succession::on_settled(Serial next, Instant sent_after) {
-    accounts_.count_to(next);
-    if (!std::exchange(next_, next)) watching_since_ = around_.now;
+    const bool aged_out = missed_.count_to(next);
+    changed_ = accounts_.count_to(next) || aged_out || changed_;
+    to_save_ = to_save_ || aged_out;
+    if (!std::exchange(next_, next)) {
+        watching_from_ = next;
+        watching_since_ = around_.now;
+        changed_ = true;
+    }
     if (caught_up_ < around_.took_over && sent_after >= around_.took_over) caught_up_ = around_.now;
     if (sent_after < promises_ended_) return;
-    const auto sent_since = [next](const Account& account) {
-        const bool counted =
-            account.open_from > 0 && (account.open_from == next || sent_between(account.open_from, next) > 0);
-        return static_cast<int>(counted ? next - account.open_from : window_messages);
-    };
-    settled_ = accounts_.limit(sent_since) || settled_;
+    promises_ended_ = never;
+    accounts_.for_each_open([&](Account& account, int /*further*/) {
+        // Serials that have gone back say nothing.
+        if (!account.gone_for || !account.open || account.open->until || next < account.open->from) return;
+        account.open->end_before(next);
+        changed_ = true;
+    });
 }
 
-void Succession::on_lost(Serial until, std::int64_t readings) {
-    changed_ = true;
-    gaps_.push_back({until, std::min(readings, window_messages), around_.now});
+void Succession::on_lost(Serial from, Serial until, std::int64_t readings) {
+    gaps_.push_back({from, until, std::min(readings, window_messages), around_.now});
     gaps_due_ = around_.now + gap_patience;
     if (gaps_.size() <= most_gaps) return;
+    gaps_[1].from = gaps_[0].from;
     gaps_[1].readings = std::min(gaps_[0].readings + gaps_[1].readings, window_messages);
     gaps_.erase(gaps_.begin());
 }
 
-void Succession::on_report(Instant sent_after, const std::function<bool(Serial)>& calm) {
-    if (sent_after < promises_ended_) return;
-    reported_ = true;
-    const auto most = [&](const Account& account) -> int {
-        if (account.open_from == 0 || !calm(account.open_from)) return window_messages;
-        return std::min(account.if_calm, account.if_cut_off);
-    };
-    settled_ = accounts_.limit(most) || settled_;
+void Succession::on_missed(MissedReadings::Run run, Serial sent_by) {
+    run.writer = around_.config.instance;
+    missed_.add(run, sent_by);
+    changed_ = true;
+}
+
+void Succession::on_proof(const Proof& proof, bool settled) {
+    if (!proof.sending) return;
+    to_save_ = record_.on_report(proof, settled) || to_save_;
+    changed_ = true;
 }
 
 void Succession::on_replaced() {
+    missed_.on_replaced(around_.roster.hardware(spec_.device));
+    record_ = {};
     accounts_.forget_serials();
     gaps_.clear();
+    watching_from_ = 0;
+    changed_ = true;
 }
 
-bool Succession::settle() {
-    changed_ = std::exchange(others_version_, around_.others.version()) != around_.others.version() || changed_;
+Succession::Change Succession::settle(bool has_promised) {
     if (accounts_.settle(around_.others)) {
-        changed_ = settled_ = true;
+        changed_ = to_save_ = true;
         promises_ended_ = around_.now;
     }
-    return std::exchange(settled_, false);
+    if (around_.now >= gaps_due_) {
+        gaps_due_ = never;
+        changed_ = true;
+    }
+    changed_ = std::exchange(others_version_, around_.others.version()) != around_.others.version() || changed_;
+    changed_ = std::exchange(took_over_, around_.took_over) != around_.took_over || changed_;
+    if (!std::exchange(changed_, false) && !may_turn_out_watched_) return {std::exchange(to_save_, false)};
+
+    const bool accounts_fell = settle_accounts();
+    const auto inherits = [&](std::uint64_t writer) { return !has_promised || succeeds(writer); };
+    missed_.hold([&](const MissedReadings::Run& run) { return run.from < watching_from_ || inherits(run.writer); });
+    accounts_.for_each_open([&](const Account& account, int further) {
+        if (!around_.observer() && watched(account) && inherits(account.writer)) charge_gaps(account, further);
+    });
+    const int before = missed_.count();
+    const std::int64_t given_back = missed_.settle(record_, around_.config.instance);
+    further_ = further_misses();
+    return {std::exchange(to_save_, false) || accounts_fell || missed_.count() != before, given_back};
 }
 
-int Succession::most_unaccounted(const Account& account) const {
-    // An observer promises nothing, and shows the budget as it was written.
-    if (around_.observer()) return 0;
-    const bool watched = next_ ? around_.others.ran_after(account.writer, watching_since_)
-                               : around_.others.ran_after(account.writer, long_ago) && !account.gone_for;
-    return watched ? lost_in(account, [](Instant /*found*/) { return true; }) : static_cast<int>(window_messages);
-}
-
-int Succession::lost_in(const Account& account, const std::function<bool(Instant)>& counts) const {
-    std::int64_t lost = 0;
-    for (const Gap& gap : gaps_) lost += gap.until > account.open_from && counts(gap.found) ? gap.readings : 0;
-    return static_cast<int>(lost);
-}
-
-MissWindow Succession::worst() const {
-    return or_sum(accounts_.worst([this](const Account& account) { return most_unaccounted(account); }));
-}
-
-MissWindow Succession::owed_for_others() const {
-    return or_sum(without_copies([this](const Account& account) { return around_.others.gone(account.writer); }));
-}
-
-MissWindow Succession::without_copies(const std::function<bool(const Account&)>& whole) const {
-    return accounts_.without_copies(whole, [this](const Account& account) { return most_unaccounted(account); });
-}
-
-MissWindow Succession::or_sum(const MissWindow& bound, const MissWindow& own) const {
-    if (!reported_ || bound.misses() == 0) return bound;
-    const MissWindow sum = own.own_on_top_of(without_copies([](const Account& /*account*/) { return false; }));
-    return sum.misses() < bound.misses() ? sum : bound;
+bool Succession::watched(const Account& account) const {
+    return next_ ? around_.others.ran_after(account.writer, watching_since_)
+                 : around_.others.ran_after(account.writer, long_ago) && !account.gone_for;
 }
 
 bool Succession::succeeds(std::uint64_t writer) const {
@@ -106,27 +146,74 @@ bool Succession::succeeds(std::uint64_t writer) const {
     return caught_up_ < around_.took_over || !around_.others.ran_after(writer, caught_up_ + notice);
 }
 
-void Succession::take_in(MissWindow& window) {
-    const bool took_over = std::exchange(took_over_, around_.took_over) != around_.took_over;
-    if (around_.now >= gaps_due_) {
-        gaps_due_ = never;
-        changed_ = true;
-    }
-    if (!std::exchange(changed_, false) && !took_over) return;
-    // What was open before this controller began to watch has been in its window from the start.
-    const MissWindow theirs = accounts_.worst([this](const Account& account) {
-        // A writer that has outlived a gap has saved its own count of it.
-        const auto unsaved = [&](Instant found) {
-            return around_.now >= found + gap_patience && !around_.others.ran_after(account.writer, found);
-        };
-        return succeeds(account.writer) ? std::optional(lost_in(account, unsaved)) : std::nullopt;
+bool Succession::settle_accounts() {
+    bool fell = false;
+    accounts_.for_each_open([&](Account& account, int further) {
+        if (!account.open || !account.open->until) return;
+        const Exposure open = account.open->shorter(account.stopped ? account.sooner_if_stopped : 0us);
+        // With no alarm, its writer's own figure holds.
+        const bool calm = record_.pace_in(open) >= scaled(spec_.period, untold_gap);
+        fell = limit(account, static_cast<int>(record_.most_in(open, calm ? account.if_cut_off : further))) || fell;
     });
-    // Theirs may hold a copy of this controller's own misses.
-    window.merge(or_sum(theirs, window));
+    return fell;
 }
 
-Serial Succession::complete(SavedBudget& saving, Serial next) {
-    saving.own.counted_to = saving.own.open_from = next;
+void Succession::charge_gaps(const Account& account, int further) {
+    if (!account.open) return;
+    for (const Gap& gap : gaps_) {
+        // A writer that has outlived a gap has saved its own count of it.
+        if (further == 0 || gap.until <= account.open->from || gap.from >= account.open->until.value_or(gap.until) ||
+            around_.now < gap.found + gap_patience || around_.others.ran_after(account.writer, gap.found))
+            continue;
+        Exposure exposure = *account.open;
+        exposure.end_before(gap.until);
+        if (!exposure.placed) exposure.from = std::max(exposure.from, gap.from);
+        const std::int64_t count = std::min<std::int64_t>(gap.readings, further);
+        further -= static_cast<int>(count);
+        // It is filed under a name of its own, since either controller may have a run that begins there.
+        missed_.add({.from = gap.from,
+                     .writer = account.writer + around_.config.instance * 31,
+                     .count = count,
+                     .exposure = exposure},
+                    gap.until);
+    }
+}
+
+int Succession::further_misses() {
+    // An observer promises nothing, and shows the budget as it was written.
+    if (around_.observer()) return 0;
+    may_turn_out_watched_ = false;
+    std::vector<Tenure> tenures;
+    accounts_.for_each_open([&](const Account& account, int further) {
+        if (watched(account)) return;
+        may_turn_out_watched_ = may_turn_out_watched_ || !account.gone_for;
+        if (!account.open) return void(tenures.push_back({.misses = further}));
+        Tenure& tenure = tenures.emplace_back();
+        tenure.from = account.open->from;
+        tenure.until = account.succeeded_at.value_or(std::numeric_limits<Serial>::max());
+        // A controller beside it may have counted the same misses.
+        tenure.misses = std::max(0, further - missed_.count_in(tenure.from, tenure.until));
+    });
+    return worst_succession(std::move(tenures));
+}
+
+Serial Succession::complete(SavedBudget& saving, bool promises) {
+    const Serial next = next_.value_or(0);
+    accounts_.for_each_open([&](Account& account, int /*further*/) {
+        if (promises && !watched(account) && !account.succeeded_at) account.succeeded_at = next;
+    });
+    further_ = further_misses();
+    saving.hardware = missed_.hardware();
+    saving.life = record_.life();
+    saving.own.counted_to = missed_.counted_to();
+    saving.own.miss_ages = missed_.unnamed_ages();
+    saving.missed = missed_.saved();
+    // The others' accounts can be folded into a fraction of the rest.
+    if (!saving.missed.empty() && encoded(saving).size() > wire::max_checkpoint_bytes * 15 / 16) {
+        missed_.forget_serials();
+        saving.own.miss_ages = missed_.unnamed_ages();
+        saving.missed.clear();
+    }
     accounts_.pass_on(saving);
     place_ = std::max(place_ + 1, next);
     return place_;

@@ -5,67 +5,85 @@
 
 namespace punctual::control {
 
-/// How a sensor's budget passes between controllers. Each that runs is handed every reading and has misses of its own,
-/// so these are not added up: whoever comes next starts from the worst.
+/// What is spent of a sensor's budget, by this controller and by those that it succeeds.
+///
+/// Every controller that runs is handed every reading. One that starts holds all the misses in the checkpoints, and
+/// the further misses that their writers may have had. One that has promised holds another's only once it succeeds it.
 class Succession {
 public:
-    explicit Succession(const Surroundings& around) : around_(around) {}
+    Succession(const Surroundings& around, const FlowSpec& spec)
+        : around_(around), spec_(spec), missed_(around.roster.hardware(spec.device)) {}
 
     /// Takes a checkpoint. Returns false if it has had a later one.
-    bool on_checkpoint(const SavedBudget& saved, Serial place);
+    bool on_checkpoint(SavedBudget saved, Serial place);
     /// This controller has settled every reading below `next`, and no later one was sent before `sent_after`.
     void on_settled(Serial next, Instant sent_after);
-    /// It was not handed this many of the readings just below `until`, whether it had promised them or not.
-    void on_lost(Serial until, std::int64_t readings);
-    /// A report of the device, which shows that it has kept its `period` since those serials for which `calm` holds.
-    void on_report(Instant sent_after, const std::function<bool(Serial)>& calm);
+    /// It was not handed up to this many of the readings from `from` and before `until`, promised or not.
+    void on_lost(Serial from, Serial until, std::int64_t readings);
+    /// It has missed these promised readings, all of them below the serial `sent_by`.
+    void on_missed(MissedReadings::Run run, Serial sent_by);
+    /// Takes a proof, whose readings are all `settled` or not.
+    void on_proof(const Proof& proof, bool settled);
     void on_replaced();
-    /// Returns true if an account has been settled, which should be saved.
-    bool settle();
-    /// The window of a controller that has yet to promise.
-    [[nodiscard]] MissWindow worst() const;
-    /// The most that one which has promised can owe for the others. Those that run may hold copies of an estimate
-    /// that has been settled since.
-    [[nodiscard]] MissWindow owed_for_others() const;
-    /// The window of one that has promised takes in those of the controllers that it succeeds.
-    void take_in(MissWindow& window);
-    /// Adds the others' accounts. Returns a place after that of every checkpoint so far, whatever the sensor's serials
-    /// have done, since a gateway keeps the highest.
-    Serial complete(SavedBudget& saving, Serial next);
+
+    /// What a call of `settle` has changed.
+    struct Change {
+        bool to_save = false;
+        std::int64_t given_back = 0;  ///< Of this controller's own misses.
+    };
+    /// Call it after every event, and say whether this controller has ever promised the flow.
+    Change settle(bool has_promised);
+
+    [[nodiscard]] int spent() const { return missed_.count() + further_; }
+    /// The part of `spent` that nothing has shown to have happened.
+    [[nodiscard]] int assumed() const { return missed_.assumed(record_) + further_; }
+    [[nodiscard]] SendingRecord& record() { return record_; }
+    [[nodiscard]] const SendingRecord& record() const { return record_; }
+
+    /// Adds the misses and the others' accounts. Returns a place after that of every checkpoint so far, whatever the
+    /// sensor's serials have done, since a gateway keeps the highest.
+    Serial complete(SavedBudget& saving, bool promises);
 
 private:
     struct Gap {
+        Serial from = 0;
         Serial until = 0;
         std::int64_t readings = 0;
         Instant found;
     };
 
-    /// How many of an account's further misses may have happened, for all that this controller knows.
-    [[nodiscard]] int most_unaccounted(const Account& account) const;
-    /// Of the readings that can be among those, how many were in the gaps that count by when they were found.
-    [[nodiscard]] int lost_in(const Account& account, const std::function<bool(Instant)>& counts) const;
-    [[nodiscard]] MissWindow without_copies(const std::function<bool(const Account&)>& whole) const;
-    /// The sum of what each writer has counted itself or left open, with those in `own`, if that is lower. It is once
-    /// a report has settled an estimate that some had copied.
-    [[nodiscard]] MissWindow or_sum(const MissWindow& bound, const MissWindow& own = {}) const;
+    /// Whether this controller was being handed the readings while the account's writer still ran. Then the further
+    /// misses that concern it are among its own gaps.
+    [[nodiscard]] bool watched(const Account& account) const;
     [[nodiscard]] bool succeeds(std::uint64_t writer) const;
+    /// Lowers the further misses of the writers that are gone to what the evidence allows. Returns true if any fell.
+    bool settle_accounts();
+    /// Assumes that a writer which it watched had promised the readings of each gap that it did not outlive.
+    void charge_gaps(const Account& account, int further);
+    /// The most further misses of the writers that it did not watch.
+    [[nodiscard]] int further_misses();
 
     const Surroundings& around_;
+    const FlowSpec& spec_;
+    MissedReadings missed_;
+    SendingRecord record_;
     Accounts accounts_{Direction::up};
+    int further_ = 0;
     Serial place_ = 0;
     std::optional<Serial> next_;
+    Serial watching_from_ = 0;
     Instant watching_since_ = never;
     std::vector<Gap> gaps_;     ///< Oldest first.
-    Instant gaps_due_ = never;  ///< When `take_in` can tell whether the others have outlived the last.
-    /// Every writer that is known to be gone had ended its promise by then.
-    Instant promises_ended_ = long_ago;
-    Instant took_over_ = long_ago;  ///< The last takeover that `take_in` has seen.
+    Instant gaps_due_ = never;  ///< When it can tell whether the others have outlived the last.
+    /// The writers that are known to be gone had ended their promises by then, and no news has followed yet.
+    Instant promises_ended_ = never;
+    Instant took_over_ = long_ago;  ///< The last takeover that `settle` has seen.
     /// When it had settled all that was sent before its last takeover, if that is no earlier than the takeover.
     Instant caught_up_ = long_ago;
     std::uint64_t others_version_ = 0;
-    bool settled_ = false;   ///< An account has been, since `settle`.
-    bool reported_ = false;  ///< A report may have settled one.
-    bool changed_ = false;   ///< Since `take_in`.
+    bool may_turn_out_watched_ = false;  ///< A writer whose further misses it holds may still be running.
+    bool to_save_ = false;
+    bool changed_ = false;  ///< Since `settle`.
 };
 
 }  // namespace punctual::control

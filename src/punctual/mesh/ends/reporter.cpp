@@ -115,8 +115,8 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     routine_ = path->verdict != Verdict::over_rate;
     report_at_ = now + (routine_ ? random_.between(report_gap_ * 3 / 4, report_gap_) : first_report_gap);
     report_gap_ = std::min(2 * report_gap_, longest_report_gap);
-    const ProofBody::Report report{
-        *path, next_serial, word.steady_from, word.steady_readings, blocks_.report(), word.held.state, word.held.spare};
+    const ProofBody::Report report{*path,           next_serial,    word.sending, blocks_.report(),
+                                   word.held.state, word.held.spare};
     submit(now, next_serial, {.report = report}, haste(path->verdict));
 }
 

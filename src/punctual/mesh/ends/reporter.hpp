@@ -17,8 +17,7 @@ struct Haste {
 
 /// What only a sensor's report has. See `Proof`.
 struct SensorWord {
-    std::optional<Serial> steady_from;
-    std::uint16_t steady_readings = 0;
+    std::optional<SendingLog> sending;
     Grant held;
 };
 

@@ -136,8 +136,7 @@ bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, con
     if (body->report) {
         proof.path = body->report->path;
         proof.boot = body->report->boot;
-        proof.steady_from = body->report->steady_from;
-        proof.steady_readings = body->report->steady_readings;
+        proof.sending = body->report->sending;
         if (on_held_) on_held_(now, {message.flow, body->report->state, body->report->spare});
     }
     if (body->is_heartbeat()) proof.verdict = body->verdict;

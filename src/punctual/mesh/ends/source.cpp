@@ -31,14 +31,14 @@ Source::Source(Instant now, const FlowSpec& flow, Serial first_serial, const End
       listener_(listener),
       reporter_(now, flow, context.carrier, context.key, context.blocks, context.random),
       next_serial_(first_serial),
-      steady_from_(first_serial),
+      diary_(now, flow, first_serial, context.bursts),
       paid_until_(now),
       offered_at_(now - flow.period),
       gap_(flow.period) {}
 
 void Source::change(Instant now, const FlowSpec& flow) {
     if (flow.min_period != flow_.min_period) paid_until_ = now;
-    if (flow.period != flow_.period) steady_from_ = next_serial_;
+    diary_.change(now, flow);
     flow_ = flow;
     reporter_.change(flow);
     reporter_.hurry(now);
@@ -82,26 +82,23 @@ std::optional<PathReport> Source::assess(Instant now) {
     return path_;
 }
 
-void Source::report(Instant now, Serial next_serial, const std::optional<PathReport>& path) {
-    const Serial steady = std::min<Serial>(next_serial - std::min(next_serial, steady_from_), UINT16_MAX);
-    reporter_.send(now, next_serial, path, {context_.bursts.to_tell(now), static_cast<std::uint16_t>(steady), grant_});
-    if (path) context_.bursts.on_told(now);
+void Source::report(Instant now, const std::optional<PathReport>& path) {
+    reporter_.send(now, next_serial_, path, {diary_.tell(now), grant_});
 }
 
 void Source::send(Instant now, const Payload& payload) {
-    const Serial serial = next_serial_++;
     gap_ = now - std::exchange(offered_at_, now);
-    if (gap_ < scaled(flow_.period, untold_gap)) steady_from_ = next_serial_;
-    context_.blocks.enter(next_serial_ / serial_block);
-    context_.bursts.on_reading(now, flow_, serial, gap_);
     const bool over_rate = paid_until_ - now > burst_messages * flow_.min_period;
     if (over_rate && std::exchange(over_rate_until_, now + over_rate_memory) <= now) {
         // Each reading that is dropped before the controller knows is a promised miss.
         assess_at_ = now;
         reporter_.hurry(now);
-        report(now, serial, assess(now));
+        report(now, assess(now));
         spared_ = 0;
     }
+    const Serial serial = next_serial_++;
+    context_.blocks.enter(next_serial_ / serial_block);
+    diary_.on_reading(now);
     if (over_rate && spared_++ >= spared_messages) {
         context_.drops.on_drop(flow_.id, DropReason::over_rate);
         return;
@@ -128,7 +125,7 @@ void Source::send(Instant now, const Payload& payload) {
     reading.brief = kind == Kind::reading && steady_readings_ == readings_before_brief &&
                     life <= brief_life_periods * flow_.min_period;
     if (!is_given_up() || context_.carrier.admits_own(now, reading)) context_.carrier.submit(now, reading);
-    if (reporter_.wants_company(now)) report(now, next_serial_, path_);
+    if (reporter_.wants_company(now)) report(now, path_);
 }
 
 void Source::on_grant(Instant now, const Grant& grant) {
@@ -148,14 +145,15 @@ void Source::on_wakeup(Instant now) {
     const bool forfeit = grant_.state == FlowState::admitted && now < over_rate_until_;
     const FlowState state = forfeit ? FlowState::degraded : grant_.state;
     if (std::exchange(told_state_, state) != state) listener_.on_state(now, flow_.id, state);
-    if (now >= reporter_.report_due()) report(now, next_serial_, assess(now));
+    if (diary_.review(now)) reporter_.report_from(now);
+    if (now >= reporter_.report_due()) report(now, assess(now));
 }
 
 void Source::answer(Instant now, RollCall& roll) {
     const bool reading_may_prove = verdict_ == Verdict::fits && !grant_.spare;
     if (!reporter_.joins_roll(now, reading_may_prove ? offered_at_ + gap_ : never)) return;
     const std::optional<PathReport> path = assess(now);
-    if (!path || reporter_.wants_company(now)) return report(now, next_serial_, path);
+    if (!path || reporter_.wants_company(now)) return report(now, path);
     roll.add({&reporter_, next_serial_, verdict_, grant_});
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include "punctual/mesh/device.hpp"
-#include "punctual/mesh/ends/burst_note.hpp"
 #include "punctual/mesh/ends/forecast.hpp"
 #include "punctual/mesh/ends/reporter.hpp"
 #include "punctual/mesh/ends/roll_call.hpp"
+#include "punctual/mesh/ends/sending_diary.hpp"
 
 namespace punctual::mesh {
 
@@ -46,7 +46,7 @@ private:
     [[nodiscard]] bool takes_over(double share) const;  ///< Of a radio's time.
     [[nodiscard]] std::uint8_t priority() const;        ///< That its readings have in the mesh.
     std::optional<PathReport> assess(Instant now);
-    void report(Instant now, Serial next_serial, const std::optional<PathReport>& path);
+    void report(Instant now, const std::optional<PathReport>& path);
 
     FlowSpec flow_;
     EndContext context_;
@@ -56,7 +56,7 @@ private:
     FlowState told_state_ = FlowState::pending;
     Reporter reporter_;
     Serial next_serial_;
-    Serial steady_from_;  ///< No reading from this one on has come sooner than the flow's period.
+    SendingDiary diary_;
     Instant paid_until_;  ///< When the readings so far would have been sent, at the fastest declared rate.
     Instant over_rate_until_ = Instant::min();
     std::int64_t spared_ = 0;

@@ -5,6 +5,7 @@
 
 #include "punctual/mesh/frame/bits.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
+#include "punctual/wire/codec.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -41,6 +42,68 @@ std::uint64_t take_count(ByteReader& reader) {
     return reader.take_uint(std::min<std::size_t>(reader.take_uint(1), sizeof(std::uint64_t)));
 }
 
+// A sending log's first byte has its number of runs, and above that, these.
+constexpr std::size_t run_count_bits = 3;
+constexpr std::uint8_t has_since_last = 0x08;
+constexpr std::uint8_t has_start = 0x10;
+constexpr std::uint8_t has_spell = 0x20;
+constexpr std::uint8_t started_in_this_spell = 0x40;
+constexpr std::uint8_t started_in_another_spell = 0x80;
+
+/// Times are whole milliseconds, and every number is a varint.
+Buffer encoded_log(const SendingLog& log, Serial next_serial) {
+    const std::uint32_t first_spell = log.start ? log.start->spell : 0;
+    const std::uint8_t started_in = first_spell == log.spell ? started_in_this_spell : started_in_another_spell;
+    const std::size_t runs = std::min<std::size_t>(log.runs.size(), (1U << run_count_bits) - 1);
+    Buffer bytes{static_cast<std::uint8_t>(runs | (log.since_last ? has_since_last : 0) | (log.start ? has_start : 0) |
+                                           (log.spell != 0 ? has_spell : 0) | (first_spell != 0 ? started_in : 0))};
+    const auto put_time = [&](Duration time) { punctual::encode(bytes, static_cast<std::uint64_t>(time / 1ms)); };
+    for (const SendingLog::Run& run : std::span(log.runs).first(runs)) {
+        punctual::encode(bytes, run.readings);
+        put_time(run.gap);
+    }
+    if (log.since_last) put_time(*log.since_last);
+    if (log.start) {
+        punctual::encode(bytes, next_serial / serial_block - log.start->serial / serial_block);
+        put_time(log.start->ago);
+    }
+    if (log.spell != 0) punctual::encode(bytes, log.spell);
+    if (first_spell != 0 && first_spell != log.spell) punctual::encode(bytes, first_spell);
+    if (log.spell != 0 || first_spell != 0) put_time(log.period);
+    return bytes;
+}
+
+std::optional<SendingLog> decode_log(ByteView bytes, Serial next_serial) {
+    const std::uint8_t first = bytes.front();
+    codec::Decoder decoder(bytes.subspan(1));
+    const auto take_count = [&] {
+        std::uint64_t count = 0;
+        decoder.take(count);
+        return count;
+    };
+    const auto take_time = [&] {
+        return Duration{1ms *
+                        static_cast<std::int64_t>(std::min<std::uint64_t>(take_count(), codec::max_ticks / 1000))};
+    };
+    SendingLog log;
+    log.runs.resize(low_bits(first, run_count_bits));
+    for (SendingLog::Run& run : log.runs) {
+        decoder.take(run.readings);
+        run.gap = take_time();
+    }
+    if ((first & has_since_last) != 0) log.since_last = take_time();
+    if ((first & has_start) != 0) {
+        const std::uint64_t block = next_serial / serial_block;
+        log.start = {(block - std::min(take_count(), block)) * serial_block, take_time()};
+    }
+    if ((first & has_spell) != 0) decoder.take(log.spell);
+    std::uint32_t first_spell = (first & started_in_this_spell) != 0 ? log.spell : 0;
+    if ((first & started_in_another_spell) != 0) decoder.take(first_spell);
+    if (log.start) log.start->spell = first_spell;
+    if (log.spell != 0 || first_spell != 0) log.period = take_time();
+    return decoder.ok() && decoder.at_end() ? std::optional(log) : std::nullopt;
+}
+
 void put_report(Payload& payload, const ProofBody::Report& report) {
     const PathReport& path = report.path;
     put_uint(payload, number(path.verdict) | number(report.state) << state_shift | (report.spare ? is_spare : 0), 1);
@@ -49,8 +112,14 @@ void put_report(Payload& payload, const ProofBody::Report& report) {
     put_count(payload, report.next_serial);
     put_count(payload, report.boot.count);
     put_uint(payload, report.boot.life, 2);
-    put_uint(payload, report.steady_readings, 2);
-    if (report.steady_from) put_count(payload, *report.steady_from);
+    if (!report.sending) return;
+    SendingLog log = *report.sending;
+    Buffer bytes = encoded_log(log, report.next_serial);
+    while (payload.size() + bytes.size() > max_payload_bytes && !log.runs.empty()) {
+        log.runs.pop_back();
+        bytes = encoded_log(log, report.next_serial);
+    }
+    if (payload.size() + bytes.size() <= max_payload_bytes) payload.insert(payload.end(), bytes.begin(), bytes.end());
 }
 
 bool take_report(ByteReader& reader, ProofBody::Report& report) {
@@ -65,8 +134,10 @@ bool take_report(ByteReader& reader, ProofBody::Report& report) {
     path.via = static_cast<Address>(reader.take_uint(2));
     report.next_serial = take_count(reader);
     report.boot = {.count = take_count(reader), .life = static_cast<std::uint16_t>(reader.take_uint(2))};
-    report.steady_readings = static_cast<std::uint16_t>(reader.take_uint(2));
-    if (reader.left() > 0) report.steady_from = take_count(reader);
+    if (reader.left() > 0) {
+        report.sending = decode_log(reader.take(reader.left()), report.next_serial);
+        if (!report.sending) return false;
+    }
     return path.verdict <= Verdict::over_rate && report.state <= FlowState::closed;
 }
 

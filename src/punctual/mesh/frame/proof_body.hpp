@@ -12,8 +12,7 @@ struct ProofBody {
     struct Report {
         PathReport path;
         Serial next_serial = 0;  ///< Whole, for a gateway that does not know the flow's block.
-        std::optional<Serial> steady_from;
-        std::uint16_t steady_readings = 0;
+        std::optional<SendingLog> sending;
         BootReport boot;
         /// The grant that a sensor holds.
         FlowState state = FlowState::pending;

@@ -1,0 +1,52 @@
+# Misses that were only assumed are given back
+
+**Problem.** One orderly restart of the controller refused a gas detector (8 s, q = 0.999) for 2,000 readings, and told the engineer to check its links.
+After ten minutes without gateways, all six detectors of `long-absent-root` stayed out, on 8 seeds of 8. Comparing each flow's `budget_left` with the promised misses in the record showed 1 charged and 0 real.
+
+**Causes.**
+
+1. Every bound had the form span / period + 1, so it never fell below one miss. One is enough to hold such a flow out.
+2. A window knew its misses only by age. An estimate died with the controller that made it, and a successor's copy could not be told from a real miss. Three bounds (`worst`, `without_copies`, `or_sum`) tried to undo the copying.
+3. A heartbeat with no new reading never settled a dead controller's escrow.
+4. The device said too little: one count of calm readings, by a period that it did not name, and one note in flash for all its flows.
+
+**Design.** A sensor's miss is known by its serial (`MissedReadings`), so the windows of all controllers are one set and a copy is harmless. An assumed run carries its `Exposure`: the first serial, the length, and how long after an
+earlier reading it ended. That holds no controller's clock, so it goes into the checkpoint. One function, `SendingRecord::most_in`, adds up known gaps from that reading until the exposure is over. It serves an outage, a restart and an escrow.
+
+| evidence | settles |
+|---|---|
+| the least gap of each of the last five paces, in each report | outages and orderly restarts, also with an alarm afterwards. The gap is measured, so an old file's period no longer matters |
+| a counter in flash for each flow, odd during a burst | a device's restart, whatever its other flows did. An early second reading is a burst like any other, and its special cases went |
+| the time since the device started | readings lost while it rejoins, long after the mark |
+| a checkpoint that says when it will be renewed | a controller's death between two readings of a slow flow |
+| the dates of stored rows | a downtime with more changes of pace than a report holds, or with a restart that no note covers |
+
+**Options that lost.**
+
+| option | why |
+|---|---|
+| name the period, and keep 15/16 of it as the bound | in `long-absent-root`, two detectors' next readings come 76 and 85 ms after their marks. 15/16 of 8 s leaves 500 ms of doubt |
+| keep windows by age, and tag the estimates in them | the worst of two windows has no entries with an identity, and a refund from it can fall below the other window |
+| a note of eight bytes for each flow | the flash has 16 in all |
+| one serial in the note, with a mask of bursting flows | a slow flow's serials lie below a fast one's for hours |
+| the gateways tell when a controller last beat | they forget it in a power cut. Renewal needs nothing of them, and costs three checkpoints a period, only for flows that one miss would hold out |
+| the disks alone | they hold nothing of an outage, and every restart would ask each gateway about each flow |
+
+**Results,** seeds 1 to 8.
+
+| | before | after |
+|---|---|---|
+| `long-absent-root`: seeds that hold all six detectors | 0 | 6. On the other two, three detectors each lost a promised reading, and exactly those are charged |
+| `time-source-loop`: seeds that hold both valves | 0 | 7 |
+
+**Wrong guesses.** The valves of `time-source-loop` and `root-blinks` were not overcharged. The record shows 15 misses where 19 were charged, but the other four were commands whose own sending caused the mark, which the record has at one instant.
+A valve is now marked just before such a command while no gateway answers, and that alone gave the second row. In `root-blinks` every charged miss is real: the mesh loses two to six commands at each blink.
+
+**Costs.** A report is 3 to 15 bytes longer. A controller that returns now holds the real misses of both itself and its stand-in, where it held the worse of the two.
+Longer reports drew the mesh's seeds anew. On other seeds the rates are the same: `FarFlows` at 1 Hz fails on 27 of 1,800 before and after, and `crash-in-alarm` has 12 and 9 late flows on 24 seeds.
+One such draw showed that a mark just after a gateway's coming, for misses from before it, missed the pardon. It now gets it.
+
+**What stays assumed, since nothing shows otherwise.** A sensor that loses power is charged the readings that were due in its last 2 s. A reading due in the 0.7 s after its controller is killed, or 2.2 s after it falls silent, is charged.
+So are two commands of a valve whose controller dies. A checkpoint of format 5 has no times, so its escrow of one reading is given back only if the sensor has sent nothing since, in the same life.
+
+**Tests.** `GasDetector.*`, `AssumedMisses.*`, `GridSensor.*`, `Bursts.*`, `OldCheckpoints.*`, `cases/test_assumed_misses.py` and `live/test_controller_restart.py`.

@@ -1,0 +1,245 @@
+#include <gmock/gmock.h>
+
+#include "controller/sensor_bench.hpp"
+#include "punctual/core/random.hpp"
+
+// A miss that was only assumed is given back once evidence shows that it did not happen, and a real one never is.
+namespace punctual::controller_test {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+/// A sensor with heartbeats and reports, the controllers that follow each other, and what really missed.
+struct Plant : SensorBench {
+    static constexpr Duration tick = 10ms;
+
+    Plant(Duration period, Duration min_period, double q) {
+        spec.period = pace = period;
+        spec.min_period = min_period;
+        spec.deadline = 1s;
+        spec.q = q;
+        start_controller();
+    }
+
+    void run(Duration time) {
+        for (const Instant end = now + time; now < end; run_for(tick)) {
+            if (!powered) continue;
+            if (now >= next_reading) send();
+            if (!heard || now < next_proof) continue;
+            now >= next_report ? report() : prove(pressure);
+            next_proof = now + 300ms;
+            if (now >= next_report) next_report = now + report_gap;
+        }
+    }
+    void send() {
+        next_reading = now + pace;
+        if (!heard && seat != nullptr && seat->state(pressure) == FlowState::admitted) ++missed;
+        sample(pressure, heard ? std::optional<Duration>(1ms) : std::nullopt);
+    }
+    /// Runs until the next reading is due in this time.
+    void run_until_due_in(Duration time) {
+        run(next_reading - now + tick);
+        run(next_reading - now - time);
+    }
+    void start_controller() { seat = &add({pressure}, {.instance = ++controllers}); }
+    void exit_controller() {
+        seat->controller.advance(now);
+        seat->controller.wind_up(now + 1s);
+        Seat& leaving = *std::exchange(seat, nullptr);
+        for (int i = 0; i < 100 && !leaving.controller.history_kept(); ++i) run(tick);
+        leaving.running = false;
+    }
+    void kill_controller(bool seen) {
+        std::exchange(seat, nullptr)->running = false;
+        if (!seen) return;
+        for (FakeGateway& gateway : gateways) gateway.saw_stop.push_back(controllers);
+    }
+    void power_up(Duration first_reading_in) {
+        powered = true;
+        restart_sensor();
+        next_reading = now + first_reading_in;
+        next_report = now;
+    }
+    [[nodiscard]] FlowStatus status() const { return seat->controller.status(pressure); }
+    [[nodiscard]] int charged() const { return status().budget - status().budget_left; }
+
+    FlowSpec& spec = directory.flows[number(pressure)].spec;
+    Seat* seat = nullptr;
+    std::uint64_t controllers = 0;
+    Duration pace;
+    Duration report_gap = 10s;
+    bool heard = true;
+    bool powered = true;
+    Instant next_reading = now;
+    Instant next_proof = now;
+    Instant next_report = now;
+    int missed = 0;  ///< Of the promised readings.
+};
+
+/// Two misses are its whole budget, and it needs both to be admitted.
+struct GasDetector : testing::Test, Plant {
+    GasDetector() : Plant(8s, 1s, 0.999) {}
+    void SetUp() override { expect_whole_budget(); }
+
+    void expect_whole_budget() {
+        run(25s);
+        ASSERT_EQ(missed, 0);
+        EXPECT_EQ(charged(), 0);
+        EXPECT_EQ(status().state, FlowState::admitted) << status().reason;
+    }
+    void outage(Duration time) {
+        heard = false;
+        run(time);
+        heard = true;
+    }
+};
+
+TEST_F(GasDetector, LosesNothingByOrderlyRestartsOfItsController) {
+    for (const Duration downtime : {0s, 3s, 20s, 300s}) {
+        for (const Duration due_in : {7900ms, 4000ms, 100ms}) {
+            run_until_due_in(due_in);
+            exit_controller();
+            run(downtime);
+            start_controller();
+            expect_whole_budget();
+        }
+    }
+}
+
+TEST_F(GasDetector, NorByDeathsOfItsControllerBetweenReadings) {
+    for (const auto& [seen, due_in] : {std::pair(true, 7500ms), {true, 900ms}, {false, 7500ms}, {false, 2500ms}}) {
+        run_until_due_in(due_in);
+        kill_controller(seen);
+        run(30s);
+        start_controller();
+        expect_whole_budget();
+    }
+}
+
+TEST_F(GasDetector, IsChargedAReadingThatADeadControllerMayHavePromised) {
+    run_until_due_in(1s);
+    kill_controller(false);
+    run(30s);
+    start_controller();
+    run(60s);
+    EXPECT_EQ(charged(), 1);
+    EXPECT_EQ(status().cause, Cause::budget_spent);
+    EXPECT_THAT(status().reason, HasSubstr("1 of its 2 allowed misses is only assumed"));
+    EXPECT_THAT(status().reason, Not(HasSubstr("check")));
+    EXPECT_EQ(status().blame, std::nullopt);
+}
+
+TEST_F(GasDetector, LosesNothingByAnOutageThatBeginsBetweenReadings) {
+    run_until_due_in(1500ms);
+    outage(600s);
+    expect_whole_budget();
+}
+
+TEST_F(GasDetector, NorIfAnAlarmComesAndGoesInThatOutage) {
+    run_until_due_in(5s);
+    outage(100s);
+    pace = 1s;
+    outage(30s);
+    pace = 8s;
+    outage(100s);
+    expect_whole_budget();
+}
+
+TEST_F(GasDetector, NorIfItsControllerRestartsBeforeTheReportThatShowsIt) {
+    run_until_due_in(5s);
+    next_report = now + 130s;
+    outage(100s);
+    run(15s);
+    ASSERT_GT(charged(), 0);
+    EXPECT_THAT(status().reason, HasSubstr("only assumed"));
+    exit_controller();
+    start_controller();
+    expect_whole_budget();
+}
+
+TEST_F(GasDetector, PaysForAReadingThatWasLostBeforeItsMark) {
+    run_until_due_in(100ms);
+    outage(600s);
+    run(60s);
+    ASSERT_EQ(missed, 1);
+    EXPECT_EQ(charged(), 1);
+    EXPECT_THAT(status().reason, Not(HasSubstr("assumed")));
+    EXPECT_THAT(seat->statuses.back().reason, Not(HasSubstr("assumed")));
+}
+
+TEST_F(GasDetector, LosesNothingByItsOwnRestartsThoughItsFirstReadingsAreLost) {
+    for (int restarts = 0; restarts < 3; ++restarts) {
+        run_until_due_in(5s);
+        powered = false;
+        run(10s);
+        power_up(0s);
+        outage(10s);
+        expect_whole_budget();
+    }
+}
+
+TEST(AssumedMisses, OfAnOlderPeriodAreNotRefundedIfTheSensorRestartsWithTheListsPeriod) {
+    Plant plant(1s, 50ms, 0.95);
+    plant.own_period = 50ms;
+    plant.run(20s);
+    plant.run_until_due_in(10ms);
+    plant.pace = 50ms;
+    plant.heard = false;
+    plant.run(3s);
+    plant.own_period.reset();
+    plant.pace = 1s;
+    plant.power_up(0s);
+    plant.heard = true;
+    plant.run(20s);
+    ASSERT_GT(plant.missed, 30);
+    EXPECT_GE(plant.charged(), plant.missed);
+}
+
+// No story is so long that a miss leaves the window.
+TEST(AssumedMisses, NeverFallBelowTheRealOnes) {
+    int real = 0;
+    int charged = 0;
+    for (std::uint64_t seed = 1; seed <= 120; ++seed) {
+        Random random(seed);
+        Plant plant(std::array{500ms, 1000ms, 3000ms, 8000ms}.at(seed % 4), 250ms, 0.9);
+        plant.report_gap = random.between(2s, 20s);
+        const auto some_time = [&] { return random.chance(0.6) ? random.between(0s, 2s) : random.between(2s, 15s); };
+        plant.run(10s);
+        for (int step = 0; step < 60; ++step) {
+            switch (random.below(6)) {
+                case 0:
+                    plant.heard = !plant.heard;
+                    break;
+                case 1:
+                    plant.pace = random.chance(0.6) ? plant.spec.period : random.between(250ms, plant.spec.period);
+                    plant.next_reading = std::min(plant.next_reading, plant.now + plant.pace);
+                    break;
+                case 2:
+                    plant.powered = false;
+                    plant.run(250ms + some_time());
+                    plant.power_up(random.chance(0.5) ? 0s : random.between(0s, plant.pace));
+                    break;
+                case 3:
+                    random.chance(0.5) ? plant.exit_controller() : plant.kill_controller(false);
+                    plant.run(some_time());
+                    plant.start_controller();
+                    break;
+                default:
+                    plant.heard = true;
+            }
+            plant.run(some_time());
+            if (plant.status().state != FlowState::admitted || !plant.heard) continue;
+            plant.run(2500ms);
+            ASSERT_GE(plant.charged(), std::min(plant.missed, 200)) << "seed " << seed << ", step " << step;
+        }
+        real += plant.missed;
+        charged += plant.charged();
+    }
+    EXPECT_GT(real, 300);
+    RecordProperty("real", real);
+    RecordProperty("charged", charged);
+}
+
+}  // namespace
+}  // namespace punctual::controller_test
