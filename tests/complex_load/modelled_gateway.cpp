@@ -70,7 +70,8 @@ void ModelledGateway::prove(Instant now, Instant due, Device& device) {
     if (due >= device.next_report) {
         proof.path = path_;
         proof.boot = BootReport{1, 7};
-        proof.steady_readings = device.steady_readings;
+        const Duration gap = scaled(device.spec.period, untold_gap);
+        proof.sending = {.runs = {{device.steady_readings, gap}}, .spell = 1U << 31, .period = device.spec.period};
         device.next_report = due + world_.random.between(device.report_gap * 3 / 4, device.report_gap);
         device.report_gap = std::min<Duration>(2 * device.report_gap, 60s);
     } else {

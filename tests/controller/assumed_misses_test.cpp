@@ -35,6 +35,9 @@ struct Plant : SensorBench {
     void send() {
         next_reading = now + pace;
         if (!heard && seat != nullptr && seat->state(pressure) == FlowState::admitted) ++missed;
+        if (heard)
+            gateways[0].rows.push_back(
+                {pressure, RowKind::arrival, next_serial[pressure], UtcTime{now.time_since_epoch()}});
         sample(pressure, heard ? std::optional<Duration>(1ms) : std::nullopt);
     }
     /// Runs until the next reading is due in this time.
@@ -105,6 +108,31 @@ TEST_F(GasDetector, LosesNothingByOrderlyRestartsOfItsController) {
             expect_whole_budget();
         }
     }
+}
+
+TEST_F(GasDetector, NorIfOnlyTheDisksShowWhenItSentItsNextReading) {
+    run_until_due_in(4s);
+    exit_controller();
+    // More changes of pace than a report can hold.
+    for (int alarm = 0; alarm < 8; ++alarm) {
+        pace = alarm % 2 == 0 ? 1s : 8s;
+        run(20s);
+    }
+    start_controller();
+    expect_whole_budget();
+}
+
+TEST_F(GasDetector, NorIfItRestartsWhileNoControllerRuns) {
+    run_until_due_in(6s);
+    exit_controller();
+    run(1s);
+    powered = false;
+    run(5s);
+    power_up(0s);
+    outage(3s);
+    run(20s);
+    start_controller();
+    expect_whole_budget();
 }
 
 TEST_F(GasDetector, NorByDeathsOfItsControllerBetweenReadings) {

@@ -92,6 +92,8 @@ void Controller::Logic::on_message(LinkId link, ByteView bytes) {
 
 void Controller::Logic::handle(GatewayLink& from, const wire::Pulse& pulse) {
     const bool had_read = around.gateways.has_read_past();
+    from.date = pulse.date;
+    from.date_error = pulse.date_error;
     if (around.gateways.on_pulse(around.now, from, pulse)) flows.on_return();
     if (around.gateways.has_read_past() != had_read && around.gateway_trouble == Cause::none) {
         flows.save_all();
@@ -274,6 +276,7 @@ void Controller::Logic::beat() {
     // It may have missed checkpoints, or bring another controller.
     if (has_come) flows.save_all();
     history.poll(around.now);
+    disk_evidence_.beat();
     if (const auto other = around.gateways.other_lists(around.now)) put_in_force(*other);
     send_proposal();
     if (mirror_) review_mirror();

@@ -4,6 +4,7 @@
 
 #include "punctual/controller/delivery/reading_flow.hpp"
 #include "punctual/controller/flow_table.hpp"
+#include "punctual/controller/history/disk_evidence.hpp"
 #include "punctual/controller/history/history_reader.hpp"
 #include "punctual/controller/history/last_words.hpp"
 #include "punctual/controller/standby/checkpoint_reader.hpp"
@@ -96,6 +97,7 @@ private:
     std::vector<control::Notice> being_told_;
     std::size_t next_notice_ = 0;
     std::size_t next_listener_ = 0;
+    control::DiskEvidence disk_evidence_{around, flows, history};
     std::deque<std::function<void()>> answers_;  ///< To queries of the history.
     Instant rest_until_ = control::long_ago;
 };

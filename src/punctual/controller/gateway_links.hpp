@@ -28,6 +28,8 @@ struct GatewayLink {
     std::string trouble;
     wire::DiskReport disk;
     std::uint32_t load = 0;
+    std::optional<UtcTime> date;  ///< These two are of its last pulse.
+    Duration date_error{};
     /// Its directory, if that has other lists than the controller's and no higher version.
     std::shared_ptr<const Directory> other_lists;
     Instant other_lists_since;

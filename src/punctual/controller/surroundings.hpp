@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <set>
 #include <variant>
 #include <vector>
@@ -71,6 +72,8 @@ struct Surroundings {
     std::vector<Notice> notices;
     /// The flows whose last reading did not reach every listener.
     std::set<FlowId> withholding;
+    /// The sensors that wait for their turn to ask the gateways' disks.
+    std::deque<FlowId> awaiting_rows;
     /// The flows whose checkpoints are out of date, once each, by direction.
     std::array<std::vector<FlowId>, 2> unsaved;
     /// A flow waits for its checkpoint, which should not wait for the next beat.

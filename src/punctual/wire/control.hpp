@@ -44,9 +44,12 @@ struct Pulse {
     std::uint32_t load = 0;         ///< The readings and receipts that it has lately heard each second.
     std::optional<StoreMark> mark;  ///< Of its store, once it has checked the one in the `Hello`.
     Duration running_for{};
+    /// The time of day by which it dates rows, once it has a peer's clock to compare. Most clocks are within the error.
+    std::optional<UtcTime> date;
+    Duration date_error{};
     static auto fields(auto& self) {
         return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load, self.mark,
-                        self.running_for);
+                        self.running_for, self.date, self.date_error);
     }
 };
 

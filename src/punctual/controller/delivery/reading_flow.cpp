@@ -1,5 +1,7 @@
 #include "punctual/controller/delivery/reading_flow.hpp"
 
+#include "punctual/controller/history/plant_date.hpp"
+
 namespace punctual::control {
 namespace {
 
@@ -18,6 +20,11 @@ constexpr Duration usual_silence = 400ms;
 constexpr Duration unsaved_at_a_stop = usual_silence + beat_period;
 // A checkpoint is renewed so much before its time, since it waits for the next beat.
 constexpr Duration renewal_lead = 2 * beat_period;
+// By then the device has usually answered its grant with a report, which costs the gateways nothing.
+constexpr Duration first_wait_for_rows = 3s;
+constexpr std::size_t most_doublings = 10;
+// Any row after an exposure will do. A few more are asked for, since the first may be dated too roughly.
+constexpr std::size_t rows_at_once = 8;
 // A cell that has not found another gateway by then needs a second or two more.
 constexpr Duration quick_failover = 250ms;
 constexpr Serial remembered_serials = 64;
@@ -172,6 +179,7 @@ void ReadingFlow::settle(Lookout& lookout) {
             const Succession::Change change = succession_.settle(admission().has_promised());
             refund(change.given_back);
             if (change.to_save) save_again();
+            await_rows();
             follow_exit(lookout);
             if (const std::optional<Instant> due = renewal()) lookout.passed(*due - renewal_lead);
             // By then, its checkpoint allows for too little.
@@ -184,6 +192,32 @@ void ReadingFlow::settle(Lookout& lookout) {
             return;
         }
     }
+}
+
+void ReadingFlow::await_rows() {
+    if (admission().admitted() || !is_open() || budget_left() >= reserve(budget())) {
+        rows_due_ = long_ago;
+        queries_ = 0;
+    } else if (around().now >= rows_due_) {
+        if (rows_due_ != long_ago && !around().observer() && assumed() > 0) {
+            around().awaiting_rows.push_back(spec().id);
+            ++queries_;
+        }
+        rows_due_ = around().now + first_wait_for_rows * (1 << std::min(queries_, most_doublings));
+    }
+}
+
+std::optional<HistoryQuery> ReadingFlow::rows_wanted() {
+    const std::vector<Exposure> exposures = succession_.dated_exposures();
+    if (exposures.empty()) return std::nullopt;
+    const Exposure& exposure = exposures[queries_ % exposures.size()];
+    const UtcTime ended = exposure.ended.value_or(UtcTime{});
+    return HistoryQuery{spec().id,     RowKind::arrival, ended, ended + spec().period + notice,
+                        exposure.from, rows_at_once};
+}
+
+void ReadingFlow::on_rows(const std::vector<HistoryRow>& rows) {
+    for (const HistoryRow& row : rows) succession_.on_stored(row.serial, row.at);
 }
 
 void ReadingFlow::follow_exit(Lookout& lookout) {
@@ -316,6 +350,7 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
 Exposure ReadingFlow::exposure_until(Instant end, Duration closest) const {
     Exposure exposure = succession_.record().exposure(next_.value_or(0), settled_until_, end);
     if (!may_burst(spec())) exposure.least_gap = scaled(closest, untold_gap);
+    exposure.ended = latest_date(around().gateways, around().now, end);
     return exposure;
 }
 

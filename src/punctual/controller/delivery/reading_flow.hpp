@@ -2,6 +2,7 @@
 
 #include "punctual/controller/delivery/pause_watch.hpp"
 #include "punctual/controller/flow.hpp"
+#include "punctual/controller/history.hpp"
 #include "punctual/controller/standby/succession.hpp"
 
 namespace punctual::control {
@@ -17,6 +18,9 @@ public:
     void on_replaced() override;
     /// It expired on its way to a listener.
     void on_withheld(const DueReading& due);
+    /// The stored readings that could show that an assumed miss did not happen. Its exposures take turns.
+    std::optional<HistoryQuery> rows_wanted();
+    void on_rows(const std::vector<HistoryRow>& rows);
 
 private:
     struct Waiting {
@@ -48,6 +52,8 @@ private:
     [[nodiscard]] Unsaved unsaved() const override;
     std::optional<Serial> complete(SavedBudget& saving) override;
 
+    /// While assumed misses keep it out, it asks for stored rows, at intervals that double.
+    void await_rows();
     /// From when a silence may hide the start of an alarm that a checkpoint has to allow for.
     [[nodiscard]] Instant silent_too_long_at() const;
     /// When a checkpoint that is written now would have to be renewed, if it is to say that the next reading is not
@@ -110,6 +116,8 @@ private:
     std::optional<Offered> last_offered_;
     Duration slowest_{};  ///< The longest that a reading has lately taken to come.
     PauseWatch pauses_;
+    Instant rows_due_ = long_ago;
+    std::size_t queries_ = 0;  ///< Since it was last admitted.
     /// While the controller is about to exit as planned: the last of its promise, which was not settled as it ended.
     std::optional<Between> left_;
     Succession succession_{around(), spec()};

@@ -14,16 +14,17 @@ void explain_assumed_misses(FlowStatus& status, Direction direction, int assumed
     const std::string misses =
         fmt::format("{} of its {} allowed misses {} only assumed", std::min(assumed, status.budget), status.budget,
                     assumed == 1 ? "is" : "are");
-    status.reason = direction == Direction::up
-                        ? fmt::format(
-                              "{}, since nobody saw what it sent as a controller stopped, its device restarted or "
-                              "it was cut off: it returns once its reports show that they did not happen, or after {} "
-                              "readings",
-                              misses, window_messages)
-                        : fmt::format(
-                              "{}, since a controller left without saying what became of its last commands: it "
-                              "returns once that controller is heard again, or after {} commands",
-                              misses, window_messages);
+    status.reason =
+        direction == Direction::up
+            ? fmt::format(
+                  "{}, since nobody saw what it sent as a controller stopped, its device restarted or "
+                  "it was cut off: it returns once its reports or the disks show that they did not happen, or after {} "
+                  "readings",
+                  misses, window_messages)
+            : fmt::format(
+                  "{}, since a controller left without saying what became of its last commands: it "
+                  "returns once that controller is heard again, or after {} commands",
+                  misses, window_messages);
 }
 
 }  // namespace punctual::control

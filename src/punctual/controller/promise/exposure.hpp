@@ -9,8 +9,8 @@
 namespace punctual::control {
 
 /// A time for which a sensor was promised, and in which nobody saw what it sent. Misses are assumed for it, and this
-/// says which readings they stand for, so that evidence can give them back. It holds no clock's reading, so any
-/// controller can judge it.
+/// says which readings they stand for, so that evidence can give them back. It holds no reading of a controller's
+/// clock, so any controller can judge it.
 struct Exposure {
     /// A reading from before the exposure.
     struct Anchor {
@@ -28,19 +28,21 @@ struct Exposure {
     std::optional<Anchor> anchor;
     /// The least gap between two of its readings, unless the device says more. Zero if the flow can have alarms.
     Duration least_gap{};
+    std::optional<UtcTime> ended;  ///< At the latest, by the gateways' time of day.
 
     /// The same with an end that is this much sooner.
     [[nodiscard]] Exposure shorter(Duration by) const {
         Exposure rest = *this;
         rest.length -= by;
         if (rest.anchor) rest.anchor->to_end -= by;
+        if (rest.ended) *rest.ended -= by;
         return rest;
     }
     /// The reading with this serial was sent after it had ended.
     void end_before(Serial serial) { until = std::max(from, std::min(until.value_or(serial), serial)); }
 
     static auto fields(auto& self) {
-        return std::tie(self.from, self.until, self.length, self.placed, self.anchor, self.least_gap);
+        return std::tie(self.from, self.until, self.length, self.placed, self.anchor, self.least_gap, self.ended);
     }
 };
 

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "punctual/controller/history/plant_date.hpp"
+
 namespace punctual::control {
 namespace {
 
@@ -30,6 +32,12 @@ int worst_succession(std::vector<Tenure> tenures) {
         worst = std::max(worst, tenure->misses += before);
     }
     return worst;
+}
+
+/// The account's exposure, by what is known of its writer's end.
+std::optional<Exposure> exposure_of(const Account& account) {
+    if (!account.open) return std::nullopt;
+    return account.open->shorter(account.stopped ? account.sooner_if_stopped : 0us);
 }
 
 }  // namespace
@@ -109,6 +117,35 @@ void Succession::on_replaced() {
     changed_ = true;
 }
 
+void Succession::on_stored(Serial serial, UtcTime sent_after) {
+    const auto follows = [&](const std::optional<Exposure>& exposure) {
+        return exposure && exposure->ended && sent_after > *exposure->ended && serial >= exposure->from;
+    };
+    missed_.narrow([&](MissedReadings::Run& run) {
+        if (follows(run.exposure)) run.exposure->end_before(serial);
+    });
+    accounts_.for_each_open([&](Account& account, int /*further*/) {
+        if (account.gone_for && account.open && follows(exposure_of(account))) account.open->end_before(serial);
+    });
+    changed_ = true;
+}
+
+std::vector<Exposure> Succession::dated_exposures() {
+    std::vector<Exposure> dated;
+    const auto add = [&](const std::optional<Exposure>& exposure) {
+        if (exposure && exposure->ended) dated.push_back(*exposure);
+    };
+    missed_.narrow([&](const MissedReadings::Run& run) { add(run.exposure); });
+    accounts_.for_each_open([&](const Account& account, int /*further*/) {
+        if (account.gone_for) add(exposure_of(account));
+    });
+    return dated;
+}
+
+Instant Succession::end_of(const Exposure& exposure) const {
+    return exposure.ended ? latest_instant(around_.gateways, around_.now, *exposure.ended).value_or(never) : never;
+}
+
 Succession::Change Succession::settle(bool has_promised) {
     if (accounts_.settle(around_.others)) {
         changed_ = to_save_ = true;
@@ -127,6 +164,9 @@ Succession::Change Succession::settle(bool has_promised) {
     missed_.hold([&](const MissedReadings::Run& run) { return run.from < watching_from_ || inherits(run.writer); });
     accounts_.for_each_open([&](const Account& account, int further) {
         if (!around_.observer() && watched(account) && inherits(account.writer)) charge_gaps(account, further);
+    });
+    missed_.narrow([&](MissedReadings::Run& run) {
+        if (run.ended == never && run.exposure) run.ended = end_of(*run.exposure);
     });
     const int before = missed_.count();
     const std::int64_t given_back = missed_.settle(record_, around_.config.instance);
@@ -149,8 +189,10 @@ bool Succession::succeeds(std::uint64_t writer) const {
 bool Succession::settle_accounts() {
     bool fell = false;
     accounts_.for_each_open([&](Account& account, int further) {
-        if (!account.open || !account.open->until) return;
-        const Exposure open = account.open->shorter(account.stopped ? account.sooner_if_stopped : 0us);
+        const std::optional<Exposure> left_open = exposure_of(account);
+        if (!left_open || !left_open->until) return;
+        Exposure open = *left_open;
+        record_.leave_out_later_life(open, end_of(open));
         // With no alarm, its writer's own figure holds.
         const bool calm = record_.pace_in(open) >= scaled(spec_.period, untold_gap);
         fell = limit(account, static_cast<int>(record_.most_in(open, calm ? account.if_cut_off : further))) || fell;

@@ -25,6 +25,10 @@ public:
     /// Takes a proof, whose readings are all `settled` or not.
     void on_proof(const Proof& proof, bool settled);
     void on_replaced();
+    /// A stored row shows that this reading was sent no sooner than this date.
+    void on_stored(Serial serial, UtcTime sent_after);
+    /// The exposures that still cost misses, and that stored rows could narrow.
+    [[nodiscard]] std::vector<Exposure> dated_exposures();
 
     /// What a call of `settle` has changed.
     struct Change {
@@ -56,6 +60,8 @@ private:
     /// misses that concern it are among its own gaps.
     [[nodiscard]] bool watched(const Account& account) const;
     [[nodiscard]] bool succeeds(std::uint64_t writer) const;
+    /// When another controller's exposure was over at the latest. Never, if that is not known.
+    [[nodiscard]] Instant end_of(const Exposure& exposure) const;
     /// Lowers the further misses of the writers that are gone to what the evidence allows. Returns true if any fell.
     bool settle_accounts();
     /// Assumes that a writer which it watched had promised the readings of each gap that it did not outlive.

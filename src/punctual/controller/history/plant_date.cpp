@@ -1,0 +1,28 @@
+#include "punctual/controller/history/plant_date.hpp"
+
+namespace punctual::control {
+namespace {
+
+const GatewayLink* dating(const GatewayLinks& gateways, Instant now) {
+    const auto found =
+        std::ranges::find_if(gateways.all(), [now](const GatewayLink& link) { return link.date && link.prompt(now); });
+    return found != gateways.all().end() ? &*found : nullptr;
+}
+
+}  // namespace
+
+// A pulse was dated after the beat that it answers, and before it came. Another gateway's date may be off by as much as
+// this one's, the other way.
+std::optional<UtcTime> latest_date(const GatewayLinks& gateways, Instant now, Instant at) {
+    const GatewayLink* link = dating(gateways, now);
+    if (link == nullptr || !link->date) return std::nullopt;
+    return *link->date + (at - link->current_to()) + 2 * link->date_error;
+}
+
+std::optional<Instant> latest_instant(const GatewayLinks& gateways, Instant now, UtcTime date) {
+    const GatewayLink* link = dating(gateways, now);
+    if (link == nullptr || !link->date) return std::nullopt;
+    return link->pulse_at + (date - *link->date) + link->date_error;
+}
+
+}  // namespace punctual::control
