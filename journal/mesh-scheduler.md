@@ -53,6 +53,8 @@ site by up to 0.1, so **most of these differences are within the noise**.
 | Busy relays cost commands 80, not 30 | the same | 0.83, 0.95 | 0.84, 0.96 | yes |
 | Priorities 0 and 1 lose headroom that does not fit | `any` 4 | 0.73, 0.92 | 0.84, 0.96 | yes |
 | No spare channel that costs 0.3 more than the first | six of `any`, `hall`, `skid` | 0.73, 0.75 | 0.74, 0.78 | yes |
+| A parent shares out only what fits its gaps | Marrowind and two `works`, two runs each | 0.78, 0.94 | 0.78, 0.95 | yes, see below |
+| The most loaded child places all its appointments first | the same, one run | 0.79, 0.97 | 0.74, 0.92 | no |
 | Every true interferer added to the survey | five of `any`, and `skid` | 0.69, 0.74 | 0.70, 0.77 | a ceiling |
 | Regions of up to 900 devices | the same | 0.69, 0.74 | 0.68, 0.72 | no |
 | 4 dB less power, or 4 dB more | the same | 0.69, 0.74 | 0.64, 0.76 and 0.70, 0.69 | no |
@@ -69,6 +71,9 @@ to three times that. A device has 24 entries on average in Marrowind, and at mos
   0.03 at most. The larger cause was traffic that the plan did not expect: single receipts, and overflow.
 - **Growing the worst-served child step by step** gave a full gateway's child two slots of 38 ticks for one of 54. That
   gains 10 bytes, and takes 68 from the others. A further appointment is now tried as a whole, and kept if the sum gains.
+- **Sharing out a parent's free ticks as one sum** ignored that its own appointments split them. On one `works`, four loaded
+  children got under 70% of their planned load, and one lost 44% of its readings. Shares must now fit the gaps. That loss
+  went, but the total did not move, since the first ring then lost more.
 - **Two radios, one of them for commands, by the commands' rate alone** left a cell of `works` with one receiving radio for
   two radios' readings. It now also takes readings that fit one radio.
 - **A report shorter than the table** was taken to mean that the table had room, and so that a link which it lacked was
@@ -81,5 +86,6 @@ to three times that. A device has 24 entries on average in Marrowind, and at mos
 
 - With two radios, `works` is bound by its first ring. Relays there are offered 1 to 12 messages a cycle for a slot that
   holds 10, partly because nobody knows which sensors will burst. Planning again from measured rates would even that out.
+  Commands that pre-empt a gateway's slots cost that ring about 8% of its frames, and single relays up to half.
 - One radio with mostly commands (`any` 7) serves neither commands nor readings well.
 - With tables of 2, the tree is made of chains and found greedily, so it may leave out a device that another tree would reach.

@@ -25,9 +25,10 @@ constexpr double waiting_cost = 0.33;
 constexpr double spread_gain = 0.33;
 /// Beyond its first channel's, for a second or third spare. A link that moves to a worse one mostly harms others.
 constexpr double most_spare_cost = 0.3;
-/// For splitting its parent's free time. A full gateway has none to lose.
+/// For leaving no room for one that is still to be placed, or for splitting a full gateway's gap.
+constexpr double crowding_out_cost = 10;
+/// For splitting its parent's free time.
 constexpr double fragment_cost = 0.06;
-constexpr double full_gateway_fragment_cost = 100;
 
 /// A child's part of its parent's time: some appointments of one length.
 struct Share {
@@ -39,6 +40,30 @@ struct Share {
 };
 
 int essential_bits(const DraftRadio& radio) { return std::max(radio.needs.largest_bits, SlotSizes::parcel_bits); }
+
+/// The lengths of a calendar's stretches of free time.
+std::vector<int> gaps_of(const Calendar& calendar) {
+    const PerTick<int> runs = calendar.free_runs();
+    if (runs.front() == cycle_ticks) return {cycle_ticks};
+    std::vector<int> gaps;
+    for (int tick = 0; tick < cycle_ticks; ++tick) {
+        if (runs[tick] > 0 && runs[in_cycle(tick - 1)] == 0) gaps.push_back(runs[tick]);
+    }
+    return gaps;
+}
+
+/// Whether the shares' appointments fit the gaps, if each goes in the tightest one that takes it.
+bool fit(const std::vector<Share>& shares, std::vector<int> gaps) {
+    for (const Share& share : shares) {
+        for (int placed = 0; placed < share.count; ++placed) {
+            const auto gap =
+                std::ranges::min_element(gaps, {}, [&](int ticks) { return std::pair(ticks < share.length, ticks); });
+            if (gap == gaps.end() || *gap < share.length) return false;
+            *gap -= share.length;
+        }
+    }
+    return true;
+}
 
 class Appointer {
 public:
@@ -112,25 +137,32 @@ private:
     }
 
     /// Gives the shares their lengths, by letting the one that is served worst grow. False if even the least won't fit.
-    bool lengthen(std::vector<Share>& shares, int ticks, double enough) const {
+    bool lengthen(std::vector<Share>& shares, int ticks, const std::vector<int>& gaps, double enough) const {
         for (Share& share : shares) {
             share.length = sizes_.slot(essential_bits(draft_.radios[share.child]));
             ticks -= share.count * share.length;
             if (share.count * share.length > most_sending_ticks) return false;
         }
+        if (ticks < 0 || !fit(shares, gaps)) return false;
         const int longest = sizes_.slot(SlotSizes::most_bits);
-        for (;;) {
-            Share* worst = nullptr;
-            for (Share& share : shares) {
-                const bool can_grow = share.length < longest && share.count <= ticks &&
-                                      share.count * (share.length + 1) <= most_sending_ticks;
-                if (can_grow && served(share) < (worst != nullptr ? served(*worst) : enough)) worst = &share;
+        std::vector<Share*> growing;
+        growing.reserve(shares.size());
+        for (Share& share : shares) growing.push_back(&share);
+        while (!growing.empty()) {
+            const auto worst = std::ranges::min_element(growing, {}, [&](const Share* one) { return served(*one); });
+            Share& share = **worst;
+            if (served(share) >= enough) break;
+            ++share.length;
+            if (share.length <= longest && share.count <= ticks && share.count * share.length <= most_sending_ticks &&
+                fit(shares, gaps)) {
+                ticks -= share.count;
+            } else {
+                --share.length;
+                growing.erase(worst);
             }
-            draft_.work.add(shares.size(), 60ns);
-            if (worst == nullptr) return ticks >= 0;
-            ++worst->length;
-            ticks -= worst->count;
+            draft_.work.add(shares.size(), 150ns);
         }
+        return true;
     }
 
     /// Each child gets one appointment, the most loaded first. A further one has a slot's whole overhead, so it is
@@ -149,7 +181,8 @@ private:
         const double enough = draft_.is_full_gateway(parent) ? std::numeric_limits<double>::infinity()
                               : draft_.is_gateway(parent)    ? gateway_surplus
                                                              : 1;
-        while (!shares.empty() && !lengthen(shares, ticks, enough)) shares.pop_back();
+        const std::vector<int> gaps = gaps_of(radio.calendar);
+        while (!shares.empty() && !lengthen(shares, ticks, gaps, enough)) shares.pop_back();
 
         const auto total_shortfall = [&](const std::vector<Share>& all) {
             double sum = 0;
@@ -162,7 +195,7 @@ private:
                 if (shortfall(shares[place]) < least_gain) continue;
                 std::vector<Share> more = shares;
                 ++more[place].count;
-                if (lengthen(more, ticks, enough) && total_shortfall(more) + least_gain < total_shortfall(best))
+                if (lengthen(more, ticks, gaps, enough) && total_shortfall(more) + least_gain < total_shortfall(best))
                     best = more;
             }
             if (best == shares) return shares;
@@ -170,17 +203,27 @@ private:
         }
     }
 
+    /// The children take turns, which spreads each one's appointments over the cycle.
     void appoint_children(RadioIndex parent) {
-        const std::vector<Share> shares = share_out(parent);
-        for (int round = 0; std::ranges::any_of(shares, [&](const Share& share) { return share.count > round; });
-             ++round) {
-            for (const Share& share : shares) {
-                if (round >= share.count) continue;
+        std::vector<Share> waiting = share_out(parent);
+        while (!waiting.empty()) {
+            for (Share& share : waiting) {
+                --share.count;
                 const int shortest = sizes_.slot(essential_bits(draft_.radios[share.child]));
-                for (int length = share.length; !place(share.child, parent, length) && length > shortest;)
+                for (int length = share.length; !place(share.child, parent, length, waiting) && length > shortest;)
                     length = std::max(length - 2, shortest);
             }
+            std::erase_if(waiting, [](const Share& share) { return share.count == 0; });
         }
+    }
+
+    /// Whether the waiting appointments would still fit the parent's time beside this one.
+    [[nodiscard]] bool leaves_room(const DraftSlot& slot, const std::vector<Share>& waiting) const {
+        if (std::ranges::all_of(waiting, [](const Share& share) { return share.count == 0; })) return true;
+        Calendar after = draft_.radios[slot.to].calendar;
+        after.book(slot.start, slot.length, Booking::receiving);
+        draft_.work.add(1, 5us);
+        return fit(waiting, gaps_of(after));
     }
 
     /// The starts at which both ends are free, and which leave the child its pauses and a stretch to keep.
@@ -211,14 +254,14 @@ private:
         const double haste = turns_for(child.needs.deadline, sizes_);
         double cost = haste * waiting_cost * draft_.ticks_to_gateway(slot.to, end) / cycle_ticks;
         if (calendar.at(slot.start - 1) == Booking::free && calendar.at(end) == Booking::free)
-            cost += draft_.is_full_gateway(slot.to) ? full_gateway_fragment_cost : fragment_cost;
+            cost += draft_.is_full_gateway(slot.to) ? crowding_out_cost : fragment_cost;
         int nearest = cycle_ticks;
         for (const DraftSlot& other : child.way_up->appointments)
             nearest = std::min(nearest, ticks_apart(other.start, slot.start));
         return cost - haste * haste * spread_gain * nearest / cycle_ticks;
     }
 
-    bool place(RadioIndex child, RadioIndex parent, int length) {
+    bool place(RadioIndex child, RadioIndex parent, int length, const std::vector<Share>& waiting) {
         const std::vector<int> starts = possible_starts(child, parent, length);
         draft_.work.add(1, 20us);
         if (starts.empty()) return false;
@@ -231,7 +274,8 @@ private:
         double least = std::numeric_limits<double>::infinity();
         for (const int start : starts) {
             slot.start = start;
-            const double base = time_cost(slot) + 1e-4 * draft_.random.uniform();
+            double base = time_cost(slot) + 1e-4 * draft_.random.uniform();
+            if (base < least && !leaves_room(slot, waiting)) base += crowding_out_cost;
             for (const ChannelIndex channel : draft_.model.band()) {
                 const double cost = base + failures[channel] + costs_.total[start][channel];
                 if (cost >= least || (unspoilt[start] & channel_bit(channel)) == 0) continue;
