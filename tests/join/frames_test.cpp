@@ -41,6 +41,7 @@ JoinFrame random_frame(Random& random) {
                   NetworkTime(random_number(random, 44) * timing.tick)};
     beacon.stamp = stamp_at(beacon.sent_at, timing) - random_number(random, 10);
     beacon.rank = rank;
+    beacon.is_minority = random.chance(0.2);
     beacon.crystal = {static_cast<std::uint16_t>(random_number(random, CrystalReading::phase_bits)),
                       static_cast<std::uint16_t>(random.bits()),
                       static_cast<std::uint8_t>(random_number(random, CrystalReading::doubt_bits))};

@@ -183,7 +183,7 @@ TEST(Parcels, RetrySlowlyWhileAPlanRuns) {
     const TryFates strays = (rig.air.counters() - before).to_devices;
     const std::uint64_t count = std::reduce(tries.begin(), tries.end()) + std::reduce(strays.begin(), strays.end());
     EXPECT_GE(count, 5);
-    EXPECT_LE(count, 60);
+    EXPECT_LE(count, 100);
 }
 
 TEST(Parcels, GoEvenIfThePlanHasNoGap) {

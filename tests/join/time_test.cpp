@@ -147,6 +147,22 @@ TEST(Epochs, DevicesLeaveGatewaysThatDoNotServe) {
     for (std::size_t device = 2; device < rig.size(); ++device) EXPECT_EQ(rig.epoch(device), rig.epoch(0)) << device;
 }
 
+TEST(Epochs, DevicesLeaveAWorkingPlanOfAMinorityOfTheGateways) {
+    std::vector<Position> line;
+    for (int place = 1; place <= 10; ++place) line.push_back({20.0 * place, 0});
+    Rig rig(plant_of({{0, 0}, {0, 5}, {220, 0}}, line));
+    rig.partition({2});
+    for (const std::size_t relay : {5, 6, 7, 8, 9, 10}) rig.power_off(relay);
+    rig.settle();
+    rig.run_for(30s);
+    ASSERT_EQ(rig.epoch(12), rig.epoch(2));
+    for (const std::size_t relay : {5, 6, 7, 8, 9, 10}) rig.power_on(relay);
+    EXPECT_LT(rig.run_until([&] { return rig.epoch(12) == rig.epoch(0); }, 60s), 10s);
+    rig.run_for(60s);
+    for (std::size_t device = 3; device < rig.size(); ++device) EXPECT_EQ(rig.epoch(device), rig.epoch(0)) << device;
+    EXPECT_EQ(rig.nodes[3]->runner.abandoned, 0);
+}
+
 TEST(Epochs, DevicesFollowGatewaysThatHaveAllRestarted) {
     Rig rig(ladder(8, 2));
     rig.settle();

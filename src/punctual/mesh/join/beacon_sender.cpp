@@ -62,6 +62,7 @@ void BeaconSender::send(Instant now, std::size_t radio, Channel channel, Network
                   at,
                   state_.is_gateway ? stamp_at(at, state_.timing) : synced.stamp,
                   state_.rank(now),
+                  synced.is_minority,
                   read_crystal(first_bit, synced.clock),
                   state_.gateway,
                   answers};

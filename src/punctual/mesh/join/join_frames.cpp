@@ -20,7 +20,7 @@ constexpr std::size_t queued_bits = 8;
 constexpr std::size_t ack_tag_bytes = 2;
 
 constexpr std::size_t gateway_beacon_bits = frame_kind_bits + epoch_bits + plant_size_bits + 1 + short_time_bits +
-                                            age_bits + rank_bits + CrystalReading::phase_bits +
+                                            age_bits + rank_bits + 1 + CrystalReading::phase_bits +
                                             CrystalReading::rate_bits + CrystalReading::doubt_bits + 1 + group_bits +
                                             radios_bits + 1;
 static_assert(bytes_for(gateway_beacon_bits) + tag_bytes == survey_beacon_bytes);
@@ -69,6 +69,7 @@ FrameBody JoinCodec::before_statement(const Beacon& beacon) const {
     out.put(ticks, is_long ? long_time_bits : short_time_bits);
     out.put(std::clamp<Stamp>(stamp_at(beacon.sent_at, timing_) - beacon.stamp, 0, most_age), age_bits);
     out.put(beacon.rank, rank_bits);
+    out.put_flag(beacon.is_minority);
     out.put(beacon.crystal.phase, CrystalReading::phase_bits);
     out.put(beacon.crystal.rate, CrystalReading::rate_bits);
     out.put(beacon.crystal.doubt, CrystalReading::doubt_bits);
@@ -89,6 +90,7 @@ std::optional<Beacon> JoinCodec::take_beacon(BitReader& in) const {
     beacon.sent_at = NetworkTime(in.take<std::int64_t>(is_long ? long_time_bits : short_time_bits) * timing_.tick);
     beacon.stamp = stamp_at(beacon.sent_at, timing_) - in.take<Stamp>(age_bits);
     beacon.rank = in.take<Rank>(rank_bits);
+    beacon.is_minority = in.take_flag();
     beacon.crystal = {in.take<std::uint16_t>(CrystalReading::phase_bits),
                       in.take<std::uint16_t>(CrystalReading::rate_bits),
                       in.take<std::uint8_t>(CrystalReading::doubt_bits)};

@@ -35,9 +35,10 @@ bool is_in_range(NetworkTime time, const Timing& timing);
 struct Beacon {
     Epoch epoch{};
     PlantSize size{};
-    NetworkTime sent_at;  ///< Its first bit, on a whole tick.
-    Stamp stamp = 0;      ///< One that is over nine minutes old arrives as that old.
-    Rank rank = no_rank;  ///< With `no_rank` it offers neither time nor a way up.
+    NetworkTime sent_at;       ///< Its first bit, on a whole tick.
+    Stamp stamp = 0;           ///< One that is over nine minutes old arrives as that old.
+    Rank rank = no_rank;       ///< With `no_rank` it offers neither time nor a way up.
+    bool is_minority = false;  ///< Its epoch has under half of the listed gateways, and so can promise nothing.
     CrystalReading crystal;
     std::optional<GatewayRadios> gateway;
     std::optional<Challenge> answers;

@@ -42,7 +42,11 @@ void JoinState::drop_time(Instant now) {
 
 void JoinState::publish_time(Instant now) {
     time = synced ? std::optional(SharedTime{synced->epoch, synced->clock.mapping}) : std::nullopt;
-    runner.set_time(now, time ? std::optional(time->mapping) : std::nullopt);
+    runner.set_time(now, time && !plan_is_paused_ ? std::optional(time->mapping) : std::nullopt);
+}
+
+void JoinState::pause_plan(Instant now, bool paused) {
+    if (std::exchange(plan_is_paused_, paused) != paused) publish_time(now);
 }
 
 Duration JoinState::tolerance(Instant now) const {

@@ -19,6 +19,7 @@ struct JoinState {
         Instant stamp_rose_at;
         Instant upstream_heard_at;  ///< When a neighbour nearer to the gateways last agreed with this time, or
                                     ///< corrected it.
+        bool is_minority = false;   ///< As in `Beacon`.
     };
 
     JoinState(const StationConfig& config, bool at_gateway, const Key& join_key, SharedRadios& its_radios,
@@ -29,6 +30,8 @@ struct JoinState {
     void drop_time(Instant now);
     /// Tells the runner and the owner of a change to `synced`.
     void publish_time(Instant now);
+    /// Keeps the time from the runner, which then opens no windows.
+    void pause_plan(Instant now, bool paused);
 
     // These need `synced`.
 
@@ -76,6 +79,7 @@ struct JoinState {
     Instant wakeup = never;  ///< When the parts next run. An event brings it forward.
 
 private:
+    bool plan_is_paused_ = false;
     std::uint8_t sequence_;
     std::vector<Instant> windows_end_;  ///< For each radio.
 };

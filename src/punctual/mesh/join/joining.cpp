@@ -1,8 +1,8 @@
 #include "punctual/mesh/join/joining.hpp"
 
 #include "punctual/core/overloaded.hpp"
-#include "punctual/mesh/join/air_time.hpp"
 #include "punctual/mesh/join/beacon_watch.hpp"
+#include "punctual/mesh/join/epoch_search.hpp"
 #include "punctual/mesh/join/noise_meter.hpp"
 #include "punctual/mesh/join/parcel_relay.hpp"
 #include "punctual/mesh/join/wire_time.hpp"
@@ -28,7 +28,8 @@ public:
           beacons(state),
           watch_(state),
           caller_(state),
-          air_time_(now, state, caller_, beacons),
+          keeper_(state, caller_, beacons),
+          search_(now, state, caller_, beacons, keeper_),
           tuned_(radios.count()) {
         if (!is_gateway) state.wakeup = now;
     }
@@ -56,7 +57,8 @@ public:
         if (timer_ != never) state.lateness.forget(now - ran_at_);
         ran_at_ = now;
         caller_.expire(now);
-        Instant due = state.is_gateway ? wire_time.run(now) : air_time_.run(now);
+        Instant due = state.is_gateway ? wire_time.run(now) : search_.run(now);
+        if (!state.is_gateway) due = std::min(due, keeper_.run(now));
         follow_epoch(now);
         due = std::min(due, run_late_survey(now));
         due = std::min(due, beacons.run(now));
@@ -104,7 +106,9 @@ private:
             heard.is_vouched =
                 state.runner.take_clock(reception, view(state.codec.before_statement(beacon)), view(beacon.statement));
         }
-        const bool is_present = state.is_gateway ? heard.is_on_time : air_time_.on_beacon(now, heard);
+        const bool is_present = state.is_gateway ? heard.is_on_time
+                                : is_own_epoch   ? keeper_.on_beacon(now, heard)
+                                                 : search_.on_beacon(now, heard);
         follow_epoch(now);
         // A survey's beacons are many, and change nothing that is due.
         if (!state.synced || !state.is_surveying(now) || heard.is_answer) state.wakeup = now;
@@ -124,12 +128,12 @@ private:
         if (sweep_at_ != never) {
             if (now < sweep_at_) return sweep_at_;
             sweep_at_ = never;
-            if (!state.has_hop_key(now)) {
-                caller_.sweep(now, late_gateway_sweeps);
-                beacons.announce(now);
-            }
+            if (!state.has_hop_key(now)) caller_.sweep(now, late_gateway_sweeps);
         }
-        if (!caller_.is_sweeping()) late_survey_end = now;
+        if (caller_.is_sweeping()) return never;
+        late_survey_end = now;
+        // Only now can it hear the calls that an announcement brings.
+        if (state.is_gateway && !state.has_hop_key(now)) beacons.announce(now);
         return never;
     }
 
@@ -146,7 +150,7 @@ private:
 
     Instant tune(Instant now) {
         std::optional<Channel> elsewhere = caller_.channel();
-        if (!elsewhere && !state.is_gateway) elsewhere = air_time_.search_channel(now);
+        if (!elsewhere && !state.is_gateway) elsewhere = search_.channel(now);
         std::optional<Timetable::Stay> stay;
         for (std::size_t radio = 0; radio < tuned_.size(); ++radio) {
             const RadioId id{state.self, static_cast<std::uint8_t>(radio)};
@@ -162,7 +166,8 @@ private:
 
     BeaconWatch watch_;
     Caller caller_;
-    AirTime air_time_;
+    TimeKeeper keeper_;
+    EpochSearch search_;
     std::vector<Channel> tuned_;
     std::optional<Epoch> epoch_;
     std::optional<Timetable::Stay> counted_round_;

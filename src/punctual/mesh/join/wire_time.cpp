@@ -183,6 +183,15 @@ Instant WireTime::run_batch(Instant now) {
 Instant WireTime::run(Instant now) {
     if (on_air_since_ == never) return never;
     const Instant due = run_batch(now);
+    if (state_.synced) {
+        // A peer that has no time yet is about to take this one.
+        const auto together =
+            1 + std::ranges::count_if(peers_, [&](const auto& peer) {
+                const std::optional<Status>& status = peer.second.status;
+                return status && (!status->standing || status->standing->epoch == state_.synced->epoch);
+            });
+        state_.synced->is_minority = 2 * together < std::ssize(listed_);
+    }
     tell_status(now);
     return due;
 }

@@ -1,0 +1,212 @@
+#include "punctual/mesh/join/epoch_search.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+constexpr int candidate_calls = 4;
+/// A device that finds itself in a minority's epoch looks for another for about ten seconds.
+constexpr int minority_sweeps = 6;
+/// In beacon periods. An orphan's rate holds for far longer, so it keeps to its plan while it searches.
+constexpr int orphan_life = 12;
+/// In beacon periods: a firm beacon has come and gone without a newer stamp.
+constexpr int stale_after = 2;
+/// In cycles. A device that is cut off for less may still be rescued by its plan.
+constexpr int cut_off_patience = 30;
+/// In cycles: a searcher that is not calling stays this long on a channel.
+constexpr int resting_stay = 16;
+
+}  // namespace
+
+EpochSearch::EpochSearch(Instant now, JoinState& state, Caller& caller, BeaconSender& beacons, TimeKeeper& keeper)
+    : state_(state),
+      caller_(caller),
+      beacons_(beacons),
+      keeper_(keeper),
+      // The first gap is about a sweep's own length, and the last 4 s: those who find the time announce it.
+      sweeps_(8 * state.timing.cycle(), 4),
+      // These may go on for good, after a relay's death or on a border between two epochs that both work.
+      doubts_(sweeps_),
+      stranger_probes_(4 * state.timing.cycle(), 5),
+      deserter_probes_(stranger_probes_),
+      resting_channel_(state.hardware.channels.back()),
+      rests_until_(now) {}
+
+const EpochSearch::Past* EpochSearch::find_past(Epoch epoch) const {
+    const auto past = std::ranges::find(pasts_, epoch, &Past::epoch);
+    return past != pasts_.end() ? &*past : nullptr;
+}
+
+void EpochSearch::remember_epoch(Instant now, Stamp stamp) {
+    const Epoch epoch = state_.synced->epoch;
+    const auto known = std::ranges::find(pasts_, epoch, &Past::epoch);
+    if (known != pasts_.end() || pasts_.size() == pasts_.capacity())
+        pasts_.erase(known != pasts_.end() ? known : pasts_.begin());
+    pasts_.push_back({epoch, stamp, now + 4 * orphan_life * Timetable::beacon_period(state_.timing)});
+}
+
+bool EpochSearch::is_cut_off(Instant now) const {
+    return state_.runner.cut_off_since() <= now - cut_off_patience * state_.timing.cycle();
+}
+
+Instant EpochSearch::stale_at() const {
+    return state_.synced->stamp_rose_at + stale_after * Timetable::beacon_period(state_.timing) + state_.timing.cycle();
+}
+
+bool EpochSearch::may_leave_for(Instant now, Address sender, const Beacon& beacon) const {
+    const Rank own = state_.rank(now);
+    if (own == no_rank) return true;
+    const bool is_stale = now >= stale_at();
+    // Gateways that serve come first, and then those that have a majority.
+    const std::pair own_standing{own >= unserved_rank, state_.synced->is_minority};
+    const std::pair its_standing{beacon.rank >= unserved_rank, beacon.is_minority};
+    if (its_standing != own_standing) return its_standing < own_standing;
+
+    const bool is_parent = sender == state_.parent();
+    // When all gateways restart, the older epoch is the dead one.
+    const bool is_younger = beacon.sent_at < state_.network(now) && find_past(beacon.epoch) == nullptr;
+    if (!state_.has_hop_key(now) && (is_younger || is_parent || is_stale)) return true;
+    // A parent that is reached by appointments alone may be too busy to hear calls.
+    const Link* link = state_.parent() ? state_.planned_link(*state_.parent()) : nullptr;
+    const bool hears_calls = link == nullptr || !link->windows.empty() || link->appointments.empty();
+    return is_cut_off(now) || (keeper_.parent_is_silent() && (hears_calls || is_parent || is_stale));
+}
+
+bool EpochSearch::on_beacon(Instant now, const HeardBeacon& heard) {
+    const Beacon& beacon = heard.beacon;
+    const Past* past = find_past(beacon.epoch);
+    if (beacon.rank == no_rank || (past != nullptr && beacon.stamp <= past->stamp && now < past->barred_until))
+        return false;
+    const bool may_leave = may_leave_for(now, heard.sender(), beacon);
+    const bool is_parent = state_.synced && heard.sender() == state_.parent();
+    if (!may_leave && !keeper_.is_probing()) {
+        if (beacon.rank >= unserved_rank || !(is_parent ? deserter_probes_ : stranger_probes_).take(now, state_.random))
+            return false;
+        keeper_.probe_parent(now);
+    }
+
+    const bool agrees = candidate_ && candidate_->beacon.epoch == beacon.epoch &&
+                        beacon.sent_at > candidate_->beacon.sent_at &&
+                        std::chrono::abs(heard.lead_over(candidate_->clock)) <=
+                            2 * (state_.timing.guard + candidate_->clock.doubt(now));
+    // Whoever plays back all of a past epoch's beacons, each as late as the others, makes them agree too.
+    if (may_leave && (heard.is_answer || (agrees && past == nullptr))) {
+        adopt(now, heard);
+        return true;
+    }
+    // The parent's own word counts for most.
+    if (candidate_ && (!is_parent || heard.sender() == candidate_->sender)) return false;
+    candidate_ = {heard.sender(), beacon, Timetable(state_.hardware, beacon.size),
+                  heard.first_estimate(state_.hardware)};
+    if (may_leave && beacon.sent_at < candidate_->timetable.survey_end()) caller_.stop();
+    state_.wakeup = now;
+    return false;
+}
+
+void EpochSearch::adopt(Instant now, const HeardBeacon& heard) {
+    if (state_.synced) remember_epoch(now, stamp_at(state_.network(now), state_.timing));
+    keeper_.start(now, heard);
+    state_.pause_plan(now, false);
+    candidate_.reset();
+    for (Backoff* backoff : {&sweeps_, &doubts_, &stranger_probes_, &deserter_probes_}) backoff->reset();
+    // After the survey, a sweep is the only way to find the neighbours.
+    state_.is_surveying(now) ? caller_.stop() : caller_.sweep(now);
+    owes_announcement_ = true;
+}
+
+std::optional<Channel> EpochSearch::channel(Instant now) const {
+    if (!candidate_ || !candidate_->call_at) return state_.synced ? std::nullopt : std::optional(resting_channel_);
+    const std::size_t radios = candidate_->beacon.gateway ? candidate_->beacon.gateway->count : 1;
+    const RadioId radio{candidate_->sender, static_cast<std::uint8_t>(candidate_->calls % radios)};
+    return candidate_->timetable.home(radio, radios, candidate_->clock.mapping.to_network(now)).channel;
+}
+
+Instant EpochSearch::run_candidate(Instant now) {
+    if (!candidate_) return never;
+    if (!may_leave_for(now, candidate_->sender, candidate_->beacon)) {
+        candidate_->call_at.reset();
+        if (!keeper_.is_probing()) candidate_.reset();
+        return never;
+    }
+    const Timetable& timetable = candidate_->timetable;
+    const ClockMapping mapping = candidate_->clock.mapping;
+    const Duration cycle = state_.timing.cycle();
+    if (!candidate_->call_at) {
+        // In a survey the next beacon usually comes by itself, and many calls would spoil it.
+        const Duration wait = mapping.to_network(now) < timetable.survey_end() ? timetable.round() : cycle;
+        candidate_->call_at = now + state_.random.between(wait / 4, wait);
+    }
+    const Instant moves_at = mapping.to_local(timetable.home({}, 1, mapping.to_network(now)).until) + 1us;
+    if (now < *candidate_->call_at) return std::min(*candidate_->call_at, moves_at);
+    if (!caller_.is_free()) return moves_at;
+    if (candidate_->calls == candidate_calls) {
+        candidate_.reset();
+        return never;
+    }
+    caller_.call(now, candidate_->sender, channel(now).value_or(resting_channel_));
+    ++candidate_->calls;
+    candidate_->call_at = now + state_.random.between(cycle / 2, 2 * cycle);
+    return std::min(*candidate_->call_at, moves_at);
+}
+
+/// A relay often misses an announcement, since its windows cut frames off. So it looks for itself when its plan fails
+/// or its stamps stop: it calls its parent, and if that is gone, all.
+Instant EpochSearch::run_doubts(Instant now) {
+    const Duration period = Timetable::beacon_period(state_.timing);
+    const bool is_cut = is_cut_off(now);
+    // Far from the gateways, stamps often pause. The parent has then been heard lately.
+    const Instant due = is_cut ? now : std::max(stale_at(), state_.synced->upstream_heard_at + stale_after * period);
+    if (now < due && (now < stale_at() || !keeper_.parent_is_silent())) return due;
+    if (keeper_.is_probing() || caller_.is_sweeping() || candidate_) return never;
+    if (doubts_.take(now, state_.random)) {
+        // If only the parent is dead, the plan's other neighbours have newer stamps.
+        const bool asks_another = !is_cut && doubts_.tries() % 2 == 0;
+        !keeper_.parent_is_silent() ? keeper_.probe_parent(now)
+        : asks_another              ? keeper_.probe_another(now)
+                                    : caller_.sweep(now);
+    }
+    return doubts_.until();
+}
+
+Instant EpochSearch::run_sweeps(Instant now) {
+    Instant due = never;
+    if (state_.synced) {
+        due = state_.orphaned_at() + orphan_life * Timetable::beacon_period(state_.timing);
+        const Rank rank = state_.rank(now);
+        const bool seeks_majority =
+            state_.synced->is_minority && sweeps_.tries() < minority_sweeps && !state_.is_surveying(now);
+        if (rank < unserved_rank && !seeks_majority) return std::min(run_doubts(now), state_.orphaned_at());
+        // Its gateways may be about to serve.
+        const Instant setup_end = state_.local(state_.synced->timetable.setup_end());
+        if (rank >= unserved_rank && rank < no_rank && now < setup_end) return setup_end;
+        if (now >= due) {
+            remember_epoch(now, state_.synced->stamp);
+            state_.drop_time(now);
+        }
+    }
+    if (!state_.synced) {
+        if (now >= rests_until_) {
+            resting_channel_ = state_.hardware.channels[state_.random.below(state_.hardware.channels.size())];
+            rests_until_ = now + resting_stay * state_.timing.cycle();
+        }
+        due = rests_until_;
+    }
+    if (caller_.is_sweeping() || candidate_) return due;
+    if (sweeps_.take(now, state_.random)) caller_.sweep(now);
+    return std::min(due, sweeps_.until());
+}
+
+Instant EpochSearch::run(Instant now) {
+    // Its neighbours may have no time, or a dead one.
+    if (!caller_.is_sweeping() && std::exchange(owes_announcement_, false))
+        beacons_.announce(now, !pasts_.empty() && state_.synced && !state_.is_surveying(now));
+    const Instant candidate = run_candidate(now);
+    const Instant sweeps = run_sweeps(now);
+    // A relay's windows would cut off the answers, and its plan carries nothing just now.
+    const bool is_moving = candidate_ && candidate_->call_at;
+    const bool is_lost = keeper_.parent_is_silent() && (caller_.is_sweeping() || is_moving);
+    const bool is_outnumbered = is_moving && state_.synced && state_.synced->is_minority;
+    state_.pause_plan(now, (is_lost || is_outnumbered) && state_.runner.active() != nullptr);
+    return std::min(candidate, sweeps);
+}
+
+}  // namespace punctual::mesh
