@@ -60,7 +60,7 @@ site by up to 0.1, so **most of these differences are within the noise**.
 | 4 dB less power, or 4 dB more | the same | 0.69, 0.74 | 0.64, 0.76 and 0.70, 0.69 | no |
 | 1.5 dB of doubt on links that only one end reports | Marrowind and `works`, 2 radios | 0.85, 0.81 | 0.76, 0.76 | no |
 
-`plan_figures` prints a plan's figures and times. One core took 0.4 to 0.6 s for a cell of 430 devices, and 0.06 s for the
+`plan_figures` prints a plan's figures and times. One core took 0.5 to 0.7 s for a cell of 430 devices, and 0.06 s for the
 pilot's larger region. Dividing a grid of 25,857 devices took 0.6 s, and one of 2,592 took 0.05 s. The charged time is two
 to three times that. A device has 24 entries on average in Marrowind, and at most 169.
 
