@@ -25,9 +25,7 @@ Draft::Draft(const PlanningTask& task)
       model(task),
       sizes(task.hardware),
       demand(estimate_demand(task, model, sizes)),
-      random(task.gateways.empty() ? 0 : number(task.gateways.front().address)
-
-                 ),
+      random(task.gateways.empty() ? 0 : number(task.gateways.front().address)),
       collisions(model, sizes, work),
       radios(model.size()),
       routes(demand.valves.size()) {
