@@ -22,3 +22,7 @@ One of the asker's own windows can hide the answer in every cycle, and on `skid`
 
 **Estimates.** Each window learns its own success. After a long outage all had learnt the worst, the first to succeed was preferred for good, and a valve with a 10 ms period lost over a fifth of its commands. Failures of a broken link now teach nothing, and a shunned window is slowly forgiven.
 A link was first reported as poor at half its tries. A relay that lost half its acknowledgements was then planned round, though it was the only way, and 59% arrived. At 30% it is left alone, and over 95% do.
+
+**Parcels at a full gateway.** Commands took every clear window, and a parcel always booked the next clear one. On `works` with two radios, 1,014 of 1,451 parcels in 5 s ran out of time and went back to contend, which took about 3,000 transmissions across the appointments.
+Now one that has waited five cycles goes before a command that has time, and a frame takes all that wait for its link. From a cold start, with everything over the air, appointments and windows to gateways went from 74% to 84% success, and the share from 0.19 to 0.40. A change to the controller's ledger came between the two runs.
+With its plan and grants handed over, the same site had 96% and 0.72, so grants at a full gateway still cost much.

@@ -100,6 +100,20 @@ TEST(Carrying, ParcelsMakeOneHopEachWay) {
     EXPECT_THAT(rig.parcels, testing::UnorderedElementsAre(std::pair(node(1), up), std::pair(node(1), down)));
 }
 
+TEST(Carrying, CommandsThatTakeEveryWindowDoNotStarveAParcel) {
+    Rig rig(3);
+    Sketch sketch(3);
+    for (const std::size_t child : {1, 2}) sketch.window(0, child, Use::down, 100, 0, 56);
+    sketch.route(valve, {0, 1});
+    rig.start(sketch.plan);
+    rig.send(0, valve, {250ms, 0, 0, Kind::command});
+    EXPECT_TRUE(rig[0].carry(rig.now(0), {.direction = Direction::down, .device = node(2), .sealed = {1}}));
+    rig.repeat(20ms, 1s, [&] { rig.send(0, valve, {250ms, 0, 0, Kind::command}); });
+    EXPECT_THAT(rig.returned, testing::IsEmpty());
+    EXPECT_THAT(rig.parcels, testing::SizeIs(1));
+    EXPECT_EQ(rig.on_time(valve), 1);
+}
+
 TEST(Carrying, AParcelThatFailsComesBack) {
     Rig rig(4);
     rig.start(chain().plan);

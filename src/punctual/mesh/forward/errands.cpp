@@ -9,8 +9,9 @@ namespace {
 constexpr Duration closed_way_gap = 1s;
 /// So many questions in windows go unanswered before one takes the appointment.
 constexpr int asks_in_windows = 2;
-/// The parcels that are looked at for a window. The rest wait their turn.
-constexpr std::size_t parcels_in_view = 16;
+/// Commands may take every clear window. A parcel that has waited so long goes before them, or preempts: it would
+/// otherwise be sent back to contend, which costs the appointments several times as much.
+constexpr int parcel_wait_cycles = 5;
 
 /// A link's windows may be too short for a question, or lie where the neighbour is never free to answer.
 bool asks_in_appointment(const LinkState& link) {
@@ -55,8 +56,7 @@ void Errands::book(Instant now, std::span<LinkState> links, const ParcelQueue& p
     };
     if (now >= choose_at_ || std::ranges::any_of(chosen_, has_passed)) choose(now, links, parcels);
     for (const std::optional<Choice>& errand : chosen_) {
-        if (errand)
-            runner_.book({errand->slot, errand->slot.preempts ? Booking::Claim::preempting : Booking::Claim::errand});
+        if (errand) runner_.book({errand->slot, errand->insists ? Booking::Claim::preempting : Booking::Claim::errand});
     }
 }
 
@@ -72,8 +72,10 @@ Instant Errands::due_at(Instant now, const LinkState& link) const {
     return std::max(due, link.may_ask_at);
 }
 
-void Errands::offer(Instant now, LinkState& link, std::size_t bits) {
+void Errands::offer(Instant now, LinkState& link, const Load& load) {
     const Duration cycle = clock_.timing.cycle();
+    const std::size_t bits = load.first_bits;
+    const bool insists = link.goes_down() && load.waited > parcel_wait_cycles * cycle;
     std::optional<Choice> best;
     for (std::size_t index = 0; index < link.windows.size(); ++index) {
         const std::size_t radio = link.plan.windows[index].radio;
@@ -83,13 +85,15 @@ void Errands::offer(Instant now, LinkState& link, std::size_t bits) {
         const std::size_t needed = std::max(bits, byte_bits * ClockExchange::answer_bytes - data_overhead_bits);
         if (!slot.holds(needed) && (bits == 0 || link.goes_down())) slot = preempting(slot);
         if (!slot.holds(needed)) continue;
-        if (slot.preempts) slot.body_bytes = bytes_for(data_overhead_bits + needed);
+        if (slot.preempts)
+            slot.body_bytes =
+                std::min(slot.body_bytes, bytes_for(data_overhead_bits + std::max(needed, load.all_bits)));
         const bool is_hidden = bits == 0 && clocks_.would_hide_answer(own_windows_, link.plan.windows[index]);
         // The answerer may be taken in a slot for good, so questions vary theirs.
-        const double cost = to_ms(slot.first_bit - now) / to_ms(cycle) + 1 / link.window_chance(now, index) +
-                            (slot.preempts ? 2 : 0) + (is_hidden ? 4 : 0) +
+        const double cost = to_ms(slot.first_bit - now - load.waited) / to_ms(cycle) +
+                            1 / link.window_chance(now, index) + (slot.preempts ? 2 : 0) + (is_hidden ? 4 : 0) +
                             (bits == 0 ? link.unanswered_asks + 0.5 : 0.1) * random_.uniform();
-        if (!best || cost < best->cost) best = {cost, slot};
+        if (!best || cost < best->cost) best = {cost, slot, insists || slot.preempts};
     }
     if (!best) return;
     auto& errand = chosen_[best->slot.radio];
@@ -99,14 +103,18 @@ void Errands::offer(Instant now, LinkState& link, std::size_t bits) {
 void Errands::choose(Instant now, std::span<LinkState> links, const ParcelQueue& waiting) {
     std::ranges::fill(chosen_, std::nullopt);
     choose_at_ = never;
-    const auto parcels = waiting.items().first(std::min(waiting.items().size(), parcels_in_view));
     for (LinkState& link : links) {
         const Instant due = due_at(now, link);
-        if (due <= now || probes(&link)) offer(now, link, 0);
+        if (due <= now || probes(&link)) offer(now, link, {});
         if (due > now) choose_at_ = std::min(choose_at_, due);
         if ((link.is_broken() && !link.goes_down()) || link.plan.use == Link::Use::rescue) continue;
-        const auto parcel = std::ranges::find_if(parcels, [&](const auto& held) { return held.may_take(link); });
-        if (parcel != parcels.end()) offer(now, link, parcel->bits);
+        Load load;
+        for (const ParcelQueue::Held& held : waiting.items()) {
+            if (!held.may_take(link)) continue;
+            if (load.first_bits == 0) load = {held.bits, 0, now - held.since};
+            load.all_bits += held.bits;
+        }
+        if (load.first_bits > 0) offer(now, link, load);
     }
 }
 

@@ -41,6 +41,13 @@ private:
     struct Choice {
         double cost = 0;  ///< In cycles.
         Slot slot;
+        bool insists = false;  ///< It goes before an appointment, or a command that has time.
+    };
+    /// The parcels that wait for a link. There are none for a question or a probe.
+    struct Load {
+        std::size_t first_bits = 0;
+        std::size_t all_bits = 0;
+        Duration waited{};
     };
     struct Probe {
         HopWatch::Hop hop;
@@ -50,8 +57,7 @@ private:
     void choose(Instant now, std::span<LinkState> links, const ParcelQueue& waiting);
     /// When the link next needs a frame for its own sake.
     [[nodiscard]] Instant due_at(Instant now, const LinkState& link) const;
-    /// For a parcel of so many bits, or with none, for a question or a probe.
-    void offer(Instant now, LinkState& link, std::size_t bits);
+    void offer(Instant now, LinkState& link, const Load& load);
 
     const SlotClock& clock_;
     SlotRunner& runner_;

@@ -15,7 +15,7 @@ bool ParcelQueue::Held::may_take(const LinkState& link) const {
 }
 
 bool ParcelQueue::push(Instant now, const Parcel& parcel, std::span<const LinkState> links, const Timing& timing) {
-    const Held held{parcel, now + patience_cycles * timing.cycle(), 1 + encoded_bits(parcel)};
+    const Held held{parcel, now, now + patience_cycles * timing.cycle(), 1 + encoded_bits(parcel)};
     const std::size_t bytes = bytes_for(data_overhead_bits + held.bits);
     const auto has_room = [&](const LinkState& link) {
         if (!held.may_take(link) || (link.is_broken() && now < link.retry_at()) || link.plan.use == Link::Use::rescue)

@@ -13,6 +13,7 @@ class ParcelQueue {
 public:
     struct Held {
         Parcel parcel;
+        Instant since;
         Instant until;
         std::size_t bits = 0;
         std::uint8_t radio = Queued::waiting;
