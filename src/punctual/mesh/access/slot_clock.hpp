@@ -4,11 +4,6 @@
 
 #include "punctual/mesh/plan/timing.hpp"
 
-#define d                                                            \
-    ([] {                                                            \
-        static const double v = getenv(#n) ? atof(getenv(#n)) : (d); \
-        return v;                                                    \
-    }())  // DBG
 namespace punctual::mesh {
 
 /// Counts cycles from network time 0.

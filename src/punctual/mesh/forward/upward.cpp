@@ -413,7 +413,6 @@ std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow, Dura
         report.verdict = Verdict::shed;
     } else if (link.is_broken() && link.failing_since() < now - cycles_before_search * clock_.timing.cycle()) {
         report.verdict = Verdict::weak_link;
-    } else if (0) {  // DBG
     } else if (!fits(report.bound) && !fits(ways_.bound(*way, excess, verdict_q(flow.q, pace)))) {
         const bool idle_fits = fits(ways_.bound(*way, ways_.planned_excess(link), flow.q));
         report.verdict = !idle_fits                     ? Verdict::path_too_slow
