@@ -77,6 +77,17 @@ TEST(NetworkTime, ANodeTakesTheClocksOfItsPlansNeighbours) {
     EXPECT_GE(rig.nodes[0]->runner.clocks_taken[Address{1}], 4);
 }
 
+TEST(NetworkTime, AWorkingPlanIsNotPausedForAParentThatIsHardToHear) {
+    Rig rig(plant_of({{0, 0}}, {{5, 0}}));
+    rig.settle();
+    rig.run_for(30s);
+    for (int outage = 0; outage < 10; ++outage) {
+        rig.air.schedule({rig.now(), 11s, event::Obstruct{{1}, 90}});
+        rig.run_for(30s);
+    }
+    EXPECT_EQ(rig.nodes[1]->runner.pauses, 0);
+}
+
 TEST(WireTime, SurvivesEachGatewaysDeathAndReturn) {
     Rig rig(with_poor_crystals(chain(4, 3)));
     const std::vector<std::size_t> tree = rig.settle();

@@ -9,7 +9,10 @@ namespace punctual::mesh {
 /// Holds a plan and a hop key as the data plane does, and sends nothing.
 class FakeRunner final : public PlanRunner {
 public:
-    void set_time(Instant /*now*/, const std::optional<ClockMapping>& mapping) override { time = mapping; }
+    void set_time(Instant /*now*/, const std::optional<ClockMapping>& mapping) override {
+        time = mapping;
+        pauses += mapping ? 0 : 1;
+    }
     void adopt(Instant /*now*/, Assignment given) override { assignment = std::move(given); }
     void abandon(Instant /*now*/) override {
         assignment.reset();
@@ -20,7 +23,7 @@ public:
 
     /// The first `booked` of each `period` of network time is taken.
     [[nodiscard]] Instant next_gap(std::size_t /*radio*/, Instant from, Duration length) const override {
-        if (booked == 0us) return from;
+        if (booked == 0us || !time) return from;
         if (booked + length > period) return never;
         const Duration into = time->to_network(from).time_since_epoch() % period;
         if (into >= booked && into + length <= period) return from;
@@ -45,6 +48,7 @@ public:
     std::optional<ClockMapping> time;
     std::optional<Assignment> assignment;
     int abandoned = 0;
+    int pauses = 0;
     Duration period = 33ms;
     Duration booked{};
     bool carries = false;

@@ -200,15 +200,16 @@ bool Rig::all_surveyed() const {
 }
 
 Duration Rig::clock_gap(std::size_t one, std::size_t other) const {
-    const auto time = [&](std::size_t node) { return nodes[node]->runner.time.value().to_network(local(node)); };
+    const auto time = [&](std::size_t node) {
+        return nodes[node]->joining.time().value().mapping.to_network(local(node));
+    };
     return std::chrono::abs(time(one) - time(other));
 }
 
 Duration Rig::widest_clock_gap(const std::vector<std::size_t>& tree) const {
     Duration widest{};
     const auto compare = [&](std::size_t one, std::size_t other) {
-        if (nodes[one] && nodes[other] && nodes[one]->runner.time && nodes[other]->runner.time)
-            widest = std::max(widest, clock_gap(one, other));
+        if (epoch(one) && epoch(other)) widest = std::max(widest, clock_gap(one, other));
     };
     for (std::size_t node = 0; node < size(); ++node) compare(node, tree[node]);
     for (const Address one : gateways_) {

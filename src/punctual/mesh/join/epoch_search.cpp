@@ -10,6 +10,8 @@ constexpr int minority_sweeps = 6;
 constexpr int orphan_life = 12;
 /// In beacon periods: a firm beacon has come and gone without a newer stamp.
 constexpr int stale_after = 2;
+/// The same for two, which is rare enough on a working plan for a search to be worth its pause.
+constexpr int lost_after = 4;
 /// In cycles. A device that is cut off for less may still be rescued by its plan.
 constexpr int cut_off_patience = 30;
 /// In cycles: a searcher that is not calling stays this long on a channel.
@@ -151,18 +153,22 @@ Instant EpochSearch::run_candidate(Instant now) {
 /// A relay often misses an announcement, since its windows cut frames off. So it looks for itself when its plan fails
 /// or its stamps stop: it calls its parent, and if that is gone, all.
 Instant EpochSearch::run_doubts(Instant now) {
-    const Duration period = Timetable::beacon_period(state_.timing);
+    const Instant lost_at = state_.synced->stamp_rose_at + lost_after * Timetable::beacon_period(state_.timing);
     const bool is_cut = is_cut_off(now);
-    // Far from the gateways, stamps often pause. The parent has then been heard lately.
-    const Instant due = is_cut ? now : std::max(stale_at(), state_.synced->upstream_heard_at + stale_after * period);
-    if (now < due && (now < stale_at() || !keeper_.parent_is_silent())) return due;
+    // Far from the gateways, stamps often pause. The parent is then heard all the same.
+    const bool hears_upstream =
+        !keeper_.parent_is_silent() &&
+        now < state_.synced->upstream_heard_at + stale_after * Timetable::beacon_period(state_.timing);
+    if (!is_cut && (now < lost_at || hears_upstream)) return now < lost_at ? lost_at : never;
     if (keeper_.is_probing() || caller_.is_sweeping() || candidate_) return never;
-    if (doubts_.take(now, state_.random)) {
+    if (!doubts_.take(now, state_.random)) return doubts_.until();
+    if (!keeper_.parent_is_silent()) {
+        keeper_.probe_parent(now);
+    } else if (!is_cut && doubts_.tries() % 3 != 0) {
         // If only the parent is dead, the plan's other neighbours have newer stamps.
-        const bool asks_another = !is_cut && doubts_.tries() % 2 == 0;
-        !keeper_.parent_is_silent() ? keeper_.probe_parent(now)
-        : asks_another              ? keeper_.probe_another(now)
-                                    : caller_.sweep(now);
+        keeper_.probe_another(now);
+    } else {
+        caller_.sweep(now);
     }
     return doubts_.until();
 }

@@ -11,7 +11,18 @@ std::optional<PlannedOpening> next_opening(const JoinState& state, Instant now, 
     const Duration earliest = state.network(now + timing.turn + timing.tick).time_since_epoch();
     std::optional<PlannedOpening> best;
     int least_lack = 0;
-    for (const FarWindow& window : link->windows) {
+    std::vector<FarWindow> windows = link->windows;
+    if (windows.empty() && body_bytes == 0) {
+        // Only the data plane knows an appointment's channel, so each has its turn.
+        for (const Appointment& slot : link->appointments) {
+            const auto turn = static_cast<std::size_t>(earliest / timing.cycle()) % slot.channels.size();
+            windows.push_back({.start = slot.start,
+                               .far_radio = slot.far_radio,
+                               .channel = slot.channels[turn],
+                               .clear_length = slot.length});
+        }
+    }
+    for (const FarWindow& window : windows) {
         // Windows that lack about as much are equally good, so that tries spread over their channels.
         const int lack = (std::max(needed - window.clear_length, 0) * 2 + needed - 1) / needed;
         Duration first_bit =

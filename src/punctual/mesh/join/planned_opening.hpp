@@ -14,7 +14,8 @@ struct PlannedOpening {
 };
 
 /// The next that a frame can still be ordered for, among those that leave it the most room.
-/// Nothing if the plan has no window of this neighbour's.
+/// Nothing if the plan has no window of this neighbour's. A call, for which `body_bytes` is 0, then tries an
+/// appointment.
 std::optional<PlannedOpening> next_opening(const JoinState& state, Instant now, Address neighbour,
                                            std::size_t body_bytes);
 
