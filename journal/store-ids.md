@@ -33,7 +33,7 @@ the other went. `store_table` is that sentence: a table that merges like a set, 
 | Where do marks live? | In the table, the highest winning | Dropped. A disk that is rolled back and restarted soon has a higher mark than its witness, and the merge erases the evidence |
 | | With each witness, until the owner has checked it | Chosen |
 | What does a controller hand back? | The mark of the gateway that it greets | Tried. It missed a removed gateway whose only peer had a new machine |
-| | Every gateway's | Chosen. The whole table would add only the case in which it never reached the store that was lost |
+| | Every gateway's | Chosen. The swarm then found a gateway that took copies while it served no client, so pulses also name the marks of peers |
 | Damage beside a lost store | Keep the store open until the damage is mended | Tried. `caught_up` stayed 0 on every gateway until retention, and 4 of 40 seeds of `LostPasts` failed for that |
 | | An entry in the table, with a flag for `mended` | Chosen. It is `damage_losses` in 15 lines |
 | Dates of lost rows | The span of dates that a store's rows bear | Dropped. Witnesses know it only up to the last offer, and one row dated a year ahead would make a later loss cover that year. `misdating` stays: 84 lines |

@@ -231,6 +231,7 @@ void Bench::pulse() {
             wire::Pulse word{{now, echo->second}, gateway.ready, gateway.ready ? "" : "no peer"};
             word.stopped = gateway.saw_stop;
             word.mark = gateway.mark;
+            word.peers_marks = gateway.peers_marks;
             word.date = UtcTime{now.time_since_epoch()};
             post(seat, LinkId{i}, word);
             if (!whole_second || !gateway.route_cost) continue;

@@ -70,6 +70,7 @@ struct FakeGateway {
     std::string gap;
     std::vector<wire::SoleHolder> sole_holders;
     std::optional<wire::StoreMark> mark;
+    std::vector<wire::StoreMark> peers_marks;
     std::vector<wire::StoreMark> marks;  ///< From the last `Hello`.
     wire::Custody custody;
 };

@@ -74,6 +74,18 @@ TEST_F(HistoryTest, AGatewayIsToldTheLastMarkThatItNamed) {
     EXPECT_EQ(gateways[1].marks, std::vector{mark});
 }
 
+TEST_F(HistoryTest, AGatewayThatNamedNoMarkIsToldTheFurthestThatItsPeersDid) {
+    const wire::StoreMark furthest{.start = 2, .address = Address{1}};
+    for (const wire::StoreMark& mark : {furthest, wire::StoreMark{.start = 1, .address = Address{1}}}) {
+        gateways[0].peers_marks = {mark};
+        run_for(1s);
+    }
+    seat.controller.on_link_down(now, LinkId{1});
+    seat.controller.on_link_up(now, LinkId{1}, {.gateway = Address{1}});
+    run_for(1s);
+    EXPECT_EQ(gateways[1].marks, std::vector{furthest});
+}
+
 TEST_F(HistoryTest, GatewaysWhoseLinksHadClosedAreAskedAgainOnTheirNewOnes) {
     run_for(1s);
     for (FakeGateway& gateway : gateways) gateway.running = false;

@@ -326,6 +326,15 @@ TEST(Stores, ARollbackBesideALostDiskIsReportedThoughItCrashesBeforeItsWitnessIs
     EXPECT_FALSE(answer.whole);
 }
 
+TEST(Stores, ThatAControllerCannotReachAreNamedToItByThePeersWhoseCopiesTheyTake) {
+    Cluster cluster(2);
+    cluster.power_off(0);
+    cluster.start(0);
+    cluster.run_with_readings(1s, 10ms);
+    EXPECT_THAT(cluster.pulses[1].peers_marks,
+                ::testing::ElementsAre(::testing::Field(&wire::StoreMark::life, cluster[0].life)));
+}
+
 TEST(Stores, ThatAreReplacedInTurnBesideAnAbsentGatewayAreNoLoss) {
     Cluster cluster(4);
     cluster.run_with_readings(2s, 10ms);

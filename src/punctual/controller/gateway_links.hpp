@@ -146,6 +146,8 @@ private:
     std::vector<GatewayLink> links_;                               ///< One a gateway, by address.
     std::map<Address, std::pair<std::string, Instant>> refusals_;  ///< Why, and when.
     std::map<Address, wire::StoreMark> marks_;
+    /// The furthest that peers have named since each gateway last named its own.
+    std::map<Address, wire::StoreMark> second_hand_marks_;
     Buffer buffer_;
     std::size_t turn_ = 0;
     std::ptrdiff_t working_ = 0;

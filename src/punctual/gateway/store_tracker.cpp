@@ -138,6 +138,15 @@ std::optional<wire::StoreMark> StoreTracker::mark() const {
     return marks_.own(kept_.id, address_);
 }
 
+std::vector<wire::StoreMark> StoreTracker::peers_marks(Instant now) const {
+    std::vector<wire::StoreMark> marks;
+    for (const auto& [peer, mark] : marks_.witnessed()) {
+        if (const Ring::Member* member = ring_.find(peer); member != nullptr && member->works(now))
+            marks.push_back(mark);
+    }
+    return marks;
+}
+
 void StoreTracker::take_new_id() {
     if (!table_before_id_) table_before_id_ = kept_.table;
     kept_.id = StoreId{ids_.bits()};
@@ -165,10 +174,10 @@ void StoreTracker::retire_unknown(StoreId id) {
 
 void StoreTracker::on_marks(Instant now, const std::vector<wire::StoreMark>& marks) {
     now_ = now;
-    std::set<Address> seen;
+    std::map<Address, int> seen;
     for (const wire::StoreMark& mark : marks) {
-        // Each can add a record for good, so one message gets no more than one for each gateway.
-        if (!seen.insert(mark.address).second) continue;
+        // Each can add a record for good, so one message gets no more than two for each gateway.
+        if (++seen[mark.address] > 2) continue;
         if (mark.address == address_) {
             check(mark);
         } else if (find_store(kept_.table, mark.store) == nullptr && names_.contains(mark.address)) {

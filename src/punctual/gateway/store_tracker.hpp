@@ -52,7 +52,9 @@ public:
     [[nodiscard]] const StoreTable& table() const { return kept_.table; }
     /// Nothing until the id and this start are synced.
     [[nodiscard]] std::optional<wire::StoreMark> mark() const;
-    /// A controller hands back the last mark that it has seen at each address.
+    /// The last that it has seen of each peer that works.
+    [[nodiscard]] std::vector<wire::StoreMark> peers_marks(Instant now) const;
+    /// A controller hands back the last mark that it has seen at each address, and the furthest that peers have named.
     void on_marks(Instant now, const std::vector<wire::StoreMark>& marks);
 
     /// Fills in all of an offer but its batches.

@@ -47,9 +47,11 @@ struct Pulse {
     /// The time of day by which it dates rows, once it has a peer's clock to compare. Most clocks are within the error.
     std::optional<UtcTime> date;
     Duration date_error{};
+    /// Of the peers that take its copies. The controller may not be served by those, and yet be given their rows.
+    std::vector<StoreMark> peers_marks;
     static auto fields(auto& self) {
         return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load, self.mark,
-                        self.running_for, self.date, self.date_error);
+                        self.running_for, self.date, self.date_error, self.peers_marks);
     }
 };
 
