@@ -44,7 +44,9 @@ class AirLayout(ServingTest):
         self.assertIn('has no node "5"', self.punctual("apply", self.plant, status=2))
 
         write_trace("next-start.k7", 6)
-        self.punctual("apply", self.plant)
+        said = self.punctual("apply", self.plant, status=1)
+        self.assertIn("Version 2 is in force", said)
+        self.assertIn("started again: radio.links", said)
         eventually(self.readings)
         list_sensors(3, 4)
         (self.plant / "flows.csv").write_text(flows + "f4,4,up,200,500,0.9\n")
