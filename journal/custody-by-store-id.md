@@ -17,7 +17,13 @@ Two guards are kept for a new machine that was given a folder from before the fi
 
 One old rule was dropped: a founder that met an empty disk gave up being whole. A true founder that starts late would then turn one lost disk into a loss of all budgets.
 
+## A hole that both versions had
+Both took gateways to leave one at a time, and a gateway that had never run to have lost nothing. Swarm seed 350168 renamed two of three at once. The third had been off while a valve spent 14 misses, the two newcomers
+copied its old checkpoint, and the window held 21 misses of 20. A newcomer now counts as a lost disk if it may have taken another's place, and the list whose majorities must be met is longer by every departure that no disk has made up for.
+
 ## Limits
+Changes of the gateways' list that follow each other before the disks have merged can spend the budgets though no checkpoint was lost. Seed 103030 renames one of four, undoes that and removes another, within 2.5 s and with a fourth off.
+
 A majority of new machines with founders' folders, with no witness left, is byte for byte a new plant. So is [a rollback with no witness](bug-restored-gateway-vouches-for-budgets.md).
 
 **Tests:** `Custody.*`, above all `AMajorityOfNewMachinesIsNoNewPlant`, `AnOlderDiskInAGatewaysOwnFolderIsNotWholeIfAWitnessIsLeft` and `ARestartIsSentNoCheckpointsByPeers`.

@@ -268,11 +268,12 @@ TEST_F(ShorterList, IsWholeOnceTheOthersHaveMergedTheirCheckpoints) {
     EXPECT_EQ(custody(1), wire::Custody{});
 }
 
-/// A new plant of this many gateways, which is stopped. The next address is free.
+/// A new plant of this many gateways, which is stopped. The next two addresses are free.
 struct Renaming : Custody {
-    explicit Renaming(std::size_t gateways) : Custody(gateways + 1) {
+    explicit Renaming(std::size_t gateways) : Custody(gateways + 2) {
         forget_plant();
-        cluster.directory.devices.erase(cluster.directory.devices.begin() + static_cast<std::ptrdiff_t>(gateways));
+        const auto free = cluster.directory.devices.begin() + static_cast<std::ptrdiff_t>(gateways);
+        cluster.directory.devices.erase(free, free + 2);
         cluster.directory.past.named_from = static_cast<Address>(gateways);
         for (std::size_t gateway = 0; gateway < gateways; ++gateway) replace(gateway);
         cluster.run_for(2s);
@@ -343,6 +344,46 @@ TEST_F(RenamingOneOfThree, OneThatComesBackWithItsOwnDiskIsNotWhole) {
     for (const std::size_t gateway : {0, 1}) cluster.power_off(gateway);
     restart(2);
     EXPECT_EQ(custody(2), wire::Custody{});
+}
+
+TEST_F(RenamingOneOfThree, AndAnotherBeforeItHasRunIsALoss) {
+    for (const std::size_t gateway : {1, 2}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.run_for(200ms);
+    rename(1, 3);
+    rename(2, 4);
+    for (const std::size_t gateway : {0, 3}) restart(gateway);
+    for (const std::size_t gateway : {0, 3, 4}) EXPECT_GT(custody(gateway).loss.count, 0) << gateway;
+}
+
+struct OfFive : Custody {
+    OfFive() : Custody(5) {}
+};
+
+TEST_F(OfFive, TwoThatLeaveTogetherLeaveAllTheOthersToMerge) {
+    for (const std::size_t gateway : {2, 3, 4}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.run_for(200ms);
+    for (const std::size_t gateway : {2, 3, 4}) cluster.power_off(gateway);
+    for (const std::size_t gateway : {3, 4}) cluster.remove(gateway);
+    cluster.run_for(2s);
+    EXPECT_FALSE(custody(0).whole);
+    restart(2);
+    EXPECT_EQ(custody(0), wire::Custody{});
+    EXPECT_TRUE(gave(0, 9));
+}
+
+TEST_F(OfFive, ThreeThatJoinTwoLoseNothing) {
+    forget_plant();
+    const Directory longer = cluster.directory;
+    cluster.directory.devices.erase(cluster.directory.devices.begin() + 2, cluster.directory.devices.begin() + 5);
+    for (const std::size_t gateway : {0, 1}) replace(gateway);
+    cluster.run_for(2s);
+    for (const std::size_t gateway : {0, 1}) cluster.power_off(gateway);
+    cluster.directory = longer;
+    cluster.directory.past.named_from = Address{2};
+    ++cluster.directory.version;
+    for (const std::size_t gateway : {2, 3, 4}) replace(gateway, Provisioned::later);
+    for (const std::size_t gateway : {0, 1}) restart(gateway);
+    for (std::size_t gateway = 0; gateway < 5; ++gateway) EXPECT_EQ(custody(gateway), wire::Custody{}) << gateway;
 }
 
 struct RenamingOneOfTwo : Renaming {

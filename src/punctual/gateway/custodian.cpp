@@ -37,8 +37,11 @@ wire::PeerCustody Custodian::word() const {
 }
 
 void Custodian::set_directory(const Directory& directory) {
-    departures_ = 0;
-    for (const Departure& gone : directory.past.departures) departures_ += gone.count - gone.replaced;
+    departures_ = replacements_ = 0;
+    for (const Departure& gone : directory.past.departures) {
+        departures_ += gone.count - gone.replaced;
+        replacements_ += gone.replaced;
+    }
     for (const FlowEntry& flow : directory.flows) flows_ = std::max<std::uint32_t>(flows_, number(flow.spec.id) + 1U);
     first_added_ = directory.past.named_from.value_or(broadcast);
     ++request_;
@@ -80,22 +83,29 @@ bool Custodian::is_newcomer(Address gateway) const {
 void Custodian::judge_answers() {
     std::size_t answered = 0;
     std::size_t whole = is_whole() ? 1 : 0;
-    bool any_lost = !is_whole() && !is_newcomer(address_);
+    std::size_t newcomers = !is_whole() && is_newcomer(address_) ? 1 : 0;
+    std::uint32_t most_merged = is_whole() ? kept_.merged : 0;
     bool any_unmerged = is_whole();
     for (const Ring::Member& member : gateway_.ring.others()) {
         const wire::PeerCustody* answer = answer_of(member.address);
         if (answer == nullptr) continue;
         ++answered;
-        whole += answer->whole ? 1 : 0;
-        any_lost = any_lost || (!answer->whole && !is_newcomer(member.address));
-        any_unmerged = any_unmerged || (answer->whole && answer->merged < departures_);
+        newcomers += !answer->whole && is_newcomer(member.address) ? 1 : 0;
+        if (!answer->whole) continue;
+        ++whole;
+        most_merged = std::max(most_merged, answer->merged);
+        any_unmerged = any_unmerged || answer->merged < departures_;
     }
-    // Gateways leave one at a time.
-    const std::size_t listed = gateway_.ring.others().size() + (any_unmerged ? 2 : 1);
+    // The majorities to meet are those of the list before the departures that no disk has made up for.
+    const std::size_t left = any_unmerged ? departures_ - std::min(most_merged, departures_ - 1) : 0;
+    const std::size_t listed = gateway_.ring.others().size() + 1 + left;
     if (whole < wire::meets_every_majority(listed)) {
         if (answered < gateway_.ring.others().size()) return;
+        // A newcomer has lost nothing, but one that took another's place lacks what that one had.
+        const std::size_t added = newcomers - std::min<std::size_t>(newcomers, replacements_);
         kept_.loss = std::max(kept_.loss, heard_loss_);
-        if (any_lost || whole == 0) kept_.loss = {kept_.loss.count + 1, std::max(kept_.loss.flows, flows_)};
+        if (whole == 0 || whole < wire::meets_every_majority(listed - added))
+            kept_.loss = {kept_.loss.count + 1, std::max(kept_.loss.flows, flows_)};
     }
     if (!is_whole()) kept_.refilled = gateway_.stores.id();
     kept_.merged = std::max(kept_.merged, departures_);

@@ -65,8 +65,9 @@ private:
     std::pair<wire::StoreId, bool> store_;  ///< Its id and `born_whole`, at the last review.
     std::uint64_t request_ = 1;             ///< Goes up whenever earlier answers may lack checkpoints that it needs.
     bool met_majority_ = false;
-    std::uint32_t departures_ = 0;  ///< How often a gateway has left the list with none in its place.
-    std::uint32_t flows_ = 0;       ///< The listed flows have lower numbers.
+    std::uint32_t departures_ = 0;    ///< How often a gateway has left the list with none in its place.
+    std::uint32_t replacements_ = 0;  ///< How often one has left with another in its place.
+    std::uint32_t flows_ = 0;         ///< The listed flows have lower numbers.
     Address first_added_ = broadcast;
     std::map<Address, wire::PeerCustody> words_;
     wire::CheckpointLoss heard_loss_;
