@@ -1,0 +1,95 @@
+// How a device comes to use a hop key that a revoked device knows. See journal/review-of-the-planned-link-layer.md.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "manage/sample_plan.hpp"
+#include "punctual/mesh/link/hop_guard.hpp"
+#include "punctual/mesh/manage/member.hpp"
+#include "punctual/mesh/manage/plan_codec.hpp"
+#include "punctual/wire/core_fields.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+constexpr Address valve{20};
+constexpr Address thief{21};
+constexpr Key device_key{1};
+constexpr Key old_key{2};
+constexpr Key new_key{3};
+constexpr Epoch epoch{4};
+
+/// A valve has taken a plan at 10 s, and another with a new hop key at 20 s, because `thief` was revoked. The thief
+/// has recorded the first plan's parcels, and knows the old key.
+class AfterARevocation : public testing::Test {
+protected:
+    void SetUp() override {
+        Member first_life(config, device_key, epoch);
+        ASSERT_EQ(key_taken(first_life, recorded, NetworkTime{10s}), old_key);
+        ASSERT_EQ(key_taken(first_life, plan(new_key, NetworkTime{20s}), NetworkTime{20s}), new_key);
+        ASSERT_FALSE(key_taken(first_life, recorded, NetworkTime{30s}));
+    }
+
+    [[nodiscard]] std::vector<Parcel> plan(const Key& hop_key, NetworkTime sent_at) const {
+        const ParcelKey key(device_key, epoch);
+        const auto version = static_cast<PlanVersion>(sent_at.time_since_epoch() / 1ms);
+        const Buffer bytes = encoded(
+            SealedAssignment{0, key.wrap(hop_key, version), encode_plan(sample_plan(valve), Timing(config.hardware))});
+        const auto total = static_cast<std::uint16_t>(bytes.size());
+        std::vector<Parcel> parcels;
+        for (std::uint16_t offset = 0; offset < total; ++offset) {
+            Parcel& parcel = parcels.emplace_back(Parcel{.direction = Direction::down, .device = valve});
+            key.seal(sent_at, encode_contents(PlanPiece{version, total, offset, {bytes[offset]}}), parcel);
+        }
+        return parcels;
+    }
+
+    /// `believed` is the network time that the member's device has from beacons.
+    [[nodiscard]] std::optional<Key> key_taken(Member& member, const std::vector<Parcel>& parcels,
+                                               NetworkTime believed) const {
+        std::optional<Key> taken;
+        for (const Parcel& parcel : parcels) {
+            const Member::News news = member.open(now, {epoch, {now, believed}}, parcel);
+            if (const auto* assignment = std::get_if<Assignment>(&news)) taken = assignment->hop_key;
+        }
+        return taken;
+    }
+
+    /// The valve restarts and is played the recording. Returns whether the thief can then give a message more time.
+    [[nodiscard]] bool believes_the_thief(NetworkTime believed) const {
+        Member second_life(config, device_key, epoch);
+        const std::optional<Key> key = key_taken(second_life, recorded, believed);
+        if (!key) return false;
+        HopGuard valves_guard(valve, HopGuard::draw_origin(1), config.hardware.clock_ppm);
+        valves_guard.use_keys(*key, {});
+
+        HopGuard thiefs_guard(thief, HopGuard::draw_origin(2), config.hardware.clock_ppm);
+        thiefs_guard.use_keys(old_key, {});
+        thiefs_guard.set_receivers(std::array{valve});
+        if (!thiefs_guard.take_clock(valve, {}, view(valves_guard.state_clock({}, now)), now)) return false;
+        DataFrame data;
+        data.list.messages.push_back({.expires = now + 1s, .payload = {1}});
+        Frame frame;
+        thiefs_guard.seal(now, valve, data, frame);
+        return valves_guard.open({.frame = frame, .started_at = now}, data) && data.list.messages.at(0).expires > now;
+    }
+
+    const StationConfig config{.address = valve};
+    const Instant now{1h};
+    const std::vector<Parcel> recorded = plan(old_key, NetworkTime{10s});
+};
+
+TEST_F(AfterARevocation, ADeviceThatRestartsLaterAndHasTheTrueTimeRefusesTheOldKey) {
+    EXPECT_FALSE(believes_the_thief(NetworkTime{80s}));
+}
+
+TEST_F(AfterARevocation, KnownIssueADeviceThatRestartsWithinAMinuteTakesTheOldKeyFromARecording) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(believes_the_thief(NetworkTime{60s})), "believes_the_thief");
+}
+
+// A device with no plan takes its time from any beacon under the join key, which the thief still has.
+TEST_F(AfterARevocation, KnownIssueADeviceThatRestartsAndIsToldAnOldTimeTakesTheOldKeyFromARecording) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(believes_the_thief(NetworkTime{10s})), "believes_the_thief");
+}
+
+}  // namespace
+}  // namespace punctual::mesh
