@@ -25,6 +25,6 @@ Keeping the highest of all statements looked safer than keeping the latest, but 
 - `Radio::time_doubt` says how far a remote radio's times can be off. It is taken off a statement at both ends.
 - A frame's number rises with each acknowledgement on its link. So a gap at the receiver is exactly a frame that the sender believes delivered.
 - The hop key comes with the plan, wrapped for each device, and is made anew at each revocation. Beacons and parcels stay under the provisioned key, so a device that restarts can join without a key in flash.
-  A revoked device can still drop parcels, as a jammer can, and can make no message late.
+  A revoked device can still drop parcels, as a jammer can. It can also [keep a device on the old key](review-of-the-planned-link-layer.md), and then make its messages late.
 
 **Tests.** `HopGuards.*`. One draws 2,000 pairs of crystals at the ends of their tolerance, holds statements and frames for up to 0.7 s, and requires that no message gains a microsecond.
