@@ -17,7 +17,7 @@ The first two options were not built.
 
 - A part goes in sealed pieces, relays first, and is repeated until the device confirms it. The prototype had no confirmations, and relied on asks. That is enough for a first plan, but a device that misses a second one believes that it has a plan.
 - The start is set when the plan is issued, from the number of pieces. A plan that started as it arrived would put flows on trial while their paths were half built.
-- A seal holds the epoch and the sending time, so a recording is dead after 65 s. Without that, a restarted device could be given an old plan, and the hop key that a revoked device knows.
+- A seal holds the epoch and the sending time, so a recording is dead after 65 s. Without that, a restarted device could be given an old plan, and the hop key that a revoked device knows. It does not close that: see [the review](review-of-the-planned-link-layer.md).
 
 One cold start each, in seconds of network time:
 
@@ -39,6 +39,24 @@ One cold start each, in seconds of network time:
   Shares fell from 0.94, 0.70 and 0.98 to 0.01, 0.00 and 0.34. Only regions of up to 40 devices a gateway are now planned again for a link.
 - **That a second plan only needed more time.** With four times the lead, and retries kept to the way in force, 125 of 448, 70 of 390 and 386 of 761 devices confirmed the plan that followed a gateway's death in the alarm (`lost-gateway`, layout 1).
   Shares were 0.46, 0.29 and 0.54. A start that is fixed beforehand turns a slow delivery into a collapse.
+
+## A second plan for a large region still fails
+
+With knocks ([mesh-survey-and-parcels.md](mesh-survey-and-parcels.md)), a cell of a 5 by 5 grid moves on 18 seeds of 20 after its gateway's death, where it did on 10.
+`hall` 4 does not recover. It has two radios a gateway, Wi-Fi on three of its seven channels, and 435 devices. One gateway of three dies in the alarm, and the new plan starts 21 s after it is issued.
+Each row is one run, with a full radio's contention slower than on main:
+
+| | had the plan by its start | share in the next 20 s |
+|---|---|---|
+| as it is | 195 | 0.04, from 0.28 before the start |
+| pieces of 64 bytes in place of 108 | 113 | 0.04 |
+| contention with no pacing | 206 | 0.11 |
+| a device that is cut off pauses its plan, to leave the air quiet | 195 | 0.04 |
+| no alarm | 288 | 0.12 |
+| eight radios a gateway | 234 | 0.16 |
+
+With no alarm, about 15 devices a second got their part until the start, and about one a second after it. So delivery was on course, and the fixed start ended it. None of these changes was kept.
+The next step is to deliver parts without a start, and to name it once nearly all relays have confirmed. That is not built.
 
 ## What is left
 

@@ -47,6 +47,16 @@ TEST_F(PlannedMesh, ABranchThatComesLateJoinsAndCostsTheRestNothing) {
     expect_carried(late, 40s, 60s);
 }
 
+TEST_F(PlannedMesh, TheGatewayThatPlansDiesWhileItsPlanIsOnItsWay) {
+    const std::vector<FlowId> flows = grid(5);
+    sim::Simulation& simulation = begin(43s);
+    for (Duration now = 0s; first_piece == TrueTime::max() && now < 15s; now += 10ms) run_until(now);
+    ASSERT_NE(first_piece, TrueTime::max());
+    simulation.gateway(0).power_off();
+    end();
+    expect_carried(flows, 20s, 40s);
+}
+
 TEST_F(PlannedMesh, ARevokedRelayThatRunsOnIsShutOutAndNoFlowIsMarked) {
     two_gateways();
     const std::size_t revoked = repeater(1, 0);
