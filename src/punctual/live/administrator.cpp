@@ -81,7 +81,9 @@ void Administrator::exchange(const wire::FromAdministrator& request, const std::
     for (;;) {
         const bool awaited = std::ranges::any_of(links_, [&](const auto& link) { return awaits(link.second); });
         const Duration patience = awaited && !enough() ? long_patience : short_patience;
-        if ((!awaited && !wire_.dialling()) || net::machine_now() - news_at_ > patience) break;
+        // If some gateways answer but too few, the rest may be starting too.
+        const bool may_come = wire_.dialling() || (!links_.empty() && !enough());
+        if ((!awaited && !may_come) || net::machine_now() - news_at_ > patience) break;
         waker_.loop().run_until([] { return false; }, 2ms);
     }
     request_.clear();
