@@ -203,6 +203,7 @@ void BatchLog::on_written(Instant now, const std::optional<std::string>& error) 
     }
     ++counters_.syncs;
     note_syncs_ = find_note<std::uint64_t>(writing_notes_, note_syncs_note).value_or(note_syncs_);
+    if (writing_trim_.trim_to > writing_trim_.trim_from) set_passing_note(note_name({writing_trim_.trim_from}), {});
     if (writing_bytes_ > 0) ++open_.to;
     open_.bytes += writing_bytes_;
     for (const Waiter& waiter : writing_waiters_) {
@@ -282,7 +283,9 @@ void BatchLog::plan_trim() {
     trim_.trim_from = segment.from;
     trim_.trim_to = segment.to;
     next_notes_.erase(note_name(segment));
-    trim_.notes[note_name(segment)] = {};
+    // A torn write may trim without saving `untrimmed_from`, and the next start would take the hole for damage.
+    // So the segment stays listed, as an empty one, until the trim is synced.
+    trim_.notes[note_name(segment)] = to_note(Segment{segment.from, segment.to});
     expiry_.on_trimmed(segment, index_);
 }
 
