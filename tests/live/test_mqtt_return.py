@@ -4,6 +4,7 @@ import shutil
 import socket
 import subprocess
 import time
+import unittest
 from pathlib import Path
 
 from live_plant import ServingTest, eventually
@@ -58,7 +59,7 @@ class MqttReturn(ServingTest):
         self.enterContext(socket.create_server((host, self.port), family=family, backlog=0))
         self.enterContext(socket.create_connection((host, self.port)))
 
-    def find_restarted_broker_by_name(self) -> None:
+    def start_bridge_by_name(self) -> None:
         """The broker listens at the second of its name's two addresses."""
         if subprocess.run(["unshare", "-rm", "true"]).returncode != 0:
             self.skipTest("this user can't have mounts of its own")
@@ -66,6 +67,9 @@ class MqttReturn(ServingTest):
         self.start("-rm", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', self.scratch / "hosts",
                    os.environ["PUNCTUAL"], "mqtt", "--broker", f"localhost:{self.port}", "--ca-file", self.trusted,
                    program=Path("unshare"))
+
+    def find_restarted_broker_by_name(self) -> None:
+        self.start_bridge_by_name()
         for _ in range(2):
             broker = self.start_broker()
             eventually(self.published)
@@ -78,6 +82,16 @@ class MqttReturn(ServingTest):
     def test_a_silent_first_address_does_not_hide_the_second(self) -> None:
         self.silence("::1")
         self.find_restarted_broker_by_name()
+
+    @unittest.expectedFailure
+    def test_known_issue_a_first_address_that_accepts_and_says_nothing_does_not_hide_the_second(self) -> None:
+        mute = self.enterContext(socket.create_server(("::1", self.port), family=socket.AF_INET6))
+        mute.settimeout(30)
+        self.start_broker()
+        self.start_bridge_by_name()
+        self.enterContext(mute.accept()[0])
+        # The bridge gives up a connection that has had no answer for 5 s.
+        eventually(self.published, patience_s=15)
 
     def test_it_soon_says_that_a_host_is_silent(self) -> None:
         self.silence("127.0.0.1")
