@@ -24,7 +24,7 @@ libmosquitto's blocking connect waits for each address as long as TCP does. Neit
 | Its non-blocking connect | not built: it never tries a second address |
 | **Interrupt the call with a signal every 2 s** | `connect()` fails with EINTR, and the library goes on. It needs no probe. It rests on the library not retrying after EINTR, which the test would show |
 
-A first address that accepts connections and then says nothing still hides a broker's second.
+A first address that accepts connections and then says nothing still hides a broker's second ([open](bug-mqtt-mute-address-hides-broker.md)).
 
 ## A peer that does not read
 
@@ -37,4 +37,15 @@ holds a paused node's data up to 32 MiB.
 | Watch the time of the last acknowledgement | not built: probes of a closed window back off to 2 minutes, and a power cut would be noticed as late |
 | **Watch the count of segments that come in** | the peer's kernel sends keep-alives each second whatever its process does. The link outlasts 8 s of not reading and loses nothing. A cut cable ends it within 3.5 s: idle, with data waiting, or behind a closed window |
 
-It costs one `getsockopt` for each link every 0.5 s. A TCP forwarder that sends no keep-alives still has its link ended while its window stays closed.
+It costs one `getsockopt` for each link every 0.5 s.
+
+## A forwarder that sends no keep-alives
+
+Its link is still ended while its window stays closed: after 6.5 s on loopback, once TCP's probes of the window are more than 3 s apart.
+That is a limit and no bug. Between probes such a forwarder sends nothing, just as a machine that is off, and no heartbeat of ours gets through a closed window.
+The link is dialled again, as after any other loss, and the manual says what a forwarder must do. `Tcp.Limit*` shows it.
+
+| option | result |
+|---|---|
+| Wait for a probe to go unanswered | not built: as above, a power cut behind a closed window would go unnoticed for up to 2 minutes |
+| Cap the probes' back-off with `TCP_RTO_MAX_MS` | not built: it needs Linux 6.15, and so a second mechanism for older kernels |

@@ -32,19 +32,23 @@ struct SilentAddress {
     tcp::socket queued;
 };
 
+/// Sets it on this process's sockets for which `name_of` gives `address`.
+template <class Value>
+void set_option(decltype(&getsockname) name_of, const tcp::endpoint& address, int option, const Value& value) {
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+        const int descriptor = std::stoi(entry.path().filename());
+        tcp::endpoint end;
+        socklen_t size = end.capacity();
+        if (name_of(descriptor, end.data(), &size) != 0 || end != address) continue;
+        ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, option, &value, sizeof value), 0);
+    }
+}
+
 /// From now on, no packet reaches either end of this process's connections to `address`.
 void cut_cable(const tcp::endpoint& address) {
     sock_filter drop_all{BPF_RET | BPF_K, 0, 0, 0};
-    const sock_fprog program{1, &drop_all};
-    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-        const int descriptor = std::stoi(entry.path().filename());
-        for (const auto name_of : {getsockname, getpeername}) {
-            tcp::endpoint end;
-            socklen_t size = end.capacity();
-            if (name_of(descriptor, end.data(), &size) != 0 || end != address) continue;
-            ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
-        }
-    }
+    for (const auto name_of : {getsockname, getpeername})
+        set_option(name_of, address, SO_ATTACH_FILTER, sock_fprog{1, &drop_all});
 }
 
 /// A gateway that accepts links and reads nothing, and a client that dials it.
@@ -116,6 +120,16 @@ TEST_F(Tcp, APeerThatStopsReadingKeepsItsLinkAndLosesNothing) {
     std::size_t messages = 0;
     accepted->start({[&](ByteView /*message*/) { ++messages; }});
     EXPECT_TRUE(loop.run_until([&] { return messages == flood_messages; }, patience));
+}
+
+// A forwarder with a full buffer and no keep-alives is as silent as a machine that is off.
+TEST_F(Tcp, LimitAPeerThatStopsReadingAndSendsNoKeepAlivesIsDialledAgain) {
+    ASSERT_TRUE(dial({address_of(port)}));
+    set_option(getsockname, address_of(port), SO_KEEPALIVE, 0);
+    flood();
+    ASSERT_TRUE(closes_within(patience));
+    EXPECT_THAT(dialer->failure(), HasSubstr("has not answered"));
+    EXPECT_TRUE(loop.run_until([&] { return dialer->link() != nullptr; }, patience));
 }
 
 TEST_F(Tcp, ALinkEndsWhenNothingGetsThroughWhileDataWaits) {
