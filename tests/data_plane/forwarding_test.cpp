@@ -57,6 +57,19 @@ TEST_P(AtEveryHop, OnlyACommandWhoseBoundFitsMayPreempt) {
 
 INSTANTIATE_TEST_SUITE_P(Chain, AtEveryHop, testing::Values(1, 2, 3));
 
+TEST(Forwarding, ACommandSpendsItsSlackOnWaitingForAClearWindow) {
+    Rig rig(2);
+    Sketch sketch(2);
+    sketch.window(0, 1, Use::down, 30, 0, 0);
+    sketch.window(0, 1, Use::down, 250, 0, 40);
+    sketch.route(valve, {0, 1});
+    rig.start(sketch.plan);
+    run_to_tick(rig, 0);
+    rig.send(0, valve, {250ms, 0, 0, Kind::command});
+    rig.run_for(250ms);
+    EXPECT_NEAR(to_ms(rig.sent.back().arrived.value() - rig.sent.back().at), 26, 2);
+}
+
 TEST(Forwarding, AReadingLeavesItsParentForAWayWhoseBoundFits) {
     Rig rig(4);
     Sketch sketch = chain();

@@ -16,8 +16,6 @@ constexpr std::size_t usual_body_bytes = 22;
 constexpr Duration news_life = 20s;
 /// A closed way is tried again after this time.
 constexpr Duration closed_life = 1s;
-/// Beyond this, a command's slack makes it no more patient.
-constexpr int calm_ticks = 200;
 /// A link that fails more than this is to blame for a bound that does not fit.
 constexpr double weak_chance = 0.8;
 
@@ -25,8 +23,9 @@ constexpr double weak_chance = 0.8;
 constexpr double cost_of_a_failure = 60;  ///< For each that is expected: its own air, and the gap to the next window.
 constexpr double cost_of_slack = 0.1;     ///< For each tick, so that the more urgent of two links goes first.
 constexpr double gain_of_company = 5;     ///< For each command that goes along.
-/// At 250, a full gateway carries 3% more readings, and loses a tenth of its valves.
-constexpr double cost_of_preempting = 80;
+/// For each tick of slack. Preempting spoils a whole frame of readings, so a command rather spends this share of what
+/// its bound leaves it on waiting for a clear window. Less keeps more for retries, and costs a full gateway readings.
+constexpr double cost_of_preempting = 0.8;
 constexpr double cost_of_chance = 3;  ///< At random, so that senders that have collided part.
 
 Delay wait_for_a_window(const Link& link, const Timing& timing, Theta theta) {
@@ -206,7 +205,6 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
         const bool fits = load.heading.latest != Instant::min();
         const double slack =
             load.heading.is_behind ? 0 : ticks((fits ? load.heading.latest : first.message.expires) - now);
-        const double calm = std::clamp(slack / calm_ticks, 0.05, 1.0);
         // Behind a queue, a short frame would leave the rest for a later window each time.
         const bool has_waited = first.arrived < now - clock_.timing.cycle() / 5;
         for (std::size_t index = 0; index < link.windows.size(); ++index) {
@@ -218,7 +216,7 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
                 continue;
             const double cost = ticks(slot.first_bit - now) + cost_of_a_failure / link.window_chance(now, index) +
                                 cost_of_slack * slack - gain_of_company * load.count +
-                                (slot.preempts ? calm * cost_of_preempting : 0) + cost_of_chance * random_.uniform();
+                                (slot.preempts ? cost_of_preempting * slack : 0) + cost_of_chance * random_.uniform();
             candidates.push_back({load.importance(), cost, slot, first.bits});
         }
     }
