@@ -58,7 +58,7 @@ public:
     /// Whether the way up may well fail for a second, and has room for more proofs of life. Heartbeats then come
     /// sooner.
     [[nodiscard]] virtual bool is_shaky(Instant now) const = 0;
-    /// Whether air is short. A valve then bundles its receipts, if the way up is slow too.
+    /// Whether air is short. A valve then bundles its receipts, if the way up is slow too. Routine reports wait.
     [[nodiscard]] virtual bool is_crowded() const = 0;
     /// Whether a message of this flow has been waiting here since before then. A valve then repeats no receipts.
     [[nodiscard]] virtual bool has_waiting(FlowId flow, Instant since) const = 0;
@@ -80,6 +80,8 @@ public:
     virtual void on_trouble() {}
     /// Whether every receipt would contend for a frame of its own, so that bundles pay even on a quick way up.
     [[nodiscard]] virtual bool receipts_contend() const { return false; }
+    /// Whether a flow's first reports are repeated within seconds even while air is short.
+    [[nodiscard]] virtual bool always_repeats_reports() const { return false; }
 };
 
 /// What a device gives its carrier. It must copy what it needs of `config` and `keys`; the rest outlives it.

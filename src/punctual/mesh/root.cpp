@@ -22,7 +22,8 @@ public:
           drops_(drops),
           clock_ppm_(config.station.hardware.clock_ppm),
           carrier_(make_root_carrier(now, {config.station, derive_keys(config.plant_key, config.station.address, 0),
-                                           radios, blocks_, *this, sink_, drops})) {}
+                                           radios, blocks_, *this, sink_, drops})),
+          grants_(carrier_->readings_for_two_grants()) {}
 
     void go_on_air(Instant now, std::uint64_t first_count) {
         const bool new_life = first_count > blocks_.first();
@@ -110,12 +111,12 @@ private:
 
     Blocks blocks_;
     Sink sink_;
-    GrantIssuer grants_;
     RootListener& listener_;
     DropSink& drops_;
     double clock_ppm_;
     std::deque<std::function<void(Instant)>> completions_;  ///< Of the jobs that have not ended, oldest first.
     std::unique_ptr<RootCarrier> carrier_;
+    GrantIssuer grants_;
 };
 
 Root::Root(Instant now, const RootConfig& config, const std::vector<Radio*>& radios, BootCounter& boot_counter,

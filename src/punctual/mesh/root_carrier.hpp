@@ -66,6 +66,8 @@ public:
     /// Takes a grant to the device from which a message of its flow has just come, which may not be listed. It should
     /// be there within a second. It may be lost, since the root repeats it until the device has confirmed it.
     virtual void carry(Instant now, const Grant& grant) = 0;
+    /// What a grant and the one that undoes it cost, in readings. Each may spoil a full frame at the gateway.
+    [[nodiscard]] virtual int readings_for_two_grants() const { return 16; }
     /// Whether it holds no command.
     [[nodiscard]] virtual bool idle() const = 0;
     /// Calls `on_route_down` for each valve for which that is due. `next_wakeup` must allow for it.

@@ -26,16 +26,30 @@ GrantIssuer::Entry& GrantIssuer::entry(FlowId flow) {
 
 void GrantIssuer::set(const Grant& grant) {
     Entry& flow = entry(grant.flow);
+    if (std::exchange(flow.is_spare, grant.spare) != grant.spare)
+        flow.readings_to_spare = grant.spare && !flow.held.spare ? tolerated_readings_ : 0;
+    flow.may_be_spare |= grant.spare;
+    change(flow, {grant.flow, grant.state, grant.spare && flow.readings_to_spare == 0});
+}
+
+void GrantIssuer::change(Entry& flow, const Grant& grant) {
     if (flow.grant == grant) return;
     if (std::exchange(flow.grant, grant).spare != grant.spare) flow.repeats = 0;
     // It may be what this gateway last told the sensor, but another may have told it of the one between.
     flow.doubted_from = Instant::min();
     flow.sent = false;
-    flow.may_be_spare |= grant.spare;
+}
+
+void GrantIssuer::stop_tolerating(Entry& flow) {
+    flow.readings_to_spare = 0;
+    flow.may_be_spare = true;
+    change(flow, {flow.grant.flow, flow.grant.state, true});
 }
 
 Grant GrantIssuer::grant(FlowId flow) const {
-    return number(flow) < entries_.size() ? entries_[number(flow)].grant : Grant{flow};
+    if (number(flow) >= entries_.size()) return {flow};
+    const Entry& known = entries_[number(flow)];
+    return {flow, known.grant.state, known.is_spare};
 }
 
 void GrantIssuer::on_held(Instant now, const Grant& held) {
@@ -43,18 +57,21 @@ void GrantIssuer::on_held(Instant now, const Grant& held) {
     flow.asks = 0;
     // It may have crossed the last grant.
     if (now < flow.sent_at + time_to_obey) return;
+    // Another gateway has told it.
+    if (held.spare && flow.readings_to_spare > 0) stop_tolerating(flow);
     flow.held = held;
     flow.doubted_from = never;
-    flow.may_be_spare = held.spare || flow.grant.spare;
+    flow.may_be_spare = held.spare || flow.is_spare;
 }
 
 std::optional<Grant> GrantIssuer::on_message(Instant now, const Message& message) {
     if (number(message.flow) >= entries_.size()) return std::nullopt;
     Entry& flow = entries_[number(message.flow)];
     const bool in_earnest = message.has_deadline();
+    if (in_earnest && flow.readings_to_spare > 0 && --flow.readings_to_spare == 0) stop_tolerating(flow);
     if (in_earnest && !flow.grant.spare) flow.may_be_spare = flow.held.spare = false;
     // A reading is spare too if the sensor's own router has given it up, which no grant would change.
-    const bool disobeys = flow.grant.spare ? in_earnest : message.is_spare() && flow.may_be_spare;
+    const bool disobeys = flow.grant.spare ? in_earnest : message.is_spare() && flow.may_be_spare && !flow.is_spare;
     if (flow.held.spare == flow.grant.spare) {
         if (disobeys && now >= flow.sent_at + time_to_obey * (1 << flow.repeats)) {
             flow.repeats = std::min<std::uint8_t>(flow.repeats + 1, most_doublings);

@@ -18,6 +18,10 @@ inline constexpr Duration grant_answer_wait = 3s;
 /// the sensor holds. A grant is repeated until a report has confirmed it.
 class GrantIssuer {
 public:
+    /// A sensor is told that its flow is spare only once it has sent `tolerated_readings` more in earnest. Telling it,
+    /// and later taking that back, costs air too, and most spells are over before a slow flow has used as much.
+    explicit GrantIssuer(int tolerated_readings = 0) : tolerated_readings_(tolerated_readings) {}
+
     void set(const Grant& grant);
     [[nodiscard]] Grant grant(FlowId flow) const;
     /// A report says that its sensor holds this.
@@ -31,8 +35,10 @@ public:
 
 private:
     struct Entry {
-        Grant grant;
-        Grant held = grant;  ///< As far as this gateway knows.
+        Grant grant;                ///< What the sensor is to hold.
+        bool is_spare = false;      ///< As the controller has it.
+        int readings_to_spare = 0;  ///< While only the controller has.
+        Grant held = grant;         ///< As far as this gateway knows.
         /// Any gateway may have told it so, and nothing has shown otherwise.
         bool may_be_spare = false;
         std::uint8_t repeats = 0;
@@ -44,9 +50,12 @@ private:
     };
 
     Entry& entry(FlowId flow);
+    static void change(Entry& flow, const Grant& grant);
+    static void stop_tolerating(Entry& flow);
     /// Whether there is air for one more grant that changes nothing on the air. If so, that is taken.
     bool take_turn(Instant now);
 
+    int tolerated_readings_;
     std::vector<Entry> entries_;  ///< By flow number.
     Instant paid_until_ = Instant::min();
     Instant stray_at_ = Instant::min();

@@ -113,6 +113,8 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     }
     reported_at_ = now;
     routine_ = path->verdict != Verdict::over_rate;
+    // The early repeats only refresh what status shows. A whole plant's come together, and would have flows shed.
+    if (carrier_.is_crowded() && !carrier_.always_repeats_reports()) report_gap_ = longest_report_gap;
     report_at_ = now + (routine_ ? random_.between(report_gap_ * 3 / 4, report_gap_) : first_report_gap);
     report_gap_ = std::min(2 * report_gap_, longest_report_gap);
     const ProofBody::Report report{*path,           next_serial,    word.sending, blocks_.report(),
