@@ -64,6 +64,14 @@ TEST_F(Sensor, KeepsItsMinPeriodAcrossARestart) {
     }
 }
 
+TEST_F(Sensor, DoesNotWaitAtARestartWhileTheScenarioHasItOverItsRate) {
+    directory.flows[0].spec.min_period = 1s;
+    scenario.events = {{9s, 3s, event::Alarm{{0}, 50ms}}, {10s, 10ms, event::PowerOff{{0}}}};
+    start(10010ms);
+    run_until(13s);
+    EXPECT_GE(sent_in(10s, 11s), 19);
+}
+
 TEST_F(Sensor, FollowsTheFastestAlarmFromItsFirstPeriodOn) {
     scenario.events = {{10s, 20s, event::Alarm{{0}, 100ms}}, {15s, 5s, event::Alarm{{0}, 1ms}}};
     start();

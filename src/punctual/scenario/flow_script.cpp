@@ -21,8 +21,13 @@ FlowScript::FlowScript(Instant now, const ApplicationSetting& setting, std::size
       next_change_(now) {
     // Nothing is promised in a scenario's first seconds, so a start then has no earlier reading to keep clear of.
     const bool restarts = end == End::device && setting.clock.when(now) > TrueTime{2s};
-    if ((flow_.direction == Direction::up) == (end == End::device))
-        seek(restarts ? now + wait_at_start(flow_) : now, now);
+    const Instant waited = now + wait_at_start(flow_);
+    // A scenario that has the sensor break its `min_period` then asks for the readings that the wait would leave out.
+    const bool is_over_rate = std::ranges::any_of(timetable_.stretches, [&](const auto& stretch) {
+        return stretch.period < flow_.min_period && local(stretch.span.from) < waited &&
+               now < local(stretch.span.until);
+    });
+    if ((flow_.direction == Direction::up) == (end == End::device)) seek(restarts && !is_over_rate ? waited : now, now);
     next_message_ = beat_;
 }
 
