@@ -76,6 +76,13 @@ TEST_F(LostStores, ARenameLosesOneDiskAndTwoInHasteLoseMost) {
     EXPECT_TRUE(loses_most_disks(trial));
 }
 
+TEST_F(LostStores, AddingTwoGatewaysToThreeLosesNothing) {
+    relist(30s, {0, 1, 2, 4});
+    relist(35s, {0, 1, 2, 4, 5});
+    EXPECT_FALSE(loses_two_disks(trial));
+    EXPECT_FALSE(loses_most_disks(trial));
+}
+
 TEST_F(LostStores, AGatewayThatComesBackWithItsDiskHasLostNothing) {
     relist(30s, {1, 2});
     replace(1, 35s);

@@ -77,6 +77,14 @@ std::set<RollbackWitnesses::Row> HistoryChecker::rows_on(std::size_t gateway) co
     return rows;
 }
 
+std::set<RollbackWitnesses::Row> HistoryChecker::rows_at_hand() const {
+    std::set<RollbackWitnesses::Row> rows;
+    for (const std::size_t gateway : simulation_.listed_gateways()) {
+        if (simulation_.gateway(gateway).running()) rows.merge(rows_on(gateway));
+    }
+    return rows;
+}
+
 void HistoryChecker::finish() {
     // An answer is read page by page, so a long one may outlast the run. Each has the time for its own pages only.
     std::multimap<std::size_t, std::uint64_t> by_pages;
@@ -157,6 +165,12 @@ void HistoryChecker::check_gaps(const Question& question, const std::vector<bool
     const TrueTime kept_from = simulation_.now() - trial_.options.gateway.retention.age;
     bool lacks = false;
     bool excused = false;
+    std::optional<std::set<RollbackWitnesses::Row>> at_hand;
+    const auto is_excused = [&](const RollbackWitnesses::Row& row) {
+        if (!witnesses_.lost_unwitnessed(row)) return false;
+        if (!at_hand) at_hand = rows_at_hand();
+        return !at_hand->contains(row);
+    };
     for (std::size_t i = 0; i < messages.size(); ++i) {
         const auto& acknowledged = messages[i].acknowledged;
         const bool due = acknowledged && *acknowledged < question.asked &&
@@ -164,7 +178,7 @@ void HistoryChecker::check_gaps(const Question& question, const std::vector<bool
         if (!due || returned[i]) continue;
         lacks = lacks || messages[i].sent > kept_from;
         if (warns) continue;
-        if (witnesses_.lost_unwitnessed({question.flow, i})) {
+        if (is_excused({question.flow, i})) {
             excused = true;
         } else {
             fail("history_gap", question, "it lacks what was sent " + at_time(messages[i].sent));

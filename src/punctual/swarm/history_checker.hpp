@@ -55,6 +55,8 @@ private:
     void check_warning(const Question& question, const std::string& warning);
     void check_copies(TrueTime end);
     [[nodiscard]] std::set<RollbackWitnesses::Row> rows_on(std::size_t gateway) const;
+    /// Those on the disks of the gateways that run.
+    [[nodiscard]] std::set<RollbackWitnesses::Row> rows_at_hand() const;
     void ask_about(FlowId flow, const Ledger::Message& message);
     void check_time(const Question& question, const HistoryRow& row, TrueTime sent);
     void fail(const char* kind, const Question& question, const std::string& detail);

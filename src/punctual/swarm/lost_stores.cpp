@@ -115,8 +115,8 @@ bool loses_two_disks(const Trial& trial, TrueTime by) {
 }
 
 bool loses_most_disks(const Trial& trial) {
-    std::size_t fewest = trial.first_gateways().size();
-    for (const Relisting& relisting : trial.relistings) fewest = std::min(fewest, relisting.gateways.size());
+    std::vector<DeviceIndexes> lists{trial.first_gateways()};
+    for (const Relisting& relisting : trial.relistings) lists.push_back(relisting.gateways);
     const auto most_with = [&](TrueTime Span::*edge) {
         Losses losses = spoiled_disks(trial);
         for (const std::size_t gateway : trial.gateways()) {
@@ -124,9 +124,13 @@ bool loses_most_disks(const Trial& trial) {
                 if (out.*edge != TrueTime{} && out.*edge != end_of_time) losses.emplace(out.*edge, gateway);
             }
         }
-        std::set<std::size_t> losers;
-        for (const auto& [at, gateway] : losses) losers.insert(gateway);
-        return two_before_repair(trial, losses, end_of_time) && 2 * losers.size() > fewest;
+        const auto loses = [&](std::size_t gateway) {
+            return std::ranges::count(losses, gateway, &Losses::value_type::second) > 0;
+        };
+        const auto loses_most = [&](const DeviceIndexes& list) {
+            return 2 * std::ranges::count_if(list, loses) > std::ssize(list);
+        };
+        return two_before_repair(trial, losses, end_of_time) && std::ranges::any_of(lists, loses_most);
     };
     // Those that leave and those that come are counted apart, since a rename is one of each and loses one disk.
     return most_with(&Span::from) || most_with(&Span::until);

@@ -19,7 +19,7 @@ Spans gateway_troubles(const Trial& trial);
 /// Whether two gateways have lost their disks by then, or part of them, without a calm `repair_time` in between. A disk
 /// is lost too when its gateway leaves the lists for good. A restart loses none.
 bool loses_two_disks(const Trial& trial, TrueTime by = end_of_time);
-/// Whether that happens, and over half of the gateways of the shortest list lose theirs at some time. Here it counts as
+/// Whether that happens, and over half of the gateways of some list lose theirs at some time. Here it counts as
 /// a loss to leave the lists for a while, or to come into them: either way the disk lacks checkpoints.
 bool loses_most_disks(const Trial& trial);
 

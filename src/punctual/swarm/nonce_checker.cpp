@@ -16,9 +16,8 @@ bool NonceChecker::ends_in_tag(std::size_t device, const Frame& frame) {
 }
 
 void NonceChecker::on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) {
-    if (!radios_seal_) radios_seal_ = transmission.seal.has_value();
-    const bool tagged = *radios_seal_ ? transmission.seal.has_value()
-                                      : !transmission.seal && ends_in_tag(place.device, transmission.frame);
+    const bool tagged = radios_seal_ ? transmission.seal.has_value()
+                                     : !transmission.seal && ends_in_tag(place.device, transmission.frame);
     if (!tagged)
         failures_.add("unsealed", fmt::format("device {} sent a frame without a tag {}", place.device, at_time(now)));
     if (!transmission.seal) return;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <unordered_set>
 
 #include "punctual/sim/tap.hpp"
@@ -13,7 +12,7 @@ namespace punctual::swarm {
 /// In a mesh whose hosts make their own tags there is no nonce, and frames that differ must differ in their last bytes.
 class NonceChecker final : public sim::Tap {
 public:
-    explicit NonceChecker(Failures& failures) : failures_(failures) {}
+    NonceChecker(Failures& failures, bool radios_seal) : failures_(failures), radios_seal_(radios_seal) {}
 
     void on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) override;
     void on_transmit_done(TrueTime now, RadioPlace place, TransmitResult& result) override;
@@ -24,7 +23,7 @@ private:
     bool ends_in_tag(std::size_t device, const Frame& frame);
 
     Failures& failures_;
-    std::optional<bool> radios_seal_;  ///< As the run's first frame was tagged, so must all be.
+    bool radios_seal_;
     std::map<std::size_t, FrameBody> last_bodies_;
     std::size_t host_tags_ = 0;
     int equal_ends_ = 0;
