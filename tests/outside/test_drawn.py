@@ -76,8 +76,15 @@ class DrawnTest(Doctoring):
     def unix_ms(self, seconds: float) -> int:
         return (self.kept.zero_unix + micros(seconds)) // 1000
 
-    def test_the_kept_record_breaks_nothing(self) -> None:
-        self.assertEqual(judge(self.plant, self.record).broken, {})
+    def assert_only_the_releases_own_fault(self) -> None:
+        """The record is of 0.2.0, which warned for good after a plain power cut."""
+        broken = judge(self.plant, self.record).broken
+        self.assertEqual(set(broken), {"needless_doubt"})
+        for found in broken["needless_doubt"]:
+            self.assertIn("both restarted with nothing on their disks", found)
+
+    def test_the_kept_record_breaks_nothing_else(self) -> None:
+        self.assert_only_the_releases_own_fault()
 
     def test_every_draw_has_each_kind_of_fault(self) -> None:
         for seed in range(100):
@@ -120,7 +127,7 @@ class DrawnTest(Doctoring):
 
     def test_a_first_command_that_is_dated_before_the_gain_that_it_follows(self) -> None:
         self.command_as_the_valve_is_gained(told_first=True)
-        self.assertEqual(judge(self.plant, self.record).broken, {})
+        self.assert_only_the_releases_own_fault()
 
     def test_a_command_that_goes_out_before_its_controller_has_the_valve(self) -> None:
         self.command_as_the_valve_is_gained(told_first=False)
