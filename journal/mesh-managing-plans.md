@@ -62,3 +62,6 @@ The next step is to deliver parts without a start, and to name it once nearly al
 
 A whole new plan for a region is the only repair that gateways make. It takes 2 s on a small plant, and would take over 10 s on Marrowind. It costs a few flows one or two messages at the switch.
 There are no patches, no stored plan for a gateway's death, no fresh samples after the start, and no survey on disk.
+
+`QuietHallThatLosesAGateway` in `tests/cases/test_planned_mesh.py` shows the worst of that, and is expected to fail: 0.29 of a quiet hall is promised 35 s after a gateway's death, against 0.96 if that gateway never ran.
+The design to try next delivers parts without a start, and floods a short notice of version and start once nearly all relays have confirmed. A stored plan for a gateway's death can use the same notice.
