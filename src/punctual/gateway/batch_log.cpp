@@ -203,7 +203,9 @@ void BatchLog::on_written(Instant now, const std::optional<std::string>& error) 
     }
     ++counters_.syncs;
     note_syncs_ = find_note<std::uint64_t>(writing_notes_, note_syncs_note).value_or(note_syncs_);
-    if (writing_trim_.trim_to > writing_trim_.trim_from) set_passing_note(note_name({writing_trim_.trim_from}), {});
+    for (const auto& [name, note] : writing_trim_.notes) {
+        if (name.starts_with(segment_prefix) && !note.empty()) set_passing_note(name, {});
+    }
     if (writing_bytes_ > 0) ++open_.to;
     open_.bytes += writing_bytes_;
     for (const Waiter& waiter : writing_waiters_) {
@@ -284,8 +286,10 @@ void BatchLog::plan_trim() {
     trim_.trim_to = segment.to;
     next_notes_.erase(note_name(segment));
     // A torn write may trim without saving `untrimmed_from`, and the next start would take the hole for damage.
-    // So the segment stays listed, as an empty one, until the trim is synced.
-    trim_.notes[note_name(segment)] = to_note(Segment{segment.from, segment.to});
+    // A start skips all that lies before a listed segment, so the last stays listed, empty, until its trim is synced.
+    const Segment* last = index_.last_below(open_.to);
+    const bool is_covered = last != nullptr && last->from > segment.from && has_saved(note_name(*last));
+    trim_.notes[note_name(segment)] = is_covered ? Buffer{} : to_note(Segment{segment.from, segment.to});
     expiry_.on_trimmed(segment, index_);
 }
 
