@@ -58,6 +58,8 @@ bool Admission::is_outdated_by(Cause trouble) const {
 
 Instant Admission::refresh_due(Cause trouble) const {
     if (trouble == Cause::on_trial) return since_ + longest_cause_refresh;
+    // Stating a mark again does not put off its first refresh.
+    if (since_ < admitted_until_ + shortest_mark) return admitted_until_ + shortest_mark;
     // A flow that is shed again sends nothing, so any other reason would send an engineer the wrong way.
     const Duration longest = trouble == Cause::shed ? shortest_mark : longest_cause_refresh;
     return since_ + std::clamp(since_ - admitted_until_, shortest_mark, longest);
