@@ -18,8 +18,8 @@ To offset that leniency, half of the upheavals begin after all other faults, and
 
 ## Who is a witness
 
-A rollback in place is excused only for the rows that it took, and only if nobody is left who heard the store for 2 s in its later state. The checker sees who hears
-whom on the wires and when disks sync, and reads no message. It excused something in 2 of 600 trials.
+A rollback in place is excused only for the rows that it took, and only if nobody is left who heard the store for 2 s in its later state, and no running gateway has the row. The checker sees who hears
+whom on the wires and when disks sync, and reads no message. It excused something in 4 of 1,400 trials.
 
 Wrong guesses:
 
@@ -32,14 +32,19 @@ Wrong guesses:
 
 With the released logic for stores, 7 of seeds 1 to 40 fail as `history_needless_warning`. With store ids none does.
 
-Trials with under a dozen devices and little traffic take 0.3 s, against 4.4 s for the average seed, and have the same faults of gateways. About 4,400 of them were run beside the ordinary seeds, and found most of these.
+Trials with under a dozen devices and little traffic take 0.3 s, against 4.4 s for the average seed, and have the same faults of gateways. About 5,100 of them were run beside the ordinary seeds, and found most of these.
 Each find was reduced by dropping faults for as long as it still failed.
 
 | Find | How often | Outcome |
 |---|---|---|
 | A copy, then a rollback in place to the former id beside another copy, with the third gateway off: rows lacking and no warning | 1 in 2,900 | Fixed: a store vouches for its copies only once it has heard every peer |
+| A gateway took copies while it served no client, and was then rolled back beside a restored one: a lasting answer with no warning | 1 in 600 ordinary seeds | Fixed: controllers are told the marks of a gateway's peers |
 | New machines for most gateways, and a restart of the controller, refilled budgets (`window`) | 3 in 2,900 | Fixed when the verdict on checkpoints moved to the table of stores |
 | A power cut 10 ms after the first start spent every budget | 1 in 2,900 | The same |
 | Three changes of the list within 2.5 s spend budgets, though half of the disks stay | 1 in 2,900 | Left: it errs safely, and shows as `not_readmitted` |
+| A sensor that restarted during an alarm over its rate waited its `min_period`, and the record lacked readings (`bad_record`) | 1 in 800 ordinary seeds | Fixed in the scenario's sensor |
+| A sensor loses power while only a standby can promise it, and the primary then holds an assumed miss that `owed_budget.cpp` does not count | 1 in 1,500 | Left: it shows as `not_readmitted`. The checker's sum is probably too low, and was not loosened |
+
+Of 1,400 ordinary seeds, 15 showed `stuck` or `not_readmitted`. Nine of those are marked `budget_spent` and were not reduced, so not all need be the mesh's doing.
 
 Not played: a restored folder with old lists, and a list that changes while some gateway or controller runs on.
