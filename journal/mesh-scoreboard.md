@@ -1,0 +1,46 @@
+# The planned mesh on the scoreboard
+
+The first whole run, at 2c225e2: draw 0, cold and audited, one run of each row, with goals in brackets and the wall time on a busy machine. No promise was broken.
+At bb34710 the old mesh's means are 0.692, 0.839 and 0.412.
+
+```
+                                         share (goal)   priority 0     loops held
+main:marrowind-r8/alarm                  0.993 (0.995)  1.000 (0.995)  1.000 (0.97)  short  238 s
+main:marrowind-r2/alarm                  0.778 (0.98)   0.652 (0.99)   0.075 (0.95)  short  245 s
+main:marrowind-r1/alarm                  0.044 (0.7)    0.400 (0.99)   0.000 (0.9)   short  145 s
+main:marrowind-r8/unit-alarm             0.990 (0.98)   1.000 (0.99)   1.000 (0.95)         226 s
+main:works-1-r8/alarm                    0.982 (0.99)   0.932 (0.99)   0.675 (0.95)  short  209 s
+main:works-2-r8/alarm                    0.910 (0.99)   0.960 (0.99)   0.400 (0.95)  short  211 s
+main:works-1-r2/alarm                    0.458 (0.95)   0.364 (0.99)   0.000 (0.9)   short  205 s
+main:works-2-r2/alarm                    0.488 (0.95)   0.362 (0.99)   0.000 (0.9)   short  196 s
+small:hall-1/alarm                       0.940 (0.99)   0.991 (0.995)  0.875 (1)     short   25 s
+small:rack-1/alarm                       1.000 (0.99)   1.000 (0.995)  1.000 (0.9)           22 s
+small:yard-1/alarm                       0.914 (0.99)   0.980 (0.99)   0.889 (0.88)  short   28 s
+small:skid-1/alarm                       0.693 (0.98)   0.596 (0.98)   0.167 (0.9)   short   25 s
+fault:marrowind-r8/crash-in-alarm        0.795 (0.98)   0.839 (0.97)   0.450         short  293 s
+fault:marrowind-r2/crash-in-alarm        0.324 (0.93)   0.283 (0.95)   0.000         short  290 s
+fault:marrowind-r8/herd                  0.574 (0.85)   0.860 (0.95)   0.650         short  209 s
+fault:marrowind-r8/interference          0.966 (0.995)  0.992 (0.99)   0.900 (0.9)   short  167 s
+fault:works-1-r8/lost-gateway            0.729 (0.96)   0.784 (0.95)   0.175         short  232 s
+fault:works-1-r8/overload                0.910 (0.95)   0.931 (0.99)   0.600 (0.9)   short  189 s
+fault:hall-1/overload                    0.212 (0.5)    0.773 (0.99)   0.000 (0.85)  short   42 s
+any:any-1/alarm                          0.982          0.999          1.000                 26 s
+any:any-2/alarm                          0.926          0.975          0.667                 33 s
+any:any-3/alarm                          0.880          0.825          0.333                 27 s
+any:any-4/alarm                          0.423          0.829          0.000                 22 s
+any:any-5/alarm                          0.341          0.318          0.000                 36 s
+any:any-6/alarm                          0.706          0.789          0.444                 66 s
+any:any-7/alarm                          0.128          0.082          0.000                 42 s
+any:any-8/alarm                          0.972          0.976          0.875                 34 s
+any:any-9/alarm                          0.559          0.803          0.300                 42 s
+any:any-10/alarm                         0.983          1.000          1.000                 39 s
+any:any-11/alarm                         0.956          0.941          0.567                 39 s
+any:any-12/alarm                         0.973          1.000          1.000                 33 s
+any: mean                                0.736 (0.9)    0.795 (0.95)   0.516 (0.8)   short
+18 short, 0 broken; mean share 0.727, priority 0 0.782, loops 0.485
+```
+
+The first run of all, on 18 of these rows, gave means of 0.473, 0.514 and 0.169. What the changes between gained is in the other `mesh-*.md` files.
+
+**What binds.** With two radios, the first ring's slots and the commands that pre-empt them (mesh-scheduler.md). With one, heartbeats and commands (mesh-upkeep.md). After a gateway's death, the delivery of the next plan (mesh-managing-plans.md).
+It is not the default, since priority 0's mean is lower than the old mesh's and many rows lose over 0.02.
