@@ -48,5 +48,7 @@ One such draw showed that a mark just after a gateway's coming, for misses from 
 
 **What stays assumed, since nothing shows otherwise.** A sensor that loses power is charged the readings that were due in its last 2 s. A reading due in the 0.7 s after its controller is killed, or 2.2 s after it falls silent, is charged.
 So are two commands of a valve whose controller dies. A checkpoint of format 5 has no times, so its escrow of one reading is given back only if the sensor has sent nothing since, in the same life.
+The disks date its next reading, but not the exit. Other flows' checkpoints of that exit would bound it to about 2 s, but the manual's upgrade also stops the devices, and a reading that no disk holds may have been lost or never sent. That was not built,
+and `GasDetector.KnownIssueLosesNothingByAnUpgradeFromFormat5` is expected to fail.
 
 **Tests.** `GasDetector.*`, `AssumedMisses.*`, `GridSensor.*`, `Bursts.*`, `OldCheckpoints.*`, `cases/test_assumed_misses.py` and `live/test_controller_restart.py`.

@@ -1,7 +1,4 @@
-"""Open bugs that one seed shows. Each `setUp` plays it, and is an error if anything else goes wrong.
-
-A change to the mesh draws the seeds anew. If a test then passes, look for another seed before you call its bug fixed.
-"""
+"""Open bugs that only some seeds show. Each `setUp` finds one, and is an error if anything else goes wrong."""
 import json
 import os
 import subprocess
@@ -12,6 +9,7 @@ from typing import Any
 
 from lesser_flows import COLUMNS, DEAD_VALVES, LESSER_Q, Plant, flow, own_share
 from program import ProgramTest
+from seed_search import first_seed
 
 PRIORITY_INVERSION = Path(__file__).resolve().parent / "priority-inversion"
 STEP_M = 3.6  # With this path loss, one step is a good link and two are none.
@@ -28,8 +26,8 @@ class OneSeed(ProgramTest):
         (plant / "flows.csv").write_text("\n".join([columns, *flows]))
         return plant
 
-    def scenario(self, text: str) -> Path:
-        file = self.scratch / "run.toml"
+    def scenario(self, text: str, name: str = "run") -> Path:
+        file = self.scratch / f"{name}.toml"
         file.write_text(text)
         return file
 
@@ -39,39 +37,43 @@ class OneSeed(ProgramTest):
         return report
 
     def line(self, plant: Plant, name: str, seed: int, with_lesser: bool = True) -> dict[str, Any]:
-        folder = plant.write(self.scratch / name, with_lesser)
+        folder = plant.write(self.scratch / f"{name}-{seed}", with_lesser)
         return self.sim(folder, folder / "scenarios/s.toml", f"--seed={seed}")
 
 
 class ValveInALowerAlarm(OneSeed):
-    arguments = ["--seed=42"]
+    arguments: list[str] = []
 
     def setUp(self) -> None:
         super().setUp()
-        quiet = self.sim(PRIORITY_INVERSION, self.scenario("duration_s = 183\nscore = [60, 180]"), *self.arguments)
-        self.assertEqual(quiet["held_by_priority"]["0"], 1)
-        alarm = self.sim(PRIORITY_INVERSION, PRIORITY_INVERSION / "scenarios/s.toml", *self.arguments)
-        self.assertGreater(alarm["by_priority"]["3"], 0.1)
-        self.valves_held = alarm["held_by_priority"]["0"]
+        quiet = self.scenario("duration_s = 183\nscore = [60, 180]")
+
+        def shows(seed: int) -> bool:
+            arguments = [f"--seed={seed}", *self.arguments]
+            alarm = self.sim(PRIORITY_INVERSION, PRIORITY_INVERSION / "scenarios/s.toml", *arguments)
+            return bool(alarm["held_by_priority"]["0"] < 1 and alarm["by_priority"]["3"] > 0.1
+                        and self.sim(PRIORITY_INVERSION, quiet, *arguments)["held_by_priority"]["0"] == 1)
+
+        self.seed = first_seed(shows, 1000)
 
     @unittest.expectedFailure
     def test_known_issue_the_valve_is_not_marked(self) -> None:
-        self.assertEqual(self.valves_held, 1)
+        self.assertIsNone(self.seed)
 
 
 class ValveInALowerAlarmOnANarrowBand(ValveInALowerAlarm):
-    arguments = ["--seed=2", "--set=radio.channels=[11, 15]"]
+    arguments = ["--set=radio.channels=[11, 15]"]
 
 
 class DeadValves(OneSeed):
     def setUp(self) -> None:
         super().setUp()
-        self.assertEqual(own_share(self.line(DEAD_VALVES, "without", 17, with_lesser=False)), 1)
-        self.share = own_share(self.line(DEAD_VALVES, "with", 17))
+        self.seed = first_seed(lambda seed: own_share(self.line(DEAD_VALVES, "with", seed)) <= 0.96
+                               and own_share(self.line(DEAD_VALVES, "without", seed, with_lesser=False)) == 1, 300)
 
     @unittest.expectedFailure
     def test_known_issue_they_cost_a_higher_priority_nothing(self) -> None:
-        self.assertGreater(self.share, 0.96)
+        self.assertIsNone(self.seed)
 
 
 class RationInAQuietPlant(OneSeed):
@@ -81,15 +83,18 @@ class RationInAQuietPlant(OneSeed):
         ranked = Plant(4, 20, [flow(4, "down", 250, 120)], [flow(4, "down", 50, 500, LESSER_Q, 3, 32)],
                        events=[{"type": "open", "at_s": 1, "flows": ["LESSER0"]}])
         equal = replace(ranked, flows=[flow(4, "down", 250, 120, priority=3)])
-        self.assertEqual(self.line(equal, "equal", 6)["promised_share"], 1)
-        report = self.line(ranked, "ranked", 6)
-        self.assertEqual(report["by_priority"]["0"], 1)
-        self.assertLessEqual(report["scored_drops"].keys(), {"shed", "duplicate"})  # The ration's are `shed`.
-        self.lesser_held = report["held_by_priority"]["3"]
+
+        def shows(seed: int) -> bool:
+            report = self.line(ranked, "ranked", seed)
+            return bool(report["held_by_priority"]["3"] < 1 and report["by_priority"]["0"] == 1
+                        and report["scored_drops"].keys() <= {"shed", "duplicate"}  # The ration's are `shed`.
+                        and self.line(equal, "equal", seed)["promised_share"] == 1)
+
+        self.seed = first_seed(shows, 300)
 
     @unittest.expectedFailure
     def test_known_issue_the_lesser_valve_is_not_marked(self) -> None:
-        self.assertEqual(self.lesser_held, 1)
+        self.assertIsNone(self.seed)
 
 
 class CrashOfALoadedRelay(OneSeed):
@@ -99,18 +104,20 @@ class CrashOfALoadedRelay(OneSeed):
         relays = [f"R{i}{side},repeater,{i * STEP_M},{y}" for i in range(1, 5) for side, y in (("a", 0), ("b", 0.3))]
         plant = self.write(GRID, GATEWAYS + relays + [f"S{i},sensor,{5 * STEP_M},{i / 20}" for i in range(14)],
                            [f"S{i}.PV,S{i},up,40,40,500,0.95,1,5" for i in range(14)])
+        quiet = self.scenario("duration_s = 90\nscore = [55, 85]\n")
+        event = '[[event]]\ntype = "power_off"\nat_s = 50\ndevices = ["R4b"]'
+        crash = self.scenario(quiet.read_text() + event, "crash")
 
-        def on_time_share(events: str) -> float:
-            scenario = self.scenario(f"duration_s = 90\nscore = [55, 85]\n{events}")
-            return float(self.sim(plant, scenario, "--seed=10")["on_time_share"])
+        def on_time_share(scenario: Path, seed: int) -> float:
+            return float(self.sim(plant, scenario, f"--seed={seed}")["on_time_share"])
 
-        self.assertGreater(on_time_share(""), 0.998)
-        self.share = on_time_share('[[event]]\ntype = "power_off"\nat_s = 50\ndevices = ["R4b"]')
-        self.assertGreater(self.share, 0.9, "the crash was not repaired")
+        # Below 0.9, the crash was not repaired at all.
+        self.seed = first_seed(lambda seed: 0.9 < on_time_share(crash, seed) <= 0.99
+                               and on_time_share(quiet, seed) > 0.998, 700)
 
     @unittest.expectedFailure
     def test_known_issue_few_messages_miss_after_the_repair(self) -> None:
-        self.assertGreater(self.share, 0.99)
+        self.assertIsNone(self.seed)
 
 
 class SlowFlowsAndPoorClocks(OneSeed):
@@ -148,7 +155,7 @@ class FixedPlant(OneSeed):
 class SwarmTrial(unittest.TestCase):
     def setUp(self) -> None:
         """Any change may draw a trial anew, so this takes the first of several that shows the fault."""
-        for seed in "6657", "6135", "5990":
+        for seed in "54115", "52000", "53041", "6657", "6135", "5990":
             done = subprocess.run([os.environ["PUNCTUAL"], "swarm", f"--from={seed}", "--count=1", "--json"],
                                   capture_output=True, text=True)
             self.failures = json.loads(done.stdout)["failed"].get(seed, {})

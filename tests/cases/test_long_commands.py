@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from lesser_flows import COLUMNS
 from program import ProgramTest
+from seed_search import JOBS, first_seed
 
-JOBS = 5  # CMakeLists.txt tells ctest so.
 SEEDS = range(1, 21)
 Q = 0.9
 RADIO = "shadowing_db = 0\npath_loss_exponent = 6.5\nchannel_spread_db = 1\nfading_db = 1\ngateway_radios = 2"
@@ -44,4 +44,4 @@ class LongCommands(ProgramTest):
 
     @unittest.expectedFailure
     def test_known_issue_the_valve_keeps_its_share_on_every_line(self) -> None:
-        self.assertGreaterEqual(self.valves_share(62), Q)
+        self.assertIsNone(first_seed(lambda seed: self.valves_share(seed) < Q, 500))

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "controller/sensor_bench.hpp"
 #include "punctual/core/random.hpp"
@@ -133,6 +134,21 @@ TEST_F(GasDetector, NorIfItRestartsWhileNoControllerRuns) {
     run(20s);
     start_controller();
     expect_whole_budget();
+}
+
+// Format 5 does not say when its writer exited, so nothing shows that the next reading was sent after that.
+TEST_F(GasDetector, KnownIssueLosesNothingByAnUpgradeFromFormat5) {
+    run_until_due_in(4s);
+    exit_controller();
+    const auto next = static_cast<std::uint8_t>(next_serial[pressure]);
+    // As 0.2.0 leaves it at a planned exit: no misses, and one reading open, or two in an alarm.
+    checkpoints[pressure].state = {5, 7, 3, 0, 1, 1, 0, next, 0, next, 1, 2, 0, 0, next, 0, 0, 0, 0, 0, 0};
+    run(30s);
+    start_controller();
+    run(60s);
+    ASSERT_LE(charged(), 1);
+    ASSERT_TRUE(charged() == 0 || status().reason.find("only assumed") != std::string::npos) << status().reason;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(charged(), 0), "charged");
 }
 
 TEST_F(GasDetector, NorByDeathsOfItsControllerBetweenReadings) {
