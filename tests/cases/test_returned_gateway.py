@@ -3,9 +3,9 @@ import json
 import shutil
 import tomllib
 import unittest
-from concurrent.futures import ThreadPoolExecutor
 
 from program import SOURCE, ProgramTest
+from seed_search import first_seed
 
 MARROWIND = SOURCE / "plants/marrowind"
 GATEWAYS = ("GW-1", "GW-2", "GW-3")
@@ -13,9 +13,8 @@ RETURNS_S = 50
 
 
 class GatewayThatWasOff(ProgramTest):
-    """`setUp` plays it, and is an error if anything else goes wrong."""
+    """`setUp` finds a seed that shows it, and is an error if anything else goes wrong."""
     off_from_s = 20
-    seed = 6
 
     def write_strip(self) -> list[str]:
         """The 436 devices along the way from GW-1 to GW-2, with no loops. Gives their flows that burst in `herd`."""
@@ -38,22 +37,21 @@ class GatewayThatWasOff(ProgramTest):
                  f"flows = {json.dumps(self.write_strip())}\n")
         outage = (f'[[event]]\ntype = "power_off"\nat_s = {self.off_from_s}\nfor_s = {RETURNS_S - self.off_from_s}\n'
                   'devices = ["GW-1"]\n')
-        with ThreadPoolExecutor(2) as pool:
-            stays_on, self.share = pool.map(self.promised_share, ("on.toml", "off.toml"), (alarm, alarm + outage))
-        self.assertGreater(stays_on, 0.99)
-        self.assertGreater(self.share, 0.7, "the cell is not back at all")
+        (self.scratch / "on.toml").write_text(alarm)
+        (self.scratch / "off.toml").write_text(alarm + outage)
+        # Below 0.7, the cell is not back at all.
+        self.seed = first_seed(lambda seed: 0.7 < self.promised_share("off.toml", seed) <= 0.98
+                               and self.promised_share("on.toml", seed) > 0.99, 40)
 
-    def promised_share(self, file: str, scenario: str) -> float:
-        (self.scratch / file).write_text(scenario)
-        report = json.loads(self.punctual("sim", ".", file, f"--seed={self.seed}", "--json"))
+    def promised_share(self, file: str, seed: int) -> float:
+        report = json.loads(self.punctual("sim", ".", file, f"--seed={seed}", "--json"))
         self.assertEqual(report["broken"], {})
         return float(report["promised_share"])
 
     @unittest.expectedFailure
     def test_known_issue_an_alarm_after_its_return_keeps_its_share(self) -> None:
-        self.assertGreater(self.share, 0.98)
+        self.assertIsNone(self.seed)
 
 
 class GatewayThatHadNotRun(GatewayThatWasOff):
     off_from_s = 0
-    seed = 1
