@@ -289,7 +289,9 @@ Trial::Risk Flow::risk() const {
     if (stretches_.allowance() < least_allowance()) return Trial::Risk::breaks_promise;
     // A fast flow's window soon moves on.
     if (!ledger_.has_marks() || pace_.declared() <= fast_pace) return Trial::Risk::bearable;
-    const std::int64_t outage = (notice + longest_wait(spec_)) / pace_.declared() + 1;
+    // A valve also needs room for its next command, which is promised before it is sent.
+    const int at_the_ends = spec_.direction == Direction::down ? 2 : 1;
+    const std::int64_t outage = (notice + longest_wait(spec_)) / pace_.declared() + at_the_ends;
     return budget_left() - outage <= reserve(budget_) ? Trial::Risk::spends_budget : Trial::Risk::lucky_message;
 }
 

@@ -373,8 +373,11 @@ bool ValveFlow::presumed_lost(Lookout& lookout, std::int64_t messages) const {
     const auto first = std::ranges::partition_point(sent_, [&](const Sent& sent) {
         return sent.serial <= last_confirmed_ || sent.issued < admission().admitted_from();
     });
-    return messages <= sent_.end() - first &&
-           std::cmp_greater_equal(sent_.back().serial - last_confirmed_, outage_run) &&
+    if (messages > sent_.end() - first) return false;
+    // The command that completes the run would be one more miss and bring the mark at once. So the mark goes first.
+    const Serial run = sent_.back().serial - last_confirmed_;
+    return (std::cmp_greater_equal(run, outage_run) ||
+            (std::cmp_equal(run + 1, outage_run) && lookout.passed(last_issued_ + pace().present()))) &&
            lookout.passed(first[messages - 1].issued + longest_wait(spec()) + slow_receipt);
 }
 
