@@ -45,8 +45,16 @@ With 60 gateways, five rooms with standbys and a historian, the aim was a start 
 
 Adding a sensor to 30 gateways now sends no checkpoint. It still moves 40 MB of directories and holds gateways for 67 ms, and about 270 more flows were marked in the next two seconds.
 
-**The gain has not been shown with real processes.** Three alternating runs of each version, with 30 gateways on two cores of a machine whose load reached 125, missed 8, 29 and 64% of the readings
-in 0.2.0, and 29, 13 and 58% now. In the run of the new version that was looked at, the gateways' two cores were full. That says nothing for either version, and needs an idle machine.
+**With real processes that share cores, it is no better, and was often worse.** The runs had 30 gateways with TLS on two cores, and a core for each controller.
+
+| the machine's load | readings missed in 0.2.0 | now |
+|---|---|---|
+| up to 125, alternating | 8, 29 and 64% | 29, 13 and 58% |
+| about 22, the old one between the two new | none | 65 and 59% |
+
+The bottleneck has moved. In 0.2.0 a controller stalled for up to 1.6 s, while the gateways took 0.7 to 1.4 cores. Now the gateways fill their two cores from the first admissions on, and do not recover within the run.
+The profile is flat: the kernel 25%, TLS 20% and libc 17%. The cause was not found. The new version has all of this release's changes, among them a write for each batch of checkpoints on every gateway,
+and the rig's model of the mesh sent it no record of a sensor's pace. A gateway with a core of its own is far from that load, but that has been shown only in virtual time.
 
 ## Left
 - Every client still gets every other's checkpoints and claims, and a directory from each gateway. Those directories are the stall as a client connects.
