@@ -61,3 +61,7 @@ and the rig's model of the mesh sent it no record of a sensor's pace. A gateway 
 - A controller still sends each batch to every gateway.
 
 **Tests:** `CheckpointTraffic.*`, `Requests.*`, `Offers.*`, `Custody.AChangeOfAFlowSendsNoCheckpointToPeers`, `Custody.AClientThatAsksForAListTooLateIsOfferedAllAgain`.
+
+**With a core for each gateway, on an idle machine, the gain is real.** In one run of each with the same two programs, 0.2.0 lost every reading for three seconds and had controller stalls of up to 1.8 s.
+This version missed at most 5 readings in any second after the first, and its longest stall was 34 ms. Its gateways took 3.1 cores together at the peak of admission, against 2.1 at most before, which is why two cores are too few.
+What they spend that on was not traced.

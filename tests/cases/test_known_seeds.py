@@ -153,9 +153,11 @@ class FixedPlant(OneSeed):
 
 
 class SwarmTrial(unittest.TestCase):
+    seeds: tuple[str, ...] = "54115", "52000", "53041", "6657", "6135", "5990"
+
     def setUp(self) -> None:
         """Any change may draw a trial anew, so this takes the first of several that shows the fault."""
-        for seed in "54115", "52000", "53041", "6657", "6135", "5990":
+        for seed in self.seeds:
             done = subprocess.run([os.environ["PUNCTUAL"], "swarm", f"--from={seed}", "--count=1", "--json"],
                                   capture_output=True, text=True)
             self.failures = json.loads(done.stdout)["failed"].get(seed, {})
@@ -166,3 +168,8 @@ class SwarmTrial(unittest.TestCase):
     @unittest.expectedFailure
     def test_known_issue_every_flow_is_back_a_minute_after_the_faults(self) -> None:
         self.assertEqual(self.failures, {})
+
+
+class SwarmTrialThatSpendsABudget(SwarmTrial):
+    """journal/custody-by-store-id.md has the first."""
+    seeds = "103030", "348049"
