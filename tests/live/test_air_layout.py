@@ -44,7 +44,9 @@ class AirLayout(ServingTest):
         self.assertIn('has no node "5"', self.punctual("apply", self.plant, status=2))
 
         write_trace("next-start.k7", 6)
-        said = self.punctual("apply", self.plant, status=1)
+        applied = self.start("apply", self.plant)
+        said = applied.communicate()[0]
+        self.assertEqual(applied.returncode, 1, said)
         self.assertIn("Version 2 is in force", said)
         self.assertIn("started again: radio.links", said)
         eventually(self.readings)
