@@ -154,6 +154,7 @@ class FixedPlant(OneSeed):
 
 class SwarmTrial(unittest.TestCase):
     seeds: tuple[str, ...] = "54115", "52000", "53041", "6657", "6135", "5990"
+    rule = "not_readmitted"
 
     def setUp(self) -> None:
         """Any change may draw a trial anew, so this takes the first of several that shows the fault."""
@@ -163,13 +164,19 @@ class SwarmTrial(unittest.TestCase):
             self.failures = json.loads(done.stdout)["failed"].get(seed, {})
             if self.failures:
                 break
-        self.assertLessEqual(self.failures.keys(), {"not_readmitted"}, self.failures)
+        self.assertLessEqual(self.failures.keys(), {self.rule}, self.failures)
 
     @unittest.expectedFailure
-    def test_known_issue_every_flow_is_back_a_minute_after_the_faults(self) -> None:
+    def test_known_issue_it_breaks_no_rule(self) -> None:
         self.assertEqual(self.failures, {})
 
 
 class SwarmTrialThatSpendsABudget(SwarmTrial):
     """journal/custody-by-store-id.md has the first."""
     seeds = "103030", "348049"
+
+
+class SwarmTrialWithTwoControllers(SwarmTrial):
+    """journal/bug-two-controllers-overdraw-a-valve.md"""
+    seeds = "900538", "901977"
+    rule = "shared_window"
