@@ -30,6 +30,13 @@ inline constexpr Duration notice_life = 1500ms;
 inline constexpr std::array<double, 4> q_classes{0.9, 0.95, 0.99, 0.999};
 inline constexpr std::uint8_t lowest_priority = 3;
 
+/// How firmly a flow holds its room against others of its priority. The values below `single` are the places of control
+/// loops. See forward/rank.hpp.
+enum class Tenure : std::uint8_t {
+    single = 15,  ///< It is in no loop.
+    newcomer,     ///< Nor has it been carried in earnest for long enough to have been admitted.
+};
+
 /// A brief reading has only its serial's place in a run of this many. A gateway reads the rest off its tag.
 inline constexpr Serial serial_page = 16;
 /// It looks no further back than this from the latest serial that it knows.
@@ -49,6 +56,7 @@ inline constexpr Duration brief_time_unit = 500us;
 struct Message {
     Kind kind = Kind::reading;
     std::uint8_t priority = 0;
+    Tenure tenure = Tenure::single;
     std::uint8_t q_class = 0;
     Life life = Life::any;
     bool whole_serial = false;  ///< A command whose valve may not know the serial's block.
