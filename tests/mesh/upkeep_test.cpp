@@ -3,6 +3,7 @@
 #include "mesh/fakes.hpp"
 #include "punctual/mesh/ends/grant_issuer.hpp"
 #include "punctual/mesh/ends/reporter.hpp"
+#include "punctual/mesh/link/seen_messages.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -53,15 +54,15 @@ TEST_F(SpareGrants, ASensorThatAnotherGatewayToldIsReleased) {
     EXPECT_FALSE(receive(Kind::proof).value().spare);
 }
 
-struct CountingCarrier final : Carrier {
+struct RecordingCarrier final : Carrier {
     void set_flow(Instant /*now*/, const FlowSpec& /*flow*/, bool /*open*/) override {}
-    void submit(Instant /*now*/, const Message& /*message*/) override { ++submitted; }
+    void submit(Instant /*now*/, const Message& message) override { last = message; }
     std::optional<PathReport> assess(Instant /*now*/, const FlowSpec& /*flow*/, const Offered& /*offered*/) override {
         return PathReport{};
     }
     [[nodiscard]] bool warns_of_way_up(Instant /*now*/) const override { return false; }
     [[nodiscard]] bool is_shaky(Instant /*now*/) const override { return false; }
-    [[nodiscard]] bool is_crowded() const override { return crowded; }
+    [[nodiscard]] bool is_crowded() const override { return false; }
     [[nodiscard]] bool has_waiting(FlowId /*flow*/, Instant /*since*/) const override { return false; }
     [[nodiscard]] std::size_t queued() const override { return 0; }
     void on_frame(Instant /*now*/, std::size_t /*radio*/, const Reception& /*reception*/) override {}
@@ -70,27 +71,56 @@ struct CountingCarrier final : Carrier {
     void on_wakeup(Instant /*now*/) override {}
     [[nodiscard]] Instant next_wakeup() const override { return never; }
 
-    bool crowded = false;
-    int submitted = 0;
+    Message last;
 };
 
-int reports_in_20_seconds(bool crowded) {
-    CountingCarrier carrier;
-    carrier.crowded = crowded;
-    Flash flash;
-    const Blocks blocks(flash);
-    const MessageKey key(keys_of(device_address).device, "PT-1.PV");
-    Random random(1, 1);
-    Reporter reporter(start, sensor_flow, carrier, key, blocks, random);
-    for (Instant now = start; now < start + 20s; now += 100ms) {
-        if (reporter.wants_company(now)) reporter.send(now, 0, PathReport{});
+class Proofs : public testing::Test {
+protected:
+    Reporter make_reporter() { return {start, sensor_flow, carrier, key, blocks, random}; }
+    /// When a flow reports before `end`, if it has a way up from `way_at` on.
+    std::vector<Instant> report_times(Instant way_at, Instant end) {
+        Reporter reporter = make_reporter();
+        std::vector<Instant> times;
+        for (Instant now = start; now < end; now += 10ms) {
+            if (!reporter.wants_company(now)) continue;
+            reporter.send(now, 0, now >= way_at ? std::optional(PathReport{}) : std::nullopt);
+            if (now >= way_at) times.push_back(now);
+        }
+        return times;
     }
-    return carrier.submitted;
+
+    RecordingCarrier carrier;
+    Flash flash;
+    const Blocks blocks{flash};
+    const MessageKey key{keys_of(device_address).device, "PT-1.PV"};
+    Random random{1, 1};
+};
+
+TEST_F(Proofs, TheFirstReportIsRepeatedOnceBeforeTheRoutineOnes) {
+    EXPECT_EQ(report_times(start, start + 45s).size(), 2);
 }
 
-TEST(RoutineReports, AreNotRepeatedEarlyWhileAirIsShort) {
-    EXPECT_EQ(reports_in_20_seconds(false), 5);
-    EXPECT_EQ(reports_in_20_seconds(true), 1);
+TEST_F(Proofs, ARegionsFirstReportsAreSpreadAndARestartedDevicesIsPrompt) {
+    int at_once = 0;
+    for (int flow = 0; flow < 200; ++flow) {
+        at_once += report_times(start + 30s, start + 35s).at(0) < start + 30500ms ? 1 : 0;
+        EXPECT_LT(report_times(start + 500ms, start + 5s).at(0), start + 850ms);
+    }
+    EXPECT_LT(at_once, 100);
+}
+
+TEST_F(Proofs, HeartbeatsAreBareUnlessARelayWouldTakeThemForCopies) {
+    for (const Duration gap : {100ms, 300ms, 700ms, 1350ms}) {
+        Reporter reporter = make_reporter();
+        reporter.send(start, 0, PathReport{});
+        SeenMessages seen(4096);
+        for (Instant now = start + gap; now < start + 60s; now += gap) {
+            reporter.send_heartbeat(now, 0, {});
+            EXPECT_TRUE(seen.add(now, carrier.last));
+            const bool bare = carrier.last.payload.front() < ProofBody::bare_beats;
+            EXPECT_TRUE(now < start + 5s ? !bare : bare || gap < 700ms);
+        }
+    }
 }
 
 }  // namespace

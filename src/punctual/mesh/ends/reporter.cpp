@@ -17,6 +17,15 @@ constexpr Duration first_report_gap = 1s;
 constexpr Duration longest_report_gap = 60s;
 /// A verdict that comes and goes is explained this often at most. Heartbeats tell of the changes between.
 constexpr Duration verdict_report_gap = 10s;
+/// A whole region gets its way up at one instant, and its reports would take a gateway's radio for a second. So the
+/// first is put off by up to this, and by up to a quarter of the time that the flow has waited already.
+constexpr Duration first_report_spread = 4s;
+/// The first may be lost, and has only a planned bound. The answer to a grant mostly comes before this second one.
+constexpr Duration second_report_spread = 20s;
+/// A relay merges a bare heartbeat's tag if it passed the flow on within this time. That must not span a restart.
+constexpr Duration time_before_bare = 5s;
+/// For so long after a proof was sent, relays take an equal one for its copy.
+constexpr Duration copy_memory = notice_life + late_life;
 constexpr Duration shed_silence = 5s;
 constexpr Duration shortest_report_gap = 200ms;
 
@@ -28,6 +37,7 @@ Reporter::Reporter(Instant now, const FlowSpec& flow, Carrier& carrier, const Me
       key_(key),
       blocks_(blocks),
       random_(random),
+      opened_at_(now),
       proved_at_(now),
       sent_at_(now),
       reported_at_(now - shortest_report_gap),
@@ -109,17 +119,35 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     if (!path) {
         routine_ = false;
         report_at_ = now + shortest_report_gap;
+        if (first_reported_at_ == never && !carrier_.always_repeats_reports())
+            report_at_ += random_.between({}, std::min((now - opened_at_) / 4, first_report_spread));
         return;
     }
+    first_reported_at_ = std::min(first_reported_at_, now);
     reported_at_ = now;
     routine_ = path->verdict != Verdict::over_rate;
-    // The early repeats only refresh what status shows. A whole plant's come together, and would have flows shed.
-    if (carrier_.is_crowded() && !carrier_.always_repeats_reports()) report_gap_ = longest_report_gap;
-    report_at_ = now + (routine_ ? random_.between(report_gap_ * 3 / 4, report_gap_) : first_report_gap);
+    report_at_ = now + (routine_ ? draw_report_gap() : first_report_gap);
     report_gap_ = std::min(2 * report_gap_, longest_report_gap);
     const ProofBody::Report report{*path,           next_serial,    word.sending, blocks_.report(),
                                    word.held.state, word.held.spare};
     submit(now, next_serial, {.report = report}, haste(path->verdict));
+}
+
+Duration Reporter::draw_report_gap() {
+    if (carrier_.always_repeats_reports()) return random_.between(report_gap_ * 3 / 4, report_gap_);
+    return reported_at_ == first_reported_at_ ? random_.between(first_report_spread, second_report_spread)
+                                              : random_.between(longest_report_gap * 3 / 4, longest_report_gap);
+}
+
+std::uint8_t Reporter::take_beat(Instant now, bool is_heartbeat) {
+    constexpr int bare_beats = ProofBody::bare_beats;
+    if (carrier_.always_repeats_reports()) return ++beat_;
+    if (is_heartbeat && now - time_before_bare >= first_reported_at_ && now >= bare_at_ + copy_memory / bare_beats) {
+        bare_at_ = now;
+        return ++bare_beat_ % bare_beats;
+    }
+    beat_ = (beat_ + 1) % (ProofBody::beats - bare_beats);
+    return bare_beats + beat_;
 }
 
 void Reporter::tell_of_gap(Instant now, Serial serial, Duration gap) {
@@ -132,7 +160,7 @@ void Reporter::tell_of_gap(Instant now, Serial serial, Duration gap) {
 
 void Reporter::submit(Instant now, Serial next_serial, ProofBody body, Haste haste) {
     sent_at_ = now;
-    body.beat = ++beat_;
+    body.beat = take_beat(now, body.is_heartbeat());
     Message proof = make_message(Kind::proof, flow_, next_serial, encode(body, next_serial), now + notice_life, key_);
     proof.urgent = haste.urgent;
     proof.life = haste.close_clocks ? Life::to_256_ms : Life::any;

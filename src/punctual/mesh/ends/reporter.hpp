@@ -68,6 +68,9 @@ public:
     [[nodiscard]] Instant sent_at() const { return sent_at_; }
 
 private:
+    /// Until the next routine report.
+    Duration draw_report_gap();
+    std::uint8_t take_beat(Instant now, bool is_heartbeat);
     void submit(Instant now, Serial next_serial, ProofBody body, Haste haste);
 
     struct Window {
@@ -82,9 +85,11 @@ private:
     Random& random_;
     Duration longest_silence_{};
     Duration silence_{};  ///< The most after the last proof.
+    Instant opened_at_;
     Instant proved_at_;
     Window follow_up_;  ///< For the news that a slow flow owes after each reading.
     Instant sent_at_;
+    Instant first_reported_at_ = never;
     Instant reported_at_;
     Instant report_at_;
     Duration report_gap_;
@@ -93,6 +98,8 @@ private:
     bool routine_ = false;
     Verdict told_verdict_ = Verdict::fits;
     std::uint8_t beat_ = 0;
+    std::uint8_t bare_beat_ = 0;
+    Instant bare_at_ = Instant::min();
 };
 
 }  // namespace punctual::mesh

@@ -27,6 +27,8 @@ struct ProofBody {
         bool operator==(const Sibling&) const = default;
     };
     static constexpr std::uint8_t beats = 32;
+    /// A heartbeat that says nothing but a beat below this is *bare*: a frame holds its payload in two bits.
+    static constexpr std::uint8_t bare_beats = 4;
     /// So many fit a payload, whatever their serials.
     static constexpr std::size_t most_siblings = 4;
 
