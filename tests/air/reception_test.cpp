@@ -188,6 +188,7 @@ TEST(Counters, SplitAirTimeAndBytesByWhetherAFrameCarriesAMessage) {
     bench.radio(1).load_ack(AckBody(3), 0);
     Transmission reading = acked(frame(0, address_of(1)));
     reading.message_bytes = 12;
+    reading.traffic_share = 0.75F;
     bench.complete(reading);
     bench.complete(acked(frame(0, address_of(1), -60, 10)));
     const AirCounters span = bench.air.counters() - before;
@@ -200,6 +201,7 @@ TEST(Counters, SplitAirTimeAndBytesByWhetherAFrameCarriesAMessage) {
     EXPECT_EQ(span.piggybacked_bytes, 8 + 3);
     EXPECT_EQ(span.control_bytes, 10 + 3);
     EXPECT_DOUBLE_EQ(span.control_airtime_share(), 1504.0 / (1504 + 1824));
+    EXPECT_DOUBLE_EQ(span.upkeep_airtime_share(), (1504 + 1824 / 4.0) / (1504 + 1824));
 }
 
 }  // namespace

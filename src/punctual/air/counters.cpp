@@ -16,12 +16,18 @@ double AirCounters::control_airtime_share() const {
     return all > 0us ? to_seconds(control_airtime) / to_seconds(all) : 0;
 }
 
+double AirCounters::upkeep_airtime_share() const {
+    const Duration all = message_airtime + control_airtime;
+    return all > 0us ? to_seconds(all - traffic_airtime) / to_seconds(all) : 0;
+}
+
 AirCounters operator-(AirCounters later, const AirCounters& earlier) {
     later.frames -= earlier.frames;
     later.acks -= earlier.acks;
     later.message_frames -= earlier.message_frames;
     later.message_airtime -= earlier.message_airtime;
     later.control_airtime -= earlier.control_airtime;
+    later.traffic_airtime -= earlier.traffic_airtime;
     later.message_bytes -= earlier.message_bytes;
     later.piggybacked_bytes -= earlier.piggybacked_bytes;
     later.control_bytes -= earlier.control_bytes;

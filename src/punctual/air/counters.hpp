@@ -36,6 +36,7 @@ struct AirCounters {
     std::uint64_t message_frames = 0;  ///< Those of `frames` that carried a message.
     Duration message_airtime{};        ///< Of frames that carried a message, and of their acknowledgements.
     Duration control_airtime{};        ///< Of all other frames, and of their acknowledgements.
+    Duration traffic_airtime{};        ///< The part of both that is due to readings, commands and receipts.
     std::uint64_t message_bytes = 0;
     std::uint64_t piggybacked_bytes = 0;  ///< The rest of those frames' bodies, and their acknowledgements' bodies.
     std::uint64_t control_bytes = 0;      ///< The bodies of all other frames and of their acknowledgements.
@@ -46,6 +47,8 @@ struct AirCounters {
     TryFates to_devices{};
 
     [[nodiscard]] double control_airtime_share() const;
+    /// Proofs of life, reports, grants, beacons, and all else that is no traffic.
+    [[nodiscard]] double upkeep_airtime_share() const;
 };
 
 AirCounters operator-(AirCounters later, const AirCounters& earlier);

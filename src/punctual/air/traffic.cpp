@@ -60,6 +60,7 @@ void Traffic::emit(const Emission& emission) {
     ++(is_frame ? counters.frames : counters.acks);
     if (is_frame && emission.serves_message) ++counters.message_frames;
     (emission.serves_message ? counters.message_airtime : counters.control_airtime) += signal.during.length();
+    counters.traffic_airtime += scaled(signal.during.length(), emission.traffic_share);
 
     Flight& flight = flights_[signal.sender];
     flight.followers.clear();

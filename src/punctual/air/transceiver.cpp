@@ -261,6 +261,7 @@ void Transceiver::send() {
     emission_.kind = Emission::Kind::frame;
     emission_.wants_ack = job_.wants_ack;
     emission_.serves_message = job_.message_bytes > 0;
+    emission_.traffic_share = job_.traffic_share;
     emission_.signal = {{ether_.now, end}, id_, limited(job_.power_dbm), job_.channel};
     emission_.frame = job_.frame;
     result_.started_at = clock_.local(ether_.now);
@@ -346,6 +347,7 @@ void Transceiver::acknowledge(const Emission& emission, const Frame& frame) {
     emission_.kind = ack_body_.empty() ? Emission::Kind::short_ack : Emission::Kind::long_ack;
     emission_.wants_ack = false;
     emission_.serves_message = emission.serves_message;
+    emission_.traffic_share = emission.traffic_share;
     emission_.signal = {{start, ack_ends_}, id_, limited(ack_power_dbm_), emission.signal.channel};
     emission_.frame.source = receiver().filter.address;
     emission_.frame.destination = frame.source;

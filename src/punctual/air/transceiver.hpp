@@ -11,6 +11,7 @@ struct Emission {
     Kind kind = Kind::frame;
     bool wants_ack = false;
     bool serves_message = false;  ///< For the counters: it carries a message, or acknowledges a frame that did.
+    float traffic_share = 0;      ///< Likewise: see `Transmission`.
     Signal signal;
     Frame frame;
 };

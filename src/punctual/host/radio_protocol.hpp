@@ -115,7 +115,7 @@ struct Fields<Seal> {
 template <>
 struct Fields<Transmission> {
     static auto of(auto& self) {
-        auto& [frame, channel, power_dbm, wants_ack, retries, at, csma, seal, message_bytes] = self;
+        auto& [frame, channel, power_dbm, wants_ack, retries, at, csma, seal, message_bytes, traffic_share] = self;
         return std::tie(frame, channel, power_dbm, wants_ack, retries, at, csma, seal, message_bytes);
     }
 };

@@ -76,6 +76,9 @@ struct Transmission {
     /// For the report alone: how many of the body's bytes belong to readings and commands, with their own
     /// headers and tags. A frame with none counts as control air time, and so does its acknowledgement.
     std::uint8_t message_bytes = 0;
+    /// For the simulator's report alone: the share of the frame's contents that is readings, commands and receipts.
+    /// The rest of its air time, and of its acknowledgement's, counts as upkeep.
+    float traffic_share = 0;
 };
 
 struct TransmitResult {

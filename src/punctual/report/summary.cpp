@@ -201,6 +201,8 @@ Json air_json(const AirCounters& air) {
             {"acks", air.acks},
             {"message_airtime_s", to_seconds(air.message_airtime)},
             {"control_airtime_s", to_seconds(air.control_airtime)},
+            // Real processes don't tell the air what their frames hold.
+            {"upkeep_share", air.traffic_airtime > 0us ? Json(rounded(air.upkeep_airtime_share())) : Json()},
             {"message_bytes", air.message_bytes},
             {"piggybacked_bytes", air.piggybacked_bytes},
             {"control_bytes", air.control_bytes},

@@ -181,9 +181,11 @@ private:
     void air() {
         const Json& air = at("air");
         if (const double frames = real(air["message_frames"]); frames > 0) {
-            labelled("Air", fmt::format("{} frames; control takes {:.1f}% of air time; a data frame has {:.1f} bytes "
+            const bool has_upkeep = !air["upkeep_share"].is_null();
+            labelled("Air", fmt::format("{} frames; {} takes {:.1f}% of air time; a data frame has {:.1f} bytes "
                                         "of messages and {:.1f} piggybacked",
-                                        whole(air["frames"]), 100 * real(at("control_airtime_share")),
+                                        whole(air["frames"]), has_upkeep ? "upkeep" : "control",
+                                        100 * real(has_upkeep ? air["upkeep_share"] : at("control_airtime_share")),
                                         real(air["message_bytes"]) / frames, real(air["piggybacked_bytes"]) / frames));
         }
         for (const auto& [label, key] :

@@ -1,5 +1,7 @@
 #include "punctual/mesh/forward/sender.hpp"
 
+#include "punctual/mesh/frame/traffic_share.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -18,12 +20,17 @@ constexpr int first_ask_cycles = 30;
 /// A broken appointment gives way to windows, but for one cycle in so many.
 constexpr Cycle broken_appointment_cycles = 4;
 
+std::size_t parcel_bits(const DataFrame& data) {
+    std::size_t bits = 0;
+    for (const Parcel& parcel : data.parcels) bits += encoded_bits(parcel);
+    return bits;
+}
+
 std::uint8_t message_bytes(const DataFrame& data, const Frame& frame) {
     const auto counts = [](const Message& message) { return message.is_reading() || message.goes_down(); };
     const Messages& messages = data.list.messages;
     if (std::ranges::none_of(messages, counts)) return 0;
-    std::size_t bits = byte_bits * frame.body.size() - data_overhead_bits;
-    for (const Parcel& parcel : data.parcels) bits -= encoded_bits(parcel);
+    const std::size_t bits = byte_bits * frame.body.size() - data_overhead_bits - parcel_bits(data);
     const auto share = static_cast<std::size_t>(std::ranges::count_if(messages, counts));
     return static_cast<std::uint8_t>(bits * share / messages.size() / byte_bits);
 }
@@ -255,6 +262,7 @@ void Sender::send(Instant now, const Slot& slot) {
     guard_.seal(now, neighbour, data, transmission.frame);
     transmission.frame.destination = link.plan.gateway ? radio_address(*link.plan.gateway, far_radio) : neighbour;
     transmission.message_bytes = message_bytes(data, transmission.frame);
+    transmission.traffic_share = traffic_share(data.list.messages, parcel_bits(data));
     sent.slot.body_bytes = transmission.frame.body.size();
     tries_[slot.radio] = sent;
     runner_.on_taken(slot.radio, slot.first_bit + clock_.timing.guard);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "punctual/mesh/frame/traffic_share.hpp"
 #include "punctual/mesh/old/link/signal_margin.hpp"
 
 namespace punctual::mesh::old {
@@ -151,6 +152,7 @@ void Radios::transmit(Instant now, std::uint8_t radio, Channel channel, const Ne
         jitter_ = random_.uniform();
     }
     transmission.message_bytes = message_bytes(packet);
+    transmission.traffic_share = traffic_share(packet.messages);
     guard_.seal(now, packet, to != nullptr ? &to->lifetime : nullptr, transmission);
     transmitter.built_at = transmission.seal.value().stamp_base;
     transmitter.counter = packet.counter;
