@@ -18,6 +18,9 @@ constexpr std::size_t seen_by_a_device = 256;
 constexpr std::size_t seen_by_a_gateway = 4096;
 /// How long after a switch the old hop key is still accepted, from neighbours that took their plan up late.
 constexpr Duration old_key_life = 2s;
+/// An expected neighbour's clock is renewed at this doubt: every 25 s at 40 ppm. After a switch, a hop costs messages
+/// about half of it until the link has asked.
+constexpr Duration expected_clock_doubt = 4ms;
 constexpr int checks_per_report = 4;
 /// What a hop costs a command, in ticks, when gateways are compared.
 constexpr int hop_ticks = 40;
@@ -86,6 +89,21 @@ public:
         old_key_until_ = never;
         list_receivers();
         switch_if_due(now);
+    }
+
+    void expect(std::span<const Address> neighbours) {
+        if (std::ranges::equal(neighbours, expected_)) return;
+        expected_.assign(neighbours.begin(), neighbours.end());
+        list_receivers();
+    }
+
+    [[nodiscard]] std::vector<WantedClock> wanted_clocks(Instant now) const {
+        std::vector<WantedClock> wanted;
+        for (const Address neighbour : active_ ? std::span(expected_) : std::span<const Address>()) {
+            const std::optional<Duration> doubt = guard.clock_doubt(now, neighbour);
+            if (!doubt || *doubt > expected_clock_doubt) wanted.push_back({neighbour, !doubt});
+        }
+        return wanted;
     }
 
     void abandon(Instant now) {
@@ -230,6 +248,12 @@ private:
         const NodePlan& plan = active_.emplace(std::move(*pending_)).plan;
         pending_.reset();
         list_receivers();
+        // A gateway that returns has another life clock.
+        for (const WaysUp::Way& way : sender.ways_up().all()) {
+            const Link& link = way.link->plan;
+            if (link.gateway && std::ranges::count(plan.links, link.neighbour, &Link::neighbour) == 0)
+                guard.forget_clock(link.neighbour);
+        }
         sender.set_plan(now, plan);
         schedule_.set_plan(plan);
         acknowledger.set_power(plan.ack_power_dbm);
@@ -238,7 +262,7 @@ private:
 
     /// A pending plan's neighbours are listed too, so that their beacons' clocks are there at the switch.
     void list_receivers() {
-        std::vector<Address> receivers;
+        std::vector<Address> receivers = expected_;
         for (const std::optional<Assignment>* assignment : {&active_, &pending_}) {
             if (!*assignment) continue;
             for (const Link& link : (*assignment)->plan.links) receivers.push_back(link.neighbour);
@@ -294,6 +318,7 @@ private:
     DropSink& drops_;
     std::optional<Assignment> active_;
     std::optional<Assignment> pending_;
+    std::vector<Address> expected_;
     bool has_time_ = false;
     bool last_went_down_ = false;
     Instant old_key_until_ = never;
@@ -372,6 +397,10 @@ bool DataPlane::resume(Instant /*now*/, ByteView saved) {
 void DataPlane::set_time(Instant /*now*/, const std::optional<ClockMapping>& time) { logic_->set_time(time); }
 
 void DataPlane::adopt(Instant now, Assignment assignment) { logic_->adopt(now, std::move(assignment)); }
+
+void DataPlane::expect(std::span<const Address> neighbours) { logic_->expect(neighbours); }
+
+std::vector<WantedClock> DataPlane::wanted_clocks(Instant now) const { return logic_->wanted_clocks(now); }
 
 void DataPlane::abandon(Instant now) { logic_->abandon(now); }
 

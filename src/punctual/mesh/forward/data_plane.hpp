@@ -55,6 +55,8 @@ public:
 
     void set_time(Instant now, const std::optional<ClockMapping>& time) override;
     void adopt(Instant now, Assignment assignment) override;
+    void expect(std::span<const Address> neighbours) override;
+    [[nodiscard]] std::vector<WantedClock> wanted_clocks(Instant now) const override;
     void abandon(Instant now) override;
     [[nodiscard]] const NodePlan* active() const override;
     [[nodiscard]] Instant cut_off_since() const override;

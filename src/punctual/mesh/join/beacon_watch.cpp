@@ -13,7 +13,8 @@ constexpr Duration order_lead = 3ms;
 
 }  // namespace
 
-std::optional<BeaconWatch::Watched> BeaconWatch::next_of(Instant now, Address neighbour, Instant until) const {
+std::optional<BeaconWatch::Watched> BeaconWatch::next_of(Instant now, Address neighbour, Instant until,
+                                                         const WantedClock* wanted) const {
     const Timing& timing = state_.timing;
     const JoinState::Synced& synced = *state_.synced;
     const bool is_parent = neighbour == state_.parent();
@@ -25,13 +26,15 @@ std::optional<BeaconWatch::Watched> BeaconWatch::next_of(Instant now, Address ne
         from = slot.at + timing.tick;
         const bool is_hungry =
             !state_.is_gateway && at > synced.upstream_heard_at + hunger * Timetable::beacon_period(timing);
-        if (!is_parent && slot.number % (is_hungry ? 1 : others_share) != 0) continue;
+        if (!is_parent && wanted == nullptr && slot.number % (is_hungry ? 1 : others_share) != 0) continue;
 
         const Duration margin = std::min(timing.guard + synced.clock.doubt(at), Duration(2ms));
         const Instant turn = at - margin - timing.turn;
         const Duration length = 2 * (timing.turn + margin) + timing.frame_time(most_beacon_bytes);
         for (std::size_t radio = 0; radio < state_.radios.count(); ++radio) {
-            if ((is_parent && slot.is_firm()) || state_.next_gap(radio, turn, length) == turn)
+            const bool insists = slot.is_firm() && radio + 1 == state_.radios.count() &&
+                                 (is_parent || (wanted != nullptr && wanted->is_unknown));
+            if (insists || state_.next_gap(radio, turn, length) == turn)
                 return Watched{neighbour, radio, {slot.channel, at - margin, 2 * margin}};
         }
     }
@@ -47,11 +50,12 @@ Instant BeaconWatch::run(Instant now) {
     const Instant horizon = now + Timetable::beacon_period(state_.timing);
     const Instant after = std::max(now, next_ ? next_->window.from + next_->window.length : now);
     next_.reset();
-    const auto consider = [&](Address neighbour) {
-        if (const auto next = next_of(after, neighbour, next_ ? next_->window.from : horizon)) next_ = next;
+    const auto consider = [&](Address neighbour, const WantedClock* wanted = nullptr) {
+        if (const auto next = next_of(after, neighbour, next_ ? next_->window.from : horizon, wanted)) next_ = next;
     };
     if (const NodePlan* plan = state_.runner.active()) {
         for (const Link& link : plan->links) consider(link.neighbour);
+        for (const WantedClock& wanted : state_.runner.wanted_clocks(now)) consider(wanted.neighbour, &wanted);
     } else if (const std::optional<Address> parent = state_.parent()) {
         consider(*parent);
     }

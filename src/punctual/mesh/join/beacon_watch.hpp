@@ -21,7 +21,8 @@ private:
     };
 
     /// The first of this neighbour's beacons that the node should and can hear, unless that is after `until`.
-    [[nodiscard]] std::optional<Watched> next_of(Instant now, Address neighbour, Instant until) const;
+    [[nodiscard]] std::optional<Watched> next_of(Instant now, Address neighbour, Instant until,
+                                                 const WantedClock* wanted) const;
 
     JoinState& state_;
     std::optional<Watched> next_;

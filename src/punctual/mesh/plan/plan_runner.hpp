@@ -26,6 +26,11 @@ struct BrokenLink {
 };
 using BrokenLinks = Few<BrokenLink, 4>;
 
+struct WantedClock {
+    Address neighbour{};
+    bool is_unknown = false;  ///< If not, it is only old.
+};
+
 /// The data plane, as the rest of a node sees it: beacons, joining, and the delivery of plans.
 class PlanRunner {
 public:
@@ -35,6 +40,10 @@ public:
     virtual void set_time(Instant now, const std::optional<ClockMapping>& time) = 0;
     /// The active plan runs until this one starts. It replaces any other that is pending.
     virtual void adopt(Instant now, Assignment assignment) = 0;
+    /// The node holds plans that send to these neighbours, and may have to start one at short notice.
+    virtual void expect(std::span<const Address> /*neighbours*/) {}
+    /// Those of them whose clocks it should take from their next beacons.
+    [[nodiscard]] virtual std::vector<WantedClock> wanted_clocks(Instant /*now*/) const { return {}; }
     /// Forgets both plans. Their network time has ended.
     virtual void abandon(Instant now) = 0;
     [[nodiscard]] virtual const NodePlan* active() const = 0;
