@@ -167,7 +167,7 @@ TEST(ExtendPlan, ANewValveHangsOnAnotherNewcomerAndGetsItsRoute) {
     PlanningTask early = task;
     early.devices.resize(2);
     add_flow(task, 4, Direction::down, 250ms, 60ms).payload_bytes = 64;
-    const Plan plan = extend_plan(task, sound_plan(early), {Address{4}, Address{3}}).result;
+    const Plan plan = mend_plan(task, sound_plan(early)).result;
     EXPECT_THAT(check_plan(task, plan), testing::IsEmpty());
     ASSERT_EQ(plan.size(), 5);
     EXPECT_EQ(plan[0].routes.at(0).way.hops, 4);

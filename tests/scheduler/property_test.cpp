@@ -94,25 +94,59 @@ TEST(Scheduler, DividingPutsEachGatewayAndEachDeviceWithAWayInOneRegion) {
     });
 }
 
-template <class Item>
-bool holds_all(const std::vector<Item>& more, const std::vector<Item>& fewer) {
-    return std::ranges::all_of(fewer, [&](const Item& item) { return std::ranges::count(more, item) > 0; });
-}
-
-void expect_only_added(const NodePlan& before, const NodePlan& after) {
-    EXPECT_EQ(after.incoming, before.incoming);
-    EXPECT_TRUE(holds_all(after.windows, before.windows));
-    EXPECT_TRUE(holds_all(after.routes, before.routes));
-    ASSERT_GE(after.links.size(), before.links.size());
-    for (std::size_t place = 0; place < before.links.size(); ++place) {
-        Link link = after.links[place];
-        EXPECT_TRUE(holds_all(link.windows, before.links[place].windows));
-        link.windows = before.links[place].windows;
-        EXPECT_EQ(link, before.links[place]);
+/// Its appointments stay, unless it has another parent or all of its children have left it.
+void expect_kept_appointments(const Plan& running, const Plan& patched) {
+    for (const NodePlan& before : running) {
+        const auto after = std::ranges::lower_bound(patched, before.node, {}, &NodePlan::node);
+        ASSERT_TRUE(after != patched.end() && after->node == before.node);
+        if (before.links.empty() || before.links[0].use != Link::Use::parent ||
+            before.links[0].neighbour != after->links[0].neighbour ||
+            (after->incoming.empty() && !before.incoming.empty()))
+            continue;
+        for (const Appointment& old : before.links[0].appointments) {
+            EXPECT_TRUE(std::ranges::any_of(after->links[0].appointments, [&](const Appointment& kept) {
+                return kept.start == old.start && kept.length == old.length && kept.channels == old.channels;
+            }));
+        }
     }
 }
 
-TEST(Scheduler, ExtendingOnlyAddsAndStaysSound) {
+TEST(Scheduler, APatchForNoChangeChangesNoPart) {
+    for_drawn_tasks([](const PlanningTask& task, std::uint64_t /*seed*/) {
+        // A whole plan may take a one-way link that a patch would leave.
+        const Plan running = mend_plan(task, make_plan(task).result).result;
+        EXPECT_TRUE(std::ranges::equal(running, mend_plan(task, running).result, has_same_slots));
+    });
+}
+
+TEST(Scheduler, APatchGoesRoundTheBusiestRelayAndStaysSound) {
+    int children = 0;
+    int left_by_patches = 0;
+    int left_by_whole_plans = 0;
+    for_drawn_tasks([&](PlanningTask task, std::uint64_t /*seed*/) {
+        const Plan running = make_plan(task).result;
+        const auto children_of = [](const Plan& plan, Address relay) {
+            return static_cast<int>(std::ranges::count_if(plan, [&](const NodePlan& node) {
+                return !node.links.empty() && node.links[0].use == Link::Use::parent &&
+                       node.links[0].neighbour == relay;
+            }));
+        };
+        if (task.devices.empty()) return;
+        const Address dead = std::ranges::max(task.devices, {}, [&](Address one) { return children_of(running, one); });
+        for (RadioSurvey& radio : task.survey) {
+            for (HeardLink& link : radio.heard) link.delivery *= radio.at.node == dead || link.from == dead ? 0.05F : 1;
+        }
+        const Plan patched = mend_plan(task, running).result;
+        EXPECT_THAT(check_plan(task, patched), IsEmpty());
+        expect_kept_appointments(running, patched);
+        children += children_of(running, dead);
+        left_by_patches += children_of(patched, dead);
+        left_by_whole_plans += children_of(make_plan(task).result, dead);
+    });
+    EXPECT_LT(left_by_patches, left_by_whole_plans + children / 10);
+}
+
+TEST(Scheduler, APatchFitsNewcomersInAndStaysSound) {
     int in_a_whole_plan = 0;
     int added = 0;
     for_drawn_tasks([&](const PlanningTask& task, std::uint64_t seed) {
@@ -124,10 +158,9 @@ TEST(Scheduler, ExtendingOnlyAddsAndStaysSound) {
         std::erase_if(early.flows, [&](const FlowSpec& flow) { return std::ranges::binary_search(late, flow.device); });
 
         const Plan running = make_plan(early).result;
-        const Plan extended = extend_plan(task, running, late).result;
+        const Plan extended = mend_plan(task, running).result;
         EXPECT_THAT(check_plan(task, extended), IsEmpty());
-        for (const NodePlan& before : running)
-            expect_only_added(before, *std::ranges::lower_bound(extended, before.node, {}, &NodePlan::node));
+        expect_kept_appointments(running, extended);
 
         if (task.hardware.neighbours < 32) return;
         const Plan whole = make_plan(task).result;

@@ -44,12 +44,12 @@ LinkReport to_report(const HeardLink& link, const Hardware& hardware) {
         link.signal_dbm[std::ranges::max(hardware.channels, {}, [&](Channel one) { return link.signal_dbm[one]; })];
     return {link.from, to_level(best),
             static_cast<std::uint8_t>(std::lround(std::clamp(link.delivery, 0.F, 1.F) * most_delivery)),
-            to_gaps(link.signal_dbm, best, hardware)};
+            to_gaps(link.signal_dbm, best, hardware), link.is_two_way};
 }
 
 HeardLink from_report(const LinkReport& report, const Hardware& hardware) {
     return {report.from, from_gaps(report.below, from_level(report.best), -1, hardware),
-            std::min(static_cast<float>(report.delivery) / most_delivery, 1.F)};
+            std::min(static_cast<float>(report.delivery) / most_delivery, 1.F), report.is_two_way};
 }
 
 NoiseReport to_report(const ByChannel<float>& noise_dbm, const Hardware& hardware) {

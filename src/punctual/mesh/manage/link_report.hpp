@@ -15,8 +15,11 @@ struct LinkReport {
     std::uint8_t best = 0;      ///< The signal on the best channel.
     std::uint8_t delivery = 0;  ///< 0 for none.
     std::uint64_t below = 0;    ///< How far below the best each channel is, with the band's first in the lowest bits.
+    bool is_two_way = false;
 
-    static auto fields(auto& self) { return std::tie(self.from, self.best, self.delivery, self.below); }
+    static auto fields(auto& self) {
+        return std::tie(self.from, self.best, self.delivery, self.below, self.is_two_way);
+    }
     bool operator==(const LinkReport&) const = default;
 };
 

@@ -14,18 +14,15 @@ PlanningTask to_task(const PlanOrder& order, const Hardware& hardware) {
     return {hardware, order.members.gateways, order.members.devices, order.flows, from_reports(order.survey, hardware)};
 }
 
-Computed<Plan> extend(const PlanningTask& task, const std::vector<EncodedPlan>& encoded) {
-    Plan running;
+/// Empty if a part can't be read.
+Plan decode_all(const std::vector<EncodedPlan>& encoded, const Hardware& hardware) {
+    Plan plan;
     for (const EncodedPlan& part : encoded) {
-        std::optional<NodePlan> plan = decode_plan(part.bytes, part.node, most_radios, task.hardware);
-        if (!plan) return make_plan(task);
-        running.push_back(std::move(*plan));
+        std::optional<NodePlan> decoded = decode_plan(part.bytes, part.node, most_radios, hardware);
+        if (!decoded) return {};
+        plan.push_back(std::move(*decoded));
     }
-    std::vector<Address> newcomers;
-    std::ranges::copy_if(task.devices, std::back_inserter(newcomers), [&](Address device) {
-        return !std::ranges::binary_search(running, device, {}, &NodePlan::node);
-    });
-    return extend_plan(task, running, newcomers);
+    return plan;
 }
 
 }  // namespace
@@ -46,10 +43,16 @@ Computed<std::vector<Members>> divide(const PlanOrder& plant, const Hardware& ha
 
 Computed<std::vector<EncodedPlan>> fulfil(const PlanOrder& order, const Hardware& hardware) {
     const PlanningTask task = to_task(order, hardware);
-    const auto [plan, work] = order.running.empty() ? make_plan(task) : extend(task, order.running);
+    const Plan running = decode_all(order.running, hardware);
+    const auto [plan, work] = running.empty() ? make_plan(task) : mend_plan(task, running);
     Computed<std::vector<EncodedPlan>> parts{.work = work + work_for_a_node * std::ssize(order.survey)};
     if (!check_plan(task, plan).empty()) return parts;
     for (const NodePlan& node : plan) {
+        const auto old = std::ranges::lower_bound(running, node.node, {}, &NodePlan::node);
+        if (old != running.end() && has_same_slots(*old, node)) {
+            parts.result.push_back(order.running[old - running.begin()]);
+            continue;
+        }
         const bool is_device = std::ranges::binary_search(task.devices, node.node);
         parts.result.push_back({node.node, is_device ? std::optional(node.links.at(0).neighbour) : std::nullopt,
                                 encode_plan(node, Timing(hardware))});

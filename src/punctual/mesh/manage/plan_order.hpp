@@ -42,7 +42,7 @@ struct PlanOrder {
     Members members;
     std::vector<FlowSpec> flows;
     std::vector<RadioReport> survey;
-    /// If there is one, it is extended by the devices that it lacks.
+    /// If there is one, it is patched.
     std::vector<EncodedPlan> running;
 
     static auto fields(auto& self) { return std::tie(self.members, self.flows, self.survey, self.running); }

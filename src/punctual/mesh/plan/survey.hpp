@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "punctual/core/few.hpp"
 #include "punctual/mesh/plan/radio_id.hpp"
 #include "punctual/radio/radio.hpp"
 
@@ -27,6 +28,7 @@ struct HeardLink {
     /// The share that arrived of the beacons that the signal and the crowd should have let through. It is 1 on a link
     /// whose signal tells the whole story.
     float delivery = 1;
+    bool is_two_way = false;  ///< It has answered a call, so the link works although its own report may lack it.
 
     bool operator==(const HeardLink&) const = default;
 };
@@ -42,5 +44,17 @@ struct RadioSurvey {
 /// In the order of `at`. A link may be told of by either end or by both, and a device whose own report was lost may
 /// still have been heard by others.
 using Survey = std::vector<RadioSurvey>;
+
+/// A change of noise that is worth a report: about twice a fade's deviation, which a usual link's margin can't spare.
+inline constexpr float notable_noise_db = 6;
+
+/// A planned link that has broken since the survey, and has not been seen to mend.
+struct LinkLoss {
+    Address neighbour{};
+    bool is_used = false;  ///< The running plan still relies on it.
+
+    bool operator==(const LinkLoss&) const = default;
+};
+using LinkLosses = Few<LinkLoss, 7>;
 
 }  // namespace punctual::mesh

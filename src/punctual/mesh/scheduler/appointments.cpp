@@ -80,6 +80,22 @@ public:
         }
     }
 
+    void top_up(RadioIndex child) {
+        const DraftRadio& radio = draft_.radios[child];
+        const auto wanted_length = [&] {
+            double bits = radio.appointed_bits;
+            for (const DraftSlot& slot : radio.way_up->appointments) bits -= sizes_.bits_in(slot.length);
+            return bits > 0 ? sizes_.slot(std::max<double>((bits + packing_bits) * wanted_room, essential_bits(radio)))
+                            : 0;
+        };
+        for (int length = wanted_length(); length >= sizes_.slot(essential_bits(radio));) {
+            const bool placed = std::ranges::any_of(draft_.model.radios_of(radio.way_up->to), [&](RadioIndex parent) {
+                return draft_.takes_appointments(parent) && place(child, parent, length, {});
+            });
+            length = placed ? std::min(length, wanted_length()) : length - 2;
+        }
+    }
+
 private:
     [[nodiscard]] int stretch_for(const DraftRadio& radio) const {
         return std::max(sizes_.window() + sizes_.window_slot(essential_bits(radio), Direction::up),
@@ -296,6 +312,7 @@ private:
 };
 
 void choose_channels(Draft& draft, DraftSlot& slot, CollisionCosts& costs) {
+    if (slot.channels.front().running) return;
     const Exchange exchange = draft.appointment_exchange(slot);
     draft.collisions.remove(slot.exchange);
     draft.collisions.assess(exchange, costs);
@@ -327,6 +344,8 @@ void choose_channels(Draft& draft, DraftSlot& slot, CollisionCosts& costs) {
 }  // namespace
 
 void place_appointments(Draft& draft) { Appointer(draft).run(); }
+
+void top_up_appointments(Draft& draft, RadioIndex device) { Appointer(draft).top_up(device); }
 
 void choose_appointment_channels(Draft& draft) {
     CollisionCosts costs{};

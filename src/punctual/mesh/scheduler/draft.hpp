@@ -16,6 +16,7 @@ struct DraftSlot {
     struct Choice {
         ChannelIndex channel = 0;
         float collision_risk = 0;
+        std::optional<LinkChannel> running;  ///< As the plan that is being patched has it. It must stay so.
     };
 
     RadioIndex from = 0;
@@ -25,7 +26,6 @@ struct DraftSlot {
     int longest = 0;  ///< Only for a window.
     Few<Choice, most_appointment_channels> channels;
     Collisions::Id exchange = 0;
-    bool running = false;  ///< The plan that is being extended has it, so it must stay as it is.
 };
 
 struct DraftLink {

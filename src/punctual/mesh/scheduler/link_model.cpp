@@ -116,7 +116,8 @@ LinkModel::LinkModel(const PlanningTask& task) : paths_{flat_path(silent_dbm)} {
     for (const auto& [node, report] : reports) {
         for (const HeardLink& link : report->heard) {
             if (const auto heard = find(link.from); heard && *heard != node)
-                hearings.push_back({std::minmax(*heard, node), node, report->at.radio, &link, had_room[*heard]});
+                hearings.push_back(
+                    {std::minmax(*heard, node), node, report->at.radio, &link, had_room[*heard] && !link.is_two_way});
         }
     }
     std::ranges::stable_sort(hearings, {}, &Hearing::nodes);

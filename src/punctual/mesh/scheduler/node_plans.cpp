@@ -8,73 +8,6 @@
 namespace punctual::mesh::scheduler {
 namespace {
 
-/// The nodes of a plan that the draft has, parents first.
-std::vector<std::pair<RadioIndex, const NodePlan*>> known_parts(const Plan& plan, const Draft& draft) {
-    std::vector<std::pair<RadioIndex, const NodePlan*>> parts;
-    for (const NodePlan& part : plan) {
-        if (const auto node = draft.model.find(part.node)) parts.emplace_back(*node, &part);
-    }
-    std::ranges::stable_sort(parts, {}, [&](const auto& part) {
-        return draft.is_gateway(part.first) || part.second->links.empty() ? 0 : part.second->links.front().hops;
-    });
-    return parts;
-}
-
-void read_commands(const NodePlan& part, RadioIndex node, Draft& draft) {
-    for (const ValveDemand& valve : draft.demand.valves) {
-        const auto route = std::ranges::find(part.routes, valve.flows.front(), &CommandRoute::flow);
-        const auto next = route == part.routes.end() ? std::nullopt : draft.model.find(route->way.next);
-        if (!next) continue;
-        DraftLink& link = draft.link(node, *next, Link::Use::down);
-        link.messages += valve.commands;
-        link.bits += valve.bits;
-        draft.radios[*next].commands += valve.commands;
-    }
-}
-
-void read_slots(const Link& running, RadioIndex from, RadioIndex to, Draft& draft) {
-    DraftLink& link = draft.link(from, to, running.use);
-    link.wanted_windows = static_cast<int>(running.windows.size());
-    const auto slot_of = [&](std::uint8_t radio, std::uint8_t far_radio, Tick start, Tick length, Channel channel) {
-        return DraftSlot{.from = from + std::min<RadioIndex>(radio, draft.model[from].node_radios - 1),
-                         .to = to + std::min<RadioIndex>(far_radio, draft.model[to].node_radios - 1),
-                         .start = start,
-                         .length = length,
-                         .channels = {{static_cast<ChannelIndex>(channel - first_channel)}},
-                         .running = true};
-    };
-    for (const Appointment& appointment : running.appointments) {
-        draft.add_appointment(link, slot_of(0, appointment.far_radio, appointment.start, appointment.length,
-                                            appointment.channels.front().channel));
-    }
-    if (running.use == Link::Use::parent && link.appointments.empty()) {
-        link.messages = draft.radios[from].load.messages;
-        link.bits = draft.radios[from].load.bits;
-    }
-    for (const FarWindow& window : running.windows) {
-        DraftSlot slot =
-            slot_of(window.radio, window.far_radio, window.start, window.clear_length, window.channel.channel);
-        slot.longest = window.longest;
-        draft.add_window(link, slot);
-    }
-}
-
-/// What a node holds for neighbours that the draft lacks still takes its time.
-void read_own_slots(const NodePlan& part, RadioIndex node, Draft& draft) {
-    const auto calendar_of = [&](std::uint8_t radio) -> Calendar& {
-        return draft.radios[node + std::min<RadioIndex>(radio, draft.model[node].node_radios - 1)].calendar;
-    };
-    for (const IncomingAppointment& incoming : part.incoming) {
-        if (!draft.model.find(incoming.child))
-            calendar_of(incoming.radio).book(incoming.start, incoming.length, Booking::receiving);
-    }
-    for (const Window& window : part.windows) {
-        calendar_of(window.radio)
-            .add_sender(window.start, window.takes_readings ? Direction::up : Direction::down,
-                        window.channel - first_channel);
-    }
-}
-
 class PlanWriter {
 public:
     PlanWriter(const Draft& draft, Plan& plan)
@@ -119,13 +52,13 @@ private:
         return static_cast<std::int8_t>(full_power_dbm_ - static_cast<int>(cut_db));
     }
 
-    LinkChannel channel_of(const DraftLink& link, const DraftSlot& slot, DraftSlot::Choice choice) {
+    LinkChannel channel_of(const DraftLink& link, const DraftSlot& slot, const DraftSlot::Choice& choice) {
         const float failure = draft_.model.failures(slot.from, slot.to)[choice.channel];
-        const LinkChannel channel{
-            static_cast<Channel>(first_channel + choice.channel),
-            power_dbm(draft_.model.power_cuts_db(slot.from, slot.to, link.direction())[choice.channel]),
-            // Collisions are counted as a mean number, of which none may happen.
-            std::clamp((1 - failure) * std::exp(-choice.collision_risk), 0.01F, 1.0F)};
+        const LinkChannel channel = choice.running.value_or(
+            LinkChannel{static_cast<Channel>(first_channel + choice.channel),
+                        power_dbm(draft_.model.power_cuts_db(slot.from, slot.to, link.direction())[choice.channel]),
+                        // Collisions are counted as a mean number, of which none may happen.
+                        std::clamp((1 - failure) * std::exp(-choice.collision_risk), 0.01F, 1.0F)});
         std::int8_t& ack_power_dbm = part_of(slot.to).ack_power_dbm;
         ack_power_dbm = std::max(ack_power_dbm, channel.power_dbm);
         return channel;
@@ -147,7 +80,7 @@ private:
         Appointment appointment{start, length, place(slot.to)};
         appointment.onward = draft_.ticks_to_gateway(link.to, slot.start + slot.length) * draft_.sizes.timing.tick;
         IncomingAppointment incoming{address(link.from), start, length, place(slot.to)};
-        for (const DraftSlot::Choice choice : slot.channels) {
+        for (const DraftSlot::Choice& choice : slot.channels) {
             appointment.channels.push_back(channel_of(link, slot, choice));
             incoming.channels.push_back(appointment.channels.back().channel);
         }
@@ -176,12 +109,8 @@ private:
     void write(const DraftLink& link) {
         std::vector<DraftSlot> appointments = link.appointments;
         std::ranges::sort(appointments, {}, &DraftSlot::start);
-        for (const DraftSlot& slot : appointments) {
-            if (!slot.running) write_appointment(link, slot);
-        }
-        for (const DraftSlot& slot : link.windows) {
-            if (!slot.running) write_window(link, slot);
-        }
+        for (const DraftSlot& slot : appointments) write_appointment(link, slot);
+        for (const DraftSlot& slot : link.windows) write_window(link, slot);
     }
 
     void write_routes(const ValveDemand& valve, const std::map<RadioIndex, DraftRoute>& routes) {
@@ -209,25 +138,6 @@ private:
 };
 
 }  // namespace
-
-void read_plan(const Plan& running, Draft& draft) {
-    const auto parts = known_parts(running, draft);
-    for (const auto& [node, part] : parts) {
-        if (draft.is_gateway(node) || part->links.empty()) continue;
-        const auto parent = draft.model.find(part->links.front().neighbour);
-        if (parent && draft.is_planned(*parent)) draft.adopt(node, *parent);
-    }
-    for (const auto& [node, part] : parts) {
-        read_own_slots(*part, node, draft);
-        read_commands(*part, node, draft);
-    }
-    for (const auto& [node, part] : parts) {
-        for (const Link& link : part->links) {
-            if (const auto to = draft.model.find(link.neighbour)) read_slots(link, node, *to, draft);
-        }
-        draft.work.add(part->links.size() + 1, 5us);
-    }
-}
 
 void write_plan(const Draft& draft, Plan& plan) { PlanWriter(draft, plan).run(); }
 

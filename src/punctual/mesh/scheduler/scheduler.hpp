@@ -41,9 +41,11 @@ Computed<std::vector<PlanningTask>> divide(const PlanningTask& plant);
 /// A device is left out if the survey shows no way to it that fits the nodes' tables.
 Computed<Plan> make_plan(const PlanningTask& region);
 
-/// Fits `newcomers`, which the task lists and `running` lacks, into a running plan. It only adds, so nodes may take up
-/// their new parts at different times.
-Computed<Plan> extend_plan(const PlanningTask& region, const Plan& running, const std::vector<Address>& newcomers);
+/// Patches a running plan: it fits in the devices that the plan lacks, and goes round the links that the survey shows
+/// as lost. No slot that stays is moved, so nodes may take up their new parts at different times.
+Computed<Plan> mend_plan(const PlanningTask& region, const Plan& running);
+/// Whether two parts differ only in their forecasts of the way to a gateway, so that either fits its neighbours'.
+bool has_same_slots(NodePlan one, NodePlan other);
 
 /// What is unsound in a plan, such as a slot that only one end knows. It shares no logic with the functions above.
 std::vector<std::string> check_plan(const PlanningTask& region, const Plan& plan);
