@@ -36,12 +36,16 @@ void BeaconSender::announce(Instant now, bool to_each) {
 void BeaconSender::on_call(Instant now, std::size_t radio, const Reception& reception, const Call& call) {
     const bool to_all = reception.frame.destination == broadcast;
     if (state_.rank(now) == no_rank || (answer_ && (to_all || !answer_->to_all))) return;
+    if (call.answer_on && std::ranges::count(state_.hardware.channels, *call.answer_on) == 0) return;
     if (std::exchange(last_called_, call.challenge) == call.challenge) return;
     const Duration spread = answer_spread(state_.timing);
+    const Duration acknowledging = state_.timing.turn + state_.timing.ack_time(AckBody::static_capacity);
     answer_ = {call.challenge,
                radio,
-               reception.channel,
-               now + (to_all ? state_.random.between(0us, spread) : 0us),
+               call.answer_on.value_or(reception.channel),
+               now + (to_all           ? state_.random.between(0us, spread)
+                      : call.answer_on ? acknowledging
+                                       : 0us),
                now + spread + (call.in_window ? state_.timing.cycle() : 0us),
                to_all,
                call.in_window ? std::optional(reception.frame.source) : std::nullopt};

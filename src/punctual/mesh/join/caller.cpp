@@ -16,6 +16,11 @@ void Caller::call(Instant now, Address neighbour, Channel channel, bool in_windo
              in_window};
 }
 
+void Caller::probe(Instant now, Address neighbour, Channel home, Channel answer_on) {
+    call(now, neighbour, home);
+    call_->answer_on = answer_on;
+}
+
 void Caller::sweep(Instant now, int times) {
     channels_left_ = times * state_.hardware.channels.size();
     place_ = state_.random.below(state_.hardware.channels.size());
@@ -34,8 +39,9 @@ bool Caller::take_answer(Instant now, const Beacon& beacon) {
 }
 
 std::optional<Channel> Caller::channel() const {
-    return call_ && !call_->in_window && (call_->is_ordered || call_->to == broadcast) ? std::optional(call_->channel)
-                                                                                       : std::nullopt;
+    return call_ && !call_->in_window && (call_->is_ordered || call_->to == broadcast)
+               ? std::optional(call_->answer_on.value_or(call_->channel))
+               : std::nullopt;
 }
 
 void Caller::on_transmit_done(Instant now, std::size_t /*radio*/, const TransmitResult& result) {
@@ -43,6 +49,10 @@ void Caller::on_transmit_done(Instant now, std::size_t /*radio*/, const Transmit
     if (result.outcome == TransmitResult::Outcome::too_late) state_.lateness.on_missed_order();
     if (!call_ || !call_->is_ordered) return;
     call_->ends_at = now + answer_time(state_.timing) + (call_->in_window ? state_.timing.cycle() : 0us);
+    if (result.outcome == TransmitResult::Outcome::acknowledged && call_->answer_on)
+        state_.tables.front().expect(call_->to, *call_->answer_on);
+    if (result.outcome == TransmitResult::Outcome::no_ack)
+        call_->ends_at = now + 2 * state_.timing.frame_time(most_beacon_bytes);
     if (result.transmissions > 0) return;
     call_->is_ordered = false;
     call_->send_at = now + state_.random.between(0us, 2 * state_.timing.interframe);
@@ -73,10 +83,11 @@ Instant Caller::run(Instant now) {
                                : state_.next_gap(0, now, timing.slot_ticks(2 * most_beacon_bytes) * timing.tick);
     if (at > now && at < call_->ends_at) return at;
     call_->in_window = opening.has_value();
-    Transmission transmission = state_.transmission(Call{call_->challenge, call_->in_window}, call_->to,
-                                                    opening ? opening->channel : call_->channel);
+    Transmission transmission = state_.transmission(Call{call_->challenge, call_->in_window, call_->answer_on},
+                                                    call_->to, opening ? opening->channel : call_->channel);
     opening ? void(transmission.at = opening->first_bit)
             : void(transmission.csma = state_.assessment(call_->times_busy));
+    transmission.wants_ack = call_->answer_on.has_value();
     state_.radios.transmit(0, transmission, *this);
     call_->is_ordered = true;
     return call_->ends_at = never;

@@ -12,9 +12,10 @@ public:
     explicit Caller(JoinState& state) : state_(state) {}
 
     /// Only while it `is_free`. This goes before the rest of a sweep. With `in_window` it takes a window of the
-    /// neighbour's
-    /// in place of the channel, if the plan has one.
+    /// neighbour's in place of the channel, if the plan has one.
     void call(Instant now, Address neighbour, Channel channel, bool in_window = false);
+    /// A call whose answer is to come on another channel. If the call is acknowledged, the answer counts as due.
+    void probe(Instant now, Address neighbour, Channel home, Channel answer_on);
     void sweep(Instant now, int times = 1);
     /// Ends a sweep, and the wait for answers.
     void stop();
@@ -26,6 +27,7 @@ public:
     void expire(Instant now);
     Instant run(Instant now);
     [[nodiscard]] bool is_free() const { return !call_; }
+    [[nodiscard]] bool is_probing() const { return call_ && call_->answer_on; }
     [[nodiscard]] bool is_sweeping() const { return channels_left_ > 0 || (call_ && call_->to == broadcast); }
     [[nodiscard]] std::optional<Channel> channel() const;
 
@@ -40,6 +42,7 @@ private:
         int times_busy = 0;
         bool is_ordered = false;
         bool is_answered = false;
+        std::optional<Channel> answer_on;
     };
 
     void on_transmit_done(Instant now, std::size_t radio, const TransmitResult& result) override;

@@ -30,6 +30,15 @@ static_assert(bytes_for(gateway_beacon_bits - short_time_bits + long_time_bits +
 
 static_assert(bytes_for(rank_bits + queued_bits + 1) + ack_tag_bytes == relay_state_bytes);
 
+constexpr Channel lowest_channel = 11;
+constexpr std::size_t channel_bits = 4;
+
+Call take_call(BitReader& in) {
+    Call call{in.take<Challenge>(challenge_bits), in.take_flag()};
+    if (in.take_flag()) call.answer_on = lowest_channel + in.take<Channel>(channel_bits);
+    return call;
+}
+
 }  // namespace
 
 Stamp stamp_at(NetworkTime time, const Timing& timing) {
@@ -117,6 +126,8 @@ void JoinCodec::seal(const JoinFrame& contents, Frame& frame) const {
                               begin_joining(false);
                               out.put(number(call.challenge), challenge_bits);
                               out.put_flag(call.in_window);
+                              out.put_flag(call.answer_on.has_value());
+                              if (call.answer_on) out.put(*call.answer_on - lowest_channel, channel_bits);
                           },
                           [&](const Knock& /*knock*/) { begin_joining(false); },
                           [&](const ParcelFrame& carried) {
@@ -147,7 +158,7 @@ std::optional<JoinFrame> JoinCodec::open(const Frame& frame) const {
         }
         contents = *beacon;
     } else if (kind == FrameKind::joining && !in.take_flag()) {
-        contents = in.at_end() ? JoinFrame(Knock{}) : Call{in.take<Challenge>(challenge_bits), in.take_flag()};
+        contents = in.at_end() ? JoinFrame(Knock{}) : take_call(in);
     } else if (kind == FrameKind::joining) {
         ParcelFrame carried{.rank = in.take<Rank>(rank_bits)};
         do {

@@ -55,6 +55,7 @@ struct Call {
     Challenge challenge{};
     /// In one of the caller's planned windows instead. A relay's windows cut off most frames that begin outside them.
     bool in_window = false;
+    std::optional<Channel> answer_on;  ///< Another channel, on which the caller wants to measure the link.
 
     bool operator==(const Call&) const = default;
 };

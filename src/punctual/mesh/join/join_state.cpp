@@ -23,6 +23,7 @@ JoinState::JoinState(const StationConfig& config, bool at_gateway, const Key& jo
       runner(its_runner),
       random(config.random_seed, random_stream),
       tables(radios.count(), NeighbourTable(hardware, is_gateway)),
+      lost(hardware),
       sequence_(static_cast<std::uint8_t>(random.bits())),
       windows_end_(radios.count(), Instant::min()) {}
 

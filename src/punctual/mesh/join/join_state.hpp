@@ -3,7 +3,7 @@
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/access/host_lateness.hpp"
 #include "punctual/mesh/join/clock_servo.hpp"
-#include "punctual/mesh/join/neighbour_table.hpp"
+#include "punctual/mesh/join/lost_links.hpp"
 
 namespace punctual::mesh {
 
@@ -71,9 +71,10 @@ struct JoinState {
     HostLateness lateness;
 
     std::optional<Synced> synced;
-    std::optional<SharedTime> time;        ///< As last published.
-    std::optional<Epoch> last_epoch;       ///< Stays when the time is lost.
-    std::vector<NeighbourTable> tables;    ///< One for each radio.
+    std::optional<SharedTime> time;      ///< As last published.
+    std::optional<Epoch> last_epoch;     ///< Stays when the time is lost.
+    std::vector<NeighbourTable> tables;  ///< One for each radio.
+    LostLinks lost;
     std::optional<GatewayRadios> gateway;  ///< Once a gateway is on the air.
     bool serving = true;
     Instant wakeup = never;  ///< When the parts next run. An event brings it forward.

@@ -3,6 +3,7 @@
 #include "punctual/core/overloaded.hpp"
 #include "punctual/mesh/join/beacon_watch.hpp"
 #include "punctual/mesh/join/epoch_search.hpp"
+#include "punctual/mesh/join/link_prober.hpp"
 #include "punctual/mesh/join/noise_meter.hpp"
 #include "punctual/mesh/join/parcel_relay.hpp"
 #include "punctual/mesh/join/wire_time.hpp"
@@ -22,12 +23,13 @@ public:
     Logic(Instant now, const StationConfig& config, bool is_gateway, const Key& join_key, SharedRadios& radios,
           PlanRunner& runner, JoiningListener& listener)
         : state(config, is_gateway, join_key, radios, runner),
-          noise(config.hardware, radios),
+          noise(state),
           parcels(state, listener),
           wire_time(state, listener),
           beacons(state),
           watch_(state),
           caller_(state),
+          prober_(state, caller_),
           keeper_(state, caller_, beacons),
           search_(now, state, caller_, beacons, keeper_),
           tuned_(radios.count()) {
@@ -52,7 +54,20 @@ public:
     }
 
     void run(Instant now) {
-        if (now < state.wakeup || !is_on_air()) return;
+        if (!is_on_air()) return;
+        if (now >= state.wakeup) run_timed_parts(now);
+        watch_at_ = std::min(state.lost.run(now, state.runner, state.tables.front()), noise.run(now));
+    }
+    [[nodiscard]] Instant next_wakeup() const { return is_on_air() ? std::min(state.wakeup, watch_at_) : never; }
+
+    void survey_late(Instant now) {
+        if (!came_late) return;
+        late_survey_end = never;
+        prober_.begin(now);
+        noise.scan(now);
+    }
+
+    void run_timed_parts(Instant now) {
         if (now >= timer_) state.lateness.on_wakeup(now - timer_);
         if (timer_ != never) state.lateness.forget(now - ran_at_);
         ran_at_ = now;
@@ -60,6 +75,7 @@ public:
         Instant due = state.is_gateway ? wire_time.run(now) : search_.run(now);
         if (!state.is_gateway) due = std::min(due, keeper_.run(now));
         follow_epoch(now);
+        due = std::min(due, prober_.run(now));
         due = std::min(due, run_late_survey(now));
         due = std::min(due, beacons.run(now));
         due = std::min(due, caller_.run(now));
@@ -117,7 +133,8 @@ private:
         const bool is_due = counted_round_ && beacon.sent_at >= counted_round_->from &&
                             beacon.sent_at < counted_round_->until && reception.channel == counted_round_->channel &&
                             !beacon.answers;
-        state.tables[radio].on_beacon(reception, beacon, is_due);
+        state.tables[radio].on_beacon(reception, beacon, is_due || (heard.is_answer && caller_.is_probing()),
+                                      heard.is_answer);
 
         if (beacon.answers) beacons.on_answer(now, *beacon.answers);
     }
@@ -130,7 +147,8 @@ private:
             sweep_at_ = never;
             if (!state.has_hop_key(now)) caller_.sweep(now, late_gateway_sweeps);
         }
-        if (caller_.is_sweeping()) return never;
+        if (caller_.is_sweeping() || prober_.is_probing()) return never;
+        if (noise.is_scanning()) return now + state.timing.cycle();
         late_survey_end = now;
         // Only now can it hear the calls that an announcement brings.
         if (state.is_gateway && !state.has_hop_key(now)) beacons.announce(now);
@@ -145,7 +163,7 @@ private:
         for (NeighbourTable& table : state.tables) table.begin_round(round.channel);
         // The neighbours' announcements are over by the second round.
         if (now >= state.synced->since + state.synced->timetable.round())
-            noise.measure_until(now, quiet_end - state.timing.guard);
+            noise.measure_silence(now, quiet_end - state.timing.guard);
     }
 
     Instant tune(Instant now) {
@@ -166,12 +184,14 @@ private:
 
     BeaconWatch watch_;
     Caller caller_;
+    LinkProber prober_;
     TimeKeeper keeper_;
     EpochSearch search_;
     std::vector<Channel> tuned_;
     std::optional<Epoch> epoch_;
     std::optional<Timetable::Stay> counted_round_;
     Instant sweep_at_ = never;
+    Instant watch_at_ = never;  ///< For the parts that run after every event.
     Instant ran_at_;
     Instant timer_ = never;  ///< The wake-up that the last run asked for.
 };
@@ -193,7 +213,7 @@ void Joining::on_energy(Instant now, std::size_t /*radio*/, Channel channel, flo
 void Joining::on_parcel(Instant now, const Parcel& parcel) { logic_->parcels.on_parcel(now, parcel); }
 void Joining::on_returned(Instant now, const Parcel& parcel) { logic_->parcels.on_returned(now, parcel); }
 void Joining::run(Instant now) { logic_->run(now); }
-Instant Joining::next_wakeup() const { return logic_->is_on_air() ? logic_->state.wakeup : never; }
+Instant Joining::next_wakeup() const { return logic_->next_wakeup(); }
 
 const std::optional<SharedTime>& Joining::time() const { return logic_->state.time; }
 
@@ -210,17 +230,23 @@ Duration Joining::report_spread() const {
 
 std::vector<RadioSurvey> Joining::survey(Instant /*now*/) const {
     const JoinState& state = logic_->state;
-    const ByChannel<float> noise_dbm = logic_->noise.noise_dbm();
+    const ByChannel<float>& noise_dbm = logic_->noise.noise_dbm();
     std::vector<RadioSurvey> radios;
     for (const NeighbourTable& table : state.tables) {
         RadioSurvey& radio =
             radios.emplace_back(RadioSurvey{{state.self, static_cast<std::uint8_t>(radios.size())}, noise_dbm});
         if (!state.synced) continue;
         const Timetable& timetable = state.synced->timetable;
-        radio.heard = table.links(noise_dbm, !timetable.has_slot_for_each(), timetable.survey_end().time_since_epoch());
+        radio.heard = table.links(noise_dbm, logic_->came_late || !timetable.has_slot_for_each(),
+                                  timetable.survey_end().time_since_epoch());
     }
     return radios;
 }
+
+void Joining::survey_late(Instant now) { logic_->survey_late(now); }
+Instant Joining::noise_changed_at() const { return logic_->noise.changed_at(); }
+const LinkLosses& Joining::losses() const { return logic_->state.lost.losses(); }
+Instant Joining::losses_changed_at() const { return logic_->state.lost.changed_at(); }
 
 void Joining::send(Instant now, const Parcel& parcel) { logic_->parcels.send(now, parcel); }
 std::size_t Joining::backlog() const { return logic_->parcels.backlog(); }

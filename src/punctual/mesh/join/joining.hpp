@@ -65,6 +65,14 @@ public:
     [[nodiscard]] Duration report_spread() const;
     /// One for each radio, with the links that matter most to a plan first.
     [[nodiscard]] std::vector<RadioSurvey> survey(Instant now) const;
+    /// A node that came later, and has no plan, measures its links and the noise. That takes a few seconds, in which
+    /// `surveyed_at` is unknown again.
+    void survey_late(Instant now);
+    /// When the noise in the survey last changed.
+    [[nodiscard]] Instant noise_changed_at() const;
+    [[nodiscard]] const LinkLosses& losses() const;
+    /// When a link was last lost, or found mended.
+    [[nodiscard]] Instant losses_changed_at() const;
 
     /// A parcel that starts here. It is dropped if `backlog` is at the hardware's `queue_messages` for a device, or at
     /// `most_gateway_backlog`.

@@ -88,7 +88,7 @@ Neighbour* NeighbourTable::admit(const Neighbour& newcomer) {
     return &(*worst = newcomer);
 }
 
-void NeighbourTable::on_beacon(const Reception& reception, const Beacon& beacon, bool is_due) {
+void NeighbourTable::on_beacon(const Reception& reception, const Beacon& beacon, bool is_due, bool is_answer) {
     const float dbm = signal_in(reception.rssi_dbm);
     Neighbour* known = find(reception.frame.source);
     Neighbour heard = known != nullptr ? *known : Neighbour{reception.frame.source};
@@ -99,6 +99,7 @@ void NeighbourTable::on_beacon(const Reception& reception, const Beacon& beacon,
     heard.gateway = beacon.gateway;
     heard.is_current = true;
     heard.has_plan = !beacon.statement.empty();
+    heard.has_answered |= is_answer;
     // The link may work in one direction only.
     heard.silences /= 2;
 
@@ -108,6 +109,10 @@ void NeighbourTable::on_beacon(const Reception& reception, const Beacon& beacon,
     samples.add(dbm);
     if (is_due && samples.arrived < samples.due) ++samples.arrived;
     if (kept == best() || kept->way() < rank()) find_best();
+}
+
+void NeighbourTable::expect(Address neighbour, Channel channel) {
+    if (const Neighbour* known = find(neighbour)) samples_[known - neighbours_.data()][channel].expect();
 }
 
 void NeighbourTable::begin_round(Channel channel) {
@@ -171,6 +176,28 @@ float NeighbourTable::clear_share() const {
     return std::max(shares[shares.size() / 2], 0.1F);
 }
 
+std::vector<std::size_t> NeighbourTable::by_worth() const {
+    std::vector<std::size_t> order(neighbours_.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, {}, [&](std::size_t place) { return worth(neighbours_[place]); });
+    order.resize(current());
+    return order;
+}
+
+std::vector<std::pair<const Neighbour*, Channel>> NeighbourTable::unsampled(std::size_t most,
+                                                                            std::size_t wanted) const {
+    std::vector<std::size_t> places = by_worth();
+    places.resize(std::min(places.size(), most));
+    std::vector<std::pair<const Neighbour*, Channel>> gaps;
+    for (const std::size_t place : places) {
+        for (const Channel channel : hardware_.channels) {
+            const ChannelSamples& samples = samples_[place][channel];
+            if (std::max(samples.heard, samples.due) < wanted) gaps.emplace_back(&neighbours_[place], channel);
+        }
+    }
+    return gaps;
+}
+
 std::vector<HeardLink> NeighbourTable::links(const ByChannel<float>& noise_dbm, bool collides, Duration span) const {
     ListeningConditions conditions{.band = hardware_.channels,
                                    .clear = collides ? clear_share() : 1,
@@ -179,17 +206,15 @@ std::vector<HeardLink> NeighbourTable::links(const ByChannel<float>& noise_dbm, 
         conditions.threshold_dbm[channel] =
             std::max(static_cast<float>(hardware_.sensitivity_dbm), noise_dbm[channel] + 1) + beacon_margin_db;
     }
-    std::vector<std::size_t> order(neighbours_.size());
-    std::iota(order.begin(), order.end(), 0);
-    std::ranges::stable_sort(order, {}, [&](std::size_t place) { return worth(neighbours_[place]); });
     const bool has_surveyed =
         std::ranges::any_of(neighbours_, [](const Neighbour& one) { return one.heard >= 3 * least_heard; });
     std::vector<HeardLink> links;
-    for (const std::size_t place : order) {
+    for (const std::size_t place : by_worth()) {
         const Neighbour& neighbour = neighbours_[place];
         const bool is_fluke = has_surveyed && neighbour.heard < least_heard && links.size() >= least_links;
-        if (!neighbour.is_current || is_fluke) continue;
+        if (is_fluke) continue;
         HeardLink& link = links.emplace_back(estimate_link(neighbour.address, samples_[place], conditions));
+        link.is_two_way = neighbour.has_answered;
         for (float& dbm : link.signal_dbm.values) dbm -= flattery_db / static_cast<float>(neighbour.heard);
     }
     return links;

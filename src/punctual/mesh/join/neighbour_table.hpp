@@ -15,6 +15,7 @@ struct Neighbour {
     std::optional<GatewayRadios> gateway;
     bool is_current = false;  ///< Heard in this epoch.
     bool has_plan = false;
+    bool has_answered = false;  ///< A call of this node.
     std::uint8_t silences = 0;  ///< Frames in a row that it has not answered.
     std::uint16_t heard = 0;
     float mean_dbm = 0;
@@ -33,8 +34,10 @@ class NeighbourTable {
 public:
     NeighbourTable(const Hardware& hardware, bool at_gateway);
 
-    /// `is_due` marks the beacon of the round that was last begun.
-    void on_beacon(const Reception& reception, const Beacon& beacon, bool is_due);
+    /// `is_due` marks the beacon of the round that was last begun, or one that was expected.
+    void on_beacon(const Reception& reception, const Beacon& beacon, bool is_due, bool is_answer);
+    /// The neighbour is about to send a beacon, for which the radio listens.
+    void expect(Address neighbour, Channel channel);
     /// The radio listens to all of a round of the survey.
     void begin_round(Channel channel);
     /// Forgets the ranks, and keeps the links.
@@ -56,8 +59,13 @@ public:
     [[nodiscard]] float tries_on(const Neighbour& neighbour, Channel channel) const;
     /// The links of this epoch, with the most useful first. `collides` says whether beacons may have shared slots.
     [[nodiscard]] std::vector<HeardLink> links(const ByChannel<float>& noise_dbm, bool collides, Duration span) const;
+    /// Where the `most` useful neighbours have fewer than `wanted` samples.
+    [[nodiscard]] std::vector<std::pair<const Neighbour*, Channel>> unsampled(std::size_t most,
+                                                                              std::size_t wanted) const;
 
 private:
+    /// The places of this epoch's neighbours, with the most useful first.
+    [[nodiscard]] std::vector<std::size_t> by_worth() const;
     /// Lower is better.
     [[nodiscard]] float worth(const Neighbour& neighbour) const;
     [[nodiscard]] float tries_at(float dbm) const;

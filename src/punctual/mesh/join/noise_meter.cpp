@@ -2,48 +2,142 @@
 
 #include <algorithm>
 
-#include "punctual/mesh/join/timetable.hpp"
-
 namespace punctual::mesh {
+namespace {
+
+/// A spot check tries so many channels, every so many cycles. Three checks in five find Wi-Fi that fills half the band.
+/// Each sample is an event for the host.
+constexpr std::size_t checked_channels = 3;
+constexpr int check_gap = 128;
+constexpr int troubled_check_gap = 16;  ///< While a link is broken.
+constexpr int loud_samples_for_a_scan = 3;
+/// In cycles: a node that knows of interference looks about once a minute whether it has ended.
+constexpr int rescan_gap = 2048;
+/// Of a scan's samples. A busy neighbour's frames seldom take this much more of one channel than of the calmest.
+constexpr int jammed_samples = 11;
+
+float quantile(auto samples, std::size_t numerator, std::size_t denominator) {
+    std::ranges::sort(samples);
+    return samples[(samples.size() - 1) * numerator / denominator];
+}
+
+}  // namespace
 
 float noise_floor_dbm(const Hardware& hardware) { return static_cast<float>(hardware.sensitivity_dbm - 1); }
 
-NoiseMeter::NoiseMeter(const Hardware& hardware, SharedRadios& radios)
-    : band_(hardware.channels),
-      floor_dbm_(noise_floor_dbm(hardware)),
-      // To the channel, the measurement, and back.
-      sample_time_(3 * Timing(hardware).turn),
-      radios_(radios) {}
-
-void NoiseMeter::measure_until(Instant now, Instant end) {
-    end_ = end;
-    measure(now);
+NoiseMeter::NoiseMeter(JoinState& state)
+    : state_(state),
+      // A crowd's own frames set off scans that find nothing.
+      scans_(check_gap * state.timing.cycle(), 4) {
+    noise_dbm_.values.fill(noise_floor_dbm(state.hardware));
 }
 
-void NoiseMeter::measure(Instant now) {
-    if (measuring_ || radios_.is_sending(0) || now + sample_time_ > end_) return;
+Channel NoiseMeter::next_channel() {
+    const std::vector<Channel>& band = state_.hardware.channels;
+    return band[taken_++ * wide_stride(band.size()) % band.size()];
+}
+
+void NoiseMeter::measure(Channel channel) {
     measuring_ = true;
-    radios_[0].measure_energy(band_[taken_++ * wide_stride(band_.size()) % band_.size()]);
+    state_.radios[state_.radios.count() - 1].measure_energy(channel);
+}
+
+void NoiseMeter::measure_silence(Instant now, Instant end) {
+    if (std::exchange(task_, Task::silence) != Task::silence) samples_ = {};
+    scanned_at_ = silence_end_ = end;
+    continue_silence(now);
+}
+
+void NoiseMeter::continue_silence(Instant now) {
+    // To the channel, the measurement, and back.
+    if (!measuring_ && !state_.radios.is_sending(state_.radios.count() - 1) &&
+        now + 3 * state_.timing.turn <= silence_end_)
+        measure(next_channel());
+}
+
+void NoiseMeter::scan(Instant now) {
+    if (std::exchange(task_, Task::scan) == Task::scan) return;
+    samples_ = {};
+    left_ = samples_kept * state_.hardware.channels.size();
+    sample_at_ = now;
 }
 
 void NoiseMeter::on_energy(Instant now, Channel channel, float dbm) {
     if (!std::exchange(measuring_, false)) return;
+    // Samples of one channel lie about a cycle apart, and at random, so that no one frame or slot is in several.
+    const Duration cycle = state_.timing.cycle();
+    sample_at_ = now + state_.random.between(0us, 2 * cycle / std::ssize(state_.hardware.channels));
+    if (task_ == Task::spot_check) return on_spot_check(now, channel, dbm);
     auto& samples = samples_[channel];
     if (samples.size() == samples_kept) samples.erase(samples.begin());
     samples.push_back(dbm);
-    measure(now);
+    if (task_ == Task::silence) {
+        noise_dbm_[channel] = quantile(samples, 4, 5);
+        continue_silence(now);
+    } else if (--left_ == 0) {
+        end_scan(now);
+    }
 }
 
-ByChannel<float> NoiseMeter::noise_dbm() const {
-    ByChannel<float> noise;
-    noise.values.fill(floor_dbm_);
-    for (const Channel channel : band_) {
-        auto samples = samples_[channel];
-        if (samples.empty()) continue;
-        std::ranges::sort(samples);
-        noise[channel] = samples[(samples.size() - 1) * 4 / 5];
+void NoiseMeter::on_spot_check(Instant now, Channel channel, float dbm) {
+    suspect_ = channel;
+    loud_in_a_row_ = dbm >= noise_dbm_[channel] + notable_noise_db ? loud_in_a_row_ + 1 : 0;
+    sample_at_ = now + (loud_in_a_row_ > 0 ? state_.random.between(0us, 2 * state_.timing.cycle()) : 0us);
+    if (loud_in_a_row_ == 0 && --left_ == 0) task_ = Task::none;
+    if (loud_in_a_row_ < loud_samples_for_a_scan) return;
+    task_ = Task::none;
+    if (scans_.take(now, state_.random)) scan(now);
+}
+
+void NoiseMeter::end_scan(Instant now) {
+    task_ = Task::none;
+    scanned_at_ = now;
+    const std::vector<Channel>& band = state_.hardware.channels;
+    const auto count_over = [&](Channel channel, float dbm) {
+        return std::ranges::count_if(samples_[channel], [&](float sample) { return sample >= dbm; });
+    };
+    const auto excess_over = [&](Channel channel, float dbm) {
+        const Channel calmest = std::ranges::min(band, {}, [&](Channel other) { return count_over(other, dbm); });
+        return count_over(channel, dbm) - count_over(calmest, dbm);
+    };
+    for (const Channel channel : band) {
+        float& known = noise_dbm_[channel];
+        if (samples_[channel].empty()) continue;
+        const bool has_risen = excess_over(channel, known + notable_noise_db) >= jammed_samples;
+        // One sample may be a neighbour's frame.
+        const bool has_fallen = count_over(channel, known - notable_noise_db) <= 1;
+        if (!has_risen && !has_fallen) continue;
+        known = quantile(samples_[channel], 2, 3);
+        changed_at_ = now;
     }
-    return noise;
+}
+
+bool NoiseMeter::knows_of_interference() const {
+    return std::ranges::max(noise_dbm_.values) >= noise_floor_dbm(state_.hardware) + notable_noise_db;
+}
+
+Instant NoiseMeter::run(Instant now) {
+    if (measuring_) return never;
+    if (task_ == Task::none || task_ == Task::silence) {
+        const int gap = state_.runner.broken_links().empty() ? check_gap : troubled_check_gap;
+        if (now < checked_at_ + gap * state_.timing.cycle() || !state_.synced || state_.runner.active() == nullptr)
+            return never;
+        checked_at_ = now;
+        task_ = Task::spot_check;
+        left_ = checked_channels;
+        loud_in_a_row_ = 0;
+        sample_at_ = now;
+        if (now >= scanned_at_ + rescan_gap * state_.timing.cycle() && knows_of_interference()) scan(now);
+    }
+    if (now < sample_at_) return sample_at_;
+    const std::size_t radio = state_.radios.count() - 1;
+    if (state_.radios.is_sending(radio)) return never;
+    // A sample waits for an open window, and a frame that is ordered meanwhile waits for the sample.
+    const Timing& timing = state_.timing;
+    const Instant gap = state_.next_gap(radio, now, 2 * timing.window_ticks() * timing.tick + state_.lead());
+    if (gap > now) return sample_at_ = std::min(gap, now + check_gap * timing.cycle());
+    measure(task_ == Task::spot_check && loud_in_a_row_ > 0 ? suspect_ : next_channel());
+    return never;
 }
 
 }  // namespace punctual::mesh

@@ -1,39 +1,61 @@
 #pragma once
 
-#include <vector>
-
-#include "punctual/core/few.hpp"
-#include "punctual/mesh/access/shared_radios.hpp"
-#include "punctual/mesh/plan/survey.hpp"
+#include "punctual/mesh/join/backoff.hpp"
+#include "punctual/mesh/join/join_state.hpp"
 
 namespace punctual::mesh {
 
-/// Samples the noise on one channel after another, at times when the mesh is silent. A node's radios stand together,
-/// so the first measures for all.
+/// Knows the noise on each channel. A node's radios stand together, so the last, which has the most gaps, measures for
+/// all.
+///
+/// The survey's samples are taken while the mesh is silent. Later ones include the mesh's own frames, so they count
+/// only by how much busier a channel is than the calmest. A few spot checks watch for that, and a scan of the band
+/// decides.
 class NoiseMeter {
 public:
-    NoiseMeter(const Hardware& hardware, SharedRadios& radios);
+    explicit NoiseMeter(JoinState& state);
 
-    /// Takes as many samples as fit before then.
-    void measure_until(Instant now, Instant end);
+    /// The mesh is silent until then. It takes as many samples as fit.
+    void measure_silence(Instant now, Instant end);
+    /// Begins a scan, unless one is under way.
+    void scan(Instant now);
+    [[nodiscard]] bool is_scanning() const { return task_ == Task::scan; }
     void on_energy(Instant now, Channel channel, float dbm);
+    /// Call it after every event. A spot check waits for one, so that it wakes no idle host.
+    Instant run(Instant now);
 
     /// The level that a channel stays under for four fifths of the time. Interference that is rarer costs few frames.
-    [[nodiscard]] ByChannel<float> noise_dbm() const;
+    [[nodiscard]] const ByChannel<float>& noise_dbm() const { return noise_dbm_; }
+    /// When a scan last changed that.
+    [[nodiscard]] Instant changed_at() const { return changed_at_; }
 
 private:
-    static constexpr std::size_t samples_kept = 16;
+    /// Wi-Fi that is on for a fifth of the time escapes so many once in 200.
+    static constexpr std::size_t samples_kept = 24;
+    enum class Task : std::uint8_t { none, silence, spot_check, scan };
 
-    void measure(Instant now);
+    void measure(Channel channel);
+    Channel next_channel();
+    void continue_silence(Instant now);
+    void on_spot_check(Instant now, Channel channel, float dbm);
+    void end_scan(Instant now);
+    [[nodiscard]] bool knows_of_interference() const;
 
-    std::vector<Channel> band_;
-    float floor_dbm_;
-    Duration sample_time_;
-    SharedRadios& radios_;
+    JoinState& state_;
+    ByChannel<float> noise_dbm_;
+    Instant changed_at_ = Instant::min();
     ByChannel<Few<float, samples_kept>> samples_;
     std::size_t taken_ = 0;
-    Instant end_;
+    Task task_ = Task::none;
     bool measuring_ = false;
+    Instant silence_end_;
+    std::size_t left_ = 0;  ///< Channels of a spot check, or samples of a scan.
+    Instant sample_at_;
+    Channel suspect_ = 11;
+    int loud_in_a_row_ = 0;  ///< On that channel.
+    Instant checked_at_ = Instant::min();
+    Instant scanned_at_ = Instant::min();
+    Backoff scans_;
 };
 
 /// The noise that the data sheet's sensitivity implies.

@@ -1,0 +1,44 @@
+#include "punctual/mesh/join/link_prober.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// Enough for a parent, the other ways up and a few children. Each takes about 50 ms of air.
+constexpr std::size_t probed_neighbours = 8;
+/// In a narrow band a link still needs this many samples, for its mean to be known within about a decibel.
+constexpr std::size_t least_samples = 8;
+
+std::size_t samples_per_channel(const Hardware& hardware) {
+    return (least_samples + hardware.channels.size() - 1) / hardware.channels.size();
+}
+
+}  // namespace
+
+void LinkProber::begin(Instant now) {
+    // About every other call finds its neighbour in a slot, or making a call of its own.
+    calls_left_ = 2 * probed_neighbours * samples_per_channel(state_.hardware) * state_.hardware.channels.size();
+    state_.wakeup = call_at_ = now;
+}
+
+Instant LinkProber::run(Instant now) {
+    if (!state_.synced || state_.runner.active() != nullptr) calls_left_ = 0;
+    if (!is_probing() || !caller_.is_free()) return never;
+    NeighbourTable& table = state_.tables.front();
+    if (call_at_ == never) {
+        // The neighbours that have no plan may be probing too, and must find this node at home.
+        const auto rivals = std::ranges::count(table.all(), false, &Neighbour::has_plan);
+        call_at_ = now + state_.random.between(0us, (4 + rivals) * state_.timing.frame_time(most_beacon_bytes));
+    }
+    if (now < call_at_) return call_at_;
+    const auto gaps = table.unsampled(probed_neighbours, samples_per_channel(state_.hardware));
+    calls_left_ = gaps.empty() ? 0 : calls_left_ - 1;
+    if (!is_probing()) return now;
+
+    const auto& [neighbour, channel] = gaps[state_.random.below(gaps.size())];
+    const std::size_t radios = neighbour->gateway ? neighbour->gateway->count : 1;
+    const RadioId radio{neighbour->address, static_cast<std::uint8_t>(state_.random.below(radios))};
+    caller_.probe(now, radio.node, state_.synced->timetable.home(radio, radios, state_.network(now)).channel, channel);
+    return call_at_ = never;
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,72 @@
+#include "punctual/mesh/join/lost_links.hpp"
+
+#include <algorithm>
+
+namespace punctual::mesh {
+namespace {
+
+/// In cycles. A neighbour that restarts is back sooner, and the plan's other ways bridge the wait.
+constexpr int patience = 40;
+/// One may be a lucky fade, on the one good channel.
+constexpr int beacons_to_mend = 2;
+/// Under a link's former mean: about one deviation of its beacons.
+constexpr float usual_fade_db = 4;
+/// Over the sensitivity. Such a link is good, whatever it was before.
+constexpr float strong_margin_db = 9;
+
+bool is_used(const NodePlan& plan, Address neighbour) {
+    const auto is_way_up = [&](const Link& link) {
+        return link.use == Link::Use::parent && link.neighbour == neighbour;
+    };
+    return std::ranges::any_of(plan.links, is_way_up) ||
+           std::ranges::any_of(plan.routes, [&](const CommandRoute& route) { return route.way.next == neighbour; });
+}
+
+}  // namespace
+
+LostLinks::LostLinks(const Hardware& hardware)
+    : patience_(patience * Timing(hardware).cycle()),
+      strong_dbm_(static_cast<float>(hardware.sensitivity_dbm) + strong_margin_db) {}
+
+void LostLinks::forget(Instant now, std::size_t place) {
+    losses_.erase(losses_.nth(place));
+    evidence_.erase(evidence_.nth(place));
+    changed_at_ = now;
+}
+
+Instant LostLinks::run(Instant now, const PlanRunner& runner, const NeighbourTable& table) {
+    Instant due = never;
+    for (const auto& [neighbour, since] : runner.broken_links()) {
+        if (now < since + patience_) {
+            due = std::min(due, since + patience_);
+            continue;
+        }
+        auto loss = std::ranges::find(losses_, neighbour, &LinkLoss::neighbour);
+        if (loss == losses_.end()) {
+            if (losses_.size() == losses_.capacity()) forget(now, 0);
+            const Neighbour* known = table.find(neighbour);
+            evidence_.push_back({known ? std::min(known->mean_dbm - usual_fade_db, strong_dbm_) : strong_dbm_});
+            loss = losses_.insert(losses_.end(), {neighbour});
+        }
+        if (!std::exchange(loss->is_used, true)) changed_at_ = now;
+        Evidence& evidence = evidence_[losses_.index_of(loss)];
+        evidence.beacons = 0;
+        evidence.failed_at = now;
+    }
+    for (std::size_t place = losses_.size(); place-- > 0;) {
+        if (!losses_[place].is_used || evidence_[place].failed_at == now) continue;
+        losses_[place].is_used = false;
+        if (runner.active() == nullptr || is_used(*runner.active(), losses_[place].neighbour)) forget(now, place);
+    }
+    return due;
+}
+
+void LostLinks::on_beacon(Instant now, const Reception& reception) {
+    const auto loss = std::ranges::find(losses_, reception.frame.source, &LinkLoss::neighbour);
+    if (loss == losses_.end()) return;
+    Evidence& evidence = evidence_[losses_.index_of(loss)];
+    evidence.beacons = reception.rssi_dbm >= evidence.mended_dbm ? evidence.beacons + 1 : 0;
+    if (evidence.beacons == beacons_to_mend) forget(now, losses_.index_of(loss));
+}
+
+}  // namespace punctual::mesh
