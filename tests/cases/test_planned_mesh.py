@@ -1,7 +1,6 @@
 """Whole plants on `--router planned`, from a cold start."""
 import json
 import sys
-import unittest
 from pathlib import Path
 from typing import Any
 
@@ -34,6 +33,5 @@ class QuietHallThatLosesAGateway(PlannedMesh):
         self.result = self.report(self.scratch / "hall", scenario)
         self.assertEqual(self.result["broken"], {})
 
-    @unittest.expectedFailure
-    def test_known_issue_its_second_plan_reaches_its_devices(self) -> None:
+    def test_its_second_plan_reaches_its_devices(self) -> None:
         self.assertGreaterEqual(self.result["promised_share"], 0.9)

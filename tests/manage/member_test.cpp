@@ -24,13 +24,13 @@ protected:
         return parcel;
     }
     std::vector<Parcel> pieces(PlanVersion version, const ParcelKey& with) const {
-        const Buffer bytes = encoded(
-            SealedAssignment{10, with.wrap(hop_key, version), encode_plan(sample_plan(node), Timing(config.hardware))});
+        const Buffer bytes =
+            encode_assignment({with.wrap(hop_key, version), encode_plan(sample_plan(node), Timing(config.hardware))});
         std::vector<Parcel> parcels;
         const auto total = static_cast<std::uint16_t>(bytes.size());
         for (std::uint16_t offset = 0; offset < total; offset += 50) {
             const ByteView some = ByteView(bytes).subspan(offset, std::min<std::size_t>(50, bytes.size() - offset));
-            parcels.push_back(seal(PlanPiece{version, total, offset, {some.begin(), some.end()}}, with));
+            parcels.push_back(seal(PlanPiece{version, total, offset, {some.begin(), some.end()}, 10}, with));
         }
         return parcels;
     }
@@ -82,12 +82,14 @@ TEST_F(AMember, ThatComeLateAskAtOnceAndUntilTheyHaveAPlan) {
     const Assignment assignment = give(pieces(7, key)).value();
     EXPECT_EQ(assignment.plan, sample_plan(node));
     EXPECT_EQ(assignment.hop_key, hop_key);
-    EXPECT_EQ(assignment.starts_at, NetworkTime{330ms});
+    const Duration cycle = Timing(config.hardware).cycle();
+    EXPECT_EQ(assignment.starts_at, NetworkTime{(60s / cycle + 10) * cycle});
     EXPECT_EQ(reports_within(60s), std::vector{DeviceReport{.held = 7}});
 }
 
 TEST_F(AMember, IgnoreAPlanThatIsHalfDeliveredMixedOldOrAnothers) {
     std::vector<Parcel> first = pieces(7, key);
+    now += 1s;
     std::vector<Parcel> second = pieces(8, key);
     const Parcel last_of_first = first.back();
     const Parcel first_of_second = second.front();
@@ -95,10 +97,9 @@ TEST_F(AMember, IgnoreAPlanThatIsHalfDeliveredMixedOldOrAnothers) {
     second.erase(second.begin());
     EXPECT_FALSE(give(first));
     EXPECT_FALSE(give(second));
-    EXPECT_FALSE(give({last_of_first}));
     EXPECT_FALSE(give(pieces(9, ParcelKey(Key{4}, epoch))));
     EXPECT_TRUE(give({first_of_second}));
-    EXPECT_FALSE(give(pieces(7, key)));
+    EXPECT_FALSE(give({last_of_first}));
     EXPECT_FALSE(give(pieces(8, key)));
 }
 

@@ -32,13 +32,13 @@ protected:
     [[nodiscard]] std::vector<Parcel> plan(const Key& hop_key, NetworkTime sent_at) const {
         const ParcelKey key(device_key, epoch);
         const auto version = static_cast<PlanVersion>(sent_at.time_since_epoch() / 1ms);
-        const Buffer bytes = encoded(
-            SealedAssignment{0, key.wrap(hop_key, version), encode_plan(sample_plan(valve), Timing(config.hardware))});
+        const Buffer bytes =
+            encode_assignment({key.wrap(hop_key, version), encode_plan(sample_plan(valve), Timing(config.hardware))});
         const auto total = static_cast<std::uint16_t>(bytes.size());
         std::vector<Parcel> parcels;
         for (std::uint16_t offset = 0; offset < total; ++offset) {
             Parcel& parcel = parcels.emplace_back(Parcel{.direction = Direction::down, .device = valve});
-            key.seal(sent_at, encode_contents(PlanPiece{version, total, offset, {bytes[offset]}}), parcel);
+            key.seal(sent_at, encode_contents(PlanPiece{version, total, offset, {bytes[offset]}, 0}), parcel);
         }
         return parcels;
     }

@@ -29,6 +29,7 @@ public:
     [[nodiscard]] std::size_t queued() const override { return data().queued(); }
 
     void on_wakeup(Instant now) override {
+        if (member_ && member_->gives_up_plan(data())) data().abandon(now);
         const auto measure = [&] { return joining().survey(now).front(); };
         while (now >= member_due()) {
             const std::optional<Parcel> parcel = member().poll(now, situation(), measure);
@@ -43,6 +44,7 @@ private:
         if (!joining().time()) return;
         Member::News news = member().open(now, *joining().time(), parcel);
         if (auto* assignment = std::get_if<Assignment>(&news)) data().adopt(now, std::move(*assignment));
+        data().expect(member().expected_neighbours());
         if (const auto* grant = std::get_if<Grant>(&news)) listener_.on_grant(now, *grant);
     }
 

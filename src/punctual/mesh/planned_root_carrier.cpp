@@ -73,6 +73,10 @@ public:
         if (bytes.front() == number(Addressee::coordinator)) coordinator_.on_peer(now, gateway, bytes.subspan(1));
     }
 
+    void on_frame(Instant now, std::size_t radio, const Reception& reception) override {
+        if (kind_of(reception.frame) == FrameKind::data) coordinator_.on_traffic(now, reception.frame.body.size());
+        PlannedNode::on_frame(now, radio, reception);
+    }
     void on_wakeup(Instant now) override {
         for (const Grant& grant : std::exchange(grants_, {})) coordinator_.send_grant(now, grant);
         coordinator_.run(now);

@@ -17,6 +17,13 @@ constexpr Duration longest_silence = 3 * status_gap;
 /// A gateway that has just started gives its peers this long to link, and to tell it of a plan that is running.
 constexpr Duration time_to_learn = 1s;
 
+struct Saved {
+    Epoch epoch{};
+    std::vector<Knowledge> knowledge;
+
+    static auto fields(auto& self) { return std::tie(self.epoch, self.knowledge); }
+};
+
 }  // namespace
 
 Coordinator::Coordinator(Instant now, const RootCarrierPorts& ports, Joining& joining, PlanRunner& runner,
@@ -62,6 +69,8 @@ void Coordinator::follow_epoch(Instant now) {
     acting_.reset();
     view_.deployment = {};
     view_.holdings.clear();
+    view_.ready.clear();
+    ready_at_.clear();
     for (auto& [address, peer] : peers_) peer.has_our_knowledge = peer.gave_its_knowledge = false;
     review_at_ = now;
     if (!time) return;
@@ -85,8 +94,9 @@ void Coordinator::follow_epoch(Instant now) {
                 send_to_all(news);
                 learn(at, news);
             }};
-    acting_.emplace(
-        Acting{Dispatcher(view_, secret_, std::move(ports)), Courier(view_, joining_, radios_, random_seed_), now});
+    acting_.emplace(Acting{Dispatcher(view_, secret_, std::move(ports)),
+                           Courier(view_, joining_, radios_, random_seed_),
+                           PlanKeeper(view_.self, radios_, view_.hardware, time->epoch), now});
 }
 
 void Coordinator::send(Address gateway, decltype(InEpoch::body) body) {
@@ -100,34 +110,67 @@ void Coordinator::send_to_all(decltype(InEpoch::body) body) {
     }
 }
 
-Knowledge Coordinator::all_knowledge() const {
-    Knowledge all{.survey = view_.survey.among(view_.lists.nodes), .plans = view_.deployment.whole(), .is_all = true};
-    for (const auto& [device, holding] : view_.holdings) all.holdings.push_back(holding);
+std::vector<Knowledge> Coordinator::all_knowledge() const {
+    std::vector<Knowledge> all{{.survey = view_.survey.among(view_.lists.nodes), .is_news = false}};
+    for (const auto& [device, holding] : view_.holdings) all.front().holdings.push_back(holding);
+    for (PlanUpdate& update : view_.deployment.whole()) all.push_back({.plans = std::move(update)});
+    all.back().is_last = true;
     return all;
 }
 
-void Coordinator::learn(Instant now, const Holding& holding) {
-    Holding& known = view_.holdings.try_emplace(holding.device, holding).first->second;
-    if (holding.told_at < known.told_at) return;
-    const bool has_lost_it = holding.version < known.version;
-    known = holding;
-    if (has_lost_it) acting_->courier.on_wanted(now, holding.device);
-}
-
 void Coordinator::learn(Instant now, const Knowledge& knowledge) {
-    for (const RadioReport& report : knowledge.survey) view_.survey.add(report, !knowledge.is_all);
-    for (const Holding& holding : knowledge.holdings) learn(now, holding);
+    for (const RadioReport& report : knowledge.survey) view_.survey.add(report, knowledge.is_news);
+    for (const Holding& holding : knowledge.holdings) view_.holdings[holding.device].merge(holding);
     if (knowledge.plans.layout.version == 0) return;
     view_.deployment.merge(knowledge.plans);
-    for (const Part& part : knowledge.plans.parts) {
-        if (!view_.is_current(part.node)) acting_->courier.on_wanted(now, part.node);
-    }
-    const Part* own = view_.deployment.find(view_.self);
+    acting_->courier.reconsider(now);
+    follow_layout(now);
+}
+
+void Coordinator::follow_layout(Instant now) {
+    const Deployment& deployment = view_.deployment;
+    const Layout& layout = deployment.layout();
     const std::optional<ParcelKey> key = view_.key_of(view_.self);
-    if (own == nullptr || !key || std::exchange(acting_->adopted, own->version) == own->version) return;
-    if (std::optional<Assignment> assignment =
-            own->assignment.open(*key, own->version, view_.self, radios_, view_.hardware))
-        runner_.adopt(now, std::move(*assignment));
+    if (!key) return;
+    PlanKeeper& keeper = acting_->keeper;
+    bool is_awaited = false;
+    for (const Change& change : layout.changes) {
+        for (const Region& region : change.regions) {
+            const Part* part = deployment.find(region.planned, view_.self);
+            if (part != nullptr) keeper.store(part->version, part->assignment, *key);
+            is_awaited |= part != nullptr && !layout.regions.empty();
+        }
+    }
+    const std::optional<std::size_t> place = deployment.region_of(view_.self);
+    if (const Part* own = deployment.find(view_.self); own != nullptr && place) {
+        keeper.store(own->version, own->assignment, *key);
+        const Notice& notice = layout.regions[*place].notice;
+        if (std::exchange(acting_->followed, notice) != notice && view_.cycle_at(now) <= notice.start_cycle)
+            keeper.pass_on(notice, layout.hop_key.key);
+        keeper.start(own->version, std::max(notice.start_cycle, view_.cycle_at(now)));
+        if (std::optional<Assignment> assignment = keeper.take_assignment()) runner_.adopt(now, std::move(*assignment));
+    } else if (!place && (is_awaited || keeper.running())) {
+        // With the hop key and no links, it exchanges clocks with the neighbours that it is to have.
+        keeper.stop();
+        runner_.adopt(now, {.plan = {.node = view_.self}, .hop_key = layout.hop_key.key});
+    }
+    runner_.expect(keeper.expected_neighbours());
+    while (keeper.has_parcel()) joining_.send(now, keeper.take_parcel());
+}
+
+void Coordinator::learn_holding(Instant now, const Report& report, const DeviceReport& contents) {
+    using enum DeviceReport::Purpose;
+    Holding& holding = view_.holdings[report.device];
+    holding.merge(contents.held ? Holding{report.device, {}, {{*contents.held, report.sent_at}}}
+                                : Holding{report.device, report.sent_at});
+    const Part* part = view_.deployment.find(report.device);
+    if (contents.purpose == confirm || part == nullptr) return;
+    if (contents.purpose != ask && contents.held == part->version) return;
+    // It may hold the part and have missed the notice. Each piece tells the start too.
+    std::erase_if(holding.confirmed, [&](const Holding::Word& word) {
+        return word.version == part->version && word.told_at <= report.sent_at;
+    });
+    if (!view_.holds(*part)) acting_->courier.on_asked(now, report.device);
 }
 
 void Coordinator::learn(Instant now, const Report& report) {
@@ -136,9 +179,7 @@ void Coordinator::learn(Instant now, const Report& report) {
     const bool is_survey = contents->purpose == DeviceReport::Purpose::survey;
     if (contents->noise || !contents->links.empty())
         view_.survey.add({report.device, 0, contents->noise, contents->links}, is_survey);
-    if (!is_survey) learn(now, Holding{report.device, report.sent_at, contents->held.value_or(0)});
-    const bool asks = !is_survey && contents->purpose != DeviceReport::Purpose::confirm;
-    if (asks && !view_.is_current(report.device)) acting_->courier.on_asked(now, report.device);
+    if (!is_survey) learn_holding(now, report, *contents);
     acting_->dispatcher.on_report(now, report.device, *contents);
 }
 
@@ -153,6 +194,10 @@ void Coordinator::on_parcel(Instant now, const Parcel& parcel) {
     learn(now, report);
 }
 
+void Coordinator::on_traffic(Instant now, std::size_t body_bytes) {
+    if (acting_) acting_->courier.on_traffic(now, body_bytes);
+}
+
 void Coordinator::send_grant(Instant now, const Grant& grant) {
     if (!acting_) return;
     if (const FlowSpec* flow = view_.host.find_flow(grant.flow))
@@ -163,6 +208,7 @@ void Coordinator::send_grant(Instant now, const Grant& grant) {
 
 void Coordinator::on_peer_link(Instant now, Address gateway, bool up) {
     up ? void(peers_[gateway] = {}) : void(peers_.erase(gateway));
+    if (acting_) acting_->dispatcher.on_gateways(now);
     review_at_ = now;
 }
 
@@ -175,12 +221,15 @@ void Coordinator::on_peer(Instant now, Address gateway, ByteView bytes) {
         if (status->epoch != peer->second.status.epoch) peer->second.has_our_knowledge = false;
         if (std::exchange(peer->second.status, *status) != *status) review_at_ = now;
         peer->second.heard_at = now;
+        const std::optional<PlannedGateway>& ready = status->ready;
+        if (is_with_us(now, peer->second) && ready && ready->address == gateway && ready->radios > 0)
+            ready_at_[gateway] = {*ready, now};
         return;
     }
     auto& [epoch, body] = std::get<InEpoch>(*message);
     if (!acting_ || epoch != view_.time.epoch) return;
     std::visit(Overloaded{[&](const Knowledge& knowledge) {
-                              peer->second.gave_its_knowledge |= knowledge.is_all;
+                              peer->second.gave_its_knowledge |= knowledge.is_last;
                               learn(now, knowledge);
                           },
                           [&](const Report& report) { learn(now, report); },
@@ -198,25 +247,26 @@ void Coordinator::tell_status(Instant now) {
     if (acting_) own.epoch = view_.time.epoch;
     if (acting_ && group_ && serving_ && view_.survey.has(view_.self))
         own.ready = {view_.self, *group_, static_cast<std::uint8_t>(radios_)};
-    std::vector<PlannedGateway> ready;
-    if (own.ready) ready.push_back(*own.ready);
+    if (own.ready) ready_at_[view_.self] = {*own.ready, now};
     for (auto& [address, peer] : peers_) {
         if (std::exchange(peer.told, own) != own || now >= peer.told_at + status_gap) {
             peer.told_at = now;
             send_to_peer_(address, encoded(between_gateways::Message{own}));
         }
-        if (!is_with_us(now, peer)) continue;
-        if (!std::exchange(peer.has_our_knowledge, true)) send(address, all_knowledge());
-        if (peer.status.ready && peer.status.ready->address == address && peer.status.ready->radios > 0)
-            ready.push_back(*peer.status.ready);
+        if (!is_with_us(now, peer) || std::exchange(peer.has_our_knowledge, true)) continue;
+        for (Knowledge& knowledge : all_knowledge()) send(address, std::move(knowledge));
     }
-    std::ranges::sort(ready, {}, &PlannedGateway::address);
-    if (acting_) acting_->dispatcher.set_ready(now, ready);
+    std::erase_if(ready_at_, [&](const auto& entry) { return now >= entry.second.second + longest_silence; });
+    std::vector<PlannedGateway> ready;
+    for (const auto& [address, said] : ready_at_) ready.push_back(said.first);
+    if (!acting_ || std::exchange(view_.ready, ready) == ready) return;
+    acting_->dispatcher.on_gateways(now);
+    acting_->courier.reconsider(now);
 }
 
 void Coordinator::report_broken_links(Instant now) {
     if (now < acting_->may_report_at) return;
-    DeviceReport own{.purpose = DeviceReport::Purpose::broken, .held = acting_->adopted};
+    DeviceReport own{.purpose = DeviceReport::Purpose::broken, .held = acting_->keeper.running()};
     for (const auto& [neighbour, since] : runner_.broken_links()) {
         if (now >= worth_reporting_at(since, view_.hardware)) own.broken.push_back(neighbour);
     }
@@ -255,13 +305,13 @@ Instant Coordinator::next_wakeup() const {
     return std::min(review_at_, acting_ ? acting_->courier.next_wakeup() : never);
 }
 
-Buffer Coordinator::save() const { return encoded(InEpoch{view_.time.epoch, all_knowledge()}); }
+Buffer Coordinator::save() const { return encoded(Saved{view_.time.epoch, all_knowledge()}); }
 
 void Coordinator::resume(Instant now, ByteView saved) {
     follow_epoch(now);
-    const std::optional<InEpoch> before = decode<InEpoch>(saved);
-    const Knowledge* knowledge = before ? std::get_if<Knowledge>(&before->body) : nullptr;
-    if (acting_ && knowledge != nullptr && before->epoch == view_.time.epoch) learn(now, *knowledge);
+    const std::optional<Saved> before = decode<Saved>(saved);
+    if (!acting_ || !before || before->epoch != view_.time.epoch) return;
+    for (const Knowledge& knowledge : before->knowledge) learn(now, knowledge);
 }
 
 }  // namespace punctual::mesh

@@ -26,9 +26,12 @@ struct Knowledge {
     std::vector<RadioReport> survey;
     std::vector<Holding> holdings;
     PlanUpdate plans;
-    bool is_all = false;
+    bool is_news = true;   ///< If not, its survey only fills gaps.
+    bool is_last = false;  ///< The sender has now told all that it knows.
 
-    static auto fields(auto& self) { return std::tie(self.survey, self.holdings, self.plans, self.is_all); }
+    static auto fields(auto& self) {
+        return std::tie(self.survey, self.holdings, self.plans, self.is_news, self.is_last);
+    }
 };
 
 /// A device's parcel, opened, or the same from a gateway.
@@ -80,6 +83,8 @@ public:
     void go_on_air(RadioGroup group) { group_ = group; }
     void set_serving(bool serving) { serving_ = serving; }
     void on_parcel(Instant now, const Parcel& parcel);
+    /// As in `Courier`.
+    void on_traffic(Instant now, std::size_t body_bytes);
     void send_grant(Instant now, const Grant& grant);
     void on_peer_link(Instant now, Address gateway, bool up);
     void on_peer(Instant now, Address gateway, ByteView bytes);
@@ -103,8 +108,9 @@ private:
     struct Acting {
         Dispatcher dispatcher;
         Courier courier;
+        PlanKeeper keeper;
         Instant since;
-        PlanVersion adopted = 0;
+        std::optional<Notice> followed;
         bool surveyed = false;
         Instant may_report_at = Instant::min();
     };
@@ -115,9 +121,10 @@ private:
     void report_broken_links(Instant now);
     void send(Address gateway, decltype(between_gateways::InEpoch::body) body);
     void send_to_all(decltype(between_gateways::InEpoch::body) body);
-    [[nodiscard]] between_gateways::Knowledge all_knowledge() const;
+    [[nodiscard]] std::vector<between_gateways::Knowledge> all_knowledge() const;
     void learn(Instant now, const between_gateways::Knowledge& knowledge);
-    void learn(Instant now, const Holding& holding);
+    void learn_holding(Instant now, const between_gateways::Report& report, const DeviceReport& contents);
+    void follow_layout(Instant now);
     void learn(Instant now, const between_gateways::Report& report);
     void fulfil_order(Address asker, Dispatcher::Ticket ticket, PlanOrder order);
     template <class Result>
@@ -133,6 +140,8 @@ private:
     std::optional<RadioGroup> group_;
     bool serving_ = false;
     std::map<Address, Peer> peers_;
+    /// When each gateway last said that it is ready. That outlasts a link, so a quick restart changes no plan.
+    std::map<Address, std::pair<PlannedGateway, Instant>> ready_at_;
     std::optional<Acting> acting_;
     Instant review_at_;
 };

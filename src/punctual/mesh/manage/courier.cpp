@@ -2,172 +2,260 @@
 
 #include <algorithm>
 
+#include "punctual/mesh/frame/sizes.hpp"
+#include "punctual/mesh/manage/plan_codec.hpp"
+
 namespace punctual::mesh {
 namespace {
 
 /// In cycles: a second, for the pieces' way down and the confirmation's way up. It doubles, up to half a minute.
 constexpr int retry_gap = 30;
 constexpr int most_retry_doublings = 5;
-/// The first relays must receive a piece and send it on, and they contend with each other. So a gateway's radio gets
-/// one piece away in about this many full slots, and more radios than these only crowd the same relays.
-constexpr int slots_for_a_piece = 2;
+constexpr int tries_for_a_doubling = 3;
+/// Without a plan, the first relays must receive a piece and send it on, and they contend with each other. So a
+/// gateway's radio sends for this share of its time, and more radios than these only crowd the same relays.
+constexpr double contending_share = 0.45;
 constexpr std::size_t most_useful_radios = 3;
-/// In cycles, for each hop of the deepest device.
-constexpr int hop_time = 3;
-/// While a plan runs, a relay has a few windows a cycle for its children's parcels, and no free air to contend in.
-constexpr int slower_beside_a_plan = 4;
-/// The gateway whose plan a device follows has so many tries before the one that gets the device joins in.
-constexpr int tries_of_the_way_in_force = 3;
+// Beside a plan, a piece makes both ends of its hop deaf to readings and commands. So pieces get only these shares of
+// a gateway's radios, and of each of its neighbours. More is no quicker, since pieces then queue up and contend
+// (journal/mesh-changing-plans.md).
+constexpr double gateway_share = 0.08;
+constexpr double branch_share = 0.04;
+/// Where pieces take an appointment's time, it is always the same one's.
+constexpr double preempting_branch_share = 0.012;
+/// Those shares fall to this part of themselves, as frames come to fill `full_traffic` of the gateway's time.
+constexpr double pace_when_full = 0.25;
+constexpr double light_traffic = 0.25;
+constexpr double full_traffic = 0.5;
+/// While devices are without a plan that works, speed gains more than it costs.
+constexpr double hurried_pace = 5;
+constexpr int traffic_memory_cycles = 8;
 constexpr std::size_t most_backlog_for_a_radio = 8;
 
-Duration piece_time(const Timing& timing, std::size_t radios) {
-    return slots_for_a_piece * timing.slot_ticks(max_body_bytes) * timing.tick / std::min(radios, most_useful_radios);
-}
-
-/// `way` ends with the gateway, which is not part of a route.
-std::size_t piece_bytes(const std::vector<Address>& way) { return PlanPiece::room(ParcelKey::room(way.size() - 1)); }
+/// `way` ends with the gateway.
+Address first_hop(Address device, const std::vector<Address>& way) { return way.size() > 1 ? way.end()[-2] : device; }
 
 }  // namespace
 
 Courier::Courier(const PlantView& view, Joining& joining, std::size_t radios, std::uint64_t random_seed)
-    : view_(view), joining_(joining), radios_(radios), random_(random_seed, number(view.time.epoch)) {}
-
-Duration Courier::lead_time(const PlanUpdate& update, const Timing& timing) {
-    std::map<Address, std::optional<Address>> parents;
-    for (const Part& part : update.parts) parents[part.node] = part.parent;
-    std::map<Address, std::int64_t> pieces;
-    std::int64_t depth = 0;
-    for (const Part& part : update.parts) {
-        const std::vector<Address> way = ancestors(part.node, [&](Address node) { return parents[node]; });
-        if (way.empty() || piece_bytes(way) == 0) continue;
-        pieces[way.back()] += 1 + static_cast<std::int64_t>(encoded(part.assignment).size() / piece_bytes(way));
-        depth = std::max(depth, std::ssize(way));
-    }
-    Duration longest{};
-    for (const Region& region : update.layout.regions) {
-        for (const PlannedGateway& gateway : region.members.gateways)
-            longest = std::max<Duration>(longest, pieces[gateway.address] * piece_time(timing, gateway.radios));
-    }
-    if (std::ranges::any_of(update.parts, [](const Part& part) { return part.former_parent.has_value(); }))
-        longest *= slower_beside_a_plan;
-    return longest * 3 / 2 + (retry_gap + hop_time * depth) * timing.cycle();
-}
-
-std::vector<Address> Courier::planned_way(Address device) const {
-    return ancestors(device, [&](Address node) { return view_.deployment.parent_at(node, INT64_MAX); });
-}
-
-std::vector<Address> Courier::way_in_force(Instant now, Address device) const {
-    const std::int64_t cycle = view_.cycle_at(now);
-    return ancestors(device, [&](Address node) { return view_.deployment.parent_at(node, cycle); });
-}
+    : view_(view),
+      joining_(joining),
+      radios_(radios),
+      timing_(view.hardware),
+      random_(random_seed, number(view.time.epoch)),
+      traffic_(traffic_memory_cycles * timing_.cycle()) {}
 
 bool Courier::starts_here(const std::vector<Address>& way) const { return !way.empty() && way.back() == view_.self; }
 
-void Courier::on_wanted(Instant now, Address device) {
-    if (const auto earlier = progress_.extract(device)) queue_.erase(earlier.mapped().next);
-    bypasses_.erase(device);
-    const std::vector<Address> way = planned_way(device);
-    if (!starts_here(way) && !starts_here(way_in_force(now, device))) return;
-    const Delivery delivery{now, way.size(), device};
-    progress_[device] = {delivery};
-    queue_.insert(delivery);
+/// The way that is in force has slots. An orphan is reached from its parent in the edition.
+std::vector<Address> Courier::way_to(Instant now, Address device, Edition edition, bool by_bypasses) const {
+    return ancestors(device, [&](Address node) -> std::optional<Address> {
+        if (const auto bypass = bypasses_.find(node); by_bypasses && bypass != bypasses_.end()) return bypass->second;
+        if (const std::vector<Address> way = view_.way_in_force(now, node); !way.empty()) return way.front();
+        const Part* part = view_.deployment.find(edition, node);
+        return part != nullptr ? part->parent : std::nullopt;
+    });
+}
+
+void Courier::list_deliveries(Instant now) {
+    list_at_ = never;
+    std::map<std::tuple<int, Address, PlanVersion>, Delivery> begun;
+    due_at_ = now;
+    for (auto& [neighbour, branch] : branches_) {
+        for (int need = 0; need < needs; ++need) {
+            for (const Delivery& delivery : std::exchange(branch.queues.at(need), {}))
+                begun[{need, delivery.device, delivery.version}] = delivery;
+        }
+    }
+    if (begun.empty()) bypasses_.clear();
+    const auto list = [&](const Region& region, Need need) {
+        for (const Address device : region.members.devices) {
+            const Part* part = view_.deployment.find(region.planned, device);
+            if (part == nullptr || view_.holds(*part)) continue;
+            const std::vector<Address> way = way_to(now, device, region.planned, false);
+            if (!starts_here(way)) continue;
+            const Delivery fresh{now, region.planned, way.size(), device, part->version};
+            branches_[first_hop(device, way)].queues.at(need).insert(
+                begun.try_emplace({need, device, part->version}, fresh).first->second);
+        }
+    };
+    for (const Region& region : view_.deployment.layout().regions) {
+        list(region, in_force);
+        const std::int64_t cycles_left = region.notice.start_cycle - view_.cycle_at(now);
+        if (cycles_left > 0) list_at_ = std::min(list_at_, now + cycles_left * timing_.cycle());
+    }
+    for (const Change& change : view_.deployment.layout().changes) {
+        if (change.kind == Change::Kind::comeback || !view_.deployment.layout().allows(change)) continue;
+        const Need need = !view_.wants(change) ? standing_by : change.is_urgent ? urgent : next;
+        for (const Region& region : change.regions) list(region, need);
+    }
 }
 
 void Courier::on_asked(Instant now, Address device) {
-    const auto progress = progress_.find(device);
-    if (progress == progress_.end()) return on_wanted(now, device);
-    Delivery& next = progress->second.next;
-    if (next.due <= now + retry_gap * Timing(view_.hardware).cycle()) return;
-    queue_.erase(next);
-    next.due = now;
-    queue_.insert(next);
+    // Devices that restart together are listed together.
+    reconsider(now + timing_.cycle());
+    for (auto& [neighbour, branch] : branches_) {
+        std::set<Delivery>& queue = branch.queues[in_force];
+        const auto found = std::ranges::find(queue, device, &Delivery::device);
+        if (found == queue.end() || found->due <= now + retry_gap * timing_.cycle()) continue;
+        auto delivery = queue.extract(found);
+        delivery.value().due = now;
+        queue.insert(std::move(delivery));
+    }
 }
 
-/// The way that is in force has slots, and the planned one has the best links. If both fail, a relay may be dead.
-std::vector<Address> Courier::choose_way(Instant now, Address device, int tries) {
-    if (std::vector<Address> way = way_in_force(now, device); way != planned_way(device) && !way.empty()) {
-        const bool is_served = view_.deployment.region_of(way.back()).has_value();
-        if (is_served && (tries < tries_of_the_way_in_force || !starts_here(planned_way(device)))) return way;
-    }
-    const auto way_to = [&](Address end) {
-        return ancestors(end, [&](Address node) {
-            const auto bypass = bypasses_.find(node);
-            return bypass != bypasses_.end() ? bypass->second : view_.deployment.parent_at(node, INT64_MAX);
-        });
-    };
+void Courier::on_traffic(Instant now, std::size_t body_bytes) {
+    traffic_.add(now, to_ms(timing_.frame_time(body_bytes)));
+}
+
+/// If the usual way keeps failing, a relay may be dead.
+std::vector<Address> Courier::choose_way(Instant now, const Part& part, int tries) {
+    const Address device = part.node;
     bypasses_.erase(device);
     if (tries >= 2 && tries % 2 == 0) {
         std::vector<LinkReport> reached;
         std::ranges::copy_if(view_.survey.links_of(device), std::back_inserter(reached), [&](const LinkReport& link) {
             if (link.from == view_.self) return true;
-            const std::vector<Address> way = way_to(link.from);
-            return view_.is_current(link.from) && starts_here(way) && std::ranges::count(way, device) == 0;
+            const Part* other = view_.deployment.find(part.edition(), link.from);
+            if (other == nullptr || !view_.holds(*other)) return false;
+            const std::vector<Address> way = way_to(now, link.from, part.edition(), true);
+            return starts_here(way) && std::ranges::count(way, device) == 0;
         });
         std::ranges::stable_sort(reached, std::greater(), &LinkReport::best);
         const auto choices = static_cast<std::uint32_t>(std::min<std::size_t>(reached.size(), tries));
         if (choices > 0) bypasses_[device] = reached[random_.below(choices)].from;
     }
-    std::vector<Address> way = way_to(device);
-    return starts_here(way) ? way : planned_way(device);
+    std::vector<Address> way = way_to(now, device, part.edition(), true);
+    return starts_here(way) ? way : way_to(now, device, part.edition(), false);
 }
 
-void Courier::send(Instant now, Address device, const std::vector<Address>& way, const ParcelKey& key,
-                   const ToDevice& contents) {
+Parcel Courier::seal(Instant now, Address device, const std::vector<Address>& way, const ParcelKey& key,
+                     const ToDevice& contents) const {
     Parcel parcel{.direction = Direction::down, .device = device, .route = {way.begin(), way.end() - 1}};
     key.seal(view_.time.mapping.to_network(now), encode_contents(contents), parcel);
-    joining_.send(now, parcel);
+    return parcel;
 }
 
-std::size_t Courier::deliver(Instant now, const Part& part, int tries) {
-    const std::vector<Address> way = choose_way(now, part.node, tries);
-    const std::optional<ParcelKey> key = view_.key_of(part.node);
-    const Buffer bytes = encoded(part.assignment);
-    if (!key || !starts_here(way) || piece_bytes(way) == 0 || bytes.size() >> PlanPiece::size_bits != 0) return 0;
-    // Pieces of even size are shorter, and so fit more slots.
-    const std::size_t pieces = (bytes.size() + piece_bytes(way) - 1) / piece_bytes(way);
-    for (std::size_t piece = 0; piece < pieces; ++piece) {
-        const auto edge = [&](std::size_t count) { return static_cast<std::uint16_t>(bytes.size() * count / pieces); };
-        send(now, part.node, way, *key,
-             PlanPiece{part.version,
-                       edge(pieces),
-                       edge(piece),
-                       {bytes.begin() + edge(piece), bytes.begin() + edge(piece + 1)}});
+/// A piece that is too long for a link's windows would have to contend.
+Courier::Passage Courier::passage(Address device, const std::vector<Address>& way) const {
+    const auto room_in = [&](Tick length) {
+        const std::size_t body = timing_.body_bytes_in(length);
+        const std::size_t bytes = std::min(body - std::min(body, bytes_for(data_overhead_bits + 1)), most_parcel_bytes);
+        return PlanPiece::room(ParcelKey::room(way.size() - 1, bytes));
+    };
+    const std::size_t most = room_in(cycle_ticks);
+    Passage passage{most};
+    for (std::size_t hop = 0; hop < way.size(); ++hop) {
+        const Part* part = view_.deployment.find(way[hop]);
+        const std::optional<NodePlan> plan =
+            part != nullptr ? decode_plan(part->assignment.plan, way[hop], most_radios, view_.hardware) : std::nullopt;
+        for (const Link& link : plan ? std::span(plan->links) : std::span<const Link>()) {
+            if (link.use != Link::Use::down || link.neighbour != (hop > 0 ? way[hop - 1] : device)) continue;
+            std::size_t clear = 0;
+            std::size_t longest = 0;
+            for (const FarWindow& window : link.windows) {
+                clear = std::max(clear, room_in(window.clear_length));
+                longest = std::max(longest, room_in(window.longest));
+            }
+            // Many small pieces on every hop would cost more than pre-emption or contention on one.
+            const bool is_clear = 2 * clear >= most;
+            passage.preempts |= !is_clear;
+            if (3 * longest >= most) passage.piece_bytes = std::min(passage.piece_bytes, is_clear ? clear : longest);
+        }
     }
-    return pieces;
+    return passage;
+}
+
+void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int tries) {
+    const std::vector<Address> way = choose_way(now, part, tries);
+    const std::optional<ParcelKey> key = view_.key_of(part.node);
+    const Buffer bytes = encode_assignment(part.assignment);
+    const auto [room, preempts] = starts_here(way) ? passage(part.node, way) : Passage();
+    if (!key || room == 0 || bytes.size() >> PlanPiece::size_bits != 0) return;
+    branch.need = need;
+    branch.preempts = preempts;
+    PlanPiece piece{.version = part.version, .total_bytes = static_cast<std::uint16_t>(bytes.size())};
+    if (const std::optional<std::size_t> place = view_.deployment.region_of(part.node); place && need == in_force) {
+        const std::int64_t start = view_.deployment.layout().regions[*place].notice.start_cycle;
+        piece.starts_in = std::clamp<std::int64_t>(start - view_.cycle_at(now), 0, UINT8_MAX);
+    }
+    // Pieces of even size are shorter, and so fit more slots.
+    const std::size_t pieces = (bytes.size() + room - 1) / room;
+    for (std::size_t index = 0; index < pieces; ++index) {
+        const auto edge = [&](std::size_t count) { return static_cast<std::uint16_t>(bytes.size() * count / pieces); };
+        piece.offset = edge(index);
+        piece.bytes = {bytes.begin() + edge(index), bytes.begin() + edge(index + 1)};
+        branch.pieces.push_back(seal(now, part.node, way, *key, piece));
+    }
 }
 
 void Courier::send_grant(Instant now, Address device, const Grant& grant) {
-    const std::vector<Address> way = way_in_force(now, device);
+    const std::int64_t cycle = view_.cycle_at(now);
+    const std::vector<Address> way =
+        ancestors(device, [&](Address node) { return view_.deployment.parent_at(node, cycle); });
     const std::optional<ParcelKey> key = view_.key_of(device);
-    if (key && starts_here(way) && piece_bytes(way) > 0) send(now, device, way, *key, grant);
+    if (key && starts_here(way) && PlanPiece::room(ParcelKey::room(way.size() - 1)) > 0)
+        joining_.send(now, seal(now, device, way, *key, grant));
+}
+
+Instant Courier::Branch::due_at(Need wanted) const {
+    const std::set<Delivery>& queue = queues.at(wanted);
+    if (!pieces.empty() && need == wanted) return rests_until;
+    return queue.empty() ? never : std::max(queue.begin()->due, rests_until);
+}
+
+void Courier::serve(Instant now, Branch& branch, Need need) {
+    const bool is_beside_a_plan = !view_.deployment.layout().regions.empty();
+    if (branch.pieces.empty()) {
+        std::set<Delivery>& queue = branch.queues.at(need);
+        Delivery delivery = queue.extract(queue.begin()).value();
+        const Part* part = view_.deployment.find(delivery.edition, delivery.device);
+        if (part == nullptr || view_.holds(*part)) return;
+        load(now, branch, *part, need, delivery.tries);
+        const int doublings = std::min(delivery.tries++ / tries_for_a_doubling, most_retry_doublings);
+        delivery.due = now + (retry_gap << doublings) * timing_.cycle() * (need > urgent && is_beside_a_plan ? 3 : 1);
+        queue.insert(delivery);
+        if (branch.pieces.empty()) return;
+    }
+    const Duration slot = timing_.slot_ticks(bytes_for(encoded_bits(branch.pieces.front()))) * timing_.tick;
+    joining_.send(now, branch.pieces.front());
+    branch.pieces.pop_front();
+    if (!is_beside_a_plan) {
+        rests_until_ = now + scaled(slot, 1 / contending_share) / std::min(radios_, most_useful_radios);
+        branch.rests_until = now + scaled(slot, 2 / contending_share);
+        return;
+    }
+    const double traffic = std::clamp(traffic_.at(now) / static_cast<double>(radios_), light_traffic, full_traffic);
+    const double pace = need <= urgent
+                            ? hurried_pace
+                            : std::lerp(1, pace_when_full, (traffic - light_traffic) / (full_traffic - light_traffic));
+    // The gateways of one region share its air.
+    const std::optional<std::size_t> region = view_.deployment.region_of(view_.self);
+    const std::size_t sharers = region ? view_.deployment.layout().regions[*region].members.gateways.size() : 1;
+    rests_until_ = now + scaled(slot, 1 / (pace * gateway_share)) * sharers / radios_;
+    branch.rests_until = now + scaled(slot, 1 / (pace * (branch.preempts ? preempting_branch_share : branch_share)));
 }
 
 void Courier::run(Instant now) {
-    if (now < next_wakeup()) return;
-    const Timing timing(view_.hardware);
-    while (now >= next_wakeup()) {
-        if (joining_.backlog() >= most_backlog_for_a_radio * radios_) {
-            rests_until_ = now + piece_time(timing, 1);
-            return;
+    if (now >= list_at_) list_deliveries(now);
+    while (now >= std::max(due_at_, rests_until_)) {
+        const std::size_t most_backlog = view_.deployment.layout().regions.empty() ? most_backlog_for_a_radio : 1;
+        if (joining_.backlog() > most_backlog * radios_) return void(rests_until_ = now + timing_.cycle() / 3);
+        Branch* chosen = nullptr;
+        // The branch with the most to do takes longest, so it goes first.
+        std::pair<Need, std::ptrdiff_t> order{needs, 0};
+        due_at_ = never;
+        for (auto& [neighbour, branch] : branches_) {
+            for (const Need need : {in_force, urgent, next, standing_by}) {
+                due_at_ = std::min(due_at_, branch.due_at(need));
+                const std::pair own{need, -std::ssize(branch.queues.at(need))};
+                if (now >= branch.due_at(need) && own < order) std::tie(chosen, order) = std::pair(&branch, own);
+            }
         }
-        const Address device = queue_.extract(queue_.begin()).value().device;
-        const Part* part = view_.deployment.find(device);
-        const bool is_ours = starts_here(planned_way(device)) || starts_here(way_in_force(now, device));
-        if (part == nullptr || !is_ours || view_.is_current(device)) {
-            progress_.erase(device);
-            if (progress_.empty()) bypasses_.clear();
-            continue;
-        }
-        Progress& progress = progress_.at(device);
-        const int pace = part->former_parent ? slower_beside_a_plan : 1;
-        rests_until_ = now + pace * piece_time(timing, radios_) * deliver(now, *part, progress.tries);
-        progress.next.due =
-            now + retry_gap * timing.cycle() * (1 << std::min(progress.tries++ / 2, most_retry_doublings));
-        queue_.insert(progress.next);
+        if (chosen != nullptr) serve(now, *chosen, order.first);
     }
 }
 
-Instant Courier::next_wakeup() const { return queue_.empty() ? never : std::max(queue_.begin()->due, rests_until_); }
+Instant Courier::next_wakeup() const { return std::min(list_at_, std::max(due_at_, rests_until_)); }
 
 }  // namespace punctual::mesh

@@ -1,59 +1,80 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
+#include "punctual/core/fading_rate.hpp"
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/manage/plant_view.hpp"
 
 namespace punctual::mesh {
 
-/// Sends grants, and sends each device of this gateway's tree its part of the plan until it has confirmed it.
+/// Sends grants, and sends each device of this gateway's tree its parts of the plans until it has confirmed them.
 class Courier {
 public:
     Courier(const PlantView& view, Joining& joining, std::size_t radios, std::uint64_t random_seed);
 
-    /// How long before they start these parts should be issued, for nearly all to have arrived.
-    static Duration lead_time(const PlanUpdate& update, const Timing& timing);
-
-    /// The device has a new part, or has lost the one that it had.
-    void on_wanted(Instant now, Address device);
+    /// The plans have changed, or the gateways that are ready, or a device has lost what it held.
+    void reconsider(Instant now) { list_at_ = std::min(list_at_, now); }
     /// It is alive and still lacks its part, so the next try need not wait long.
     void on_asked(Instant now, Address device);
+    /// The gateway has received a data frame. The more there are, the less air is left for plans.
+    void on_traffic(Instant now, std::size_t body_bytes);
     void send_grant(Instant now, Address device, const Grant& grant);
     void run(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
 
 private:
+    /// In the order in which they are served.
+    enum Need : std::uint8_t { in_force, urgent, next, standing_by, needs };
     struct Delivery {
         Instant due;
+        Edition edition = 0;
         std::size_t depth = 0;  ///< Relays go first, since a plan is of no use to a device before its parent has one.
         Address device{};
+        PlanVersion version = 0;
+        int tries = 0;
 
         auto operator<=>(const Delivery&) const = default;
     };
-    struct Progress {
-        Delivery next;
-        int tries = 0;
+    /// What a way's windows can take.
+    struct Passage {
+        std::size_t piece_bytes = 0;
+        bool preempts = false;  ///< On some hop, each piece takes an appointment's time.
+    };
+    /// What goes through one of the gateway's neighbours.
+    struct Branch {
+        std::array<std::set<Delivery>, needs> queues;
+        std::deque<Parcel> pieces;  ///< The rest of the part that is being sent.
+        Need need = in_force;       ///< Of that part.
+        bool preempts = false;      ///< Likewise.
+        Instant rests_until = Instant::min();
+
+        [[nodiscard]] Instant due_at(Need wanted) const;
     };
 
-    /// Returns how many parcels that took.
-    std::size_t deliver(Instant now, const Part& part, int tries);
-    std::vector<Address> choose_way(Instant now, Address device, int tries);
-    [[nodiscard]] std::vector<Address> planned_way(Address device) const;
-    [[nodiscard]] std::vector<Address> way_in_force(Instant now, Address device) const;
+    void list_deliveries(Instant now);
+    void serve(Instant now, Branch& branch, Need need);
+    void load(Instant now, Branch& branch, const Part& part, Need need, int tries);
+    [[nodiscard]] Passage passage(Address device, const std::vector<Address>& way) const;
+    std::vector<Address> choose_way(Instant now, const Part& part, int tries);
+    [[nodiscard]] std::vector<Address> way_to(Instant now, Address device, Edition edition, bool by_bypasses) const;
     [[nodiscard]] bool starts_here(const std::vector<Address>& way) const;
-    void send(Instant now, Address device, const std::vector<Address>& way, const ParcelKey& key,
-              const ToDevice& contents);
+    [[nodiscard]] Parcel seal(Instant now, Address device, const std::vector<Address>& way, const ParcelKey& key,
+                              const ToDevice& contents) const;
 
     const PlantView& view_;
     Joining& joining_;
     std::size_t radios_;
+    Timing timing_;
     Random random_;
-    std::set<Delivery> queue_;
-    std::map<Address, Progress> progress_;
+    FadingRate traffic_;  ///< How many radios' time it takes.
+    std::map<Address, Branch> branches_;
     /// The neighbour through which a device was last tried in place of its parent. Those behind it go that way too.
     std::map<Address, Address> bypasses_;
+    Instant list_at_ = never;
+    Instant due_at_ = never;
     Instant rests_until_ = Instant::min();
 };
 

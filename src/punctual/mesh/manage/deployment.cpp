@@ -1,34 +1,106 @@
 #include "punctual/mesh/manage/deployment.hpp"
 
-namespace punctual::mesh {
+#include <set>
 
-void Deployment::merge(const PlanUpdate& update) {
-    if (update.layout.version > layout_.version) {
-        layout_ = update.layout;
-        regions_.clear();
-        for (std::size_t place = 0; place < layout_.regions.size(); ++place) {
-            for (const Address node : layout_.regions[place].members.nodes()) regions_[node] = place;
-        }
-    }
-    for (const Part& part : update.parts) {
-        Part& kept = parts_[part.node];
-        if (part.version > kept.version) kept = part;
-    }
-    std::erase_if(parts_, [&](const auto& entry) {
-        const std::optional<std::size_t> place = region_of(entry.first);
-        return !place || entry.second.version < std::max<PlanVersion>(layout_.regions[*place].planned, 1);
+namespace punctual::mesh {
+namespace {
+
+/// Readings on their way to a second disk wait behind a message to a peer.
+constexpr std::size_t most_update_bytes = 1 << 20;
+
+}  // namespace
+
+const std::vector<Region>& Layout::standing() const {
+    const auto first = std::ranges::find(changes, Change::Kind::next, &Change::kind);
+    return regions.empty() && first != changes.end() ? first->regions : regions;
+}
+
+bool Layout::allows(const Change& change) const {
+    return std::ranges::all_of(change.replaces, [&](const RegionName& name) {
+        return std::ranges::count(standing(), name, &Region::name) > 0;
     });
 }
 
-PlanUpdate Deployment::whole() const {
-    PlanUpdate update{layout_};
-    for (const auto& [node, part] : parts_) update.parts.push_back(part);
-    return update;
+void Layout::apply(std::size_t place, std::int64_t start_cycle) {
+    using enum Change::Kind;
+    const Change change = changes.at(place);
+    Change undoing{change.kind == standby ? comeback : standby, change.absent, change.kind == comeback, change.edition,
+                   change.hop_key};
+    std::erase_if(regions, [&](const Region& region) {
+        if (!change.ends(region.name)) return false;
+        start_cycle = std::max(start_cycle, region.notice.start_cycle + 1);
+        undoing.regions.push_back(region);
+        return true;
+    });
+    for (const Region& region : change.regions) {
+        regions.emplace_back(region).notice = {change.edition, start_cycle, change.kind == comeback};
+        undoing.replaces.push_back(region.name);
+    }
+    hop_key = change.hop_key;
+    std::erase_if(changes, [&](const Change& other) {
+        const bool overlaps = std::ranges::any_of(other.replaces, [&](const auto& name) { return change.ends(name); });
+        if (other.hop_key != hop_key || other.absent == change.absent) return true;
+        if (change.kind != next) return other.kind == next && overlaps;
+        return other.kind == comeback ? overlaps : !allows(other);
+    });
+    if (change.kind != next) changes.push_back(std::move(undoing));
+}
+
+void Deployment::set_layout(const Layout& layout) {
+    std::set<Edition> editions;
+    for (const Region& region : layout.regions) {
+        editions.insert(region.planned);
+        for (const Address node : region.members.devices) {
+            const Part* before = find(node);
+            if (before == nullptr) former_parents_.erase(node);
+            if (before != nullptr && before->edition() != region.planned) former_parents_[node] = before->parent;
+        }
+    }
+    for (const Change& change : layout.changes) {
+        for (const Region& region : change.regions) editions.insert(region.planned);
+    }
+    std::erase_if(editions_, [&](const auto& entry) { return !editions.contains(entry.first); });
+    for (const Edition edition : editions) editions_.try_emplace(edition);
+    layout_ = layout;
+    regions_.clear();
+    for (std::size_t place = 0; place < layout_.regions.size(); ++place) {
+        for (const Address node : layout_.regions[place].members.nodes()) regions_[node] = place;
+    }
+}
+
+void Deployment::merge(const PlanUpdate& update) {
+    if (update.layout.version > layout_.version) set_layout(update.layout);
+    for (const Part& part : update.parts) {
+        const auto edition = editions_.find(part.edition());
+        if (edition == editions_.end()) continue;
+        Part& kept = edition->second.try_emplace(part.node, part).first->second;
+        if (part.version > kept.version) kept = part;
+    }
+}
+
+std::vector<PlanUpdate> Deployment::whole() const {
+    std::vector<PlanUpdate> updates{{layout_}};
+    std::size_t bytes = 0;
+    for (const auto& [edition, parts] : editions_) {
+        for (const auto& [node, part] : parts) {
+            bytes += sizeof part + part.assignment.plan.size();
+            if (bytes > most_update_bytes * updates.size()) updates.push_back({layout_});
+            updates.back().parts.push_back(part);
+        }
+    }
+    return updates;
+}
+
+const Part* Deployment::find(Edition edition, Address node) const {
+    const auto parts = editions_.find(edition);
+    if (parts == editions_.end()) return nullptr;
+    const auto found = parts->second.find(node);
+    return found != parts->second.end() ? &found->second : nullptr;
 }
 
 const Part* Deployment::find(Address node) const {
-    const auto found = parts_.find(node);
-    return found != parts_.end() ? &found->second : nullptr;
+    const std::optional<std::size_t> place = region_of(node);
+    return place ? find(layout_.regions[*place].planned, node) : nullptr;
 }
 
 std::optional<std::size_t> Deployment::region_of(Address node) const {
@@ -37,9 +109,14 @@ std::optional<std::size_t> Deployment::region_of(Address node) const {
 }
 
 std::optional<Address> Deployment::parent_at(Address node, std::int64_t cycle) const {
-    const Part* part = find(node);
-    if (part == nullptr) return std::nullopt;
-    return cycle < part->assignment.start_cycle ? part->former_parent : part->parent;
+    const std::optional<std::size_t> place = region_of(node);
+    if (!place) return std::nullopt;
+    if (cycle < layout_.regions[*place].notice.start_cycle) {
+        const auto former = former_parents_.find(node);
+        return former != former_parents_.end() ? former->second : std::nullopt;
+    }
+    const Part* part = find(layout_.regions[*place].planned, node);
+    return part != nullptr ? part->parent : std::nullopt;
 }
 
 std::vector<Address> ancestors(Address node, const std::function<std::optional<Address>(Address)>& parent_of) {

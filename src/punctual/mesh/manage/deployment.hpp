@@ -5,47 +5,94 @@
 #include <optional>
 #include <vector>
 
-#include "punctual/mesh/manage/parcel_contents.hpp"
+#include "punctual/mesh/manage/plan_keeper.hpp"
 #include "punctual/mesh/manage/plan_order.hpp"
 
 namespace punctual::mesh {
 
-struct Region {
-    Members members;          ///< Only those that its plan has.
-    PlanVersion planned = 0;  ///< Of its last whole plan. Its members' parts are no older.
-    std::int64_t start_cycle = 0;
-    Tag flows_digest = 0;  ///< Of the flows that it was planned for.
+/// A region keeps its name through new plans, until the plant is divided in another way.
+struct RegionName {
+    Edition drawn = 0;
+    Address first_gateway{};
 
-    static auto fields(auto& self) { return std::tie(self.members, self.planned, self.start_cycle, self.flows_digest); }
+    static auto fields(auto& self) { return std::tie(self.drawn, self.first_gateway); }
+    bool operator==(const RegionName&) const = default;
+};
+
+struct Region {
+    Members members;  ///< Only those that its plan has.
+    RegionName name;
+    Edition planned = 0;
+    Tag flows_digest = 0;  ///< Of the flows that it was planned for.
+    Notice notice;         ///< The one that put it in force.
+
+    static auto fields(auto& self) {
+        return std::tie(self.members, self.name, self.planned, self.flows_digest, self.notice);
+    }
+};
+
+struct HopKey {
+    Key key{};
+    std::uint64_t revocations = 0;  ///< As `Lists` counted them when it was made.
+
+    static auto fields(auto& self) { return std::tie(self.key, self.revocations); }
+    bool operator==(const HopKey&) const = default;
+};
+
+/// Regions that have their plans, and wait for a notice to take the place of others.
+struct Change {
+    enum class Kind : std::uint8_t {
+        next,      ///< As soon as it has been delivered.
+        standby,   ///< If `absent` dies.
+        comeback,  ///< If `absent` returns. It undoes a standby plan.
+    };
+
+    Kind kind = Kind::next;
+    std::optional<Address> absent;
+    bool is_urgent = false;  ///< Flows are being lost until it starts.
+    Edition edition = 0;     ///< The one that its notice names.
+    HopKey hop_key;
+    std::vector<RegionName> replaces;
+    std::vector<Region> regions;
+
+    static auto fields(auto& self) {
+        return std::tie(self.kind, self.absent, self.is_urgent, self.edition, self.hop_key, self.replaces,
+                        self.regions);
+    }
+    [[nodiscard]] bool ends(const RegionName& region) const { return std::ranges::count(replaces, region) > 0; }
 };
 
 /// What holds for the plans of a whole plant.
 struct Layout {
     PlanVersion version = 0;
-    std::vector<Region> regions;
-    Key hop_key{};
+    std::vector<Region> regions;  ///< Those in force, or that have been given a start.
+    std::vector<Change> changes;  ///< Oldest first.
+    HopKey hop_key;
     std::uint64_t lists_version = 0;
-    std::uint64_t revocations = 0;  ///< As `Lists` counted them when the hop key was made.
 
     static auto fields(auto& self) {
-        return std::tie(self.version, self.regions, self.hop_key, self.lists_version, self.revocations);
+        return std::tie(self.version, self.regions, self.changes, self.hop_key, self.lists_version);
     }
+    /// The regions in force, or before there are any, those of the first plan.
+    [[nodiscard]] const std::vector<Region>& standing() const;
+    /// Whether all that the change replaces is standing.
+    [[nodiscard]] bool allows(const Change& change) const;
+    /// Puts the change at this place in force.
+    void apply(std::size_t place, std::int64_t start_cycle);
 };
 
-/// What one node is to hold.
+/// What one node is to hold of one edition.
 struct Part {
     Address node{};
     PlanVersion version = 0;
     std::optional<Address> parent;
-    std::optional<Address> former_parent;  ///< Until the assignment starts.
     SealedAssignment assignment;
 
-    static auto fields(auto& self) {
-        return std::tie(self.node, self.version, self.parent, self.former_parent, self.assignment);
-    }
+    static auto fields(auto& self) { return std::tie(self.node, self.version, self.parent, self.assignment); }
+    [[nodiscard]] Edition edition() const { return assignment.patches.value_or(version); }
 };
 
-/// A change to a `Deployment`, or all of one.
+/// A change to a `Deployment`, or some of one.
 struct PlanUpdate {
     Layout layout;
     std::vector<Part> parts;
@@ -57,11 +104,17 @@ struct PlanUpdate {
 /// gateways that have had the same updates agree, and any of them can carry on.
 class Deployment {
 public:
+    using Parts = std::map<Address, Part>;
+
     void merge(const PlanUpdate& update);
-    [[nodiscard]] PlanUpdate whole() const;
+    /// In updates that are each small enough for a message.
+    [[nodiscard]] std::vector<PlanUpdate> whole() const;
 
     [[nodiscard]] const Layout& layout() const { return layout_; }
-    [[nodiscard]] const std::map<Address, Part>& parts() const { return parts_; }
+    [[nodiscard]] const Part* find(Edition edition, Address node) const;
+
+    // These tell of the regions in force.
+
     [[nodiscard]] const Part* find(Address node) const;
     /// Its place in the layout.
     [[nodiscard]] std::optional<std::size_t> region_of(Address node) const;
@@ -69,9 +122,12 @@ public:
     [[nodiscard]] std::optional<Address> parent_at(Address node, std::int64_t cycle) const;
 
 private:
+    void set_layout(const Layout& layout);
+
     Layout layout_;
-    std::map<Address, Part> parts_;
+    std::map<Edition, Parts> editions_;
     std::map<Address, std::size_t> regions_;
+    std::map<Address, std::optional<Address>> former_parents_;  ///< Until their regions start.
 };
 
 /// The nodes above `node`, nearest first, up to the first that has no parent. Empty if a parcel's route can't hold
@@ -79,3 +135,7 @@ private:
 std::vector<Address> ancestors(Address node, const std::function<std::optional<Address>(Address)>& parent_of);
 
 }  // namespace punctual::mesh
+
+template <>
+inline constexpr punctual::mesh::Change::Kind punctual::last_value<punctual::mesh::Change::Kind> =
+    punctual::mesh::Change::Kind::comeback;

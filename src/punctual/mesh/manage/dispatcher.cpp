@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "punctual/mesh/manage/courier.hpp"
+#include "punctual/mesh/manage/standby.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -22,24 +22,17 @@ constexpr Duration replanning_gap = 5s;
 constexpr std::size_t most_replanned_for_a_link = 40;
 constexpr Duration rest_after_unsound_plan = 2s;
 
-Tag digest(const std::vector<FlowSpec>& flows) { return CmacKey(Key{}).tag(encoded(flows)); }
-
-bool includes(const std::vector<PlannedGateway>& all, const std::vector<PlannedGateway>& some) {
-    return std::ranges::all_of(some, [&](const PlannedGateway& one) { return std::ranges::count(all, one) > 0; });
-}
-
 }  // namespace
 
 Dispatcher::Dispatcher(const PlantView& view, const Key& secret, Ports ports)
-    : view_(view), secret_(secret), ports_(std::move(ports)) {}
+    : view_(view), secret_(secret), ports_(std::move(ports)), changeover_(view), standbys_(view) {}
 
-void Dispatcher::set_ready(Instant now, const std::vector<PlannedGateway>& ready) {
-    if (ready == ready_) return;
-    ready_ = ready;
+void Dispatcher::on_gateways(Instant now) {
     ready_since_ = now;
     // Another gateway may have let the lists go by while it was the first.
     lists_changed_ = true;
-    if (round_ && round_->gateways != ready_) round_.reset();
+    rounds_.clear();
+    standbys_.forget_tries();
 }
 
 void Dispatcher::on_report(Instant now, Address node, const DeviceReport& report) {
@@ -60,32 +53,72 @@ bool Dispatcher::has_all_reports(Instant now, Instant reports_end) const {
 }
 
 bool Dispatcher::needs_new_regions(Instant now) const {
-    std::vector<PlannedGateway> planned;
-    for (const Region& region : view_.deployment.layout().regions)
-        std::ranges::copy(region.members.gateways, std::back_inserter(planned));
-    if (!includes(ready_, planned)) return now >= ready_since_ + patience_with_a_loss;
-    return !includes(planned, ready_) && now >= ready_since_ + patience_with_a_return;
+    const Layout& layout = view_.deployment.layout();
+    std::vector<const Region*> regions;
+    for (const Region& region : layout.regions) regions.push_back(&region);
+    for (const Change& change : layout.changes) {
+        if (!view_.wants(change)) continue;
+        std::erase_if(regions, [&](const Region* region) { return change.ends(region->name); });
+        for (const Region& region : change.regions) regions.push_back(&region);
+    }
+    std::size_t planned = 0;
+    for (const Region* region : regions) {
+        if (!view_.can_run(*region)) return now >= ready_since_ + patience_with_a_loss;
+        planned += region->members.gateways.size();
+    }
+    return planned < view_.ready.size() && now >= ready_since_ + (planned > 0 ? patience_with_a_return : 0s);
 }
 
 void Dispatcher::review(Instant now, Instant reports_end) {
     const Layout& layout = view_.deployment.layout();
-    if (ready_.empty() || ready_.front().address != view_.self || round_ || now < rests_until_) return;
+    if (view_.ready.empty() || view_.ready.front().address != view_.self) return;
     // With outdated lists it would leave out new devices, and give the hop key to revoked ones.
     if (view_.lists.version < layout.lists_version) return;
-    faults_.forgive(now);
-    if (layout.version == 0 ? has_all_reports(now, reports_end) : needs_new_regions(now)) {
-        begin_round(now);
-        ports_.divide(round_->id, order_for({ready_, view_.lists.devices}));
-    } else if (layout.version != 0 && (lists_changed_ || !newcomers_.empty() || !faults_.unplanned().empty())) {
-        const bool all_ready = std::ranges::all_of(
-            layout.regions, [&](const Region& region) { return includes(ready_, region.members.gateways); });
-        if (!all_ready) return;
-        std::vector<Job> jobs = find_jobs(now);
-        const bool idle = std::ranges::all_of(jobs, [](const Job& job) { return job.work == Work::none; });
-        if (idle && layout.revocations == view_.lists.revocations) return;
-        begin_round(now);
-        send_orders(now, std::move(jobs));
+    if (std::optional<Layout> next = changeover_.review(now, !rounds_.empty())) {
+        next->version = view_.next_version(now);
+        lists_changed_ = true;
+        std::erase_if(rounds_, [](const auto& round) { return !round.second.absent; });
+        return ports_.issue(now, {std::move(*next)});
     }
+    if (is_planning(std::nullopt) || now < rests_until_) return;
+    faults_.forgive(now);
+    if (layout.version == 0 ? has_all_reports(now, reports_end) : needs_new_regions(now))
+        return redraw(now, layout.regions, {view_.ready, view_.lists.devices}, std::nullopt);
+    const auto can_run = [&](const Region& region) { return view_.can_run(region); };
+    if (!std::ranges::all_of(layout.regions, can_run)) return;
+    if (layout.regions.empty() || (!begin_jobs(now) && !view_.is_changing())) begin_standbys(now);
+}
+
+bool Dispatcher::begin_jobs(Instant now) {
+    const bool rekeys =
+        view_.deployment.layout().hop_key.revocations != view_.lists.revocations && !view_.is_changing();
+    if (!rekeys && !lists_changed_ && newcomers_.empty() && faults_.unplanned().empty()) return false;
+    std::vector<Job> jobs = find_jobs(now);
+    if (!rekeys && std::ranges::all_of(jobs, [](const Job& job) { return job.work == Work::none; })) return false;
+    send_orders(now, begin_round(now), std::move(jobs));
+    return true;
+}
+
+bool Dispatcher::is_planning(std::optional<Address> absent) const {
+    return std::ranges::any_of(rounds_, [&](const auto& round) { return round.second.absent == absent; });
+}
+
+void Dispatcher::begin_standbys(Instant now) {
+    for (const PlannedGateway& gateway : view_.ready) {
+        // Once a plan runs, a patch must not have to wait behind several of them.
+        if (view_.deployment.layout().regions.empty() ? is_planning(gateway.address) : !rounds_.empty()) continue;
+        std::vector<Region> regions = standbys_.take_due(now, gateway.address);
+        const Members members = survivors(regions, gateway.address);
+        if (!members.gateways.empty()) redraw(now, std::move(regions), members, gateway.address);
+    }
+}
+
+void Dispatcher::redraw(Instant now, std::vector<Region> regions, const Members& members,
+                        std::optional<Address> absent) {
+    Round& round = begin_round(now);
+    round.redrawn = std::move(regions);
+    round.absent = absent;
+    ports_.divide(round.id, order_for(round, members));
 }
 
 std::optional<std::size_t> Dispatcher::region_for(Address newcomer) const {
@@ -102,20 +135,23 @@ std::optional<std::size_t> Dispatcher::region_for(Address newcomer) const {
 
 std::vector<Dispatcher::Job> Dispatcher::find_jobs(Instant now) {
     const auto is_listed = [&](Address device) { return std::ranges::binary_search(view_.lists.devices, device); };
+    const bool may_replace = !view_.is_changing();
     std::vector<Job> jobs;
     for (const Region& region : view_.deployment.layout().regions) {
         Job& job = jobs.emplace_back(Job{region});
+        if (!may_replace) continue;
         std::vector<Address>& devices = job.region.members.devices;
         const bool outdated = lists_changed_ && (std::erase_if(devices, std::not_fn(is_listed)) > 0 ||
                                                  digest(view_.lists.flows_of(devices)) != region.flows_digest);
-        const bool may_replan = view_.cycle_at(now - replanning_gap) >= region.start_cycle &&
+        const bool may_replan = view_.cycle_at(now - replanning_gap) >= region.notice.start_cycle &&
                                 devices.size() <= most_replanned_for_a_link * region.members.gateways.size();
         const bool broken = may_replan && std::ranges::any_of(faults_.unplanned(), [&](Address node) {
                                 return view_.deployment.region_of(node) == jobs.size() - 1;
                             });
         if (outdated || broken) job.work = Work::replace;
+        job.is_urgent = broken;
     }
-    lists_changed_ = false;
+    lists_changed_ &= !may_replace;
     for (const Address newcomer : std::exchange(newcomers_, {})) {
         const std::optional<std::size_t> place = region_for(newcomer);
         if (!place || !is_listed(newcomer) || view_.deployment.region_of(newcomer)) continue;
@@ -127,102 +163,71 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(Instant now) {
     return jobs;
 }
 
-PlanOrder Dispatcher::order_for(const Members& members) const {
-    PlanOrder order{members, round_->lists.flows_of(members.devices), view_.survey.among(members.nodes())};
+PlanOrder Dispatcher::order_for(const Round& round, const Members& members) const {
+    PlanOrder order{members, round.lists.flows_of(members.devices), view_.survey.among(members.nodes())};
     faults_.discount(order.survey);
     return order;
 }
 
-void Dispatcher::begin_round(Instant now) {
+Round& Dispatcher::begin_round(Instant now) {
     // A peer may still answer an order of this gateway's last start.
-    rounds_ = std::max<std::uint64_t>(rounds_ + 1, view_.time.mapping.to_network(now).time_since_epoch().count());
-    round_ = {rounds_, ready_, view_.lists};
+    last_round_ =
+        std::max<std::uint64_t>(last_round_ + 1, view_.time.mapping.to_network(now).time_since_epoch().count());
+    return rounds_[last_round_] = {last_round_, view_.lists};
 }
 
-void Dispatcher::on_regions(Instant now, std::uint64_t round, const std::vector<Members>& regions) {
-    if (!round_ || round_->id != round) return;
+void Dispatcher::on_regions(Instant now, std::uint64_t id, const std::vector<Members>& regions) {
+    if (!rounds_.contains(id)) return;
+    Round& round = rounds_.at(id);
     std::vector<Job> jobs;
     jobs.reserve(regions.size());
-    for (const Members& members : regions) jobs.push_back({{members}, Work::replace});
-    send_orders(now, std::move(jobs));
+    const auto can_run = [&](const Region& region) { return view_.can_run(region); };
+    const bool is_urgent = round.absent || round.redrawn.empty() || !std::ranges::all_of(round.redrawn, can_run);
+    for (const Members& members : regions) {
+        // A region that keeps its members keeps its plan, so that one gateway's fate leaves distant cells alone.
+        const auto kept = std::ranges::find_if(round.redrawn, [&](const Region& region) {
+            return region.members.gateways == members.gateways && region.members.devices == members.devices;
+        });
+        jobs.push_back(kept != round.redrawn.end() ? Job{*kept} : Job{{members}, Work::replace, is_urgent});
+        if (kept != round.redrawn.end()) round.redrawn.erase(kept);
+    }
+    send_orders(now, round, std::move(jobs));
 }
 
-void Dispatcher::send_orders(Instant now, std::vector<Job> jobs) {
-    round_->jobs = std::move(jobs);
-    for (std::uint32_t place = 0; place < round_->jobs.size(); ++place) {
-        const Job& job = round_->jobs[place];
+void Dispatcher::send_orders(Instant now, Round& round, std::vector<Job> jobs) {
+    round.jobs = std::move(jobs);
+    for (std::uint32_t place = 0; place < round.jobs.size(); ++place) {
+        const Job& job = round.jobs[place];
         if (job.work == Work::none) continue;
-        PlanOrder order = order_for(job.region.members);
-        if (job.work == Work::replace) faults_.on_planned(job.region.members.nodes());
+        PlanOrder order = order_for(round, job.region.members);
+        if (job.work == Work::replace && !round.absent) faults_.on_planned(job.region.members.nodes());
         for (const Address node : job.work == Work::extend ? job.region.members.nodes() : std::vector<Address>()) {
             if (const Part* part = view_.deployment.find(node))
                 order.running.push_back({node, part->parent, part->assignment.plan});
         }
-        ports_.order(job.region.members.gateways.front().address, {round_->id, place}, std::move(order));
+        ports_.order(job.region.members.gateways.front().address, {round.id, place}, std::move(order));
     }
-    issue_if_complete(now);
+    issue_if_complete(now, round);
 }
 
 void Dispatcher::on_plans(Instant now, Ticket ticket, const std::vector<EncodedPlan>& plans) {
-    if (!round_ || round_->id != ticket.round || ticket.region >= round_->jobs.size()) return;
+    if (!rounds_.contains(ticket.round) || ticket.region >= rounds_.at(ticket.round).jobs.size()) return;
+    Round& round = rounds_.at(ticket.round);
     if (plans.empty()) {
-        round_.reset();
+        rounds_.erase(ticket.round);
         lists_changed_ = true;
         rests_until_ = now + rest_after_unsound_plan;
         return;
     }
-    round_->jobs[ticket.region].plans = plans;
-    issue_if_complete(now);
+    round.jobs[ticket.region].plans = plans;
+    issue_if_complete(now, round);
 }
 
-/// `switching` gets the places in `update` of those parts that must start together.
-void Dispatcher::add_parts(Instant now, const Job& job, bool rekeys, PlanUpdate& update,
-                           std::vector<std::size_t>& switching) const {
-    std::vector<EncodedPlan> plans = job.plans.value_or(std::vector<EncodedPlan>());
-    Region& region = update.layout.regions.emplace_back(job.region);
-    for (const Address node : rekeys && !job.plans ? region.members.nodes() : std::vector<Address>()) {
-        if (const Part* part = view_.deployment.find(node))
-            plans.push_back({node, part->parent, part->assignment.plan});
-    }
-    const bool is_whole = rekeys || job.work == Work::replace;
-    if (is_whole) region.planned = update.layout.version;
-    if (job.plans) region.members.devices.clear();
-    for (const EncodedPlan& plan : plans) {
-        if (job.plans && plan.parent) region.members.devices.push_back(plan.node);
-        const Part* before = view_.deployment.find(plan.node);
-        const std::optional<ParcelKey> key = view_.key_of(plan.node);
-        if (!key || (!is_whole && before != nullptr && before->assignment.plan == plan.bytes)) continue;
-        if (is_whole) switching.push_back(update.parts.size());
-        update.parts.push_back(
-            {plan.node,
-             update.layout.version,
-             plan.parent,
-             view_.deployment.parent_at(plan.node, view_.cycle_at(now)),
-             {region.start_cycle, key->wrap(update.layout.hop_key, update.layout.version), plan.bytes}});
-    }
-    if (job.plans) region.flows_digest = digest(round_->lists.flows_of(region.members.devices));
-}
-
-void Dispatcher::issue_if_complete(Instant now) {
-    if (std::ranges::any_of(round_->jobs, [](const Job& job) { return job.work != Work::none && !job.plans; })) return;
-    const Layout& before = view_.deployment.layout();
-    const auto now_ms = static_cast<PlanVersion>(view_.time.mapping.to_network(now).time_since_epoch() / 1ms);
-    PlanUpdate update{
-        {std::max(now_ms, before.version + 1), {}, before.hop_key, view_.lists.version, view_.lists.revocations}};
-    const bool rekeys = before.version == 0 || before.revocations != view_.lists.revocations;
-    if (rekeys)
-        update.layout.hop_key = secret_.digest(encoded(
-            std::vector<std::uint64_t>{'h', number(view_.time.epoch), update.layout.version, view_.lists.version}));
-
-    std::vector<std::size_t> switching;
-    for (const Job& job : round_->jobs) add_parts(now, job, rekeys, update, switching);
-    round_.reset();
-    const std::int64_t start_cycle = view_.cycle_at(now + Courier::lead_time(update, Timing(view_.hardware))) + 1;
-    for (const std::size_t place : switching) update.parts[place].assignment.start_cycle = start_cycle;
-    for (Region& region : update.layout.regions) {
-        if (region.planned == update.layout.version) region.start_cycle = start_cycle;
-    }
-    if (!update.parts.empty()) ports_.issue(now, update);
+void Dispatcher::issue_if_complete(Instant now, const Round& round) {
+    if (!round.is_complete()) return;
+    const std::optional<PlanUpdate> update = to_update(now, round, view_, secret_);
+    rounds_.erase(rounds_.find(round.id));
+    if (update) ports_.issue(now, *update);
 }
 
 }  // namespace punctual::mesh

@@ -16,6 +16,8 @@ constexpr int ask_gap = 30;
 constexpr int most_ask_doublings = 3;
 /// In cycles. The pieces of one repeat earn one confirmation.
 constexpr int confirm_gap = 15;
+/// Parts of which some pieces have come.
+constexpr std::size_t most_incomplete = 2;
 
 }  // namespace
 
@@ -24,18 +26,25 @@ Member::Member(const StationConfig& config, const Key& device_key, Epoch epoch)
       hardware_(config.hardware),
       epoch_(epoch),
       key_(device_key, epoch),
-      random_(config.random_seed, number(epoch)) {}
+      random_(config.random_seed, number(epoch)),
+      keeper_(config.address, 1, config.hardware, epoch) {}
 
 Member::News Member::open(Instant now, const SharedTime& time, const Parcel& parcel) {
     if (parcel.direction != Direction::down || parcel.device != self_) return {};
-    const std::optional<ParcelKey::Opened> opened = key_.open(time.mapping.to_network(now), parcel);
-    const std::optional<ToDevice> contents = opened ? decode_to_device(view(opened->contents)) : std::nullopt;
-    if (!contents) return {};
-    if (const auto* grant = std::get_if<Grant>(&*contents)) return take_grant(opened->sent_at, *grant);
-    News news = take_piece(now, std::get<PlanPiece>(*contents));
-    if (const auto* assignment = std::get_if<Assignment>(&news))
-        held_from_ = std::max(now, time.mapping.to_local(assignment->starts_at));
-    return news;
+    const NetworkTime network_now = time.mapping.to_network(now);
+    if (!keeper_.take_notice(network_now.time_since_epoch() / Timing(hardware_).cycle(), parcel)) {
+        const std::optional<ParcelKey::Opened> opened = key_.open(network_now, parcel);
+        const std::optional<ToDevice> contents = opened ? decode_to_device(view(opened->contents)) : std::nullopt;
+        if (!contents) return {};
+        if (const auto* grant = std::get_if<Grant>(&*contents)) return take_grant(opened->sent_at, *grant);
+        take_piece(now, opened->sent_at, std::get<PlanPiece>(*contents));
+    }
+    std::optional<Assignment> assignment = keeper_.take_assignment();
+    if (!assignment) return {};
+    held_from_ = std::max(now, time.mapping.to_local(assignment->starts_at));
+    asks_ = 0;
+    ask_at_ = now;
+    return std::move(*assignment);
 }
 
 Member::News Member::take_grant(NetworkTime sent_at, const Grant& grant) {
@@ -45,26 +54,29 @@ Member::News Member::take_grant(NetworkTime sent_at, const Grant& grant) {
     return grant;
 }
 
-Member::News Member::take_piece(Instant now, const PlanPiece& piece) {
-    if (piece.version <= held_) {
-        confirm_at_ = std::max(now, confirmed_at_ + confirm_gap * Timing(hardware_).cycle());
-        return {};
+void Member::assemble(const PlanPiece& piece) {
+    auto part = std::ranges::find_if(incomplete_, [&](const Incomplete& begun) {
+        return begun.version == piece.version && begun.bytes.size() == piece.total_bytes;
+    });
+    if (part == incomplete_.end()) {
+        if (incomplete_.size() == most_incomplete) incomplete_.erase(incomplete_.begin());
+        part = incomplete_.insert(incomplete_.end(),
+                                  {piece.version, Buffer(piece.total_bytes), std::vector<bool>(piece.total_bytes)});
     }
-    if (piece.version < incomplete_.version) return {};
-    if (piece.version > incomplete_.version || piece.total_bytes != incomplete_.bytes.size())
-        incomplete_ = {piece.version, Buffer(piece.total_bytes), std::vector<bool>(piece.total_bytes)};
-    std::ranges::copy(piece.bytes, incomplete_.bytes.begin() + piece.offset);
-    std::fill_n(incomplete_.present.begin() + piece.offset, piece.bytes.size(), true);
-    if (std::ranges::count(incomplete_.present, false) > 0) return {};
+    std::ranges::copy(piece.bytes, part->bytes.begin() + piece.offset);
+    std::fill_n(part->present.begin() + piece.offset, piece.bytes.size(), true);
+    if (std::ranges::count(part->present, false) > 0) return;
+    if (const auto sealed = decode_assignment(part->bytes)) keeper_.store(piece.version, *sealed, key_);
+    incomplete_.erase(part);
+}
 
-    const std::optional<SealedAssignment> sealed = decode<SealedAssignment>(std::exchange(incomplete_, {}).bytes);
-    std::optional<Assignment> assignment =
-        sealed ? sealed->open(key_, piece.version, self_, 1, hardware_) : std::nullopt;
-    if (!assignment) return {};
-    held_ = piece.version;
-    asks_ = 0;
-    ask_at_ = confirm_at_ = now;
-    return std::move(*assignment);
+void Member::take_piece(Instant now, NetworkTime sent_at, const PlanPiece& piece) {
+    const Duration cycle = Timing(hardware_).cycle();
+    if (!keeper_.holds(piece.version)) assemble(piece);
+    if (!keeper_.holds(piece.version)) return;
+    const bool is_repeat = std::exchange(to_confirm_, piece.version) == piece.version;
+    confirm_at_ = is_repeat ? std::min(confirm_at_, std::max(now, confirmed_at_ + confirm_gap * cycle)) : now;
+    if (piece.starts_in) keeper_.start(piece.version, sent_at.time_since_epoch() / cycle + *piece.starts_in);
 }
 
 std::size_t Member::fill(DeviceReport& report, const RadioSurvey& survey, std::size_t next,
@@ -98,9 +110,11 @@ void Member::split_survey(Instant now, const Situation& situation, const RadioSu
 }
 
 DeviceReport Member::ask(Instant now, const Situation& situation, const RadioSurvey& survey) {
-    DeviceReport report{.purpose = held_ ? DeviceReport::Purpose::broken : DeviceReport::Purpose::ask, .held = held_};
+    const std::optional<PlanVersion> running = keeper_.running();
+    DeviceReport report{.purpose = running ? DeviceReport::Purpose::broken : DeviceReport::Purpose::ask,
+                        .held = running ? running : keeper_.latest()};
     for (const auto& [neighbour, since] : situation.broken) {
-        if (held_ && now >= worth_reporting_at(since, hardware_)) report.broken.push_back(neighbour);
+        if (running && now >= worth_reporting_at(since, hardware_)) report.broken.push_back(neighbour);
     }
     // Each ask is small enough for any planned link, and tells of other neighbours than the last.
     if (next_link_to_tell_ >= survey.heard.size() || asks_ == 0) next_link_to_tell_ = 0;
@@ -110,15 +124,22 @@ DeviceReport Member::ask(Instant now, const Situation& situation, const RadioSur
     return report;
 }
 
+bool Member::gives_up_plan(const PlanRunner& runner) {
+    if (!keeper_.lacks_a_part() || !keeper_.running() || runner.broken_links().empty()) return false;
+    keeper_.stop();
+    return true;
+}
+
 Instant Member::ask_due(const Situation& situation) const {
-    if (!held_) return ask_at_;
+    if (!keeper_.running() || keeper_.lacks_a_part()) return ask_at_;
     if (situation.broken.empty()) return never;
     return std::max(ask_at_, worth_reporting_at(std::max(situation.broken.front().since, held_from_), hardware_));
 }
 
 Instant Member::next_due(const Situation& situation) const {
-    if (!surveyed_) return std::min(situation.surveyed_at, confirm_at_);
-    return std::min({survey_parts_.empty() ? never : survey_parts_.back().first, confirm_at_, ask_due(situation)});
+    const Instant reply_at = std::min(confirm_at_, keeper_.has_parcel() ? pass_on_at_ : never);
+    if (!surveyed_) return std::min(situation.surveyed_at, reply_at);
+    return std::min({survey_parts_.empty() ? never : survey_parts_.back().first, reply_at, ask_due(situation)});
 }
 
 std::optional<Parcel> Member::poll(Instant now, const Situation& situation, const Measure& measure) {
@@ -127,7 +148,12 @@ std::optional<Parcel> Member::poll(Instant now, const Situation& situation, cons
         split_survey(now, situation, measure());
     }
     if (now < next_due(situation)) return std::nullopt;
-    DeviceReport report{.held = held_};
+    if (keeper_.has_parcel() && now >= pass_on_at_) {
+        // No faster than a queue can take them.
+        pass_on_at_ = now + Timing(hardware_).cycle() * 4 / static_cast<int>(hardware_.queue_messages);
+        return keeper_.take_parcel();
+    }
+    DeviceReport report{.held = to_confirm_};
     if (now >= confirm_at_) {
         confirm_at_ = never;
         confirmed_at_ = now;

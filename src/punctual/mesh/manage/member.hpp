@@ -6,12 +6,13 @@
 #include <vector>
 
 #include "punctual/core/random.hpp"
-#include "punctual/mesh/manage/parcel_contents.hpp"
+#include "punctual/mesh/manage/plan_keeper.hpp"
 
 namespace punctual::mesh {
 
 /// A device's dealings with the gateways. It reports its survey, asks for a plan while it has none or a broken one,
-/// puts a plan's pieces together, and confirms it. It sends nothing itself: its owner takes the parcels from `poll`.
+/// puts the pieces of its parts together, and confirms each. It sends nothing itself: its owner takes the parcels from
+/// `poll`.
 class Member {
 public:
     /// What the rest of the device knows just now.
@@ -32,6 +33,10 @@ public:
     /// The next parcel, if one is due.
     std::optional<Parcel> poll(Instant now, const Situation& situation, const Measure& measure);
     [[nodiscard]] Instant next_due(const Situation& situation) const;
+    /// True once, if the others have gone on to a plan that this device lacks. Its own then only spoils their slots,
+    /// and its windows cut off the pieces that it needs.
+    bool gives_up_plan(const PlanRunner& runner);
+    [[nodiscard]] std::vector<Address> expected_neighbours() const { return keeper_.expected_neighbours(); }
 
 private:
     struct Incomplete {
@@ -40,7 +45,8 @@ private:
         std::vector<bool> present;
     };
 
-    News take_piece(Instant now, const PlanPiece& piece);
+    void take_piece(Instant now, NetworkTime sent_at, const PlanPiece& piece);
+    void assemble(const PlanPiece& piece);
     News take_grant(NetworkTime sent_at, const Grant& grant);
     void split_survey(Instant now, const Situation& situation, const RadioSurvey& survey);
     DeviceReport ask(Instant now, const Situation& situation, const RadioSurvey& survey);
@@ -55,11 +61,13 @@ private:
     Random random_;
     bool surveyed_ = false;
     std::vector<std::pair<Instant, DeviceReport>> survey_parts_;  ///< With the next last.
-    std::optional<PlanVersion> held_;
-    Instant held_from_ = Instant::min();  ///< When that plan starts.
-    Incomplete incomplete_;
+    PlanKeeper keeper_;
+    Instant held_from_ = Instant::min();  ///< When the running plan starts.
+    std::vector<Incomplete> incomplete_;  ///< Oldest first.
+    PlanVersion to_confirm_ = 0;
     Instant confirm_at_ = never;
     Instant confirmed_at_ = Instant::min();
+    Instant pass_on_at_ = Instant::min();
     Instant ask_at_ = Instant::min();
     int asks_ = 0;  ///< Since the last plan.
     std::size_t next_link_to_tell_ = 0;

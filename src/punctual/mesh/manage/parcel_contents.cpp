@@ -3,13 +3,13 @@
 #include <bit>
 
 #include "punctual/mesh/manage/bit_fields.hpp"
-#include "punctual/mesh/manage/plan_codec.hpp"
 
 namespace punctual::mesh {
 namespace {
 
 constexpr std::size_t piece_length_bits = 7;
-constexpr std::size_t piece_header_bits = 1 + plan_version_bits + 2 * PlanPiece::size_bits + piece_length_bits;
+constexpr std::size_t piece_header_bits =
+    1 + plan_version_bits + 2 * PlanPiece::size_bits + piece_length_bits + 1 + byte_bits;
 
 void code_report(auto& io, auto& report, const Hardware& hardware) {
     const std::size_t channels = hardware.channels.size();
@@ -34,6 +34,16 @@ void code_piece(auto& io, auto& piece) {
     io.field(piece.total_bytes, PlanPiece::size_bits);
     io.field(piece.offset, PlanPiece::size_bits);
     io.list(piece.bytes, piece_length_bits, [&](auto& byte) { io.field(byte, byte_bits); });
+    io.maybe(piece.starts_in, [&](auto& cycles) { io.field(cycles, byte_bits); });
+}
+
+void code_assignment(auto& io, auto& assignment) {
+    for (auto& byte : assignment.wrapped_key) io.field(byte, byte_bits);
+    io.maybe(assignment.patches, [&](auto& edition) { io.field(edition, plan_version_bits); });
+    io.maybe(assignment.absent, [&](auto& gateway) { io.field(gateway, 16); });
+    io.list(assignment.orphans, 14, [&](auto& child) { io.field(child, 16); });
+    io.field(assignment.is_orphan, 1);
+    io.list(assignment.plan, 24, [&](auto& byte) { io.field(byte, byte_bits); });
 }
 
 void code_grant(auto& io, auto& grant) {
@@ -94,12 +104,19 @@ std::optional<ToDevice> decode_to_device(ByteView contents) {
     return grant;
 }
 
-std::optional<Assignment> SealedAssignment::open(const ParcelKey& key, PlanVersion version, Address node,
-                                                 std::size_t radios, const Hardware& hardware) const {
-    const Duration cycle = Timing(hardware).cycle();
-    std::optional<NodePlan> decoded = decode_plan(plan, node, radios, hardware);
-    if (!decoded || start_cycle < 0 || start_cycle > codec::max_ticks / cycle.count()) return std::nullopt;
-    return Assignment{std::move(*decoded), NetworkTime{start_cycle * cycle}, key.wrap(wrapped_key, version)};
+Buffer encode_assignment(const SealedAssignment& assignment) {
+    Buffer bytes;
+    FieldWriter out(bytes);
+    code_assignment(out, assignment);
+    out.finish();
+    return bytes;
+}
+
+std::optional<SealedAssignment> decode_assignment(ByteView bytes) {
+    FieldReader in(bytes);
+    SealedAssignment assignment;
+    code_assignment(in, assignment);
+    return in.finished() ? std::optional(assignment) : std::nullopt;
 }
 
 }  // namespace punctual::mesh

@@ -13,6 +13,9 @@
 // What parcels hold once they are opened.
 namespace punctual::mesh {
 
+/// Names the plans that were made together and start together, by the version of their first parts.
+using Edition = PlanVersion;
+
 using BrokenLinks = decltype(std::declval<PlanRunner>().broken_links());
 inline constexpr std::size_t most_broken_links = BrokenLinks::static_capacity;
 
@@ -25,12 +28,13 @@ struct DeviceReport {
         survey,   ///< Some of its links, well measured. They replace what the gateways know.
         ask,      ///< It has no plan. Its links may rest on a few beacons, so they only fill gaps.
         broken,   ///< Links of its plan have failed. Likewise.
-        confirm,  ///< It only names its plan.
+        confirm,  ///< It only names a part that it has received.
     };
 
     Purpose purpose = Purpose::confirm;
     bool ends_survey = false;
-    std::optional<PlanVersion> held;  ///< The latest plan that it has whole.
+    /// The part that it confirms, or else the one that it runs, or else the latest that it has.
+    std::optional<PlanVersion> held;
     std::optional<NoiseReport> noise;
     Few<Address, most_broken_links> broken;  ///< The neighbours at their far ends.
     std::vector<LinkReport> links;
@@ -46,6 +50,8 @@ struct PlanPiece {
     std::uint16_t total_bytes = 0;
     std::uint16_t offset = 0;
     Buffer bytes;
+    /// If the part has been given a start: the cycles until then from the parcel's sending, or 0 if that has passed.
+    std::optional<std::uint8_t> starts_in;
 
     /// How many of them fit in contents of this size.
     static std::size_t room(std::size_t content_bytes);
@@ -61,14 +67,21 @@ std::optional<ToDevice> decode_to_device(ByteView contents);
 
 /// An `Assignment` as gateways keep and send it.
 struct SealedAssignment {
-    std::int64_t start_cycle = 0;
     Key wrapped_key{};
     Buffer plan;
+    std::optional<Edition> patches;  ///< The edition whose part it replaces, unless it begins one.
+    std::optional<Address> absent;   ///< The gateway for whose death it stands by.
+    /// Its children that the plan before it can't reach, so that this node must pass the notice to them.
+    std::vector<Address> orphans;
+    bool is_orphan = false;  ///< If so, it passes the notice to all its neighbours in the plan before.
 
-    static auto fields(auto& self) { return std::tie(self.start_cycle, self.wrapped_key, self.plan); }
-    /// Nothing if this node can't follow it.
-    [[nodiscard]] std::optional<Assignment> open(const ParcelKey& key, PlanVersion version, Address node,
-                                                 std::size_t radios, const Hardware& hardware) const;
+    static auto fields(auto& self) {
+        return std::tie(self.wrapped_key, self.plan, self.patches, self.absent, self.orphans, self.is_orphan);
+    }
+    bool operator==(const SealedAssignment&) const = default;
 };
+
+Buffer encode_assignment(const SealedAssignment& assignment);
+std::optional<SealedAssignment> decode_assignment(ByteView bytes);
 
 }  // namespace punctual::mesh

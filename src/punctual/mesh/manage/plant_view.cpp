@@ -31,10 +31,61 @@ std::optional<ParcelKey> PlantView::key_of(Address node) const {
     return key ? std::optional(ParcelKey(*key, time.epoch)) : std::nullopt;
 }
 
+PlanVersion PlantView::next_version(Instant now) const {
+    const auto now_ms = static_cast<PlanVersion>(time.mapping.to_network(now).time_since_epoch() / 1ms);
+    return std::max(now_ms, deployment.layout().version + 1);
+}
+
+void Holding::merge(const Holding& other) {
+    // More than a device keeps, since patches leave words of the parts that they have replaced.
+    constexpr std::size_t most_words = 64;
+    device = other.device;
+    empty_at = std::max(empty_at, other.empty_at);
+    for (const Word& word : other.confirmed) {
+        const auto known = std::ranges::find(confirmed, word.version, &Word::version);
+        known != confirmed.end() ? void(known->told_at = std::max(known->told_at, word.told_at))
+                                 : confirmed.push_back(word);
+    }
+    std::erase_if(confirmed, [&](const Word& word) { return word.told_at < empty_at; });
+    while (confirmed.size() > most_words) confirmed.erase(std::ranges::min_element(confirmed, {}, &Word::told_at));
+}
+
+bool PlantView::holds(const Part& part) const {
+    const auto holding = holdings.find(part.node);
+    return holding != holdings.end() &&
+           std::ranges::count(holding->second.confirmed, part.version, &Holding::Word::version) > 0;
+}
+
 bool PlantView::is_current(Address device) const {
     const Part* part = deployment.find(device);
-    const auto holding = holdings.find(device);
-    return part != nullptr && holding != holdings.end() && holding->second.version >= part->version;
+    return part != nullptr && holds(*part);
+}
+
+bool PlantView::is_ready(Address gateway) const {
+    return std::ranges::binary_search(ready, gateway, {}, &PlannedGateway::address);
+}
+
+bool PlantView::can_run(const Region& region) const {
+    return std::ranges::all_of(region.members.gateways,
+                               [&](const PlannedGateway& gateway) { return std::ranges::count(ready, gateway) > 0; });
+}
+
+bool PlantView::wants(const Change& change) const {
+    const bool stands_by = is_ready(change.absent.value_or(self)) || deployment.layout().regions.empty();
+    if (change.kind == Change::Kind::standby && stands_by) return false;
+    return deployment.layout().allows(change) &&
+           std::ranges::all_of(change.regions, [&](const Region& region) { return can_run(region); });
+}
+
+bool PlantView::is_changing() const {
+    return std::ranges::any_of(deployment.layout().changes, [&](const Change& change) { return wants(change); });
+}
+
+std::vector<Address> PlantView::way_in_force(Instant now, Address device) const {
+    const std::int64_t cycle = cycle_at(now);
+    std::vector<Address> way = ancestors(device, [&](Address node) { return deployment.parent_at(node, cycle); });
+    if (!way.empty() && !is_ready(way.back())) way.clear();
+    return way;
 }
 
 }  // namespace punctual::mesh

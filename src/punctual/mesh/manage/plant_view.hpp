@@ -26,13 +26,22 @@ struct Lists {
     [[nodiscard]] std::vector<FlowSpec> flows_of(const std::vector<Address>& some_devices) const;
 };
 
-/// A device's latest word on its plan.
+/// What a device has said of its parts.
 struct Holding {
-    Address device{};
-    NetworkTime told_at;
-    PlanVersion version = 0;
+    struct Word {
+        PlanVersion version = 0;
+        NetworkTime told_at;
 
-    static auto fields(auto& self) { return std::tie(self.device, self.told_at, self.version); }
+        static auto fields(auto& self) { return std::tie(self.version, self.told_at); }
+    };
+
+    Address device{};
+    NetworkTime empty_at = NetworkTime();  ///< When it last said that it has none.
+    std::vector<Word> confirmed;           ///< Since then.
+
+    static auto fields(auto& self) { return std::tie(self.device, self.empty_at, self.confirmed); }
+    /// The result does not depend on the order in which words arrive.
+    void merge(const Holding& other);
 };
 
 /// All that a gateway knows of the mesh.
@@ -46,16 +55,29 @@ struct PlantView {
     // These hold for one epoch.
 
     SharedTime time;
+    std::vector<PlannedGateway> ready;  ///< Those that serve and have a survey, in order.
     Deployment deployment;
     std::map<Address, Holding> holdings;
 
     [[nodiscard]] std::int64_t cycle_at(Instant now) const {
         return time.mapping.to_network(now).time_since_epoch() / Timing(hardware).cycle();
     }
+    [[nodiscard]] PlanVersion next_version(Instant now) const;
     /// Nothing unless the node is listed.
     [[nodiscard]] std::optional<ParcelKey> key_of(Address node) const;
-    /// Whether the device has confirmed its latest part.
+    /// Whether its device has confirmed it.
+    [[nodiscard]] bool holds(const Part& part) const;
+    /// Whether the device has confirmed its part of the plan in force.
     [[nodiscard]] bool is_current(Address device) const;
+    [[nodiscard]] bool is_ready(Address gateway) const;
+    /// Whether all its gateways are ready.
+    [[nodiscard]] bool can_run(const Region& region) const;
+    /// Whether it should start once it has been delivered.
+    [[nodiscard]] bool wants(const Change& change) const;
+    /// Whether a whole plan is on its way to the devices. No other is begun meanwhile, unless the gateways change.
+    [[nodiscard]] bool is_changing() const;
+    /// As `ancestors`. Empty for an orphan: a device whose plan leads to no gateway that is ready.
+    [[nodiscard]] std::vector<Address> way_in_force(Instant now, Address device) const;
 };
 
 }  // namespace punctual::mesh

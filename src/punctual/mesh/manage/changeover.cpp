@@ -1,0 +1,100 @@
+#include "punctual/mesh/manage/changeover.hpp"
+
+#include "punctual/mesh/join/timetable.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// Of the devices. The rest mostly get their parts while the notice spreads.
+constexpr double nearly_all = 0.97;
+/// Until a plan runs, parts travel ten times as fast and harm no flow. So the first plan waits for the standby plans,
+/// unless that doubles the cold start, or leaves the flows no time for their trials within its first minute.
+constexpr NetworkTime latest_first_start{42s};
+
+// In cycles: with no new confirmation for so long, those that are missing are off or out of reach.
+constexpr int urgent_patience = 45;
+constexpr int patience = 120;
+/// To start without them would cost more flows than an ordinary change gains.
+constexpr int patience_with_many = 360;
+
+// In cycles: a notice's time to spread. A node that hears it late loses messages until then, as does its subtree.
+constexpr std::int64_t notice_lead = 6;
+constexpr std::int64_t notice_hop_lead = 1;
+constexpr std::int64_t unhurried_leads = 3;
+
+}  // namespace
+
+Changeover::Progress Changeover::progress_of(const Change& change) const {
+    Progress progress;
+    for (const Region& region : change.regions) {
+        const auto parent_of = [&](Address node) {
+            const Part* part = view_.deployment.find(region.planned, node);
+            return part != nullptr && view_.holds(*part) ? part->parent : std::nullopt;
+        };
+        for (const Address device : region.members.devices) {
+            const std::vector<Address> way = ancestors(device, parent_of);
+            ++progress.devices;
+            if (way.empty()) continue;
+            ++progress.holders;
+            progress.carried += std::ranges::count(region.members.gateways, way.back(), &PlannedGateway::address);
+            progress.depth = std::max(progress.depth, way.size());
+        }
+    }
+    return progress;
+}
+
+bool Changeover::is_due(Instant now, const Change& change, const Progress& progress, const Watch& watch) const {
+    const Timing timing(view_.hardware);
+    const auto has_stalled = [&](int cycles) { return now >= watch.rose_at + cycles * timing.cycle(); };
+    if (watch.nearly_all_at == never) return has_stalled(change.is_urgent ? urgent_patience : patience_with_many);
+    if (change.is_urgent) return true;
+    // The nodes learn their new neighbours' clocks from beacons, of which every second is firm. A new hop key can't
+    // wait for that, and mostly comes with the same links.
+    const bool rekeys = change.hop_key != view_.deployment.layout().hop_key;
+    const bool knows_clocks = rekeys || now >= watch.nearly_all_at + 2 * Timetable::beacon_period(timing);
+    return knows_clocks && (progress.carried == progress.devices || has_stalled(patience));
+}
+
+bool Changeover::awaits_standbys(Instant now, bool is_planning) {
+    const Layout& layout = view_.deployment.layout();
+    if (!layout.regions.empty()) return false;
+    const NetworkTime twice_as_late{2 * static_cast<std::int64_t>(layout.changes.front().edition) * 1ms};
+    if (view_.time.mapping.to_network(now) >= std::min(twice_as_late, latest_first_start)) return false;
+    Progress all;
+    for (const Change& change : layout.changes) {
+        const Progress progress = layout.allows(change) ? progress_of(change) : Progress();
+        all.devices += progress.devices;
+        all.holders += progress.holders;
+    }
+    if (all.holders > standbys_.holders || is_planning) standbys_ = {all.holders, now};
+    return (is_planning || static_cast<double>(all.holders) < nearly_all * static_cast<double>(all.devices)) &&
+           now < standbys_.rose_at + urgent_patience * Timing(view_.hardware).cycle();
+}
+
+std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
+    const Layout& layout = view_.deployment.layout();
+    std::map<Edition, Watch> before = std::exchange(watches_, {});
+    for (std::size_t place = layout.changes.size(); place-- > 0;) {
+        const Change& change = layout.changes[place];
+        if (!view_.wants(change)) continue;
+        const Progress progress = progress_of(change);
+        Watch& watch = watches_[change.edition] = before.try_emplace(change.edition, Watch{0, now}).first->second;
+        if (progress.holders > watch.holders) watch = {progress.holders, now, watch.nearly_all_at};
+        if (static_cast<double>(progress.carried) >= nearly_all * static_cast<double>(progress.devices))
+            watch.nearly_all_at = std::min(watch.nearly_all_at, now);
+        // Devices that have restarted don't know which plan to go back to.
+        const bool is_forgotten = change.kind == Change::Kind::comeback && watch.nearly_all_at == never;
+        if (!is_forgotten && (!is_due(now, change, progress, watch) || awaits_standbys(now, is_planning))) continue;
+
+        watches_.merge(before);
+        watches_.erase(change.edition);
+        Layout next = layout;
+        const std::int64_t lead = notice_lead + notice_hop_lead * static_cast<std::int64_t>(progress.depth);
+        is_forgotten ? void(next.changes.erase(next.changes.begin() + static_cast<std::ptrdiff_t>(place)))
+                     : next.apply(place, view_.cycle_at(now) + lead * (change.is_urgent ? 1 : unhurried_leads));
+        return next;
+    }
+    return std::nullopt;
+}
+
+}  // namespace punctual::mesh

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "punctual/mesh/manage/plant_view.hpp"
+
+namespace punctual::mesh {
+
+/// Decides when a change of plans that is wanted has reached enough of its devices, and gives it a start.
+class Changeover {
+public:
+    explicit Changeover(const PlantView& view) : view_(view) {}
+
+    /// The next layout, but for its version, if a change is due. `is_planning` if more plans are being made.
+    std::optional<Layout> review(Instant now, bool is_planning);
+
+private:
+    struct Progress {
+        std::size_t devices = 0;
+        std::size_t holders = 0;
+        std::size_t carried = 0;  ///< Those that hold their parts, as do all the relays above them.
+        std::size_t depth = 0;
+    };
+    struct Watch {
+        std::size_t holders = 0;
+        Instant rose_at;
+        Instant nearly_all_at = never;
+    };
+
+    [[nodiscard]] Progress progress_of(const Change& change) const;
+    [[nodiscard]] bool is_due(Instant now, const Change& change, const Progress& progress, const Watch& watch) const;
+    [[nodiscard]] bool awaits_standbys(Instant now, bool is_planning);
+
+    const PlantView& view_;
+    Watch standbys_;
+    std::map<Edition, Watch> watches_;
+};
+
+}  // namespace punctual::mesh

@@ -1,0 +1,173 @@
+#include "punctual/mesh/manage/plan_keeper.hpp"
+
+#include <algorithm>
+
+#include "punctual/mesh/manage/plan_codec.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+constexpr std::size_t edition_bytes = bytes_for(plan_version_bits);
+/// The low end of the start. The tag covers all of it.
+using ShortCycle = std::int16_t;
+constexpr std::size_t notice_bytes = edition_bytes + sizeof(ShortCycle) + 1 + tag_bytes;
+
+/// For each purpose: the last that was delivered to all, and one that is being delivered.
+constexpr int most_parts_for_a_purpose = 2;
+/// Of all the parts of a device. Usual ones have under 200 bytes.
+constexpr std::size_t most_held_bytes = std::size_t{3} << PlanPiece::size_bits;
+
+void add_once(std::vector<Address>& list, Address address) {
+    if (std::ranges::count(list, address) == 0) list.push_back(address);
+}
+
+}  // namespace
+
+PlanKeeper::PlanKeeper(Address self, std::size_t radios, Hardware hardware, Epoch epoch)
+    : self_(self), radios_(radios), hardware_(std::move(hardware)), epoch_(epoch) {}
+
+const PlanKeeper::Held* PlanKeeper::find(Edition edition) const {
+    const auto found = held_.find(edition);
+    return found != held_.end() ? &found->second : nullptr;
+}
+
+bool PlanKeeper::holds(PlanVersion version) const {
+    return std::ranges::any_of(held_, [&](const auto& entry) { return entry.second.version == version; });
+}
+
+std::optional<PlanVersion> PlanKeeper::running() const {
+    const Held* held = find(running_);
+    return held != nullptr ? std::optional(held->version) : std::nullopt;
+}
+
+std::optional<PlanVersion> PlanKeeper::latest() const {
+    return held_.empty() ? std::nullopt : std::optional(held_.rbegin()->second.version);
+}
+
+std::vector<Address> PlanKeeper::expected_neighbours() const {
+    std::vector<Address> neighbours;
+    for (const auto& [edition, held] : held_) {
+        for (const Address neighbour : held.next_hops) add_once(neighbours, neighbour);
+    }
+    return neighbours;
+}
+
+bool PlanKeeper::store(PlanVersion version, const SealedAssignment& sealed, const ParcelKey& key) {
+    const Edition edition = sealed.patches.value_or(version);
+    const Held* before = find(edition);
+    if (before != nullptr && before->version >= version) return false;
+    const std::optional<NodePlan> plan = decode_plan(sealed.plan, self_, radios_, hardware_);
+    if (!plan) return false;
+    Held held{version, sealed, key.wrap(sealed.wrapped_key, version)};
+    if (before != nullptr) {
+        held.came_after = before->came_after;
+        held.sealed.absent = before->sealed.absent;
+    }
+    for (const Link& link : plan->links) {
+        if (link.use == Link::Use::parent) add_once(held.next_hops, link.neighbour);
+        if (link.use == Link::Use::down) add_once(held.below, link.neighbour);
+    }
+    for (const CommandRoute& route : plan->routes) add_once(held.next_hops, route.way.next);
+    held_[edition] = std::move(held);
+    must_adopt_ |= edition == running_;
+    make_room(edition);
+    return true;
+}
+
+bool PlanKeeper::is_in_use(Edition edition) const {
+    Edition used = running_;
+    for (std::size_t step = 0; step < held_.size() && used != edition && held_.contains(used); ++step)
+        used = held_.at(used).came_after;
+    return used == edition;
+}
+
+void PlanKeeper::make_room(Edition added) {
+    std::map<std::optional<Address>, int> counts;
+    std::size_t bytes = 0;
+    std::vector<Edition> surplus;
+    for (auto entry = held_.rbegin(); entry != held_.rend(); ++entry) {
+        const auto& [edition, held] = *entry;
+        bytes += held.sealed.plan.size();
+        const bool is_surplus = ++counts[held.sealed.absent] > most_parts_for_a_purpose;
+        if ((is_surplus || bytes > most_held_bytes) && edition != added && !is_in_use(edition))
+            surplus.push_back(edition);
+    }
+    for (const Edition edition : surplus) held_.erase(edition);
+}
+
+void PlanKeeper::follow(const Notice& notice) {
+    if (notice.start_cycle < latest_word_) return;
+    latest_word_ = notice.start_cycle;
+    lacks_a_part_ = false;
+    if ((notice.edition == running_) != notice.ends) return;
+    const Held* ending = find(running_);
+    const auto next = held_.find(notice.ends && ending != nullptr ? ending->came_after : notice.edition);
+    if (next == held_.end()) return void(lacks_a_part_ = true);
+
+    Held& held = next->second;
+    if (held.sealed.absent && !notice.ends) held.came_after = is_in_use(next->first) ? 0 : running_;
+    running_ = next->first;
+    start_cycle_ = notice.start_cycle;
+    must_adopt_ = true;
+    // A revoked device knows an earlier hop key, and must find no plan to start with it.
+    std::erase_if(held_, [&](const auto& other) {
+        const bool is_replaced = !held.sealed.absent && !other.second.sealed.absent;
+        return other.first < running_ && (is_replaced || other.second.hop_key != held.hop_key);
+    });
+}
+
+void PlanKeeper::start(PlanVersion version, std::int64_t cycle) {
+    const auto held = std::ranges::find_if(held_, [&](const auto& entry) { return entry.second.version == version; });
+    if (held != held_.end()) follow({held->first, cycle});
+}
+
+decltype(Parcel::sealed) PlanKeeper::seal(const Notice& notice, const Key& hop_key) const {
+    decltype(Parcel::sealed) bytes;
+    put_uint(bytes, notice.edition, edition_bytes);
+    put_uint(bytes, static_cast<std::uint64_t>(notice.start_cycle), sizeof(ShortCycle));
+    put_uint(bytes, notice.ends ? 1 : 0, 1);
+    Buffer covered = encoded(notice);
+    covered.insert(covered.begin(), 'n');
+    put_uint(covered, number(epoch_), sizeof(Epoch));
+    put_uint(bytes, CmacKey(hop_key).tag(covered), tag_bytes);
+    return bytes;
+}
+
+bool PlanKeeper::take_notice(std::int64_t cycle, const Parcel& parcel) {
+    if (parcel.sealed.size() != notice_bytes) return false;
+    ByteReader in(view(parcel.sealed));
+    const Notice notice{in.take_uint(edition_bytes),
+                        cycle + static_cast<ShortCycle>(in.take_uint(sizeof(ShortCycle)) - cycle),
+                        in.take_uint(1) != 0};
+    const Held* keyed = held_.contains(notice.edition) ? find(notice.edition) : find(running_);
+    if (keyed == nullptr || seal(notice, keyed->hop_key) != parcel.sealed) return false;
+    if (notice.start_cycle <= passed_on_) return true;
+    pass_on(notice, keyed->hop_key);
+    follow(notice);
+    return true;
+}
+
+void PlanKeeper::pass_on(const Notice& notice, const Key& hop_key) {
+    passed_on_ = notice.start_cycle;
+    told_ = seal(notice, hop_key);
+    untold_.clear();
+    if (const Held* held = find(running_)) untold_ = held->below;
+    if (const Held* next = notice.ends ? nullptr : find(notice.edition)) {
+        for (const Address orphan : next->sealed.orphans) add_once(untold_, orphan);
+    }
+}
+
+Parcel PlanKeeper::take_parcel() {
+    Parcel parcel{.direction = Direction::down, .device = untold_.back(), .sealed = told_};
+    untold_.pop_back();
+    return parcel;
+}
+
+std::optional<Assignment> PlanKeeper::take_assignment() {
+    if (!std::exchange(must_adopt_, false)) return std::nullopt;
+    const Held& held = held_.at(running_);
+    return Assignment{decode_plan(held.sealed.plan, self_, radios_, hardware_).value(),
+                      NetworkTime{start_cycle_ * Timing(hardware_).cycle()}, held.hop_key};
+}
+
+}  // namespace punctual::mesh

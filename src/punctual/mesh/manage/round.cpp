@@ -1,0 +1,134 @@
+#include "punctual/mesh/manage/round.hpp"
+
+#include <algorithm>
+
+namespace punctual::mesh {
+namespace {
+
+class Issuer {
+public:
+    Issuer(const Round& round, const PlantView& view) : round_(round), view_(view) {}
+
+    [[nodiscard]] std::optional<PlanUpdate> run(Instant now, const CmacKey& secret) const;
+
+private:
+    using Job = Round::Job;
+    using Work = Round::Work;
+
+    void add_patch(const Job& job, PlanUpdate& update) const;
+    void add_whole_plan(Instant now, const Job& job, Change& change, PlanUpdate& update) const;
+    void set_devices(Region& region, const std::vector<EncodedPlan>& plans) const;
+
+    const Round& round_;
+    const PlantView& view_;
+};
+
+void Issuer::set_devices(Region& region, const std::vector<EncodedPlan>& plans) const {
+    region.members.devices.clear();
+    for (const EncodedPlan& plan : plans) {
+        if (plan.parent) region.members.devices.push_back(plan.node);
+    }
+    region.flows_digest = digest(round_.lists.flows_of(region.members.devices));
+}
+
+void Issuer::add_patch(const Job& job, PlanUpdate& update) const {
+    Layout& layout = update.layout;
+    const auto region = std::ranges::find(layout.regions, job.region.name, &Region::name);
+    if (region == layout.regions.end() || region->planned != job.region.planned || !job.plans) return;
+    // A patch does not allow for changed flows, so the whole plan that they need must still follow.
+    const bool is_outdated = region->flows_digest != digest(round_.lists.flows_of(region->members.devices));
+    set_devices(*region, *job.plans);
+    if (is_outdated) region->flows_digest = 0;
+    for (const EncodedPlan& plan : *job.plans) {
+        const Part* before = view_.deployment.find(plan.node);
+        const std::optional<ParcelKey> key = view_.key_of(plan.node);
+        if (!key || (before != nullptr && before->assignment.plan == plan.bytes)) continue;
+        update.parts.push_back({plan.node,
+                                layout.version,
+                                plan.parent,
+                                {key->wrap(layout.hop_key.key, layout.version), plan.bytes, region->planned}});
+    }
+}
+
+void Issuer::add_whole_plan(Instant now, const Job& job, Change& change, PlanUpdate& update) const {
+    std::vector<EncodedPlan> plans = job.plans.value_or(std::vector<EncodedPlan>());
+    Region& region = change.regions.emplace_back(job.region);
+    // Without a new plan, only the hop key changes.
+    for (const Address node : job.plans ? std::vector<Address>() : region.members.nodes()) {
+        if (const Part* part = view_.deployment.find(node))
+            plans.push_back({node, part->parent, part->assignment.plan});
+    }
+    if (job.plans) set_devices(region, plans);
+    if (region.planned != 0) change.replaces.push_back(region.name);
+    if (region.planned == 0) region.name = {change.edition, region.members.gateways.front().address};
+    region.planned = change.edition;
+
+    std::map<Address, std::vector<Address>> orphans;
+    const auto is_gone = [&](Address node) {
+        return node == change.absent || !std::ranges::binary_search(view_.lists.nodes, node);
+    };
+    for (const EncodedPlan& plan : plans) {
+        const std::vector<Address> way = view_.way_in_force(now, plan.node);
+        // Any link may be among the broken ones that make a new plan urgent.
+        const bool is_in_doubt = job.is_urgent && job.region.planned != 0;
+        if (plan.parent && (way.empty() || is_in_doubt || std::ranges::any_of(way, is_gone)))
+            orphans[*plan.parent].push_back(plan.node);
+    }
+    for (const EncodedPlan& plan : plans) {
+        const std::optional<ParcelKey> key = view_.key_of(plan.node);
+        if (!key) continue;
+        const bool is_orphan = plan.parent && std::ranges::count(orphans[*plan.parent], plan.node) > 0;
+        const Key wrapped_key = key->wrap(change.hop_key.key, change.edition);
+        update.parts.push_back({plan.node,
+                                change.edition,
+                                plan.parent,
+                                {wrapped_key, plan.bytes, {}, change.absent, orphans[plan.node], is_orphan}});
+    }
+}
+
+std::optional<PlanUpdate> Issuer::run(Instant now, const CmacKey& secret) const {
+    const std::vector<Job>& jobs = round_.jobs;
+    PlanUpdate update{view_.deployment.layout()};
+    Layout& layout = update.layout;
+    layout.version = view_.next_version(now);
+    layout.lists_version = view_.lists.version;
+    Change change{round_.absent ? Change::Kind::standby : Change::Kind::next, round_.absent,
+                  std::ranges::any_of(jobs, &Job::is_urgent), layout.version, layout.hop_key};
+    for (const Region& region : round_.redrawn) change.replaces.push_back(region.name);
+    const bool may_rekey =
+        !round_.absent && (!view_.is_changing() || std::ranges::count(jobs, Work::replace, &Job::work) > 0);
+    const bool rekeys = may_rekey && (layout.regions.empty() || layout.hop_key.revocations != view_.lists.revocations);
+    if (rekeys) {
+        const std::vector<std::uint64_t> label{'h', number(view_.time.epoch), layout.version, view_.lists.version};
+        change.hop_key = {secret.digest(encoded(label)), view_.lists.revocations};
+    }
+    if (rekeys && layout.regions.empty()) {
+        layout.hop_key = change.hop_key;
+        layout.changes.clear();
+    }
+    for (const Job& job : jobs)
+        rekeys || job.work == Work::replace ? add_whole_plan(now, job, change, update) : add_patch(job, update);
+    const bool has_change = !change.replaces.empty() || !change.regions.empty();
+    if (has_change) {
+        // The last standby plan stays, since it may be needed before this one has been delivered.
+        int surplus = static_cast<int>(std::ranges::count(layout.changes, change.absent, &Change::absent));
+        surplus -= change.absent ? 1 : 0;
+        std::erase_if(layout.changes, [&](const Change& old) { return old.absent == change.absent && surplus-- > 0; });
+        layout.changes.push_back(std::move(change));
+    }
+    return has_change || !update.parts.empty() ? std::optional(std::move(update)) : std::nullopt;
+}
+
+}  // namespace
+
+Tag digest(const std::vector<FlowSpec>& flows) { return CmacKey(Key{}).tag(encoded(flows)); }
+
+bool Round::is_complete() const {
+    return std::ranges::all_of(jobs, [](const Job& job) { return job.work == Work::none || job.plans; });
+}
+
+std::optional<PlanUpdate> to_update(Instant now, const Round& round, const PlantView& view, const CmacKey& secret) {
+    return Issuer(round, view).run(now, secret);
+}
+
+}  // namespace punctual::mesh

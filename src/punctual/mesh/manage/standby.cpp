@@ -1,0 +1,77 @@
+#include "punctual/mesh/manage/standby.hpp"
+
+#include <algorithm>
+
+namespace punctual::mesh {
+namespace {
+
+/// So many gateways take over a dead one's devices, where as many are near. Each more lightens their load, and costs a
+/// cell's parts in air, and a change of plan for its flows.
+constexpr std::size_t heirs = 3;
+/// A gateway that has been gone for less may well return, and the standby plans that the nodes hold are then right.
+constexpr Duration long_absence = 90s;
+/// With fewer, a death leaves no second disk, and nothing can be promised.
+constexpr std::size_t least_gateways = 3;
+
+}  // namespace
+
+bool Standbys::has_one(Instant now, Address gateway) const {
+    const Layout& layout = view_.deployment.layout();
+    return std::ranges::any_of(layout.changes, [&](const Change& change) {
+        const auto is_new = [&](const Region& region) {
+            return change.ends(region.name) && view_.cycle_at(now - long_absence) < region.notice.start_cycle;
+        };
+        if (change.kind == Change::Kind::comeback) return std::ranges::any_of(layout.regions, is_new);
+        const auto is_later = [&](const Region& region) {
+            return change.ends(region.name) && region.planned > change.edition;
+        };
+        return change.absent == gateway && layout.allows(change) && std::ranges::none_of(layout.regions, is_later);
+    });
+}
+
+std::vector<Region> Standbys::around(const std::vector<Region>& all, const Region& own) const {
+    std::map<Address, std::size_t> places;
+    for (std::size_t place = 0; place < all.size(); ++place) {
+        if (all[place].name == own.name) continue;
+        for (const Address node : all[place].members.nodes()) places[node] = place;
+    }
+    std::vector<int> borders(all.size());
+    for (const Address device : own.members.devices) {
+        for (const LinkReport& link : view_.survey.links_of(device)) {
+            if (places.contains(link.from)) ++borders[places.at(link.from)];
+        }
+    }
+    std::vector<Region> regions{own};
+    for (std::size_t others = own.members.gateways.size() - 1; others < heirs;) {
+        const auto longest = std::ranges::max_element(borders);
+        if (std::exchange(*longest, 0) == 0) break;
+        others += regions.emplace_back(all[longest - borders.begin()]).members.gateways.size();
+    }
+    return regions;
+}
+
+std::vector<Region> Standbys::take_due(Instant now, Address gateway) {
+    const std::vector<Region>& regions = view_.deployment.layout().standing();
+    const auto own = std::ranges::find_if(regions, [&](const Region& region) {
+        return std::ranges::count(region.members.gateways, gateway, &PlannedGateway::address) > 0;
+    });
+    if (own == regions.end() || view_.ready.size() < least_gateways) return {};
+    const Edition latest = std::ranges::max_element(regions, {}, &Region::planned)->planned;
+    if (tried_[gateway] > latest || has_one(now, gateway)) return {};
+    tried_[gateway] = view_.next_version(now);
+    return around(regions, *own);
+}
+
+Members survivors(const std::vector<Region>& regions, Address absent) {
+    Members members;
+    for (const Region& region : regions) {
+        std::ranges::remove_copy(region.members.gateways, std::back_inserter(members.gateways), absent,
+                                 &PlannedGateway::address);
+        std::ranges::copy(region.members.devices, std::back_inserter(members.devices));
+    }
+    std::ranges::sort(members.gateways, {}, &PlannedGateway::address);
+    std::ranges::sort(members.devices);
+    return members;
+}
+
+}  // namespace punctual::mesh
