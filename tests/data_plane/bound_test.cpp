@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "punctual/core/random.hpp"
-#include "punctual/mesh/forward/shedding.hpp"
+#include "punctual/mesh/link/ack_news.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -62,7 +62,7 @@ TEST(HopMeter, ForgetsAnOutageAltogether) {
 }
 
 TEST(AckNews, SurvivesItsCoding) {
-    const WayUpNews up{{12, 30, 25, 0.01F}, {40ms, 2}, 130, true, false};
+    const WayUpNews up{{12, 30, 25, 0.01F}, {40ms, 2}, 1300};
     const AckNews bytes = encode(News{up, true});
     EXPECT_LE(bytes.size(), ack_news_bytes);
     const News news = decode_news(bytes).value();
@@ -72,9 +72,13 @@ TEST(AckNews, SurvivesItsCoding) {
     EXPECT_NEAR(got.excess.variance, 30, 3);
     EXPECT_NEAR(got.excess.tail_mean, 25, 1);
     EXPECT_NEAR(got.excess.drop, 0.01, 0.002);
-    EXPECT_NEAR(to_ms(got.queues.for_priority(2)), 40, 1.5);
-    EXPECT_EQ(got.queues.for_priority(1), 0us);
-    EXPECT_EQ(std::tuple(got.level, got.closed, got.crowded), std::tuple(130, true, false));
+    EXPECT_NEAR(to_ms(got.queues.for_rank(2 * ranks_per_class)), 40, 1.5);
+    EXPECT_EQ(got.queues.for_rank(2 * ranks_per_class - 1), 0us);
+    EXPECT_EQ(std::tuple(got.level, got.closed, got.crowded), std::tuple(1300, false, true));
+    for (const WayUpNews& way : {WayUpNews{}, WayUpNews{.closed = true}, WayUpNews{.crowded = true}}) {
+        const auto back = std::get<WayUpNews>(decode_news(encode(News{way})).value().topic);
+        EXPECT_EQ(std::tuple(back.level, back.closed, back.crowded), std::tuple(last_rank, way.closed, way.crowded));
+    }
 
     EXPECT_LE(encode(News{WayDownNews{FlowId{9999}}}).size(), ack_news_bytes);
     const Objection objection{Address{700}, FlowId{9999}};
@@ -92,11 +96,6 @@ TEST(AckNews, AnyBytesAreSafeToDecode) {
         EXPECT_TRUE(!news || encode(*news).size() == bytes.size());
     }
     EXPECT_GT(accepted, 0);
-}
-
-TEST(Rank, FollowsPriorityAndIsSharedByALoop) {
-    EXPECT_LT(rank_of({.id = FlowId{7}, .priority = 1}), rank_of({.id = FlowId{8}, .priority = 2}));
-    EXPECT_EQ(rank_of({.id = FlowId{7}, .loop = 3}), rank_of({.id = FlowId{8}, .loop = 3}));
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 #include "punctual/core/drops.hpp"
 #include "punctual/core/evidence.hpp"
 #include "punctual/core/grant.hpp"
-#include "punctual/mesh/frame/message.hpp"
+#include "punctual/mesh/forward/rank.hpp"
 #include "punctual/mesh/link/blocks.hpp"
 
 namespace punctual::mesh {
@@ -18,6 +18,7 @@ struct Offered {
     bool spare = false;    ///< It is neither promised nor on trial, and may use only air that no other flow needs.
     bool heavy = false;    ///< It takes more than `most_for_a_trial` of a radio's time.
     bool thinned = false;  ///< Most of its messages are being dropped, so no air should be kept for its whole pace.
+    std::optional<FlowRank> rank;  ///< Of its messages, if that is not an admitted flow's.
 };
 
 /// What a carrier tells its device, from within `on_frame` and `on_transmit_done` only. These don't call back.
@@ -80,6 +81,8 @@ public:
     virtual void on_trouble() {}
     /// Whether every receipt would contend for a frame of its own, so that bundles pay even on a quick way up.
     [[nodiscard]] virtual bool receipts_contend() const { return false; }
+    /// Whether a heavy newcomer must be sent with a lower priority, since `Message::tenure` is not carried.
+    [[nodiscard]] virtual bool ignores_tenure() const { return false; }
     /// Whether a flow's first reports are repeated within seconds even while air is short.
     [[nodiscard]] virtual bool always_repeats_reports() const { return false; }
 };

@@ -1,5 +1,6 @@
 #include "punctual/mesh/ends/source.hpp"
 
+#include "punctual/core/status_timing.hpp"
 #include "punctual/mesh/ends/grant_issuer.hpp"
 #include "punctual/mesh/ends/trial_share.hpp"
 
@@ -19,8 +20,10 @@ constexpr int readings_before_brief = 16;
 constexpr int brief_life_periods = most_overtakers - burst_messages - 1;
 /// A flow that has been given up books no appointments if it takes more, since they keep commands waiting.
 constexpr double most_booked_in_vain = 0.02;
-/// A few trials that take more can overload a path together, so they rank a priority lower, as a valve's does.
+/// A few trials that take more can overload a path together, so they rank below admitted flows.
 constexpr double most_for_a_trial_in_rank = 0.02;
+/// Word of an admission may be slow to come. A flow that has not been given up by this time has passed its trial.
+constexpr Duration time_to_establish = 10s;
 
 }  // namespace
 
@@ -59,8 +62,26 @@ bool Source::is_spare() const {
 }
 
 std::uint8_t Source::priority() const {
-    const bool lower = grant_.state != FlowState::admitted && !is_spare() && takes_over(most_for_a_trial_in_rank);
+    const bool lower = context_.carrier.ignores_tenure() && grant_.state != FlowState::admitted && !is_spare() &&
+                       takes_over(most_for_a_trial_in_rank);
     return std::min<std::uint8_t>(flow_.priority + (lower ? 1 : 0), lowest_priority);
+}
+
+Tenure Source::tenure() const {
+    if (is_spare()) return Tenure::newcomer;
+    if (established_) return tenure_of(flow_);
+    if (takes_over(most_for_a_trial_in_rank)) return Tenure::heavy_newcomer;
+    // A loop is worth nothing without its last sensor.
+    return flow_.loop != 0 ? tenure_of(flow_) : Tenure::newcomer;
+}
+
+void Source::review_tenure(Instant now) {
+    const bool fails = verdict_ != Verdict::fits && verdict_ != Verdict::shed && gap_ <= timing::telling_pace;
+    if (is_spare() || fails || grant_.state == FlowState::refused) established_ = false;
+    const bool on_course = !is_spare() && !fails && verdict_ != Verdict::shed && grant_.state != FlowState::refused &&
+                           !takes_over(most_for_a_trial_in_rank);
+    earnest_since_ = on_course ? std::min(earnest_since_, now) : never;
+    established_ |= (grant_.state == FlowState::admitted && !fails) || earnest_since_ <= now - time_to_establish;
 }
 
 std::optional<PathReport> Source::assess(Instant now) {
@@ -68,9 +89,10 @@ std::optional<PathReport> Source::assess(Instant now) {
     assess_at_ = now + assess_gap;
     FlowSpec ranked = flow_;
     ranked.priority = priority();
-    path_ = context_.carrier.assess(now, ranked,
-                                    Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
-                                            is_given_up() && takes_over(most_booked_in_vain)});
+    path_ = context_.carrier.assess(
+        now, ranked,
+        Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
+                is_given_up() && takes_over(most_booked_in_vain), rank_of(ranked, tenure(), is_spare())});
     if (!path_) return path_;
     // Without a radio no frame fails, so a way stays on the router's list.
     if (now < context_.last_heard + grant_life) grant_expires_ = context_.last_heard + grant_life;
@@ -78,6 +100,7 @@ std::optional<PathReport> Source::assess(Instant now) {
     if (verdict_ != Verdict::fits) context_.carrier.on_trouble();
     if (now < over_rate_until_) verdict_ = Verdict::over_rate;
     path_->verdict = verdict_;
+    review_tenure(now);
     if (verdict_ != before) reporter_.on_verdict(now, verdict_);
     return path_;
 }
@@ -121,6 +144,7 @@ void Source::send(Instant now, const Payload& payload) {
     const Duration life = scaled(life_of(kind, flow_), 1 - 2e-6 * context_.clock_ppm);
     Message reading = make_message(kind, flow_, serial, payload, now + life, context_.key);
     reading.priority = priority();
+    reading.tenure = tenure();
     reading.urgent = reporter_.urgent() && !reading.is_spare();
     reading.brief = kind == Kind::reading && steady_readings_ == readings_before_brief &&
                     life <= brief_life_periods * flow_.min_period;

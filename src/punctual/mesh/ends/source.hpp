@@ -45,6 +45,8 @@ private:
     [[nodiscard]] bool is_spare() const;
     [[nodiscard]] bool takes_over(double share) const;  ///< Of a radio's time.
     [[nodiscard]] std::uint8_t priority() const;        ///< That its readings have in the mesh.
+    [[nodiscard]] Tenure tenure() const;
+    void review_tenure(Instant now);
     std::optional<PathReport> assess(Instant now);
     void report(Instant now, const std::optional<PathReport>& path);
 
@@ -61,6 +63,8 @@ private:
     Instant over_rate_until_ = Instant::min();
     std::int64_t spared_ = 0;
     int steady_readings_ = 0;
+    Instant earnest_since_ = never;
+    bool established_ = false;
     Forecast forecast_;
     Verdict verdict_ = Verdict::fits;
     std::optional<PathReport> path_;

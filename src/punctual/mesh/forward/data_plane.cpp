@@ -168,6 +168,7 @@ public:
         if (is_running()) {
             sender.run(now);
             schedule_.run(now);
+            acknowledger.set_level(now, sender.upward().level(now));
             acknowledger.run(now);
         } else {
             sender.expire(now);
@@ -350,7 +351,7 @@ void DataPlane::submit(Instant now, const Message& message) { logic_->submit(now
 std::size_t DataPlane::queued() const { return logic_->sender.queue().size(); }
 
 std::optional<PathReport> DataPlane::assess(Instant now, const FlowSpec& flow, const Offered& offered) {
-    return logic_->is_running() ? logic_->sender.upward().assess(now, flow, offered.pace) : std::nullopt;
+    return logic_->is_running() ? logic_->sender.upward().assess(now, flow, offered) : std::nullopt;
 }
 
 bool DataPlane::warns_of_way_up(Instant now) const { return logic_->watch.warns_of_way_up(now); }

@@ -24,8 +24,9 @@ void Queue::insert(Instant now, const Message& message, Address from) {
     const Instant turn = turn_of(message);
     // The list's own header takes two bits at most.
     const auto bits = static_cast<std::uint16_t>(encoded_bits(message) + 2);
-    const auto item = items_.insert(std::ranges::upper_bound(items_, turn, {}, &Queued::turn),
-                                    {.turn = turn, .arrived = now, .bits = bits, .from = from, .message = message});
+    const auto item = items_.insert(
+        std::ranges::upper_bound(items_, turn, {}, &Queued::turn),
+        {.turn = turn, .arrived = now, .bits = bits, .rank = rank_of(message), .from = from, .message = message});
     item->message.merged = false;
 }
 
@@ -37,7 +38,7 @@ void Queue::push(Instant now, const Message& message, Address from) {
         // Losing a proof of life costs its flow far more than one miss.
         const bool ordinary = held.kind == Kind::reading || held.kind == Kind::command || held.kind == Kind::receipt;
         return std::tuple(item.radio == Queued::waiting, item.deliveries > 0, held.is_spare(), ordinary, item.unfit,
-                          held.priority, item.turn);
+                          item.rank, item.turn);
     });
     give_up(now, least - items_.begin(), DropReason::queue_full);
 }

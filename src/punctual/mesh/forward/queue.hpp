@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "punctual/core/drops.hpp"
-#include "punctual/mesh/frame/message.hpp"
+#include "punctual/mesh/forward/rank.hpp"
 
 namespace punctual::mesh {
 
@@ -16,7 +16,8 @@ struct Queued {
     Instant arrived;
     /// By the first slot that it had here, when it would have reached a gateway, or going down, left. `never` before.
     Instant planned_arrival = never;
-    std::uint16_t bits = 0;        ///< What it takes as a frame's first.
+    std::uint16_t bits = 0;  ///< What it takes as a frame's first.
+    FlowRank rank = 0;
     Address from = broadcast;      ///< That, for one that starts here.
     std::uint8_t radio = waiting;  ///< The one that is sending it.
     std::uint8_t tries = 0;
@@ -44,7 +45,7 @@ public:
     Queue(std::size_t capacity, DropSink& drops, OnLoss on_loss)
         : capacity_(capacity), drops_(drops), on_loss_(std::move(on_loss)) {}
 
-    /// If it is full, the least important goes: a spare one, one that no bound fits, or one of the lowest priority.
+    /// If it is full, the least important goes: a spare one, one that no bound fits, or one of the last rank.
     void push(Instant now, const Message& message, Address from);
     /// Gives up the waiting messages whose time is over. A vital reading goes on as a late one.
     void expire(Instant now);

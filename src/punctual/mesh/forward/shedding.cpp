@@ -1,75 +1,105 @@
 #include "punctual/mesh/forward/shedding.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace punctual::mesh {
 namespace {
 
-/// A relay sheds when it has lost this share in two reviews running, while it was over `full`.
-constexpr double tolerated_loss = 0.03;
-constexpr int reviews_to_shed = 2;
-/// It sheds down to this share of its capacity. The rest is for the retries' backlog to drain.
-constexpr double full = 0.9;
-/// After about a second of calm it takes ranks back, up to this share.
-constexpr double roomy = 0.8;
-constexpr int reviews_to_recover = 4;
+/// The share of its capacity that a hop fills. The rest drains the backlog that a failed try leaves. More would shed
+/// fewer flows, and have those with short deadlines marked.
+constexpr double full = 0.92;
+/// It takes ranks back only up to this share, so that chance does not move the level.
+constexpr double roomy = 0.85;
 constexpr double crowded = 0.5;
-/// How far each review moves the estimates of demand.
-constexpr double gain = 0.4;
-/// What is shed can't be seen, so its demand is taken to fade in about 30 s, and it is then tried again.
-constexpr double kept_unseen = 0.99;
+/// No queue can hold a burst of this much, so it is shed at once.
+constexpr double flooded = 1.4;
 
-int live_ranks(int priority, Rank level) {
-    return std::clamp(level + 1 - priority * ranks_per_priority, 0, ranks_per_priority);
-}
+/// Rates are averaged over about this time. A shorter one would find an alarm sooner, and take slow flows for bursts.
+constexpr Duration rate_memory = 400ms;
+/// An overload that is over sooner is a fade, or a burst that the queue can hold.
+constexpr Duration time_to_shed = 700ms;
+/// Ranks in excess are not shed while they lose less than this share of the capacity.
+constexpr double tolerated_loss = 0.02;
+constexpr Duration time_to_recover = 1s;
+/// For a higher level to reach a source, and for its readings to come again.
+constexpr Duration time_to_return = 3s;
+/// What is shed can't be seen, and may have calmed down. An idle hop forgets it in about this time, and a full one
+/// never. Forgetting sooner would try flows in vain more often.
+constexpr Duration shed_memory = 3s;
+
+/// They take 12 KiB. Further ranks are counted with the next that is listed.
+constexpr std::size_t most_demands = 512;
+constexpr float least_rate = 1;
+
+double gain(Duration elapsed, Duration memory) { return -std::expm1(-to_seconds(elapsed) / to_seconds(memory)); }
 
 }  // namespace
 
-Rank rank_of(const FlowSpec& flow) {
-    // Multiples of the golden ratio spread any run of numbers evenly.
-    const std::uint32_t spread = (flow.loop != 0 ? flow.loop : number(flow.id)) * 0x9E3779B9U;
-    const auto place = static_cast<int>(std::uint64_t{spread} * ranks_per_priority >> 32);
-    return static_cast<Rank>(std::min(flow.priority, lowest_priority) * ranks_per_priority + place);
+void Shedding::on_offered(FlowRank rank, std::size_t bits) {
+    auto place = std::ranges::lower_bound(demands_, rank, {}, &Demand::rank);
+    if (demands_.size() == most_demands) {
+        place = std::min(place, std::prev(demands_.end()));
+    } else if (place == demands_.end() || place->rank != rank) {
+        place = demands_.insert(place, {rank});
+    }
+    place->offered += static_cast<float>(bits);
 }
 
-void Shedding::on_offered(const Message& message, std::size_t bits) {
-    if (message.is_spare()) return;
-    (message.has_deadline() ? offered_.at(message.priority) : unsheddable_) += static_cast<double>(bits);
+void Shedding::on_lost(FlowRank rank, std::size_t bits) {
+    if (is_in_excess(rank) && rank <= level_) lost_ += static_cast<double>(bits);
 }
 
-Rank Shedding::level_for(double bits) const {
-    bits -= other_demand_ + ranks_per_priority * rank_demand_[0];
-    int level = ranks_per_priority - 1;
-    while (level < last_rank && (bits -= rank_demand_.at((level + 1) / ranks_per_priority)) >= 0) ++level;
-    return static_cast<Rank>(level);
+FlowRank Shedding::last_within(double room, float Demand::*demand) const {
+    for (const Demand& next : demands_) {
+        room -= std::max(next.rate, next.*demand);
+        if (room < 0) return std::max<FlowRank>(next.rank, 1) - 1;
+    }
+    return last_rank;
 }
 
-void Shedding::review(double capacity, Rank obeyed) {
+void Shedding::update_demands(Duration elapsed, FlowRank obeyed) {
+    const double weight = gain(elapsed, rate_memory);
+    const double idle = std::max(0.0, 1 - load_ / (roomy * capacity_));
+    const auto kept = static_cast<float>(1 - gain(scaled(elapsed, idle), shed_memory));
+    load_ = 0;
+    for (Demand& demand : demands_) {
+        const double seen = std::exchange(demand.offered, 0) / to_seconds(elapsed);
+        demand.rate += static_cast<float>(weight * (seen - demand.rate));
+        demand.awaited = demand.rank > obeyed ? time_to_return : std::max(demand.awaited - elapsed, 0us);
+        if (demand.rank > obeyed) demand.remembered *= kept;
+        demand.stopped = demand.awaited > 0us && (demand.stopped || seen == 0);
+        if (!demand.stopped) demand.remembered = demand.rate;
+        load_ += demand.rank > obeyed ? demand.rate : std::max(demand.rate, demand.remembered);
+    }
+    std::erase_if(demands_, [](const Demand& demand) { return std::max(demand.remembered, demand.rate) < least_rate; });
+}
+
+void Shedding::review(Duration elapsed, double capacity, FlowRank obeyed) {
     // Windows may have carried more.
-    capacity = std::max(capacity, carried_);
-    double load = unsheddable_;
-    other_demand_ += gain * (unsheddable_ - other_demand_);
-    for (int priority = 0; priority <= lowest_priority; ++priority) {
-        const double offered = offered_.at(priority);
-        double& demand = rank_demand_.at(priority);
-        const int ranks = live_ranks(priority, obeyed);
-        const double seen = ranks > 0 ? offered / ranks : 0;
-        // A few ranks are a poor sample of the rest, and an alarm's onset must not be averaged away.
-        const double weight = seen > 2 * demand && ranks == ranks_per_priority ? 1 : gain * ranks / ranks_per_priority;
-        demand = (demand + weight * (seen - demand)) * (ranks < ranks_per_priority ? kept_unseen : 1);
-        load += offered;
+    capacity = std::max({capacity, std::exchange(carried_, 0) / to_seconds(elapsed), 1.0});
+    capacity_ += (capacity_ == 0 ? 1 : gain(elapsed, rate_memory)) * (capacity - capacity_);
+    update_demands(elapsed, obeyed);
+    fitting_ = last_within(full * capacity_, &Demand::rate);
+    crowded_ = load_ > crowded * capacity_ || obeyed < last_rank;
+
+    overloaded_for_ = fitting_ < level_ ? overloaded_for_ + elapsed : 0us;
+    if (overloaded_for_ >= time_to_shed || last_within(flooded * capacity_, &Demand::rate) < level_) {
+        if (lost_ > tolerated_loss * capacity_ * to_seconds(time_to_shed)) {
+            level_ = fitting_;
+        } else if (overloaded_for_ >= time_to_shed) {
+            overloaded_for_ = 0us;
+        }
     }
-    const bool bad = lost_ > tolerated_loss * load && load > full * capacity;
-    bad_reviews_ = bad ? std::min(bad_reviews_ + 1, reviews_to_shed) : 0;
-    calm_reviews_ = bad ? 0 : calm_reviews_ + 1;
-    if (bad_reviews_ == reviews_to_shed) level_ = std::min({level_, obeyed, level_for(full * capacity)});
-    if (calm_reviews_ == reviews_to_recover) {
-        level_ = std::max(level_, level_for(roomy * capacity));
-        calm_reviews_ = 0;
+    if (overloaded_for_ == 0us) lost_ = 0;
+
+    room_until_ = std::min(room_until_, last_within(roomy * capacity_, &Demand::remembered));
+    room_for_ += elapsed;
+    if (room_for_ >= time_to_recover || room_until_ <= level_) {
+        level_ = std::max(level_, std::exchange(room_until_, last_rank));
+        room_for_ = 0us;
     }
-    crowded_ = load > crowded * capacity || obeyed < last_rank;
-    offered_ = {};
-    unsheddable_ = carried_ = lost_ = 0;
 }
 
 }  // namespace punctual::mesh

@@ -1,48 +1,58 @@
 #pragma once
 
-#include <array>
+#include <vector>
 
-#include "punctual/mesh/link/ack_news.hpp"
+#include "punctual/mesh/forward/rank.hpp"
 
 namespace punctual::mesh {
 
-inline constexpr int ranks_per_priority = (last_rank + 1) / (lowest_priority + 1);
-
-/// Its priority, and then a place that all flows of its control loop share, so that a loop is shed as a whole.
-Rank rank_of(const FlowSpec& flow);
-
-/// Finds which ranks a relay's appointments can carry. The sources of the others stop sending, so that an overload
-/// costs a few flows everything, and not every flow its promise. Priority 0 is never shed.
+/// Finds which ranks a hop has room for, so that an overload costs a few flows everything, and not every flow its
+/// promise.
+///
+/// It acts in two steps. The ranks that don't fit are in *excess* at once, and take only the room that the others
+/// leave. If they go on losing messages, the *level* falls to the last rank that fits, and their sources stop. Their
+/// demand is remembered, so the level rises only as far as there is room.
 class Shedding {
 public:
-    /// Reviews come this many cycles apart. Fewer would act sooner, and mistake a fade for an overload more often.
-    static constexpr int review_cycles = 8;
+    /// Reviews come this many cycles apart, as news does.
+    static constexpr int review_cycles = 4;
 
-    void on_offered(const Message& message, std::size_t bits);
-    void on_carried(const Message& message, std::size_t bits) {
-        carried_ += message.is_spare() ? 0 : static_cast<double>(bits);
-    }
-    /// A promised reading has been dropped.
-    void on_lost(std::size_t bits) { lost_ += static_cast<double>(bits); }
-    /// `capacity` is the bits that the appointments could have carried since the last review. `obeyed` is the level
-    /// that the sources have had, which is lower than this node's if a relay further up is fuller.
-    void review(double capacity, Rank obeyed);
-    [[nodiscard]] Rank level() const { return level_; }
+    void on_offered(FlowRank rank, std::size_t bits);
+    void on_carried(std::size_t bits) { carried_ += static_cast<double>(bits); }
+    void on_lost(FlowRank rank, std::size_t bits);
+    /// `capacity` is the bits a second that the hop could have carried in the time since the last review. `obeyed` is
+    /// the level that the sources have had, which is lower than this hop's if a later one is fuller.
+    void review(Duration elapsed, double capacity, FlowRank obeyed);
+
+    [[nodiscard]] bool is_in_excess(FlowRank rank) const { return rank > fitting_; }
+    /// Flows of a higher rank are shed.
+    [[nodiscard]] FlowRank level() const { return level_; }
     [[nodiscard]] bool is_crowded() const { return crowded_; }
 
 private:
-    [[nodiscard]] Rank level_for(double bits) const;
+    struct Demand {
+        FlowRank rank = 0;
+        float offered = 0;     ///< Bits since the last review.
+        float rate = 0;        ///< Bits a second that come.
+        float remembered = 0;  ///< Bits a second that would come, if it were not shed.
+        bool stopped = false;  ///< Its source has obeyed, and has not had the time to return.
+        Duration awaited{};    ///< For how much longer its source may still take it to be shed.
+    };
 
-    std::array<double, lowest_priority + 1> offered_{};
-    double unsheddable_ = 0;
+    /// The last rank up to which the demands fit in so many bits a second.
+    [[nodiscard]] FlowRank last_within(double room, float Demand::*demand) const;
+    void update_demands(Duration elapsed, FlowRank obeyed);
+
+    std::vector<Demand> demands_;  ///< In the order of `rank`.
     double carried_ = 0;
-    double lost_ = 0;
-    /// In bits for each review: of each rank of a priority, shed or not, and of all that is not a reading.
-    std::array<double, lowest_priority + 1> rank_demand_{};
-    double other_demand_ = 0;
-    int bad_reviews_ = 0;
-    int calm_reviews_ = 0;
-    Rank level_ = last_rank;
+    double lost_ = 0;  ///< Bits of ranks that are in excess and not shed, since that began.
+    double capacity_ = 0;
+    double load_ = 0;  ///< With what is about to return.
+    FlowRank fitting_ = last_rank;
+    FlowRank level_ = last_rank;
+    Duration overloaded_for_{};
+    FlowRank room_until_ = last_rank;  ///< There has been room up to this rank for `room_for_`.
+    Duration room_for_{};
     bool crowded_ = false;
 };
 

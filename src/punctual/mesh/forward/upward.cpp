@@ -15,10 +15,13 @@ constexpr Duration stale_news = 1s;
 constexpr int most_spills = 2;
 /// A window with a worse chance is no way out of a queue.
 constexpr double least_spill_chance = 0.3;
-/// Messages that are due within so many cycles make up a backlog. Later ones delay nobody.
-constexpr int backlog_horizon = 5;
-/// Behind a backlog of so many cycles, priority comes before urgency.
-constexpr double backlog_for_priority = 1.6;
+/// A device backs off from windows while fewer of its tries there succeed. One that has an appointment to wait for does
+/// so sooner.
+constexpr double least_window_success = 0.5;
+constexpr double least_spill_success = 0.85;
+/// A reading gives way to lesser ones only if its bound would still fit so many cycles later. With fewer, it would
+/// spend here what later hops may need.
+constexpr int spare_cycles = 3;
 /// A receipt or proof that is so many cycles behind its turn can wait no longer.
 constexpr int overdue_cycles = 6;
 /// A link that fails more than this is to blame for a bound that does not fit.
@@ -35,13 +38,21 @@ constexpr double cost_of_haste = 0.5;     ///< For each cycle of slack that is m
 constexpr double cost_of_a_detour = 0.1;  ///< For leaving the parent, and for each hop that this adds.
 constexpr double cost_of_leaving = 0.06;  ///< For a window that is too short for all that waits.
 constexpr double cost_of_chance = 0.045;  ///< At random, so that senders that have collided part.
-constexpr double cost_of_harm = 2;        ///< For sending a message back, or to a relay that sheds its priority.
+constexpr double cost_of_harm = 2;        ///< For sending a message back, or to a relay that sheds its rank.
 constexpr double cost_of_no_bound = 100;  ///< Beyond all the others together.
 
 /// The order in which messages take a frame's room.
 enum class Tier : std::uint8_t { pressed, fitting, unfit, spare, hopeless };
 
 }  // namespace
+
+Upward::Upward(const SlotClock& clock, WaysUp& ways, Queue& queue, Random& random)
+    : clock_(clock),
+      ways_(ways),
+      queue_(queue),
+      random_(random),
+      backoff_(clock.timing.cycle(), least_window_success),
+      spill_backoff_(clock.timing.cycle(), least_spill_success) {}
 
 bool Upward::Option::fits(const Queued& item, Duration wait) const {
     const Message& message = item.message;
@@ -119,18 +130,23 @@ void Upward::list_windows(Instant now, Instant from) {
     }
 }
 
+const WindowBackoff& Upward::backoff(Instant now) const {
+    return ways_.appointed() != nullptr && ways_.works(now, *ways_.appointed()) ? spill_backoff_ : backoff_;
+}
+
 bool Upward::a_window_fits(const Queued& item) const {
     return std::ranges::any_of(windows_, [&](const Option& window) { return window.fits(item); });
 }
 
-const Queued* Upward::first_to_spill(const Option& appointment) const {
+const Queued* Upward::first_to_spill(Instant now, const Option& appointment) const {
     double ahead = 0;
     const Queued* unfit = nullptr;
     for (const Queued& item : queue_.items()) {
-        if (!item.waits(Direction::up) || item.message.is_spare()) continue;
+        if (!item.waits(Direction::up) || goes_last(now, item)) continue;
         const auto cycles_behind = static_cast<int>(ahead / bits_per_cycle());
         ahead += item.bits;
-        if (appointment.fits(item, cycles_behind * clock_.timing.cycle())) continue;
+        if (appointment.fits(item, cycles_behind * clock_.timing.cycle()) || backoff(now).open_at(item.rank) > now)
+            continue;
         if (windows_.empty() || a_window_fits(item)) return &item;
         if (unfit == nullptr && !std::ranges::all_of(windows_, [&](const Option& by) { return by.is_hopeless(item); }))
             unfit = &item;
@@ -138,11 +154,11 @@ const Queued* Upward::first_to_spill(const Option& appointment) const {
     return unfit;
 }
 
-const Queued* Upward::first_to_go() {
+const Queued* Upward::first_to_go(Instant now, Instant from) {
     const Queued* first = nullptr;
     Tier first_tier = Tier::hopeless;
     for (Queued& item : queue_.items()) {
-        if (!item.waits(Direction::up)) continue;
+        if (!item.waits(Direction::up) || backoff(now).open_at(item.rank) > from) continue;
         const bool has_hope = std::ranges::any_of(
             windows_, [&](const Option& window) { return window.slot.holds(item.bits) && !window.is_hopeless(item); });
         const bool fits = std::ranges::any_of(windows_, [&](const Option& window) { return window.is_open_to(item); });
@@ -151,7 +167,9 @@ const Queued* Upward::first_to_go() {
                           : item.message.is_spare() ? Tier::spare
                           : fits                    ? Tier::fitting
                                                     : Tier::unfit;
-        if (tier >= first_tier) continue;
+        const bool outranks = first != nullptr && tier == first_tier && class_of(item.rank) < class_of(first->rank) &&
+                              item.message.has_deadline();
+        if (tier >= first_tier && !outranks) continue;
         first = &item;
         first_tier = tier;
     }
@@ -164,8 +182,7 @@ double Upward::cost(Instant now, const Option& window, const Queued& first, std:
     const Link& link = slot.link->plan;
     const Link& parent = ways_.all().front().link->plan;
     const int detours = &link == &parent ? 0 : 1 + std::max(link.hops - parent.hops, 0);
-    const bool harms =
-        link.neighbour == first.from || WaysUp::level(now, *slot.link) < first.message.priority * ranks_per_priority;
+    const bool harms = link.neighbour == first.from || WaysUp::level(now, *slot.link) < first.rank;
     // A relay that has lost its appointments needs every window that it can get, and a message may have little time.
     const double haste =
         std::max(slot.preempts ? 1 : cost_of_waiting, 1 / cycles(std::max(first.message.expires - now, 1us)));
@@ -181,16 +198,22 @@ double Upward::cost(Instant now, const Option& window, const Queued& first, std:
 
 std::optional<Slot> Upward::choose_window(Instant now, Instant from) {
     std::size_t waiting_bits = 0;
-    for (const Queued& item : queue_.items()) waiting_bits += item.waits(Direction::up) ? item.bits : 0;
+    FlowRank first_rank = last_rank;
+    for (const Queued& item : queue_.items()) {
+        if (!item.waits(Direction::up)) continue;
+        waiting_bits += item.bits;
+        first_rank = std::min(first_rank, item.rank);
+    }
     windows_.clear();
     if (waiting_bits == 0 || ways_.all().empty()) return std::nullopt;
     std::optional<Option> appointment;
     if (const LinkState* parent = ways_.appointed(); parent != nullptr && ways_.works(now, *parent)) {
         appointment = option(now, choose_appointment(now, from, true).value());
-        if (first_to_spill(*appointment) == nullptr) return std::nullopt;
+        if (first_to_spill(now, *appointment) == nullptr) return std::nullopt;
     }
+    if (!appointment) from = std::max(await_news(now, from), backoff(now).open_at(first_rank));
     list_windows(now, from);
-    const Queued* first = appointment ? first_to_spill(*appointment) : first_to_go();
+    const Queued* first = appointment ? first_to_spill(now, *appointment) : first_to_go(now, from);
     if (first == nullptr) return std::nullopt;
     const Option* best = nullptr;
     double least = 0;
@@ -230,18 +253,24 @@ void Upward::on_missed(const Slot& slot) {
     }
 }
 
-double Upward::backlog(Instant now) const {
-    const Instant horizon = now + backlog_horizon * clock_.timing.cycle();
-    double bits = 0;
-    for (const Queued& item : queue_.items())
-        bits += item.waits(Direction::up) && item.turn < horizon && !item.message.is_spare() ? item.bits : 0;
-    return bits / bits_per_cycle();
+bool Upward::goes_last(Instant now, const Queued& item) const {
+    return item.message.is_spare() || shedding_.is_in_excess(item.rank) || item.rank > level(now);
+}
+
+Instant Upward::await_news(Instant now, Instant from) const {
+    const LinkState& parent = *ways_.all().front().link;
+    const auto can_wait = [](const Queued& item) { return item.message.kind == Kind::proof && item.tries == 0; };
+    if (own_flow_shed_at_ < now - stale_news || parent.news_at > now - stale_news || parent.plan.gateway ||
+        !std::ranges::all_of(queue_.items(), can_wait))
+        return from;
+    Cycle cycle = clock_.cycle_at(queue_.items().front().arrived) + 1;
+    while (!is_news_cycle(parent.plan.neighbour, cycle)) ++cycle;
+    return std::max(from, clock_.start_of(cycle));
 }
 
 void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& parcels, const HopWatch& watch) {
     const Option here = option(now, slot);
     const Duration cycle = clock_.timing.cycle();
-    const bool by_priority = backlog(now) > backlog_for_priority;
     const WaysUp::Way* present = ways_.present(now);
     // What a broken link takes is only held up, but what a closed one takes is lost.
     if (WaysUp::is_closed(now, *slot.link) && present != nullptr && ways_.works(now, *present->link)) return;
@@ -257,7 +286,8 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
             return window.fits(item) &&
                    (!slot.appointed || window.slot.link->window_chance(now, window.slot.index) >= least_spill_chance);
         };
-        return (appointment && appointment->fits(item)) || std::ranges::any_of(windows_, takes);
+        return (appointment && appointment->fits(item)) ||
+               (backoff(now).open_at(item.rank) <= now && std::ranges::any_of(windows_, takes));
     };
 
     boost::container::small_vector<std::tuple<Tier, int, Queued*>, 64> order;
@@ -267,19 +297,20 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
         Tier tier = Tier::spare;
         if (!message.is_spare() && here.is_open_to(item)) {
             if (message.has_deadline()) item.fitted = slot.link->plan.neighbour;
-            const bool pressed =
-                message.has_deadline() ? !here.fits(item, cycle) : now > item.turn + overdue_cycles * cycle;
-            tier = pressed || by_priority ? Tier::pressed : Tier::fitting;
+            const bool pressed = message.has_deadline() ? !here.fits(item, spare_cycles * cycle)
+                                                        : now > item.turn + overdue_cycles * cycle;
+            tier = pressed ? Tier::pressed : Tier::fitting;
         } else if (!message.is_spare()) {
-            if (fits_elsewhere(item)) continue;
+            if (!goes_last(now, item) && fits_elsewhere(item)) continue;
             if (message.has_deadline()) queue_.count_unfit(item);
             tier = Tier::unfit;
         }
         if (item.deliveries > 0) tier = std::max(tier, Tier::unfit);
+        if (goes_last(now, item)) tier = Tier::spare;
         if (here.is_hopeless(item)) tier = Tier::hopeless;
-        // Proofs of life are few, and a flow's lease rests on each.
-        const bool vital = message.kind == Kind::proof || message.kind == Kind::late_reading;
-        order.emplace_back(tier, tier == Tier::fitting || vital ? 0 : message.priority, &item);
+        // Among those that have room, the most urgent of a class goes first. The others lose as few flows as they can.
+        const int place = tier == Tier::fitting ? 0 : tier == Tier::spare ? item.rank : class_of(item.rank);
+        order.emplace_back(tier, place, &item);
     }
     std::ranges::sort(order);
 
@@ -312,8 +343,8 @@ void Upward::note_left_behind(Instant now, const Option& here) {
     for (Queued& item : queue_.items()) {
         if (!item.waits(Direction::up)) continue;
         if (item.planned_arrival != never) measure(now, item, here.slot.arrival - item.planned_arrival);
-        if (item.has_fitted() && here.is_open_to(item) && !here.fits(item, cycle))
-            left = left + Backlog{scaled(cycle, item.bits / bits_per_cycle()), item.message.priority};
+        if (item.has_fitted() && !goes_last(now, item) && here.is_open_to(item) && !here.fits(item, cycle))
+            left = left + Backlog{scaled(cycle, item.bits / bits_per_cycle()), class_of(item.rank)};
     }
     if (!here.slot.appointed) return;
     overflowed_ = left.wait > 0us;
@@ -329,44 +360,43 @@ void Upward::on_try(Instant now, const Slot& slot, bool delivered) {
         had_messages = true;
         if (!delivered) continue;
         measure(now, item, slot.arrival - item.planned_arrival);
-        shedding_.on_carried(item.message, item.bits);
+        shedding_.on_carried(item.bits);
         if (slot.link->plan.gateway) merging_.on_taken(now, slot.link->plan.neighbour, item.message);
     }
     if (had_messages || slot.appointed) ways_.success += learning_rate * ((delivered ? 1 : 0) - ways_.success);
     if (slot.appointed) {
         missed_appointment_ = !delivered;
     } else if (had_messages) {
+        (is_turn_of_all(slot) ? backoff_ : spill_backoff_).on_try(now, delivered);
         spills_ = std::exchange(spill_cycle_, slot.cycle) == slot.cycle ? spills_ + 1 : 1;
     }
     review_load(now);
 }
 
 void Upward::on_queued(Instant now, const Message& message) {
-    if (ways_.appointed() == nullptr) return;
     review_load(now);
-    shedding_.on_offered(message, encoded_bits(message) + 2);
+    shedding_.on_offered(rank_of(message), encoded_bits(message) + 2);
 }
 
 void Upward::review_load(Instant now) {
     const Duration cycle = clock_.timing.cycle();
     if (now < reviewed_at_ + Shedding::review_cycles * cycle) return;
-    const Duration elapsed = now - std::max(reviewed_at_, now - 2 * Shedding::review_cycles * cycle);
-    reviewed_at_ = now;
+    const Instant last = std::exchange(reviewed_at_, now);
     // Nothing is gained by shedding for an outage, and the flows would be slow to return after it.
-    if (ways_.appointed() == nullptr || ways_.cut_off_since() < now - cycles_before_search * cycle) {
+    if (last == Instant::min() || ways_.cut_off_since() < now - cycles_before_search * cycle) {
         shedding_ = {};
     } else {
-        shedding_.review(bits_per_cycle() * ways_.success * to_ms(elapsed) / to_ms(cycle), level(now));
+        shedding_.review(now - last, bits_per_cycle() * ways_.success / to_seconds(cycle), level(now));
     }
 }
 
 void Upward::on_loss(Instant now, const Queued& item, DropReason reason) {
-    if (!item.message.has_deadline()) return;
-    shedding_.on_lost(item.bits);
+    shedding_.on_lost(item.rank, item.bits);
+    if (!item.message.has_deadline() || goes_last(now, item)) return;
     if (reason == DropReason::queue_full) {
         // The least important goes, which says nothing of the others' chances.
         const auto is_ahead = [&](const Queued& other) {
-            return other.message.has_deadline() && other.message.priority < item.message.priority;
+            return other.message.has_deadline() && class_of(other.rank) < class_of(item.rank);
         };
         if (!item.unfit && std::ranges::none_of(queue_.items(), is_ahead)) ways_.meter.add_drop(now);
     } else if (item.has_fitted() && !item.measured && item.planned_arrival != never) {
@@ -375,7 +405,10 @@ void Upward::on_loss(Instant now, const Queued& item, DropReason reason) {
     }
 }
 
-Rank Upward::level(Instant now) const {
+FlowRank Upward::level(Instant now) const {
+    // It is asked after every event, and finding the present way takes longer.
+    if (std::ranges::all_of(ways_.all(), [](const WaysUp::Way& way) { return way.link->news.level == last_rank; }))
+        return shedding_.level();
     const WaysUp::Way* way = ways_.present(now);
     return std::min(shedding_.level(), way != nullptr ? WaysUp::level(now, *way->link) : last_rank);
 }
@@ -386,6 +419,7 @@ bool Upward::is_crowded() const {
 }
 
 WayUpNews Upward::news(Instant now) {
+    review_load(now);
     const WaysUp::Way* way = ways_.present(now);
     if (way == nullptr) return {.closed = true};
     const LinkState& link = *way->link;
@@ -398,22 +432,25 @@ WayUpNews Upward::news(Instant now) {
             level(now), closed, is_crowded()};
 }
 
-std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow, Duration pace) {
+std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow, const Offered& offered) {
+    review_load(now);
     const WaysUp::Way* way = ways_.present(now);
     if (way == nullptr) return std::nullopt;
     const LinkState& link = *way->link;
-    const Duration wait = (WaysUp::queues(now, link) + own_queue(now)).for_priority(flow.priority);
+    const FlowRank rank = offered.rank.value_or(rank_of(flow, tenure_of(flow), false));
+    const Duration wait = (WaysUp::queues(now, link) + own_queue(now)).for_rank(rank);
     const Delay excess = ways_.excess(now, link) + Delay::fixed(wait);
     PathReport report{.bound = ways_.bound(*way, excess, flow.q),
                       .chebyshev_bound = chebyshev_bound(way->planned + excess, flow.q),
                       .hops = link.plan.hops,
                       .via = link.plan.neighbour};
     const auto fits = [&](const std::optional<Duration>& bound) { return bound && *bound <= flow.deadline; };
-    if (rank_of(flow) > level(now)) {
+    if (rank > level(now)) {
+        own_flow_shed_at_ = now;
         report.verdict = Verdict::shed;
     } else if (link.is_broken() && link.failing_since() < now - cycles_before_search * clock_.timing.cycle()) {
         report.verdict = Verdict::weak_link;
-    } else if (!fits(report.bound) && !fits(ways_.bound(*way, excess, verdict_q(flow.q, pace)))) {
+    } else if (!fits(report.bound) && !fits(ways_.bound(*way, excess, verdict_q(flow.q, offered.pace)))) {
         const bool idle_fits = fits(ways_.bound(*way, ways_.planned_excess(link), flow.q));
         report.verdict = !idle_fits                     ? Verdict::path_too_slow
                          : ways_.success < weak_success ? Verdict::weak_link

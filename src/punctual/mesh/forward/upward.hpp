@@ -4,10 +4,12 @@
 
 #include "punctual/core/evidence.hpp"
 #include "punctual/core/random.hpp"
+#include "punctual/mesh/carrier.hpp"
 #include "punctual/mesh/forward/merging.hpp"
 #include "punctual/mesh/forward/parcel_queue.hpp"
 #include "punctual/mesh/forward/shedding.hpp"
 #include "punctual/mesh/forward/ways_up.hpp"
+#include "punctual/mesh/forward/window_backoff.hpp"
 #include "punctual/mesh/link/hop_watch.hpp"
 
 namespace punctual::mesh {
@@ -18,8 +20,7 @@ namespace punctual::mesh {
 /// the room that the others leave.
 class Upward {
 public:
-    Upward(const SlotClock& clock, WaysUp& ways, Queue& queue, Random& random)
-        : clock_(clock), ways_(ways), queue_(queue), random_(random) {}
+    Upward(const SlotClock& clock, WaysUp& ways, Queue& queue, Random& random);
 
     /// The next turn of an appointment that is worth using. With `hurry`, none is left unused.
     [[nodiscard]] std::optional<Slot> choose_appointment(Instant now, Instant from, bool hurry);
@@ -36,11 +37,11 @@ public:
     void on_queued(Instant now, const Message& message);
     void on_loss(Instant now, const Queued& item, DropReason reason);
     /// Of its own shedding, or of a relay's on its way.
-    [[nodiscard]] Rank level(Instant now) const;
+    [[nodiscard]] FlowRank level(Instant now) const;
     /// Its appointments are half full, its tries collide, or its parent says so.
     [[nodiscard]] bool is_crowded() const;
     [[nodiscard]] WayUpNews news(Instant now);
-    std::optional<PathReport> assess(Instant now, const FlowSpec& flow, Duration pace);
+    std::optional<PathReport> assess(Instant now, const FlowSpec& flow, const Offered& offered);
 
 private:
     /// A slot with its bounds.
@@ -50,9 +51,7 @@ private:
         ClassBounds bounds;
 
         /// By the plan, and behind the present queues.
-        [[nodiscard]] Instant arrival(const Queued& item) const {
-            return slot.arrival + queues.for_priority(item.message.priority);
-        }
+        [[nodiscard]] Instant arrival(const Queued& item) const { return slot.arrival + queues.for_rank(item.rank); }
         [[nodiscard]] bool fits(const Queued& item, Duration wait = {}) const;
         /// It fits, or has fitted this neighbour and could still be on time.
         [[nodiscard]] bool is_open_to(const Queued& item) const;
@@ -62,11 +61,14 @@ private:
     [[nodiscard]] Option option(Instant now, const Slot& slot) const;
     void list_windows(Instant now, Instant from);
     [[nodiscard]] bool a_window_fits(const Queued& item) const;
-    [[nodiscard]] const Queued* first_to_spill(const Option& appointment) const;
-    const Queued* first_to_go();
+    [[nodiscard]] const Queued* first_to_spill(Instant now, const Option& appointment) const;
+    const Queued* first_to_go(Instant now, Instant from);
+    [[nodiscard]] const WindowBackoff& backoff(Instant now) const;
     [[nodiscard]] double cost(Instant now, const Option& window, const Queued& first, std::size_t waiting_bits);
-    /// The cycles that the appointments need for what is due soon.
-    [[nodiscard]] double backlog(Instant now) const;
+    /// It is spare, or its rank has no room here or further on.
+    [[nodiscard]] bool goes_last(Instant now, const Queued& item) const;
+    /// The start of the parent's next news cycle, if the heartbeat of a flow that is shed should wait for that.
+    [[nodiscard]] Instant await_news(Instant now, Instant from) const;
     /// How long a reading that can't wait would wait here just now, behind others of its kind.
     [[nodiscard]] Backlog own_queue(Instant now) const { return left_over_.after(now - left_over_at_); }
     void note_left_behind(Instant now, const Option& here);
@@ -82,7 +84,10 @@ private:
     Random& random_;
     Merging merging_;
     Shedding shedding_;
+    WindowBackoff backoff_;
+    WindowBackoff spill_backoff_;
     Instant reviewed_at_ = Instant::min();
+    Instant own_flow_shed_at_ = Instant::min();
     std::vector<Option> windows_;  ///< As last listed.
     /// How many `Queued::bits` a full frame holds for each bit of its room. Messages share their headers and tags.
     double density_ = 1.2;

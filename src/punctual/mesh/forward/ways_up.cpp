@@ -13,8 +13,8 @@ constexpr double usual_success = 0.98;
 constexpr Delay usual_wired{.mean = 3.5F, .variance = 1, .tail_mean = 3.6F};
 /// A slow sensor hears news with one heartbeat in four.
 constexpr Duration news_life = 20s;
-/// Shedding and a closed way are asked about again within this time.
-constexpr Duration order_life = 4s;
+/// A closed way is asked about again within this time.
+constexpr Duration closed_life = 4s;
 constexpr int sampled_phases = 66;
 
 /// The planned delay on this link of a reading that comes at this place in the cycle.
@@ -110,7 +110,7 @@ bool WaysUp::has_clock(Instant now, const LinkState& link) const {
 }
 
 bool WaysUp::is_closed(Instant now, const LinkState& link) {
-    return link.news.closed && now < link.news_at + order_life;
+    return link.news.closed && now < link.news_at + closed_life;
 }
 
 bool WaysUp::works(Instant now, const LinkState& link) const {
@@ -149,8 +149,8 @@ std::optional<Duration> WaysUp::bound(const Way& way, const Delay& excess, doubl
                     delay_bound(Delay::fixed(way.longest) + excess, theta, q));
 }
 
-Rank WaysUp::level(Instant now, const LinkState& link) {
-    return now < link.news_at + order_life ? link.news.level : last_rank;
+FlowRank WaysUp::level(Instant now, const LinkState& link) {
+    return now < link.news_at + level_life ? link.news.level : last_rank;
 }
 
 }  // namespace punctual::mesh

@@ -49,7 +49,7 @@ public:
     [[nodiscard]] static Backlog queues(Instant now, const LinkState& link) {
         return link.news_at == Instant::min() ? Backlog{} : link.news.queues.after(now - link.news_at);
     }
-    [[nodiscard]] static Rank level(Instant now, const LinkState& link);
+    [[nodiscard]] static FlowRank level(Instant now, const LinkState& link);
     [[nodiscard]] Slot appointment_slot(std::size_t index, SlotClock::Turn turn) const;
 
     Theta theta;

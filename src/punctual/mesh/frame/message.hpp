@@ -33,9 +33,15 @@ inline constexpr std::uint8_t lowest_priority = 3;
 /// How firmly a flow holds its room against others of its priority. The values below `single` are the places of control
 /// loops. See forward/rank.hpp.
 enum class Tenure : std::uint8_t {
-    single = 15,  ///< It is in no loop.
-    newcomer,     ///< Nor has it been carried in earnest for long enough to have been admitted.
+    single = 14,     ///< It is in no loop.
+    newcomer,        ///< It has not been carried in earnest for long enough to have been admitted.
+    heavy_newcomer,  ///< And it takes so much air that a few such could overload a path.
 };
+
+/// Of a flow that is no newcomer.
+constexpr Tenure tenure_of(const FlowSpec& flow) {
+    return flow.loop == 0 ? Tenure::single : static_cast<Tenure>((flow.loop - 1) % static_cast<int>(Tenure::single));
+}
 
 /// A brief reading has only its serial's place in a run of this many. A gateway reads the rest off its tag.
 inline constexpr Serial serial_page = 16;

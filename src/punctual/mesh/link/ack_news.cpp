@@ -8,15 +8,17 @@
 namespace punctual::mesh {
 namespace {
 
-enum class Topic : std::uint8_t { way_up, way_down, objection };
-constexpr std::size_t topic_bits = 2;
 constexpr std::size_t id_bits = 16;
-constexpr std::size_t priority_bits = 2;
+/// The codes beyond the last rank. A way that has a level is crowded, and a closed one needs none.
+constexpr FlowRank roomy_code = last_rank + 1;
+constexpr FlowRank closed_code = last_rank + 2;
 /// A relay that overflowed lately is likely to do so again.
 constexpr Duration backlog_memory = 500ms;
 constexpr Duration least_backlog = 500us;
 /// Milliseconds up to 6,600, in steps of 7%.
 using TimeCode = LogCode<7, 10>;
+/// Milliseconds up to 1,300, in steps of 26%.
+using WaitCode = LogCode<5, 3>;
 /// From 0.0002 to 1, in steps of 26%.
 using DropCode = LogCode<5, 3, 1280>;
 
@@ -51,21 +53,22 @@ Delay take_delay(BitReader& in) {
 Backlog Backlog::after(Duration time) const {
     if (wait < least_backlog) return {};
     const Duration left = scaled(wait, std::exp(-to_ms(time) / to_ms(backlog_memory)));
-    return left < least_backlog ? Backlog{} : Backlog{left, priority};
+    return left < least_backlog ? Backlog{} : Backlog{left, first};
 }
 
 AckNews encode(const News& news) {
     AckNews bytes;
     BasicBitWriter out(bytes);
-    out.put(news.topic.index(), topic_bits);
     out.put_flag(news.damaging);
+    const bool is_way_up = std::holds_alternative<WayUpNews>(news.topic);
+    out.put_flag(is_way_up);
+    if (!is_way_up) out.put_flag(std::holds_alternative<WayDownNews>(news.topic));
     std::visit(Overloaded{[&](const WayUpNews& up) {
                               put_delay(out, up.excess);
-                              put<TimeCode>(out, static_cast<float>(to_ms(up.queues.wait)));
-                              out.put(up.queues.priority, priority_bits);
-                              out.put(up.level, byte_bits);
-                              out.put_flag(up.closed);
-                              out.put_flag(up.crowded);
+                              put<WaitCode>(out, static_cast<float>(to_ms(up.queues.wait)));
+                              out.put(up.queues.first, traffic_class_bits);
+                              const bool roomy = !up.crowded && up.level == last_rank;
+                              out.put(up.closed ? closed_code : roomy ? roomy_code : up.level, flow_rank_bits);
                           },
                           [&](const WayDownNews& down) {
                               out.put(number(down.flow), id_bits);
@@ -84,15 +87,16 @@ AckNews encode(const News& news) {
 
 std::optional<News> decode_news(const AckNews& bytes) {
     BitReader in(view(bytes));
-    const auto topic = in.take<Topic>(topic_bits);
     News news{.damaging = in.take_flag()};
-    if (topic == Topic::way_up) {
-        news.topic = WayUpNews{take_delay(in),
-                               {from_ms(take<TimeCode>(in)), in.take<std::uint8_t>(priority_bits)},
-                               in.take_byte(),
-                               in.take_flag(),
-                               in.take_flag()};
-    } else if (topic == Topic::way_down) {
+    if (in.take_flag()) {
+        auto& up = news.topic.emplace<WayUpNews>();
+        up.excess = take_delay(in);
+        up.queues = {from_ms(take<WaitCode>(in)), in.take<TrafficClass>(traffic_class_bits)};
+        const auto code = in.take<FlowRank>(flow_rank_bits);
+        up.level = std::min(code, last_rank);
+        up.closed = code == closed_code;
+        up.crowded = code <= last_rank;
+    } else if (in.take_flag()) {
         auto& down = news.topic.emplace<WayDownNews>();
         down.flow = in.take<FlowId>(id_bits);
         down.delay = take_delay(in);
@@ -102,7 +106,7 @@ std::optional<News> decode_news(const AckNews& bytes) {
         objection.relay = in.take<Address>(id_bits);
         if (in.take_flag()) objection.flow = in.take<FlowId>(id_bits);
     }
-    if (topic > Topic::objection || !in.ok() || !in.at_end()) return std::nullopt;
+    if (!in.ok() || !in.at_end()) return std::nullopt;
     return news;
 }
 

@@ -45,6 +45,11 @@ void Acknowledger::refresh() {
     }
 }
 
+void Acknowledger::set_level(Instant now, FlowRank level) {
+    if (level < last_rank) tells_level_until_ = now + level_life;
+    if (std::exchange(level_, level) != level) refresh(0);
+}
+
 void Acknowledger::stop() {
     for (std::size_t radio = 0; radio < states_.size(); ++radio) radios_[radio].load_ack({}, power_dbm_);
     refresh();
@@ -80,7 +85,7 @@ void Acknowledger::run(Instant now) {
 void Acknowledger::load(Instant now, std::size_t radio) {
     State& state = states_[radio];
     state.due = now + renewal_gap;
-    const bool busy = is_busy(now, state);
+    const bool busy = is_busy(now, state) || now < tells_level_until_;
     bool has_room = !busy && now >= state.bare_until;
     if (now < state.refused_until) {
         has_room = true;

@@ -18,8 +18,8 @@ constexpr bool is_news_cycle(Address receiver, Cycle cycle) {
 /// Keeps each radio loaded with its acknowledgement.
 ///
 /// A long one has news, and its tag shows that this node is awake and has not restarted. It takes 0.5 ms more of the
-/// air. So a radio gives one only now and then. While its appointments are busy, a device gives them in its news
-/// cycles, and a gateway only when it must.
+/// air. So a radio gives one only now and then. While its appointments are busy or flows are shed, a device gives them
+/// in its news cycles, and a gateway only when it must.
 class Acknowledger {
 public:
     struct Word {
@@ -42,6 +42,8 @@ public:
     /// The news or the key has changed in a way that can't wait.
     void refresh();
     void refresh(std::size_t radio) { due_ = states_.at(radio).due = Instant::min(); }
+    /// Of the node's way up. A change is passed on at once.
+    void set_level(Instant now, FlowRank level);
     /// Leaves the radios with bare acknowledgements, for whoever has them next.
     void stop();
 
@@ -67,6 +69,8 @@ private:
     const HopGuard& guard_;
     Ask ask_;
     std::vector<State> states_;
+    FlowRank level_ = last_rank;
+    Instant tells_level_until_ = Instant::min();
     double damaged_share_ = 0;
     float power_dbm_ = 0;
     Instant due_ = Instant::min();

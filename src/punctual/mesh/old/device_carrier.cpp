@@ -35,6 +35,7 @@ public:
     void on_trouble() override { forwarder_.on_trouble(); }
     [[nodiscard]] bool receipts_contend() const override { return !forwarder_.plans(); }
     [[nodiscard]] bool always_repeats_reports() const override { return true; }
+    [[nodiscard]] bool ignores_tenure() const override { return true; }
 
     void on_frame(Instant now, std::size_t radio, const Reception& reception) override {
         station_.on_frame(now, radio, reception);

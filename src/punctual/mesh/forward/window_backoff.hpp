@@ -1,0 +1,27 @@
+#pragma once
+
+#include "punctual/mesh/forward/rank.hpp"
+
+namespace punctual::mesh {
+
+/// Exponential backoff from receive windows, for a node whose tries there keep failing. Lesser flows wait first.
+///
+/// A window reserves no air. If every device of a bursting crowd retried in them at will, they would spoil each other's
+/// frames, and the appointments and commands around them too.
+class WindowBackoff {
+public:
+    /// Nothing waits while more than `least_success` of the tries succeed.
+    WindowBackoff(Duration cycle, double least_success) : cycle_(cycle), least_success_(least_success) {}
+
+    void on_try(Instant now, bool delivered);
+    /// From when a message of this rank may take a window.
+    [[nodiscard]] Instant open_at(FlowRank rank) const;
+
+private:
+    Duration cycle_;
+    double least_success_;
+    double debt_ = 0;  ///< At an even `least_success_`, the failures that no success or lapse of time has made up for.
+    Instant tried_at_;
+};
+
+}  // namespace punctual::mesh

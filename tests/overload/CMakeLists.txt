@@ -1,0 +1,1 @@
+punctual_tests(overload punctual_mesh)
