@@ -69,8 +69,20 @@ void SlotRunner::on_taken(std::size_t radio, Instant until) {
 
 void SlotRunner::on_received(std::size_t radio, Instant until) {
     on_taken(radio, until);
-    Instant& refused = radios_[radio].refused;
-    if (refused < until + timing_.interframe && refused > until - timing_.frame_time(max_body_bytes)) refused = never;
+    radios_[radio].acknowledged = until;
+    excuse_refusal(radios_[radio]);
+}
+
+void SlotRunner::on_too_late(std::size_t radio, Instant first_bit) {
+    radios_.at(radio).refused = first_bit;
+    excuse_refusal(radios_[radio]);
+}
+
+/// The host may hear of the frame before the refusal, or after it.
+void SlotRunner::excuse_refusal(Radio& radio) const {
+    if (radio.refused < radio.acknowledged + timing_.interframe &&
+        radio.refused > radio.acknowledged - timing_.frame_time(max_body_bytes))
+        radio.refused = never;
 }
 
 }  // namespace punctual::mesh

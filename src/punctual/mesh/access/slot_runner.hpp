@@ -52,7 +52,7 @@ public:
     void on_taken(std::size_t radio, Instant until);
     /// It is acknowledging a frame until then.
     void on_received(std::size_t radio, Instant until);
-    void on_too_late(std::size_t radio, Instant first_bit) { radios_.at(radio).refused = first_bit; }
+    void on_too_late(std::size_t radio, Instant first_bit);
 
 private:
     struct Radio {
@@ -60,9 +60,11 @@ private:
         Instant free_from = Instant::min();
         /// An order that the radio called too late. It counts against the host unless a frame turns out to explain it.
         Instant refused = never;
+        Instant acknowledged = Instant::min();  ///< The end of its last acknowledgement, if that was a bare one.
     };
 
     [[nodiscard]] Duration lead() const;
+    void excuse_refusal(Radio& radio) const;
 
     const Timing& timing_;
     std::vector<Radio> radios_;

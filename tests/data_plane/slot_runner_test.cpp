@@ -1,0 +1,33 @@
+#include "punctual/mesh/access/slot_runner.hpp"
+
+#include <gtest/gtest.h>
+
+namespace punctual::mesh {
+namespace {
+
+/// By how much a runner orders its frames earlier, after these events and one more frame.
+Duration added_lead(const std::function<void(SlotRunner&, Instant)>& events) {
+    const Timing timing{Hardware{}};
+    SlotRunner runner(1, timing);
+    const Instant later{1s};
+    const Instant before = runner.free_from(later, 0);
+    events(runner, Instant{10ms});
+    runner.book({{.first_bit = Instant{20ms}}});
+    EXPECT_TRUE(runner.take_due(runner.next_wakeup(), 0).value().may_go);
+    return runner.free_from(later, 0) - before;
+}
+
+TEST(SlotRunners, BlameTheHostForARefusedOrderOnlyIfNoAcknowledgementExplainsIt) {
+    EXPECT_GT(added_lead([](SlotRunner& runner, Instant at) { runner.on_too_late(0, at); }), 0us);
+    for (const bool frame_first : {false, true}) {
+        const auto events = [&](SlotRunner& runner, Instant at) {
+            if (frame_first) runner.on_received(0, at + 100us);
+            runner.on_too_late(0, at);
+            if (!frame_first) runner.on_received(0, at + 100us);
+        };
+        EXPECT_EQ(added_lead(events), 0us) << frame_first;
+    }
+}
+
+}  // namespace
+}  // namespace punctual::mesh
