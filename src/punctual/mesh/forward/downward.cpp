@@ -18,9 +18,15 @@ constexpr Duration news_life = 20s;
 constexpr Duration closed_life = 1s;
 /// A link that fails more than this is to blame for a bound that does not fit.
 constexpr double weak_chance = 0.8;
+/// A busy relay misses three tries now and then. A detour that is too slow is worth taking only after this many.
+constexpr int failures_to_leave = 2 * failures_to_break;
+/// That a neighbour listens while it should be passing commands on.
+constexpr double chance_while_busy = 0.3;
+/// More commands than this share frames on their way on.
+constexpr int most_frames_onward = 3;
 
 // What a window costs, in ticks of waiting for it.
-constexpr double cost_of_a_failure = 60;  ///< For each that is expected: its own air, and the gap to the next window.
+constexpr double cost_of_a_failure = 35;  ///< For each that is expected: the time until its retry.
 constexpr double cost_of_slack = 0.1;     ///< For each tick, so that the more urgent of two links goes first.
 constexpr double gain_of_company = 5;     ///< For each command that goes along.
 /// For each tick of slack. Preempting spoils a whole frame of readings, so a command rather spends this share of what
@@ -28,15 +34,10 @@ constexpr double gain_of_company = 5;     ///< For each command that goes along.
 constexpr double cost_of_preempting = 0.8;
 constexpr double cost_of_chance = 3;  ///< At random, so that senders that have collided part.
 
-Delay wait_for_a_window(const Link& link, const Timing& timing, Theta theta) {
-    DelaySamples samples;
-    for (int tick = 0; tick < cycle_ticks && !link.windows.empty(); ++tick) {
-        int wait = cycle_ticks;
-        for (const FarWindow& window : link.windows)
-            wait = std::min(wait, (window.start - tick + cycle_ticks) % cycle_ticks);
-        samples.add(wait * timing.tick + timing.turn, theta);
-    }
-    return samples.delay(theta);
+/// From a try that fails to the next, on average.
+Duration retry_gap(const Link& link, const Timing& timing, std::size_t body_bytes) {
+    const Duration gap = timing.cycle() / std::max<int>(static_cast<int>(link.windows.size()), 1);
+    return (timing.slot_ticks(body_bytes) * timing.tick / gap + 1) * gap;
 }
 
 }  // namespace
@@ -60,10 +61,10 @@ void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links) {
         link.carries_commands = link.needs_clock = false;
         double success = 0;
         for (const FarWindow& window : link.plan.windows) success = std::max<double>(success, window.channel.success);
-        const Duration gap = timing.cycle() / std::max<int>(static_cast<int>(link.windows.size()), 1);
+        const Duration gap = retry_gap(link.plan, timing, usual_body_bytes);
         const Duration crossing = timing.frame_time(usual_body_bytes);
-        link.window_wait = wait_for_a_window(link.plan, timing, theta_);
-        link.meter.set_prior(planned_hop(crossing, gap, success, theta_), theta_);
+        link.meter.set_prior(planned_hop(crossing + gap / 2, gap, success, theta_), theta_);
+        link.hurried.set_prior(planned_hop(crossing, gap, success, theta_), theta_);
     }
     // The old routes' links are gone, and only their news is kept.
     const std::vector<Route> before = std::exchange(routes_, {});
@@ -101,7 +102,7 @@ Downward::Route* Downward::find(FlowId flow) {
 }
 
 bool Downward::works(Instant now, const Way& way) const {
-    return !way.link->is_broken() && !(way.news.closed && now < way.news_at + closed_life) &&
+    return way.link->failures() < failures_to_leave && !(way.news.closed && now < way.news_at + closed_life) &&
            guard_.clock_doubt(now, way.next);
 }
 
@@ -136,21 +137,30 @@ Instant Downward::soonest(const LinkState& link, const Queued& item, Instant fro
     return first;
 }
 
+Instant Downward::latest_start(const Message& command, const Delay& delay) const {
+    const std::optional<Duration> bound = delay_bound(delay, theta_, q_classes.at(command.q_class));
+    return bound ? command.expires - *bound : Instant::min();
+}
+
 Downward::Heading Downward::heading(Instant now, const Queued& item, Instant from) const {
     const Message& message = item.message;
     const Route* route = find(message.flow);
     if (route == nullptr) return {};
     const Way* kept = nullptr;
+    Heading last_resort;
     for (const Way& way : route->ways) {
         if (message.is_spare() || !works(now, way)) continue;
-        if (way.next == item.fitted) kept = &way;
-        const std::optional<Duration> bound =
-            delay_bound(way.link->meter.delay(now) + beyond(now, way), theta_, q_classes.at(message.q_class));
-        if (!bound) continue;
-        const Instant latest = message.expires - *bound;
-        if (latest >= from + clock_.timing.cycle() || latest >= soonest(*way.link, item, from))
-            return {way.link, latest};
+        const Delay onward = beyond(now, way);
+        const Instant latest = latest_start(message, way.link->hurried.delay(now) + onward);
+        if (latest >= from + clock_.timing.cycle() || latest >= soonest(*way.link, item, from)) {
+            if (!way.link->is_broken()) return {way.link, latest};
+            if (last_resort.link == nullptr) last_resort = {way.link, latest};
+        } else if (way.next == item.fitted &&
+                   (item.tries > 0 || latest_start(message, way.link->meter.delay(now) + onward) >= item.arrived)) {
+            kept = &way;
+        }
     }
+    if (last_resort.link != nullptr) return last_resort;
     if (kept != nullptr) {
         // No hop is quicker than its frame.
         const Instant latest = message.expires - kept->hops * clock_.timing.frame_time(usual_body_bytes);
@@ -181,7 +191,6 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
         const Load own{heading(now, item, from), &item};
         const bool fits = own.heading.latest != Instant::min();
         if (fits) item.fitted = own.heading.link->plan.neighbour;
-        if (own.heading.is_behind) item.planned_arrival = std::min(item.planned_arrival, now);
         if (!fits && !item.message.is_spare()) queue_.count_unfit(item);
         if (own.heading.link == nullptr) continue;
         auto load = std::ranges::find(loads, own.heading.link, [](const Load& held) { return held.heading.link; });
@@ -214,9 +223,11 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
             if (fits && !slot.holds(has_waited ? load.bits : first.bits)) slot = preempting(slot);
             if (!slot.holds(first.bits) || slot.first_bit > (fits ? load.heading.latest : first.message.expires))
                 continue;
-            const double cost = ticks(slot.first_bit - now) + cost_of_a_failure / link.window_chance(now, index) +
-                                cost_of_slack * slack - gain_of_company * load.count +
-                                (slot.preempts ? cost_of_preempting * slack : 0) + cost_of_chance * random_.uniform();
+            const double chance =
+                link.window_chance(now, index) * (slot.first_bit < link.busy_until ? chance_while_busy : 1);
+            const double cost = ticks(slot.first_bit - now) + cost_of_a_failure / chance + cost_of_slack * slack -
+                                gain_of_company * load.count + (slot.preempts ? cost_of_preempting * slack : 0) +
+                                cost_of_chance * random_.uniform();
             candidates.push_back({load.importance(), cost, slot, first.bits});
         }
     }
@@ -265,16 +276,31 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
         if (packer.is_full() || !packer.add(message)) continue;
         item->radio = slot.radio;
         item->tries = std::min<std::uint8_t>(item->tries, UINT8_MAX - 1) + 1;
-        item->planned_arrival = std::min(item->planned_arrival, slot.first_bit);
     }
     if (!has_parcels) parcels.pack(slot, packer);
 }
 
+void Downward::measure(Instant now, LinkState& link, const Queued& item, Instant last_try) const {
+    if (!item.has_fitted()) return;
+    link.meter.add(now, now - item.arrived);
+    const Duration gap = retry_gap(link.plan, clock_.timing, bytes_for(data_overhead_bits + item.bits));
+    if (item.tries > 0) link.hurried.add(now, now - last_try + (item.tries - 1) * gap);
+}
+
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
+    if (!delivered) return;
+    LinkState& link = *slot.link;
+    int to_pass_on = 0;
     for (const Queued& item : queue_.items()) {
-        if (item.radio != slot.radio || !delivered || !item.has_fitted() || item.deliveries > 0) continue;
-        slot.link->meter.add(now, now - item.planned_arrival);
+        if (item.radio != slot.radio || item.deliveries > 0) continue;
+        const Route* route = find(item.message.flow);
+        const auto goes_on = [&](const Way& way) { return way.link == &link && way.hops > 1; };
+        if (route != nullptr && std::ranges::any_of(route->ways, goes_on)) ++to_pass_on;
+        measure(now, link, item, slot.first_bit);
     }
+    const Timing& timing = clock_.timing;
+    link.busy_until = now + std::min(to_pass_on, most_frames_onward) *
+                                (timing.slot_ticks(usual_body_bytes) * timing.tick + timing.turn);
 }
 
 void Downward::on_queued(Instant now, FlowId flow) {
@@ -284,13 +310,8 @@ void Downward::on_queued(Instant now, FlowId flow) {
 void Downward::on_loss(Instant now, const Queued& item, DropReason reason) {
     LinkState* link = present_link(now, item.message.flow);
     if (link == nullptr || !item.has_fitted()) return;
-    if (reason == DropReason::queue_full) {
-        link->meter.add_drop(now);
-
-        return;
-    }
-    // It would have taken longer still.
-    if (item.planned_arrival != never) link->meter.add(now, now - item.planned_arrival);
+    // One that has expired would have taken longer still.
+    reason == DropReason::queue_full ? link->meter.add_drop(now) : measure(now, *link, item, now);
 }
 
 void Downward::on_news(Instant now, const LinkState& link, const WayDownNews& news) {
@@ -314,7 +335,7 @@ std::optional<WayDownNews> Downward::next_news(Instant now) {
     if (way == nullptr) return WayDownNews{.flow = next->flow, .closed = true};
     // A link that has just broken is likely to mend before the sender could do better.
     const bool closed = way->link->failing_since() < now - cycles_before_search * clock_.timing.cycle();
-    return WayDownNews{next->flow, way->link->window_wait + way->link->meter.delay(now) + beyond(now, *way), closed};
+    return WayDownNews{next->flow, way->link->meter.delay(now) + beyond(now, *way), closed};
 }
 
 std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec& flow) const {
@@ -327,7 +348,7 @@ std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec
                present_link(now, item.message.flow) == &link;
     });
     const Duration wait = ahead * (clock_.timing.frame_time(usual_body_bytes) - clock_.timing.frame_time(0));
-    const Delay path = link.window_wait + link.meter.delay(now) + beyond(now, *way) + Delay::fixed(wait);
+    const Delay path = link.meter.delay(now) + beyond(now, *way) + Delay::fixed(wait);
     Assessment result{{.bound = delay_bound(path, theta_, flow.q),
                        .chebyshev_bound = chebyshev_bound(path, flow.q),
                        .hops = way->hops,

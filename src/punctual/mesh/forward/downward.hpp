@@ -67,6 +67,9 @@ private:
     [[nodiscard]] const Way* present(Instant now, const Route& route) const;
     [[nodiscard]] Delay beyond(Instant now, const Way& way) const;
     [[nodiscard]] Heading heading(Instant now, const Queued& item, Instant from) const;
+    [[nodiscard]] Instant latest_start(const Message& command, const Delay& delay) const;
+    /// The command's stay here has ended, with a try that began at `last_try`.
+    void measure(Instant now, LinkState& link, const Queued& item, Instant last_try) const;
     /// The first bit of the link's next window that can hold the command, or `never`.
     [[nodiscard]] Instant soonest(const LinkState& link, const Queued& item, Instant from) const;
 

@@ -76,14 +76,19 @@ void Errands::offer(Instant now, LinkState& link, const Load& load) {
     const Duration cycle = clock_.timing.cycle();
     const std::size_t bits = load.first_bits;
     const bool insists = link.goes_down() && load.waited > parcel_wait_cycles * cycle;
+    // Its answer is longer than a question.
+    const std::size_t needed = std::max(bits, byte_bits * ClockExchange::answer_bytes - data_overhead_bits);
+    const bool has_clear_window = std::ranges::any_of(
+        link.windows, [&](const auto& window) { return Slot{.body_bytes = window.clear_bytes}.holds(needed); });
+    // A question may go unanswered in one window for good.
+    const bool may_preempt =
+        (bits == 0 || link.goes_down()) && (!has_clear_window || (bits == 0 && link.unanswered_asks > 0));
     std::optional<Choice> best;
     for (std::size_t index = 0; index < link.windows.size(); ++index) {
         const std::size_t radio = link.plan.windows[index].radio;
         const Instant free = std::max(runner_.free_from(now, radio), bits == 0 ? clocks_.free_at(now, radio) : now);
         Slot slot = window_slot(clock_, link, index, free);
-        // Its answer is longer than a question.
-        const std::size_t needed = std::max(bits, byte_bits * ClockExchange::answer_bytes - data_overhead_bits);
-        if (!slot.holds(needed) && (bits == 0 || link.goes_down())) slot = preempting(slot);
+        if (!slot.holds(needed) && may_preempt) slot = preempting(slot);
         if (!slot.holds(needed)) continue;
         if (slot.preempts)
             slot.body_bytes =

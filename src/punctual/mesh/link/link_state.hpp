@@ -61,10 +61,12 @@ public:
     Instant may_ask_at = Instant::min();  ///< For the neighbour's clock.
     int unanswered_asks = 0;
 
-    bool carries_commands = false;  ///< It is the first way of a route.
-    bool needs_clock = true;        ///< One that carries only parcels does not.
-    Delay window_wait;              ///< Of a command, for the link's next window.
-    HopMeter meter;                 ///< Of commands, from when they were first tried or could wait no longer.
+    bool carries_commands = false;        ///< It is the first way of a route.
+    bool needs_clock = true;              ///< One that carries only parcels does not.
+    Instant busy_until = Instant::min();  ///< The neighbour is passing on the commands that it was last sent.
+    HopMeter meter;                       ///< Of commands, from when they came to the sender.
+    /// The same from their first try, if each retry had taken the next window, as it does for one that can't wait.
+    HopMeter hurried;
 
 private:
     /// A passing reason to expect failures on a channel: a fade, or a rival.

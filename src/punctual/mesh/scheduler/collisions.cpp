@@ -87,21 +87,27 @@ private:
         step(in_cycle(end), -1);
     }
 
-    /// The later of two frames to one radio is lost, or both if they share a channel. A radio that sends loses what it
-    /// was to hear.
+    /// The later of two frames to one radio is lost. A radio that sends loses what it was to hear. On one channel,
+    /// both frames are lost.
     void share_radio(const Placed& other) {
         const Exchange& theirs = other.exchange;
         const bool i_interrupt = theirs.to == mine_.from;
         const bool it_interrupts = theirs.from == mine_.to;
+        // A relay passes a command on as soon as it has come, and its sender waits for that.
+        const bool both_go_down = mine_.direction == Direction::down && theirs.direction == Direction::down;
+        if (both_go_down && (i_interrupt || it_interrupts)) return;
         for (const ChannelIndex channel : all_.model_.band()) {
             if (theirs.from == mine_.from) {
                 add(other, channel, 1, span(theirs) - 1, 0, 0, own_slot_weight);
                 add(other, channel, 1 - span(mine_), 0, 0, own_slot_weight);
                 continue;
             }
-            const bool both_lost = theirs.to == mine_.to && channel == other.channel;
-            add(other, channel, 1, span(theirs) - 1, i_interrupt ? 0 : 1, i_interrupt || both_lost ? 1 : 0);
-            add(other, channel, 1 - span(mine_), 0, it_interrupts || both_lost ? 1 : 0, it_interrupts ? 0 : 1);
+            if (channel == other.channel) {
+                add(other, channel, 1 - span(mine_), span(theirs) - 1, 1, 1);
+                continue;
+            }
+            add(other, channel, 1, span(theirs) - 1, i_interrupt ? 0 : 1, i_interrupt ? 1 : 0);
+            add(other, channel, 1 - span(mine_), 0, it_interrupts ? 1 : 0, it_interrupts ? 0 : 1);
         }
     }
 

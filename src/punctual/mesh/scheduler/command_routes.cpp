@@ -16,27 +16,26 @@ constexpr double air_cost = 1.4;
 /// A command waits for a busy relay, and pre-empts its children. The first ring can least afford that.
 constexpr double busy_relay_cost = 80;
 constexpr double busy_gateway_cost = 33;
+/// What a frame takes of a gateway's radio, with its retries and its wait for a window.
+constexpr double time_per_slot = 1.5;
 /// A new link costs the plan a dozen windows, and a command that joins a busy link often shares a frame.
 constexpr double new_link_cost = 0.8;
 constexpr double new_detour_link_cost = 2;
 
 /// Each valve is routed this often, since the first ones are routed blind to the rest.
 constexpr int passes = 2;
-/// With one window a cycle, valves kept 0.16 of their share on `works`, with three 0.79, and with six all. Twelve
-/// gained more only in an overload, and take a fifth of the receiver's time.
-constexpr int fewest_windows = 3;
+/// Twelve in a cycle are as close as a short command's retries can follow each other. They take a fifth of the
+/// receiver's time, and air when the plan is delivered. With fewer than six, all of a link's channels may fade at once.
 constexpr int most_windows = 12;
-/// A detour's links have few, since each window costs air when the plan is delivered.
-constexpr int most_detour_windows = 6;
+constexpr int fewest_windows = most_windows / 2;
 /// The share of its commands that a detour is planned for.
 constexpr double detour_share = 0.03;
 
-/// Enough for a dozen tries and each hop's first wait, in the time that the hops themselves leave.
+/// The fewest, if they leave time for two dozen tries and each hop's first wait.
 int windows_for(const ValveDemand& valve, std::size_t hops, const SlotSizes& sizes) {
     const double on_air = static_cast<double>(hops) * sizes.slot(valve.needs.largest_bits) / cycle_ticks;
-    const double slack = std::max(sizes.in_cycles(valve.needs.deadline) - on_air, 0.1);
-    const double for_deadline = (12.0 + static_cast<double>(hops)) / slack;
-    return static_cast<int>(std::clamp<double>(std::ceil(for_deadline), fewest_windows, most_windows));
+    const double chances = (sizes.in_cycles(valve.needs.deadline) - on_air) * fewest_windows;
+    return chances >= static_cast<double>(24 + hops) ? fewest_windows : most_windows;
 }
 
 }  // namespace
@@ -94,7 +93,7 @@ double CommandRouter::gateway_price(RadioIndex gateway) const {
     const double radios = draft_.model[gateway].node_radios;
     const double appointed = static_cast<double>(roles.appointed_radios);
     const double free_radios = radios - appointed * (roles.full ? roles.appointed_share : 0.75);
-    return 1 + busy_gateway_cost * std::pow(ticks / cycle_ticks / free_radios, 3);
+    return 1 + busy_gateway_cost * std::pow(time_per_slot * ticks / cycle_ticks / free_radios, 3);
 }
 
 /// A relay on a new route may get a new neighbour on each side.
@@ -215,7 +214,6 @@ void CommandRouter::add_detours(std::size_t valve) {
     std::map<RadioIndex, DraftRoute>& routes = draft_.routes[valve];
     const Route& main = routes_[valve];
     const auto hops_from = [&](RadioIndex node) { return node == demand.device ? 0 : routes.at(node).way.hops; };
-    const int windows = std::min(windows_for(demand, main.size(), draft_.sizes), most_detour_windows);
 
     std::vector<std::pair<double, RadioIndex>> ends;
     const auto add_end = [&](RadioIndex node) { ends.emplace_back(2 * hop_cost * hops_from(node), node); };
@@ -233,7 +231,7 @@ void CommandRouter::add_detours(std::size_t valve) {
             ends, [&](RadioIndex node) { return node == start; }, extra_cost);
         for (std::size_t left = detour.size(); left > 0; --left) {
             const Inlet& inlet = *detour[left - 1];
-            const DraftRoute::Way way{&enter(inlet, demand, detour_share, windows), hops_from(inlet.to) + 1};
+            const DraftRoute::Way way{&enter(inlet, demand, detour_share, fewest_windows), hops_from(inlet.to) + 1};
             if (inlet.from == start) {
                 routes[start].detour = way;
             } else {

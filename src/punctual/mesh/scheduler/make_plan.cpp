@@ -12,14 +12,22 @@ namespace {
 
 using namespace scheduler;
 
-/// The links that matter most choose first: commands, then ways up from the gateways outwards, then the rest.
+/// The links that matter most choose first: commands, then ways up, then the rest, each from the gateways outwards.
 std::vector<DraftLink*> in_order_of_placing(Draft& draft) {
     std::vector<DraftLink*> links;
     for (DraftLink& link : draft.links) links.push_back(&link);
+    std::map<const DraftLink*, int> hops_to_go;
+    for (const auto& routes : draft.routes) {
+        for (const auto& [node, route] : routes) {
+            int& most = hops_to_go[route.way.link];
+            most = std::max(most, route.only_for_detours ? 0 : route.way.hops);
+        }
+    }
     std::ranges::stable_sort(links, {}, [&](const DraftLink* link) {
         const bool down = link->use == Link::Use::down;
         const int rank = down ? (link->messages > 0 ? -1 : 3) : number(link->use);
-        return std::tuple(rank, down ? 0 : draft.radios[link->from].depth, -link->messages);
+        const int depth = down ? -hops_to_go[link] : draft.radios[link->from].depth;
+        return std::tuple(rank, depth, -link->messages);
     });
     return links;
 }

@@ -12,13 +12,16 @@ constexpr float fading_cost = 1.5F;
 /// For each window that the link has on the channel already. With one channel a link, valves lost 0.1 to 0.2.
 constexpr float repeated_channel_cost = 0.1F;
 /// For being right beside another window of the link. It falls to nothing at their even distance.
-constexpr float command_bunching_cost = 0.5F;
-constexpr float reading_bunching_cost = 0.1F;
+constexpr float bunching_cost = 0.1F;
+/// A command's windows are spread evenly. This is for being as far from its place as the next one's is.
+constexpr float straying_cost = 0.6F;
+/// For letting the commands that have just become ready wait for as long.
+constexpr float command_waiting_cost = 0.3F;
 /// For being too close to another to serve as its retry.
 constexpr float overlap_cost = 1;
 /// For each cycle that a reading in a hurry then waits on its way.
 constexpr float waiting_cost = 0.13F;
-constexpr float pre_empting_cost = 0.1F;
+constexpr float pre_empting_cost = 0.7F;
 /// For a window for overflow that has no room at all, against one that takes a full frame.
 constexpr float short_window_cost = 0.3F;
 /// From its third window on, a link does without one that costs more.
@@ -61,11 +64,12 @@ public:
     }
 
     void run() {
+        if (link_.direction() == Direction::down && link_.messages > 0) follow_commands();
         if (!has_room(draft_, link_, link_.essential_bits) && !place(link_.essential_bits, any_cost)) return;
         const float most = link_.direction() == Direction::down ? most_command_cost : most_reading_cost;
         const int bits = link_.needs.largest_bits > 0 ? link_.needs.largest_bits : link_.essential_bits;
         while (std::ssize(link_.windows) < link_.wanted_windows &&
-               place(bits, link_.windows.size() < 2 ? any_cost : most)) {
+               (place(bits, link_.windows.size() < 2 ? any_cost : most) || !places_.empty())) {
         }
     }
 
@@ -99,6 +103,55 @@ private:
         draft_.work.add(1, 25us);
     }
 
+    [[nodiscard]] float even_distance() const {
+        return static_cast<float>(cycle_ticks) / static_cast<float>(std::max(link_.wanted_windows, 1));
+    }
+
+    /// Whether commands become ready to go at each tick: they have just come over the sender's busiest link, or an
+    /// appointment that held them up has just ended.
+    [[nodiscard]] PerTick<bool> ready_ticks() const {
+        PerTick<bool> ready{};
+        const int slot = sizes_.slot(link_.needs.largest_bits);
+        const auto is_clear = [&](int tick) {
+            return std::ranges::any_of(pairs_, [&](const RadioPair& pair) { return pair.clear[tick] >= slot; });
+        };
+        for (int tick = 0; tick < cycle_ticks; ++tick) ready[tick] = is_clear(tick) && !is_clear(in_cycle(tick - 1));
+        const DraftLink* busiest = nullptr;
+        for (const RadioIndex neighbour : draft_.radios[link_.from].table) {
+            const DraftLink* inlet = draft_.find_link(neighbour, link_.from, Link::Use::down);
+            if (inlet != nullptr && inlet->messages > (busiest != nullptr ? busiest->messages : 0)) busiest = inlet;
+        }
+        if (busiest == nullptr) return ready;
+        const int crossing = sizes_.slot(busiest->bits / busiest->messages);
+        for (const DraftSlot& window : busiest->windows) ready[in_cycle(window.start + crossing)] = true;
+        return ready;
+    }
+
+    /// Spreads the windows evenly, where commands wait least. So a command goes down its path in a wave.
+    void follow_commands() {
+        const PerTick<bool> ready = ready_ticks();
+        const float even = even_distance();
+        float waited = even;
+        // The second round carries the wait over the cycle's end.
+        for (int tick = 0; tick < 2 * cycle_ticks; ++tick) {
+            waited = ready[in_cycle(tick)] ? 0 : std::min(waited + 1, even);
+            waiting_[in_cycle(tick)] = command_waiting_cost * waited / even;
+        }
+        if (!link_.windows.empty()) return;
+        const auto first = static_cast<int>(draft_.random.below(cycle_ticks));
+        std::vector<int> places(link_.wanted_windows);
+        float least = any_cost;
+        for (int phase = first; static_cast<float>(phase - first) < even; ++phase) {
+            float cost = 0;
+            for (int place = 0; place < link_.wanted_windows; ++place) {
+                places[place] = in_cycle(phase + place * cycle_ticks / link_.wanted_windows);
+                cost += waiting_[places[place]];
+            }
+            if (cost < least) places_ = places;
+            least = std::min(least, cost);
+        }
+    }
+
     /// For each start, the cost of its place among the sender's other chances to send.
     [[nodiscard]] PerTick<float> timing_costs() const {
         PerTick<int> nearest{};
@@ -115,13 +168,14 @@ private:
         keep_away(link_.appointments);
         if (link_.use == Link::Use::alternate) keep_away(draft_.radios[link_.from].way_up->windows);
 
-        const float bunching = link_.direction() == Direction::down ? command_bunching_cost : reading_bunching_cost;
-        const float even = static_cast<float>(cycle_ticks) / static_cast<float>(std::max(link_.wanted_windows, 1));
+        const float even = even_distance();
         const int too_close = sizes_.slot(0) * 2 / 3;
         PerTick<float> costs = waiting_;
         for (int start = 0; start < cycle_ticks; ++start) {
             const float closeness = std::max(1 - static_cast<float>(nearest[start]) / even, 0.0F);
-            costs[start] += bunching * closeness * closeness + (nearest[start] < too_close ? overlap_cost : 0) +
+            const float strayed = places_.empty() ? 0 : static_cast<float>(ticks_apart(start, places_.back())) / even;
+            costs[start] += bunching_cost * closeness * closeness + straying_cost * strayed * strayed +
+                            (nearest[start] < too_close ? overlap_cost : 0) +
                             1e-3F * static_cast<float>(draft_.random.uniform());
         }
         for (const DraftSlot& slot : link_.windows) costs[slot.start] = any_cost;
@@ -134,6 +188,7 @@ private:
         const bool down = link_.direction() == Direction::down;
         const bool overflow = !down && draft_.radios[link_.from].is_appointed();
         const PerTick<float> timing = timing_costs();
+        if (!places_.empty()) places_.pop_back();
 
         std::optional<DraftSlot> best;
         float least = most_cost;
@@ -174,6 +229,7 @@ private:
     const SlotSizes& sizes_;
     std::vector<RadioPair> pairs_;
     PerTick<float> waiting_{};
+    std::vector<int> places_;  ///< Where the windows for commands that are still to be placed belong.
 };
 
 }  // namespace
