@@ -10,8 +10,8 @@ constexpr int most_tries = 2 * failures_to_break;
 }  // namespace
 
 bool ParcelQueue::Held::may_take(const LinkState& link) const {
-    if (radio != Queued::waiting || link.goes_down() != (parcel.direction == Direction::down)) return false;
-    return !link.goes_down() || link.plan.neighbour == parcel.next_hop_down();
+    if (radio != Queued::waiting) return false;
+    return parcel.direction == Direction::up ? !link.goes_down() : link.plan.neighbour == parcel.next_hop_down();
 }
 
 bool ParcelQueue::push(Instant now, const Parcel& parcel, std::span<const LinkState> links, const Timing& timing) {

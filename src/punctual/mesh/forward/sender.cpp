@@ -17,6 +17,8 @@ constexpr Duration distrust_time = 10s;
 constexpr int distrusted_deliveries = 3;
 /// At a plan's start, links in reserve ask for their clocks at random within so many cycles.
 constexpr int first_ask_cycles = 30;
+/// At a change of plan the air may be full, and beacons bring most clocks meanwhile.
+constexpr int later_ask_cycles = 512;
 /// A broken appointment gives way to windows, but for one cycle in so many.
 constexpr Cycle broken_appointment_cycles = 4;
 
@@ -62,15 +64,20 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
     stop();
     const std::vector<LinkState> before = std::exchange(links_, {});
     const auto own = plan.links.empty() ? std::span<const Appointment>() : plan.links.front().appointments;
+    const bool is_whole = std::ranges::find_first_of(before, plan.links, {}, &LinkState::plan) == before.end();
     links_.reserve(plan.links.size());
     for (const Link& link : plan.links) {
         const auto old = std::ranges::find_if(before, [&](const LinkState& was) {
             return was.plan.neighbour == link.neighbour && was.goes_down() == (link.use == Link::Use::down);
         });
-        LinkState& state = links_.emplace_back(link, own, clock_.timing, old != before.end() ? &*old : nullptr);
+        // New slots, or a new way beyond them, may well mend a link, and probes of it would only crowd them.
+        const bool starts_afresh = old == before.end() || (is_whole && (old->is_broken() || old->news.closed));
+        LinkState& state = links_.emplace_back(link, own, clock_.timing, starts_afresh ? nullptr : &*old);
         const bool in_reserve = link.use == Link::Use::alternate || link.use == Link::Use::rescue;
         if (old == before.end() && in_reserve)
-            state.may_ask_at = now + random_.between({}, first_ask_cycles * clock_.timing.cycle());
+            state.may_ask_at =
+                now + random_.between({}, (is_whole && !before.empty() ? later_ask_cycles : first_ask_cycles) *
+                                              clock_.timing.cycle());
     }
     for (std::optional<Try>& sent : tries_) {
         if (sent) sent->slot.link = nullptr;

@@ -3,6 +3,7 @@
 #include "punctual/core/few.hpp"
 #include "punctual/core/flow.hpp"
 #include "punctual/mesh/frame/bits.hpp"
+#include "punctual/mesh/plan/network_time.hpp"
 
 namespace punctual::mesh {
 
@@ -12,15 +13,23 @@ inline constexpr std::size_t most_parcel_bytes = 108;
 inline constexpr std::size_t small_parcel_bytes = 40;
 inline constexpr std::size_t most_route_hops = 40;
 
+/// What a notice's parcel holds: see manage/plan_keeper.hpp.
+using SealedNotice = Bytes<12>;
+
 /// What a device and the gateways tell each other about the mesh: a survey, a part of a plan, a request, a grant.
 /// Relays can't read it. It may be lost, repeated, overtaken or held up for any time.
 struct Parcel {
     Direction direction = Direction::up;
-    Address device{};  ///< Its sender going up, and its receiver going down.
+    Address device{};  ///< Its sender going up, and its receiver going down. `broadcast` puts a notice in beacons.
     /// Going down, the relays that it has still to reach, with the next one last.
     Few<Address, most_route_hops> route;
     std::uint8_t hops = 0;  ///< Going up, how many it has made. One that exceeds `most_route_hops` is dropped.
     Bytes<most_parcel_bytes> sealed;  ///< Under the device's own key.
+
+    // Only notices have these, and they don't go on the air.
+
+    NetworkTime useless_at = NetworkTime::max();  ///< Its sender gives it up then.
+    bool is_overheard = false;                    ///< It is from a beacon, and so may concern another region.
 
     [[nodiscard]] Address next_hop_down() const { return route.empty() ? device : route.back(); }
     bool operator==(const Parcel&) const = default;

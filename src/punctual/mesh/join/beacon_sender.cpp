@@ -33,6 +33,11 @@ void BeaconSender::announce(Instant now, bool to_each) {
                      state_.random.below(state_.hardware.channels.size())};
 }
 
+void BeaconSender::repeat(const Parcel& notice) {
+    notice_.assign(notice.sealed.begin(), notice.sealed.end());
+    notice_until_ = notice.useless_at;
+}
+
 void BeaconSender::on_call(Instant now, std::size_t radio, const Reception& reception, const Call& call) {
     const bool to_all = reception.frame.destination == broadcast;
     if (state_.rank(now) == no_rank || (answer_ && (to_all || !answer_->to_all))) return;
@@ -70,6 +75,7 @@ void BeaconSender::send(Instant now, std::size_t radio, Channel channel, Network
                   read_crystal(first_bit, synced.clock),
                   state_.gateway,
                   answers};
+    if (!answers && at < notice_until_) beacon.notice = notice_;
 
     beacon.statement = state_.runner.state_clock(view(state_.codec.before_statement(beacon)),
                                                  first_bit - state_.radios[radio].time_doubt());

@@ -18,6 +18,9 @@ public:
     void announce(Instant now, bool to_each = true);
     [[nodiscard]] bool is_announcing() const { return announcement_ && announcement_->passes == 0; }
 
+    /// Scheduled beacons carry this notice until it is useless.
+    void repeat(const Parcel& notice);
+
     void on_call(Instant now, std::size_t radio, const Reception& reception, const Call& call);
     /// A neighbour has answered a call.
     void on_answer(Instant now, Challenge challenge);
@@ -66,6 +69,8 @@ private:
     std::optional<Answer> answer_;
     std::optional<Challenge> last_called_;
     std::optional<Announcement> announcement_;
+    SealedNotice notice_;
+    NetworkTime notice_until_;
 };
 
 /// How long a caller listens for answers.

@@ -25,14 +25,15 @@ std::optional<BeaconWatch::Watched> BeaconWatch::next_of(Instant now, Address ne
         if (at > until) return std::nullopt;
         from = slot.at + timing.tick;
         const bool is_hungry =
-            !state_.is_gateway && at > synced.upstream_heard_at + hunger * Timetable::beacon_period(timing);
+            !state_.is_gateway && (at > synced.upstream_heard_at + hunger * Timetable::beacon_period(timing) ||
+                                   state_.runner.cut_off_since() != never);
         if (!is_parent && wanted == nullptr && slot.number % (is_hungry ? 1 : others_share) != 0) continue;
 
         const Duration margin = std::min(timing.guard + synced.clock.doubt(at), Duration(2ms));
         const Instant turn = at - margin - timing.turn;
         const Duration length = 2 * (timing.turn + margin) + timing.frame_time(most_beacon_bytes);
         for (std::size_t radio = 0; radio < state_.radios.count(); ++radio) {
-            const bool insists = slot.is_firm() && radio + 1 == state_.radios.count() &&
+            const bool insists = radio + 1 == state_.radios.count() && slot.is_firm() &&
                                  (is_parent || (wanted != nullptr && wanted->is_unknown));
             if (insists || state_.next_gap(radio, turn, length) == turn)
                 return Watched{neighbour, radio, {slot.channel, at - margin, 2 * margin}};

@@ -24,7 +24,7 @@ constexpr std::size_t gateway_beacon_bits = frame_kind_bits + epoch_bits + plant
                                             CrystalReading::rate_bits + CrystalReading::doubt_bits + 1 + group_bits +
                                             radios_bits + 1;
 static_assert(bytes_for(gateway_beacon_bits) + tag_bytes == survey_beacon_bytes);
-static_assert(bytes_for(gateway_beacon_bits - short_time_bits + long_time_bits + challenge_bits) +
+static_assert(bytes_for(gateway_beacon_bits - short_time_bits + long_time_bits + challenge_bits + 1) +
                   ClockStatement::static_capacity + tag_bytes ==
               most_beacon_bytes);
 
@@ -73,7 +73,7 @@ FrameBody JoinCodec::before_statement(const Beacon& beacon) const {
     out.put(number(beacon.epoch), epoch_bits);
     out.put(number(beacon.size), plant_size_bits);
     const auto ticks = static_cast<std::uint64_t>(beacon.sent_at.time_since_epoch() / timing_.tick);
-    const bool is_long = ticks >> short_time_bits != 0;
+    const bool is_long = ticks >> short_time_bits != 0 || !beacon.notice.empty();
     out.put_flag(is_long);
     out.put(ticks, is_long ? long_time_bits : short_time_bits);
     out.put(std::clamp<Stamp>(stamp_at(beacon.sent_at, timing_) - beacon.stamp, 0, most_age), age_bits);
@@ -89,6 +89,8 @@ FrameBody JoinCodec::before_statement(const Beacon& beacon) const {
     }
     out.put_flag(beacon.answers.has_value());
     if (beacon.answers) out.put(number(*beacon.answers), challenge_bits);
+    if (is_long) out.put_flag(!beacon.notice.empty());
+    out.put_bytes(view(beacon.notice));
     out.finish();
     return body;
 }
@@ -108,6 +110,8 @@ std::optional<Beacon> JoinCodec::take_beacon(BitReader& in) const {
         if (number(beacon.gateway->group) >= radio_groups) return std::nullopt;
     }
     if (in.take_flag()) beacon.answers = in.take<Challenge>(challenge_bits);
+    if (is_long && in.take_flag()) beacon.notice.resize(SealedNotice::static_capacity);
+    for (std::uint8_t& byte : beacon.notice) byte = in.take_byte();
     return beacon;
 }
 

@@ -42,7 +42,8 @@ struct Beacon {
     CrystalReading crystal;
     std::optional<GatewayRadios> gateway;
     std::optional<Challenge> answers;
-    ClockStatement statement;  ///< Covers all before it.
+    ClockStatement statement;  ///< Covers all the rest.
+    SealedNotice notice;       ///< For a while after a change of plan, for neighbours that have missed it.
 
     bool operator==(const Beacon&) const = default;
 };

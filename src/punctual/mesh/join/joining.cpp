@@ -129,6 +129,11 @@ private:
         // A survey's beacons are many, and change nothing that is due.
         if (!state.synced || !state.is_surveying(now) || heard.is_answer) state.wakeup = now;
         if (!is_present) return;
+        if (!beacon.notice.empty())
+            parcels.on_parcel(now, {.direction = Direction::down,
+                                    .device = state.self,
+                                    .sealed = {beacon.notice.begin(), beacon.notice.end()},
+                                    .is_overheard = true});
 
         const bool is_due = counted_round_ && beacon.sent_at >= counted_round_->from &&
                             beacon.sent_at < counted_round_->until && reception.channel == counted_round_->channel &&
@@ -248,7 +253,9 @@ Instant Joining::noise_changed_at() const { return logic_->noise.changed_at(); }
 const LinkLosses& Joining::losses() const { return logic_->state.lost.losses(); }
 Instant Joining::losses_changed_at() const { return logic_->state.lost.changed_at(); }
 
-void Joining::send(Instant now, const Parcel& parcel) { logic_->parcels.send(now, parcel); }
+void Joining::send(Instant now, const Parcel& parcel) {
+    parcel.device == broadcast ? logic_->beacons.repeat(parcel) : logic_->parcels.send(now, parcel);
+}
 std::size_t Joining::backlog() const { return logic_->parcels.backlog(); }
 const ParcelDrops& Joining::drops() const { return logic_->parcels.drops(); }
 

@@ -114,7 +114,7 @@ bool ParcelRelay::is_copy(const Parcel& parcel) {
 void ParcelRelay::on_parcel(Instant now, Parcel parcel) {
     const bool is_down = parcel.direction == Direction::down;
     if (is_down && (state_.is_gateway || parcel.next_hop_down() != state_.self)) return void(++drops_.astray);
-    if (is_copy(parcel)) return void(++drops_.copies);
+    if (!parcel.is_overheard && is_copy(parcel)) return void(++drops_.copies);
     if (is_down ? parcel.route.empty() : state_.is_gateway) return listener_.on_parcel_arrived(now, parcel);
     if (is_down) parcel.route.pop_back();
     if (!is_down && ++parcel.hops > most_route_hops) return void(++drops_.astray);
@@ -373,7 +373,9 @@ void ParcelRelay::on_transmit_done(Instant now, std::size_t radio, const Transmi
 Instant ParcelRelay::run(Instant now, Instant radio_needed_at) {
     const Duration life =
         (state_.runner.active() != nullptr ? planned_parcel_life : parcel_life) * state_.timing.cycle();
-    drops_.expired += std::erase_if(queue_, [&](const Waiting& waiting) { return now >= waiting.since + life; });
+    drops_.expired += std::erase_if(queue_, [&](const Waiting& waiting) {
+        return now >= waiting.since + life || (state_.synced && state_.network(now) >= waiting.parcel.useless_at);
+    });
     if (!state_.synced) return never;
     if (state_.is_surveying(now)) return state_.local(state_.synced->timetable.survey_end());
     Instant due = never;

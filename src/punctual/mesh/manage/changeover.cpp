@@ -20,9 +20,51 @@ constexpr int patience_with_many = 360;
 // In cycles: a notice's time to spread. A node that hears it late loses messages until then, as does its subtree.
 constexpr std::int64_t notice_lead = 6;
 constexpr std::int64_t notice_hop_lead = 1;
-constexpr std::int64_t unhurried_leads = 3;
+constexpr std::int64_t unhurried_leads = 2;
+
+/// The notice is brought to each cut-off subtree in so many places. Each costs a parcel that contends.
+constexpr int entries_for_a_subtree = 3;
 
 }  // namespace
+
+void plan_notice(const PlantView& view, const Change& change, std::vector<Part>& parts) {
+    std::map<Address, std::optional<Address>> old_parents;
+    for (const Region& region : view.deployment.layout().standing()) {
+        for (const Address device : change.replaces.empty() ? std::vector<Address>() : region.members.devices) {
+            const Part* part = view.deployment.find(region.planned, device);
+            const Address parent = part != nullptr ? part->parent.value_or(broadcast) : broadcast;
+            const bool lives = view.is_ready(parent) || std::ranges::binary_search(view.lists.devices, parent);
+            if (lives && parent != change.absent) old_parents[device] = parent;
+        }
+    }
+    std::map<Address, Part*> own;
+    for (Part& part : parts) {
+        if (part.edition() == change.edition) own[part.node] = &part;
+    }
+    const auto new_parent = [&](Address node) { return own.contains(node) ? own[node]->parent : std::nullopt; };
+    std::vector<std::pair<std::size_t, Address>> top_down;
+    top_down.reserve(own.size());
+    for (const auto& [node, part] : own) top_down.emplace_back(ancestors(node, new_parent).size(), node);
+    std::ranges::sort(top_down);
+
+    const auto old_way = [&](Address node) {
+        std::vector<Address> way = ancestors(node, [&](Address below) { return old_parents[below]; });
+        way.insert(way.begin(), node);
+        return way;
+    };
+    std::map<Address, int> entries;
+    for (const auto& [depth, node] : top_down) {
+        const std::optional<Address> parent = new_parent(node);
+        const std::vector<Address> way = old_way(node);
+        if (!parent || !own.contains(*parent) || view.is_ready(way.back()) || old_way(*parent).back() == way.back() ||
+            ++entries[way.back()] > entries_for_a_subtree)
+            continue;
+        own[*parent]->assignment.orphans.push_back(node);
+        for (const Address relay : way) {
+            if (own.contains(relay)) own[relay]->assignment.is_orphan = true;
+        }
+    }
+}
 
 Changeover::Progress Changeover::progress_of(const Change& change) const {
     Progress progress;
@@ -51,7 +93,9 @@ bool Changeover::is_due(Instant now, const Change& change, const Progress& progr
     // The nodes learn their new neighbours' clocks from beacons, of which every second is firm. A new hop key can't
     // wait for that, and mostly comes with the same links.
     const bool rekeys = change.hop_key != view_.deployment.layout().hop_key;
-    const bool knows_clocks = rekeys || now >= watch.nearly_all_at + 2 * Timetable::beacon_period(timing);
+    // A gateway that returns is idle, and so sends all its beacons.
+    const int periods = change.kind == Change::Kind::comeback ? 1 : 2;
+    const bool knows_clocks = rekeys || now >= watch.nearly_all_at + periods * Timetable::beacon_period(timing);
     return knows_clocks && (progress.carried == progress.devices || has_stalled(patience));
 }
 

@@ -14,8 +14,8 @@ constexpr int most_retry_doublings = 5;
 constexpr int tries_for_a_doubling = 3;
 /// Without a plan, the first relays must receive a piece and send it on, and they contend with each other. So a
 /// gateway's radio sends for this share of its time, and more radios than these only crowd the same relays.
-constexpr double contending_share = 0.45;
-constexpr std::size_t most_useful_radios = 3;
+constexpr double contending_share = 0.55;
+constexpr std::size_t most_useful_radios = 4;
 // Beside a plan, a piece makes both ends of its hop deaf to readings and commands. So pieces get only these shares of
 // a gateway's radios, and of each of its neighbours. More is no quicker, since pieces then queue up and contend
 // (journal/mesh-changing-plans.md).

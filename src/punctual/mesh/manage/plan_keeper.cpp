@@ -11,6 +11,14 @@ constexpr std::size_t edition_bytes = bytes_for(plan_version_bits);
 /// The low end of the start. The tag covers all of it.
 using ShortCycle = std::int16_t;
 constexpr std::size_t notice_bytes = edition_bytes + sizeof(ShortCycle) + 1 + tag_bytes;
+static_assert(notice_bytes == SealedNotice::static_capacity);
+
+/// A node that hears a notice late keeps its old links for this long, since they lead to those that are later still.
+constexpr std::int64_t cycles_to_pass_on = 5;
+/// After its switch a node must contend to tell a child, which spoils slots of the new plan.
+constexpr std::int64_t cycles_for_stragglers = 10;
+/// Four beacons of each node repeat a notice.
+constexpr std::int64_t cycles_in_beacons = 512;
 
 /// For each purpose: the last that was delivered to all, and one that is being delivered.
 constexpr int most_parts_for_a_purpose = 2;
@@ -64,8 +72,9 @@ bool PlanKeeper::store(PlanVersion version, const SealedAssignment& sealed, cons
         held.sealed.absent = before->sealed.absent;
     }
     for (const Link& link : plan->links) {
-        if (link.use == Link::Use::parent) add_once(held.next_hops, link.neighbour);
-        if (link.use == Link::Use::down) add_once(held.below, link.neighbour);
+        if (link.use == Link::Use::rescue) continue;
+        if (link.use != Link::Use::down) add_once(held.next_hops, link.neighbour);
+        if (!link.gateway) add_once(link.use == Link::Use::down ? held.below : held.above, link.neighbour);
     }
     for (const CommandRoute& route : plan->routes) add_once(held.next_hops, route.way.next);
     held_[edition] = std::move(held);
@@ -139,26 +148,40 @@ bool PlanKeeper::take_notice(std::int64_t cycle, const Parcel& parcel) {
     const Notice notice{in.take_uint(edition_bytes),
                         cycle + static_cast<ShortCycle>(in.take_uint(sizeof(ShortCycle)) - cycle),
                         in.take_uint(1) != 0};
-    const Held* keyed = held_.contains(notice.edition) ? find(notice.edition) : find(running_);
+    const Held* keyed = held_.contains(notice.edition) || parcel.is_overheard ? find(notice.edition) : find(running_);
     if (keyed == nullptr || seal(notice, keyed->hop_key) != parcel.sealed) return false;
     if (notice.start_cycle <= passed_on_) return true;
-    pass_on(notice, keyed->hop_key);
+    pass_on(notice, keyed->hop_key, cycle + cycles_to_pass_on);
+    const bool had_links = running_ != 0;
     follow(notice);
+    if (must_adopt_ && had_links) start_cycle_ = std::max(start_cycle_, cycle + cycles_to_pass_on);
     return true;
 }
 
-void PlanKeeper::pass_on(const Notice& notice, const Key& hop_key) {
+void PlanKeeper::pass_on(const Notice& notice, const Key& hop_key, std::int64_t switch_cycle) {
+    switch_cycle = std::max(switch_cycle, notice.start_cycle);
     passed_on_ = notice.start_cycle;
     told_ = seal(notice, hop_key);
-    untold_.clear();
-    if (const Held* held = find(running_)) untold_ = held->below;
-    if (const Held* next = notice.ends ? nullptr : find(notice.edition)) {
-        for (const Address orphan : next->sealed.orphans) add_once(untold_, orphan);
-    }
+    untold_ = {{broadcast, switch_cycle + cycles_in_beacons}};
+    const Held* held = find(running_);
+    const Held* next = notice.ends ? nullptr : find(notice.edition);
+    const auto tell = [&](const std::vector<Address>& neighbours, std::int64_t grace) {
+        for (const Address neighbour : neighbours) {
+            if (std::ranges::count(untold_, neighbour, &std::pair<Address, std::int64_t>::first) == 0)
+                untold_.emplace_back(neighbour, switch_cycle + grace);
+        }
+    };
+    if (next != nullptr) tell(next->sealed.orphans, cycles_for_stragglers);
+    // A dead gateway's cell is entered at its edge, and its own links carry the notice on from there.
+    if (held != nullptr && next != nullptr && next->sealed.is_orphan) tell(held->above, 0);
+    if (held != nullptr) tell(held->below, cycles_for_stragglers);
 }
 
 Parcel PlanKeeper::take_parcel() {
-    Parcel parcel{.direction = Direction::down, .device = untold_.back(), .sealed = told_};
+    Parcel parcel{.direction = Direction::down,
+                  .device = untold_.back().first,
+                  .sealed = told_,
+                  .useless_at = NetworkTime{untold_.back().second * Timing(hardware_).cycle()}};
     untold_.pop_back();
     return parcel;
 }

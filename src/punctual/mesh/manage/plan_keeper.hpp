@@ -33,7 +33,7 @@ public:
     /// False unless the parcel is a genuine notice.
     bool take_notice(std::int64_t cycle, const Parcel& parcel);
     /// Call it before following the notice, since it goes by the links of the running plan.
-    void pass_on(const Notice& notice, const Key& hop_key);
+    void pass_on(const Notice& notice, const Key& hop_key, std::int64_t switch_cycle = 0);
 
     /// What the data plane must adopt, once after each change.
     std::optional<Assignment> take_assignment();
@@ -55,6 +55,7 @@ private:
         SealedAssignment sealed;
         Key hop_key{};
         std::vector<Address> below;
+        std::vector<Address> above;  ///< Without gateways.
         std::vector<Address> next_hops;
         Edition came_after = 0;  ///< Of a standby plan that has started.
     };
@@ -77,7 +78,8 @@ private:
     bool lacks_a_part_ = false;
     std::int64_t passed_on_ = -1;  ///< The start of the notice in `told_`.
     decltype(Parcel::sealed) told_;
-    std::vector<Address> untold_;  ///< With the next last.
+    /// With the next last, and each with the cycle from which it is not worth telling.
+    std::vector<std::pair<Address, std::int64_t>> untold_;
 };
 
 }  // namespace punctual::mesh

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "punctual/mesh/manage/changeover.hpp"
+#include "punctual/mesh/manage/standby.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -16,7 +19,7 @@ private:
     using Work = Round::Work;
 
     void add_patch(const Job& job, PlanUpdate& update) const;
-    void add_whole_plan(Instant now, const Job& job, Change& change, PlanUpdate& update) const;
+    void add_whole_plan(const Job& job, Change& change, PlanUpdate& update) const;
     void set_devices(Region& region, const std::vector<EncodedPlan>& plans) const;
 
     const Round& round_;
@@ -50,7 +53,7 @@ void Issuer::add_patch(const Job& job, PlanUpdate& update) const {
     }
 }
 
-void Issuer::add_whole_plan(Instant now, const Job& job, Change& change, PlanUpdate& update) const {
+void Issuer::add_whole_plan(const Job& job, Change& change, PlanUpdate& update) const {
     std::vector<EncodedPlan> plans = job.plans.value_or(std::vector<EncodedPlan>());
     Region& region = change.regions.emplace_back(job.region);
     // Without a new plan, only the hop key changes.
@@ -58,31 +61,17 @@ void Issuer::add_whole_plan(Instant now, const Job& job, Change& change, PlanUpd
         if (const Part* part = view_.deployment.find(node))
             plans.push_back({node, part->parent, part->assignment.plan});
     }
+    if (change.absent) thin_out(plans, view_.hardware);
     if (job.plans) set_devices(region, plans);
     if (region.planned != 0) change.replaces.push_back(region.name);
     if (region.planned == 0) region.name = {change.edition, region.members.gateways.front().address};
     region.planned = change.edition;
 
-    std::map<Address, std::vector<Address>> orphans;
-    const auto is_gone = [&](Address node) {
-        return node == change.absent || !std::ranges::binary_search(view_.lists.nodes, node);
-    };
-    for (const EncodedPlan& plan : plans) {
-        const std::vector<Address> way = view_.way_in_force(now, plan.node);
-        // Any link may be among the broken ones that make a new plan urgent.
-        const bool is_in_doubt = job.is_urgent && job.region.planned != 0;
-        if (plan.parent && (way.empty() || is_in_doubt || std::ranges::any_of(way, is_gone)))
-            orphans[*plan.parent].push_back(plan.node);
-    }
     for (const EncodedPlan& plan : plans) {
         const std::optional<ParcelKey> key = view_.key_of(plan.node);
         if (!key) continue;
-        const bool is_orphan = plan.parent && std::ranges::count(orphans[*plan.parent], plan.node) > 0;
         const Key wrapped_key = key->wrap(change.hop_key.key, change.edition);
-        update.parts.push_back({plan.node,
-                                change.edition,
-                                plan.parent,
-                                {wrapped_key, plan.bytes, {}, change.absent, orphans[plan.node], is_orphan}});
+        update.parts.push_back({plan.node, change.edition, plan.parent, {wrapped_key, plan.bytes, {}, change.absent}});
     }
 }
 
@@ -107,9 +96,10 @@ std::optional<PlanUpdate> Issuer::run(Instant now, const CmacKey& secret) const 
         layout.changes.clear();
     }
     for (const Job& job : jobs)
-        rekeys || job.work == Work::replace ? add_whole_plan(now, job, change, update) : add_patch(job, update);
+        rekeys || job.work == Work::replace ? add_whole_plan(job, change, update) : add_patch(job, update);
     const bool has_change = !change.replaces.empty() || !change.regions.empty();
     if (has_change) {
+        plan_notice(view_, change, update.parts);
         // The last standby plan stays, since it may be needed before this one has been delivered.
         int surplus = static_cast<int>(std::ranges::count(layout.changes, change.absent, &Change::absent));
         surplus -= change.absent ? 1 : 0;

@@ -1,6 +1,9 @@
 #include "punctual/mesh/manage/standby.hpp"
 
 #include <algorithm>
+#include <set>
+
+#include "punctual/mesh/manage/plan_codec.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -12,8 +15,61 @@ constexpr std::size_t heirs = 3;
 constexpr Duration long_absence = 90s;
 /// With fewer, a death leaves no second disk, and nothing can be promised.
 constexpr std::size_t least_gateways = 3;
+/// Nodes for each gateway. Whole parts for more would take minutes to deliver. Thin ones cost a noisy hall 0.07.
+constexpr std::size_t most_in_full = 300;
+
+/// Leaves the routes that a command takes if no link fails.
+void drop_detours(std::map<Address, NodePlan>& plans, const std::vector<EncodedPlan>& encoded) {
+    std::set<std::pair<Address, FlowId>> taken;
+    for (const EncodedPlan& gateway : encoded) {
+        for (const CommandRoute& first : gateway.parent ? std::vector<CommandRoute>() : plans[gateway.node].routes) {
+            for (Address node = gateway.node; taken.emplace(node, first.flow).second;) {
+                const auto route = std::ranges::find(plans[node].routes, first.flow, &CommandRoute::flow);
+                if (route != plans[node].routes.end()) node = route->way.next;
+            }
+        }
+    }
+    for (auto& [node, plan] : plans) {
+        std::erase_if(plan.routes, [&, node = node](const auto& route) { return !taken.contains({node, route.flow}); });
+        for (CommandRoute& route : plan.routes) route.detour.reset();
+    }
+}
 
 }  // namespace
+
+void thin_out(std::vector<EncodedPlan>& plans, const Hardware& hardware) {
+    const std::size_t gateways = std::ranges::count(plans, std::optional<Address>(), &EncodedPlan::parent);
+    if (plans.size() <= most_in_full * gateways) return;
+    std::map<Address, NodePlan> decoded;
+    std::map<Address, std::optional<Address>> parents;
+    for (const EncodedPlan& plan : plans) {
+        std::optional<NodePlan> whole = decode_plan(plan.bytes, plan.node, most_radios, hardware);
+        if (!whole) return;
+        decoded[plan.node] = std::move(*whole);
+        parents[plan.node] = plan.parent;
+    }
+    drop_detours(decoded, plans);
+    std::set<std::tuple<Address, std::uint8_t, Tick>> used_windows;
+    for (auto& entry : decoded) {
+        NodePlan& plan = entry.second;
+        int alternates = 0;
+        std::erase_if(plan.links, [&](const Link& link) {
+            if (link.use == Link::Use::alternate) return ++alternates > 1;
+            if (link.use != Link::Use::down) return link.use == Link::Use::rescue;
+            const auto takes_it = [&](const CommandRoute& route) { return route.way.next == link.neighbour; };
+            return parents[link.neighbour] != plan.node && std::ranges::none_of(plan.routes, takes_it);
+        });
+        for (const Link& link : plan.links) {
+            for (const FarWindow& far : link.windows) used_windows.emplace(link.neighbour, far.far_radio, far.start);
+        }
+    }
+    for (EncodedPlan& plan : plans) {
+        std::erase_if(decoded[plan.node].windows, [&](const Window& window) {
+            return !used_windows.contains({plan.node, window.radio, window.start});
+        });
+        plan.bytes = encode_plan(decoded[plan.node], Timing(hardware));
+    }
+}
 
 bool Standbys::has_one(Instant now, Address gateway) const {
     const Layout& layout = view_.deployment.layout();

@@ -25,6 +25,10 @@ private:
     std::map<Address, PlanVersion> tried_;
 };
 
+/// Halves the parts of a large region's standby plan: it drops detours, rescue links and each device's second
+/// alternate.
+void thin_out(std::vector<EncodedPlan>& plans, const Hardware& hardware);
+
 Members survivors(const std::vector<Region>& regions, Address absent);
 
 }  // namespace punctual::mesh
