@@ -42,8 +42,9 @@ TEST(NetworkTime, NeighboursAgreeOverThirtyHopsOfPoorCrystals) {
     Rig rig(with_poor_crystals(chain(30, 2)));
     const std::vector<std::size_t> tree = rig.settle();
     rig.run_for(1s);
-    EXPECT_LT(widest_gap_over(rig, tree, 20s), timing.guard);
-    EXPECT_LT(widest_gap_over(rig, tree, 5min), timing.guard * 3 / 4);
+    const Duration guard = Timing(Hardware{.clock_ppm = 1000}).guard;
+    EXPECT_LT(widest_gap_over(rig, tree, 20s), guard);
+    EXPECT_LT(widest_gap_over(rig, tree, 5min), guard * 3 / 4);
     EXPECT_TRUE(rig.shares_one_time());
 }
 

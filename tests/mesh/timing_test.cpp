@@ -10,7 +10,7 @@ TEST(SlotTiming, AFullSlotAtTheStandardRateHoldsItsFrameTurnsGuardsAndAcknowledg
     EXPECT_EQ(timing.cycle(), 33ms);
     EXPECT_EQ(timing.frame_time(max_body_bytes), 133 * 32us);
     EXPECT_EQ(timing.ack_time(0), 11 * 32us);
-    EXPECT_EQ(timing.slot_ticks(max_body_bytes), 54);
+    EXPECT_EQ(timing.slot_ticks(max_body_bytes), 51);
 }
 
 TEST(SlotTiming, TheSlotForABodyHoldsItAndOneTickLessDoesNot) {

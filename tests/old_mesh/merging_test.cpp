@@ -1,4 +1,4 @@
-#include "punctual/mesh/forward/merging.hpp"
+#include "punctual/mesh/old/link/merging.hpp"
 
 #include <gmock/gmock.h>
 

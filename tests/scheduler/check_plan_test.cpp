@@ -167,6 +167,7 @@ TEST_F(CheckPlan, FindsSlotsThatRunIntoAppointments) {
 
 TEST_F(CheckPlan, FindsTooLittleRoom) {
     task.flows.front().payload_bytes = 64;
+    appointment(relay).length = part(gateway).incoming.front().length = 37;
     expect_fault(relay, "has no room for a message on its way up");
     FarWindow& down = link(other_relay, valve, Use::down).windows.front();
     down.clear_length = down.longest = 20;

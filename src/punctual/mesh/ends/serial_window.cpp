@@ -4,6 +4,7 @@ namespace punctual::mesh {
 namespace {
 
 constexpr Serial tries_a_forecast = 2;
+constexpr Serial most_misdated = 4;
 
 }  // namespace
 
@@ -45,9 +46,12 @@ std::optional<Serial> SerialWindow::find(const Message& message, const Contents&
     return is_among(lowest, tries) ? serial : std::nullopt;
 }
 
-std::optional<Serial> SerialWindow::guess(const Message& reading) const {
+std::optional<Serial> SerialWindow::guess(const Message& reading, Instant sent) const {
     if (astray_) return std::nullopt;
-    const Serial lowest = back_by(reading.brief ? most_overtakers : serial_block / 2);
+    Serial lowest = back_by(reading.brief ? most_overtakers : serial_block / 2);
+    // One that set out after the last that was heard is behind it only by the error of their ages.
+    if (reading.brief && heard_ && sent > heard_->sent)
+        lowest = std::max(lowest, heard_->serial - std::min(heard_->serial, most_misdated));
     return lowest + (reading.serial - lowest) % reading.serial_span();
 }
 

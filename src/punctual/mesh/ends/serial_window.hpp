@@ -28,7 +28,7 @@ public:
     [[nodiscard]] std::optional<Serial> find(const Message& message, const Contents& contents, const FlowSpec& flow,
                                              Instant sent) const;
     /// The one guess at the serial of a reading whose tag is merged. None while the flow's last one was refused.
-    [[nodiscard]] std::optional<Serial> guess(const Message& reading) const;
+    [[nodiscard]] std::optional<Serial> guess(const Message& reading, Instant sent) const;
     /// Whether the contents look like those of a true message of the flow, even if it is too far ahead to be taken.
     [[nodiscard]] bool is_plausible(const Contents& contents) const;
 

@@ -118,7 +118,8 @@ bool Sink::on_message(Instant now, const Message& message) {
 std::optional<Tag> Sink::expected_tag(const Message& reading) {
     const Flow* flow = reading.kind == Kind::proof ? find_known(reading.flow) : find(reading.flow);
     if (flow == nullptr || !belongs_to(reading, flow->spec)) return std::nullopt;
-    const std::optional<Serial> serial = windows_[number(reading.flow)].guess(reading);
+    const Instant sent = reading.expires - life_of(reading.kind, flow->spec);
+    const std::optional<Serial> serial = windows_[number(reading.flow)].guess(reading, sent);
     return serial ? std::optional(flow->key.tag_for(reading, flow->spec, *serial)) : std::nullopt;
 }
 

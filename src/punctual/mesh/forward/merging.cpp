@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "punctual/mesh/frame/message_list.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -11,8 +13,8 @@ constexpr std::size_t most_flows = 512;
 /// Too short for a page of serials to have gone another way, at any period over 18 ms.
 constexpr Duration brief_memory = 300ms;
 constexpr Duration memory = 5s;
-/// One less than a gateway allows for, since an acknowledgement may have been another frame's.
-constexpr Serial longest_step = most_merged_ahead - 1;
+/// Less than `SerialWindow::guess` allows for, since an acknowledgement may have been another frame's.
+constexpr Serial longest_step = serial_page / 2;
 
 /// Time for the gateway to name the flow. It doubles while objections go on, as they do if a relay alters any flow.
 constexpr Duration first_pause = 250ms;
@@ -29,9 +31,12 @@ bool Merging::allows(Instant now, Address gateway, const Message& message) const
     if (flow == flows_.end() || flow->id != message.flow || flow->gateway != gateway || now < flow->barred_until)
         return false;
     const Instant taken_at = message.kind == Kind::proof ? flow->taken_at : flow->payload_taken_at;
-    // A device that has restarted begins a block that the gateway may not know of.
-    if (!message.brief) return taken_at > now - memory && message.serial % serial_block >= serial_page;
-    return taken_at > now - brief_memory && (message.serial - flow->serial - 1) % serial_page < longest_step;
+    if (taken_at <= now - memory) return false;
+    // A device that has restarted begins a block that the gateway may not know of, and sends no bare proof at first.
+    if (!message.brief)
+        return is_bare_proof(message) || message.serial % serial_block > std::min<Serial>(flow->place, serial_page);
+    const Serial skipped = (message.serial - flow->serial - 1) % serial_page;
+    return skipped < (taken_at > now - brief_memory ? longest_step : 1);
 }
 
 Merging::Flow& Merging::entry(Instant now, FlowId id) {
@@ -49,6 +54,7 @@ void Merging::on_taken(Instant now, Address gateway, const Message& message) {
     Flow& flow = entry(now, message.flow);
     if (std::exchange(flow.gateway, gateway) != gateway) flow.payload_taken_at = Instant::min();
     flow.taken_at = now;
+    if (!message.brief) flow.place = static_cast<std::uint16_t>(message.serial % serial_block);
     if (message.kind == Kind::proof) return;
     flow.payload_taken_at = now;
     flow.serial = static_cast<std::uint8_t>(message.serial % serial_page);

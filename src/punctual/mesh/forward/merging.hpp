@@ -22,6 +22,7 @@ private:
         Address gateway = broadcast;  ///< The one that took its last message.
         std::uint8_t serial = 0;      ///< Its last reading's, in its page.
         std::uint8_t bars = 0;
+        std::uint16_t place = serial_page;  ///< Of its last long serial, in its block.
         Instant taken_at;
         /// Proofs don't count here: their tags may be right when its readings' are not.
         Instant payload_taken_at = Instant::min();

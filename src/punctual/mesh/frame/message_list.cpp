@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <tuple>
 #include <utility>
 
 #include "punctual/core/check.hpp"
+#include "punctual/mesh/frame/exp_golomb.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
 
 namespace punctual::mesh {
@@ -13,228 +15,328 @@ namespace {
 constexpr std::size_t serial_bits = std::countr_zero(serial_block);
 constexpr std::size_t brief_serial_bits = std::countr_zero(serial_page);
 constexpr std::size_t serial_block_bits = 64 - serial_bits;
-constexpr std::size_t kind_bits = 3;
-constexpr std::size_t flow_bits = 16;
-constexpr std::size_t low_flow_bits = 12;
-constexpr std::size_t step_width_bits = 4;
-/// Between the flows of a full frame, among a thousand.
-constexpr std::size_t usual_step_bits = 9;
-constexpr std::size_t time_left_bits = 10;
+constexpr std::size_t id_bits = 16;
 constexpr std::size_t tag_bits = byte_bits * tag_bytes;
+constexpr std::size_t tenure_bits = 4;
+/// A first flow below 4,096 takes 13 bits, and a payload's length up to 8 takes 4.
+constexpr std::size_t flow_order = 12;
+constexpr std::size_t length_order = 3;
+constexpr std::size_t step_order_bits = 4;
+constexpr std::size_t bare_proof_bits = 2;
+/// Between the flows of a full frame, among some thousands.
+constexpr std::size_t usual_step_bits = 9;
 
-/// Five bytes of payload, and no flag.
-constexpr std::uint8_t usual_length = 4;
-constexpr std::size_t short_length_bits = 4;
-/// In the length byte: a command has its whole serial, or a receipt is a bundle.
-constexpr std::uint8_t long_form = 0x80;
-constexpr std::uint8_t urgent = 0x40;
-static_assert(max_payload_bytes == urgent, "the bits below the flags hold the length less one");
+/// A message's head begins with as many zeros as its form's place here.
+enum class Form : std::uint8_t {
+    plain,  ///< A brief reading that follows the frame's `Pattern`.
+    reading,
+    proof,
+    other,
+};
+
+/// What a relay must know of a message's flow and of its way so far.
+struct Terms {
+    std::uint8_t q_class = 0;
+    Life life = Life::any;
+    bool urgent = false;
+    std::optional<Address> weak_hop;
+
+    bool operator==(const Terms&) const = default;
+};
+
+/// What a frame's plain readings share. It goes on the air with the first of them.
+struct Pattern {
+    Terms terms;
+    std::size_t least_length = 0;
+    std::size_t length_bits = 0;  ///< For what each payload has beyond the least.
+};
 
 /// What holds for all the messages of a frame.
 struct Layout {
     bool last_hop = false;
     bool merges = false;
-    std::size_t step_bits = usual_step_bits;
+    std::size_t step_order = 0;
+    Pattern pattern;
 };
 
-/// What a message mostly has in common with the one before, so that each part goes on the air only when it changes.
-struct Form {
-    struct Terms {
-        std::uint8_t q_class = 0;
-        Life life = Life::any;
-
-        bool operator==(const Terms&) const = default;
-    };
-    struct Shape {
-        std::uint8_t length = usual_length;
-        std::optional<Address> weak_hop;
-
-        bool operator==(const Shape&) const = default;
-    };
-
-    std::uint8_t priority = 0;
-    Terms terms;
-    Shape shape;
-
-    bool operator==(const Form&) const = default;
-};
-
-Form form_of(const Message& message, Layout layout) {
-    const auto length = static_cast<std::uint8_t>((message.payload.size() - 1) |
-                                                  (message.whole_serial || message.bundled ? long_form : 0) |
-                                                  (message.urgent ? urgent : 0));
-    if (layout.last_hop) return {.terms = {.life = message.life}, .shape = {length, message.weak_hop}};
-    return {message.priority, {message.q_class, message.life}, {length, message.weak_hop}};
+Terms terms_of(const Message& message, bool last_hop) {
+    const bool is_proof = message.kind == Kind::proof;
+    if (last_hop) return {.life = is_proof ? Life::any : message.life, .weak_hop = message.weak_hop};
+    return {is_proof ? std::uint8_t{0} : message.q_class, message.life, message.urgent, message.weak_hop};
 }
 
-void put_terms(auto& out, Form::Terms terms, Layout layout) {
-    if (!layout.last_hop) out.put(terms.q_class, 2);
-    out.put_flag(terms.life != Life::any);
-    if (terms.life != Life::any) out.put_flag(terms.life == Life::to_256_ms);
+bool may_be_plain(const Message& message, bool merges) {
+    return message.brief && message.kind == Kind::reading && message.merged == merges;
 }
 
-Form::Terms take_terms(BitReader& in, Layout layout) {
-    Form::Terms terms{.q_class = in.take<std::uint8_t>(layout.last_hop ? 0 : 2)};
-    if (in.take_flag()) terms.life = in.take_flag() ? Life::to_256_ms : Life::to_128_ms;
-    return terms;
+Form form_of(const Message& message, const Layout& layout) {
+    if (may_be_plain(message, layout.merges) && terms_of(message, layout.last_hop) == layout.pattern.terms)
+        return Form::plain;
+    return message.is_reading() ? Form::reading : message.kind == Kind::proof ? Form::proof : Form::other;
 }
 
-void put_shape(auto& out, Form::Shape shape) {
-    out.put_flag(shape != Form::Shape{});
-    if (shape == Form::Shape{}) return;
-    const bool rare = shape.length >> short_length_bits != 0 || shape.weak_hop;
-    out.put_flag(rare);
-    out.put(shape.length, rare ? byte_bits : short_length_bits);
-    if (rare) out.put_flag(shape.weak_hop.has_value());
-    if (shape.weak_hop) out.put(number(*shape.weak_hop), 16);
-}
-
-Form::Shape take_shape(BitReader& in) {
-    if (!in.take_flag()) return {};
-    const bool rare = in.take_flag();
-    Form::Shape shape{.length = in.take<std::uint8_t>(rare ? byte_bits : short_length_bits)};
-    if (rare && in.take_flag()) shape.weak_hop = in.take<Address>(16);
-    return shape;
-}
-
-bool is_usual(const Message& message) { return message.brief && message.kind == Kind::reading; }
-
-/// The message whose form the next is coded against. One receipt among readings then changes the form once, not twice.
-const Message* model_after(const Message& message, const Message* model) {
-    return model != nullptr && is_usual(*model) && !is_usual(message) ? model : &message;
-}
-
-/// Its form and kind, and whether its tag is merged.
-void put_head(auto& out, const Message& message, const Message* model, Layout layout) {
-    const Form form = form_of(message, layout);
-    const Form before = model != nullptr ? form_of(*model, layout) : form;
-    const bool usual = is_usual(message);
-    if (model != nullptr) {
-        const bool plain = usual && form == before && (message.merged || !layout.merges);
-        out.put_flag(plain);
-        if (plain) return;
-        out.put_flag(form.terms == before.terms);
-        out.put_flag(form.shape == before.shape);
-    }
-    if (!layout.last_hop) out.put(form.priority, 2);
-    if (model == nullptr || form.terms != before.terms) put_terms(out, form.terms, layout);
-    if (model == nullptr || form.shape != before.shape) put_shape(out, form.shape);
-    out.put_flag(usual);
-    if (!usual) out.put(number(message.kind), kind_bits);
-    if (message.kind == Kind::spare_reading) out.put_flag(message.brief);
-    if (layout.merges && message.may_merge()) out.put_flag(message.merged);
-}
-
-bool take_head(BitReader& in, const Message* model, Layout layout, Message& message) {
-    Form form = model != nullptr ? form_of(*model, layout) : Form{};
-    if (model != nullptr && in.take_flag()) {
-        message.brief = true;
-        message.merged = layout.merges;
-    } else {
-        const bool same_terms = model != nullptr && in.take_flag();
-        const bool same_shape = model != nullptr && in.take_flag();
-        form.priority = in.take<std::uint8_t>(layout.last_hop ? 0 : 2);
-        if (!same_terms) form.terms = take_terms(in, layout);
-        if (!same_shape) form.shape = take_shape(in);
-        const bool usual = in.take_flag();
-        message.kind = usual ? Kind::reading : in.take<Kind>(kind_bits);
-        message.brief = usual || (message.kind == Kind::spare_reading && in.take_flag());
-        message.merged = layout.merges && message.may_merge() && in.take_flag();
-    }
-    message.priority = form.priority;
-    message.q_class = form.terms.q_class;
-    message.life = form.terms.life;
-    message.weak_hop = form.shape.weak_hop;
-    const bool is_long = (form.shape.length & long_form) != 0;
-    message.urgent = (form.shape.length & urgent) != 0;
-    message.whole_serial = is_long && message.goes_down();
-    message.bundled = is_long && message.kind == Kind::receipt;
-    message.payload.resize(form.shape.length % urgent + 1, boost::container::default_init);
-    return !is_long || message.whole_serial || message.bundled;
-}
-
-/// Commands keep the order of the queue, so theirs are not given as steps.
-bool has_step(const Message& message, const Message* previous) { return previous != nullptr && !message.goes_down(); }
-
-std::uint16_t step_to(const Message& message, const Message& previous) {
+std::uint16_t step_between(const Message& previous, const Message& message) {
     return static_cast<std::uint16_t>(number(message.flow) - number(previous.flow));
 }
 
-void put_flow(auto& out, const Message& message, const Message* previous, Layout layout) {
-    if (has_step(message, previous)) return out.put(step_to(message, *previous), layout.step_bits);
-    const bool high = number(message.flow) >> low_flow_bits != 0;
-    out.put_flag(high);
-    out.put(number(message.flow), high ? flow_bits : low_flow_bits);
-}
-
-FlowId take_flow(BitReader& in, const Message& message, const Message* previous, Layout layout) {
-    if (!has_step(message, previous)) return in.take<FlowId>(in.take_flag() ? flow_bits : low_flow_bits);
-    return static_cast<FlowId>(static_cast<std::uint16_t>(number(previous->flow) + in.take(layout.step_bits)));
-}
-
-/// Of its time left in `brief_time_unit`, or 0 if that goes as a short time.
-std::size_t brief_time_bits(const Message& message) {
-    return !message.brief || message.life == Life::any ? 0 : message.life == Life::to_128_ms ? 8 : 9;
-}
-
-void put_body(auto& out, const Message& message, Instant base) {
-    out.put(message.serial, message.brief ? brief_serial_bits : serial_bits);
-    if (message.whole_serial) out.put(message.serial / serial_block, serial_block_bits);
-    if (const std::size_t bits = brief_time_bits(message); bits > 0) {
-        out.put(std::clamp<std::int64_t>((message.expires - base) / brief_time_unit, 0, (1 << bits) - 1), bits);
-    } else {
-        out.put(TimeLeft::floor(message.expires - base), time_left_bits);
+Layout layout_of(const MessageList& list) {
+    const Messages& messages = list.messages;
+    Layout layout{.last_hop = list.last_hop, .merges = std::ranges::any_of(messages, &Message::merged)};
+    // Boyer and Moore's vote finds the terms that most have.
+    int votes = 0;
+    for (const Message& message : messages) {
+        if (!may_be_plain(message, layout.merges)) continue;
+        const Terms terms = terms_of(message, list.last_hop);
+        if (votes == 0) layout.pattern.terms = terms;
+        votes += terms == layout.pattern.terms ? 1 : -1;
     }
-    out.put_bytes(view(message.payload));
+    std::size_t least = max_payload_bytes;
+    std::size_t most = 0;
+    std::size_t step_bits = 0;
+    const Message* previous = &messages.front();
+    for (const Message& message : messages) {
+        step_bits += std::bit_width(step_between(*std::exchange(previous, &message), message));
+        if (form_of(message, layout) != Form::plain) continue;
+        least = std::min(least, message.payload.size());
+        most = std::max(most, message.payload.size());
+    }
+    layout.pattern.least_length = least;
+    layout.pattern.length_bits = std::bit_width(most - std::min(least, most));
+    layout.step_order = std::min(step_bits / std::max<std::size_t>(messages.size() - 1, 1), id_bits - 1);
+    return layout;
 }
 
-void take_body(BitReader& in, Instant base, Message& message) {
-    message.serial = in.take(message.brief ? brief_serial_bits : serial_bits);
-    if (message.whole_serial) message.serial += in.take(serial_block_bits) * serial_block;
-    const std::size_t bits = brief_time_bits(message);
-    message.expires = base + (bits > 0 ? brief_time_unit * in.take<std::int64_t>(bits)
-                                       : TimeLeft::decode(in.take<std::uint32_t>(time_left_bits)));
-    for (std::uint8_t& byte : message.payload) byte = in.take_byte();
+/// The code of a message's time left: so many bits of one unit, or without a unit, a `TimeLeft`.
+struct TimeCode {
+    std::size_t bits = 10;
+    Duration unit{};
+};
+
+TimeCode time_code(const Message& message) {
+    if (message.kind == Kind::proof) return {8, notice_life / 250};
+    if (message.kind > Kind::spare_reading || message.life == Life::any) return {};
+    return {message.life == Life::to_128_ms ? 8U : 9U, brief_time_unit};
 }
 
-void put_message(auto& out, const Message& message, const Message* previous, const Message* model, Layout layout,
-                 Instant base) {
-    put_head(out, message, model, layout);
-    put_flow(out, message, previous, layout);
-    put_body(out, message, base);
-    if (!layout.merges || !message.merged) out.put(message.tag, tag_bits);
-}
+/// A gateway has no need of a message's rank and q, and a proof has neither.
+bool is_ranked(Kind kind, const Layout& layout) { return !layout.last_hop && kind != Kind::proof; }
+
+template <class Out>
+class ListWriter {
+public:
+    ListWriter(Out& out, const MessageList& list, Instant base) : out_(out), layout_(layout_of(list)), base_(base) {
+        out_.put_flag(layout_.last_hop);
+        if (layout_.last_hop) out_.put_flag(layout_.merges);
+        Tag merged_tag = 0;
+        for (const Message& message : list.messages) {
+            check(!message.merged || (list.last_hop && message.may_merge()), "only a gateway can part merged tags");
+            merged_tag ^= message.merged ? message.tag : 0;
+        }
+        if (layout_.merges) out_.put(merged_tag, tag_bits);
+    }
+
+    void put(const Message& message) {
+        if (count_ == 1) out_.put(layout_.step_order, step_order_bits);
+        put_exp_golomb(out_, static_cast<std::uint16_t>(number(message.flow) - number(flow_)),
+                       count_++ == 0 ? flow_order : layout_.step_order);
+        flow_ = message.flow;
+        const Form form = form_of(message, layout_);
+        out_.put(0, number(form));
+        if (form != Form::other) out_.put_flag(true);
+        form == Form::plain ? put_plain_head(message) : put_head(message, form);
+        if (is_ranked(message.kind, layout_)) put_rank(message);
+        put_body(message);
+    }
+
+private:
+    void put_terms(const Message& message) {
+        const Terms terms = terms_of(message, layout_.last_hop);
+        if (is_ranked(message.kind, layout_)) out_.put(terms.q_class, 2);
+        if (message.kind <= Kind::proof) out_.put_flag(terms.life != Life::any);
+        if (message.is_reading() && terms.life != Life::any) out_.put_flag(terms.life == Life::to_256_ms);
+        out_.put_flag(terms.urgent || terms.weak_hop);
+        if (!terms.urgent && !terms.weak_hop) return;
+        out_.put_flag(terms.urgent);
+        out_.put_flag(terms.weak_hop.has_value());
+        if (terms.weak_hop) out_.put(number(*terms.weak_hop), id_bits);
+    }
+
+    void put_plain_head(const Message& message) {
+        const Pattern& pattern = layout_.pattern;
+        if (!std::exchange(has_pattern_, true)) {
+            put_terms(message);
+            put_exp_golomb(out_, pattern.least_length - 1, length_order);
+            put_exp_golomb(out_, pattern.length_bits, 0);
+        }
+        out_.put(message.payload.size() - pattern.least_length, pattern.length_bits);
+    }
+
+    void put_head(const Message& message, Form form) {
+        if (form == Form::reading) {
+            out_.put(number(message.kind), 2);
+            out_.put_flag(message.brief);
+        } else if (form == Form::other) {
+            out_.put(number(message.kind) - number(Kind::receipt), 2);
+            out_.put_flag(message.whole_serial || message.bundled);
+        }
+        put_terms(message);
+        if (layout_.merges && message.may_merge()) out_.put_flag(message.merged);
+        if (form == Form::proof) out_.put_flag(is_bare_proof(message));
+        if (!is_bare_proof(message)) put_exp_golomb(out_, message.payload.size() - 1, length_order);
+    }
+
+    void put_rank(const Message& message) {
+        const std::pair rank(message.priority, message.tenure);
+        const auto before = std::exchange(rank_, rank);
+        out_.put_flag(before == rank);
+        if (before == rank) return;
+        out_.put(message.priority, 2);
+        out_.put_flag(message.tenure == Tenure::single);
+        if (message.tenure != Tenure::single)
+            out_.put(number(message.tenure) - (message.tenure > Tenure::single ? 1 : 0), tenure_bits);
+    }
+
+    void put_body(const Message& message) {
+        out_.put(message.serial, message.brief ? brief_serial_bits : serial_bits);
+        if (message.whole_serial) out_.put(message.serial / serial_block, serial_block_bits);
+        const auto [bits, unit] = time_code(message);
+        const Duration left = message.expires - base_;
+        out_.put(unit > 0us ? std::clamp<std::int64_t>(left / unit, 0, (1 << bits) - 1) : TimeLeft::floor(left), bits);
+        is_bare_proof(message) ? out_.put(message.payload[0], bare_proof_bits) : out_.put_bytes(view(message.payload));
+        if (!message.merged) out_.put(message.tag, tag_bits);
+    }
+
+    Out& out_;
+    const Layout layout_;
+    const Instant base_;
+    std::size_t count_ = 0;
+    FlowId flow_{};
+    bool has_pattern_ = false;
+    std::pair<std::uint8_t, Tenure> rank_{0, Tenure::single};
+};
+
+class ListReader {
+public:
+    ListReader(BitReader& in, Instant base, MessageList& list) : in_(in), base_(base) {
+        list.last_hop = layout_.last_hop = in_.take_flag();
+        layout_.merges = layout_.last_hop && in_.take_flag();
+        list.merged_tag = in_.take<Tag>(layout_.merges ? tag_bits : 0);
+    }
+
+    /// False if it is malformed.
+    bool take(Message& message) {
+        if (count_ == 1) layout_.step_order = in_.take(step_order_bits);
+        const std::uint64_t step = take_exp_golomb(in_, count_++ == 0 ? flow_order : layout_.step_order);
+        message.flow = flow_ = static_cast<FlowId>(static_cast<std::uint16_t>(number(flow_) + step));
+        Form form = Form::plain;
+        while (form != Form::other && !in_.take_flag()) form = static_cast<Form>(number(form) + 1);
+        const std::size_t length = form == Form::plain ? take_plain_head(message) : take_head(message, form);
+        if (length > max_payload_bytes || message.kind > Kind::spare_command) return false;
+        if (is_ranked(message.kind, layout_)) take_rank(message);
+        take_body(message, length);
+        return true;
+    }
+
+private:
+    Terms take_terms(const Message& message) {
+        Terms terms{.q_class = in_.take<std::uint8_t>(is_ranked(message.kind, layout_) ? 2 : 0)};
+        if (message.kind <= Kind::proof && in_.take_flag())
+            terms.life = !message.is_reading() || in_.take_flag() ? Life::to_256_ms : Life::to_128_ms;
+        if (!in_.take_flag()) return terms;
+        terms.urgent = in_.take_flag();
+        if (in_.take_flag()) terms.weak_hop = in_.take<Address>(id_bits);
+        return terms;
+    }
+
+    static void set_terms(Message& message, const Terms& terms) {
+        message.q_class = terms.q_class;
+        message.life = terms.life;
+        message.urgent = terms.urgent;
+        message.weak_hop = terms.weak_hop;
+    }
+
+    /// Returns the payload's length.
+    std::size_t take_plain_head(Message& message) {
+        Pattern& pattern = layout_.pattern;
+        if (!std::exchange(has_pattern_, true)) {
+            pattern.terms = take_terms(message);
+            pattern.least_length = take_exp_golomb(in_, length_order) + 1;
+            pattern.length_bits = std::min(take_exp_golomb(in_, 0), byte_bits);
+        }
+        set_terms(message, pattern.terms);
+        message.brief = true;
+        message.merged = layout_.merges;
+        return pattern.least_length + in_.take(pattern.length_bits);
+    }
+
+    /// Returns the payload's length, or 0 for a bare proof.
+    std::size_t take_head(Message& message, Form form) {
+        message.kind = Kind::proof;
+        if (form == Form::reading) {
+            message.kind = in_.take<Kind>(2);
+            message.brief = in_.take_flag();
+        } else if (form == Form::other) {
+            message.kind = static_cast<Kind>(number(Kind::receipt) + in_.take(2));
+            (message.goes_down() ? message.whole_serial : message.bundled) = in_.take_flag();
+        }
+        set_terms(message, take_terms(message));
+        message.merged = layout_.merges && message.may_merge() && in_.take_flag();
+        return form == Form::proof && in_.take_flag() ? 0 : take_exp_golomb(in_, length_order) + 1;
+    }
+
+    void take_rank(Message& message) {
+        if (!in_.take_flag()) {
+            rank_ = {in_.take<std::uint8_t>(2), Tenure::single};
+            if (!in_.take_flag()) {
+                const std::uint64_t code = in_.take(tenure_bits);
+                rank_.second = static_cast<Tenure>(code + (code >= number(Tenure::single) ? 1 : 0));
+            }
+        }
+        std::tie(message.priority, message.tenure) = rank_;
+    }
+
+    void take_body(Message& message, std::size_t length) {
+        message.serial = in_.take(message.brief ? brief_serial_bits : serial_bits);
+        if (message.whole_serial) message.serial += in_.take(serial_block_bits) * serial_block;
+        const auto [bits, unit] = time_code(message);
+        const auto left = in_.take<std::uint32_t>(bits);
+        message.expires = base_ + (unit > 0us ? unit * left : TimeLeft::decode(left));
+        message.payload.resize(std::max<std::size_t>(length, 1), boost::container::default_init);
+        for (std::uint8_t& byte : message.payload)
+            byte = in_.take<std::uint8_t>(length > 0 ? byte_bits : bare_proof_bits);
+        message.tag = in_.take<Tag>(message.merged ? 0 : tag_bits);
+    }
+
+    BitReader& in_;
+    Layout layout_;
+    const Instant base_;
+    std::size_t count_ = 0;
+    FlowId flow_{};
+    bool has_pattern_ = false;
+    std::pair<std::uint8_t, Tenure> rank_{0, Tenure::single};
+};
 
 void put_all(auto& out, const MessageList& list, Instant base) {
     if (list.messages.empty()) return;
-    Layout layout{.last_hop = list.last_hop, .step_bits = 1};
-    Tag merged_tag = 0;
-    const Message* previous = nullptr;
-    for (const Message& message : list.messages) {
-        check(!message.merged || (list.last_hop && message.may_merge()), "only a gateway can part merged tags");
-        layout.merges |= message.merged;
-        merged_tag ^= message.merged ? message.tag : 0;
-        if (has_step(message, previous))
-            layout.step_bits = std::max<std::size_t>(layout.step_bits, std::bit_width(step_to(message, *previous)));
-        previous = &message;
-    }
-    out.put_flag(layout.last_hop);
-    if (layout.last_hop) out.put_flag(layout.merges);
-    if (layout.merges) out.put(merged_tag, tag_bits);
-    previous = nullptr;
-    const Message* model = nullptr;
-    for (const Message& message : list.messages) {
-        if (previous == &list.messages.front()) out.put(layout.step_bits - 1, step_width_bits);
-        put_message(out, message, std::exchange(previous, &message), model, layout, base);
-        model = model_after(message, model);
-    }
+    ListWriter writer(out, list, base);
+    for (const Message& message : list.messages) writer.put(message);
 }
 
 }  // namespace
 
+bool is_bare_proof(const Message& message) {
+    return message.kind == Kind::proof && message.payload.size() == 1 && message.payload[0] >> bare_proof_bits == 0;
+}
+
 std::size_t encoded_bits(const Message& message, const Message* previous) {
+    MessageList list{.messages = {message}};
+    list.messages.front().merged = false;
     BitCounter counter;
-    put_message(counter, message, previous, previous, {}, message.expires);
+    ListWriter writer(counter, list, message.expires);
+    if (previous != nullptr) writer.put(list.messages.front());
+    // A second copy's step takes its order, and one bit.
+    counter.bits = previous != nullptr ? usual_step_bits - step_order_bits - 1 : 0;
+    writer.put(list.messages.front());
     return counter.bits;
 }
 
@@ -243,24 +345,13 @@ void put_messages(BitWriter& out, const MessageList& list, Instant base) { put_a
 void put_messages(BitCounter& out, const MessageList& list, Instant base) { put_all(out, list, base); }
 
 bool take_messages(BitReader& in, Instant base, MessageList& list) {
-    Messages& messages = list.messages;
-    messages.clear();
-    const bool any = !in.at_end();
-    Layout layout{.last_hop = any && in.take_flag()};
-    layout.merges = layout.last_hop && in.take_flag();
-    list.last_hop = layout.last_hop;
-    list.merged_tag = in.take<Tag>(layout.merges ? tag_bits : 0);
-    for (const Message* model = nullptr; !in.at_end(); model = model_after(messages.back(), model)) {
-        if (messages.size() == most_messages) return false;
-        if (messages.size() == 1) layout.step_bits = 1 + in.take(step_width_bits);
-        const Message* previous = messages.empty() ? nullptr : &messages.back();
-        Message& message = messages.emplace_back();
-        if (!take_head(in, model, layout, message)) return false;
-        message.flow = take_flow(in, message, previous, layout);
-        take_body(in, base, message);
-        message.tag = in.take<Tag>(message.merged ? 0 : tag_bits);
+    list = {};
+    if (in.at_end()) return in.ok();
+    ListReader reader(in, base, list);
+    while (!in.at_end()) {
+        if (list.messages.size() == most_messages || !reader.take(list.messages.emplace_back())) return false;
     }
-    return in.ok() && any != messages.empty();
+    return in.ok() && !list.messages.empty();
 }
 
 }  // namespace punctual::mesh

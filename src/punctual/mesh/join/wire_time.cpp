@@ -28,6 +28,8 @@ struct Saved {
 
     static auto fields(auto& self) { return std::tie(self.epoch, self.size, self.since, self.base, self.last); }
 };
+/// What a quiet wire adds to a round trip at random.
+constexpr Duration wire_jitter = 200us;
 
 }  // namespace
 
@@ -142,12 +144,12 @@ void WireTime::end_batch(Instant now, const Batch& batch) {
         return start_time(now, batch.standing.epoch, batch.standing.size, ClockServo(ppm, sample));
     }
     // A wire that is congested for a whole batch may be so in one direction only.
-    const bool is_congested = round_trip > usual_round_trip_ + state_.timing.guard / 2;
-    usual_round_trip_ = std::min(round_trip, usual_round_trip_ + state_.timing.guard / 4);
+    const bool is_congested = round_trip > usual_round_trip_ + wire_jitter / 2;
+    usual_round_trip_ = std::min(round_trip, usual_round_trip_ + wire_jitter / 4);
     if (is_congested) return;
 
     // After a long partition the two may have drifted apart, which says nothing of their rates now.
-    const bool jumps = std::chrono::abs(lead) > state_.timing.guard + servo_->estimate().doubt(now);
+    const bool jumps = std::chrono::abs(lead) > wire_jitter + servo_->estimate().doubt(now);
     jumps ? void(servo_.emplace(ppm, sample, batch.guess.rate)) : servo_->take(sample);
     state_.synced->clock = servo_->estimate();
     state_.publish_time(now);

@@ -189,7 +189,7 @@ Step Forwarder::send_up(Instant now, std::size_t place, const Advert& advert) {
     released_at_ = std::min(released_at_, now);
     const std::size_t least_bytes =
         bytes_for(usual_header_bits +
-                  std::max(encoded_bits(item.message), std::min<std::size_t>(bits_going_up(), least_opening_bits)));
+                  std::max(message_bits(item.message), std::min<std::size_t>(bits_going_up(), least_opening_bits)));
     if (radios_.calendar().clock().name() != 0) {
         for (Way& way : ways) {
             if (const auto chance = radios_.chance_for(now, way.next->channel, way.next, least_bytes))
@@ -212,7 +212,7 @@ Step Forwarder::send_up(Instant now, std::size_t place, const Advert& advert) {
                   .only_way = only_way,
                   .home = topology_.listening().front()};
     if (backbone_ != nullptr) backbone_->fill(now, next, false, false, packet);
-    const std::size_t first_bytes = bytes_for(encoded_bits(packet) + encoded_bits(item.message) + 28);
+    const std::size_t first_bytes = bytes_for(encoded_bits(packet) + message_bits(item.message) + 28);
     pack(now, *way, place, chance->radio, std::max(chance->opening.body_bytes, first_bytes), packet);
     radios_.transmit(now, chance->radio, channel, &next, packet);
     return {Step::Kind::sent};
@@ -232,7 +232,7 @@ bool Forwarder::has_readings() {
 std::size_t Forwarder::bits_going_up() {
     std::size_t bits = 0;
     for (const Queued& item : queue_.items())
-        bits += item.message.goes_down() ? 0 : encoded_bits(item.message, &item.message);
+        bits += item.message.goes_down() ? 0 : message_bits(item.message, &item.message);
     return bits;
 }
 

@@ -2,7 +2,6 @@
 
 #include <functional>
 
-#include "punctual/mesh/forward/merging.hpp"
 #include "punctual/mesh/link/hop_watch.hpp"
 #include "punctual/mesh/link/repeats.hpp"
 #include "punctual/mesh/link/seen_messages.hpp"
@@ -12,6 +11,7 @@
 #include "punctual/mesh/old/forward/spill_ration.hpp"
 #include "punctual/mesh/old/forward/vigil.hpp"
 #include "punctual/mesh/old/graph/topology.hpp"
+#include "punctual/mesh/old/link/merging.hpp"
 #include "punctual/mesh/old/link/radios.hpp"
 #include "punctual/mesh/old/routers/router.hpp"
 

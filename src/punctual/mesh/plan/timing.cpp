@@ -8,9 +8,10 @@ namespace {
 constexpr std::size_t bare_ack_bytes = 5;
 /// A host's delays and its clock's errors don't shrink with the bit rate, so neither does the cycle beyond this.
 constexpr Duration shortest_tick = 50us;
-/// Neighbours that follow beacons agree within 25 us. The rest is for one that has just started or missed many.
-/// Each 50 us of it costs 2% of a full slot.
-constexpr Duration clock_guard = 200us;
+
+/// Neighbours that follow beacons agree within 25 us. The rest is for one that has missed many, whose crystal has
+/// wandered meanwhile. Each 100 us costs 2% of a full slot, and lets more foreign frames into a window.
+Duration clock_guard(const Hardware& hardware) { return std::min(50us + scaled(3us, hardware.clock_ppm / 4), 200us); }
 
 /// IEEE 802.15.4 states its durations for 250 kbit/s.
 std::chrono::nanoseconds at_bitrate(Duration standard, const Hardware& hardware) {
@@ -25,7 +26,7 @@ Timing::Timing(const Hardware& hardware)
     : tick(std::max(whole(at_bitrate(100us, hardware)), shortest_tick)),
       turn(whole(at_bitrate(192us, hardware))),
       interframe(whole(at_bitrate(640us, hardware))),
-      guard(clock_guard),
+      guard(clock_guard(hardware)),
       byte(at_bitrate(32us, hardware)) {}
 
 Duration Timing::frame_time(std::size_t body_bytes) const {
@@ -37,7 +38,7 @@ Duration Timing::ack_time(std::size_t body_bytes) const {
 }
 
 Duration Timing::slot_time(std::size_t body_bytes, std::size_t ack_body_bytes) const {
-    return 2 * turn + 2 * guard + frame_time(body_bytes) + ack_time(ack_body_bytes);
+    return 2 * turn + guard + frame_time(body_bytes) + ack_time(ack_body_bytes);
 }
 
 Tick Timing::slot_ticks(std::size_t body_bytes, std::size_t ack_body_bytes) const {

@@ -16,10 +16,11 @@ inline constexpr Tick cycle_ticks = 330;
 /// A slot is one frame and its acknowledgement:
 ///
 ///     start
-///     | turn | guard | frame ........ | turn | acknowledgement | guard |
+///     | turn | guard | frame ........ | turn | acknowledgement |
 ///            | receive window |
 ///
-/// The sender aims its first bit at the middle of the receive window, which is two guards long.
+/// The sender aims its first bit at the middle of the receive window, which is two guards long. A slot that runs late
+/// takes some of the next one's guard.
 struct Timing {
     explicit Timing(const Hardware& hardware);
 

@@ -217,7 +217,7 @@ private:
             spans.pop_back();
             require(!overlaps_any(span, spans), node.node, "has a radio that does two things at once");
         }
-        const int space = timing_.ticks_for(std::max(timing_.interframe - timing_.turn - 2 * timing_.guard, {}));
+        const int space = timing_.ticks_for(std::max(timing_.interframe - timing_.turn - timing_.guard, {}));
         for (const Span span : sending) {
             require(!overlaps_any({(span.start + span.length) % cycle_ticks, space}, sending), node.node,
                     "sends again within the interframe space");

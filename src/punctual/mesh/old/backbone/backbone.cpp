@@ -132,7 +132,7 @@ void Backbone::on_shed(Instant now) {
 }
 
 void Backbone::on_message(Instant now, const Message& message, bool mergeable) {
-    const std::size_t bits = encoded_bits(message, &message) + 3;
+    const std::size_t bits = message_bits(message, &message) + 3;
     const double size = mergeable ? 1 - merged_saving_bits / static_cast<double>(bits) : 1;
     hop_size_ += hop_size_gain * (size - hop_size_);
     const bool has_room = parent() != nullptr && parent()->prospect.utilisation < scarce_utilisation;
@@ -145,7 +145,7 @@ void Backbone::on_message(Instant now, const Message& message, bool mergeable) {
 
 void Backbone::on_packed(const Packet& packet) {
     BitCounter all;
-    put_messages(all, packet, {});
+    put_list(all, packet, {});
     const auto count = static_cast<double>(packet.messages.size());
     message_bits_ += std::min(1.0, count * message_size_gain) * (static_cast<double>(all.bits) / count - message_bits_);
 }

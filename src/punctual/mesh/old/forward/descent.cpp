@@ -39,7 +39,7 @@ constexpr Duration longest_gateway_patience = 14ms;
 /// well have appointments. Only an acknowledgement would tell of those.
 constexpr int few_places = 2;
 
-std::size_t frame_bytes(const Message& command) { return bytes_for(usual_header_bits + encoded_bits(command)); }
+std::size_t frame_bytes(const Message& command) { return bytes_for(usual_header_bits + message_bits(command)); }
 
 bool is_sending(Instant now, const Neighbour& next) { return next.took_from_at > now - busy_memory; }
 

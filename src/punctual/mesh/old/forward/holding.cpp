@@ -71,7 +71,7 @@ Instant Holding::release(const Outlook& outlook, Duration need, bool crowded) co
     std::size_t bytes = 0;
     for (const Queued& item : outlook.queue) {
         if (item.message.goes_down()) continue;
-        bytes += bytes_for(encoded_bits(item.message));
+        bytes += bytes_for(message_bits(item.message));
         if (item.tries > 0 || static_cast<double>(bytes) >= full_enough_bytes) return now;
         if (item.message.urgent || lease_runs_out(now, item.message)) return now;
         if (crowded && item.message.is_patient()) {

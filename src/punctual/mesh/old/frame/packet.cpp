@@ -123,7 +123,7 @@ void put_packet(auto& out, const Packet& packet, Instant base) {
     if (packet.hello) put_hello(out, *packet.hello, packet.advert.pulse, !packet.offers.empty());
     if (!packet.offers.empty()) put_offers(out, packet);
     if (packet.is_for_senders_life()) put_grants(out, packet);
-    put_messages(out, packet, base);
+    put_list(out, packet, base);
 }
 
 }  // namespace
@@ -177,7 +177,7 @@ bool decode(const Frame& frame, Instant base, Packet& packet) {
     packet.grants.clear();
     if (has_grants && !take_grants(in, packet)) return false;
     packet.asks_again = has_grants && packet.grants.empty();
-    if (!take_messages(in, base, packet)) return false;
+    if (!take_list(in, base, packet)) return false;
     // Only frames that keep the graph up have a hello.
     if (packet.hello && (!packet.messages.empty() || packet.short_counter)) return false;
     packet.expected_rank.reset();

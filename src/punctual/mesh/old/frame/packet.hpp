@@ -5,7 +5,7 @@
 
 #include "punctual/core/grant.hpp"
 #include "punctual/mesh/frame/bits.hpp"
-#include "punctual/mesh/frame/message_list.hpp"
+#include "punctual/mesh/old/frame/message_code.hpp"
 #include "punctual/mesh/old/frame/upkeep.hpp"
 #include "punctual/radio/seal.hpp"
 

@@ -33,10 +33,10 @@ Try::Load load_of(const Packet& packet) {
 
 std::uint8_t message_bytes(const Packet& packet) {
     BitCounter all;
-    put_messages(all, packet, {});
+    put_list(all, packet, {});
     std::size_t bits = all.bits;
     for (const Message& message : packet.messages) {
-        if (!message.is_reading() && !message.goes_down()) bits -= std::min(bits, encoded_bits(message));
+        if (!message.is_reading() && !message.goes_down()) bits -= std::min(bits, message_bits(message));
     }
     return static_cast<std::uint8_t>(bits / byte_bits);
 }

@@ -109,7 +109,7 @@ bool should_spill(const Outlook& outlook) {
     for (const Queued& item : outlook.queue) {
         const Message& message = item.message;
         if (message.goes_down()) continue;
-        const std::size_t size = encoded_bits(message, &message);
+        const std::size_t size = message_bits(message, &message);
         if (size + 20 > place.largest_bits) return true;
         if (!message.is_spare()) bits += size;
         ahead += size;

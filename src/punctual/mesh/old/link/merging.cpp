@@ -1,0 +1,71 @@
+#include "punctual/mesh/old/link/merging.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace punctual::mesh::old {
+namespace {
+
+/// More than one radio can carry at a reading a second. They take 12 KiB.
+constexpr std::size_t most_flows = 512;
+/// Too short for a page of serials to have gone another way, at any period over 18 ms.
+constexpr Duration brief_memory = 300ms;
+constexpr Duration memory = 5s;
+/// One less than a gateway allows for, since an acknowledgement may have been another frame's.
+constexpr Serial longest_step = most_merged_ahead - 1;
+
+/// Time for the gateway to name the flow. It doubles while objections go on, as they do if a relay alters any flow.
+constexpr Duration first_pause = 250ms;
+constexpr Duration longest_pause = 64s;
+/// A flow that is named again is barred for four times as long, up to three hours.
+constexpr Duration first_bar = 10s;
+constexpr std::uint8_t most_bars = 6;
+
+}  // namespace
+
+bool Merging::allows(Instant now, Address gateway, const Message& message) const {
+    if (!message.may_merge() || now < paused_until_) return false;
+    const auto flow = std::ranges::lower_bound(flows_, message.flow, {}, &Flow::id);
+    if (flow == flows_.end() || flow->id != message.flow || flow->gateway != gateway || now < flow->barred_until)
+        return false;
+    const Instant taken_at = message.kind == Kind::proof ? flow->taken_at : flow->payload_taken_at;
+    // A device that has restarted begins a block that the gateway may not know of.
+    if (!message.brief) return taken_at > now - memory && message.serial % serial_block >= serial_page;
+    return taken_at > now - brief_memory && (message.serial - flow->serial - 1) % serial_page < longest_step;
+}
+
+Merging::Flow& Merging::entry(Instant now, FlowId id) {
+    const auto place = [&] { return std::ranges::lower_bound(flows_, id, {}, &Flow::id); };
+    if (const auto found = place(); found != flows_.end() && found->id == id) return *found;
+    if (flows_.size() == most_flows) {
+        flows_.erase(std::ranges::min_element(
+            flows_, {}, [](const Flow& flow) { return std::max(flow.taken_at, flow.barred_until); }));
+    }
+    return *flows_.insert(place(), {.id = id, .taken_at = now});
+}
+
+void Merging::on_taken(Instant now, Address gateway, const Message& message) {
+    if (!message.may_merge()) return;
+    Flow& flow = entry(now, message.flow);
+    if (std::exchange(flow.gateway, gateway) != gateway) flow.payload_taken_at = Instant::min();
+    flow.taken_at = now;
+    if (message.kind == Kind::proof) return;
+    flow.payload_taken_at = now;
+    flow.serial = static_cast<std::uint8_t>(message.serial % serial_page);
+}
+
+void Merging::on_objection(Instant now, const Objection& objection) {
+    if (objection.flow) {
+        Flow& flow = entry(now, *objection.flow);
+        if (now < flow.barred_until) return;
+        flow.bars = std::min<std::uint8_t>(flow.bars + 1, most_bars);
+        flow.barred_until = now + first_bar * (1 << 2 * (flow.bars - 1));
+    } else if (now >= paused_until_) {
+        pause_ = paused_until_ > now - longest_pause ? std::min(2 * pause_, longest_pause) : first_pause;
+        paused_until_ = now + pause_;
+        // Each flow must show its own tag, however slow it is.
+        for (Flow& flow : flows_) flow.gateway = broadcast;
+    }
+}
+
+}  // namespace punctual::mesh::old

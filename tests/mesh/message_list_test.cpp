@@ -1,0 +1,79 @@
+#include "punctual/mesh/frame/message_list.hpp"
+
+#include <gtest/gtest.h>
+
+#include "punctual/core/random.hpp"
+#include "punctual/mesh/forward/packing.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+Message draw_message(Random& random, bool last_hop) {
+    Message message{.kind = random.chance(0.5) ? Kind::reading : static_cast<Kind>(random.below(8))};
+    const bool is_proof = message.kind == Kind::proof;
+    if (!last_hop && !is_proof) {
+        message.priority = static_cast<std::uint8_t>(random.below(4));
+        message.tenure = random.chance(0.5) ? Tenure::single : static_cast<Tenure>(random.below(17));
+        message.q_class = static_cast<std::uint8_t>(random.chance(0.7) ? 1 : random.below(4));
+    }
+    if (message.is_reading()) message.life = random.chance(0.5) ? Life::to_128_ms : static_cast<Life>(random.below(3));
+    if (is_proof && !last_hop && random.chance(0.5)) message.life = Life::to_256_ms;
+    message.whole_serial = message.goes_down() && random.chance(0.2);
+    message.bundled = message.kind == Kind::receipt && random.chance(0.5);
+    message.urgent = !last_hop && random.chance(0.1);
+    message.brief = message.is_reading() && random.chance(0.8);
+    message.merged = last_hop && message.may_merge() && random.chance(0.7);
+    if (random.chance(0.1)) message.weak_hop = static_cast<Address>(random.below(1 << 16));
+    message.flow = static_cast<FlowId>(random.below(1U << (1 + random.below(16))));
+    message.tag = static_cast<Tag>(random.bits());
+    message.serial = message.whole_serial ? random.bits() : random.bits() % message.serial_span();
+    message.expires = Instant(random.between({}, 127ms));
+    message.payload.resize(1 + random.below(random.chance(0.9) ? 6 : max_payload_bytes));
+    for (std::uint8_t& byte : message.payload) byte = static_cast<std::uint8_t>(random.below(is_proof ? 8 : 256));
+    return message;
+}
+
+auto exact_fields(const Message& m) {
+    return std::tuple(m.kind, m.priority, m.tenure, m.q_class, m.life, m.whole_serial, m.bundled, m.urgent, m.brief,
+                      m.merged, m.weak_hop, m.flow, m.merged ? 0 : m.tag, m.serial, m.payload);
+}
+
+TEST(MessageLists, ComeBackAsSentAndGainNoTime) {
+    Random random(1);
+    for (int trial = 0; trial < 5000; ++trial) {
+        DataFrame data{.list = {.last_hop = random.chance(0.5)}};
+        Packer packer(data, random.below(max_body_bytes + 1));
+        while (!packer.is_full()) packer.add(draw_message(random, data.list.last_hop));
+        FrameBody body;
+        BitWriter out(body);
+        put_messages(out, data.list, {});
+        out.finish();
+
+        BitReader in(view(body));
+        MessageList got;
+        ASSERT_TRUE(take_messages(in, {}, got));
+        ASSERT_EQ(got.messages.size(), data.list.messages.size());
+        for (std::size_t place = 0; place < got.messages.size(); ++place) {
+            const Message& sent = data.list.messages[place];
+            ASSERT_EQ(exact_fields(got.messages[place]), exact_fields(sent));
+            ASSERT_LE(got.messages[place].expires, sent.expires);
+            ASSERT_GT(got.messages[place].expires, sent.expires - (sent.kind == Kind::proof ? 6ms : brief_time_unit));
+            got.merged_tag ^= sent.merged ? sent.tag : 0;
+        }
+        ASSERT_EQ(got.merged_tag, 0U);
+    }
+}
+
+TEST(MessageLists, AFrameToAGatewayHoldsElevenReadingsOfMixedSizes) {
+    DataFrame data{.list = {.last_hop = true}};
+    Packer packer(data, max_body_bytes);
+    for (std::uint16_t count = 0; count < 11; ++count) {
+        Message reading{
+            .life = Life::to_128_ms, .brief = true, .merged = true, .flow = static_cast<FlowId>(200 * count)};
+        reading.payload.resize(std::array{4, 9, 5, 6}.at(count % 4));
+        EXPECT_TRUE(packer.add(reading)) << count;
+    }
+}
+
+}  // namespace
+}  // namespace punctual::mesh
