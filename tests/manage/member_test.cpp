@@ -61,12 +61,12 @@ protected:
     const StationConfig config{.address = node};
     const ParcelKey key{device_key, epoch};
     Instant now{100s};
-    Member::Situation situation{.time = {epoch, {now, NetworkTime{0s}}}, .surveyed_at = now};
+    Member::Situation situation{.time = {epoch, {now, NetworkTime{0s}}}, .findings = {.surveyed_at = now}};
     Member member{config, device_key, epoch};
 };
 
 TEST_F(AMember, ReportEveryLinkWithinTheSpreadOfAColdStartAndAskOnlyLater) {
-    situation.report_spread = 5s;
+    situation.findings.report_spread = 5s;
     std::size_t links = 0;
     const std::vector<DeviceReport> reports = reports_within(5s);
     for (const DeviceReport& report : reports) links += report.links.size();
@@ -109,15 +109,17 @@ TEST_F(AMember, ThatHaveRestartedTakeNoRecordedPlan) {
     EXPECT_FALSE(give(recorded));
 }
 
-TEST_F(AMember, ReportALinkOnceItHasBeenBrokenForOverASecond) {
+TEST_F(AMember, RepeatALostLinkEverMoreRarelyAndItsMendingThreeTimes) {
     ASSERT_TRUE(give(pieces(7, key)));
     reports_within(10s);
-    situation.broken = {{Address{1}, now}, {Address{2}, now + 1s}};
-    EXPECT_TRUE(reports_within(1s).empty());
-    const DeviceReport report = reports_within(2s).at(0);
-    EXPECT_EQ(report.purpose, Purpose::broken);
-    EXPECT_TRUE(std::ranges::equal(report.broken, std::array{Address{1}}));
-    EXPECT_EQ(report.held, 7);
+    const LinkLosses losses{{Address{1}, true}};
+    situation.findings.losses = losses;
+    situation.findings.losses_changed_at = now;
+    EXPECT_EQ(reports_within(0s).at(0), (DeviceReport{.purpose = Purpose::news, .held = 7, .losses = losses}));
+    EXPECT_NEAR(reports_within(10min).size(), 10, 2);
+    situation.findings.losses = {};
+    situation.findings.losses_changed_at = now;
+    EXPECT_EQ(reports_within(10min), std::vector(3, DeviceReport{.purpose = Purpose::news, .held = 7}));
 }
 
 TEST_F(AMember, TakeNoGrantThatALaterOneHasOvertaken) {

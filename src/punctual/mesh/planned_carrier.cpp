@@ -45,6 +45,7 @@ private:
         Member::News news = member().open(now, *joining().time(), parcel);
         if (auto* assignment = std::get_if<Assignment>(&news)) data().adopt(now, std::move(*assignment));
         data().expect(member().expected_neighbours());
+        if (std::holds_alternative<SurveyRequest>(news)) joining().survey_late(now);
         if (const auto* grant = std::get_if<Grant>(&news)) listener_.on_grant(now, *grant);
     }
 
@@ -53,9 +54,7 @@ private:
         if (!has_member()) member_.emplace(config_, device_key_, joining().time()->epoch);
         return *member_;
     }
-    [[nodiscard]] Member::Situation situation() const {
-        return {*joining().time(), joining().surveyed_at(), joining().report_spread(), data().broken_links()};
-    }
+    [[nodiscard]] Member::Situation situation() const { return {*joining().time(), findings_of(joining())}; }
     [[nodiscard]] Instant member_due() const {
         if (!joining().time()) return never;
         return has_member() ? member_->next_due(situation()) : joining().surveyed_at();

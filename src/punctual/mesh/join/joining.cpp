@@ -61,7 +61,8 @@ public:
     [[nodiscard]] Instant next_wakeup() const { return is_on_air() ? std::min(state.wakeup, watch_at_) : never; }
 
     void survey_late(Instant now) {
-        if (!came_late) return;
+        if (!state.synced || state.is_surveying(now)) return;
+        came_late = true;
         late_survey_end = never;
         prober_.begin(now);
         noise.scan(now);

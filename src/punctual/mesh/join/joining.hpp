@@ -65,7 +65,7 @@ public:
     [[nodiscard]] Duration report_spread() const;
     /// One for each radio, with the links that matter most to a plan first.
     [[nodiscard]] std::vector<RadioSurvey> survey(Instant now) const;
-    /// A node that came later, and has no plan, measures its links and the noise. That takes a few seconds, in which
+    /// A node that has no plan measures its links and the noise. That takes a few seconds, in which
     /// `surveyed_at` is unknown again.
     void survey_late(Instant now);
     /// When the noise in the survey last changed.

@@ -7,6 +7,8 @@ namespace {
 constexpr std::size_t probed_neighbours = 8;
 /// In a narrow band a link still needs this many samples, for its mean to be known within about a decibel.
 constexpr std::size_t least_samples = 8;
+/// In cycles. The node first passes on the requests for the newcomers behind it.
+constexpr int first_call_wait = 20;
 
 std::size_t samples_per_channel(const Hardware& hardware) {
     return (least_samples + hardware.channels.size() - 1) / hardware.channels.size();
@@ -17,7 +19,9 @@ std::size_t samples_per_channel(const Hardware& hardware) {
 void LinkProber::begin(Instant now) {
     // About every other call finds its neighbour in a slot, or making a call of its own.
     calls_left_ = 2 * probed_neighbours * samples_per_channel(state_.hardware) * state_.hardware.channels.size();
-    state_.wakeup = call_at_ = now;
+    state_.tables.front().forget_samples();
+    state_.wakeup = now;
+    call_at_ = now + first_call_wait * state_.timing.cycle();
 }
 
 Instant LinkProber::run(Instant now) {

@@ -31,7 +31,8 @@ LostLinks::LostLinks(const Hardware& hardware)
 void LostLinks::forget(Instant now, std::size_t place) {
     losses_.erase(losses_.nth(place));
     evidence_.erase(evidence_.nth(place));
-    changed_at_ = now;
+    // The repeats of the last news will tell this too.
+    if (now > changed_at_ + patience_ / 2) changed_at_ = now;
 }
 
 Instant LostLinks::run(Instant now, const PlanRunner& runner, const NeighbourTable& table) {

@@ -120,6 +120,11 @@ void NeighbourTable::begin_round(Channel channel) {
     for (LinkSamples& samples : samples_) samples[channel].expect();
 }
 
+void NeighbourTable::forget_samples() {
+    unheard_ = {};
+    std::ranges::fill(samples_, unheard_);
+}
+
 void NeighbourTable::begin_epoch() {
     for (Neighbour& neighbour : neighbours_)
         neighbour = {.address = neighbour.address, .heard = neighbour.heard, .mean_dbm = neighbour.mean_dbm};

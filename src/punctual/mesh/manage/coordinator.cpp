@@ -96,7 +96,8 @@ void Coordinator::follow_epoch(Instant now) {
             }};
     acting_.emplace(Acting{Dispatcher(view_, secret_, std::move(ports)),
                            Courier(view_, joining_, radios_, random_seed_),
-                           PlanKeeper(view_.self, radios_, view_.hardware, time->epoch), now});
+                           PlanKeeper(view_.self, radios_, view_.hardware, time->epoch),
+                           Surveyor(view_.hardware, Random(random_seed_)), now});
 }
 
 void Coordinator::send(Address gateway, decltype(InEpoch::body) body) {
@@ -176,11 +177,22 @@ void Coordinator::learn_holding(Instant now, const Report& report, const DeviceR
 void Coordinator::learn(Instant now, const Report& report) {
     const std::optional<DeviceReport> contents = decode_report(report.contents, view_.hardware);
     if (!contents || !std::ranges::binary_search(view_.lists.nodes, report.device)) return;
+    acting_->dispatcher.on_report(now, report.device, *contents);
+    const bool is_ask = contents->purpose == DeviceReport::Purpose::ask;
     const bool is_survey = contents->purpose == DeviceReport::Purpose::survey;
     if (contents->noise || !contents->links.empty())
-        view_.survey.add({report.device, 0, contents->noise, contents->links}, is_survey);
+        view_.survey.add({report.device, 0, contents->noise, contents->links}, !is_ask);
     if (!is_survey) learn_holding(now, report, *contents);
-    acting_->dispatcher.on_report(now, report.device, *contents);
+    if (is_ask && acting_->dispatcher.awaits_survey(report.device)) request_survey(now, report.device);
+}
+
+void Coordinator::request_survey(Instant now, Address device) {
+    const std::vector<Address> way = way_to_newcomer(now, view_, device);
+    const std::optional<ParcelKey> key = view_.key_of(device);
+    if (!key || way.empty() || way.back() != view_.self) return;
+    Parcel parcel{.direction = Direction::down, .device = device, .route = {way.begin(), way.end() - 1}};
+    key->seal(view_.time.mapping.to_network(now), encode_contents(SurveyRequest{}), parcel);
+    joining_.send(now, parcel);
 }
 
 void Coordinator::on_parcel(Instant now, const Parcel& parcel) {
@@ -264,15 +276,12 @@ void Coordinator::tell_status(Instant now) {
     acting_->courier.reconsider(now);
 }
 
-void Coordinator::report_broken_links(Instant now) {
-    if (now < acting_->may_report_at) return;
-    DeviceReport own{.purpose = DeviceReport::Purpose::broken, .held = acting_->keeper.running()};
-    for (const auto& [neighbour, since] : runner_.broken_links()) {
-        if (now >= worth_reporting_at(since, view_.hardware)) own.broken.push_back(neighbour);
-    }
-    if (own.broken.empty()) return;
-    acting_->may_report_at = worth_reporting_at(now, view_.hardware);
-    const Report report{view_.self, view_.time.mapping.to_network(now), encode_contents(own, view_.hardware)};
+void Coordinator::report_own_news(Instant now) {
+    std::optional<DeviceReport> own =
+        acting_->surveyor.poll(now, findings_of(joining_), [&] { return joining_.survey(now).front(); });
+    if (!own) return;
+    own->held = acting_->keeper.running();
+    const Report report{view_.self, view_.time.mapping.to_network(now), encode_contents(*own, view_.hardware)};
     send_to_all(report);
     learn(now, report);
 }
@@ -293,7 +302,7 @@ void Coordinator::run(Instant now) {
         }
     }
     tell_status(now);
-    if (acting_) report_broken_links(now);
+    if (acting_) report_own_news(now);
     if (!acting_ || now < acting_->since + time_to_learn) return;
     const bool knows_all = std::ranges::all_of(
         peers_, [&](const auto& peer) { return !is_with_us(now, peer.second) || peer.second.gave_its_knowledge; });

@@ -6,6 +6,7 @@
 
 #include "punctual/mesh/manage/courier.hpp"
 #include "punctual/mesh/manage/dispatcher.hpp"
+#include "punctual/mesh/manage/surveyor.hpp"
 
 namespace punctual::mesh {
 
@@ -109,16 +110,17 @@ private:
         Dispatcher dispatcher;
         Courier courier;
         PlanKeeper keeper;
+        Surveyor surveyor;
         Instant since;
         std::optional<Notice> followed;
         bool surveyed = false;
-        Instant may_report_at = Instant::min();
     };
 
     void follow_epoch(Instant now);
     [[nodiscard]] bool is_with_us(Instant now, const Peer& peer) const;
     void tell_status(Instant now);
-    void report_broken_links(Instant now);
+    void request_survey(Instant now, Address device);
+    void report_own_news(Instant now);
     void send(Address gateway, decltype(between_gateways::InEpoch::body) body);
     void send_to_all(decltype(between_gateways::InEpoch::body) body);
     [[nodiscard]] std::vector<between_gateways::Knowledge> all_knowledge() const;

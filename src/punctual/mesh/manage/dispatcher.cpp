@@ -15,11 +15,6 @@ constexpr Duration patience_with_a_return = 5s;
 constexpr int reports_quiet = 20;
 /// In cycles: the longest wait for a cold start's reports after the last has set out.
 constexpr int reports_journey = 150;
-/// The gateways' plans cost air, so broken links earn a region one no more often.
-constexpr Duration replanning_gap = 5s;
-/// Devices for each gateway. A whole plan for more takes so long beside a running one, and so many miss its start, that
-/// it breaks more links than it mends: `hall` fell from 0.94 to 0.01 (journal/mesh-managing-plans.md).
-constexpr std::size_t most_replanned_for_a_link = 40;
 constexpr Duration rest_after_unsound_plan = 2s;
 
 }  // namespace
@@ -37,11 +32,9 @@ void Dispatcher::on_gateways(Instant now) {
 
 void Dispatcher::on_report(Instant now, Address node, const DeviceReport& report) {
     using enum DeviceReport::Purpose;
-    const Part* part = view_.deployment.find(node);
     if (report.purpose == survey) last_survey_at_ = now;
     if (report.ends_survey) surveyed_.insert(node);
-    if (part == nullptr && report.purpose != confirm) newcomers_.insert(node);
-    if (part != nullptr) faults_.on_report(now, node, report, view_);
+    repairs_.on_report(now, node, report);
 }
 
 bool Dispatcher::has_all_reports(Instant now, Instant reports_end) const {
@@ -81,7 +74,6 @@ void Dispatcher::review(Instant now, Instant reports_end) {
         return ports_.issue(now, {std::move(*next)});
     }
     if (is_planning(std::nullopt) || now < rests_until_) return;
-    faults_.forgive(now);
     if (layout.version == 0 ? has_all_reports(now, reports_end) : needs_new_regions(now))
         return redraw(now, layout.regions, {view_.ready, view_.lists.devices}, std::nullopt);
     const auto can_run = [&](const Region& region) { return view_.can_run(region); };
@@ -92,8 +84,10 @@ void Dispatcher::review(Instant now, Instant reports_end) {
 bool Dispatcher::begin_jobs(Instant now) {
     const bool rekeys =
         view_.deployment.layout().hop_key.revocations != view_.lists.revocations && !view_.is_changing();
-    if (!rekeys && !lists_changed_ && newcomers_.empty() && faults_.unplanned().empty()) return false;
-    std::vector<Job> jobs = find_jobs(now);
+    const std::vector<Repairs::Need> needs = repairs_.take_needs(now, !view_.is_changing());
+    const auto is_some = [](const Repairs::Need& need) { return need.patch || need.whole_plan; };
+    if (!rekeys && !lists_changed_ && std::ranges::none_of(needs, is_some)) return false;
+    std::vector<Job> jobs = find_jobs(needs);
     if (!rekeys && std::ranges::all_of(jobs, [](const Job& job) { return job.work == Work::none; })) return false;
     send_orders(now, begin_round(now), std::move(jobs));
     return true;
@@ -118,54 +112,31 @@ void Dispatcher::redraw(Instant now, std::vector<Region> regions, const Members&
     Round& round = begin_round(now);
     round.redrawn = std::move(regions);
     round.absent = absent;
-    ports_.divide(round.id, order_for(round, members));
+    ports_.divide(round.id, order_for(now, round, members));
 }
 
-std::optional<std::size_t> Dispatcher::region_for(Address newcomer) const {
-    std::optional<std::size_t> region;
-    int best = -1;
-    for (const LinkReport& link : view_.survey.links_of(newcomer)) {
-        const std::optional<std::size_t> place = view_.deployment.region_of(link.from);
-        if (!place || link.best <= best) continue;
-        best = link.best;
-        region = place;
-    }
-    return region;
-}
-
-std::vector<Dispatcher::Job> Dispatcher::find_jobs(Instant now) {
+std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Need>& needs) {
     const auto is_listed = [&](Address device) { return std::ranges::binary_search(view_.lists.devices, device); };
     const bool may_replace = !view_.is_changing();
     std::vector<Job> jobs;
     for (const Region& region : view_.deployment.layout().regions) {
-        Job& job = jobs.emplace_back(Job{region});
-        if (!may_replace) continue;
+        const Repairs::Need& need = needs[jobs.size()];
+        Job& job = jobs.emplace_back(Job{.region = region, .is_urgent = need.is_urgent});
         std::vector<Address>& devices = job.region.members.devices;
-        const bool outdated = lists_changed_ && (std::erase_if(devices, std::not_fn(is_listed)) > 0 ||
-                                                 digest(view_.lists.flows_of(devices)) != region.flows_digest);
-        const bool may_replan = view_.cycle_at(now - replanning_gap) >= region.notice.start_cycle &&
-                                devices.size() <= most_replanned_for_a_link * region.members.gateways.size();
-        const bool broken = may_replan && std::ranges::any_of(faults_.unplanned(), [&](Address node) {
-                                return view_.deployment.region_of(node) == jobs.size() - 1;
-                            });
-        if (outdated || broken) job.work = Work::replace;
-        job.is_urgent = broken;
+        const bool outdated = may_replace && lists_changed_ &&
+                              (std::erase_if(devices, std::not_fn(is_listed)) > 0 ||
+                               digest(view_.lists.flows_of(devices)) != region.flows_digest);
+        job.work = outdated || need.whole_plan ? Work::replace : need.patch ? Work::extend : Work::none;
+        for (const Address newcomer : need.newcomers)
+            devices.insert(std::ranges::lower_bound(devices, newcomer), newcomer);
     }
     lists_changed_ &= !may_replace;
-    for (const Address newcomer : std::exchange(newcomers_, {})) {
-        const std::optional<std::size_t> place = region_for(newcomer);
-        if (!place || !is_listed(newcomer) || view_.deployment.region_of(newcomer)) continue;
-        Job& job = jobs[*place];
-        std::vector<Address>& devices = job.region.members.devices;
-        devices.insert(std::ranges::lower_bound(devices, newcomer), newcomer);
-        job.work = std::max(job.work, Work::extend);
-    }
     return jobs;
 }
 
-PlanOrder Dispatcher::order_for(const Round& round, const Members& members) const {
+PlanOrder Dispatcher::order_for(Instant now, const Round& round, const Members& members) const {
     PlanOrder order{members, round.lists.flows_of(members.devices), view_.survey.among(members.nodes())};
-    faults_.discount(order.survey);
+    repairs_.faults().discount(now, order.survey);
     return order;
 }
 
@@ -199,8 +170,8 @@ void Dispatcher::send_orders(Instant now, Round& round, std::vector<Job> jobs) {
     for (std::uint32_t place = 0; place < round.jobs.size(); ++place) {
         const Job& job = round.jobs[place];
         if (job.work == Work::none) continue;
-        PlanOrder order = order_for(round, job.region.members);
-        if (job.work == Work::replace && !round.absent) faults_.on_planned(job.region.members.nodes());
+        if (job.work == Work::replace && !round.absent) repairs_.on_whole_plan(now, job.region.members.nodes());
+        PlanOrder order = order_for(now, round, job.region.members);
         for (const Address node : job.work == Work::extend ? job.region.members.nodes() : std::vector<Address>()) {
             if (const Part* part = view_.deployment.find(node))
                 order.running.push_back({node, part->parent, part->assignment.plan});

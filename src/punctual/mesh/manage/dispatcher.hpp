@@ -5,7 +5,7 @@
 #include <set>
 
 #include "punctual/mesh/manage/changeover.hpp"
-#include "punctual/mesh/manage/link_faults.hpp"
+#include "punctual/mesh/manage/repairs.hpp"
 #include "punctual/mesh/manage/round.hpp"
 #include "punctual/mesh/manage/standby.hpp"
 
@@ -41,6 +41,7 @@ public:
     /// The gateways that are ready have changed, or the links to them.
     void on_gateways(Instant now);
     void on_report(Instant now, Address node, const DeviceReport& report);
+    [[nodiscard]] bool awaits_survey(Address device) const { return repairs_.awaits_survey(device); }
     void on_lists() { lists_changed_ = true; }
     void on_regions(Instant now, std::uint64_t id, const std::vector<Members>& regions);
     void on_plans(Instant now, Ticket ticket, const std::vector<EncodedPlan>& plans);
@@ -57,9 +58,8 @@ private:
     [[nodiscard]] bool is_planning(std::optional<Address> absent) const;
     void begin_standbys(Instant now);
     void redraw(Instant now, std::vector<Region> regions, const Members& members, std::optional<Address> absent);
-    std::vector<Job> find_jobs(Instant now);
-    [[nodiscard]] std::optional<std::size_t> region_for(Address newcomer) const;
-    [[nodiscard]] PlanOrder order_for(const Round& round, const Members& members) const;
+    std::vector<Job> find_jobs(const std::vector<Repairs::Need>& needs);
+    [[nodiscard]] PlanOrder order_for(Instant now, const Round& round, const Members& members) const;
     Round& begin_round(Instant now);
     void send_orders(Instant now, Round& round, std::vector<Job> jobs);
     void issue_if_complete(Instant now, const Round& round);
@@ -72,8 +72,7 @@ private:
     Instant ready_since_;
     std::set<Address> surveyed_;
     Instant last_survey_at_ = Instant::min();
-    std::set<Address> newcomers_;
-    LinkFaults faults_;
+    Repairs repairs_{view_};
     bool lists_changed_ = true;
     std::map<std::uint64_t, Round> rounds_;  ///< All but one at most make standby plans.
     std::uint64_t last_round_ = 0;

@@ -1,69 +1,132 @@
 #include "punctual/mesh/manage/link_faults.hpp"
 
 #include <algorithm>
-#include <set>
 
 namespace punctual::mesh {
 namespace {
 
-constexpr Duration forgiven_after = 5min;
-/// A link to a device that has restarted is broken until that has its plan and the sender has its clock.
-constexpr Duration restart_explains = 3s;
-/// As `LinkReport::delivery`. The other links of a device that may be dead must look better than the broken one, in
+/// Longer than two gaps between a node's reports of a lost link.
+constexpr Duration fault_life = 7min;
+/// A link that mends and breaks again is held out for this long, and twice as long each further time. One that works
+/// in one direction only would otherwise be taken back at each beacon.
+constexpr Duration first_hold = 10s;
+constexpr int most_hold_doublings = 6;
+/// A link to a device is broken until that has its new part, and the sender has its clock.
+constexpr Duration change_explains = 3s;
+/// A patch is enough for a fault that ends sooner.
+constexpr Duration lasting = 10s;
+/// As `LinkReport::delivery`. The other links of a device that may be dead must look better than the lost ones, in
 /// case the device lives.
-constexpr std::uint8_t broken_delivery = 1;
+constexpr std::uint8_t lost_delivery = 1;
 constexpr std::uint8_t doubtful_delivery = 6;
 
 }  // namespace
 
-void LinkFaults::on_report(Instant now, Address node, const DeviceReport& report, const PlantView& view) {
-    const bool has_restarted = report.purpose == DeviceReport::Purpose::ask;
-    if (has_restarted) std::erase_if(faults_, [&](const auto& entry) { return entry.second.neighbour == node; });
-    for (auto& [ends, fault] : faults_) fault.neighbour_may_be_dead &= fault.neighbour != node;
-    if (has_restarted || report.purpose == DeviceReport::Purpose::confirm) took_plan_at_[node] = now;
+bool LinkFaults::is_changing_plans(Instant now, Address node) const {
+    const auto asked = asked_at_.find(node);
+    const std::optional<std::size_t> region = view_.deployment.region_of(node);
+    if (asked != asked_at_.end() && now < asked->second + change_explains) return true;
+    return region &&
+           view_.cycle_at(now - change_explains) < view_.deployment.layout().regions[*region].notice.start_cycle;
+}
 
-    const Part& part = *view.deployment.find(node);
-    for (const Address neighbour : report.broken) {
-        // The links of an outdated plan break by themselves.
-        if (report.held != part.version && neighbour != part.parent) continue;
-        const auto taken = took_plan_at_.find(neighbour);
-        if (taken != took_plan_at_.end() && now < taken->second + restart_explains) continue;
-        // If a plan has kept a link that was known to be broken, there is no other, and a new plan would not help.
-        const bool is_device = std::ranges::binary_search(view.lists.devices, neighbour);
-        faults_.try_emplace(std::minmax(node, neighbour), Fault{node, neighbour, now, false, is_device})
-            .first->second.reported_at = now;
+bool LinkFaults::on_report(Instant now, Address node, const DeviceReport& report) {
+    using enum DeviceReport::Purpose;
+    heard_at_[node] = now;
+    if (report.purpose == ask) {
+        excuse(now, node);
+        asking_.insert(node);
+    }
+    if (report.purpose == ask || (report.purpose == confirm && asking_.erase(node) > 0)) asked_at_[node] = now;
+    if (report.purpose != news) return false;
+
+    std::erase_if(faults_, [&](const auto& entry) { return now >= entry.second.until + fault_life; });
+    const Part* part = view_.deployment.find(node);
+    bool is_relied_on = false;
+    for (const auto& [neighbour, is_used] : report.losses) {
+        // The links of an outdated part break by themselves.
+        if (!is_used || part == nullptr || (report.held != part->version && neighbour != part->parent) ||
+            is_changing_plans(now, neighbour))
+            continue;
+        Fault& fault = faults_[{node, neighbour}];
+        if (fault.times_lost == 0 || now >= fault.until) fault.since = now;
+        fault.times_lost += std::exchange(fault.is_mended, false) ? 1 : 0;
+        is_relied_on = true;
+    }
+    for (auto& [ends, fault] : faults_) {
+        if (ends.first != node || fault.is_mended) continue;
+        fault.is_mended = std::ranges::count(report.losses, ends.second, &LinkLoss::neighbour) == 0;
+        const Duration hold = first_hold * ((1 << std::min(fault.times_lost - 1, most_hold_doublings)) / 2);
+        fault.until = now + (fault.is_mended ? hold : fault_life);
+    }
+    return is_relied_on;
+}
+
+void LinkFaults::excuse(Instant now, Address node) {
+    for (auto& [ends, fault] : faults_) {
+        if (ends.first != node && ends.second != node) continue;
+        fault.is_mended = true;
+        fault.until = std::min(fault.until, now);
     }
 }
 
-void LinkFaults::forgive(Instant now) {
-    std::erase_if(faults_, [&](const auto& entry) { return now >= entry.second.reported_at + forgiven_after; });
-}
-
-std::vector<Address> LinkFaults::unplanned() const {
-    std::vector<Address> reporters;
-    for (const auto& [ends, fault] : faults_) {
-        if (!fault.planned) reporters.push_back(fault.reporter);
+void LinkFaults::on_planned(Instant now, std::span<const Address> nodes, Allowance allowance) {
+    for (auto& [ends, fault] : faults_) {
+        if (!std::ranges::binary_search(nodes, ends.first)) continue;
+        if (allowance == Allowance::whole_plan) fault.allowance = Allowance::none;
+        if (now < fault.until) fault.allowance = std::max(fault.allowance, allowance);
     }
-    return reporters;
 }
 
-void LinkFaults::discount(std::vector<RadioReport>& survey) const {
-    std::set<Address> doubtful;
+std::vector<std::pair<Address, Instant>> LinkFaults::changes(Instant now) const {
+    std::vector<std::pair<Address, Instant>> changes;
     for (const auto& [ends, fault] : faults_) {
-        if (fault.neighbour_may_be_dead) doubtful.insert(fault.neighbour);
+        if (now >= fault.until && fault.allowance != Allowance::none) changes.emplace_back(ends.first, fault.until);
+        if (now < fault.until && now >= fault.since + lasting && fault.allowance != Allowance::whole_plan)
+            changes.emplace_back(ends.first, fault.since + lasting);
+    }
+    return changes;
+}
+
+std::size_t LinkFaults::newly_lost(Instant now, std::size_t region) const {
+    std::set<Address> nodes;
+    for (const auto& [ends, fault] : faults_) {
+        if (now < fault.since + 2 * lasting && view_.deployment.region_of(ends.first) == region)
+            nodes.insert(ends.second);
+    }
+    return nodes.size();
+}
+
+bool LinkFaults::is_confirmed(Instant now, Address node) const {
+    std::multiset<Address> lost;
+    for (const auto& [ends, fault] : faults_) {
+        if (!fault.is_mended) lost.insert(ends.second);
+    }
+    return std::ranges::any_of(faults_, [&](const auto& entry) {
+        const auto& [ends, fault] = entry;
+        return ends.first == node && !fault.is_mended &&
+               (lost.count(ends.second) > 1 || now >= fault.since + lasting / 2);
+    });
+}
+
+void LinkFaults::discount(Instant now, std::vector<RadioReport>& survey) const {
+    std::set<std::pair<Address, Address>> lost;
+    std::multiset<Address> unheard;  ///< Once for each neighbour that has lost it since its last report.
+    for (const auto& [ends, fault] : faults_) {
+        if (now >= fault.until) continue;
+        lost.insert(std::minmax(ends.first, ends.second));
+        const auto heard = heard_at_.find(ends.second);
+        if (!view_.is_ready(ends.second) && (heard == heard_at_.end() || heard->second < fault.since))
+            unheard.insert(ends.second);
     }
     for (RadioReport& report : survey) {
         for (LinkReport& link : report.links) {
-            if (doubtful.contains(report.node) || doubtful.contains(link.from))
+            if (unheard.count(report.node) > 1 || unheard.count(link.from) > 1)
                 link.delivery = std::min(link.delivery, doubtful_delivery);
-            if (faults_.contains(std::minmax(report.node, link.from)))
-                link.delivery = std::min(link.delivery, broken_delivery);
+            if (lost.contains(std::minmax(report.node, link.from)))
+                link.delivery = std::min(link.delivery, lost_delivery);
         }
     }
-}
-
-void LinkFaults::on_planned(std::span<const Address> nodes) {
-    for (auto& [ends, fault] : faults_) fault.planned |= std::ranges::binary_search(nodes, fault.reporter);
 }
 
 }  // namespace punctual::mesh

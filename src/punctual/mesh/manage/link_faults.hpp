@@ -1,38 +1,53 @@
 #pragma once
 
 #include <map>
-#include <span>
+#include <set>
 #include <vector>
 
 #include "punctual/mesh/manage/plant_view.hpp"
 
 namespace punctual::mesh {
 
-/// The planned links that nodes have reported as broken, which the next plan should avoid.
+/// The links that nodes have reported as lost, which plans avoid until the same nodes find them mended.
 class LinkFaults {
 public:
-    /// Any report of a node that has a part in the plan.
-    void on_report(Instant now, Address node, const DeviceReport& report, const PlantView& view);
-    void forgive(Instant now);
+    enum class Allowance : std::uint8_t { none, patch, whole_plan };
 
-    /// The nodes that have reported a fault for which no plan has allowed yet.
-    [[nodiscard]] std::vector<Address> unplanned() const;
-    /// Makes the faults show in a survey. They stay usable, since a poor link is better than none.
-    void discount(std::vector<RadioReport>& survey) const;
-    /// `nodes` is sorted.
-    void on_planned(std::span<const Address> nodes);
+    explicit LinkFaults(const PlantView& view) : view_(view) {}
+
+    /// True if the plan in force relies on a link that this node has lost.
+    bool on_report(Instant now, Address node, const DeviceReport& report);
+    /// Something else explains what this node's links have suffered, such as noise that the next plan avoids.
+    void excuse(Instant now, Address node);
+    /// A plan that is being made for these sorted nodes allows for their faults as they stand.
+    void on_planned(Instant now, std::span<const Address> nodes, Allowance allowance);
+
+    /// Makes the faults show in a survey. The links stay usable, since a poor one is better than none.
+    void discount(Instant now, std::vector<RadioReport>& survey) const;
+    /// The faults that have lasted, or have ended, since the last whole plan: who reported each, and since when.
+    [[nodiscard]] std::vector<std::pair<Address, Instant>> changes(Instant now) const;
+    /// How many nodes of a region their neighbours have lost lately. A death or an obstacle concerns only a few.
+    [[nodiscard]] std::size_t newly_lost(Instant now, std::size_t region) const;
+    /// Whether a link that this node has lost is no passing fade: it has lasted, or others have lost that neighbour
+    /// too.
+    [[nodiscard]] bool is_confirmed(Instant now, Address node) const;
 
 private:
     struct Fault {
-        Address reporter{};
-        Address neighbour{};
-        Instant reported_at;
-        bool planned = false;
-        bool neighbour_may_be_dead = false;  ///< It is a device, and has not been heard since.
+        Instant since;
+        Instant until;  ///< It is forgiven then, unless a report renews it.
+        bool is_mended = true;
+        int times_lost = 0;
+        Allowance allowance = Allowance::none;
     };
 
-    std::map<std::pair<Address, Address>, Fault> faults_;  ///< By their ends, in order.
-    std::map<Address, Instant> took_plan_at_;              ///< When each device last asked for a plan or confirmed one.
+    [[nodiscard]] bool is_changing_plans(Instant now, Address node) const;
+
+    const PlantView& view_;
+    std::map<std::pair<Address, Address>, Fault> faults_;  ///< By the reporter, and its neighbour.
+    std::map<Address, Instant> heard_at_;
+    std::map<Address, Instant> asked_at_;  ///< For a plan. Its confirmation counts too.
+    std::set<Address> asking_;
 };
 
 }  // namespace punctual::mesh

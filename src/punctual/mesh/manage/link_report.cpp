@@ -39,6 +39,8 @@ ByChannel<float> from_gaps(std::uint64_t codes, float reference, float sign, con
 
 }  // namespace
 
+float LinkReport::best_dbm() const { return from_level(best); }
+
 LinkReport to_report(const HeardLink& link, const Hardware& hardware) {
     const float best =
         link.signal_dbm[std::ranges::max(hardware.channels, {}, [&](Channel one) { return link.signal_dbm[one]; })];

@@ -17,6 +17,7 @@ struct LinkReport {
     std::uint64_t below = 0;    ///< How far below the best each channel is, with the band's first in the lowest bits.
     bool is_two_way = false;
 
+    [[nodiscard]] float best_dbm() const;
     static auto fields(auto& self) {
         return std::tie(self.from, self.best, self.delivery, self.below, self.is_two_way);
     }

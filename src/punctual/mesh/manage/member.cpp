@@ -7,8 +7,6 @@
 namespace punctual::mesh {
 namespace {
 
-/// Nine links fit a part. With eleven links a device in all, two radios a gateway lose 0.05 of their share.
-constexpr std::size_t most_survey_parts = 4;
 /// A device that reports in a cold start's crowd leaves the gateways this many spreads to plan and deliver.
 constexpr int spreads_before_asking = 8;
 /// In cycles. The gap between asks is about a second, and doubles up to eight.
@@ -27,6 +25,7 @@ Member::Member(const StationConfig& config, const Key& device_key, Epoch epoch)
       epoch_(epoch),
       key_(device_key, epoch),
       random_(config.random_seed, number(epoch)),
+      surveyor_(hardware_, Random(random_.bits())),
       keeper_(config.address, 1, config.hardware, epoch) {}
 
 Member::News Member::open(Instant now, const SharedTime& time, const Parcel& parcel) {
@@ -37,11 +36,15 @@ Member::News Member::open(Instant now, const SharedTime& time, const Parcel& par
         const std::optional<ToDevice> contents = opened ? decode_to_device(view(opened->contents)) : std::nullopt;
         if (!contents) return {};
         if (const auto* grant = std::get_if<Grant>(&*contents)) return take_grant(opened->sent_at, *grant);
+        if (std::holds_alternative<SurveyRequest>(*contents)) {
+            if (surveyor_.is_sending_survey() || keeper_.running()) return {};
+            surveyor_.owe_survey();
+            return SurveyRequest{};
+        }
         take_piece(now, opened->sent_at, std::get<PlanPiece>(*contents));
     }
     std::optional<Assignment> assignment = keeper_.take_assignment();
     if (!assignment) return {};
-    held_from_ = std::max(now, time.mapping.to_local(assignment->starts_at));
     asks_ = 0;
     ask_at_ = now;
     return std::move(*assignment);
@@ -79,46 +82,11 @@ void Member::take_piece(Instant now, NetworkTime sent_at, const PlanPiece& piece
     if (piece.starts_in) keeper_.start(piece.version, sent_at.time_since_epoch() / cycle + *piece.starts_in);
 }
 
-std::size_t Member::fill(DeviceReport& report, const RadioSurvey& survey, std::size_t next,
-                         std::size_t parcel_bytes) const {
-    for (; next < survey.heard.size(); ++next) {
-        report.links.push_back(to_report(survey.heard[next], hardware_));
-        if (encode_contents(report, hardware_).size() > ParcelKey::room(0, parcel_bytes)) {
-            report.links.pop_back();
-            break;
-        }
-    }
-    return next;
-}
-
-void Member::split_survey(Instant now, const Situation& situation, const RadioSurvey& survey) {
-    const Duration spread = situation.report_spread;
-    ask_at_ = now + spreads_before_asking * spread;
-    // A device that comes late has heard too little to replace what the gateways know. It only asks.
-    if (spread == 0s) return;
-    ask_at_ += ask_gap * Timing(hardware_).cycle() + random_.between(0s, spread);
-    std::vector<DeviceReport> parts;
-    for (std::size_t next = 0; parts.empty() || (next < survey.heard.size() && parts.size() < most_survey_parts);) {
-        DeviceReport& part = parts.emplace_back(DeviceReport{.purpose = DeviceReport::Purpose::survey});
-        if (parts.size() == 1) part.noise = to_report(survey.noise_dbm, hardware_);
-        next = fill(part, survey, next, most_parcel_bytes);
-    }
-    parts.back().ends_survey = true;
-    const Duration turn = spread / std::ssize(parts);
-    for (std::int64_t index = std::ssize(parts) - 1; index >= 0; --index)
-        survey_parts_.emplace_back(now + index * turn + random_.between(0s, turn), std::move(parts[index]));
-}
-
-DeviceReport Member::ask(Instant now, const Situation& situation, const RadioSurvey& survey) {
-    const std::optional<PlanVersion> running = keeper_.running();
-    DeviceReport report{.purpose = running ? DeviceReport::Purpose::broken : DeviceReport::Purpose::ask,
-                        .held = running ? running : keeper_.latest()};
-    for (const auto& [neighbour, since] : situation.broken) {
-        if (running && now >= worth_reporting_at(since, hardware_)) report.broken.push_back(neighbour);
-    }
+DeviceReport Member::ask(Instant now, const RadioSurvey& survey) {
+    DeviceReport report{.purpose = DeviceReport::Purpose::ask};
     // Each ask is small enough for any planned link, and tells of other neighbours than the last.
     if (next_link_to_tell_ >= survey.heard.size() || asks_ == 0) next_link_to_tell_ = 0;
-    next_link_to_tell_ = fill(report, survey, next_link_to_tell_, small_parcel_bytes);
+    next_link_to_tell_ = surveyor_.fill(report, survey, next_link_to_tell_, small_parcel_bytes);
     const Duration gap = ask_gap * Timing(hardware_).cycle() * (1 << std::min(asks_++, most_ask_doublings));
     ask_at_ = now + random_.between(gap, gap * 3 / 2);
     return report;
@@ -131,21 +99,23 @@ bool Member::gives_up_plan(const PlanRunner& runner) {
 }
 
 Instant Member::ask_due(const Situation& situation) const {
-    if (!keeper_.running() || keeper_.lacks_a_part()) return ask_at_;
-    if (situation.broken.empty()) return never;
-    return std::max(ask_at_, worth_reporting_at(std::max(situation.broken.front().since, held_from_), hardware_));
+    const bool wants_a_part = !keeper_.running() || keeper_.lacks_a_part();
+    return wants_a_part && !surveyor_.is_sending_survey() ? std::max(ask_at_, situation.findings.surveyed_at) : never;
 }
 
 Instant Member::next_due(const Situation& situation) const {
     const Instant reply_at = std::min(confirm_at_, keeper_.has_parcel() ? pass_on_at_ : never);
-    if (!surveyed_) return std::min(situation.surveyed_at, reply_at);
-    return std::min({survey_parts_.empty() ? never : survey_parts_.back().first, reply_at, ask_due(situation)});
+    return std::min({surveyed_ ? ask_due(situation) : situation.findings.surveyed_at, reply_at,
+                     surveyor_.next_due(situation.findings)});
 }
 
 std::optional<Parcel> Member::poll(Instant now, const Situation& situation, const Measure& measure) {
-    if (!surveyed_ && now >= situation.surveyed_at) {
-        surveyed_ = true;
-        split_survey(now, situation, measure());
+    // A device that comes late has heard too little to replace what the gateways know. It only asks.
+    const Duration spread = situation.findings.report_spread;
+    if (now >= situation.findings.surveyed_at && !std::exchange(surveyed_, true) && spread > 0s) {
+        surveyor_.owe_survey();
+        ask_at_ =
+            now + spreads_before_asking * spread + ask_gap * Timing(hardware_).cycle() + random_.between(0s, spread);
     }
     if (now < next_due(situation)) return std::nullopt;
     if (keeper_.has_parcel() && now >= pass_on_at_) {
@@ -153,18 +123,19 @@ std::optional<Parcel> Member::poll(Instant now, const Situation& situation, cons
         pass_on_at_ = now + Timing(hardware_).cycle() * 4 / static_cast<int>(hardware_.queue_messages);
         return keeper_.take_parcel();
     }
-    DeviceReport report{.held = to_confirm_};
+    std::optional<DeviceReport> report = DeviceReport{.held = to_confirm_};
     if (now >= confirm_at_) {
         confirm_at_ = never;
         confirmed_at_ = now;
-    } else if (!survey_parts_.empty() && now >= survey_parts_.back().first) {
-        report = std::move(survey_parts_.back().second);
-        survey_parts_.pop_back();
     } else {
-        report = ask(now, situation, measure());
+        report = now >= ask_due(situation) ? ask(now, measure()) : surveyor_.poll(now, situation.findings, measure);
+        if (!report) return std::nullopt;
+        if (report->ends_survey) ask_at_ = std::max(ask_at_, now + ask_gap * Timing(hardware_).cycle());
+        if (report->purpose != DeviceReport::Purpose::survey)
+            report->held = keeper_.running() ? keeper_.running() : keeper_.latest();
     }
     Parcel parcel{.device = self_};
-    key_.seal(situation.time.mapping.to_network(now), encode_contents(report, hardware_), parcel);
+    key_.seal(situation.time.mapping.to_network(now), encode_contents(*report, hardware_), parcel);
     return parcel;
 }
 

@@ -7,10 +7,11 @@
 
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/manage/plan_keeper.hpp"
+#include "punctual/mesh/manage/surveyor.hpp"
 
 namespace punctual::mesh {
 
-/// A device's dealings with the gateways. It reports its survey, asks for a plan while it has none or a broken one,
+/// A device's dealings with the gateways. It seals its `Surveyor`'s reports, asks for a plan while it lacks one,
 /// puts the pieces of its parts together, and confirms each. It sends nothing itself: its owner takes the parcels from
 /// `poll`.
 class Member {
@@ -18,12 +19,10 @@ public:
     /// What the rest of the device knows just now.
     struct Situation {
         SharedTime time;
-        Instant surveyed_at = never;
-        Duration report_spread{};
-        BrokenLinks broken;
+        Surveyor::Findings findings;
     };
-    using Measure = std::function<RadioSurvey()>;
-    using News = std::variant<std::monostate, Assignment, Grant>;
+    using Measure = Surveyor::Measure;
+    using News = std::variant<std::monostate, Assignment, Grant, SurveyRequest>;
 
     Member(const StationConfig& config, const Key& device_key, Epoch epoch);
 
@@ -48,11 +47,8 @@ private:
     void take_piece(Instant now, NetworkTime sent_at, const PlanPiece& piece);
     void assemble(const PlanPiece& piece);
     News take_grant(NetworkTime sent_at, const Grant& grant);
-    void split_survey(Instant now, const Situation& situation, const RadioSurvey& survey);
-    DeviceReport ask(Instant now, const Situation& situation, const RadioSurvey& survey);
+    DeviceReport ask(Instant now, const RadioSurvey& survey);
     [[nodiscard]] Instant ask_due(const Situation& situation) const;
-    /// Adds links from `next` on for as long as the report fits. Returns the first that it left out.
-    std::size_t fill(DeviceReport& report, const RadioSurvey& survey, std::size_t next, std::size_t parcel_bytes) const;
 
     Address self_;
     Hardware hardware_;
@@ -60,9 +56,8 @@ private:
     ParcelKey key_;
     Random random_;
     bool surveyed_ = false;
-    std::vector<std::pair<Instant, DeviceReport>> survey_parts_;  ///< With the next last.
+    Surveyor surveyor_;
     PlanKeeper keeper_;
-    Instant held_from_ = Instant::min();  ///< When the running plan starts.
     std::vector<Incomplete> incomplete_;  ///< Oldest first.
     PlanVersion to_confirm_ = 0;
     Instant confirm_at_ = never;

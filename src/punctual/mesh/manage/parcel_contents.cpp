@@ -20,11 +20,15 @@ void code_report(auto& io, auto& report, const Hardware& hardware) {
         io.field(noise.quietest, byte_bits);
         io.field(noise.above, channels * NoiseReport::bits_per_channel);
     });
-    io.list(report.broken, std::bit_width(most_broken_links), [&](auto& neighbour) { io.field(neighbour, 16); });
+    io.list(report.losses, std::bit_width(LinkLosses::static_capacity), [&](auto& loss) {
+        io.field(loss.neighbour, 16);
+        io.field(loss.is_used, 1);
+    });
     io.list(report.links, 5, [&](auto& link) {
         io.field(link.from, 16);
         io.field(link.best, byte_bits);
         io.field(link.delivery, LinkReport::delivery_bits);
+        io.field(link.is_two_way, 1);
         io.field(link.below, channels * LinkReport::bits_per_channel);
     });
 }
@@ -54,11 +58,6 @@ void code_grant(auto& io, auto& grant) {
 
 }  // namespace
 
-Instant worth_reporting_at(Instant broken_since, const Hardware& hardware) {
-    constexpr int patience_cycles = 45;
-    return broken_since + patience_cycles * Timing(hardware).cycle();
-}
-
 std::size_t PlanPiece::room(std::size_t content_bytes) {
     return content_bytes - std::min(content_bytes, bytes_for(piece_header_bits));
 }
@@ -80,6 +79,7 @@ std::optional<DeviceReport> decode_report(ByteView contents, const Hardware& har
 
 Buffer encode_contents(const ToDevice& contents) {
     Buffer bytes;
+    if (std::holds_alternative<SurveyRequest>(contents)) return bytes;
     FieldWriter out(bytes);
     const auto* piece = std::get_if<PlanPiece>(&contents);
     out.field(piece != nullptr, 1);
@@ -89,6 +89,7 @@ Buffer encode_contents(const ToDevice& contents) {
 }
 
 std::optional<ToDevice> decode_to_device(ByteView contents) {
+    if (contents.empty()) return SurveyRequest{};
     FieldReader in(contents);
     bool is_piece = false;
     in.field(is_piece, 1);

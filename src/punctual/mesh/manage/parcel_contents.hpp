@@ -16,18 +16,12 @@ namespace punctual::mesh {
 /// Names the plans that were made together and start together, by the version of their first parts.
 using Edition = PlanVersion;
 
-using BrokenLinks = decltype(std::declval<PlanRunner>().broken_links());
-inline constexpr std::size_t most_broken_links = BrokenLinks::static_capacity;
-
-/// When a link that has failed since then is worth a report. Rescue links and fades take their course in less.
-Instant worth_reporting_at(Instant broken_since, const Hardware& hardware);
-
 /// All that goes up.
 struct DeviceReport {
     enum class Purpose : std::uint8_t {
         survey,   ///< Some of its links, well measured. They replace what the gateways know.
         ask,      ///< It has no plan. Its links may rest on a few beacons, so they only fill gaps.
-        broken,   ///< Links of its plan have failed. Likewise.
+        news,     ///< All the links that it has lost, and its noise if that has changed.
         confirm,  ///< It only names a part that it has received.
     };
 
@@ -36,7 +30,7 @@ struct DeviceReport {
     /// The part that it confirms, or else the one that it runs, or else the latest that it has.
     std::optional<PlanVersion> held;
     std::optional<NoiseReport> noise;
-    Few<Address, most_broken_links> broken;  ///< The neighbours at their far ends.
+    LinkLosses losses;
     std::vector<LinkReport> links;
 
     bool operator==(const DeviceReport&) const = default;
@@ -58,7 +52,12 @@ struct PlanPiece {
     bool operator==(const PlanPiece&) const = default;
 };
 
-using ToDevice = std::variant<PlanPiece, Grant>;
+/// For a device that asks for a plan, and of whose links the gateways know too little.
+struct SurveyRequest {
+    bool operator==(const SurveyRequest&) const = default;
+};
+
+using ToDevice = std::variant<PlanPiece, Grant, SurveyRequest>;
 
 Buffer encode_contents(const DeviceReport& report, const Hardware& hardware);
 std::optional<DeviceReport> decode_report(ByteView contents, const Hardware& hardware);

@@ -3,6 +3,16 @@
 #include <algorithm>
 
 namespace punctual::mesh {
+namespace {
+
+/// A radio whose noise is not known is taken to be as quiet as its data sheet says.
+ByChannel<float> noise_of(const std::optional<NoiseReport>& report, const Hardware& hardware) {
+    ByChannel<float> usual;
+    usual.values.fill(static_cast<float>(hardware.sensitivity_dbm) - 1);
+    return report ? from_report(*report, hardware) : usual;
+}
+
+}  // namespace
 
 RadioReport to_report(const RadioSurvey& survey, const Hardware& hardware) {
     RadioReport report{survey.at.node, survey.at.radio, to_report(survey.noise_dbm, hardware)};
@@ -11,13 +21,10 @@ RadioReport to_report(const RadioSurvey& survey, const Hardware& hardware) {
 }
 
 Survey from_reports(const std::vector<RadioReport>& reports, const Hardware& hardware) {
-    // A radio whose noise is not known is taken to be as quiet as its data sheet says.
-    ByChannel<float> usual_noise;
-    usual_noise.values.fill(static_cast<float>(hardware.sensitivity_dbm) - 1);
     Survey survey;
     for (const RadioReport& report : reports) {
-        RadioSurvey& radio = survey.emplace_back(RadioSurvey{
-            {report.node, report.radio}, report.noise ? from_report(*report.noise, hardware) : usual_noise});
+        RadioSurvey& radio =
+            survey.emplace_back(RadioSurvey{{report.node, report.radio}, noise_of(report.noise, hardware)});
         for (const LinkReport& link : report.links) radio.heard.push_back(from_report(link, hardware));
     }
     return survey;
@@ -26,7 +33,10 @@ Survey from_reports(const std::vector<RadioReport>& reports, const Hardware& har
 void SurveyPool::add(const RadioReport& report, bool replaces) {
     RadioReport& kept =
         reports_.try_emplace({report.node, report.radio}, RadioReport{report.node, report.radio}).first->second;
-    if (report.noise && (replaces || !kept.noise)) kept.noise = report.noise;
+    for (auto radio = reports_.lower_bound({report.node, 0});
+         radio != reports_.end() && radio->first.node == report.node; ++radio) {
+        if (report.noise && (replaces || !radio->second.noise)) radio->second.noise = report.noise;
+    }
     for (const LinkReport& link : report.links) {
         const auto known = std::ranges::find(kept.links, link.from, &LinkReport::from);
         if (known == kept.links.end()) {
@@ -40,6 +50,13 @@ void SurveyPool::add(const RadioReport& report, bool replaces) {
 
 void SurveyPool::keep_only(std::span<const Address> nodes) {
     std::erase_if(reports_, [&](const auto& entry) { return !std::ranges::binary_search(nodes, entry.first.node); });
+}
+
+bool SurveyPool::differs(Address node, const NoiseReport& noise, const Hardware& hardware) const {
+    const ByChannel<float> known = noise_of(has(node) ? reports_.at({node, 0}).noise : std::nullopt, hardware);
+    const ByChannel<float> told = from_report(noise, hardware);
+    return std::ranges::any_of(hardware.channels,
+                               [&](Channel one) { return std::abs(told[one] - known[one]) >= notable_noise_db; });
 }
 
 std::span<const LinkReport> SurveyPool::links_of(Address device) const {

@@ -28,12 +28,14 @@ public:
     /// Past this, a radio's oldest links make room.
     static constexpr std::size_t most_links = 512;
 
-    /// Unless it `replaces`, it only fills gaps.
+    /// Unless it `replaces`, it only fills gaps. A node's radios share their noise.
     void add(const RadioReport& report, bool replaces);
     /// `nodes` is sorted.
     void keep_only(std::span<const Address> nodes);
 
     [[nodiscard]] bool has(Address node) const { return reports_.contains({node, 0}); }
+    /// Whether this noise is notably unlike what is known for the node.
+    [[nodiscard]] bool differs(Address node, const NoiseReport& noise, const Hardware& hardware) const;
     /// Those that a device has heard.
     [[nodiscard]] std::span<const LinkReport> links_of(Address device) const;
     /// The links among `nodes`, which is sorted.

@@ -1,0 +1,183 @@
+#include "punctual/mesh/manage/repairs.hpp"
+
+#include <algorithm>
+
+namespace punctual::mesh {
+namespace {
+
+/// Newcomers that get power together are planned together, since each may be another's best parent. None waits longer
+/// than this for its own survey or the others'.
+constexpr Duration survey_patience = 10s;
+/// While devices restart, links break that need no patch. Those that do are reported again.
+constexpr Duration restarts_end_after = 2s;
+/// Devices for each gateway. So small a region gets a new plan in a second or two, and so follows every change.
+constexpr std::size_t small_region = 40;
+/// In a larger one, parts take air from the flows for tens of seconds. A whole plan needs a change for each so many
+/// devices.
+constexpr std::size_t devices_for_a_change = 4;
+/// With more nodes newly lost than this, or more parts still on their way, links are breaking for lack of air. Repairs
+/// would break more: they took `hall` from 0.92 to 0.12 (journal/mesh-following-links.md).
+constexpr std::size_t most_troubled_nodes = 6;
+/// Fewer changes earn one after this long.
+constexpr Duration longest_neglect = 5min;
+/// It waits until no change has come for the first of these, or the first change is as old as the second.
+constexpr Duration settling = 2s;
+constexpr Duration longest_settling = 7s;
+/// Over the sensitivity. Such a link works although its one beacon may have been lucky.
+constexpr double ample_margin_db = 12;
+
+}  // namespace
+
+void Repairs::on_newcomer(Instant now, Address device, const DeviceReport& report) {
+    Newcomer& newcomer = newcomers_.try_emplace(device, Newcomer{now}).first->second;
+    // Only the first gateway places newcomers, so at the others this may be left from an earlier time.
+    if (now > newcomer.asked_at + 2 * survey_patience) newcomer = {now};
+    newcomer.is_surveyed |= report.ends_survey || report.held;
+}
+
+bool Repairs::awaits_survey(Address device) const {
+    return newcomers_.contains(device) && !newcomers_.at(device).is_surveyed;
+}
+
+void Repairs::on_report(Instant now, Address node, const DeviceReport& report) {
+    using enum DeviceReport::Purpose;
+    const bool has_part = view_.deployment.find(node) != nullptr;
+    if (!has_part && report.purpose != confirm && !view_.deployment.layout().regions.empty())
+        on_newcomer(now, node, report);
+    if (has_part) newcomers_.erase(node);
+    if (has_part && report.purpose == ask && !report.held && view_.is_current(node)) restart_at_ = now;
+    if (report.purpose == news && report.noise && view_.survey.differs(node, *report.noise, view_.hardware))
+        noise_changed_at_.try_emplace(node, now);
+    if (report.purpose == confirm) confirmed_at_ = now;
+    if (!faults_.on_report(now, node, report)) return;
+    cut_off_.insert(node);
+    lost_a_link_at_[node] = now;
+}
+
+/// Each goes to the region of the neighbour that it hears best, which may be another newcomer.
+void Repairs::place_newcomers(Instant now, std::vector<Need>& needs) {
+    std::erase_if(newcomers_, [&](const auto& entry) {
+        return view_.deployment.region_of(entry.first) || !std::ranges::binary_search(view_.lists.devices, entry.first);
+    });
+    const auto has_waited = [&](const auto& entry) { return now >= entry.second.asked_at + survey_patience; };
+    const auto is_ready = [&](const auto& entry) { return entry.second.is_surveyed || has_waited(entry); };
+    if (!std::ranges::all_of(newcomers_, is_ready) && std::ranges::none_of(newcomers_, has_waited)) return;
+    std::vector<Address> waiting;
+    for (const auto& entry : newcomers_) {
+        if (is_ready(entry)) waiting.push_back(entry.first);
+    }
+    std::erase_if(newcomers_, is_ready);
+
+    std::map<Address, std::optional<std::size_t>> placed;
+    const auto place = [&](Address newcomer) {
+        std::optional<std::size_t>& region = placed[newcomer];
+        int best = -1;
+        for (const LinkReport& link : view_.survey.links_of(newcomer)) {
+            const std::optional<std::size_t> other = std::max(view_.deployment.region_of(link.from), placed[link.from]);
+            if (other && link.best > best) std::tie(region, best) = std::pair(other, link.best);
+        }
+        if (!region) return false;
+        needs[*region].newcomers.push_back(newcomer);
+        joined_at_[newcomer] = now;
+        return true;
+    };
+    while (std::erase_if(waiting, place) > 0) {
+    }
+}
+
+bool Repairs::is_small(std::size_t region) const {
+    const Members& members = view_.deployment.layout().regions[region].members;
+    return members.devices.size() <= small_region * members.gateways.size();
+}
+
+bool Repairs::is_crowded(Instant now, std::size_t region) const {
+    const auto lacks_its_part = [&](Address device) { return !view_.is_current(device); };
+    const std::vector<Address>& devices = view_.deployment.layout().regions[region].members.devices;
+    const bool is_delivering = now < confirmed_at_ + restarts_end_after &&
+                               std::cmp_greater(std::ranges::count_if(devices, lacks_its_part), most_troubled_nodes);
+    return is_delivering || (!is_small(region) && faults_.newly_lost(now, region) > most_troubled_nodes);
+}
+
+bool Repairs::needs_patch(Instant now, std::size_t region) const {
+    const auto counts = [&](Address node) {
+        return view_.deployment.region_of(node) == region && (is_small(region) || faults_.is_confirmed(now, node));
+    };
+    return std::ranges::any_of(cut_off_, counts) && !is_crowded(now, region);
+}
+
+bool Repairs::is_outdated(Instant now, std::size_t region, std::span<const std::pair<Address, Instant>> changes) const {
+    std::size_t count = 0;
+    Instant first = never;
+    Instant last = Instant::min();
+    for (const auto& [node, at] : changes) {
+        if (view_.deployment.region_of(node) != region) continue;
+        ++count;
+        first = std::min(first, at);
+        last = std::max(last, at);
+    }
+    if (count == 0) return false;
+    const std::size_t devices = view_.deployment.layout().regions[region].members.devices.size();
+    if (is_small(region) || count * devices_for_a_change >= devices)
+        return now >= std::min(last + settling, first + longest_settling);
+    return now >= first + longest_neglect && !is_crowded(now, region);
+}
+
+std::vector<Repairs::Need> Repairs::take_needs(Instant now, bool may_plan_wholly) {
+    const std::vector<Region>& regions = view_.deployment.layout().regions;
+    std::vector<Need> needs(regions.size());
+    place_newcomers(now, needs);
+    std::vector<std::pair<Address, Instant>> changes = faults_.changes(now);
+    for (const auto* more : {&joined_at_, &noise_changed_at_})
+        changes.insert(changes.end(), more->begin(), more->end());
+    const bool is_calm = now >= restart_at_ + restarts_end_after;
+    std::erase_if(cut_off_, [&](Address node) { return !is_calm || now >= lost_a_link_at_[node] + survey_patience; });
+
+    for (std::size_t place = 0; place < regions.size(); ++place) {
+        Need& need = needs[place];
+        Pace& pace = paces_[regions[place].members.gateways.front().address];
+        const auto is_here = [&](Address node) { return view_.deployment.region_of(node) == place; };
+        need.whole_plan =
+            may_plan_wholly && is_calm && is_outdated(now, place, changes) && pace.whole_plans.take(now, random_);
+        need.is_urgent = need.whole_plan && std::ranges::any_of(noise_changed_at_, [&](const auto& entry) {
+                             const auto lost = lost_a_link_at_.find(entry.first);
+                             return is_here(entry.first) && lost != lost_a_link_at_.end();
+                         });
+        need.patch =
+            !need.newcomers.empty() || (std::ranges::any_of(cut_off_, is_here) && pace.patches.take(now, random_));
+        if (!need.patch) continue;
+        std::erase_if(cut_off_, is_here);
+        faults_.on_planned(now, regions[place].members.nodes(), LinkFaults::Allowance::patch);
+    }
+    return needs;
+}
+
+void Repairs::on_whole_plan(Instant now, std::span<const Address> nodes) {
+    for (const Address node : nodes) {
+        if (noise_changed_at_.erase(node) > 0) faults_.excuse(now, node);
+        joined_at_.erase(node);
+        cut_off_.erase(node);
+        lost_a_link_at_.erase(node);
+    }
+    faults_.on_planned(now, nodes, LinkFaults::Allowance::whole_plan);
+}
+
+/// Dijkstra's algorithm. The links rest on one beacon each, so a weak one counts for many hops.
+std::vector<Address> way_to_newcomer(Instant now, const PlantView& view, Address device) {
+    std::set<Address> reached;
+    std::multimap<double, std::vector<Address>> ways{{0, {device}}};
+    while (!ways.empty()) {
+        auto [cost, way] = *ways.begin();
+        ways.erase(ways.begin());
+        if (!reached.insert(way.back()).second) continue;
+        std::ranges::copy(view.way_in_force(now, way.back()), std::back_inserter(way));
+        if (way.size() > most_route_hops) continue;
+        if (view.is_ready(way.back())) return {way.begin() + 1, way.end()};
+        for (const LinkReport& link : view.survey.links_of(way.back())) {
+            const double margin_db = link.best_dbm() - view.hardware.sensitivity_dbm;
+            ways.emplace(cost + 1 + std::max(ample_margin_db - margin_db, 0.0), way)->second.push_back(link.from);
+        }
+    }
+    return {};
+}
+
+}  // namespace punctual::mesh

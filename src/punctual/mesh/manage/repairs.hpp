@@ -1,0 +1,64 @@
+#pragma once
+
+#include "punctual/mesh/join/backoff.hpp"
+#include "punctual/mesh/manage/link_faults.hpp"
+
+namespace punctual::mesh {
+
+/// Decides how a region's plan follows its survey. A lost link or a newcomer gets a patch at once. A whole plan follows
+/// when enough has changed to be worth its air, and the changes have settled.
+class Repairs {
+public:
+    struct Need {
+        bool patch = false;
+        bool whole_plan = false;
+        bool is_urgent = false;          ///< The running plan is failing.
+        std::vector<Address> newcomers;  ///< They are to join the region.
+    };
+
+    explicit Repairs(const PlantView& view) : view_(view), faults_(view) {}
+
+    /// Call it before the report is added to the survey.
+    void on_report(Instant now, Address node, const DeviceReport& report);
+    /// One for each region in force. It takes them as met.
+    std::vector<Need> take_needs(Instant now, bool may_plan_wholly);
+    [[nodiscard]] bool awaits_survey(Address device) const;
+    [[nodiscard]] const LinkFaults& faults() const { return faults_; }
+    /// A whole plan is being made for these sorted nodes, for whatever reason.
+    void on_whole_plan(Instant now, std::span<const Address> nodes);
+
+private:
+    struct Newcomer {
+        Instant asked_at;  ///< For the first time.
+        bool is_surveyed = false;
+    };
+    struct Pace {
+        Backoff patches{500ms, 4};
+        Backoff whole_plans{4s, 6};
+    };
+
+    void on_newcomer(Instant now, Address device, const DeviceReport& report);
+    void place_newcomers(Instant now, std::vector<Need>& needs);
+    [[nodiscard]] bool is_small(std::size_t region) const;
+    [[nodiscard]] bool is_crowded(Instant now, std::size_t region) const;
+    [[nodiscard]] bool needs_patch(Instant now, std::size_t region) const;
+    [[nodiscard]] bool is_outdated(Instant now, std::size_t region,
+                                   std::span<const std::pair<Address, Instant>> changes) const;
+
+    const PlantView& view_;
+    LinkFaults faults_;
+    Random random_{0};
+    std::map<Address, Newcomer> newcomers_;
+    std::set<Address> cut_off_;             ///< Their parts rely on lost links, and no patch has been made since.
+    std::map<Address, Instant> joined_at_;  ///< By a patch, since the last whole plan.
+    std::map<Address, Instant> noise_changed_at_;  ///< Since the last whole plan.
+    std::map<Address, Instant> lost_a_link_at_;
+    Instant restart_at_ = Instant::min();    ///< When a device that has a part last asked for it.
+    Instant confirmed_at_ = Instant::min();  ///< When any device last confirmed a part.
+    std::map<Address, Pace> paces_;          ///< By a region's first gateway.
+};
+
+/// As `ancestors`, over the links that this device and other newcomers have named. Empty if they lead to no gateway.
+std::vector<Address> way_to_newcomer(Instant now, const PlantView& view, Address device);
+
+}  // namespace punctual::mesh

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+
+#include "punctual/core/random.hpp"
+#include "punctual/mesh/manage/parcel_contents.hpp"
+
+namespace punctual::mesh {
+
+/// Tells the gateways what a node knows of its links: its survey once, and from then on only what has changed.
+class Surveyor {
+public:
+    /// As `Joining` tells them.
+    struct Findings {
+        Instant surveyed_at = never;
+        Duration report_spread{};
+        Instant noise_changed_at = Instant::min();
+        Instant losses_changed_at = Instant::min();
+        LinkLosses losses;
+    };
+    using Measure = std::function<RadioSurvey()>;
+
+    Surveyor(const Hardware& hardware, Random random) : hardware_(hardware), random_(random) {}
+
+    /// The survey is to be sent, once the node has taken it.
+    void owe_survey() { owes_survey_ = survey_parts_.empty(); }
+    [[nodiscard]] bool is_sending_survey() const { return owes_survey_ || !survey_parts_.empty(); }
+    [[nodiscard]] Instant next_due(const Findings& findings) const;
+    std::optional<DeviceReport> poll(Instant now, const Findings& findings, const Measure& measure);
+
+    /// Adds links from `next` on for as long as the report fits. Returns the first that it left out.
+    std::size_t fill(DeviceReport& report, const RadioSurvey& survey, std::size_t next, std::size_t parcel_bytes) const;
+
+private:
+    void split_survey(Instant now, Duration spread, const RadioSurvey& survey);
+    [[nodiscard]] Instant news_due(const Findings& findings) const;
+
+    Hardware hardware_;
+    Random random_;
+    bool owes_survey_ = false;
+    std::vector<std::pair<Instant, DeviceReport>> survey_parts_;  ///< With the next last.
+    Instant told_change_ = Instant::min();                        ///< The latest that news has covered.
+    int times_told_ = 0;
+    Instant repeat_at_ = never;
+};
+
+Surveyor::Findings findings_of(const Joining& joining);
+
+}  // namespace punctual::mesh
