@@ -19,7 +19,7 @@ std::size_t samples_per_channel(const Hardware& hardware) {
 void LinkProber::begin(Instant now) {
     // About every other call finds its neighbour in a slot, or making a call of its own.
     calls_left_ = 2 * probed_neighbours * samples_per_channel(state_.hardware) * state_.hardware.channels.size();
-    state_.tables.front().forget_samples();
+    state_.tables.front().forget_misses();
     state_.wakeup = now;
     call_at_ = now + first_call_wait * state_.timing.cycle();
 }

@@ -120,9 +120,11 @@ void NeighbourTable::begin_round(Channel channel) {
     for (LinkSamples& samples : samples_) samples[channel].expect();
 }
 
-void NeighbourTable::forget_samples() {
+void NeighbourTable::forget_misses() {
     unheard_ = {};
-    std::ranges::fill(samples_, unheard_);
+    for (LinkSamples& samples : samples_) {
+        for (ChannelSamples& channel : samples.values) channel.due = channel.arrived = 0;
+    }
 }
 
 void NeighbourTable::begin_epoch() {
@@ -197,7 +199,8 @@ std::vector<std::pair<const Neighbour*, Channel>> NeighbourTable::unsampled(std:
     for (const std::size_t place : places) {
         for (const Channel channel : hardware_.channels) {
             const ChannelSamples& samples = samples_[place][channel];
-            if (std::max(samples.heard, samples.due) < wanted) gaps.emplace_back(&neighbours_[place], channel);
+            if (std::max(samples.heard, samples.due) < wanted || !neighbours_[place].has_answered)
+                gaps.emplace_back(&neighbours_[place], channel);
         }
     }
     return gaps;

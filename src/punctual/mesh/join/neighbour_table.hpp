@@ -40,8 +40,8 @@ public:
     void expect(Address neighbour, Channel channel);
     /// The radio listens to all of a round of the survey.
     void begin_round(Channel channel);
-    /// Keeps only each link's mean.
-    void forget_samples();
+    /// The node may have listened at the wrong times.
+    void forget_misses();
     /// Forgets the ranks, and keeps the links.
     void begin_epoch();
 
