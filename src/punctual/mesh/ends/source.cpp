@@ -20,8 +20,6 @@ constexpr int readings_before_brief = 16;
 constexpr int brief_life_periods = most_overtakers - burst_messages - 1;
 /// A flow that has been given up books no appointments if it takes more, since they keep commands waiting.
 constexpr double most_booked_in_vain = 0.02;
-/// A few trials that take more can overload a path together, so they rank below admitted flows.
-constexpr double most_for_a_trial_in_rank = 0.02;
 /// Word of an admission may be slow to come. A flow that has not been given up by this time has passed its trial.
 constexpr Duration time_to_establish = 10s;
 

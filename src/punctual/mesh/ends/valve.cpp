@@ -126,6 +126,7 @@ void Valve::give_receipt(Instant now, const Message& command) {
     if (!can_join(receipts_, receipt)) send_receipts(now);
     receipts_.push_back(receipt);
     receipts_priority_ = command.is_spare() ? lowest_priority : command.priority;
+    receipts_tenure_ = command.is_spare() ? Tenure::heavy_newcomer : command.tenure;
     const Duration pace = command.expires - std::exchange(last_expiry_, command.expires);
     const std::optional<PathReport> path = way_up(now);
     const bool dear = context_.carrier.receipts_contend() || (path && path->bound > slow_way_up);
@@ -139,6 +140,7 @@ void Valve::send_receipts(Instant now, bool urgent) {
     Message message = to_message(receipts_, flow_, context_.key);
     message.urgent = urgent;
     message.priority = receipts_priority_;
+    message.tenure = receipts_tenure_;
     context_.carrier.submit(now, message);
     reporter_.on_proof_sent(receipts_.back().at);
     std::erase_if(sent_receipts_, [&](const Receipt& old) { return now - old.at >= oldest_to_repeat; });
@@ -159,7 +161,9 @@ void Valve::repeat_receipts(Instant now) {
     while (next != sent_receipts_.end() && now - next->at >= youngest_to_repeat) {
         Receipts bundle{*next++};
         while (next != sent_receipts_.end() && can_join(bundle, *next)) bundle.push_back(*next++);
-        context_.carrier.submit(now, to_message(bundle, flow_, context_.key));
+        Message message = to_message(bundle, flow_, context_.key);
+        message.tenure = receipts_tenure_;
+        context_.carrier.submit(now, message);
     }
     sent_receipts_.erase(sent_receipts_.begin(), next);
 }

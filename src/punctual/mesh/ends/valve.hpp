@@ -52,6 +52,7 @@ private:
     Serial fence_;                        ///< What the flash holds.
     std::vector<Message> waiting_;        ///< In order of serial.
     std::uint8_t receipts_priority_ = 0;  ///< They rank as the last command did.
+    Tenure receipts_tenure_ = Tenure::single;
     FadingRate taken_{5s};
     FadingRate skipped_{5s};              ///< Commands that never came.
     Receipts receipts_;                   ///< Those that wait for the next.

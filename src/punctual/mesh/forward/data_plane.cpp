@@ -4,6 +4,7 @@
 
 #include "punctual/core/status_timing.hpp"
 #include "punctual/mesh/access/receive_schedule.hpp"
+#include "punctual/mesh/forward/command_ration.hpp"
 #include "punctual/mesh/forward/sender.hpp"
 #include "punctual/mesh/frame/frame_kind.hpp"
 #include "punctual/mesh/link/acknowledger.hpp"
@@ -49,6 +50,7 @@ public:
     struct Gateway {
         RootCarrierHost& host;
         Objections objections;
+        CommandRation ration;
         bool serving = false;
         Delay wired;
         Instant last_received = Instant::min();
@@ -120,6 +122,12 @@ public:
             message.goes_down() ? sender.downward().has_route(message.flow) : !sender.ways_up().all().empty();
         if (has_way) return sender.submit(now, message, from);
         if (message.kind != Kind::proof) drops_.on_drop(message.flow, DropReason::no_route);
+    }
+
+    void submit_own(Instant now, Message message) {
+        const FlowSpec* valve = gateway ? gateway->host.find_flow(message.flow) : nullptr;
+        if (valve == nullptr || gateway->ration.admits(now, *valve, message)) return submit(now, message, broadcast);
+        drops_.on_drop(message.flow, DropReason::shed);
     }
 
     void on_frame(Instant now, std::size_t radio, const Reception& reception) {
@@ -346,7 +354,7 @@ void DataPlane::run(Instant now) { logic_->run(now); }
 
 Instant DataPlane::next_wakeup() const { return logic_->next_wakeup(); }
 
-void DataPlane::submit(Instant now, const Message& message) { logic_->submit(now, message, broadcast); }
+void DataPlane::submit(Instant now, const Message& message) { logic_->submit_own(now, message); }
 
 std::size_t DataPlane::queued() const { return logic_->sender.queue().size(); }
 

@@ -1,0 +1,46 @@
+#include "punctual/mesh/forward/command_ration.hpp"
+
+#include <utility>
+
+#include "punctual/mesh/ends/trial_share.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// Of a radio's time: a dozen short commands a second, so that a usual valve goes on working while it is degraded.
+constexpr double trickle = 0.006;
+constexpr Duration saved_trickle = 500ms;
+constexpr Duration review_gap = 100ms;
+
+}  // namespace
+
+bool CommandRation::admits(Instant now, const FlowSpec& valve, Message& command) {
+    if (!command.on_trial && !command.is_spare()) {
+        command.tenure = tenure_of(valve);
+        return true;
+    }
+    const bool heavy = air_of(valve.payload_bytes) > scaled(valve.period, most_for_a_trial_in_rank);
+    command.tenure = heavy ? Tenure::heavy_newcomer : Tenure::newcomer;
+    return (!command.is_spare() && has_turn_on_trial(now, valve, rank_of(command))) || trickles(now, valve);
+}
+
+bool CommandRation::has_turn_on_trial(Instant now, const FlowSpec& valve, FlowRank rank) {
+    reviewed_at_ = std::min(reviewed_at_, now);
+    if (now >= reviewed_at_ + review_gap) {
+        const auto capacity = static_cast<double>(scaled(1s, most_for_a_trial).count());
+        trials_.review(now - std::exchange(reviewed_at_, now), capacity, last_rank);
+    }
+    // A valve that needs more than the whole share is tried too, but with no other like it.
+    const Duration air = std::min(air_of(valve.payload_bytes), scaled(valve.period, most_for_a_trial * 3 / 4));
+    trials_.on_offered(rank, air.count());
+    return !trials_.is_in_excess(rank);
+}
+
+bool CommandRation::trickles(Instant now, const FlowSpec& valve) {
+    Instant& paid_until = paid_until_.try_emplace(valve.id, now).first->second;
+    if (paid_until > now + saved_trickle) return false;
+    paid_until = std::max(paid_until, now) + scaled(air_of(valve.payload_bytes), 1 / trickle);
+    return true;
+}
+
+}  // namespace punctual::mesh
