@@ -83,10 +83,13 @@ void Errands::offer(Instant now, LinkState& link, const Load& load) {
     // A question may go unanswered in one window for good.
     const bool may_preempt =
         (bits == 0 || link.goes_down()) && (!has_clear_window || (bits == 0 && link.unanswered_asks > 0));
+    const bool in_use = link.plan.use == Link::Use::parent || link.carries_commands || bits > 0;
+    const Instant open_at = probes(&link) ? now : backoff_.open_at(in_use ? 0 : last_rank);
     std::optional<Choice> best;
     for (std::size_t index = 0; index < link.windows.size(); ++index) {
         const std::size_t radio = link.plan.windows[index].radio;
-        const Instant free = std::max(runner_.free_from(now, radio), bits == 0 ? clocks_.free_at(now, radio) : now);
+        const Instant free =
+            std::max({open_at, runner_.free_from(now, radio), bits == 0 ? clocks_.free_at(now, radio) : now});
         Slot slot = window_slot(clock_, link, index, free);
         if (!slot.holds(needed) && may_preempt) slot = preempting(slot);
         if (!slot.holds(needed)) continue;

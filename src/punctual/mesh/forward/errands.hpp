@@ -5,6 +5,7 @@
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/access/slot_runner.hpp"
 #include "punctual/mesh/forward/parcel_queue.hpp"
+#include "punctual/mesh/forward/window_backoff.hpp"
 #include "punctual/mesh/link/clock_exchange.hpp"
 #include "punctual/mesh/link/hop_watch.hpp"
 
@@ -16,7 +17,13 @@ class Errands {
 public:
     Errands(std::size_t radios, const SlotClock& clock, SlotRunner& runner, const ClockExchange& clocks,
             HopWatch& watch, Random& random)
-        : clock_(clock), runner_(runner), clocks_(clocks), watch_(watch), random_(random), chosen_(radios) {}
+        : clock_(clock),
+          runner_(runner),
+          clocks_(clocks),
+          watch_(watch),
+          random_(random),
+          chosen_(radios),
+          backoff_(clock.timing.cycle()) {}
 
     void set_own_windows(const std::vector<Window>& windows) { own_windows_ = windows; }
     /// The links are gone.
@@ -28,6 +35,8 @@ public:
     /// Whether the slot's frame should ask for its receiver's clock.
     [[nodiscard]] bool should_ask(Instant now, const Slot& slot, bool has_messages) const;
     static void on_try(Instant now, LinkState& link);
+    /// An errand's own frame has ended. Probes have a ration of their own, and can't wait.
+    void on_ended(Instant now, bool delivered) { backoff_.on_try(now, delivered); }
     [[nodiscard]] Instant next_wakeup() const { return std::min(choose_at_, probe_at_); }
 
     /// The hop that `HopWatch` wants tried now. Answer with `set_probe`, and its link if it has one.
@@ -66,6 +75,7 @@ private:
     Random& random_;
     std::vector<Window> own_windows_;
     std::vector<std::optional<Choice>> chosen_;  ///< By radio.
+    WindowBackoff backoff_;
     std::optional<Probe> probe_;
     Instant choose_at_ = never;
     Instant probe_at_ = never;

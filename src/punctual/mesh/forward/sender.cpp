@@ -361,6 +361,7 @@ void Sender::learn(Instant now, const Try& ended, const TransmitResult& result, 
     if (was_broken || link.is_broken()) errands_.reconsider();
     if (ended.asks_clock) clocks_.on_asked(now, slot, ended.channel, acknowledged);
     Errands::on_try(now, link);
+    if (ended.is_errand && !ended.is_probe) errands_.on_ended(now, acknowledged);
     if (ended.asks_clock || ended.is_errand) errands_.reconsider();
     tell_watch(now, ended, acknowledged);
     link.goes_down() ? downward_.on_try(now, slot, delivered) : upward_.on_try(now, slot, delivered);

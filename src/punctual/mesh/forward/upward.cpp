@@ -15,9 +15,7 @@ constexpr Duration stale_news = 1s;
 constexpr int most_spills = 2;
 /// A window with a worse chance is no way out of a queue.
 constexpr double least_spill_chance = 0.3;
-/// A device backs off from windows while fewer of its tries there succeed. One that has an appointment to wait for does
-/// so sooner.
-constexpr double least_window_success = 0.5;
+/// A device that has an appointment to wait for backs off from windows while fewer of its tries there succeed.
 constexpr double least_spill_success = 0.85;
 /// A reading gives way to lesser ones only if its bound would still fit so many cycles later. With fewer, it would
 /// spend here what later hops may need.
@@ -51,7 +49,7 @@ Upward::Upward(const SlotClock& clock, WaysUp& ways, Queue& queue, Random& rando
       ways_(ways),
       queue_(queue),
       random_(random),
-      backoff_(clock.timing.cycle(), least_window_success),
+      backoff_(clock.timing.cycle()),
       spill_backoff_(clock.timing.cycle(), least_spill_success) {}
 
 bool Upward::Option::fits(const Queued& item, Duration wait) const {

@@ -11,7 +11,7 @@ namespace punctual::mesh {
 class WindowBackoff {
 public:
     /// Nothing waits while more than `least_success` of the tries succeed.
-    WindowBackoff(Duration cycle, double least_success) : cycle_(cycle), least_success_(least_success) {}
+    WindowBackoff(Duration cycle, double least_success = 0.5) : cycle_(cycle), least_success_(least_success) {}
 
     void on_try(Instant now, bool delivered);
     /// From when a message of this rank may take a window.

@@ -1,0 +1,45 @@
+#include "punctual/mesh/forward/command_ration.hpp"
+
+#include <gmock/gmock.h>
+
+namespace punctual::mesh {
+namespace {
+
+using testing::AllOf;
+using testing::Each;
+using testing::Gt;
+using testing::Lt;
+using testing::UnorderedElementsAre;
+
+/// The share of its commands that each of three such valves gets through, once the ration has settled.
+std::array<double, 3> shares(FlowSpec valve, Message command) {
+    CommandRation ration;
+    std::array<double, 3> passed{};
+    for (Instant now{}; now < Instant{20s}; now += valve.period) {
+        for (std::size_t index = 0; index < passed.size(); ++index) {
+            command.flow = valve.id = static_cast<FlowId>(index);
+            if (ration.admits(now, valve, command) && now >= Instant{10s}) ++passed.at(index);
+        }
+    }
+    for (double& share : passed) share /= to_ms(10s) / to_ms(valve.period);
+    return passed;
+}
+
+constexpr FlowSpec heavy{.period = 10ms, .payload_bytes = 64};
+
+auto a_trickle() { return AllOf(Gt(0), Lt(0.05)); }
+
+TEST(CommandRation, PassesAllThatIsPromised) { EXPECT_THAT(shares(heavy, {.kind = Kind::command}), Each(1)); }
+
+TEST(CommandRation, TriesHeavyValvesOneAtATime) {
+    EXPECT_THAT(shares(heavy, {.kind = Kind::command, .on_trial = true}),
+                UnorderedElementsAre(1, a_trickle(), a_trickle()));
+}
+
+TEST(CommandRation, ThinsOnlyHeavyValvesThatHaveBeenGivenUp) {
+    EXPECT_THAT(shares(heavy, {.kind = Kind::spare_command}), Each(a_trickle()));
+    EXPECT_THAT(shares({.period = 100ms}, {.kind = Kind::spare_command}), Each(1));
+}
+
+}  // namespace
+}  // namespace punctual::mesh
