@@ -9,11 +9,13 @@
 namespace {
 
 std::atomic<std::size_t> in_use;
+std::atomic<std::size_t> allocations;
 
 void* take(std::size_t bytes, std::size_t alignment) {
     void* block = memalign(alignment, bytes);
     if (block == nullptr) throw std::bad_alloc();
     in_use += malloc_usable_size(block);
+    ++allocations;
     return block;
 }
 
@@ -25,6 +27,7 @@ void give_back(void* block) {
 }  // namespace
 
 std::size_t punctual::heap_bytes() { return in_use; }
+std::size_t punctual::heap_allocations() { return allocations; }
 
 // The library's array forms call these.
 void* operator new(std::size_t bytes) { return take(bytes, alignof(std::max_align_t)); }

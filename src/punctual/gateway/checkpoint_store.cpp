@@ -8,9 +8,10 @@ namespace {
 constexpr const char* group_prefix = "checkpoints/";
 constexpr std::string_view journal_prefix = "checkpoint-journal/";
 
+template <class List = std::vector<wire::Checkpoint>>
 struct JournalNote {
     std::uint64_t number = 0;
-    std::vector<wire::Checkpoint> changes;
+    List changes;
     static auto fields(auto& self) { return std::tie(self.number, self.changes); }
 };
 
@@ -22,7 +23,7 @@ CheckpointStore::CheckpointStore(const Notes& notes, BatchLog& log) : log_(log),
         if ((in_journal || name.starts_with(group_prefix)) && !open_record(note)) {
             damaged_ = true;
             log_.set_note(name, {});
-        } else if (const auto entry = in_journal ? from_note<JournalNote>(note) : std::nullopt) {
+        } else if (const auto entry = in_journal ? from_note<JournalNote<>>(note) : std::nullopt) {
             for (const wire::Checkpoint& change : entry->changes) groups_.keep(change);
             journal_.push_back({name, mark()});
             next_number_ = entry->number + 1;
@@ -33,7 +34,8 @@ CheckpointStore::CheckpointStore(const Notes& notes, BatchLog& log) : log_(log),
 
 bool CheckpointStore::keep(const wire::Checkpoint& checkpoint) {
     if (!groups_.keep(checkpoint)) return false;
-    changed_.insert(checkpoint.flow);
+    changed_.resize(groups_.end());
+    changed_.set(number(checkpoint.flow));
     return true;
 }
 
@@ -56,8 +58,10 @@ void CheckpointStore::append() {
     if (changed_.empty()) return;
     for (; !journal_.empty() && journal_.front().through <= groups_synced_; journal_.pop_front())
         log_.set_note(journal_.front().name, {});
-    JournalNote entry{next_number_++};
-    for (const FlowId flow : std::exchange(changed_, {})) entry.changes.push_back(*groups_.find(flow));
+    JournalNote<CheckpointRefs> entry{next_number_++};
+    for (std::size_t flow = changed_.find_first(); flow < changed_.size(); flow = changed_.find_next(flow))
+        entry.changes.emplace_back(*groups_.find(static_cast<FlowId>(flow)));
+    changed_.clear();
     journal_.push_back({fmt::format("{}{:016x}", journal_prefix, entry.number), mark(), groups_.changes_in_log()});
     log_.set_note(journal_.back().name, to_note(entry));
 }

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/dynamic_bitset.hpp>
 #include <deque>
-#include <set>
 
 #include "punctual/gateway/flow_notes.hpp"
 
@@ -11,6 +11,7 @@ namespace punctual {
 ///
 /// Each sync appends the changes since the last one to a journal, so its cost is that of the changes. The notes that
 /// hold whole groups of flows follow a few at a time, and then the journal's entries are removed.
+/// Every gateway takes every checkpoint of the plant, so saving one allocates nothing.
 class CheckpointStore {
 public:
     /// The number of changes so far.
@@ -44,7 +45,7 @@ private:
 
     BatchLog& log_;
     FlowNotes groups_;
-    std::set<FlowId> changed_;  ///< Since the last entry.
+    boost::dynamic_bitset<> changed_;  ///< By flow, since the last entry. Empty if none has.
     std::deque<Entry> journal_;
     std::uint64_t next_number_ = 0;
     Mark synced_ = 0;

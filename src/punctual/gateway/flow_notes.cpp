@@ -17,10 +17,11 @@ std::vector<wire::Checkpoint> checkpoints_in(ByteView note) {
     return {old.begin(), old.end()};
 }
 
-std::vector<wire::Checkpoint> listed(const auto& group) {
-    std::vector<wire::Checkpoint> list;
+CheckpointRefs listed(const auto& group) {
+    CheckpointRefs list;
+    list.reserve(group.size());
     for (const std::optional<wire::Checkpoint>& checkpoint : group) {
-        if (checkpoint) list.push_back(*checkpoint);
+        if (checkpoint) list.emplace_back(*checkpoint);
     }
     return list;
 }
@@ -65,7 +66,7 @@ void FlowNotes::save_some() {
         const std::size_t group =
             changed_groups_.extract(next != changed_groups_.end() ? next : changed_groups_.begin()).key();
         next_group_ = group + 1;
-        log_.set_note(prefix_ + std::to_string(group), to_note(wire::Checkpoints{listed(kept_.at(group))}));
+        log_.set_note(prefix_ + std::to_string(group), to_note(listed(kept_.at(group))));
     }
 }
 
@@ -73,7 +74,7 @@ std::vector<std::vector<wire::Checkpoint>> FlowNotes::all() const {
     static_assert(flows_per_note * (wire::max_checkpoint_bytes + 32) < max_wire_message_bytes);
     std::vector<std::vector<wire::Checkpoint>> lists;
     for (const auto& [number, group] : kept_) {
-        if (auto list = listed(group); !list.empty()) lists.push_back(std::move(list));
+        if (const CheckpointRefs list = listed(group); !list.empty()) lists.emplace_back(list.begin(), list.end());
     }
     return lists;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -8,6 +9,9 @@
 #include "punctual/gateway/batch_log.hpp"
 
 namespace punctual {
+
+/// It is encoded as a list of the checkpoints themselves.
+using CheckpointRefs = std::vector<std::reference_wrapper<const wire::Checkpoint>>;
 
 /// For each flow, the checkpoint with the highest serial and revision, in memory and a little later on the disk.
 class FlowNotes {

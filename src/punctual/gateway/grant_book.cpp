@@ -17,7 +17,9 @@ auto worth(const Grant& grant) {
 
 void GrantBook::take(LinkId controller, const std::vector<Grant>& grants) {
     for (const Grant& grant : grants) {
-        by_controller_[controller][grant.flow] = grant;
+        ByFlow& kept = by_controller_[controller];
+        if (number(grant.flow) >= kept.size()) kept.resize(number(grant.flow) + 1U);
+        kept[number(grant.flow)] = grant;
         tell_mesh(grant.flow);
     }
 }
@@ -26,23 +28,26 @@ void GrantBook::set_silence(LinkId controller, Duration silence) {
     const auto found = by_controller_.find(controller);
     if (found == by_controller_.end()) return;
     const bool changed = silence > longest_silence ? silent_.insert(controller).second : silent_.erase(controller) > 0;
-    if (!changed) return;
-    for (const auto& [flow, grant] : found->second) tell_mesh(flow);
+    if (changed) tell_mesh(found->second);
 }
 
 void GrantBook::on_link_down(LinkId link) {
     silent_.erase(link);
-    const auto gone = by_controller_.extract(link);
-    if (!gone) return;
-    for (const auto& [flow, grant] : gone.mapped()) tell_mesh(flow);
+    if (const auto gone = by_controller_.extract(link)) tell_mesh(gone.mapped());
+}
+
+void GrantBook::tell_mesh(const ByFlow& flows) {
+    for (const std::optional<Grant>& grant : flows) {
+        if (grant) tell_mesh(grant->flow);
+    }
 }
 
 void GrantBook::tell_mesh(FlowId flow) {
     const Grant* best = nullptr;
     for (const auto& [link, grants] : by_controller_) {
-        if (silent_.contains(link)) continue;
-        const auto found = grants.find(flow);
-        if (found != grants.end() && (best == nullptr || worth(found->second) > worth(*best))) best = &found->second;
+        if (number(flow) >= grants.size() || silent_.contains(link)) continue;
+        const std::optional<Grant>& grant = grants[number(flow)];
+        if (grant && (best == nullptr || worth(*grant) > worth(*best))) best = &*grant;
     }
     mesh_.set_grant(best != nullptr ? *best : Grant{flow});
 }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
+#include <vector>
 
 #include "punctual/gateway/wired_side.hpp"
 #include "punctual/wire/control.hpp"
@@ -20,10 +22,13 @@ public:
     void on_link_down(LinkId link);
 
 private:
+    using ByFlow = std::vector<std::optional<Grant>>;
+
     void tell_mesh(FlowId flow);
+    void tell_mesh(const ByFlow& flows);
 
     MeshSide& mesh_;
-    std::map<LinkId, std::map<FlowId, Grant>> by_controller_;
+    std::map<LinkId, ByFlow> by_controller_;
     std::set<LinkId> silent_;
 };
 

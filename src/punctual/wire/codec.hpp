@@ -4,6 +4,7 @@
 #include <bit>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <optional>
 #include <string>
@@ -25,6 +26,7 @@
 //
 // Fields may be integers, enums, bools, doubles, durations, instants, strings, payloads, views of bytes, optionals,
 // vectors, variants and other such structs. Structs of other parts get their lists in core_fields.hpp.
+// A std::reference_wrapper is encoded as what it refers to, which saves copying values into a list first.
 namespace punctual {
 
 using Buffer = std::vector<std::uint8_t>;
@@ -86,6 +88,8 @@ public:
         } else if constexpr (ByteString<T>) {
             put_varint(value.size());
             out_.insert(out_.end(), value.data(), value.data() + value.size());
+        } else if constexpr (is_a<T, std::reference_wrapper>) {
+            put(value.get());
         } else if constexpr (is_a<T, std::optional>) {
             put(value.has_value());
             if (value) put(*value);
