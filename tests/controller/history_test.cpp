@@ -37,6 +37,21 @@ TEST_F(HistoryTest, EveryRowComesOnceAndInOrderWhicheverGatewayIsDown) {
     }
 }
 
+TEST_F(HistoryTest, TwoControllersRowsThatShareASerialBothComeOnce) {
+    for (const FlowId flow : {pressure, valve}) {
+        for (const RowKind kind : {RowKind::status, RowKind::command, RowKind::gateway}) {
+            const HistoryRow first{.flow = flow, .kind = kind, .serial = 7, .text = "first"};
+            const HistoryRow second{.flow = flow, .kind = kind, .serial = 7, .text = "second"};
+            gateways[0].rows = {first};
+            gateways[1].rows = {first, second};
+            gateways[2].rows = {second};
+            EXPECT_THAT(ask({.flow = flow, .kind = kind}).rows,
+                        testing::UnorderedElementsAre(testing::Field(&HistoryRow::text, "first"),
+                                                      testing::Field(&HistoryRow::text, "second")));
+        }
+    }
+}
+
 TEST_F(HistoryTest, APauseOfItsOwnIsNotTheGatewaysSilence) {
     std::optional<History> answer;
     seat.controller.history({.flow = pressure}, [&](History given) { answer = std::move(given); });

@@ -10,7 +10,7 @@ namespace punctual::wire {
 /// Rows of one flow and kind by their serials, each once, though several disks and batches may have it.
 ///
 /// A device whose boot counter has gone back uses serials again, so a serial can have several readings, oldest first.
-/// A page never ends among them.
+/// Two controllers may also choose one serial for their rows. A page never ends among the rows of a serial.
 using HistoryRows = std::map<Serial, std::vector<HistoryRow>>;
 
 /// The `code` of an arrival that was stored just after its gateway's time of day had stepped. Another gateway's copy

@@ -119,14 +119,14 @@ void HistoryReader::end_page(Instant now, Job job) {
     // The merged page is whole only as far as the shortest reply that was cut off.
     std::optional<Serial> whole_until;
     // A valve repeats its receipts, and a clock may step between two copies. No two commands share a serial.
-    const bool of_valve = is_valve(directory_, job.query.flow);
+    const bool receipts = job.query.kind == RowKind::arrival && is_valve(directory_, job.query.flow);
     wire::HistoryRows merged;
     for (auto& [gateway, reply] : job.replies) {
         if (reply.more && !reply.rows.empty()) {
             whole_until = std::min(reply.rows.back().serial, whole_until.value_or(reply.rows.back().serial));
         }
         for (HistoryRow& row : reply.rows) {
-            if (!of_valve || !merged.contains(row.serial)) add_once(merged, std::move(row));
+            if (!receipts || !merged.contains(row.serial)) add_once(merged, std::move(row));
         }
     }
     for (auto& [serial, alike] : merged) {
