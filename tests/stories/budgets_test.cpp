@@ -40,6 +40,21 @@ TEST_F(Budgets, TwoControllersThatCannotHearEachOtherShareOneWindow) {
     end();
 }
 
+// The primary's last word before the restart is `other_controller`, and it is pending from then until it has budget.
+TEST_F(Budgets, APendingPrimarysCommandsAgeItsStandbysMisses) {
+    two_gateways();
+    const FlowId valve = flow(1, 0, {.direction = Direction::down, .period = 50ms, .deadline = 100ms, .q = 0.99});
+    trial.standby = true;
+    trial.mishaps = {{Mishap::Kind::controller_off, 20s, 5s},
+                     {Mishap::Kind::controller_off, 60s, 2s},
+                     {Mishap::Kind::standby_off, 60s, 4s}};
+    happens(60s, 2s, event::PowerOff{{0, 1}});
+    cut_off(valve, {40s, 50s, 160s});
+    begin(173s);
+    end();
+    EXPECT_TRUE(held(valve, 159s, 160s));
+}
+
 TEST_F(Budgets, AControllerThatRestartsWithTheOtherHalfOfTheGatewaysKeepsTheWindow) {
     for (int i = 0; i < 4; ++i) gateway(0, 0);
     const FlowId sensor = flow(1, 0, strict_reading);

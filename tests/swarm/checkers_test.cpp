@@ -71,6 +71,25 @@ TEST_F(LedgerTest, AValveHasOneBudgetForBothControllers) {
     EXPECT_THAT(failures.kinds, Contains(Key("shared_window")));
 }
 
+TEST_F(LedgerTest, CommandsThatAreTurnedDownAgeNoMissOfTheOtherController) {
+    Directory directory = three_gateways_and_a_valve().directory;
+    directory.flows[number(command)].spec.q = 0.999;
+    SharedBudget budget([] { return TrueTime{}; });
+    budget.on_status({.flow = command, .state = FlowState::admitted});
+    ledger.took_charge(Party::standby, command);
+    const auto payload = [](int i) { return Buffer{static_cast<std::uint8_t>(i >> 8), static_cast<std::uint8_t>(i)}; };
+    for (int i = 0; i <= 2000; ++i) {
+        const TrueTime now{i * 1ms};
+        const Party party = i < 2 || i == 2000 ? Party::standby : Party::primary;
+        ledger.at_controller(now, party, {Stage::sent, command, now, view(payload(i))});
+    }
+    budget.check(directory, ledger, {}, failures);
+    EXPECT_EQ(failures.text(), "");
+    ledger.turned_down(command, view(payload(7)));
+    budget.check(directory, ledger, {}, failures);
+    EXPECT_THAT(failures.kinds, Contains(Key("shared_window")));
+}
+
 TEST_F(LedgerTest, FindsEachUncleanHandOver) {
     device(Stage::sent, reading, 0ms, 1);
     device(Stage::sent, reading, 1ms, 2);

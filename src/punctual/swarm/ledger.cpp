@@ -45,6 +45,10 @@ void Ledger::at_controller(TrueTime now, Party party, const MessageRow& row) {
 
 void Ledger::took_charge(Party party, FlowId flow) { books_[number(flow)].tenure.at(number(party)) = ++tenures_; }
 
+void Ledger::turned_down(FlowId flow, ByteView payload) {
+    if (const auto index = find(flow, payload)) books_[number(flow)].messages[*index].turned_down = true;
+}
+
 void Ledger::on_synced(TrueTime now, std::size_t gateway, ByteView entry) {
     const bool whole = for_each_stored_message(entry, [&](FlowId flow, Serial serial, const Payload& payload) {
         const MessageRow row{Stage::delivered, flow, now, view(payload)};

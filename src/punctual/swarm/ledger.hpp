@@ -24,6 +24,7 @@ public:
         /// A reading's to each party. A command's to its valve is in its issuer's place.
         std::array<std::optional<TrueTime>, 2> handed_over;
         std::optional<TrueTime> acknowledged;  ///< When a controller first had the reading, or the receipt.
+        bool turned_down = false;              ///< A command that never left its controller, which was not in charge.
 
         [[nodiscard]] bool arrived() const { return handed_over[0] || handed_over[1]; }
     };
@@ -34,6 +35,7 @@ public:
     void at_device(TrueTime now, const MessageRow& row);
     void at_controller(TrueTime now, Party party, const MessageRow& row);
     void took_charge(Party party, FlowId flow);
+    void turned_down(FlowId flow, ByteView payload);
     void on_synced(TrueTime now, std::size_t gateway, ByteView entry) override;
 
     /// In the order of their sending.

@@ -29,12 +29,11 @@ void SharedBudget::check(const Directory& directory, const Ledger& ledger, const
         std::vector<std::int64_t> misses;
         std::int64_t place = 0;
         for (const Ledger::Message& command : ledger.messages(id)) {
-            const bool of_primary = command.issuer == Party::primary;
+            const bool promised = (command.issuer == Party::primary ? primarys : standbys_).admitted(id, command.sent);
             // Those never leave the controller, and would only age the other's misses.
-            if (of_primary && primarys.cause(id, command.sent) == name(Cause::other_controller)) continue;
+            if (command.turned_down && !promised) continue;
             ++place;
-            if (on_time(flow.spec, command) || !(of_primary ? primarys : standbys_).admitted(id, command.sent))
-                continue;
+            if (on_time(flow.spec, command) || !promised) continue;
             misses.push_back(place);
             if (misses.size() <= budget || place - misses[misses.size() - 1 - budget] >= window_messages) continue;
             failures.add("shared_window", fmt::format("{}: {} misses of both controllers in one window, ending {}",

@@ -38,11 +38,18 @@ public:
 
     void on_charge(FlowId flow, bool in_charge) override {
         if (in_charge) witness_.ledger_.took_charge(party_.value(), flow);
+        in_charge_[flow] = in_charge;
     }
+    void on_command_result(const CommandResult& result) override {
+        if (result.outcome == CommandOutcome::not_sent && !in_charge_[result.flow])
+            witness_.ledger_.turned_down(result.flow, view(result.payload));
+    }
+    void on_start() { in_charge_.clear(); }
 
 private:
     Witness& witness_;
     std::optional<Party> party_;
+    std::map<FlowId, bool> in_charge_;
 };
 
 Witness::Witness(Ledger& ledger, std::function<TrueTime()> now) : ledger_(ledger), now_(std::move(now)) {}
@@ -58,6 +65,7 @@ sim::MakeDeviceProgram Witness::watch(sim::MakeDeviceProgram make) {
 sim::MakeControlProgram Witness::watch(Party party, sim::MakeControlProgram make) {
     return [this, party, make = std::move(make)](Instant now, const ApplicationSetting& given, ControlPort& port) {
         Desk& own = desk(party, given.rows);
+        own.on_start();
         port.subscribe(own);
         return make(now, {given.directory, given.scenario, given.seed, given.clock, own}, port);
     };
