@@ -21,9 +21,17 @@ One old rule was dropped: a founder that met an empty disk gave up being whole. 
 Both took gateways to leave one at a time, and a gateway that had never run to have lost nothing. Swarm seed 350168 renamed two of three at once. The third had been off while a valve spent 14 misses, the two newcomers
 copied its old checkpoint, and the window held 21 misses of 20. A newcomer now counts as a lost disk if it may have taken another's place, and the list whose majorities must be met is longer by every departure that no disk has made up for.
 
+## Who is a newcomer
+A newcomer is not whole yet but has lost nothing, so it does not count towards a loss. It was known by a late address with one store in the table, which was wrong both ways.
+
+- Seed 103030 renames one of four gateways, lists the old name again and removes another, within 2.5 s. The one that came back had two stores, passed for a lost disk, and spent every budget.
+  But its first store was counted already, as a departure. The table now says which stores went by leaving the list, and a gateway with one store since is a newcomer.
+  Waiting for the old store to be found `returned` was the other option. That needs a witness and all of repair, and says more than is needed.
+- A gateway that was added long ago stayed a newcomer when its checkpoints were damaged, since it keeps its id. Beside one lost disk of three, no loss was recorded, and the budgets were refilled. Its word now says that it is damaged.
+
 ## Limits
-Changes of the gateways' list that follow each other before the disks have merged can spend the budgets though no checkpoint was lost. Seed 103030 renames one of four, undoes that and removes another, within 2.5 s and with a fourth off.
+Two renames of three gateways, with no run in between, spend the budgets though the third may have had every checkpoint. Only the disks that left could show that.
 
 A majority of new machines with founders' folders, with no witness left, is byte for byte a new plant. So is [a rollback with no witness](bug-restored-gateway-vouches-for-budgets.md).
 
-**Tests:** `Custody.*`, above all `AMajorityOfNewMachinesIsNoNewPlant`, `AnOlderDiskInAGatewaysOwnFolderIsNotWholeIfAWitnessIsLeft` and `ARestartIsSentNoCheckpointsByPeers`.
+**Tests:** `HastyChanges.*`, `RenamingOneOfThree.*` and `Custody.*`, above all `AMajorityOfNewMachinesIsNoNewPlant`, `AnOlderDiskInAGatewaysOwnFolderIsNotWholeIfAWitnessIsLeft` and `ARestartIsSentNoCheckpointsByPeers`.

@@ -279,18 +279,22 @@ struct Renaming : Custody {
         cluster.run_for(2s);
     }
 
-    /// Stops the plant, and starts only the new one.
-    void rename(std::size_t old, std::size_t next, bool keeps_its_disk = false) {
+    /// Stops the plant, and takes one gateway off the list, or puts one on it, or both.
+    void relist(std::optional<std::size_t> old, std::optional<std::size_t> next) {
         for (const DeviceEntry& node : cluster.directory.devices) {
             if (node.role == Role::gateway) cluster.power_off(number(node.address));
         }
         Directory lists = cluster.directory;
-        *std::ranges::find(lists.devices, static_cast<Address>(old), &DeviceEntry::address) = {
-            "GW-" + std::to_string(next), static_cast<Address>(next), Role::gateway};
+        std::erase_if(lists.devices, [&](const DeviceEntry& node) { return number(node.address) == old; });
+        if (next) lists.devices.push_back({"GW-" + std::to_string(*next), static_cast<Address>(*next), Role::gateway});
         ++lists.version;
         inherit_departures(lists, cluster.directory);
         cluster.directory = lists;
         cluster.received.clear();
+    }
+    /// Starts only the new one.
+    void rename(std::size_t old, std::size_t next, bool keeps_its_disk = false) {
+        relist(old, next);
         keeps_its_disk ? cluster.start(next) : replace(next, Provisioned::later);
     }
 };
@@ -324,6 +328,27 @@ TEST_F(RenamingOneOfFour, BesideTwoEmptyDisksIsALoss) {
     for (const std::size_t gateway : {0, 1, 2, 4}) EXPECT_GT(custody(gateway).loss.count, 0) << gateway;
 }
 
+/// GW-3 is listed again before the newcomer is whole, and then GW-2 is taken off.
+struct HastyChanges : RenamingOneOfFour {
+    HastyChanges() {
+        restart(1);
+        relist({}, 3);
+        relist(2, {});
+        for (const std::size_t gateway : {1, 3, 4}) restart(gateway);
+    }
+};
+
+TEST_F(HastyChanges, LoseNothing) {
+    restart(0);
+    for (const std::size_t gateway : {0, 1, 3, 4}) EXPECT_EQ(custody(gateway), wire::Custody{}) << gateway;
+    EXPECT_TRUE(gave(4, 9));
+}
+
+TEST_F(HastyChanges, BesideAnEmptyDiskAreALoss) {
+    lose_disks({0});
+    for (const std::size_t gateway : {0, 1, 3, 4}) EXPECT_GT(custody(gateway).loss.count, 0) << gateway;
+}
+
 struct RenamingOneOfThree : Renaming {
     RenamingOneOfThree() : Renaming(3) {}
 };
@@ -344,6 +369,21 @@ TEST_F(RenamingOneOfThree, OneThatComesBackWithItsOwnDiskIsNotWhole) {
     for (const std::size_t gateway : {0, 1}) cluster.power_off(gateway);
     restart(2);
     EXPECT_EQ(custody(2), wire::Custody{});
+}
+
+TEST_F(RenamingOneOfThree, DamageToAGatewayThatWasAddedCountsAsALostDisk) {
+    relist(2, {});
+    for (const std::size_t gateway : {0, 1}) restart(gateway);
+    relist({}, 3);
+    replace(3, Provisioned::later);
+    for (const std::size_t gateway : {0, 1}) restart(gateway);
+    for (const std::size_t gateway : {1, 3}) cluster.send(gateway, wire::Checkpoints{{{sensor, 9, {1}}}});
+    cluster.run_for(200ms);
+    cluster.power_off(3);
+    cluster[3].disk.notes.at("checkpoints/0").back() ^= 1;
+    lose_disks({1});
+    restart(3);
+    for (const std::size_t gateway : {0, 1, 3}) EXPECT_GT(custody(gateway).loss.count, 0) << gateway;
 }
 
 TEST_F(RenamingOneOfThree, AndAnotherBeforeItHasRunIsALoss) {

@@ -33,7 +33,12 @@ bool Custodian::is_whole() const {
 }
 
 wire::PeerCustody Custodian::word() const {
-    return {gateway_.stores.id(), is_whole(), kept_.merged, kept_.loss, custody().whole ? 0 : request_};
+    return {.store = gateway_.stores.id(),
+            .whole = is_whole(),
+            .merged = kept_.merged,
+            .loss = kept_.loss,
+            .asks = custody().whole ? 0 : request_,
+            .damaged = kept_.damaged};
 }
 
 void Custodian::set_directory(const Directory& directory) {
@@ -75,22 +80,31 @@ const wire::PeerCustody* Custodian::answer_of(Address peer) const {
     return live == std::vector{word->second.store} ? &word->second : nullptr;
 }
 
-bool Custodian::is_newcomer(Address gateway) const {
-    return gateway >= first_added_ &&
-           std::ranges::count(gateway_.stores.table().stores, gateway, &wire::StoreRecord::address) == 1;
+bool Custodian::is_newcomer(Address gateway, const wire::PeerCustody& its_word) const {
+    if (its_word.whole || its_word.damaged) return false;
+    bool has_joined = gateway >= first_added_;
+    int stores_since = 0;
+    for (const wire::StoreRecord& store : gateway_.stores.table().stores) {
+        if (store.address != gateway) continue;
+        // A store that left the list is counted among the departures.
+        const bool left = store.gone && store.gone->unlisted;
+        has_joined = has_joined || left;
+        stores_since += left ? 0 : 1;
+    }
+    return has_joined && stores_since == 1;
 }
 
 void Custodian::judge_answers() {
     std::size_t answered = 0;
     std::size_t whole = is_whole() ? 1 : 0;
-    std::size_t newcomers = !is_whole() && is_newcomer(address_) ? 1 : 0;
+    std::size_t newcomers = is_newcomer(address_, word()) ? 1 : 0;
     std::uint32_t most_merged = is_whole() ? kept_.merged : 0;
     bool any_unmerged = is_whole();
     for (const Ring::Member& member : gateway_.ring.others()) {
         const wire::PeerCustody* answer = answer_of(member.address);
         if (answer == nullptr) continue;
         ++answered;
-        newcomers += !answer->whole && is_newcomer(member.address) ? 1 : 0;
+        newcomers += is_newcomer(member.address, *answer) ? 1 : 0;
         if (!answer->whole) continue;
         ++whole;
         most_merged = std::max(most_merged, answer->merged);

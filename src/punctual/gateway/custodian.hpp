@@ -55,8 +55,9 @@ private:
     [[nodiscard]] bool has_to_merge() const { return kept_.merged < departures_; }
     /// The peer's answer to the present request, if it is from the store that the table has at that address.
     [[nodiscard]] const wire::PeerCustody* answer_of(Address peer) const;
-    /// It has joined since the founding and has had no other store, so it can have lost no checkpoint.
-    [[nodiscard]] bool is_newcomer(Address gateway) const;
+    /// It was added to the list or put back on it, and has had one store since, which is not whole yet but has lost no
+    /// checkpoint.
+    [[nodiscard]] bool is_newcomer(Address gateway, const wire::PeerCustody& its_word) const;
     void judge_answers();
 
     Address address_;

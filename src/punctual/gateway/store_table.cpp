@@ -23,6 +23,7 @@ void merge(std::optional<GoneStore>& known, const GoneStore& news) {
     gone.span = gone.span.joined(news.span);
     gone.state = std::max(gone.state, news.state);
     gone.last_seen = std::max(gone.last_seen, news.last_seen);
+    gone.unlisted = gone.unlisted || news.unlisted;
     unite(gone.lost_with, news.lost_with);
     unite(gone.copied, news.copied);
     if (gone.state != State::open) gone.copied.clear();

@@ -280,7 +280,8 @@ std::vector<StoreId> StoreTracker::retire_unlisted(StoreTable& table) const {
     for (const StoreRecord& store : table.stores) {
         if (!store.gone && store.listed_in <= lists_version_ && !is_listed(store.address)) unlisted.push_back(store.id);
     }
-    for (const StoreId id : unlisted) merge(table, id, {.span = {the_beginning, clock_.utc(now_) + clock_.error()}});
+    for (const StoreId id : unlisted)
+        merge(table, id, {.span = {the_beginning, clock_.utc(now_) + clock_.error()}, .unlisted = true});
     return unlisted;
 }
 

@@ -64,10 +64,12 @@ struct GoneStore {
     std::vector<StoreId> lost_with;
     std::vector<DamagedRows> damaged;  ///< In order of holder.
     std::optional<StoreMark> last_seen;
+    bool unlisted = false;  ///< It went because its gateway was taken out of the lists.
 
     bool operator==(const GoneStore&) const = default;
     static auto fields(auto& self) {
-        return std::tie(self.span, self.state, self.copied, self.lost_with, self.damaged, self.last_seen);
+        return std::tie(self.span, self.state, self.copied, self.lost_with, self.damaged, self.last_seen,
+                        self.unlisted);
     }
 };
 
