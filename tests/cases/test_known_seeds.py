@@ -169,14 +169,3 @@ class SwarmTrial(unittest.TestCase):
     @unittest.expectedFailure
     def test_known_issue_it_breaks_no_rule(self) -> None:
         self.assertEqual(self.failures, {})
-
-
-class SwarmTrialThatSpendsABudget(SwarmTrial):
-    """journal/custody-by-store-id.md has the first."""
-    seeds = "103030", "348049"
-
-
-class SwarmTrialWithTwoControllers(SwarmTrial):
-    """journal/bug-two-controllers-overdraw-a-valve.md"""
-    seeds = "900538", "901977"
-    rule = "shared_window"

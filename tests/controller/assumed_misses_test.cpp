@@ -223,6 +223,29 @@ TEST_F(GasDetector, LosesNothingByItsOwnRestartsThoughItsFirstReadingsAreLost) {
     }
 }
 
+TEST(AssumedMisses, AreNoneIfASensorWithoutAlarmsIsReplacedOrRestartedBetweenReadings) {
+    for (const bool replaced : {true, false}) {
+        Plant plant(8s, 8s, 0.999);
+        plant.run(25s);
+        plant.run_until_due_in(4s);
+        ASSERT_EQ(plant.status().state, FlowState::admitted);
+        plant.powered = false;
+        if (replaced) {
+            ++plant.directory.version;
+            ++plant.directory.devices[number(pressure_device)].hardware;
+            plant.tell(wire::DirectoryUpdate{plant.directory});
+        }
+        plant.run(3s);
+        plant.heard = false;
+        plant.power_up(2s);
+        plant.run(3s);
+        plant.heard = true;
+        plant.run(25s);
+        ASSERT_EQ(plant.missed, 0);
+        EXPECT_EQ(plant.charged(), 0) << replaced;
+    }
+}
+
 TEST(AssumedMisses, OfAnOlderPeriodAreNotRefundedIfTheSensorRestartsWithTheListsPeriod) {
     Plant plant(1s, 50ms, 0.95);
     plant.own_period = 50ms;

@@ -60,6 +60,23 @@ TEST_F(Budgets, AStopThatWasSeenStaysSettledWhenTheGatewaysForgetIt) {
     EXPECT_EQ(left(third, valve), 20 - 2);
 }
 
+// The other may go on promising under that escrow for as long as a split lasts, and have its misses at the end.
+TEST_F(Budgets, CommandsSentWithoutAMajorityDoNotAgeAnothersEscrow) {
+    Seat& other = add({valve});
+    admit(other, valve);
+    Seat& cut_off = add({valve}, {.role = ControllerRole::standby});
+    commands(other, 12, 250ms);
+    cut_off.deaf_to = cut_off.unheard_by = {LinkId{1}, LinkId{2}};
+    other.running = false;
+    commands(cut_off, 2100);
+    ASSERT_TRUE(cut_off.controller.status(valve).in_charge);
+    cut_off.deaf_to = cut_off.unheard_by = {};
+    admit(cut_off, valve);
+    EXPECT_EQ(left(cut_off, valve), 20 - 4);
+    commands(cut_off, 2100);
+    EXPECT_EQ(left(cut_off, valve), 20);
+}
+
 TEST_F(Budgets, AValvesCheckpointsWithOneSerialAreOrdered) {
     Seat& first = add({valve});
     admit(first, valve);

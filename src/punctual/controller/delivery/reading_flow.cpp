@@ -153,7 +153,11 @@ void ReadingFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
 
 void ReadingFlow::on_replaced() {
     // The old transmitter's key is void, so the promise ends here, and all that it has not delivered is lost.
-    if (next_) skip_to((*next_ / serial_block + 2) * serial_block, {around().now, around().now});
+    if (next_) {
+        // The nearest block that leaves room for a whole budget. Each further one would stand for an unheard restart.
+        const Serial block = (*next_ + static_cast<Serial>(budget())) / serial_block + 1;
+        skip_to(block * serial_block, {around().now, around().now});
+    }
     Flow::on_replaced();
     succession_.on_replaced();
     not_before_ = around().now;
@@ -313,7 +317,8 @@ void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {
         at_most = std::max(at_least, std::min(at_most, most_lost(settled_until_, never, proven_pace)));
     }
     // A sensor that sends faster than it may is charged for what it really sent.
-    const Duration closest = std::clamp(span / (at_least + 1), 1us, proven_pace);
+    const bool too_fast = (at_least - 1) * proven_pace > span;
+    const Duration closest = too_fast ? std::max(span / (at_least + 1), 1us) : proven_pace;
     // Its own word of that was lost with them.
     if (at_least > 2 && span / (at_least - 2) < spec().min_period) told_of_gap(witness.earliest, closest);
     const Instant from = std::max(settled_until_, admission().admitted_from());

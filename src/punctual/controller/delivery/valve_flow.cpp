@@ -160,7 +160,9 @@ void ValveFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
 
 void ValveFlow::on_own_account(const Account& copy) {
     if (copy.stamp == stamp()) {
-        const std::int64_t later = std::max<std::int64_t>(copy.later, aged_since_saving_);
+        // Under an escrow, this controller may have had misses until it was found gone.
+        const std::int64_t followed = copy.if_cut_off > 0 ? copy.gone_for.value_or(0) : copy.later;
+        const std::int64_t later = std::max(followed, aged_since_saving_);
         window_.add(later - std::exchange(aged_since_saving_, later), 0);
     } else if (window_.misses() > 0 || copy.if_cut_off > 0) {
         save();
@@ -309,7 +311,7 @@ void ValveFlow::take_charge() {
     if (predecessor_) {
         const auto& [checkpoint, saved] = *predecessor_;
         const std::int64_t sent_since = charge_.sent_since(checkpoint.next_serial);
-        accounts_.age_by_writer(saved.own.writer, sent_since);
+        accounts_.age_by_writer(saved, sent_since);
         window_.add(sent_since, 0);
         inherit_ledger(saved);
         predecessor_.reset();

@@ -25,25 +25,21 @@ int counted_in(const Account& account) {
 }
 
 /// How many messages have followed the misses that its writer could not save.
-std::uint16_t age_of_further(const Account& account, Direction direction) {
-    return direction == Direction::down ? account.later : account.gone_for.value_or(0);
+std::uint16_t age_of_further(const Account& account) { return account.gone_for.value_or(0); }
+
+int further_in(const Account& account) {
+    return age_of_further(account) <= oldest_age ? std::max(account.if_cut_off, account.if_alarm) : 0;
 }
 
-int further_in(const Account& account, Direction direction) {
-    return age_of_further(account, direction) <= oldest_age ? std::max(account.if_cut_off, account.if_alarm) : 0;
-}
-
-std::vector<std::uint16_t> ages_in(const Account& account, Direction direction) {
+std::vector<std::uint16_t> ages_in(const Account& account) {
     std::vector<std::uint16_t> ages = MissWindow(account.miss_ages, account.later).ages();
-    ages.insert(ages.end(), further_in(account, direction), age_of_further(account, direction));
+    ages.insert(ages.end(), further_in(account), age_of_further(account));
     return ages;
 }
 
 }  // namespace
 
-bool Accounts::is_empty(const Account& account) const {
-    return further_in(account, direction_) == 0 && counted_in(account) == 0;
-}
+bool Accounts::is_empty(const Account& account) const { return further_in(account) == 0 && counted_in(account) == 0; }
 
 bool Accounts::merge(const SavedBudget& saved, std::uint64_t instance) {
     bool news = false;
@@ -86,13 +82,13 @@ bool Accounts::settle(const Others& others) {
     if (std::exchange(settled_by_, others.version()) == others.version()) return false;
     bool changed = false;
     for (Account& account : accounts_) {
-        if (further_in(account, direction_) == 0) continue;
+        if (further_in(account) == 0) continue;
         if (!account.stopped && others.stopped(account.writer)) {
             account.stopped = true;
             account.if_cut_off = std::min(account.if_cut_off, account.if_stopped);
             changed = true;
         }
-        if (direction_ == Direction::up && !account.gone_for && others.gone(account.writer)) {
+        if (!account.gone_for && others.gone(account.writer)) {
             account.gone_for = 0;
             changed = true;
         }
@@ -104,13 +100,17 @@ void Accounts::age() {
     for (Account& account : accounts_) add_later(account, 1);
 }
 
-void Accounts::age_by_writer(std::uint64_t writer, std::int64_t commands) {
+void Accounts::age_by_writer(const SavedBudget& saved, std::int64_t commands) {
     for (Account& account : accounts_) {
-        if (account.writer == writer) {
+        if (account.writer == saved.own.writer) {
             account.miss_ages = MissWindow(account.miss_ages, commands).ages();
-        } else {
-            add_later(account, commands);
+            continue;
         }
+        // They followed an account's further misses only if their sender had found its writer gone.
+        const Account copy = copy_in(saved, account.writer);
+        const std::optional<std::uint16_t> gone_for = account.gone_for;
+        add_later(account, commands);
+        if (!copy.gone_for || copy.stamp != account.stamp) account.gone_for = gone_for;
     }
 }
 
@@ -119,16 +119,16 @@ bool Accounts::count_to(Serial next) {
     for (Account& account : accounts_) {
         // Its writer may be a few readings ahead. One that is a block ahead wrote of another transmitter.
         if (account.counted_to >= next && account.counted_to - next < serial_block) continue;
-        const int before = further_in(account, direction_);
+        const int before = further_in(account);
         add_later(account, sent_between(std::exchange(account.counted_to, next), next));
-        left = left || further_in(account, direction_) != before;
+        left = left || further_in(account) != before;
     }
     return left;
 }
 
 void Accounts::for_each_open(const std::function<void(Account&, int)>& visit) {
     for (Account& account : accounts_) {
-        if (const int further = further_in(account, direction_); further > 0) visit(account, further);
+        if (const int further = further_in(account); further > 0) visit(account, further);
     }
 }
 
@@ -141,13 +141,13 @@ void Accounts::forget_serials() {
 
 int Accounts::misses() const {
     int misses = 0;
-    for (const Account& account : accounts_) misses += counted_in(account) + further_in(account, direction_);
+    for (const Account& account : accounts_) misses += counted_in(account) + further_in(account);
     return misses;
 }
 
 int Accounts::assumed() const {
     int misses = 0;
-    for (const Account& account : accounts_) misses += further_in(account, direction_);
+    for (const Account& account : accounts_) misses += further_in(account);
     return misses;
 }
 
@@ -162,8 +162,8 @@ void Accounts::pass_on(SavedBudget& saving) {
 void Accounts::fold_oldest() {
     const Account& first = accounts_[0];
     const Account& second = accounts_[1];
-    std::vector<std::uint16_t> ages = ages_in(first, direction_);
-    const std::vector<std::uint16_t> more = ages_in(second, direction_);
+    std::vector<std::uint16_t> ages = ages_in(first);
+    const std::vector<std::uint16_t> more = ages_in(second);
     ages.insert(ages.end(), more.begin(), more.end());
     ages = MissWindow(ages, 0).ages();
     if (std::ssize(ages) > window_messages) ages.erase(ages.begin(), ages.end() - window_messages);

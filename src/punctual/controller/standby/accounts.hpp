@@ -23,8 +23,8 @@ public:
     bool settle(const Others& others);
     /// This controller has sent a command.
     void age();
-    /// The writer went on to send this many commands without saving.
-    void age_by_writer(std::uint64_t writer, std::int64_t commands);
+    /// The checkpoint's writer went on to send this many commands without saving.
+    void age_by_writer(const SavedBudget& saved, std::int64_t commands);
     /// The sensor has sent every reading below this serial. Returns true if further misses have left the window.
     bool count_to(Serial next);
     /// Shows `visit` each account that has further misses in the window, and their number.

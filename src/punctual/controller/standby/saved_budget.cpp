@@ -119,6 +119,9 @@ Account upgraded(const Account5& old) {
     } else if (old.open_from > 0) {
         // A lease, and the second for which readings may have been waiting behind a gap.
         account.open = {.from = old.open_from, .length = notice + 1s};
+    } else if (old.counted_to == 0 && old.later > 0) {
+        // These formats age a valve's further misses by `later`.
+        account.gone_for = old.later;
     }
     return account;
 }

@@ -22,7 +22,7 @@ struct Account {
     std::uint16_t later = 0;
     /// For a sensor, the serial up to which `later` is counted.
     Serial counted_to = 0;
-    /// For a sensor, the readings since its writer was found gone. Until then, the further misses don't age.
+    /// The messages since its writer was found gone. Until then it may be promising, so the further misses don't age.
     std::optional<std::uint16_t> gone_for;
     /// For a sensor, the most that the further misses can be if an alarm began unheard. It counts until ruled out.
     std::uint16_t if_alarm = 0;
