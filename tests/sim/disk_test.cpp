@@ -81,6 +81,14 @@ TEST_F(DiskTest, IsPutBackThirtySeconds) {
     expect_entries({0, 1000}, 301);
 }
 
+TEST_F(DiskTest, IsPutBackToBeforeItWasDamaged) {
+    append(400);
+    disk.damage(150);
+    disk.put_back();
+    append(100);
+    expect_entries({0, 1000}, 200);
+}
+
 TEST_F(DiskTest, IsPutBackToBeforeItWasEmptied) {
     append(400);
     disk.wipe();

@@ -34,7 +34,7 @@ public:
     void back_up() { backup_ = image_; }
     void restore() { replace(backup_); }
     /// The entry can no longer be read, and nobody is told.
-    void damage(LogPosition position) { trim({position, position + 1}); }
+    void damage(LogPosition position) { apply({.trim_from = position, .trim_to = position + 1}); }
     /// Each sync takes as long as the slowest of those in force.
     void add_slowness(Duration sync) { slow_syncs_.insert(sync); }
     void remove_slowness(Duration sync) { slow_syncs_.erase(slow_syncs_.find(sync)); }
