@@ -40,8 +40,7 @@ class KnownIssues(ServingTest):
         self.start("devices", self.state / "devices", "PT-5")
         eventually(lambda: self.readings("PT-5.PV"), patience_s=5)
 
-    @unittest.expectedFailure
-    def test_known_issue_a_gateways_backup_links_to_one_that_has_come_back(self) -> None:
+    def test_a_gateways_backup_links_to_one_that_has_come_back(self) -> None:
         self.provision()
         lists = {file: file.read_text() for file in (self.scratch / "addresses.toml", self.plant / "devices.csv")}
         for file, text in lists.items():

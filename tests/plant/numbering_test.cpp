@@ -98,7 +98,14 @@ TEST(Lineage, TakesOnlyAListedOrANewerAddressForAGateway) {
     lists.past.devices = {{.address = Address{3}}};
     lists.past.departures = {{.address = Address{4}}};
     for (std::uint16_t address = 0; address < 7; ++address)
-        EXPECT_EQ(may_be_a_gateway(lists, Address{address}), address == 0 || address > 4) << address;
+        EXPECT_EQ(may_be_a_gateway(lists, Address{address}, 0), address == 0 || address > 4) << address;
+}
+
+TEST(Lineage, TakesARemovedGatewayOnlyIfItHasReturnedAsOftenAsItWent) {
+    Directory lists;
+    lists.past.departures = {{.address = Address{4}, .count = 2}};
+    for (std::uint32_t returns = 0; returns < 4; ++returns)
+        EXPECT_EQ(may_be_a_gateway(lists, Address{4}, returns), returns >= 2) << returns;
 }
 
 TEST_F(RunningPlant, NeverBringsBackARevokedKey) {

@@ -173,7 +173,13 @@ void inherit_departures(Directory& next, const Directory& before) {
     add_departures(next.past.departures, gone);
 }
 
-bool may_be_a_gateway(const Directory& directory, Address address) {
+std::uint32_t departures_of(const Directory& directory, Address address) {
+    const auto last = std::ranges::find(directory.past.departures, address, &Departure::address);
+    return last != directory.past.departures.end() ? last->count : 0;
+}
+
+bool may_be_a_gateway(const Directory& directory, Address address, std::uint32_t returns) {
+    if (returns > 0 && returns >= departures_of(directory, address)) return true;
     const auto listed = std::ranges::find(directory.devices, address, &DeviceEntry::address);
     if (listed != directory.devices.end()) return listed->role == Role::gateway;
     // Addresses are given out in order, so a gap is one that was removed before the past was kept.

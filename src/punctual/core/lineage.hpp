@@ -25,8 +25,10 @@ void inherit(Directory& next, const Directory& before);
 std::string merge(Directory& all, Directory other);
 /// Counts each gateway that only `before` lists as having left, beside those that it knew to have.
 void inherit_departures(Directory& next, const Directory& before);
-/// Whether it lists that address as a gateway's, or is older than the address. Never for one that it has seen go.
-bool may_be_a_gateway(const Directory& directory, Address address);
+/// How often a gateway with this address has been taken off the lists.
+std::uint32_t departures_of(const Directory& directory, Address address);
+/// Whether it lists that address as a gateway's, or is older than the address, or than the last of so many `returns`.
+bool may_be_a_gateway(const Directory& directory, Address address, std::uint32_t returns);
 /// Gives a new key to each device that `next` lists with one that `before` has revoked. Returns their names.
 std::vector<std::string> replace_revoked_keys(Directory& next, const Directory& before);
 

@@ -281,13 +281,14 @@ void GatewayNode::post(SqliteStore::Answer answer) {
 
 void GatewayNode::admit(std::unique_ptr<net::Link> link) {
     const net::Identity peer = link->peer().value();
-    if (peer.rights != net::Rights::gateway || may_be_a_gateway(gateway_.directory(), peer.address)) {
+    if (peer.rights != net::Rights::gateway || may_be_a_gateway(gateway_.directory(), peer.address, peer.returns)) {
         wire_.accept(std::move(link));
     } else if (turned_away_.insert(peer.name).second) {
-        say(fmt::format(
-            "it turns {} away, which its lists have as removed. If that has been put back since, start a gateway that "
-            "knows, or copy this one's files from the state folder again",
-            peer.name));
+        say(
+            fmt::format("it turns {} away, which its lists have as removed. If that has been put back since, copy its "
+                        "files from the "
+                        "state folder again",
+                        peer.name));
     }
 }
 

@@ -202,7 +202,9 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
     write_devices(state, plant, router, plant_key);
     for (const DeviceEntry& gateway : plant.directory.devices) {
         if (gateway.role != Role::gateway) continue;
-        write_access(state, folder_of(state, gateway), {gateway.name, net::Rights::gateway, gateway.address});
+        write_access(
+            state, folder_of(state, gateway),
+            {gateway.name, net::Rights::gateway, gateway.address, departures_of(plant.directory, gateway.address)});
         if (founded) refresh(folder_of(state, gateway) / founded_file, "");
         const GatewaySetup setup{gateway, plant_key,      plant.radio.hardware, plant.radio.gateway_radios,
                                  router,  plant.directory};

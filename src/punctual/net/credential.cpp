@@ -50,6 +50,7 @@ Credential certify(const Identity& identity, const ParsedCredential* issuer) {
     add_subject_field(certificate, NID_commonName, identity.name);
     add_subject_field(certificate, NID_organizationalUnitName, name(identity.rights));
     add_subject_field(certificate, NID_serialNumber, std::to_string(number(identity.address)));
+    if (identity.returns > 0) add_subject_field(certificate, NID_generationQualifier, std::to_string(identity.returns));
     add_extension(certificate, NID_basic_constraints, issuer != nullptr ? "critical,CA:FALSE" : "critical,CA:TRUE");
     add_extension(certificate, NID_key_usage, issuer != nullptr ? "critical,digitalSignature" : "critical,keyCertSign");
     const X509* signer = issuer != nullptr ? issuer->certificate.get() : certificate;
@@ -109,8 +110,10 @@ Identity identity_of(const Credential& credential) { return identity_of(parse(cr
 Identity identity_of(const X509* certificate) {
     const auto* rights = std::ranges::find(rights_names, subject_field(certificate, NID_organizationalUnitName));
     if (rights == rights_names.end()) throw std::runtime_error("the certificate names no rights");
+    const std::string returns = subject_field(certificate, NID_generationQualifier);
     return {subject_field(certificate, NID_commonName), static_cast<Rights>(rights - rights_names.begin()),
-            static_cast<Address>(std::stoul(subject_field(certificate, NID_serialNumber)))};
+            static_cast<Address>(std::stoul(subject_field(certificate, NID_serialNumber))),
+            returns.empty() ? 0 : static_cast<std::uint32_t>(std::stoul(returns))};
 }
 
 }  // namespace punctual::net

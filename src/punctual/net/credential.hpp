@@ -15,11 +15,13 @@ enum class Rights : std::uint8_t { authority, gateway, air, device_host, reader,
 
 std::string_view name(Rights rights);
 
-/// A certificate's subject: the name is its CN, the rights are its OU, and the address is its serialNumber.
+/// A certificate's subject: the name is its CN, the rights are its OU, the address is its serialNumber, and the returns
+/// are its generationQualifier, unless there are none.
 struct Identity {
     std::string name;
     Rights rights = Rights::reader;
-    Address address{};  ///< Of a gateway.
+    Address address{};          ///< Of a gateway.
+    std::uint32_t returns = 0;  ///< How often a gateway has been put back on the lists.
 
     bool operator==(const Identity&) const = default;
 };
