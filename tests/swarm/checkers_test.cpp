@@ -291,8 +291,8 @@ TEST_F(Recovery, AValveMustReturnUnlessAStandbyHasIt) {
 }
 
 TEST_F(Recovery, NoReturnIsOwedWithoutBudgetForAnotherOutage) {
-    EXPECT_THAT(failures_if({TrueTime{17s}, TrueTime{35s}}), HasSubstr("not_readmitted"));
-    EXPECT_EQ(failures_if({TrueTime{16s}, TrueTime{35s}}), "");
+    EXPECT_THAT(failures_if({TrueTime{16s}, TrueTime{35s}}), HasSubstr("not_readmitted"));
+    EXPECT_EQ(failures_if({TrueTime{15s}, TrueTime{35s}}), "");
 }
 
 TEST_F(Recovery, WhatASensorSentBeforeARestartThatTheControllerSleptThroughIsChargedAtItsFastestRate) {
@@ -387,6 +387,8 @@ TEST_F(Recovery, ReadingsLostLongBeforeAMarkAreChargedBesideTheOutageThatFollows
     FlowSpec& flow = trial.plant.directory.flows[0].spec;
     flow.min_period = 200ms;
     flow.q = 0.985;
+    EXPECT_THAT(failures_if({TrueTime{22s}, TrueTime{50s}}), HasSubstr("not_readmitted")) << "it has had no alarm";
+    trial.scenario.events.push_back({33s, 1s, event::Alarm{{0}, 200ms}});
     // Of 30 misses, an outage may cost 12 and a return needs 12.
     EXPECT_THAT(failures_if({TrueTime{23s}, TrueTime{50s}}), HasSubstr("not_readmitted"));
     EXPECT_EQ(failures_if({TrueTime{22s}, TrueTime{50s}}), "");

@@ -9,6 +9,8 @@ namespace punctual::swarm {
 namespace {
 
 constexpr Duration receipt_wait = 1s;
+// A lost reading is dated by an earlier one, whose age every hop has rounded up, and by the least gap since.
+constexpr Duration dating_doubt = 250ms;
 constexpr std::int64_t commands_in_an_outage = 6;
 
 /// An alarm's first reading may follow the one before it at once.
@@ -67,6 +69,7 @@ struct Gap {
     Span span;
     std::int64_t lost = 0;
     std::int64_t promised = 0;
+    std::int64_t nearly_promised = 0;  ///< With those that were sent too close to a promise to be told from it.
     std::int64_t early = 0;  ///< Of the promised, those that the flow stayed admitted for more than 2 s after.
     std::int64_t admissions = 0;
     std::int64_t restarts = 0;
@@ -81,9 +84,17 @@ FlowSpec at_its_real_rate(const Trial& trial, FlowSpec flow, Span span) {
     return flow;
 }
 
+/// Whether the sensor's later reports show that it kept its period in `span`, so that no alarm may stay assumed.
+bool shows_that_it_was_calm(const Trial& trial, const FlowSpec& flow, Span span) {
+    return flow.direction == Direction::up && sensor_restarts(trial, flow, {span.from, end_of_time}) == 0 &&
+           events_of(trial.plant.directory, trial.scenario, number(flow.id)).alarms.empty();
+}
+
 std::int64_t most_charged(const Trial& trial, const FlowSpec& declared, Party party, const Gap& gap) {
     if (gap.admissions == 0 || (gap.lost == 0 && gap.restarts == 0)) return 0;
-    const FlowSpec flow = at_its_real_rate(trial, declared, gap.span);
+    FlowSpec flow = at_its_real_rate(trial, declared, gap.span);
+    const bool calm = shows_that_it_was_calm(trial, flow, gap.span);
+    if (calm) flow.min_period = flow.period;
     // A paused controller was last told that the flow is admitted, so it may count all that it slept through.
     const std::optional<TrueTime> woke = wakes(trial, party, gap.span);
     // If the sensor restarted too, no serial says how many that was.
@@ -93,6 +104,7 @@ std::int64_t most_charged(const Trial& trial, const FlowSpec& declared, Party pa
     if (gap.restarts > 0) return known + std::max(gap.admissions, gap.restarts) * most_in_an_outage(flow);
     // A command whose own sending causes a mark was promised, though the record has both at one instant.
     if (flow.direction == Direction::down) return std::min(gap.lost, known + gap.admissions);
+    if (calm) return woke ? gap.lost : gap.nearly_promised;
     // Which of the lost readings were sent before a mark is known only to within one at each end.
     // Heartbeats may have counted the early ones, and say nothing of the 2 s of silence that followed.
     return std::min(gap.lost,
@@ -133,6 +145,10 @@ std::vector<Charge> chargeable_misses(const Trial& trial, const FlowSpec& flow, 
     const auto promised = [&](const Ledger::Message& message) {
         return !had(message) && states.admitted(flow.id, message.sent);
     };
+    const auto nearly_promised = [&](const Ledger::Message& message) {
+        return !had(message) &&
+               !states.admissions(flow.id, {message.sent - dating_doubt, message.sent + dating_doubt}).empty();
+    };
     const auto early = [&](const Ledger::Message& message) {
         return promised(message) && states.admitted(flow.id, message.sent + notice);
     };
@@ -145,6 +161,7 @@ std::vector<Charge> chargeable_misses(const Trial& trial, const FlowSpec& flow, 
         const Gap gap{span,
                       before - gap_end,
                       std::count_if(gap_end, before, promised),
+                      std::count_if(gap_end, before, nearly_promised),
                       std::count_if(gap_end, before, early),
                       std::ssize(states.admissions(flow.id, span)),
                       restarts(trial, flow, party, span)};
