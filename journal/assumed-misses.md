@@ -47,8 +47,25 @@ Longer reports drew the mesh's seeds anew. On other seeds the rates are the same
 One such draw showed that a mark just after a gateway's coming, for misses from before it, missed the pardon. It now gets it.
 
 **What stays assumed, since nothing shows otherwise.** A sensor that loses power is charged the readings that were due in its last 2 s. A reading due in the 0.7 s after its controller is killed, or 2.2 s after it falls silent, is charged.
-So are two commands of a valve whose controller dies. A checkpoint of format 5 has no times, so its escrow of one reading is given back only if the sensor has sent nothing since, in the same life.
-The disks date its next reading, but not the exit. Other flows' checkpoints of that exit would bound it to about 2 s, but the manual's upgrade also stops the devices, and a reading that no disk holds may have been lost or never sent. That was not built,
-and `GasDetector.KnownIssueLosesNothingByAnUpgradeFromFormat5` is expected to fail.
+So are two commands of a valve whose controller dies.
 
-**Tests.** `GasDetector.*`, `AssumedMisses.*`, `GridSensor.*`, `Bursts.*`, `OldCheckpoints.*`, `cases/test_assumed_misses.py` and `live/test_controller_restart.py`.
+**The upgrade from 0.2.0.** A checkpoint of format 5 has no times, so nothing in it shows that the next reading was sent after the exit. The disks date that reading, and the exit has to be dated too.
+
+| option | result |
+|---|---|
+| give the miss back if the reading is on the disks | unsound: it may have been on its way at the exit, and so promised and never handed over |
+| admit the flow with one miss left | unsound: a reading and an alarm's first can miss together |
+| the `closed` rows of that controller's valves | exact, but by its own clock, and a bridge that only reads has none |
+| **its fastest sensor** | chosen. Only a planned exit wrote `if_calm` = 1, which says that under a period had passed since news from before the next reading. So the exit was within a period after that reading's date |
+
+That costs one query, made only if assumed misses keep a flow out. It takes the period to be unchanged by the upgrade, and passes over replaced transmitters, whose serials may repeat.
+The miss stays if the detector's reading was due within two of those periods of the exit, or if the plant was stopped before that reading. Reading 0.2.0's note in the device's flash would have covered the second case, but not
+a stop so quick that the fast flow has no row either. So the upgrade's steps have the plant run on for one period.
+
+**Sensors without alarms** were still charged for a restart or a replacement between two readings (swarm seed 348049), for two reasons.
+Every gap was taken to show a pace of its length over its lost readings plus one, so a silence of 34 ms with nothing lost showed a sensor that sends every 34 ms. Now a gap shows an excess only if its readings don't fit at the declared pace.
+And a replacement skipped two blocks of serials, of which the one between counted as an unheard life. That was my first guess, and mending it alone changed nothing on that seed.
+
+**The swarm's rule** allowed any outage to be charged at the fastest rate. A sensor that has had no alarm, and has not restarted since, is now owed all but the readings lost within 250 ms of a promise, and its period's worth for a controller that stopped.
+
+**Tests.** `GasDetector.*`, `Upgrade.*`, `AssumedMisses.*`, `GridSensor.*`, `Bursts.*`, `OldCheckpoints.*`, `cases/test_assumed_misses.py` and `live/test_controller_restart.py`.

@@ -136,19 +136,69 @@ TEST_F(GasDetector, NorIfItRestartsWhileNoControllerRuns) {
     expect_whole_budget();
 }
 
-// Format 5 does not say when its writer exited, so nothing shows that the next reading was sent after that.
-TEST_F(GasDetector, KnownIssueLosesNothingByAnUpgradeFromFormat5) {
+/// A controller of 0.2.0 exits, and leaves checkpoints without a date.
+struct Upgrade : GasDetector {
+    /// As 0.2.0 leaves it at a planned exit: no misses, and one reading open, or two in an alarm.
+    void leave_format_5(FlowId flow, Serial serial, std::uint8_t if_calm = 1) {
+        const auto next = static_cast<std::uint8_t>(serial);
+        checkpoints[flow].flow = flow;
+        checkpoints[flow].state = {5, 7, 3, 0, 1, 1, 0, next, 0, next, if_calm, 2, 0, 0, next, 0, 0, 0, 0, 0, 0};
+    }
+    /// It also had a flow that sends every 250 ms, whose next reading is sent this long after the exit.
+    void exit_beside_a_fast_flow(Duration its_next_in, std::uint8_t if_calm = 1) {
+        gateways[0].rows.push_back({level, RowKind::arrival, 9, UtcTime{now.time_since_epoch()} + its_next_in});
+        const Serial unsettled = next_serial[pressure] - static_cast<Serial>(missed);
+        exit_controller();
+        FlowSpec& fast = directory.flows[number(level)].spec;
+        fast.period = fast.min_period = 250ms;
+        leave_format_5(pressure, unsettled, if_calm);
+        leave_format_5(level, 9, if_calm);
+    }
+    /// The plant runs on for a period, and is then stopped and upgraded.
+    int charged_afterwards() {
+        heard = true;
+        run(spec.period);
+        powered = false;
+        run(30s);
+        power_up(1s);
+        start_controller();
+        run(60s);
+        return charged();
+    }
+};
+
+TEST_F(Upgrade, CostsNothingIfAFasterFlowDatesTheExit) {
+    run_until_due_in(600ms);
+    exit_beside_a_fast_flow(240ms);
+    EXPECT_EQ(charged_afterwards(), 0);
+    EXPECT_EQ(status().state, FlowState::admitted);
+}
+
+TEST_F(Upgrade, CostsAReadingThatWasOnItsWayAtTheExit) {
+    run_until_due_in(0ms);
+    gateways[0].rows.push_back({pressure, RowKind::arrival, next_serial[pressure], UtcTime{now.time_since_epoch()}});
+    heard = false;
+    run(tick);
+    ASSERT_EQ(missed, 1);
+    exit_beside_a_fast_flow(-230ms);
+    EXPECT_GE(charged_afterwards(), 1);
+}
+
+// It may have died at any time after its last checkpoints.
+TEST_F(Upgrade, DatesNoControllerThatWasKilled) {
+    run_until_due_in(4s);
+    exit_beside_a_fast_flow(100ms, 2);
+    EXPECT_GE(charged_afterwards(), 1);
+}
+
+// The checkpoint and the disks are the same as if the next reading had been on its way.
+TEST_F(Upgrade, LimitCostsAnAssumedMissIfNoFlowIsFaster) {
     run_until_due_in(4s);
     exit_controller();
-    const auto next = static_cast<std::uint8_t>(next_serial[pressure]);
-    // As 0.2.0 leaves it at a planned exit: no misses, and one reading open, or two in an alarm.
-    checkpoints[pressure].state = {5, 7, 3, 0, 1, 1, 0, next, 0, next, 1, 2, 0, 0, next, 0, 0, 0, 0, 0, 0};
-    run(30s);
-    start_controller();
-    run(60s);
-    ASSERT_LE(charged(), 1);
-    ASSERT_TRUE(charged() == 0 || status().reason.find("only assumed") != std::string::npos) << status().reason;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(charged(), 0), "charged");
+    leave_format_5(pressure, next_serial[pressure]);
+    const int charge = charged_afterwards();
+    ASSERT_TRUE(charge == 0 || status().reason.find("only assumed") != std::string::npos) << status().reason;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(charge, 0), "charge");
 }
 
 TEST_F(GasDetector, NorByDeathsOfItsControllerBetweenReadings) {

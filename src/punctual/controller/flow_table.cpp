@@ -146,6 +146,12 @@ void FlowTable::on_return() {
     }
 }
 
+void FlowTable::on_exit_dated(std::uint64_t controller, UtcTime latest) {
+    for (const Slot& slot : slots_) {
+        if (auto* sensor = dynamic_cast<ReadingFlow*>(slot.flow.get())) sensor->on_exit_dated(controller, latest);
+    }
+}
+
 void FlowTable::pardon_all(bool new_paths) {
     for (Slot& slot : slots_) {
         if (slot.flow) new_paths ? slot.flow->pardon() : slot.flow->forget_relapses();

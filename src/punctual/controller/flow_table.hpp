@@ -38,6 +38,8 @@ public:
     void on_loss(const wire::CheckpointLoss& loss, bool had_read);
     /// The controller has a majority of the gateways again.
     void on_return();
+    /// That controller, whose checkpoints have no dates, had exited by then.
+    void on_exit_dated(std::uint64_t controller, UtcTime latest);
     /// A flow that is listed, or has been.
     [[nodiscard]] Flow& any(FlowId flow) const { return *slots_[number(flow)].flow; }
     [[nodiscard]] Instant next_review() const { return due_.empty() ? never : due_.top().at; }

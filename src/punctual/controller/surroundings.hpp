@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 #include <set>
 #include <variant>
 #include <vector>
@@ -33,6 +34,15 @@ struct DueReading {
     Between sent;
     bool promised = false;
     bool withheld = false;
+};
+
+/// A controller of 0.2.0 left no date of its exit, but it exited less than `period` after this reading was sent.
+struct ExitBound {
+    Duration period{};
+    FlowId flow{};
+    Serial serial = 0;
+
+    auto operator<=>(const ExitBound&) const = default;
 };
 
 /// Waits until the controller's state is whole again, since a listener may call back.
@@ -74,6 +84,8 @@ struct Surroundings {
     std::set<FlowId> withholding;
     /// The sensors that wait for their turn to ask the gateways' disks.
     std::deque<FlowId> awaiting_rows;
+    /// The closest bound on each exit that the gateways' disks have yet to date, by controller.
+    std::map<std::uint64_t, ExitBound> undated_exits;
     /// The flows whose checkpoints are out of date, once each, by direction.
     std::array<std::vector<FlowId>, 2> unsaved;
     /// A flow waits for its checkpoint, which should not wait for the next beat.

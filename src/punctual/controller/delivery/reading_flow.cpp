@@ -139,6 +139,8 @@ void ReadingFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
     const std::optional<SavedBudget> saved = saved_in(checkpoint);
     if (!saved || saved->own.writer == around().config.instance) return;
     learn_past(*saved);
+    note_exit(saved->own);
+    for (const Account& account : saved->others) note_exit(account);
     const bool latest = succession_.on_checkpoint(*saved, checkpoint.next_serial);
     if (latest && !admission().has_promised()) inherit_ledger(*saved);
     if (stamp() == 0) return;
@@ -149,6 +151,14 @@ void ReadingFlow::on_checkpoint(const wire::Checkpoint& checkpoint) {
     } else if (latest && copy.stamp != stamp() && (copy.stamp > 0 || charged() > 0 || may_promise())) {
         save_again();
     }
+}
+
+void ReadingFlow::note_exit(const Account& account) {
+    // The disks may hold an earlier transmitter's reading with that serial.
+    if (!account.undated_exit || !account.open || around().roster.hardware(spec().device) != 0) return;
+    const ExitBound bound{spec().period, spec().id, account.open->from};
+    ExitBound& closest = around().undated_exits.try_emplace(account.writer, bound).first->second;
+    closest = std::min(closest, bound);
 }
 
 void ReadingFlow::on_replaced() {

@@ -21,6 +21,8 @@ public:
     /// The stored readings that could show that an assumed miss did not happen. Its exposures take turns.
     std::optional<HistoryQuery> rows_wanted();
     void on_rows(const std::vector<HistoryRow>& rows);
+    /// That controller had exited by then.
+    void on_exit_dated(std::uint64_t controller, UtcTime latest) { succession_.on_exit_dated(controller, latest); }
 
 private:
     struct Waiting {
@@ -37,6 +39,7 @@ private:
 
     enum class Witness : std::uint8_t { reading, other };
 
+    void note_exit(const Account& account);
     void settle(Lookout& lookout) override;
     [[nodiscard]] int at_risk() const override;
     bool may_overdraw(Lookout& lookout) const override;

@@ -15,10 +15,15 @@ public:
     void beat();
 
 private:
+    /// Dates the exit of a controller of 0.2.0 by the first reading that it was not handed, of its fastest flow.
+    void date_an_exit();
+
     Surroundings& around_;
     FlowTable& flows_;
     HistoryReader& history_;
     std::size_t under_way_ = 0;
+    Instant next_dating_ = long_ago;
+    Duration dating_wait_ = 1s;  ///< It doubles with each try, since each reads all of a flow's rows.
 };
 
 }  // namespace punctual::control

@@ -19,6 +19,11 @@ std::optional<UtcTime> latest_date(const GatewayLinks& gateways, Instant now, In
     return *link->date + (at - link->current_to()) + 2 * link->date_error;
 }
 
+std::optional<Duration> dates_differ_by(const GatewayLinks& gateways, Instant now) {
+    const GatewayLink* link = dating(gateways, now);
+    return link != nullptr ? std::optional(2 * link->date_error) : std::nullopt;
+}
+
 std::optional<Instant> latest_instant(const GatewayLinks& gateways, Instant now, UtcTime date) {
     const GatewayLink* link = dating(gateways, now);
     if (link == nullptr || !link->date) return std::nullopt;

@@ -10,5 +10,7 @@ namespace punctual::control {
 std::optional<UtcTime> latest_date(const GatewayLinks& gateways, Instant now, Instant at);
 /// The gateways' clocks had passed this date by then.
 std::optional<Instant> latest_instant(const GatewayLinks& gateways, Instant now, UtcTime date);
+/// The most by which two gateways' dates of one moment differ.
+std::optional<Duration> dates_differ_by(const GatewayLinks& gateways, Instant now);
 
 }  // namespace punctual::control

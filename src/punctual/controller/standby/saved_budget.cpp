@@ -119,6 +119,8 @@ Account upgraded(const Account5& old) {
     } else if (old.open_from > 0) {
         // A lease, and the second for which readings may have been waiting behind a gap.
         account.open = {.from = old.open_from, .length = notice + 1s};
+        // Only a planned exit brought this figure below two.
+        account.undated_exit = old.if_calm == 1 && old.if_cut_off > 0;
     } else if (old.counted_to == 0 && old.later > 0) {
         // These formats age a valve's further misses by `later`.
         account.gone_for = old.later;

@@ -33,6 +33,9 @@ struct Account {
     bool stopped = false;
     /// For a sensor, the serial from which a controller promised that was charged the further misses.
     std::optional<Serial> succeeded_at;
+    /// Read from format 5, and never saved: its writer left it at a planned exit, less than a period after news from
+    /// before the reading `open->from`.
+    bool undated_exit = false;
 
     static auto fields(auto& self) {
         return std::tie(self.writer, self.stamp, self.miss_ages, self.if_cut_off, self.if_stopped, self.later,

@@ -130,6 +130,14 @@ void Succession::on_stored(Serial serial, UtcTime sent_after) {
     changed_ = true;
 }
 
+void Succession::on_exit_dated(std::uint64_t controller, UtcTime latest) {
+    accounts_.for_each_open([&](Account& account, int /*further*/) {
+        if (account.writer != controller || !account.open || account.open->ended) return;
+        account.open->ended = latest;
+        changed_ = true;
+    });
+}
+
 std::vector<Exposure> Succession::dated_exposures() {
     std::vector<Exposure> dated;
     const auto add = [&](const std::optional<Exposure>& exposure) {

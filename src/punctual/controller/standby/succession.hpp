@@ -27,6 +27,8 @@ public:
     void on_replaced();
     /// A stored row shows that this reading was sent no sooner than this date.
     void on_stored(Serial serial, UtcTime sent_after);
+    /// That controller had exited by this date, which its account does not say.
+    void on_exit_dated(std::uint64_t controller, UtcTime latest);
     /// The exposures that still cost misses, and that stored rows could narrow.
     [[nodiscard]] std::vector<Exposure> dated_exposures();
 
