@@ -9,4 +9,6 @@
   A sensor at six times its rate would still overdraw. It was undone.
 - **Tried at the device.** To hold the excess back or refuse it does not help: a reading counts from when its application offers it, accepted or not. The device can tell that application, though, which went on holding `admitted`
   while its readings were dropped. It now says `degraded` from the fifth reading too many (`Grants.ASensorOverItsRateMarksItselfWithoutTheControllersWord`). The controller's window is overdrawn as before.
+- **Heard, and still overdrawn (fixed).** In swarm seed 1200738, three readings 32 ms apart arrived just before the silence, and the device's own word of that was lost. The controller went by the longest that their gaps could have been, about 80 ms.
+  After two short gaps running it now goes by the shortest (`Budgets.ASensorWhoseLastReadingsShowedAnExcessKeepsItsWindow`, which had 52 misses of 20).
 - **Test.** `Budgets.LimitASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHeard`, expected to fail.

@@ -817,6 +817,22 @@ TEST_F(Budgets, OfFormat4StillOpen) {
     EXPECT_EQ(left(seat, valve), 20 - 3 - 2 - 2 - 2);
 }
 
+// Their ages are rough, so the gaps between them may have been far shorter than they can have been long.
+TEST_F(Budgets, ASensorWhoseLastReadingsShowedAnExcessKeepsItsWindow) {
+    directory.flows[number(pressure)].spec.min_period = 1s;
+    directory.flows[number(pressure)].spec.q = 0.99;
+    Seat& seat = add({pressure});
+    admit(seat, pressure);
+    repeat(3, 30ms, [&](int) {
+        const Serial serial = next_serial[pressure]++;
+        tell(wire::Evidence{.arrivals = {{pressure, serial, payload_of(serial), now - 25ms, 50ms}}});
+    });
+    int missed = 0;
+    repeat(100, 30ms, [&](int) { missed += seat.state(pressure) == FlowState::admitted ? 1 : 0; });
+    EXPECT_LE(missed, 20);
+    EXPECT_EQ(seat.marks(pressure).at(0).cause, Cause::over_rate);
+}
+
 TEST_F(Budgets, LimitASensorOverItsRateOverdrawsItsWindowWhileItCannotBeHeard) {
     Seat& seat = add({pressure});
     readings(200);

@@ -257,6 +257,16 @@ bool ReadingFlow::ends_waiting(Lookout& lookout) const {
            lookout.passed(budget_lasts_until() - around().config.lateness);
 }
 
+// The device's own word of a short gap is more exact, but a full frame may have left it behind.
+void ReadingFlow::watch_gap(const Arrival& arrival) {
+    const Duration longest = arrival.sent_after + arrival.uncertainty - last_arrived_;
+    const bool too_soon = arrival.serial == next_ && longest > 0us && longest < spec().min_period * 3 / 4;
+    // One short gap may be an alarm's start. Two running are an excess, and the budget must last at its fastest.
+    const bool again = std::exchange(last_came_too_soon_, too_soon);
+    const Duration gap = again ? std::max(longest - 2 * arrival.uncertainty, 1us) : longest;
+    if (too_soon && gap < fastest_pace()) told_of_gap(arrival.sent_after, gap);
+}
+
 void ReadingFlow::hand_over(const Arrival& arrival) {
     const Instant now = around().now;
     const Duration delay = now - arrival.sent_after;
@@ -264,11 +274,7 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     // One that looks late may owe all its age to a hop's doubt about a clock.
     const Duration error = now > expires ? arrival.uncertainty : usual_error(arrival, spec()) / overstated_rounding;
     const Between sent{arrival.sent_after, arrival.sent_after + error};
-    // The device's own word of a short gap is more exact, but a full frame may have left it behind.
-    const Duration longest_gap = arrival.sent_after + arrival.uncertainty - last_arrived_;
-    if (arrival.serial == next_ && longest_gap > 0us && longest_gap < spec().min_period * 3 / 4 &&
-        longest_gap < fastest_pace())
-        told_of_gap(arrival.sent_after, longest_gap);
+    watch_gap(arrival);
     skip_to(arrival.serial, sent, Witness::reading);
     last_arrived_ = arrival.sent_after;
     succession_.record().on_sent(arrival.serial, arrival.sent_after);

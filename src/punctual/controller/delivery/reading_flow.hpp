@@ -39,6 +39,7 @@ private:
 
     enum class Witness : std::uint8_t { reading, other };
 
+    void watch_gap(const Arrival& arrival);
     void note_exit(const Account& account);
     void settle(Lookout& lookout) override;
     [[nodiscard]] int at_risk() const override;
@@ -110,6 +111,7 @@ private:
     /// No reading from `next_` on was sent before this.
     Instant settled_until_ = long_ago;
     Instant last_arrived_ = long_ago;  ///< When the last settled reading that arrived was sent, at the earliest.
+    bool last_came_too_soon_ = false;
     /// Bit i: the reading `next_` - 1 - i was handed over. It only tells one kind of drop from another.
     std::uint64_t handed_over_ = 0;
     /// How often news has shown a loss, since the last reading on time. One outage shows once, however long it was.
