@@ -66,6 +66,14 @@ a stop so quick that the fast flow has no row either. So the upgrade's steps hav
 Every gap was taken to show a pace of its length over its lost readings plus one, so a silence of 34 ms with nothing lost showed a sensor that sends every 34 ms. Now a gap shows an excess only if its readings don't fit at the declared pace.
 And a replacement skipped two blocks of serials, of which the one between counted as an unheard life. That was my first guess, and mending it alone changed nothing on that seed.
 
+**A frozen sensor** loses its first readings as it rejoins, and those were charged to the 2 s before its mark (seed 1200353; 20 misses at 100 ms). Its report had only the least of all calm gaps. A pause is now a run of its own.
+
+**Valves, live.** Seed 9110 of the second outside check was played again, and each status compared with the real misses. A paused controller's six assumed misses were all given back as it woke.
+Then both controllers were killed together with the gateways. All seven valves were charged 6, where 2 had missed, and stayed 4 over to the end. Nothing else added to that.
+No gateway saw that controller stop, so it may have gone on for 0.3 s, and no disk can show that it did not. Swarm seed 1200217 is the same at 50 ms, twice over: 18 assumed for 2 real.
+
+**`stuck` with `budget_spent`** (seeds 1200124 and 1200234) was no overcharge. Most disks were really lost, and the mesh then carried nothing of a flow that had only spare room.
+
 **The swarm's rule** allowed any outage to be charged at the fastest rate. A sensor that has had no alarm, and has not restarted since, is now owed all but the readings lost within 250 ms of a promise, and its period's worth for a controller that stopped.
 
 **Tests.** `GasDetector.*`, `Upgrade.*`, `AssumedMisses.*`, `GridSensor.*`, `Bursts.*`, `OldCheckpoints.*`, `cases/test_assumed_misses.py` and `live/test_controller_restart.py`.

@@ -296,6 +296,21 @@ TEST(AssumedMisses, AreNoneIfASensorWithoutAlarmsIsReplacedOrRestartedBetweenRea
     }
 }
 
+TEST(AssumedMisses, AreGivenBackIfTheSensorWasFrozenAndLostItsReadingsOnlyAfterwards) {
+    Plant plant(100ms, 100ms, 0.95);
+    plant.run(25s);
+    plant.run_until_due_in(50ms);
+    plant.powered = false;
+    plant.run(5s);
+    plant.powered = true;
+    plant.heard = false;
+    plant.run(3s);
+    plant.heard = true;
+    plant.run(25s);
+    ASSERT_EQ(plant.missed, 0);
+    EXPECT_EQ(plant.charged(), 0);
+}
+
 TEST(AssumedMisses, OfAnOlderPeriodAreNotRefundedIfTheSensorRestartsWithTheListsPeriod) {
     Plant plant(1s, 50ms, 0.95);
     plant.own_period = 50ms;

@@ -27,6 +27,9 @@ private:
 
     void add_gap(Duration gap);
     [[nodiscard]] bool is_calm(Duration gap) const { return gap >= scaled(period_, untold_gap); }
+    /// A pause gets a run of its own, which shows that the readings lost after it were not sent during it. A shorter
+    /// one is not worth the bytes.
+    [[nodiscard]] bool is_pause(Duration gap) const { return gap > 2 * period_ + 1s; }
     [[nodiscard]] std::uint32_t spell() const { return slot_ ? note_.spell(*slot_) : 0; }
 
     BurstNote& note_;
