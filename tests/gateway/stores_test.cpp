@@ -275,6 +275,20 @@ TEST_F(EveryGateway, LimitFromItsFoundingFolderWithNoControllerRunningIsNotRepor
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(called_whole(cluster)), "called_whole");
 }
 
+// One gateway alone acknowledges nothing. But only its disk knew that it had been alone.
+TEST(Stores, LimitReplacingTheOnlyGatewayThatHasRunIsALoss) {
+    Cluster cluster(2);
+    for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway);
+    cluster.run_for(10ms);
+    cluster.known_lives.clear();
+    cluster.start(0);
+    cluster.run_for(5s);
+    for (const std::size_t gateway : {0, 1}) replace_machine(cluster, gateway, Provisioned::later);
+    for (const std::size_t gateway : {0, 1}) cluster.start(gateway);
+    cluster.run_for(10s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(called_whole(cluster)), "called_whole");
+}
+
 TEST(Stores, AClientThatOnlyReadsCannotPutALossOnRecord) {
     Cluster cluster(2, {}, {std::nullopt, "reader", true, false});
     for (const std::size_t gateway : {0, 1})

@@ -1,5 +1,6 @@
 // An observer's own stall, and news that is old or second-hand, are no facts about the plant.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "punctual/sim/plant_builder.hpp"
 #include "punctual/sim/simulation.hpp"
@@ -311,6 +312,17 @@ TEST_F(Observers, TheRepeaterOfOneSilentDeviceIsNamedAsASuspect) {
     simulation->run_until(TrueTime{75s});
     EXPECT_THAT(stated.of.at(FlowId{2}).back().reason,
                 HasSubstr("possibly because the repeater " + name_of(repeater) + " has failed"));
+}
+
+// A repeater sends nothing of its own, so the controller hears the same as if the sensor had failed.
+TEST_F(Observers, LimitTheOnlyDeviceBehindADeadRepeaterIsBlamedInItsPlace) {
+    const std::size_t repeater = builder.add_device(Role::repeater, {30, 0});
+    builder.add_flow(builder.add_device(Role::sensor, {60, 0}), {.period = 1s, .deadline = 500ms, .q = 0.9});
+    begin({{60s, {}, event::PowerOff{{repeater}}}});
+    simulation->run_until(TrueTime{75s});
+    const FlowStatus& mark = stated.of.at(FlowId{2}).back();
+    ASSERT_EQ(mark.cause, Cause::device_silent);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mark.blame, builder.plant.directory.devices[repeater].address), "blame");
 }
 
 TEST_F(Observers, TheRepeaterOfDevicesThatFailTogetherIsOnlyASuspect) {
