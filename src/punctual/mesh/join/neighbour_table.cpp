@@ -197,6 +197,10 @@ std::vector<std::pair<const Neighbour*, Channel>> NeighbourTable::unsampled(std:
     places.resize(std::min(places.size(), most));
     std::vector<std::pair<const Neighbour*, Channel>> gaps;
     for (const std::size_t place : places) {
+        // A few calls are enough to show that a link is weak.
+        const Neighbour& neighbour = neighbours_[place];
+        const bool is_weak = neighbour.mean_dbm < hardware_.sensitivity_dbm + 2 * frame_margin_db;
+        if (is_weak && place != places.front() && neighbour.heard + neighbour.silences / 2 > least_heard) continue;
         for (const Channel channel : hardware_.channels) {
             const ChannelSamples& samples = samples_[place][channel];
             if (std::max(samples.heard, samples.due) < wanted || !neighbours_[place].has_answered)

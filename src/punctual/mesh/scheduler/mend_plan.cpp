@@ -39,10 +39,11 @@ public:
         if (appoints) appoint(devices);
         route_commands();
         for (const RadioIndex device : devices) size_parent_links(draft_, device);
-        add_other_ways_up(draft_, moved);
-        for (const RadioIndex device : devices) {
-            if (std::ranges::count(moved, device) == 0) keep_other_ways_up(device);
-        }
+        // A device that has moved keeps its other ways, since each new one would cost a neighbour a new part.
+        std::vector<RadioIndex> newcomers = moved;
+        std::erase_if(newcomers, [&](RadioIndex device) { return running_.parent(device).has_value(); });
+        add_other_ways_up(draft_, newcomers);
+        for (const RadioIndex device : devices) keep_other_ways_up(device);
         for (DraftLink& link : draft_.links) keep_windows(link);
         for (DraftLink& link : draft_.links) place_windows(draft_, link);
         choose_appointment_channels(draft_);
@@ -188,7 +189,7 @@ private:
         for (const Link& old : running_.part(device).links) {
             const auto node = draft_.model.find(old.neighbour);
             const bool is_rescue = old.use == Link::Use::rescue;
-            if ((!is_rescue && old.use != Link::Use::alternate) || !node || !draft_.is_planned(*node) ||
+            if ((!is_rescue && old.use != Link::Use::alternate) || !node || node == parent || !draft_.is_planned(*node) ||
                 !draft_.may_link(device, *node) || leads(*node, device, !is_rescue) ||
                 (is_rescue && !draft_.is_gateway(parent) && leads(*node, parent, false)))
                 continue;

@@ -25,7 +25,10 @@ public:
         for (const GatewayRoles& gateway : draft_.demand.gateways) {
             for (const RadioIndex child : followers_[gateway.node]) attach(child, gateway.node);
         }
-        while (move_orphans(true) || loosen_subtrees() || restore_an_orphan() || move_orphans(false)) {
+        // A good link to an orphan that is still to be placed is better than a fair one now.
+        constexpr float most_good_failure = 0.1F;
+        while (move_orphans(most_good_failure, true) || move_orphans(most_dependable_failure) || loosen_subtrees() ||
+               restore_an_orphan() || move_orphans(1)) {
         }
         for (const RadioIndex relay : suspects_) {
             if (!draft_.radios[relay].children.empty()) keep_appointments(relay);
@@ -69,19 +72,18 @@ private:
             draft_.add_appointment(link, running_.slot(link, appointment));
     }
 
-    bool move_orphans(bool only_dependably) {
+    bool move_orphans(float most_failure, bool several = false) {
         const std::size_t before = orphans_.size();
         for (const RadioIndex device : std::vector(orphans_)) {
             if (draft_.is_planned(device)) continue;
             const std::vector<RadioIndex> parents = possible_parents(draft_, device);
             const auto parent = std::ranges::find_if(parents, [&](RadioIndex node) {
                 return !barred_.contains({device, node}) &&
-                       (!only_dependably || is_dependable(draft_.model, device, node));
+                       is_dependable(draft_.model, device, node, most_failure);
             });
             if (parent == parents.end()) continue;
             attach(device, *parent);
-            // The others may have a good link to this one.
-            if (!only_dependably) break;
+            if (!several) break;
         }
         return orphans_.size() < before;
     }

@@ -53,8 +53,7 @@ bool is_lost(const LinkModel& model, RadioIndex one, RadioIndex other) {
     return model.path(one, other).delivery <= most_lost_delivery;
 }
 
-bool is_dependable(const LinkModel& model, RadioIndex device, RadioIndex node) {
-    constexpr float most_failure = 0.5F;
+bool is_dependable(const LinkModel& model, RadioIndex device, RadioIndex node, float most_failure) {
     return std::ranges::any_of(model.radios_of(node), [&](RadioIndex radio) {
         const std::optional<LinkQuality> quality = model.quality(device, radio);
         return quality && quality->window_failure <= most_failure;
