@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t address_bits = 16;
 constexpr std::size_t hop_bits = std::bit_width(most_route_hops);
 constexpr std::size_t length_bits = std::bit_width(most_parcel_bytes);
-constexpr std::size_t header_bits = 1 + address_bits + hop_bits + length_bits;
+constexpr std::size_t header_bits = 2 + address_bits + hop_bits + length_bits;
 
 bool fits(const Parcel& parcel) {
     return bytes_for(encoded_bits(parcel)) <= most_parcel_bytes && parcel.hops <= most_route_hops;
@@ -31,6 +31,7 @@ void put_parcel(BitWriter& out, const Parcel& parcel) {
     check(fits(parcel) && (down || parcel.route.empty()), "a parcel fits a frame, and has a route only going down");
     out.put_flag(down);
     out.put(number(parcel.device), address_bits);
+    out.put_flag(parcel.is_for_planless);
     out.put(down ? parcel.route.size() : parcel.hops, hop_bits);
     for (const Address relay : parcel.route) out.put(number(relay), address_bits);
     out.put(parcel.sealed.size(), length_bits);
@@ -40,6 +41,7 @@ void put_parcel(BitWriter& out, const Parcel& parcel) {
 bool take_parcel(BitReader& in, Parcel& parcel) {
     const bool down = in.take_flag();
     parcel = {.direction = down ? Direction::down : Direction::up, .device = in.take<Address>(address_bits)};
+    parcel.is_for_planless = in.take_flag();
     const auto hops = in.take<std::uint8_t>(hop_bits);
     if (hops > most_route_hops) return false;
     down ? parcel.route.resize(hops) : void(parcel.hops = hops);

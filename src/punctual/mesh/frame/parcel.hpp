@@ -25,6 +25,7 @@ struct Parcel {
     Few<Address, most_route_hops> route;
     std::uint8_t hops = 0;  ///< Going up, how many it has made. One that exceeds `most_route_hops` is dropped.
     Bytes<most_parcel_bytes> sealed;  ///< Under the device's own key.
+    bool is_for_planless = false;     ///< Going down. Its device opens no windows, so the last hop contends.
 
     // Only notices have these, and they don't go on the air.
 

@@ -116,6 +116,22 @@ bool NoiseMeter::knows_of_interference() const {
     return std::ranges::max(noise_dbm_.values) >= noise_floor_dbm(state_.hardware) + notable_noise_db;
 }
 
+/// A sample waits for a window, its frame and the acknowledgement. A timed frame that is ordered meanwhile waits for
+/// the sample, and would miss its slot.
+Instant NoiseMeter::next_gap(Instant now, std::size_t radio) const {
+    const Timing& timing = state_.timing;
+    const NodePlan* plan = state_.runner.active();
+    if (plan == nullptr || !state_.time) return now;
+    const Duration sampling = 2 * timing.turn + timing.guard;
+    const Duration phase = state_.network(now + sampling).time_since_epoch() % timing.cycle();
+    for (const Window& window : plan->windows) {
+        const Duration into = (phase - window.start * timing.tick + timing.cycle()) % timing.cycle();
+        const Duration left = sampling + timing.window_ticks() * timing.tick - into;
+        if (window.radio == radio && left > 0us) return now + left;
+    }
+    return state_.next_gap(radio, now, timing.slot_ticks(0) * timing.tick + state_.lead());
+}
+
 Instant NoiseMeter::run(Instant now) {
     if (measuring_) return never;
     if (task_ == Task::none || task_ == Task::silence) {
@@ -132,10 +148,13 @@ Instant NoiseMeter::run(Instant now) {
     if (now < sample_at_) return sample_at_;
     const std::size_t radio = state_.radios.count() - 1;
     if (state_.radios.is_sending(radio)) return never;
-    // A sample waits for an open window, and a frame that is ordered meanwhile waits for the sample.
-    const Timing& timing = state_.timing;
-    const Instant gap = state_.next_gap(radio, now, 2 * timing.window_ticks() * timing.tick + state_.lead());
-    if (gap > now) return sample_at_ = std::min(gap, now + check_gap * timing.cycle());
+    if (const Instant gap = next_gap(now, radio); gap > now) {
+        // A busy relay may have no such gap, and must not wake for good in search of one.
+        const Duration cycle = state_.timing.cycle();
+        const bool gives_up = gap == never || ++waits_ % most_repeating_windows == 0;
+        return sample_at_ = gives_up ? now + check_gap * cycle : gap;
+    }
+    waits_ = 0;
     measure(task_ == Task::spot_check && loud_in_a_row_ > 0 ? suspect_ : next_channel());
     return never;
 }

@@ -40,6 +40,7 @@ private:
     void on_spot_check(Instant now, Channel channel, float dbm);
     void end_scan(Instant now);
     [[nodiscard]] bool knows_of_interference() const;
+    [[nodiscard]] Instant next_gap(Instant now, std::size_t radio) const;
 
     JoinState& state_;
     ByChannel<float> noise_dbm_;
@@ -51,6 +52,7 @@ private:
     Instant silence_end_;
     std::size_t left_ = 0;  ///< Channels of a spot check, or samples of a scan.
     Instant sample_at_;
+    std::size_t waits_ = 0;  ///< For a gap, since the last sample.
     Channel suspect_ = 11;
     int loud_in_a_row_ = 0;  ///< On that channel.
     Instant checked_at_ = Instant::min();

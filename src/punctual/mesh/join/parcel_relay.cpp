@@ -42,6 +42,8 @@ constexpr double trouble_life = 45;
 /// It needs no room there, so it is never refused.
 bool ends_at_next_device(const Parcel& parcel) { return parcel.direction == Direction::down && parcel.route.empty(); }
 
+bool goes_to_planless(const Parcel& parcel) { return parcel.is_for_planless && ends_at_next_device(parcel); }
+
 /// FNV-1a.
 std::uint64_t digest(const Parcel& parcel) {
     constexpr std::uint64_t prime = 0x100000001b3;
@@ -82,7 +84,7 @@ void ParcelRelay::enqueue(Instant now, const Parcel& parcel, bool was_returned) 
 }
 
 bool ParcelRelay::carry(Instant now, const Parcel& parcel) {
-    return state_.runner.active() != nullptr && state_.runner.carry(now, parcel);
+    return state_.runner.active() != nullptr && !goes_to_planless(parcel) && state_.runner.carry(now, parcel);
 }
 
 bool ParcelRelay::awaits_slot(Instant now, const Waiting& waiting) const {
@@ -90,7 +92,8 @@ bool ParcelRelay::awaits_slot(Instant now, const Waiting& waiting) const {
     const bool is_up = parcel.direction == Direction::up;
     const std::optional<Address> next = is_up ? state_.parent() : parcel.next_hop_down();
     const Link* link = next ? state_.planned_link(*next) : nullptr;
-    if (link == nullptr || now >= waiting.since + slot_patience * state_.timing.cycle()) return false;
+    if (link == nullptr || goes_to_planless(parcel) || now >= waiting.since + slot_patience * state_.timing.cycle())
+        return false;
     if (is_up) return state_.runner.cut_off_since() == never && bytes_for(encoded_bits(parcel)) <= small_parcel_bytes;
     const Tick needed = state_.timing.slot_ticks(parcel_frame_bytes(encoded_bits(parcel)));
     return std::ranges::any_of(link->windows, [&](const FarWindow& window) { return window.longest >= needed; });
@@ -162,7 +165,8 @@ std::optional<ParcelRelay::Hop> ParcelRelay::choose_way_up(Instant now) {
     for (Neighbour& neighbour : table.all()) {
         neighbour.trouble *= fade;
         neighbour.queued *= fade;
-        const bool leads_up = neighbour.rank < table.rank() || (neighbour.has_plan && plan == nullptr);
+        const bool leads_up = neighbour.rank < table.rank() ||
+                              (neighbour.has_plan && (plan == nullptr || state_.runner.cut_off_since() != never));
         if (!leads_up || neighbour.rank == no_rank) continue;
         const std::size_t radios = neighbour.gateway ? neighbour.gateway->count : 1;
         const auto radio = static_cast<std::uint8_t>(state_.random.below(radios));
@@ -258,7 +262,7 @@ std::optional<Instant> ParcelRelay::try_home(Instant now, const Places& places, 
     const Neighbour* known = state_.tables.front().find(hop->neighbour);
     const bool may_have_plan = has_plan || !is_setup || (known != nullptr && known->has_plan);
     // A knock is of no use to hosts that are too slow to follow it up.
-    const bool knocks = may_have_plan && waiting.failures % 4 != 3;
+    const bool knocks = may_have_plan && (waiting.failures % 4 == 3) == goes_to_planless(waiting.parcel);
     launch(now, places, radio, hop->neighbour, hop->radio_address,
            {.channel = hop->stay.channel,
             .csma = state_.assessment(waiting.times_busy / (is_setup && !may_have_plan ? 4 : 1))},
@@ -287,7 +291,8 @@ std::optional<Instant> ParcelRelay::try_to_send(Instant now, std::size_t place, 
     for (const std::size_t one : places) bits += encoded_bits(queue_[one].parcel);
     const std::size_t bytes = parcel_frame_bytes(bits);
     // A neighbour that has restarted, or still waits for its plan, opens no windows.
-    const bool in_window = waiting.was_returned ? waiting.failures % 3 == 2 : waiting.failures % 3 != 1;
+    const bool in_window = waiting.was_returned || goes_to_planless(waiting.parcel) ? waiting.failures % 3 == 2
+                                                                                    : waiting.failures % 3 != 1;
     const std::optional<Address> next = is_up ? state_.parent() : waiting.parcel.next_hop_down();
     const auto opening = in_window && next ? next_opening(state_, now, *next, bytes) : std::nullopt;
     if (!opening) return try_home(now, places, bytes, radio_needed_at);

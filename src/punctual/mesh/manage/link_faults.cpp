@@ -15,10 +15,15 @@ constexpr int most_hold_doublings = 6;
 constexpr Duration change_explains = 3s;
 /// A patch is enough for a fault that ends sooner.
 constexpr Duration lasting = 10s;
-/// As `LinkReport::delivery`. The other links of a device that may be dead must look better than the lost ones, in
-/// case the device lives.
+/// As `LinkReport::delivery`.
 constexpr std::uint8_t lost_delivery = 1;
-constexpr std::uint8_t doubtful_delivery = 6;
+
+/// For the other links of a device that so many neighbours have lost since it was last heard. They look better than the
+/// lost ones, in case it lives. A patch tries one or two of them, and then takes the device for dead.
+std::uint8_t most_delivery(std::size_t losses) {
+    constexpr std::array<std::uint8_t, 5> by_losses{15, 15, 9, 9, 6};
+    return by_losses.at(std::min(losses, by_losses.size() - 1));
+}
 
 }  // namespace
 
@@ -121,8 +126,8 @@ void LinkFaults::discount(Instant now, std::vector<RadioReport>& survey) const {
     }
     for (RadioReport& report : survey) {
         for (LinkReport& link : report.links) {
-            if (unheard.count(report.node) > 1 || unheard.count(link.from) > 1)
-                link.delivery = std::min(link.delivery, doubtful_delivery);
+            link.delivery = std::min(
+                {link.delivery, most_delivery(unheard.count(report.node)), most_delivery(unheard.count(link.from))});
             if (lost.contains(std::minmax(report.node, link.from)))
                 link.delivery = std::min(link.delivery, lost_delivery);
         }

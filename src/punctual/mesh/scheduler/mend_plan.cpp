@@ -189,8 +189,8 @@ private:
         for (const Link& old : running_.part(device).links) {
             const auto node = draft_.model.find(old.neighbour);
             const bool is_rescue = old.use == Link::Use::rescue;
-            if ((!is_rescue && old.use != Link::Use::alternate) || !node || node == parent || !draft_.is_planned(*node) ||
-                !draft_.may_link(device, *node) || leads(*node, device, !is_rescue) ||
+            if ((!is_rescue && old.use != Link::Use::alternate) || !node || node == parent ||
+                !draft_.is_planned(*node) || !draft_.may_link(device, *node) || leads(*node, device, !is_rescue) ||
                 (is_rescue && !draft_.is_gateway(parent) && leads(*node, parent, false)))
                 continue;
             draft_.link(device, *node, old.use).needs = draft_.radios[device].needs;

@@ -7,6 +7,10 @@
 namespace punctual::mesh::scheduler {
 namespace {
 
+constexpr float most_good_failure = 0.1F;
+/// A link that delivers less is in doubt for another reason than its signal.
+constexpr float least_trusted_delivery = 0.65F;
+
 class TreeMender {
 public:
     TreeMender(Draft& draft, const RunningPlan& running, const BarredMoves& barred)
@@ -26,7 +30,6 @@ public:
             for (const RadioIndex child : followers_[gateway.node]) attach(child, gateway.node);
         }
         // A good link to an orphan that is still to be placed is better than a fair one now.
-        constexpr float most_good_failure = 0.1F;
         while (move_orphans(most_good_failure, true) || move_orphans(most_dependable_failure) || loosen_subtrees() ||
                restore_an_orphan() || move_orphans(1)) {
         }
@@ -61,7 +64,7 @@ private:
     /// All its children have lost it. If they all move, their new ways get the time of its appointments.
     [[nodiscard]] bool may_be_dead(RadioIndex relay) const {
         return followers_[relay].empty() && !running_.part(relay).incoming.empty() &&
-               !is_dependable(draft_.model, relay, draft_.radios[relay].way_up->to);
+               draft_.model.path(relay, draft_.radios[relay].way_up->to).delivery < least_trusted_delivery;
     }
 
     void keep_appointments(RadioIndex device) {
@@ -78,8 +81,7 @@ private:
             if (draft_.is_planned(device)) continue;
             const std::vector<RadioIndex> parents = possible_parents(draft_, device);
             const auto parent = std::ranges::find_if(parents, [&](RadioIndex node) {
-                return !barred_.contains({device, node}) &&
-                       is_dependable(draft_.model, device, node, most_failure);
+                return !barred_.contains({device, node}) && is_dependable(draft_.model, device, node, most_failure);
             });
             if (parent == parents.end()) continue;
             attach(device, *parent);

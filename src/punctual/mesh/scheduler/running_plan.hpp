@@ -30,6 +30,7 @@ private:
 bool is_lost(const LinkModel& model, RadioIndex one, RadioIndex other);
 /// A link that is worth moving to. For a worse one, a patch had better wait for the lost link to mend.
 inline constexpr float most_dependable_failure = 0.5F;
-bool is_dependable(const LinkModel& model, RadioIndex device, RadioIndex node, float most_failure = most_dependable_failure);
+bool is_dependable(const LinkModel& model, RadioIndex device, RadioIndex node,
+                   float most_failure = most_dependable_failure);
 
 }  // namespace punctual::mesh::scheduler
