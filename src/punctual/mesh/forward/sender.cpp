@@ -357,7 +357,7 @@ void Sender::learn(Instant now, const Try& ended, const TransmitResult& result, 
     } else {
         link.on_failure(now, ended.channel, success);
     }
-    if (link.bad_since() != was_bad_since) list_broken_links();
+    if (link.bad_since() != was_bad_since || link.is_broken() != was_broken) list_broken_links();
     if (was_broken || link.is_broken()) errands_.reconsider();
     if (ended.asks_clock) clocks_.on_asked(now, slot, ended.channel, acknowledged);
     Errands::on_try(now, link);
@@ -371,7 +371,7 @@ void Sender::list_broken_links() {
     std::vector<BrokenLink> all;
     for (const LinkState& link : links_) {
         if ((link.plan.use == Link::Use::parent || link.carries_commands) && link.bad_since() != never)
-            all.push_back({link.plan.neighbour, link.bad_since()});
+            all.push_back({link.plan.neighbour, link.bad_since(), link.is_broken() ? link.failing_since() : never});
     }
     std::ranges::stable_sort(all, {}, &BrokenLink::since);
     all.resize(std::min(all.size(), broken_links_.capacity()));

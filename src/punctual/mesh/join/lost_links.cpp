@@ -7,6 +7,9 @@ namespace {
 
 /// In cycles. A neighbour that restarts is back sooner, and the plan's other ways bridge the wait.
 constexpr int patience = 40;
+/// A link that fails only most of its tries may be in a crowd, which no repair helps. It is lost once the neighbour's
+/// beacons have failed too, for this many times as long: three of them.
+constexpr int poor_patiences = 9;
 /// One may be a lucky fade, on the one good channel.
 constexpr int beacons_to_mend = 2;
 /// Under a link's former mean: about one deviation of its beacons.
@@ -37,15 +40,17 @@ void LostLinks::forget(Instant now, std::size_t place) {
 
 Instant LostLinks::run(Instant now, const PlanRunner& runner, const NeighbourTable& table) {
     Instant due = never;
-    for (const auto& [neighbour, since] : runner.broken_links()) {
-        if (now < since + patience_) {
-            due = std::min(due, since + patience_);
+    for (const auto& [neighbour, since, silent_since] : runner.broken_links()) {
+        const Neighbour* known = table.find(neighbour);
+        const Instant unheard_since = known != nullptr ? std::max(since, known->heard_well_at) : since;
+        const Instant lost_at = std::min(silent_since, unheard_since + poor_patiences * patience_) + patience_;
+        auto loss = std::ranges::find(losses_, neighbour, &LinkLoss::neighbour);
+        if (now < lost_at && (loss == losses_.end() || !loss->is_used)) {
+            due = std::min(due, lost_at);
             continue;
         }
-        auto loss = std::ranges::find(losses_, neighbour, &LinkLoss::neighbour);
         if (loss == losses_.end()) {
             if (losses_.size() == losses_.capacity()) forget(now, 0);
-            const Neighbour* known = table.find(neighbour);
             evidence_.push_back({known ? std::min(known->mean_dbm - usual_fade_db, strong_dbm_) : strong_dbm_});
             loss = losses_.insert(losses_.end(), {neighbour});
         }

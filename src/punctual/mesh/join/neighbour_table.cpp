@@ -95,6 +95,7 @@ void NeighbourTable::on_beacon(const Reception& reception, const Beacon& beacon,
     heard.heard = std::min<std::uint16_t>(heard.heard + 1, mean_memory);
     heard.mean_dbm += (dbm - heard.mean_dbm) / static_cast<float>(heard.heard);
     heard.cost = static_cast<Rank>(perfect_hop * tries_at(heard.cautious_dbm()));
+    if (dbm >= hardware_.sensitivity_dbm + frame_margin_db) heard.heard_well_at = reception.started_at;
     heard.rank = beacon.rank;
     heard.gateway = beacon.gateway;
     heard.is_current = true;

@@ -19,8 +19,9 @@ struct Neighbour {
     std::uint8_t silences = 0;  ///< Frames in a row that it has not answered.
     std::uint16_t heard = 0;
     float mean_dbm = 0;
-    float trouble = 0;  ///< Recent frames that did not get through to it. It fades.
-    float queued = 0;   ///< Its parcels, as it last told. This fades too.
+    Instant heard_well_at = Instant::min();  ///< Its last beacon that was strong enough for a frame.
+    float trouble = 0;                       ///< Recent frames that did not get through to it. It fades.
+    float queued = 0;                        ///< Its parcels, as it last told. This fades too.
 
     /// The mean, less what so few samples may have flattered it by.
     [[nodiscard]] float cautious_dbm() const;

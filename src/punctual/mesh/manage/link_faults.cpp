@@ -30,7 +30,8 @@ std::uint8_t most_delivery(std::size_t losses) {
 bool LinkFaults::is_changing_plans(Instant now, Address node) const {
     const auto asked = asked_at_.find(node);
     const std::optional<std::size_t> region = view_.deployment.region_of(node);
-    if (asked != asked_at_.end() && now < asked->second + change_explains) return true;
+    if (asked != asked_at_.end() && now < asked->second + (asking_.contains(node) ? lasting : change_explains))
+        return true;
     return region &&
            view_.cycle_at(now - change_explains) < view_.deployment.layout().regions[*region].notice.start_cycle;
 }
@@ -51,7 +52,7 @@ bool LinkFaults::on_report(Instant now, Address node, const DeviceReport& report
     for (const auto& [neighbour, is_used] : report.losses) {
         // The links of an outdated part break by themselves.
         if (!is_used || part == nullptr || (report.held != part->version && neighbour != part->parent) ||
-            is_changing_plans(now, neighbour))
+            is_changing_plans(now, neighbour) || is_changing_plans(now, node))
             continue;
         Fault& fault = faults_[{node, neighbour}];
         if (fault.times_lost == 0 || now >= fault.until) fault.since = now;

@@ -118,7 +118,7 @@ bool Repairs::is_outdated(Instant now, std::size_t region, std::span<const std::
     if (count == 0) return false;
     const std::size_t devices = view_.deployment.layout().regions[region].members.devices.size();
     if (is_small(region) || count * devices_for_a_change >= devices)
-        return now >= std::min(last + settling, first + longest_settling);
+        return now >= first + longest_settling || (now >= last + settling && !is_crowded(now, region));
     return now >= first + longest_neglect && !is_crowded(now, region);
 }
 

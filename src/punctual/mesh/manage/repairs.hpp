@@ -32,9 +32,10 @@ private:
         Instant asked_at;  ///< For the first time.
         bool is_surveyed = false;
     };
+    /// Repairs that keep being needed don't help, so they come ever more rarely.
     struct Pace {
-        Backoff patches{500ms, 4};
-        Backoff whole_plans{4s, 6};
+        Backoff patches{500ms, 7};
+        Backoff whole_plans{8s, 6};
     };
 
     void on_newcomer(Instant now, Address device, const DeviceReport& report);

@@ -23,6 +23,7 @@ using ClockStatement = Bytes<11>;
 struct BrokenLink {
     Address neighbour{};
     Instant since;
+    Instant silent_since = never;  ///< Since when every try has failed.
 };
 using BrokenLinks = Few<BrokenLink, 4>;
 
