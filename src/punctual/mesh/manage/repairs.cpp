@@ -127,6 +127,11 @@ std::vector<Repairs::Need> Repairs::take_needs(Instant now, bool may_plan_wholly
     std::vector<Need> needs(regions.size());
     place_newcomers(now, needs);
     std::vector<std::pair<Address, Instant>> changes = faults_.changes(now);
+    // While links keep breaking, a plan that allows for the last ones would be outdated before it starts.
+    std::erase_if(changes, [&](const auto& change) {
+        const std::optional<std::size_t> region = view_.deployment.region_of(change.first);
+        return !region || faults_.newly_lost(now, *region) > 0;
+    });
     for (const auto* more : {&joined_at_, &noise_changed_at_})
         changes.insert(changes.end(), more->begin(), more->end());
     const bool is_calm = now >= restart_at_ + restarts_end_after;

@@ -85,7 +85,9 @@ private:
             });
             if (parent == parents.end()) continue;
             attach(device, *parent);
-            if (!several) break;
+            // If its former parent is an orphan too, that may follow it and bring the other children along.
+            const std::optional<RadioIndex> former = running_.parent(device);
+            if (!several || (former && !draft_.is_planned(*former))) break;
         }
         return orphans_.size() < before;
     }
