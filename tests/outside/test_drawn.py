@@ -83,6 +83,19 @@ class DrawnTest(Doctoring):
         for found in broken["needless_doubt"]:
             self.assertIn("both restarted with nothing on their disks", found)
 
+    def test_receipts_that_history_has_swapped(self) -> None:
+        def swap(answers: list[Line]) -> list[Line]:
+            first, second, *rest = answers[0][4].split()
+            return [[*answers[0][:4], " ".join([second, first, *rest]), *answers[0][5:]]]
+
+        self.doctor("history/sweeper.tsv", "arrivals", VALVE, swap)
+        self.assert_caught("history_wrong")
+
+    def test_receipts_in_the_order_of_issue_where_the_valve_had_another(self) -> None:
+        self.doctor("devices/PV-1.tsv", "handed", VALVE, lambda lines: [
+            *lines[:20], [*lines[20][:3], *lines[21][3:]], [*lines[21][:3], *lines[20][3:]], *lines[22:]])
+        self.assertIn("history_wrong", judge(self.plant, self.record).broken)
+
     def test_the_kept_record_breaks_nothing_else(self) -> None:
         self.assert_only_the_releases_own_fault()
 

@@ -14,9 +14,10 @@ class FlowPast:
         self.tolerance = tolerance
         self.record, self.name, self.verdict, self.tally = record, name, verdict, tally
         self.offered, self.acknowledged = record.offered(name), record.acknowledged(name)
-        self.true_rows = self.offered.keys()
+        # Each has the time that orders it. After a takeover, a valve may be handed a command that was issued earlier.
+        self.true_rows = self.offered
         if record.is_valve(name):
-            self.true_rows = {fields[0]: time for time, fields in record.devices.of("handed", name)}.keys()
+            self.true_rows = {fields[0]: time for time, fields in record.devices.of("handed", name)}
 
     def fail(self, rule: str, details: list[str]) -> None:
         self.verdict.add(self.name, ((rule, detail) for detail in details))
@@ -42,7 +43,7 @@ class FlowPast:
         self.verdict.count(len(rows), "history_wrong")
         self.fail("history_wrong", [f"{row} never arrived, asked at {answer.asked} us" for row in rows
                                     if row not in self.true_rows])
-        times = [self.offered[row] for row in rows if row in self.offered]
+        times = [self.true_rows[row] for row in rows if row in self.true_rows]
         self.fail("history_wrong", [f"out of order or twice, asked at {answer.asked} us"
                                     for earlier, later in pairwise(times) if earlier >= later])
         if answer.since > -self.record.zero_unix:
