@@ -83,7 +83,34 @@ private:
         }
     }
 
+    /// A relay's window may have twenty senders, which would all need new parts if an appointment took its time.
+    void protect_windows() {
+        for (const RadioIndex node : draft_.model.all()) {
+            for (const Link& old : running_.part(node).links) {
+                const std::optional<RadioIndex> neighbour = draft_.model.find(old.neighbour);
+                if (!neighbour || is_lost(draft_.model, node, *neighbour)) continue;
+                for (const FarWindow& window : old.windows) {
+                    const DraftSlot slot = running_.slot({node, *neighbour}, window);
+                    Calendar& calendar = draft_.radios[slot.to].calendar;
+                    for (int tick = -draft_.sizes.pause(); tick < slot.longest + draft_.sizes.pause(); ++tick) {
+                        if (calendar.at(slot.start + tick) == Booking::free)
+                            calendar.book(slot.start + tick, 1, Booking::kept);
+                    }
+                }
+            }
+        }
+    }
+
+    /// For the load that a link's appointments can't hold.
+    [[nodiscard]] int overflow_windows(const DraftLink& link) const {
+        constexpr int most = 6;
+        double bits = draft_.radios[link.from].appointed_bits;
+        for (const DraftSlot& slot : link.appointments) bits -= draft_.sizes.bits_in(slot.length);
+        return std::clamp(static_cast<int>(std::ceil(2 * bits / SlotSizes::most_bits)), 0, most);
+    }
+
     void appoint(const std::vector<RadioIndex>& devices) {
+        protect_windows();
         reserve_spare_channels(true);
         for (const RadioIndex device : devices) {
             DraftRadio& radio = draft_.radios[device];
@@ -223,7 +250,9 @@ private:
         const bool may_grow = link.use == Link::Use::parent
                                   ? has_grown(link.from) || link.appointments.size() < old->appointments.size()
                                   : std::ranges::count(rerouted_, &link) > 0;
-        link.wanted_windows = std::max(may_grow ? link.wanted_windows : 0, static_cast<int>(old->windows.size()));
+        link.wanted_windows =
+            std::max(may_grow ? link.wanted_windows + (link.use == Link::Use::parent ? overflow_windows(link) : 0) : 0,
+                     static_cast<int>(old->windows.size()));
         for (const FarWindow& window : old->windows) {
             if (const DraftSlot slot = running_.slot(link, window); !is_displaced(slot)) draft_.add_window(link, slot);
         }
