@@ -7,6 +7,8 @@ namespace {
 
 /// Of the devices. The rest mostly get their parts while the notice spreads.
 constexpr double nearly_all = 0.97;
+/// Without its standby plan, a quarter or more have no gateway.
+constexpr double enough_for_a_standby = 0.88;
 /// Until a plan runs, parts travel ten times as fast and harm no flow. So the first plan waits for the standby plans,
 /// unless that doubles the cold start, or leaves the flows no time for their trials within its first minute.
 constexpr NetworkTime latest_first_start{42s};
@@ -17,10 +19,14 @@ constexpr int patience = 120;
 /// To start without them would cost more flows than an ordinary change gains.
 constexpr int patience_with_many = 360;
 
-// In cycles: a notice's time to spread. A node that hears it late loses messages until then, as does its subtree.
-constexpr std::int64_t notice_lead = 6;
-constexpr std::int64_t notice_hop_lead = 1;
-constexpr std::int64_t unhurried_leads = 2;
+/// In cycles: a notice's time to spread, as fitted to its last hundredth on plants of 12 to 2,580 devices. Its parcels
+/// queue in a crowd. A node that hears it late loses messages until then, as does its subtree.
+std::int64_t notice_lead(const Change& change, std::size_t devices, std::size_t depth) {
+    std::size_t gateways = 0;
+    for (const Region& region : change.regions) gateways += region.members.gateways.size();
+    const double crowd = static_cast<double>(devices) / static_cast<double>(std::max<std::size_t>(gateways, 1));
+    return std::lround(2 + 0.6 * std::sqrt(crowd) + 0.5 * static_cast<double>(depth)) * (change.is_urgent ? 1 : 2);
+}
 
 /// The notice is brought to each cut-off subtree in so many places. Each costs a parcel that contends.
 constexpr int entries_for_a_subtree = 3;
@@ -124,7 +130,8 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
         const Progress progress = progress_of(change);
         Watch& watch = watches_[change.edition] = before.try_emplace(change.edition, Watch{0, now}).first->second;
         if (progress.holders > watch.holders) watch = {progress.holders, now, watch.nearly_all_at};
-        if (static_cast<double>(progress.carried) >= nearly_all * static_cast<double>(progress.devices))
+        const double enough = change.absent ? enough_for_a_standby : nearly_all;
+        if (static_cast<double>(progress.carried) >= enough * static_cast<double>(progress.devices))
             watch.nearly_all_at = std::min(watch.nearly_all_at, now);
         // Devices that have restarted don't know which plan to go back to.
         const bool is_forgotten = change.kind == Change::Kind::comeback && watch.nearly_all_at == never;
@@ -133,9 +140,9 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
         watches_.merge(before);
         watches_.erase(change.edition);
         Layout next = layout;
-        const std::int64_t lead = notice_lead + notice_hop_lead * static_cast<std::int64_t>(progress.depth);
+        const std::int64_t lead = notice_lead(change, progress.devices, progress.depth);
         is_forgotten ? void(next.changes.erase(next.changes.begin() + static_cast<std::ptrdiff_t>(place)))
-                     : next.apply(place, view_.cycle_at(now) + lead * (change.is_urgent ? 1 : unhurried_leads));
+                     : next.apply(place, view_.cycle_at(now) + lead);
         return next;
     }
     return std::nullopt;

@@ -20,13 +20,15 @@ constexpr std::size_t most_useful_radios = 4;
 // a gateway's radios, and of each of its neighbours. More is no quicker, since pieces then queue up and contend
 // (journal/mesh-changing-plans.md).
 constexpr double gateway_share = 0.08;
-constexpr double branch_share = 0.04;
+constexpr double branch_share = 0.06;
 /// Where pieces take an appointment's time, it is always the same one's.
-constexpr double preempting_branch_share = 0.012;
+constexpr double preempting_branch_share = 0.02;
 /// Those shares fall to this part of themselves, as frames come to fill `full_traffic` of the gateway's time.
 constexpr double pace_when_full = 0.25;
 constexpr double light_traffic = 0.25;
 constexpr double full_traffic = 0.5;
+/// Standby plans wait for a calmer time. In the alarm they cost Marrowind with two radios a third of its share.
+constexpr double most_traffic_for_standbys = 0.25;
 /// While devices are without a plan that works, speed gains more than it costs.
 constexpr double hurried_pace = 5;
 constexpr int traffic_memory_cycles = 8;
@@ -46,6 +48,13 @@ Courier::Courier(const PlantView& view, Joining& joining, std::size_t radios, st
       traffic_(traffic_memory_cycles * timing_.cycle()) {}
 
 bool Courier::starts_here(const std::vector<Address>& way) const { return !way.empty() && way.back() == view_.self; }
+
+bool Courier::has_hop_key(Address device) const {
+    return std::ranges::any_of(view_.deployment.layout().standing(), [&](const Region& region) {
+        const Part* part = view_.deployment.find(region.planned, device);
+        return part != nullptr && view_.holds(*part);
+    });
+}
 
 /// The way that is in force has slots. An orphan is reached from its parent in the edition.
 std::vector<Address> Courier::way_to(Instant now, Address device, Edition edition, bool by_bypasses) const {
@@ -69,12 +78,16 @@ void Courier::list_deliveries(Instant now) {
     }
     if (begun.empty()) bypasses_.clear();
     const auto list = [&](const Region& region, Need need) {
+        std::set<std::optional<Address>> relays;
+        for (const Address device : region.members.devices) {
+            if (const Part* part = view_.deployment.find(region.planned, device)) relays.insert(part->parent);
+        }
         for (const Address device : region.members.devices) {
             const Part* part = view_.deployment.find(region.planned, device);
             if (part == nullptr || view_.holds(*part)) continue;
             const std::vector<Address> way = way_to(now, device, region.planned, false);
             if (!starts_here(way)) continue;
-            const Delivery fresh{now, region.planned, way.size(), device, part->version};
+            const Delivery fresh{now, region.planned, !relays.contains(device), way.size(), device, part->version};
             branches_[first_hop(device, way)].queues.at(need).insert(
                 begun.try_emplace({need, device, part->version}, fresh).first->second);
         }
@@ -169,7 +182,9 @@ Courier::Passage Courier::passage(Address device, const std::vector<Address>& wa
 void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int tries) {
     const std::vector<Address> way = choose_way(now, part, tries);
     const std::optional<ParcelKey> key = view_.key_of(part.node);
-    const Buffer bytes = encode_assignment(part.assignment);
+    SealedAssignment assignment = part.assignment;
+    if (need == standing_by && has_hop_key(part.node)) assignment.wrapped_key.reset();
+    const Buffer bytes = encode_assignment(assignment);
     const auto [room, preempts] = starts_here(way) ? passage(part.node, way) : Passage();
     if (!key || room == 0 || bytes.size() >> PlanPiece::size_bits != 0) return;
     branch.need = need;
@@ -201,11 +216,19 @@ void Courier::send_grant(Instant now, Address device, const Grant& grant) {
 Instant Courier::Branch::due_at(Need wanted) const {
     const std::set<Delivery>& queue = queues.at(wanted);
     if (!pieces.empty() && need == wanted) return rests_until;
-    return queue.empty() ? never : std::max(queue.begin()->due, rests_until);
+    return queue.empty()
+               ? never
+               : std::max({queue.begin()->due, rests_until, wanted == standing_by ? stands_back_until : rests_until});
 }
 
 void Courier::serve(Instant now, Branch& branch, Need need) {
     const bool is_beside_a_plan = !view_.deployment.layout().regions.empty();
+    const double busy = traffic_.at(now) / static_cast<double>(radios_);
+    if (need == standing_by && busy > most_traffic_for_standbys) {
+        if (branch.need == standing_by) branch.pieces.clear();
+        branch.stands_back_until = now + retry_gap * timing_.cycle();
+        return;
+    }
     if (branch.pieces.empty()) {
         std::set<Delivery>& queue = branch.queues.at(need);
         Delivery delivery = queue.extract(queue.begin()).value();
@@ -225,7 +248,7 @@ void Courier::serve(Instant now, Branch& branch, Need need) {
         branch.rests_until = now + scaled(slot, 2 / contending_share);
         return;
     }
-    const double traffic = std::clamp(traffic_.at(now) / static_cast<double>(radios_), light_traffic, full_traffic);
+    const double traffic = std::clamp(busy, light_traffic, full_traffic);
     const double pace = need <= urgent
                             ? hurried_pace
                             : std::lerp(1, pace_when_full, (traffic - light_traffic) / (full_traffic - light_traffic));

@@ -31,7 +31,8 @@ private:
     struct Delivery {
         Instant due;
         Edition edition = 0;
-        std::size_t depth = 0;  ///< Relays go first, since a plan is of no use to a device before its parent has one.
+        bool is_leaf = false;  ///< Relays go first, since a plan is of no use to a device before its parent has one.
+        std::size_t depth = 0;
         Address device{};
         PlanVersion version = 0;
         int tries = 0;
@@ -50,6 +51,7 @@ private:
         Need need = in_force;       ///< Of that part.
         bool preempts = false;      ///< Likewise.
         Instant rests_until = Instant::min();
+        Instant stands_back_until = Instant::min();  ///< With standby plans.
 
         [[nodiscard]] Instant due_at(Need wanted) const;
     };
@@ -60,6 +62,7 @@ private:
     [[nodiscard]] Passage passage(Address device, const std::vector<Address>& way) const;
     std::vector<Address> choose_way(Instant now, const Part& part, int tries);
     [[nodiscard]] std::vector<Address> way_to(Instant now, Address device, Edition edition, bool by_bypasses) const;
+    [[nodiscard]] bool has_hop_key(Address device) const;
     [[nodiscard]] bool starts_here(const std::vector<Address>& way) const;
     [[nodiscard]] Parcel seal(Instant now, Address device, const std::vector<Address>& way, const ParcelKey& key,
                               const ToDevice& contents) const;

@@ -8,6 +8,12 @@ namespace {
 /// Readings on their way to a second disk wait behind a message to a peer.
 constexpr std::size_t most_update_bytes = 1 << 20;
 
+std::size_t count_devices(const std::vector<Region>& regions) {
+    std::size_t devices = 0;
+    for (const Region& region : regions) devices += region.members.devices.size();
+    return devices;
+}
+
 }  // namespace
 
 const std::vector<Region>& Layout::standing() const {
@@ -36,6 +42,7 @@ void Layout::apply(std::size_t place, std::int64_t start_cycle) {
         regions.emplace_back(region).notice = {change.edition, start_cycle, change.kind == comeback};
         undoing.replaces.push_back(region.name);
     }
+    undoing.is_urgent |= count_devices(undoing.regions) > count_devices(change.regions);
     hop_key = change.hop_key;
     std::erase_if(changes, [&](const Change& other) {
         const bool overlaps = std::ranges::any_of(other.replaces, [&](const auto& name) { return change.ends(name); });

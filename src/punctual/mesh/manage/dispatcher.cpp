@@ -103,7 +103,7 @@ void Dispatcher::begin_standbys(Instant now) {
         if (view_.deployment.layout().regions.empty() ? is_planning(gateway.address) : !rounds_.empty()) continue;
         std::vector<Region> regions = standbys_.take_due(now, gateway.address);
         const Members members = survivors(regions, gateway.address);
-        if (!members.gateways.empty()) redraw(now, std::move(regions), members, gateway.address);
+        if (!regions.empty()) redraw(now, std::move(regions), members, gateway.address);
     }
 }
 
@@ -112,6 +112,7 @@ void Dispatcher::redraw(Instant now, std::vector<Region> regions, const Members&
     Round& round = begin_round(now);
     round.redrawn = std::move(regions);
     round.absent = absent;
+    if (members.gateways.empty()) return issue_if_complete(now, round);
     ports_.divide(round.id, order_for(now, round, members));
 }
 

@@ -42,12 +42,14 @@ void code_piece(auto& io, auto& piece) {
 }
 
 void code_assignment(auto& io, auto& assignment) {
-    for (auto& byte : assignment.wrapped_key) io.field(byte, byte_bits);
+    io.maybe(assignment.wrapped_key, [&](auto& key) {
+        for (auto& byte : key) io.field(byte, byte_bits);
+    });
     io.maybe(assignment.patches, [&](auto& edition) { io.field(edition, plan_version_bits); });
     io.maybe(assignment.absent, [&](auto& gateway) { io.field(gateway, 16); });
     io.list(assignment.orphans, 14, [&](auto& child) { io.field(child, 16); });
     io.field(assignment.is_orphan, 1);
-    io.list(assignment.plan, 24, [&](auto& byte) { io.field(byte, byte_bits); });
+    io.list(assignment.plan, 20, [&](auto& byte) { io.field(byte, byte_bits); });
 }
 
 void code_grant(auto& io, auto& grant) {

@@ -66,7 +66,7 @@ std::optional<ToDevice> decode_to_device(ByteView contents);
 
 /// An `Assignment` as gateways keep and send it.
 struct SealedAssignment {
-    Key wrapped_key{};
+    std::optional<Key> wrapped_key;  ///< Without one, it has the hop key of the plan that it stands by for.
     Buffer plan;
     std::optional<Edition> patches;  ///< The edition whose part it replaces, unless it begins one.
     std::optional<Address> absent;   ///< The gateway for whose death it stands by.

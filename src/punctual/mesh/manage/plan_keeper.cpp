@@ -65,8 +65,10 @@ bool PlanKeeper::store(PlanVersion version, const SealedAssignment& sealed, cons
     const Held* before = find(edition);
     if (before != nullptr && before->version >= version) return false;
     const std::optional<NodePlan> plan = decode_plan(sealed.plan, self_, radios_, hardware_);
-    if (!plan) return false;
-    Held held{version, sealed, key.wrap(sealed.wrapped_key, version)};
+    const auto earlier = held_.lower_bound(edition);
+    if (!plan || (!sealed.wrapped_key && earlier == held_.begin())) return false;
+    const Held* base = find(running_) != nullptr || sealed.wrapped_key ? find(running_) : &std::prev(earlier)->second;
+    Held held{version, sealed, sealed.wrapped_key ? key.wrap(*sealed.wrapped_key, version) : base->hop_key};
     if (before != nullptr) {
         held.came_after = before->came_after;
         held.sealed.absent = before->sealed.absent;

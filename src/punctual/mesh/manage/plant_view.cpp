@@ -73,7 +73,14 @@ bool PlantView::can_run(const Region& region) const {
 bool PlantView::wants(const Change& change) const {
     const bool stands_by = is_ready(change.absent.value_or(self)) || deployment.layout().regions.empty();
     if (change.kind == Change::Kind::standby && stands_by) return false;
-    return deployment.layout().allows(change) &&
+    // A plan that was made for a gateway's loss is of no use once that is back.
+    std::ptrdiff_t left_out = 0;
+    for (const Region& region : deployment.layout().regions) {
+        const auto is_back = [&](const PlannedGateway& gateway) { return is_ready(gateway.address); };
+        if (change.ends(region.name)) left_out += std::ranges::count_if(region.members.gateways, is_back);
+    }
+    for (const Region& region : change.regions) left_out -= std::ssize(region.members.gateways);
+    return left_out <= 0 && deployment.layout().allows(change) &&
            std::ranges::all_of(change.regions, [&](const Region& region) { return can_run(region); });
 }
 

@@ -8,6 +8,9 @@
 namespace punctual::mesh {
 namespace {
 
+/// A change is urgent if one device in so many has no plan until it starts.
+constexpr int urgent_share = 10;
+
 class Issuer {
 public:
     Issuer(const Round& round, const PlantView& view) : round_(round), view_(view) {}
@@ -99,6 +102,8 @@ std::optional<PlanUpdate> Issuer::run(Instant now, const CmacKey& secret) const 
         rekeys || job.work == Work::replace ? add_whole_plan(job, change, update) : add_patch(job, update);
     const bool has_change = !change.replaces.empty() || !change.regions.empty();
     if (has_change) {
+        const auto has_no_plan = [&](const Part& part) { return part.parent && !view_.is_current(part.node); };
+        change.is_urgent |= std::ranges::count_if(update.parts, has_no_plan) * urgent_share > std::ssize(update.parts);
         plan_notice(view_, change, update.parts);
         // The last standby plan stays, since it may be needed before this one has been delivered.
         int surplus = static_cast<int>(std::ranges::count(layout.changes, change.absent, &Change::absent));
