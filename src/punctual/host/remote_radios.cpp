@@ -18,6 +18,7 @@ public:
     void measure_energy(Channel channel) override { set(measuring_, {channel}); }
     void cancel() override { set(cancel_, {}); }
     [[nodiscard]] Duration time_doubt() const override { return owner_.time_doubt(); }
+    [[nodiscard]] Duration dating_bias(Instant dated) const override { return owner_.dating_bias(dated); }
 
     void open_window(const ReceiveWindow& window) override {
         if (owner_.usable_) forward(window);
@@ -63,7 +64,7 @@ private:
     void forward(Command command) {
         if constexpr (std::is_same_v<Command, Transmission>) {
             if (command.at) command.at = owner_.on_radio_clock(*command.at);
-            if (command.seal) command.seal->stamp_base = owner_.on_radio_clock(command.seal->stamp_base);
+            if (command.seal) command.seal->stamp_base = owner_.earliest_on_radio_clock(command.seal->stamp_base);
         } else if constexpr (std::is_same_v<Command, ReceiveWindow>) {
             command.from = owner_.on_radio_clock(command.from);
         } else if constexpr (std::is_same_v<Command, WindowTable>) {
@@ -122,6 +123,7 @@ void RemoteRadios::on_open() {
     send<ToRadio>(*dialer_.link(), Attach{.address = address_, .shares_clock = shares_clock});
     if (shares_clock) return begin();
     radio_clock_ = host_clock_at_radio_ = PeerClock(drift_ppm_);
+    radio_clock_fit_ = {};
     send_beat();
 }
 
@@ -145,8 +147,10 @@ void RemoteRadios::on_message(ByteView bytes) {
 }
 
 void RemoteRadios::on_beat(const ClockBeat& beat) {
-    radio_clock_.on_beat(waker_.clock().now(), beat);
+    const Instant now = waker_.clock().now();
+    radio_clock_.on_beat(now, beat);
     if (!beat.echo) return;
+    radio_clock_fit_.add(beat.echo->sent_at, beat.echo->received_at + (beat.sent_at - beat.echo->received_at) / 2, now);
     host_clock_at_radio_.on_beat(beat.echo->received_at, {.sent_at = beat.echo->sent_at});
     if (!usable_) return begin();
     for (const auto& proxy : proxies_) proxy->realign_table();
@@ -189,6 +193,18 @@ void RemoteRadios::on_close() {
 }
 
 Instant RemoteRadios::on_radio_clock(Instant instant) const {
+    if (waker_.clock().shared_with_radio()) return instant;
+    // `time_doubt` rests on the lower bound. The upper one takes over when a clock has stepped, until the fit follows.
+    return std::max(radio_clock_.earliest_there(instant),
+                    std::min(radio_clock_fit_.there(instant), radio_clock_.latest_there(instant).value_or(never)));
+}
+
+Duration RemoteRadios::dating_bias(Instant dated) const {
+    if (!usable_ || waker_.clock().shared_with_radio()) return 0us;
+    return dated - host_clock_at_radio_.earliest_there(on_radio_clock(dated));
+}
+
+Instant RemoteRadios::earliest_on_radio_clock(Instant instant) const {
     return waker_.clock().shared_with_radio() ? instant : radio_clock_.earliest_there(instant);
 }
 

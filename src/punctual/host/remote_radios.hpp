@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "punctual/host/clock_fit.hpp"
 #include "punctual/host/delays.hpp"
 #include "punctual/host/host_clock.hpp"
 #include "punctual/net/dialer.hpp"
@@ -43,7 +44,10 @@ private:
     void on_close();
     void send_beat();
     void begin();
+    /// The likeliest reading, for placing frames and windows.
     [[nodiscard]] Instant on_radio_clock(Instant instant) const;
+    [[nodiscard]] Instant earliest_on_radio_clock(Instant instant) const;
+    [[nodiscard]] Duration dating_bias(Instant dated) const;
     /// `Radio::time_doubt`, for frames within a beat's period of now.
     [[nodiscard]] Duration time_doubt() const;
     [[nodiscard]] Duration time_doubt_at(Instant instant) const;
@@ -55,6 +59,7 @@ private:
     std::vector<std::unique_ptr<Proxy>> proxies_;
     bool usable_ = false;
     PeerClock radio_clock_;
+    ClockFit radio_clock_fit_;
     /// The bound by which the radio dates its events, rebuilt from its answer to each beat.
     PeerClock host_clock_at_radio_;
     net::Timer beat_timer_;

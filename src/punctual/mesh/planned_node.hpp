@@ -11,7 +11,10 @@ namespace punctual::mesh {
 template <class Interface>
 class PlannedNode : public Interface, protected JoiningListener, private ParcelHandler {
 public:
-    void on_frame(Instant now, std::size_t radio, const Reception& reception) override {
+    void on_frame(Instant now, std::size_t radio, const Reception& dated) override {
+        // Slots are placed from the frames that a node hears, so an early date would move each hop further off.
+        Reception reception = dated;
+        reception.started_at += radios_[radio].dating_bias(dated.started_at);
         const std::optional<FrameKind> kind = kind_of(reception.frame);
         if (kind == FrameKind::data || kind == FrameKind::clock) return data_.on_frame(now, radio, reception);
         if (kind) joining_.on_frame(now, radio, reception);

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration wait_for_peers = 1s;
 /// The least of this many delays is within a twenty-fourth of their spread from the wire's own.
 constexpr int batch_pings = 24;
+/// A first batch goes on for up to so many while its round trip is long, as between programs that are just starting.
+/// Devices would take its error over, and miss the survey.
+constexpr int most_first_pings = 300;
 constexpr Duration ping_gap = 1ms;
 /// For the last answers. A slower wire still works, since the wait goes on until the first.
 constexpr Duration batch_patience = 5ms;
@@ -172,9 +175,10 @@ Instant WireTime::run_batch(Instant now) {
         batch_ = {*source, standing, {now, NetworkTime()}};
         if (is_own) batch_->guess = {now, state_.network(now), state_.time->mapping.rate};
     }
-    if (batch_->pings < batch_pings) {
+    const bool is_close = batch_->pongs > 0 && batch_->most_lead - batch_->least_lead <= 2 * wire_jitter;
+    if (const int pings = is_own || is_close ? batch_pings : most_first_pings; batch_->pings < pings) {
         send(*source, Ping{now});
-        return next_ping_at_ = now + (++batch_->pings < batch_pings ? ping_gap : batch_patience);
+        return next_ping_at_ = now + (++batch_->pings < pings ? ping_gap : batch_patience);
     }
     if (batch_->pongs == 0 && now < batch_->guess.local + lost_batch_after) return next_ping_at_ = now + batch_patience;
     end_batch(now, *std::exchange(batch_, std::nullopt));
