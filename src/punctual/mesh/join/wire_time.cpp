@@ -49,6 +49,7 @@ void WireTime::on_message(Instant now, Address gateway, ByteView bytes) {
     const std::optional<Message> message = decode<Message>(bytes, codec::Source::message);
     const auto peer = peers_.find(gateway);
     if (!message || peer == peers_.end()) return;
+    peer->second.ping_again_at.reset();
     std::visit(Overloaded{[&](const Status& status) {
                               if (status.standing && number(status.standing->size) >> plant_size_bits != 0) return;
                               peer->second.status = status;
@@ -95,7 +96,7 @@ std::optional<Address> WireTime::choose_source(Instant now) const {
     std::optional<Standing> best_standing = standing();
     NetworkTime best_time = best_standing ? state_.network(now) : NetworkTime();
     for (const auto& [address, peer] : peers_) {
-        if (!peer.status || !peer.status->standing) continue;
+        if (!peer.status || !peer.status->standing || peer.ping_again_at) continue;
         const Standing& other = *peer.status->standing;
         const NetworkTime time = peer.status->time + (now - peer.status_at);
         const auto is_better = [&, address = address](const Standing& than) {
@@ -135,7 +136,7 @@ Instant WireTime::run_draw(Instant now) {
 }
 
 void WireTime::end_batch(Instant now, const Batch& batch) {
-    if (batch.pongs == 0) return;
+    if (batch.pongs == 0) return void(peers_.at(batch.source).ping_again_at = now);
     const Duration round_trip = batch.most_lead - batch.least_lead;
     const Instant middle = batch.guess.local + (batch.last_pong_at - batch.guess.local) / 2;
     const Duration lead = batch.least_lead + round_trip / 2;
@@ -189,6 +190,11 @@ Instant WireTime::run_batch(Instant now) {
 Instant WireTime::run(Instant now) {
     if (on_air_since_ == never) return never;
     const Instant due = run_batch(now);
+    for (auto& [address, peer] : peers_) {
+        if (now < peer.ping_again_at.value_or(never)) continue;
+        peer.ping_again_at = now + longest_batch_gap;
+        send(address, Ping{now});
+    }
     if (state_.synced) {
         // A peer that has no time yet is about to take this one.
         const auto together =

@@ -62,6 +62,8 @@ private:
         std::optional<Status> status;  ///< None until it is on the air.
         Instant status_at;
         std::optional<std::optional<Standing>> told;
+        /// Set while it does not answer. A link does not show that its far end has lost power.
+        std::optional<Instant> ping_again_at;
     };
     /// Exchanges with one peer. The quickest way there and the quickest way back are taken to be equally long.
     struct Batch {
