@@ -194,6 +194,8 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
         const std::int64_t start = view_.deployment.layout().regions[*place].notice.start_cycle;
         piece.starts_in = std::clamp<std::int64_t>(start - view_.cycle_at(now), 0, UINT8_MAX);
     }
+    const auto holding = view_.holdings.find(part.node);
+    const bool is_planless = need == in_force && (holding == view_.holdings.end() || holding->second.confirmed.empty());
     // Pieces of even size are shorter, and so fit more slots.
     const std::size_t pieces = (bytes.size() + room - 1) / room;
     for (std::size_t index = 0; index < pieces; ++index) {
@@ -201,6 +203,7 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
         piece.offset = edge(index);
         piece.bytes = {bytes.begin() + edge(index), bytes.begin() + edge(index + 1)};
         branch.pieces.push_back(seal(now, part.node, way, *key, piece));
+        branch.pieces.back().is_for_planless = is_planless;
     }
 }
 
@@ -221,6 +224,15 @@ Instant Courier::Branch::due_at(Need wanted) const {
                : std::max({queue.begin()->due, rests_until, wanted == standing_by ? stands_back_until : rests_until});
 }
 
+/// Pieces would pile up before that relay, and keep its own from it. One that has had several tries may be dead.
+bool Courier::awaits_relay(Instant now, const std::set<Delivery>& queue, Address device) const {
+    return std::ranges::any_of(view_.way_in_force(now, device), [&](Address relay) {
+        if (relay == view_.self || view_.is_current(relay)) return false;
+        const auto delivery = std::ranges::find(queue, relay, &Delivery::device);
+        return delivery != queue.end() && delivery->tries <= tries_for_a_doubling;
+    });
+}
+
 void Courier::serve(Instant now, Branch& branch, Need need) {
     const bool is_beside_a_plan = !view_.deployment.layout().regions.empty();
     const double busy = traffic_.at(now) / static_cast<double>(radios_);
@@ -234,6 +246,10 @@ void Courier::serve(Instant now, Branch& branch, Need need) {
         Delivery delivery = queue.extract(queue.begin()).value();
         const Part* part = view_.deployment.find(delivery.edition, delivery.device);
         if (part == nullptr || view_.holds(*part)) return;
+        if (need == in_force && awaits_relay(now, queue, delivery.device)) {
+            delivery.due = now + 2 * timing_.cycle();
+            return void(queue.insert(delivery));
+        }
         load(now, branch, *part, need, delivery.tries);
         const int doublings = std::min(delivery.tries++ / tries_for_a_doubling, most_retry_doublings);
         delivery.due = now + (retry_gap << doublings) * timing_.cycle() * (need > urgent && is_beside_a_plan ? 3 : 1);

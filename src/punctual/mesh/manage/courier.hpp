@@ -57,6 +57,7 @@ private:
     };
 
     void list_deliveries(Instant now);
+    [[nodiscard]] bool awaits_relay(Instant now, const std::set<Delivery>& queue, Address device) const;
     void serve(Instant now, Branch& branch, Need need);
     void load(Instant now, Branch& branch, const Part& part, Need need, int tries);
     [[nodiscard]] Passage passage(Address device, const std::vector<Address>& way) const;
