@@ -18,7 +18,7 @@ In a plant's first half second the error was up to 24 ms. A device that took a t
 | A wider guard | Each 100 us costs 2% of a slot, and lets more foreign frames into a window, in every plant |
 | A fixed offset that steps, with the mesh told of each step | Exact for devices. But every servo must shift with it, and a gateway's steps reach its peers as noise. Not built |
 | Gateways correct their time over the air | It would not have helped, since the error was in each hop. Not built |
-| **A weighted line through the beats' round trips, for both directions** | Chosen. It stays inside the bounds, so `time_doubt` and the deadlines hold as before. The protocol is unchanged |
+| **A weighted line through the beats' round trips, for both directions** | Chosen. It stays inside the bounds, so `time_doubt` and the deadlines hold as before. The protocol is unchanged. A mesh must ask for it, since the old one counts on orders that are never late |
 
 The worst error between gateways in each run, with 8 and 12 plants at once on a busy machine:
 

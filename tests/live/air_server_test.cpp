@@ -194,7 +194,7 @@ TEST_F(RemoteAir, RunsATableBetweenUnrelatedClocksAndGetsItBackAfterARestart) {
 TEST_F(RemoteAir, BoundsHowEarlyASlowLinkMakesFramesAndTheirDates) {
     constexpr Duration delay = 30ms;
     for (const bool slow_sender : {true, false}) {
-        // A timed frame is early by half the delay towards its host, and a reception's date by that from its host.
+        // A timed frame is early by the delay towards its host, and a reception's date by the delay from its host.
         Node sender(loop, delayed(loop, device_host, {.inward = slow_sender ? delay : 0ms}), 0, 0s);
         Node receiver(loop, delayed(loop, device_host, {.outward = slow_sender ? 0ms : delay}), 1, 0s);
         attach(sender, receiver);
@@ -211,9 +211,24 @@ TEST_F(RemoteAir, BoundsHowEarlyASlowLinkMakesFramesAndTheirDates) {
         ASSERT_TRUE(loop.run_until([&] { return !receiver.frames.empty(); }, patience));
 
         const Duration early = *timed.at - receiver.frames[0].started_at;
-        EXPECT_GE(early, slow_sender ? delay / 4 : delay);
+        EXPECT_GE(early, delay);
         EXPECT_LE(early, senders_doubt + receiver.doubt_at_last_frame);
     }
+}
+
+TEST_F(RemoteAir, CentredTimesLoseNothingToAnEvenDelay) {
+    constexpr Duration delay = 100ms;
+    Node sender(loop, delayed(loop, device_host, {delay, delay}), 0, 0s);
+    Node receiver(loop, delayed(loop, device_host, {delay, delay}), 1, 0s);
+    sender.radio().centre_times();
+    receiver.radio().centre_times();
+    attach(sender, receiver);
+    Transmission timed = frame(0, address_of(1));
+    timed.at = sender.clock.now() + 1s;
+    sender.radio().transmit(timed);
+    ASSERT_TRUE(loop.run_until([&] { return !receiver.frames.empty(); }, patience));
+    // Otherwise it is dated two delays early.
+    EXPECT_LT(std::chrono::abs(*timed.at - receiver.frames[0].started_at), delay / 2);
 }
 
 TEST_F(RemoteAir, DoesNotSendAFrameEarlyThatWasOrderedBeforeItsLinkWasUp) {

@@ -18,7 +18,7 @@ public:
     void measure_energy(Channel channel) override { set(measuring_, {channel}); }
     void cancel() override { set(cancel_, {}); }
     [[nodiscard]] Duration time_doubt() const override { return owner_.time_doubt(); }
-    [[nodiscard]] Duration dating_bias(Instant dated) const override { return owner_.dating_bias(dated); }
+    void centre_times() override { owner_.centres_times_ = !owner_.waker_.clock().shared_with_radio(); }
 
     void open_window(const ReceiveWindow& window) override {
         if (owner_.usable_) forward(window);
@@ -163,7 +163,10 @@ void RemoteRadios::on_event(const RadioEvent& event) {
         // A survey's answers cost no try when they are late, and at a cold start they would be most of the events.
         if (!std::holds_alternative<Energy>(event.what)) delays_.add(now - event.at);
         std::visit(
-            Overloaded{[&](const Reception& reception) { host_->on_frame(now, event.radio, reception); },
+            Overloaded{[&](Reception reception) {
+                           reception.started_at += dating_bias(reception.started_at);
+                           host_->on_frame(now, event.radio, reception);
+                       },
                        [&](const TransmitResult& result) {
                            if (proxy.end_transmission()) host_->on_transmit_done(now, event.radio, result);
                        },
@@ -193,14 +196,14 @@ void RemoteRadios::on_close() {
 }
 
 Instant RemoteRadios::on_radio_clock(Instant instant) const {
-    if (waker_.clock().shared_with_radio()) return instant;
+    if (!centres_times_) return earliest_on_radio_clock(instant);
     // `time_doubt` rests on the lower bound. The upper one takes over when a clock has stepped, until the fit follows.
     return std::max(radio_clock_.earliest_there(instant),
                     std::min(radio_clock_fit_.there(instant), radio_clock_.latest_there(instant).value_or(never)));
 }
 
 Duration RemoteRadios::dating_bias(Instant dated) const {
-    if (!usable_ || waker_.clock().shared_with_radio()) return 0us;
+    if (!usable_ || !centres_times_) return 0us;
     return dated - host_clock_at_radio_.earliest_there(on_radio_clock(dated));
 }
 

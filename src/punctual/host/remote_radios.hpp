@@ -44,9 +44,10 @@ private:
     void on_close();
     void send_beat();
     void begin();
-    /// The likeliest reading, for placing frames and windows.
+    /// For placing frames and windows.
     [[nodiscard]] Instant on_radio_clock(Instant instant) const;
     [[nodiscard]] Instant earliest_on_radio_clock(Instant instant) const;
+    /// What the radio has taken off an event's date, as `on_radio_clock` reckons it.
     [[nodiscard]] Duration dating_bias(Instant dated) const;
     /// `Radio::time_doubt`, for frames within a beat's period of now.
     [[nodiscard]] Duration time_doubt() const;
@@ -58,6 +59,7 @@ private:
     RadioHost* host_ = nullptr;
     std::vector<std::unique_ptr<Proxy>> proxies_;
     bool usable_ = false;
+    bool centres_times_ = false;
     PeerClock radio_clock_;
     ClockFit radio_clock_fit_;
     /// The bound by which the radio dates its events, rebuilt from its answer to each beat.

@@ -11,10 +11,7 @@ namespace punctual::mesh {
 template <class Interface>
 class PlannedNode : public Interface, protected JoiningListener, private ParcelHandler {
 public:
-    void on_frame(Instant now, std::size_t radio, const Reception& dated) override {
-        // Slots are placed from the frames that a node hears, so an early date would move each hop further off.
-        Reception reception = dated;
-        reception.started_at += radios_[radio].dating_bias(dated.started_at);
+    void on_frame(Instant now, std::size_t radio, const Reception& reception) override {
         const std::optional<FrameKind> kind = kind_of(reception.frame);
         if (kind == FrameKind::data || kind == FrameKind::clock) return data_.on_frame(now, radio, reception);
         if (kind) joining_.on_frame(now, radio, reception);
@@ -33,7 +30,9 @@ protected:
                 auto&... ends)
         : radios_(std::move(radios)),
           data_(now, config, radios_, *this, ends...),
-          joining_(now, config, std::is_same_v<Interface, RootCarrier>, keys.frame, radios_, data_, *this) {}
+          joining_(now, config, std::is_same_v<Interface, RootCarrier>, keys.frame, radios_, data_, *this) {
+        for (std::size_t radio = 0; radio < radios_.count(); ++radio) radios_[radio].centre_times();
+    }
 
     DataPlane& data() { return data_; }
     [[nodiscard]] const DataPlane& data() const { return data_; }

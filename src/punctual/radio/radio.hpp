@@ -206,9 +206,9 @@ public:
     /// The most by which, just now, a timed frame's first bit can be earlier than `Transmission::at`, and a received
     /// frame's first bit later than `Reception::started_at`. It is zero for a host that shares its radio's clock.
     [[nodiscard]] virtual Duration time_doubt() const { return {}; }
-    /// What to add to the `Reception::started_at` that has just been given, for the `Transmission::at` of a frame that
-    /// would have begun with it. It too is zero for such a host.
-    [[nodiscard]] virtual Duration dating_bias(Instant /*dated*/) const { return {}; }
+    /// From now on those times, and windows', are as near as can be, where otherwise they are never late. Slots that
+    /// are placed from received frames need that, or each hop would be further ahead. `time_doubt` still holds.
+    virtual void centre_times() {}
 };
 
 /// What a driver calls on a device or gateway. `radio` counts the host's radios from 0. `now` never goes back.
