@@ -1,3 +1,4 @@
+#include "punctual/core/status_timing.hpp"
 #include "punctual/mesh/manage/coordinator.hpp"
 #include "punctual/mesh/planned_carriers.hpp"
 #include "punctual/mesh/planned_node.hpp"
@@ -23,6 +24,7 @@ class PlannedRootCarrier final : public PlannedNode<RootCarrier> {
 public:
     PlannedRootCarrier(Instant now, const RootCarrierPorts& ports)
         : PlannedNode(now, ports.config, ports.keys, ports.radios, ports.host, ports.tags, ports.drops),
+          started_at_(now),
           self_(ports.config.address),
           host_(ports.host),
           coordinator_(now, ports, joining(), data(),
@@ -49,7 +51,10 @@ public:
     void set_grant(const Grant& /*grant*/) override {}
     void carry(Instant /*now*/, const Grant& grant) override { grants_.push_back(grant); }
     [[nodiscard]] bool idle() const override { return data().queued() == 0; }
-    void report_ways_down(Instant now) override { data().report_ways_down(now); }
+    void report_ways_down(Instant now) override {
+        data().report_ways_down(now);
+        disown_ways_down(now);
+    }
 
     [[nodiscard]] Buffer save() const override {
         return encoded(
@@ -92,7 +97,20 @@ private:
         std::ranges::copy(bytes, message.begin() + 1);
         host_.send_to_peer(gateway, message);
     }
+    /// A controller may still hold the ways of this gateway's last start, and send commands along them.
+    void disown_ways_down(Instant now) {
+        if (now < disown_at_ || now > started_at_ + timing::way_down_life) return;
+        disown_at_ = now + timing::way_down_gap / 10;
+        const NodePlan* plan = data().active();
+        for (const FlowSpec& flow : coordinator_.lists().flows) {
+            if (flow.direction == Direction::down &&
+                (plan == nullptr || std::ranges::count(plan->routes, flow.id, &CommandRoute::flow) == 0))
+                host_.on_route_down(now, flow.id, std::nullopt, {});
+        }
+    }
 
+    Instant started_at_;
+    Instant disown_at_ = started_at_;
     Address self_;
     RootCarrierHost& host_;
     Coordinator coordinator_;
