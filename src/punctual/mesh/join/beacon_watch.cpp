@@ -56,6 +56,11 @@ Instant BeaconWatch::run(Instant now) {
     };
     if (const NodePlan* plan = state_.runner.active()) {
         for (const Link& link : plan->links) consider(link.neighbour);
+        for (const LinkLoss& loss : state_.lost.losses()) {
+            // Each of its beacons may show that the link has mended.
+            const WantedClock wanted{loss.neighbour, true};
+            consider(loss.neighbour, &wanted);
+        }
         for (const WantedClock& wanted : state_.runner.wanted_clocks(now)) consider(wanted.neighbour, &wanted);
     } else if (const std::optional<Address> parent = state_.parent()) {
         consider(*parent);

@@ -142,6 +142,7 @@ private:
         state.tables[radio].on_beacon(reception, beacon, is_due || (heard.is_answer && caller_.is_probing()),
                                       heard.is_answer);
 
+        state.lost.on_beacon(now, reception);
         if (beacon.answers) beacons.on_answer(now, *beacon.answers);
     }
 

@@ -60,9 +60,9 @@ Instant LostLinks::run(Instant now, const PlanRunner& runner, const NeighbourTab
         evidence.failed_at = now;
     }
     for (std::size_t place = losses_.size(); place-- > 0;) {
-        if (!losses_[place].is_used || evidence_[place].failed_at == now) continue;
-        losses_[place].is_used = false;
-        if (runner.active() == nullptr || is_used(*runner.active(), losses_[place].neighbour)) forget(now, place);
+        LinkLoss& loss = losses_[place];
+        const bool has_ended = evidence_[place].failed_at != now && std::exchange(loss.is_used, false);
+        if (runner.active() == nullptr || (has_ended && is_used(*runner.active(), loss.neighbour))) forget(now, place);
     }
     return due;
 }
