@@ -6,9 +6,10 @@ namespace punctual::mesh {
 namespace {
 
 /// By how much a runner orders its frames earlier, after these events and one more frame.
-Duration added_lead(const std::function<void(SlotRunner&, Instant)>& events) {
+Duration added_lead(const std::function<void(SlotRunner&, Instant)>& events, Duration woken_late = 100us) {
     const Timing timing{Hardware{}};
     SlotRunner runner(1, timing);
+    runner.on_wakeup({}, woken_late);
     const Instant later{1s};
     const Instant before = runner.free_from(later, 0);
     events(runner, Instant{10ms});
@@ -18,7 +19,9 @@ Duration added_lead(const std::function<void(SlotRunner&, Instant)>& events) {
 }
 
 TEST(SlotRunners, BlameTheHostForARefusedOrderOnlyIfNoAcknowledgementExplainsIt) {
-    EXPECT_GT(added_lead([](SlotRunner& runner, Instant at) { runner.on_too_late(0, at); }), 0us);
+    const auto refusal = [](SlotRunner& runner, Instant at) { runner.on_too_late(0, at); };
+    EXPECT_GT(added_lead(refusal), 0us);
+    EXPECT_EQ(added_lead(refusal, 0us), 0us);
     for (const bool frame_first : {false, true}) {
         const auto events = [&](SlotRunner& runner, Instant at) {
             if (frame_first) runner.on_received(0, at + 100us);

@@ -15,6 +15,7 @@ public:
     void forget(Duration elapsed) { ordering_ -= std::min(ordering_, scaled(elapsed, forgetting)); }
 
     [[nodiscard]] Duration allowance() const { return std::min(waking_ + ordering_, most); }
+    [[nodiscard]] bool wakes_late() const { return waking_ > 0us; }
 
 private:
     /// These follow the 95th percentile.

@@ -38,7 +38,8 @@ std::optional<SlotRunner::Due> SlotRunner::take_due(Instant now, std::size_t ind
         return other.claim > booking.claim && !planned_apart && first_bit(other) < end_of(booking.slot);
     });
     const bool may_go = !yields && at >= radio.free_from && now <= at - timing_.turn;
-    if (may_go && std::exchange(radio.refused, never) != never) lateness_.on_missed_order();
+    // A host that is always woken on time has found its radio busy for another user.
+    if (may_go && std::exchange(radio.refused, never) != never && lateness_.wakes_late()) lateness_.on_missed_order();
     return Due{booking, may_go};
 }
 

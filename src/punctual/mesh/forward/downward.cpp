@@ -40,6 +40,11 @@ Duration retry_gap(const Link& link, const Timing& timing, std::size_t body_byte
     return (timing.slot_ticks(body_bytes) * timing.tick / gap + 1) * gap;
 }
 
+/// A link that has only just broken is likely to mend.
+bool is_dead(Instant now, const LinkState& link, const Timing& timing) {
+    return link.failures() >= failures_to_leave && link.failing_since() < now - cycles_before_search * timing.cycle();
+}
+
 }  // namespace
 
 Downward::Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, Random& random)
@@ -149,7 +154,7 @@ Downward::Heading Downward::heading(Instant now, const Queued& item, Instant fro
     const Way* kept = nullptr;
     Heading last_resort;
     for (const Way& way : route->ways) {
-        if (message.is_spare() || !works(now, way)) continue;
+        if (message.is_spare() || message.tenure == Tenure::heavy_newcomer || !works(now, way)) continue;
         const Delay onward = beyond(now, way);
         const Instant latest = latest_start(message, way.link->hurried.delay(now) + onward);
         if (latest >= from + clock_.timing.cycle() || latest >= soonest(*way.link, item, from)) {
@@ -171,7 +176,7 @@ Downward::Heading Downward::heading(Instant now, const Queued& item, Instant fro
 }
 
 Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
-    /// The most important command that waits for a link, and all that do.
+    /// The most important and urgent command that waits for a link, and all that do.
     struct Load {
         Heading heading;
         const Queued* first = nullptr;
@@ -179,7 +184,7 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
         int count = 0;
 
         [[nodiscard]] auto importance() const {
-            return std::tuple(first->message.is_spare(), heading.latest == Instant::min(), first->message.priority);
+            return std::tuple(first->message.is_spare(), heading.latest == Instant::min(), class_of(first->rank));
         }
     };
     Few<Slot, most_radios> slots;
@@ -195,7 +200,8 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
         if (own.heading.link == nullptr) continue;
         auto load = std::ranges::find(loads, own.heading.link, [](const Load& held) { return held.heading.link; });
         if (load == loads.end()) load = loads.insert(load, own);
-        if (own.importance() < load->importance()) *load = {own.heading, &item, load->bits, load->count};
+        if (std::pair(own.importance(), own.heading.due()) < std::pair(load->importance(), load->heading.due()))
+            *load = {own.heading, &item, load->bits, load->count};
         load->bits += fits ? item.bits : 0;
         load->count += fits ? 1 : 0;
     }
@@ -216,10 +222,12 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
             load.heading.is_behind ? 0 : ticks((fits ? load.heading.latest : first.message.expires) - now);
         // Behind a queue, a short frame would leave the rest for a later window each time.
         const bool has_waited = first.arrived < now - clock_.timing.cycle() / 5;
+        // Commands for a dead valve would take the air of all the others.
+        const Instant link_open = is_dead(now, link, clock_.timing) ? link.retry_at() : now;
         for (std::size_t index = 0; index < link.windows.size(); ++index) {
             const Instant radio_free = free[link.plan.windows[index].radio];
             if (radio_free == never) continue;
-            Slot slot = window_slot(clock_, link, index, radio_free);
+            Slot slot = window_slot(clock_, link, index, std::max(radio_free, link_open));
             if (fits && !slot.holds(has_waited ? load.bits : first.bits)) slot = preempting(slot);
             if (!slot.holds(first.bits) || slot.first_bit > (fits ? load.heading.latest : first.message.expires))
                 continue;
@@ -262,7 +270,7 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
                           : to.latest >= slot.first_bit ? Tier::fitting
                                                         : Tier::unfit;
         if (tier == Tier::unfit) queue_.count_unfit(item);
-        order.emplace_back(tier, item.message.priority, &item);
+        order.emplace_back(tier, class_of(item.rank), &item);
     }
     std::ranges::sort(order);
     bool has_parcels = false;
@@ -282,9 +290,14 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
 
 void Downward::measure(Instant now, LinkState& link, const Queued& item, Instant last_try) const {
     if (!item.has_fitted()) return;
-    link.meter.add(now, now - item.arrived);
     const Duration gap = retry_gap(link.plan, clock_.timing, bytes_for(data_overhead_bits + item.bits));
-    if (item.tries > 0) link.hurried.add(now, now - last_try + (item.tries - 1) * gap);
+    const Duration hurried = now - last_try + (item.tries - 1) * gap;
+    link.best_priority = std::min(link.best_priority, item.message.priority);
+    const bool is_lesser = item.message.priority > link.best_priority;
+    if (!is_lesser) link.meter.add(now, now - item.arrived);
+    if (item.tries == 0) return;
+    if (is_lesser) link.meter.add(now, hurried);
+    link.hurried.add(now, hurried);
 }
 
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
@@ -311,7 +324,8 @@ void Downward::on_loss(Instant now, const Queued& item, DropReason reason) {
     LinkState* link = present_link(now, item.message.flow);
     if (link == nullptr || !item.has_fitted()) return;
     // One that has expired would have taken longer still.
-    reason == DropReason::queue_full ? link->meter.add_drop(now) : measure(now, *link, item, now);
+    if (reason != DropReason::queue_full) return measure(now, *link, item, now);
+    if (item.message.priority <= link->best_priority) link->meter.add_drop(now);
 }
 
 void Downward::on_news(Instant now, const LinkState& link, const WayDownNews& news) {
@@ -333,8 +347,7 @@ std::optional<WayDownNews> Downward::next_news(Instant now) {
     next->told_at = now;
     const Way* way = present(now, *next);
     if (way == nullptr) return WayDownNews{.flow = next->flow, .closed = true};
-    // A link that has just broken is likely to mend before the sender could do better.
-    const bool closed = way->link->failing_since() < now - cycles_before_search * clock_.timing.cycle();
+    const bool closed = is_dead(now, *way->link, clock_.timing);
     return WayDownNews{next->flow, way->link->meter.delay(now) + beyond(now, *way), closed};
 }
 

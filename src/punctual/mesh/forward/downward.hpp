@@ -59,6 +59,8 @@ private:
         LinkState* link = nullptr;
         Instant latest = Instant::min();  ///< The last first bit with which its bound fits.
         bool is_behind = false;  ///< Its bound did fit, and it is now using what that allowed for retries and queues.
+
+        [[nodiscard]] Instant due() const { return is_behind ? Instant::min() : latest; }
     };
 
     [[nodiscard]] const Route* find(FlowId flow) const;

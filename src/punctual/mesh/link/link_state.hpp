@@ -67,6 +67,8 @@ public:
     HopMeter meter;                       ///< Of commands, from when they came to the sender.
     /// The same from their first try, if each retry had taken the next window, as it does for one that can't wait.
     HopMeter hurried;
+    /// Of the commands so far. Lesser ones wait for these, so their waits are left out of `meter`.
+    std::uint8_t best_priority = lowest_priority;
 
 private:
     /// A passing reason to expect failures on a channel: a fade, or a rival.

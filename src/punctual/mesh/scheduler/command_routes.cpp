@@ -12,6 +12,9 @@ namespace {
 // Costs are about the milliseconds that a command loses, at 250 kbit/s. They were fitted with those of tree.cpp.
 constexpr double hop_cost = 2.5;
 constexpr double retry_cost = 19;
+/// A link that fails more than this does so for seconds at a time, which no retry mends. A busy relay is better.
+constexpr double weak_failure = 0.15;
+constexpr double weakness_cost = 1500;
 constexpr double air_cost = 1.4;
 /// A command waits for a busy relay, and pre-empts its children. The first ring can least afford that.
 constexpr double busy_relay_cost = 80;
@@ -54,8 +57,10 @@ CommandRouter::CommandRouter(Draft& draft)
             const auto quality = draft.model.quality(neighbour.radio, device);
             if (!quality) continue;
             const double failure = quality->window_failure;
+            const double weakness = std::max(failure - weak_failure, 0.0);
             const Inlet inlet{draft.model[neighbour.radio].node, device,
                               hop_cost + retry_cost * failure * (0.4 + 0.6 * failure) / (1.05 - failure) +
+                                  weakness_cost * weakness * weakness +
                                   air_cost * draft.air_price() * quality->footprint};
             // A gateway's radios come in a row, and it sends on the best.
             if (inlets.empty() || inlets.back().from != inlet.from) inlets.push_back(inlet);
