@@ -68,6 +68,10 @@ And a replacement skipped two blocks of serials, of which the one between counte
 
 **A frozen sensor** loses its first readings as it rejoins, and those were charged to the 2 s before its mark (seed 1200353; 20 misses at 100 ms). Its report had only the least of all calm gaps. A pause is now a run of its own.
 
+**A wait that began anew.** A controller saved nothing of a sensor that it had never admitted. So it never recorded that its predecessor was gone, and the next one counted 2,000 readings from its own start (seed 1200190). It now saves a flow that assumed misses keep out.
+
+**A controller that was only out of earshot.** One that takes over charges its own gaps to a predecessor that it has not heard since, which may have died in them. That stayed when the other came back with its own count (seed 1200889, 9 misses). That count now takes its place.
+
 **Valves, live.** Seed 9110 of the second outside check was played again, and each status compared with the real misses. A paused controller's six assumed misses were all given back as it woke.
 Then both controllers were killed together with the gateways. All seven valves were charged 6, where 2 had missed, and stayed 4 over to the end. Nothing else added to that.
 No gateway saw that controller stop, so it may have gone on for 0.3 s, and no disk can show that it did not. Swarm seed 1200217 is the same at 50 ms, twice over: 18 assumed for 2 real.

@@ -311,6 +311,19 @@ TEST(AssumedMisses, AreGivenBackIfTheSensorWasFrozenAndLostItsReadingsOnlyAfterw
     EXPECT_EQ(plant.charged(), 0);
 }
 
+TEST(AssumedMisses, AgeAcrossControllersThatNeverAdmitTheFlow) {
+    Plant plant(50ms, 50ms, 0.99);
+    plant.run(10s);
+    plant.kill_controller(false);
+    for (int life = 0; life < 4; ++life) {
+        plant.run(3s);
+        plant.start_controller();
+        plant.run(27s);
+        EXPECT_EQ(plant.status().state == FlowState::admitted, life == 3) << life;
+        plant.exit_controller();
+    }
+}
+
 TEST(AssumedMisses, OfAnOlderPeriodAreNotRefundedIfTheSensorRestartsWithTheListsPeriod) {
     Plant plant(1s, 50ms, 0.95);
     plant.own_period = 50ms;

@@ -277,6 +277,24 @@ TEST_F(Takeover, BringsAnOutageThatThePrimaryDidNotLiveToCount) {
     EXPECT_LE(left(standby, pressure), left(primary, pressure) - 36);
 }
 
+TEST_F(Takeover, ChargesAnOutageOnlyUntilThePrimaryIsBackWithItsOwnCount) {
+    standby.controller.close(pressure);
+    readings(10);
+    standby.controller.open(pressure);
+    readings(10);
+    const int before = left(primary, pressure);
+    standby.running = false;
+    readings(15);
+    primary.unheard_by = {LinkId{0}, LinkId{1}, LinkId{2}};
+    readings(2, std::nullopt);
+    standby.running = true;
+    readings(40);
+    ASSERT_LT(left(standby, pressure), before - 2);
+    primary.unheard_by = {};
+    readings(40);
+    EXPECT_EQ(left(standby, pressure), before - 2);
+}
+
 TEST_F(Budgets, WhatAStandbySleepsThroughCostsThePrimaryNothing) {
     Seat& primary = add({pressure, valve});
     Seat& standby = add({pressure, valve}, {.role = ControllerRole::standby});

@@ -733,7 +733,7 @@ TEST_F(Status, AControllerThatHasNoRecordCannotWipeOutAnothers) {
     checkpoints.clear();
     Seat& ignorant = add({pressure});
     run_clean(200, 50ms);
-    ASSERT_EQ(ignorant.state(pressure), FlowState::admitted);
+    EXPECT_LE(ignorant.controller.status(pressure).budget_left, left) << "the successor has saved the record again";
     EXPECT_EQ(successor.controller.status(pressure).budget_left, left);
 }
 

@@ -498,8 +498,8 @@ void Flow::restate(Serial after) {
 
 void Flow::write_row(const FlowStatus& status, Instant when) {
     const UtcTime at = around_.time_of_day(when);
-    // History keeps one row for each serial, and any two controllers may see a change at once. So each has a place
-    // of its own in every millisecond. A primary's is never its standby's.
+    // Serials order the rows, and any two controllers may see a change at once. So each has a place in every
+    // millisecond. A primary's is never its standby's; two primaries share one with a chance of 1 in 512.
     const auto microsecond = static_cast<Serial>(std::max(at.time_since_epoch(), 0us).count());
     const Serial parity = around_.config.role == ControllerRole::primary ? 0 : 1;
     const Serial place = (2 * around_.config.instance + parity) % note_places;
@@ -518,8 +518,10 @@ void Flow::save() {
 }
 
 void Flow::save_again() {
-    const bool has_record =
-        stamp_ > 0 || may_promise() || spec_.direction == Direction::down || (open_ && past_.since_loss().loss > 0);
+    // A flow that waits for an unknown past or assumed misses to age must not start that wait anew with each
+    // controller.
+    const bool waits = open_ && (past_.since_loss().loss > 0 || (budget_left() < reserve(budget_) && assumed() > 0));
+    const bool has_record = stamp_ > 0 || may_promise() || spec_.direction == Direction::down || waits;
     if (around_.observer() || !has_record || std::exchange(to_be_saved_, true)) return;
     around_.unsaved.at(number(spec_.direction)).push_back(spec_.id);
 }

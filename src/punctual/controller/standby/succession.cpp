@@ -48,6 +48,7 @@ bool Succession::on_checkpoint(SavedBudget saved, Serial place) {
         return same_transmitter && account.counted_to > 0 ? std::optional(account.counted_to) : std::nullopt;
     };
     missed_.merge(saved.missed, counted_to(saved.own));
+    if (const std::optional<Serial> next = counted_to(saved.own)) uncharge_gaps(saved.own.writer, *next);
     const auto take_ages = [&](Account& account) {
         missed_.merge(std::exchange(account.miss_ages, {}), account.later, counted_to(account));
         if (same_transmitter) return;
@@ -220,13 +221,22 @@ void Succession::charge_gaps(const Account& account, int further) {
         if (!exposure.placed) exposure.from = std::max(exposure.from, gap.from);
         const std::int64_t count = std::min<std::int64_t>(gap.readings, further);
         further -= static_cast<int>(count);
-        // It is filed under a name of its own, since either controller may have a run that begins there.
-        missed_.add({.from = gap.from,
-                     .writer = account.writer + around_.config.instance * 31,
-                     .count = count,
-                     .exposure = exposure},
+        missed_.add({.from = gap.from, .writer = on_behalf_of(account.writer), .count = count, .exposure = exposure},
                     gap.until);
     }
+}
+
+void Succession::uncharge_gaps(std::uint64_t writer, Serial counted_to) {
+    Serial replaced_to = 0;
+    missed_.narrow([&](MissedReadings::Run& run) {
+        const std::optional<Serial> until = run.exposure ? run.exposure->until : std::nullopt;
+        if (run.writer != on_behalf_of(writer) || !until || *until > counted_to) return;
+        run.count = 0;
+        replaced_to = std::max(replaced_to, *until);
+        to_save_ = true;
+    });
+    if (replaced_to == 0) return;
+    missed_.hold([&](const MissedReadings::Run& run) { return run.writer == writer && run.from < replaced_to; });
 }
 
 int Succession::further_misses() {

@@ -68,6 +68,12 @@ private:
     bool settle_accounts();
     /// Assumes that a writer which it watched had promised the readings of each gap that it did not outlive.
     void charge_gaps(const Account& account, int further);
+    /// The writer has outlived the gaps before that serial after all, so its own count takes the place of theirs.
+    void uncharge_gaps(std::uint64_t writer, Serial counted_to);
+    /// Those gaps are filed under a name of their own, since either controller may have a run that begins there.
+    [[nodiscard]] std::uint64_t on_behalf_of(std::uint64_t writer) const {
+        return writer + around_.config.instance * 31;
+    }
     /// The most further misses of the writers that it did not watch.
     [[nodiscard]] int further_misses();
 
