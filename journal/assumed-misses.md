@@ -71,6 +71,7 @@ And a replacement skipped two blocks of serials, of which the one between counte
 **A wait that began anew.** A controller saved nothing of a sensor that it had never admitted. So it never recorded that its predecessor was gone, and the next one counted 2,000 readings from its own start (seed 1200190). It now saves a flow that assumed misses keep out.
 
 **A controller that was only out of earshot.** One that takes over charges its own gaps to a predecessor that it has not heard since, which may have died in them. That stayed when the other came back with its own count (seed 1200889, 9 misses). That count now takes its place.
+Its test first showed 9 charged for a gap of 17. Beyond eight gaps the oldest two were made one, and that one spent the whole escrow on old misses that were counted already. Gaps that no writer can have left open are now dropped, and 256 others are kept apart.
 
 **Valves, live.** Seed 9110 of the second outside check was played again, and each status compared with the real misses. A paused controller's six assumed misses were all given back as it woke.
 Then both controllers were killed together with the gateways. All seven valves were charged 6, where 2 had missed, and stayed 4 over to the end. Nothing else added to that.

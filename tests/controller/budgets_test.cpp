@@ -289,7 +289,7 @@ TEST_F(Takeover, ChargesAnOutageOnlyUntilThePrimaryIsBackWithItsOwnCount) {
     readings(2, std::nullopt);
     standby.running = true;
     readings(40);
-    ASSERT_LT(left(standby, pressure), before - 2);
+    ASSERT_LE(left(standby, pressure), before - 15);
     primary.unheard_by = {};
     readings(40);
     EXPECT_EQ(left(standby, pressure), before - 2);

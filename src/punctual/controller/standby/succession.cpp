@@ -7,8 +7,10 @@
 namespace punctual::control {
 namespace {
 
-// Beyond this, the oldest two are made one.
-constexpr std::size_t most_gaps = 8;
+// Beyond this, only the gaps are kept that another controller may have left uncounted.
+constexpr std::size_t usual_gaps = 8;
+// One for each reading of a lease at 8 ms. Beyond this, the oldest two are made one.
+constexpr std::size_t most_gaps = 256;
 // By then, a controller that runs has been heard since a gap was found. No trial is so short.
 constexpr Duration gap_patience = 700ms;
 
@@ -91,6 +93,16 @@ void Succession::on_settled(Serial next, Instant sent_after) {
 void Succession::on_lost(Serial from, Serial until, std::int64_t readings) {
     gaps_.push_back({from, until, std::min(readings, window_messages), around_.now});
     gaps_due_ = around_.now + gap_patience;
+    if (gaps_.size() <= usual_gaps) return;
+    const auto is_settled = [this](const Gap& gap) {
+        bool open = false;
+        accounts_.for_each_open([&](const Account& account, int /*further*/) {
+            open = open || (watched(account) && may_have_left_open(account, gap));
+        });
+        return !open;
+    };
+    if (const auto settled = std::ranges::find_if(gaps_, is_settled); settled != gaps_.end())
+        return void(gaps_.erase(settled));
     if (gaps_.size() <= most_gaps) return;
     gaps_[1].from = gaps_[0].from;
     gaps_[1].readings = std::min(gaps_[0].readings + gaps_[1].readings, window_messages);
@@ -209,13 +221,16 @@ bool Succession::settle_accounts() {
     return fell;
 }
 
+bool Succession::may_have_left_open(const Account& account, const Gap& gap) const {
+    // A writer that has outlived a gap has saved its own count of it.
+    return account.open && gap.until > account.open->from && gap.from < account.open->until.value_or(gap.until) &&
+           !around_.others.ran_after(account.writer, gap.found);
+}
+
 void Succession::charge_gaps(const Account& account, int further) {
     if (!account.open) return;
     for (const Gap& gap : gaps_) {
-        // A writer that has outlived a gap has saved its own count of it.
-        if (further == 0 || gap.until <= account.open->from || gap.from >= account.open->until.value_or(gap.until) ||
-            around_.now < gap.found + gap_patience || around_.others.ran_after(account.writer, gap.found))
-            continue;
+        if (further == 0 || around_.now < gap.found + gap_patience || !may_have_left_open(account, gap)) continue;
         Exposure exposure = *account.open;
         exposure.end_before(gap.until);
         if (!exposure.placed) exposure.from = std::max(exposure.from, gap.from);

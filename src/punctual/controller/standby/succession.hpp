@@ -66,6 +66,7 @@ private:
     [[nodiscard]] Instant end_of(const Exposure& exposure) const;
     /// Lowers the further misses of the writers that are gone to what the evidence allows. Returns true if any fell.
     bool settle_accounts();
+    [[nodiscard]] bool may_have_left_open(const Account& account, const Gap& gap) const;
     /// Assumes that a writer which it watched had promised the readings of each gap that it did not outlive.
     void charge_gaps(const Account& account, int further);
     /// The writer has outlived the gaps before that serial after all, so its own count takes the place of theirs.
