@@ -80,5 +80,6 @@ No gateway saw that controller stop, so it may have gone on for 0.3 s, and no di
 **`stuck` with `budget_spent`** (seeds 1200124 and 1200234) was no overcharge. Most disks were really lost, and the mesh then carried nothing of a flow that had only spare room.
 
 **The swarm's rule** allowed any outage to be charged at the fastest rate. A sensor that has had no alarm, and has not restarted since, is now owed all but the readings lost within 250 ms of a promise, and its period's worth for a controller that stopped.
+That found the frozen sensors and the controller out of earshot. It also showed an error that its slack had hidden: of two controllers in one outage it counted only the worse, though in a split they miss different readings (seed 24: 14 charged, all real).
 
 **Tests.** `GasDetector.*`, `Upgrade.*`, `AssumedMisses.*`, `GridSensor.*`, `Bursts.*`, `OldCheckpoints.*`, `cases/test_assumed_misses.py` and `live/test_controller_restart.py`.

@@ -394,6 +394,24 @@ TEST_F(Recovery, ReadingsLostLongBeforeAMarkAreChargedBesideTheOutageThatFollows
     EXPECT_EQ(failures_if({TrueTime{22s}, TrueTime{50s}}), "");
 }
 
+TEST_F(LedgerTest, ControllersInASplitAreChargedEachReadingThatEitherMissed) {
+    const Trial trial{three_gateways_and_a_valve()};
+    FlowSpec sensor = trial.plant.directory.flows[0].spec;
+    sensor.period = sensor.min_period = 1s;
+    StateLog states;
+    states.add(StatusRow{reading, TrueTime{}, "admitted"});
+    for (std::uint8_t i = 0; i < 20; ++i) {
+        device(Stage::sent, reading, i * 1s, i);
+        if (i < 5 || i > 8) controller(Stage::delivered, reading, i * 1s, i);
+        if (i < 8 || i > 11) controller(Stage::delivered, reading, i * 1s, i, Party::standby);
+    }
+    // Seven have missed, and a return needs four.
+    for (const int budget : {10, 11}) {
+        sensor.q = 1 - budget / 2000.0;
+        EXPECT_EQ(has_budget_left(trial, sensor, ledger, states, TrueTime{20s}, &states), budget == 11);
+    }
+}
+
 TEST_F(LedgerTest, AValveOutrunsItsBudgetOnlyForWhatEarlierMissesHaveTakenOfIt) {
     const Trial trial{three_gateways_and_a_valve()};
     FlowSpec valve = trial.plant.directory.flows[1].spec;

@@ -195,9 +195,19 @@ bool has_budget_left(const Trial& trial, const FlowSpec& flow, const Ledger& led
     Spans outages;
     for (const Charge& charge : own) outages.push_back(charge.span);
     for (const Charge& charge : others) outages.push_back(charge.span);
-    // A reading that both controllers missed is one miss.
+    // A reading that both controllers missed is one miss. But in a split, each may miss those that the other gets.
     std::int64_t charged = 0;
-    for (const Span& outage : joined(outages)) charged += std::max(total_in(own, outage), total_in(others, outage));
+    for (const Span& outage : joined(outages)) {
+        const auto either_missed = [&](const Ledger::Message& message) {
+            const auto missed = [&](Party party, const StateLog& told) {
+                return !message.handed_over.at(number(party)) && told.admitted(flow.id, message.sent);
+            };
+            return outage.holds(message.sent) && (missed(Party::primary, states) || missed(Party::standby, *inherited));
+        };
+        const std::int64_t real =
+            inherited != nullptr ? std::ranges::count_if(ledger.messages(flow.id), either_missed) : 0;
+        charged += std::max({total_in(own, outage), total_in(others, outage), real});
+    }
     return miss_budget(flow) - charged >= outage_reserve(flow);
 }
 
