@@ -62,7 +62,7 @@ protected:
     const ParcelKey key{device_key, epoch};
     Instant now{100s};
     Member::Situation situation{.time = {epoch, {now, NetworkTime{0s}}}, .findings = {.surveyed_at = now}};
-    Member member{config, device_key, epoch};
+    Member member{config, device_key, epoch, {}};
 };
 
 TEST_F(AMember, ReportEveryLinkWithinTheSpreadOfAColdStartAndAskOnlyLater) {

@@ -17,20 +17,21 @@ constexpr Key device_key{1};
 constexpr Key old_key{2};
 constexpr Key new_key{3};
 constexpr Epoch epoch{4};
+constexpr Challenge first_challenge{5};
 
 /// A valve has taken a plan at 10 s, and another with a new hop key at 20 s, because `thief` was revoked. The thief
 /// has recorded the first plan's parcels, and knows the old key.
 class AfterARevocation : public testing::Test {
 protected:
     void SetUp() override {
-        Member first_life(config, device_key, epoch);
+        Member first_life(config, device_key, epoch, first_challenge);
         ASSERT_EQ(key_taken(first_life, recorded, NetworkTime{10s}), old_key);
         ASSERT_EQ(key_taken(first_life, plan(new_key, NetworkTime{20s}), NetworkTime{20s}), new_key);
         ASSERT_FALSE(key_taken(first_life, recorded, NetworkTime{30s}));
     }
 
     [[nodiscard]] std::vector<Parcel> plan(const Key& hop_key, NetworkTime sent_at) const {
-        const ParcelKey key(device_key, epoch);
+        const ParcelKey key(device_key, epoch, first_challenge);
         const auto version = static_cast<PlanVersion>(sent_at.time_since_epoch() / 1ms);
         const Buffer bytes =
             encode_assignment({key.wrap(hop_key, version), encode_plan(sample_plan(valve), Timing(config.hardware))});
@@ -56,21 +57,24 @@ protected:
 
     /// The valve restarts and is played the recording. Returns whether the thief can then give a message more time.
     [[nodiscard]] bool believes_the_thief(NetworkTime believed) const {
-        Member second_life(config, device_key, epoch);
+        Member second_life(config, device_key, epoch, Challenge{6});
         const std::optional<Key> key = key_taken(second_life, recorded, believed);
-        if (!key) return false;
+        return key && takes_a_forged_deadline(*key, now);
+    }
+
+    [[nodiscard]] bool takes_a_forged_deadline(const Key& key, Instant at) const {
         HopGuard valves_guard(valve, HopGuard::draw_origin(1), config.hardware.clock_ppm);
-        valves_guard.use_keys(*key, {});
+        valves_guard.use_keys(key, {});
 
         HopGuard thiefs_guard(thief, HopGuard::draw_origin(2), config.hardware.clock_ppm);
         thiefs_guard.use_keys(old_key, {});
         thiefs_guard.set_receivers(std::array{valve});
-        if (!thiefs_guard.take_clock(valve, {}, view(valves_guard.state_clock({}, now)), now)) return false;
+        if (!thiefs_guard.take_clock(valve, {}, view(valves_guard.state_clock({}, at)), at)) return false;
         DataFrame data;
-        data.list.messages.push_back({.expires = now + 1s, .payload = {1}});
+        data.list.messages.push_back({.expires = at + 1s, .payload = {1}});
         Frame frame;
-        thiefs_guard.seal(now, valve, data, frame);
-        return valves_guard.open({.frame = frame, .started_at = now}, data) && data.list.messages.at(0).expires > now;
+        thiefs_guard.seal(at, valve, data, frame);
+        return valves_guard.open({.frame = frame, .started_at = at}, data) && data.list.messages.at(0).expires > at;
     }
 
     const StationConfig config{.address = valve};
@@ -82,13 +86,17 @@ TEST_F(AfterARevocation, ADeviceThatRestartsLaterAndHasTheTrueTimeRefusesTheOldK
     EXPECT_FALSE(believes_the_thief(NetworkTime{80s}));
 }
 
-TEST_F(AfterARevocation, KnownIssueADeviceThatRestartsWithinAMinuteTakesTheOldKeyFromARecording) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(believes_the_thief(NetworkTime{60s})), "believes_the_thief");
+TEST_F(AfterARevocation, ADeviceThatRestartsWithinAMinuteRefusesARecording) {
+    EXPECT_FALSE(believes_the_thief(NetworkTime{60s}));
 }
 
 // A device with no plan takes its time from any beacon under the join key, which the thief still has.
-TEST_F(AfterARevocation, KnownIssueADeviceThatRestartsAndIsToldAnOldTimeTakesTheOldKeyFromARecording) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(believes_the_thief(NetworkTime{10s})), "believes_the_thief");
+TEST_F(AfterARevocation, ADeviceThatRestartsAndIsToldAnOldTimeRefusesARecording) {
+    EXPECT_FALSE(believes_the_thief(NetworkTime{10s}));
+}
+
+TEST_F(AfterARevocation, KnownIssueADeviceThatNoNewKeyReachesTrustsTheOldOneADayLater) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(takes_a_forged_deadline(old_key, now + 24h)), "takes_a_forged_deadline");
 }
 
 }  // namespace

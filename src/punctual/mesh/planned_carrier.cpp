@@ -12,7 +12,8 @@ public:
         : PlannedNode(now, ports.config, ports.keys, {&ports.radio}, ports.listener, ports.drops),
           config_(ports.config),
           device_key_(ports.keys.device),
-          listener_(ports.listener) {}
+          listener_(ports.listener),
+          challenges_(ports.config.random_seed, challenge_stream) {}
 
     void set_flow(Instant /*now*/, const FlowSpec& /*flow*/, bool /*open*/) override {}
     std::optional<PathReport> assess(Instant now, const FlowSpec& flow, const Offered& offered) override {
@@ -51,7 +52,8 @@ private:
 
     [[nodiscard]] bool has_member() const { return member_ && member_->epoch() == joining().time()->epoch; }
     Member& member() {
-        if (!has_member()) member_.emplace(config_, device_key_, joining().time()->epoch);
+        if (!has_member())
+            member_.emplace(config_, device_key_, joining().time()->epoch, static_cast<Challenge>(challenges_.bits()));
         return *member_;
     }
     [[nodiscard]] Member::Situation situation() const { return {*joining().time(), findings_of(joining())}; }
@@ -60,9 +62,13 @@ private:
         return has_member() ? member_->next_due(situation()) : joining().surveyed_at();
     }
 
+    /// Keeps the draws apart from those of the node's other parts.
+    static constexpr std::uint64_t challenge_stream = 0x6368616c;
+
     StationConfig config_;
     Key device_key_;
     CarrierListener& listener_;
+    Random challenges_;
     std::optional<Member> member_;  ///< Each epoch has its own.
 };
 

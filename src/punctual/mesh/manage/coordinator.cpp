@@ -177,6 +177,10 @@ void Coordinator::learn_holding(Instant now, const Report& report, const DeviceR
 void Coordinator::learn(Instant now, const Report& report) {
     const std::optional<DeviceReport> contents = decode_report(report.contents, view_.hardware);
     if (!contents || !std::ranges::binary_search(view_.lists.nodes, report.device)) return;
+    if (contents->has_challenge()) {
+        view_.holdings[report.device].merge(
+            {.device = report.device, .challenge = contents->challenge, .challenged_at = report.sent_at});
+    }
     acting_->dispatcher.on_report(now, report.device, *contents);
     const bool is_ask = contents->purpose == DeviceReport::Purpose::ask;
     const bool is_survey = contents->purpose == DeviceReport::Purpose::survey;

@@ -19,11 +19,12 @@ constexpr std::size_t most_incomplete = 2;
 
 }  // namespace
 
-Member::Member(const StationConfig& config, const Key& device_key, Epoch epoch)
+Member::Member(const StationConfig& config, const Key& device_key, Epoch epoch, Challenge challenge)
     : self_(config.address),
       hardware_(config.hardware),
       epoch_(epoch),
-      key_(device_key, epoch),
+      challenge_(challenge),
+      key_(device_key, epoch, challenge),
       random_(config.random_seed, number(epoch)),
       surveyor_(hardware_, Random(random_.bits())),
       keeper_(config.address, 1, config.hardware, epoch) {}
@@ -134,6 +135,7 @@ std::optional<Parcel> Member::poll(Instant now, const Situation& situation, cons
         if (report->purpose != DeviceReport::Purpose::survey)
             report->held = keeper_.running() ? keeper_.running() : keeper_.latest();
     }
+    if (report->has_challenge()) report->challenge = challenge_;
     Parcel parcel{.device = self_};
     key_.seal(situation.time.mapping.to_network(now), encode_contents(*report, hardware_), parcel);
     return parcel;

@@ -24,7 +24,7 @@ public:
     using Measure = Surveyor::Measure;
     using News = std::variant<std::monostate, Assignment, Grant, SurveyRequest>;
 
-    Member(const StationConfig& config, const Key& device_key, Epoch epoch);
+    Member(const StationConfig& config, const Key& device_key, Epoch epoch, Challenge challenge);
 
     [[nodiscard]] Epoch epoch() const { return epoch_; }
     /// What is new in a parcel for this device.
@@ -53,6 +53,7 @@ private:
     Address self_;
     Hardware hardware_;
     Epoch epoch_;
+    Challenge challenge_;
     ParcelKey key_;
     Random random_;
     bool surveyed_ = false;

@@ -14,6 +14,7 @@ constexpr std::size_t piece_header_bits =
 void code_report(auto& io, auto& report, const Hardware& hardware) {
     const std::size_t channels = hardware.channels.size();
     io.field(report.purpose, 2);
+    if (report.has_challenge()) io.field(report.challenge, byte_bits * sizeof(Challenge));
     io.field(report.ends_survey, 1);
     io.maybe(report.held, [&](auto& version) { io.field(version, plan_version_bits); });
     io.maybe(report.noise, [&](auto& noise) {

@@ -32,7 +32,9 @@ struct DeviceReport {
     std::optional<NoiseReport> noise;
     LinkLosses losses;
     std::vector<LinkReport> links;
+    Challenge challenge{};
 
+    [[nodiscard]] bool has_challenge() const { return purpose == Purpose::survey || purpose == Purpose::ask; }
     bool operator==(const DeviceReport&) const = default;
 };
 

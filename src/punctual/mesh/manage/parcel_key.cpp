@@ -18,8 +18,11 @@ constexpr std::size_t check_bytes = tag_bytes;
 
 }  // namespace
 
-ParcelKey::ParcelKey(const Key& device_key, Epoch epoch)
-    : parent_(device_key), cipher_(parent_.digest(std::array<std::uint8_t, 1>{'p'})), epoch_(epoch) {}
+ParcelKey::ParcelKey(const Key& device_key, Epoch epoch, Challenge challenge)
+    : parent_(device_key),
+      cipher_(parent_.digest(std::array<std::uint8_t, 1>{'p'})),
+      epoch_(epoch),
+      challenge_(challenge) {}
 
 std::size_t ParcelKey::room(std::size_t route_hops, std::size_t parcel_bytes) {
     const std::size_t sealed =
@@ -31,6 +34,7 @@ WideCipher::Tweak ParcelKey::tweak(Direction direction, std::int64_t sent_ms) co
     WideCipher::Tweak bytes{air_version, number(direction)};
     put_uint(bytes, number(epoch_), sizeof(Epoch));
     put_uint(bytes, static_cast<std::uint64_t>(sent_ms), sizeof sent_ms);
+    if (direction == Direction::down) put_uint(bytes, number(challenge_), sizeof(Challenge));
     return bytes;
 }
 

@@ -12,8 +12,11 @@ namespace punctual::mesh {
 using PlanVersion = std::uint64_t;
 inline constexpr std::size_t plan_version_bits = 40;
 
-/// Seals the parcels between one device and the gateways. A seal holds only in its epoch and for about a minute, so a
-/// recording can't give a device that has restarted an old plan, or the hop key that went with it.
+/// A device draws one whenever it begins with no plan, and tells it with its survey and its asks.
+enum class Challenge : std::uint32_t {};
+
+/// Seals the parcels between one device and the gateways. A seal holds only in its epoch and for about a minute. Going
+/// down it covers the device's challenge too, so a recording can't give a device that has restarted an old hop key.
 class ParcelKey {
 public:
     struct Opened {
@@ -21,7 +24,7 @@ public:
         WideCipher::Text contents;
     };
 
-    ParcelKey(const Key& device_key, Epoch epoch);
+    ParcelKey(const Key& device_key, Epoch epoch, Challenge challenge = {});
 
     /// The most contents that leave a parcel with such a route within `parcel_bytes`.
     static std::size_t room(std::size_t route_hops, std::size_t parcel_bytes = most_parcel_bytes);
@@ -39,6 +42,7 @@ private:
     CmacKey parent_;
     WideCipher cipher_;
     Epoch epoch_;
+    Challenge challenge_;
 };
 
 }  // namespace punctual::mesh

@@ -28,7 +28,9 @@ std::vector<FlowSpec> Lists::flows_of(const std::vector<Address>& some_devices) 
 
 std::optional<ParcelKey> PlantView::key_of(Address node) const {
     const std::optional<Key> key = host.device_key(node);
-    return key ? std::optional(ParcelKey(*key, time.epoch)) : std::nullopt;
+    if (!key) return std::nullopt;
+    const auto holding = holdings.find(node);
+    return ParcelKey(*key, time.epoch, holding != holdings.end() ? holding->second.challenge : Challenge{});
 }
 
 PlanVersion PlantView::next_version(Instant now) const {
@@ -41,6 +43,8 @@ void Holding::merge(const Holding& other) {
     constexpr std::size_t most_words = 64;
     device = other.device;
     empty_at = std::max(empty_at, other.empty_at);
+    if (std::tie(other.challenged_at, other.challenge) > std::tie(challenged_at, challenge))
+        std::tie(challenged_at, challenge) = std::tie(other.challenged_at, other.challenge);
     for (const Word& word : other.confirmed) {
         const auto known = std::ranges::find(confirmed, word.version, &Word::version);
         known != confirmed.end() ? void(known->told_at = std::max(known->told_at, word.told_at))

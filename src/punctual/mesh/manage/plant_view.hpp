@@ -38,8 +38,12 @@ struct Holding {
     Address device{};
     NetworkTime empty_at = NetworkTime();  ///< When it last said that it has none.
     std::vector<Word> confirmed;           ///< Since then.
+    Challenge challenge{};
+    NetworkTime challenged_at = NetworkTime();
 
-    static auto fields(auto& self) { return std::tie(self.device, self.empty_at, self.confirmed); }
+    static auto fields(auto& self) {
+        return std::tie(self.device, self.empty_at, self.confirmed, self.challenge, self.challenged_at);
+    }
     /// The result does not depend on the order in which words arrive.
     void merge(const Holding& other);
 };
