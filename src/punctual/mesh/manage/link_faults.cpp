@@ -103,7 +103,8 @@ std::size_t LinkFaults::newly_lost(Instant now, std::size_t region) const {
     return nodes.size();
 }
 
-bool LinkFaults::is_confirmed(Instant now, Address node) const {
+bool LinkFaults::is_confirmed(Instant now, Address node, bool trusts_children) const {
+    const Part* part = trusts_children ? view_.deployment.find(node) : nullptr;
     std::multiset<Address> lost;
     for (const auto& [ends, fault] : faults_) {
         if (!fault.is_mended) lost.insert(ends.second);
@@ -111,7 +112,8 @@ bool LinkFaults::is_confirmed(Instant now, Address node) const {
     return std::ranges::any_of(faults_, [&](const auto& entry) {
         const auto& [ends, fault] = entry;
         return ends.first == node && !fault.is_mended &&
-               (lost.count(ends.second) > 1 || now >= fault.since + lasting / 2);
+               (lost.count(ends.second) > 1 || now >= fault.since + lasting / 4 ||
+                (part != nullptr && part->parent == ends.second));
     });
 }
 

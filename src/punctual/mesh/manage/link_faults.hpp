@@ -30,7 +30,8 @@ public:
     [[nodiscard]] std::size_t newly_lost(Instant now, std::size_t region) const;
     /// Whether a link that this node has lost is no passing fade: it has lasted, or others have lost that neighbour
     /// too.
-    [[nodiscard]] bool is_confirmed(Instant now, Address node) const;
+    /// With `trusts_children`, a node's word on its parent is enough.
+    [[nodiscard]] bool is_confirmed(Instant now, Address node, bool trusts_children) const;
 
 private:
     struct Fault {

@@ -98,26 +98,37 @@ bool Repairs::is_crowded(Instant now, std::size_t region) const {
     return is_delivering || (!is_small(region) && faults_.newly_lost(now, region) > most_troubled_nodes);
 }
 
+/// A crowd's own frames can pass for noise, so a few nodes' word counts only if links break too.
+bool Repairs::is_jammed(std::size_t region) const {
+    const auto is_here = [&](const auto& entry) { return view_.deployment.region_of(entry.first) == region; };
+    return std::ranges::any_of(noise_changed_at_, [&](const auto& entry) {
+        return is_here(entry) && (view_.is_ready(entry.first) ? std::ranges::any_of(lost_a_link_at_, is_here)
+                                                              : lost_a_link_at_.contains(entry.first));
+    });
+}
+
 bool Repairs::needs_patch(Instant now, std::size_t region) const {
     const auto counts = [&](Address node) {
-        return view_.deployment.region_of(node) == region && (is_small(region) || faults_.is_confirmed(now, node));
+        return view_.deployment.region_of(node) == region && faults_.is_confirmed(now, node, is_small(region));
     };
     return std::ranges::any_of(cut_off_, counts) && !is_crowded(now, region);
 }
 
 bool Repairs::is_outdated(Instant now, std::size_t region, std::span<const std::pair<Address, Instant>> changes) const {
     std::size_t count = 0;
+    bool matters = is_jammed(region);
     Instant first = never;
     Instant last = Instant::min();
     for (const auto& [node, at] : changes) {
         if (view_.deployment.region_of(node) != region) continue;
         ++count;
+        matters |= !noise_changed_at_.contains(node);
         first = std::min(first, at);
         last = std::max(last, at);
     }
     if (count == 0) return false;
     const std::size_t devices = view_.deployment.layout().regions[region].members.devices.size();
-    if (is_small(region) || count * devices_for_a_change >= devices)
+    if ((is_small(region) && matters) || count * devices_for_a_change >= devices)
         return now >= first + longest_settling || (now >= last + settling && !is_crowded(now, region));
     return now >= first + longest_neglect && !is_crowded(now, region);
 }
@@ -143,12 +154,8 @@ std::vector<Repairs::Need> Repairs::take_needs(Instant now, bool may_plan_wholly
         const auto is_here = [&](Address node) { return view_.deployment.region_of(node) == place; };
         need.whole_plan =
             may_plan_wholly && is_calm && is_outdated(now, place, changes) && pace.whole_plans.take(now, random_);
-        need.is_urgent = need.whole_plan && std::ranges::any_of(noise_changed_at_, [&](const auto& entry) {
-                             const auto lost = lost_a_link_at_.find(entry.first);
-                             return is_here(entry.first) && lost != lost_a_link_at_.end();
-                         });
-        need.patch =
-            !need.newcomers.empty() || (std::ranges::any_of(cut_off_, is_here) && pace.patches.take(now, random_));
+        need.is_urgent = need.whole_plan && is_jammed(place);
+        need.patch = !need.newcomers.empty() || (needs_patch(now, place) && pace.patches.take(now, random_));
         if (!need.patch) continue;
         std::erase_if(cut_off_, is_here);
         faults_.on_planned(now, regions[place].members.nodes(), LinkFaults::Allowance::patch);

@@ -42,6 +42,7 @@ private:
     void place_newcomers(Instant now, std::vector<Need>& needs);
     [[nodiscard]] bool is_small(std::size_t region) const;
     [[nodiscard]] bool is_crowded(Instant now, std::size_t region) const;
+    [[nodiscard]] bool is_jammed(std::size_t region) const;
     [[nodiscard]] bool needs_patch(Instant now, std::size_t region) const;
     [[nodiscard]] bool is_outdated(Instant now, std::size_t region,
                                    std::span<const std::pair<Address, Instant>> changes) const;
