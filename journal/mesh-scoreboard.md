@@ -44,3 +44,17 @@ The first run of all, on 18 of these rows, gave means of 0.473, 0.514 and 0.169.
 
 **What binds.** With two radios, the first ring's slots and the commands that pre-empt them (mesh-scheduler.md). With one, heartbeats and commands (mesh-upkeep.md). After a gateway's death, the delivery of the next plan (mesh-managing-plans.md).
 It is not the default, since priority 0's mean is lower than the old mesh's and many rows lose over 0.02.
+
+## What parcels cost a full gateway
+
+Standby plans, repairs and the watch on noise each gained on their own cases, and together took Marrowind with two radios from 0.78 to 0.50. Leaving them out in turn, with 15 s of the alarm and one run each:
+
+| left out | share | priority 0 | loops | frames to gateways that succeed |
+|---|---|---|---|---|
+| nothing | 0.496 | 0.491 | 0 | 85% |
+| repairs | 0.521 | 0.540 | 0 | 86% |
+| standby plans | 0.664 | 0.860 | 0.43 | 88% |
+| both, noise checks, and waiting for wanted beacons | 0.670 | 0.900 | 0.55 | 87% |
+| those, and every grant | 0.781 | 0.972 | 0.90 | 93% |
+
+So the cause was parcels going down. About 15 grants a second at each gateway, or 25 pieces of a plan, were enough to cost its valves their promise.
