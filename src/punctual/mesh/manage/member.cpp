@@ -9,7 +9,7 @@ namespace {
 
 /// A device that reports in a cold start's crowd leaves the gateways this many spreads to plan and deliver.
 constexpr int spreads_before_asking = 8;
-/// In cycles. The gap between asks is about a second, and doubles up to eight.
+/// In cycles. The gap between asks is about a second, and doubles after every other up to eight.
 constexpr int ask_gap = 30;
 constexpr int most_ask_doublings = 3;
 /// In cycles. The pieces of one repeat earn one confirmation.
@@ -40,6 +40,8 @@ Member::News Member::open(Instant now, const SharedTime& time, const Parcel& par
         if (std::holds_alternative<SurveyRequest>(*contents)) {
             if (surveyor_.is_sending_survey() || keeper_.running()) return {};
             surveyor_.owe_survey();
+            asks_ = 0;
+            ask_at_ = now;
             return SurveyRequest{};
         }
         take_piece(now, opened->sent_at, std::get<PlanPiece>(*contents));
@@ -88,7 +90,7 @@ DeviceReport Member::ask(Instant now, const RadioSurvey& survey) {
     // Each ask is small enough for any planned link, and tells of other neighbours than the last.
     if (next_link_to_tell_ >= survey.heard.size() || asks_ == 0) next_link_to_tell_ = 0;
     next_link_to_tell_ = surveyor_.fill(report, survey, next_link_to_tell_, small_parcel_bytes);
-    const Duration gap = ask_gap * Timing(hardware_).cycle() * (1 << std::min(asks_++, most_ask_doublings));
+    const Duration gap = ask_gap * Timing(hardware_).cycle() * (1 << std::min(asks_++ / 2, most_ask_doublings));
     ask_at_ = now + random_.between(gap, gap * 3 / 2);
     return report;
 }
