@@ -26,6 +26,9 @@ struct Parcel {
     std::uint8_t hops = 0;  ///< Going up, how many it has made. One that exceeds `most_route_hops` is dropped.
     Bytes<most_parcel_bytes> sealed;  ///< Under the device's own key.
     bool is_for_planless = false;     ///< Going down. Its device opens no windows, so the last hop contends.
+    /// Going up, and not on the air: its first hop avoids the usual neighbours, whose radios may acknowledge what their
+    /// hosts never get.
+    bool goes_round = false;
 
     // Only notices have these, and they don't go on the air.
 

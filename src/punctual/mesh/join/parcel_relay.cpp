@@ -150,7 +150,7 @@ void ParcelRelay::load_ack(Instant now) {
         state_.radios[radio].load_ack(body, static_cast<float>(state_.hardware.tx_power_dbm));
 }
 
-std::optional<ParcelRelay::Hop> ParcelRelay::choose_way_up(Instant now) {
+std::optional<ParcelRelay::Hop> ParcelRelay::choose_way_up(Instant now, bool goes_round) {
     NeighbourTable& table = state_.tables.front();
     const double elapsed = to_seconds(std::chrono::abs(now - std::exchange(faded_at_, now)));
     const auto fade = static_cast<float>(std::exp(-elapsed / to_seconds(state_.timing.cycle()) / trouble_life));
@@ -167,7 +167,9 @@ std::optional<ParcelRelay::Hop> ParcelRelay::choose_way_up(Instant now) {
         neighbour.queued *= fade;
         const bool leads_up = neighbour.rank < table.rank() ||
                               (neighbour.has_plan && (plan == nullptr || state_.runner.cut_off_since() != never));
-        if (!leads_up || neighbour.rank == no_rank) continue;
+        const bool is_peer =
+            neighbour.rank >= table.rank() - perfect_hop / 2 && neighbour.rank <= table.rank() + perfect_hop / 2;
+        if (!(leads_up || (goes_round && is_peer)) || neighbour.rank == no_rank) continue;
         const std::size_t radios = neighbour.gateway ? neighbour.gateway->count : 1;
         const auto radio = static_cast<std::uint8_t>(state_.random.below(radios));
         const Timetable::Stay stay =
@@ -178,6 +180,7 @@ std::optional<ParcelRelay::Hop> ParcelRelay::choose_way_up(Instant now) {
                      most_at_random * static_cast<float>(state_.random.uniform());
         if (!neighbour.has_plan && !neighbour.gateway && state_.network(now) >= state_.synced->timetable.setup_end())
             cost += for_no_plan;
+        if (goes_round && is_peer) cost -= 2 * for_no_plan;
         // A child would only hand the parcel back.
         if (is_child(neighbour.address)) cost += for_a_child;
         // Under a plan, tries are too far apart for trouble to add up, and too dear to spend on one neighbour.
@@ -251,8 +254,9 @@ std::optional<Instant> ParcelRelay::try_home(Instant now, const Places& places, 
     if (gap > now) return gap;
 
     const Address next = waiting.parcel.next_hop_down();
-    const std::optional<Hop> hop =
-        is_up ? choose_way_up(now) : Hop{next, next, state_.synced->timetable.home({next}, 1, state_.network(now))};
+    const std::optional<Hop> hop = is_up
+                                       ? choose_way_up(now, waiting.parcel.goes_round)
+                                       : Hop{next, next, state_.synced->timetable.home({next}, 1, state_.network(now))};
     if (!hop) return not_before = now + timing.cycle();
     if (is_sending_to(hop->neighbour)) return never;
     if (const Instant moves_at = state_.local(hop->stay.until); now + length > moves_at)

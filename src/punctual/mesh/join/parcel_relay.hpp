@@ -58,7 +58,7 @@ private:
     void enqueue(Instant now, const Parcel& parcel, bool was_returned);
     bool is_copy(const Parcel& parcel);
     [[nodiscard]] bool is_sending_to(Address neighbour) const;
-    std::optional<Hop> choose_way_up(Instant now);
+    std::optional<Hop> choose_way_up(Instant now, bool goes_round);
     /// The places in the queue of the parcels that would share a frame with this one, itself first.
     [[nodiscard]] Places companions(std::size_t first) const;
     bool carry(Instant now, const Parcel& parcel);

@@ -181,6 +181,12 @@ void Coordinator::learn(Instant now, const Report& report) {
         view_.holdings[report.device].merge(
             {.device = report.device, .challenge = contents->challenge, .challenged_at = report.sent_at});
     }
+    if (contents->purpose == DeviceReport::Purpose::news) {
+        // News of a loss that has waited out an outage may be overtaken by that of its end.
+        NetworkTime& latest = acting_->news_sent_at[report.device];
+        if (report.sent_at < latest) return;
+        latest = report.sent_at;
+    }
     acting_->dispatcher.on_report(now, report.device, *contents);
     const bool is_ask = contents->purpose == DeviceReport::Purpose::ask;
     const bool is_survey = contents->purpose == DeviceReport::Purpose::survey;

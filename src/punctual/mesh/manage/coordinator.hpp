@@ -114,6 +114,7 @@ private:
         Instant since;
         std::optional<Notice> followed;
         bool surveyed = false;
+        std::map<Address, NetworkTime> news_sent_at;
     };
 
     void follow_epoch(Instant now);

@@ -15,6 +15,8 @@ constexpr int most_hold_doublings = 6;
 constexpr Duration change_explains = 3s;
 /// A patch is enough for a fault that ends sooner.
 constexpr Duration lasting = 10s;
+/// A patch takes only dependable links, so undoing it is not pressing.
+constexpr Duration patch_life = 1min;
 /// As `LinkReport::delivery`.
 constexpr std::uint8_t lost_delivery = 1;
 
@@ -87,7 +89,8 @@ void LinkFaults::on_planned(Instant now, std::span<const Address> nodes, Allowan
 std::vector<std::pair<Address, Instant>> LinkFaults::changes(Instant now) const {
     std::vector<std::pair<Address, Instant>> changes;
     for (const auto& [ends, fault] : faults_) {
-        if (now >= fault.until && fault.allowance != Allowance::none) changes.emplace_back(ends.first, fault.until);
+        const Instant undone_at = fault.until + (fault.allowance == Allowance::patch ? patch_life : 0s);
+        if (now >= undone_at && fault.allowance != Allowance::none) changes.emplace_back(ends.first, undone_at);
         if (now < fault.until && now >= fault.since + lasting && fault.allowance != Allowance::whole_plan)
             changes.emplace_back(ends.first, fault.since + lasting);
     }

@@ -138,7 +138,8 @@ std::optional<Parcel> Member::poll(Instant now, const Situation& situation, cons
             report->held = keeper_.running() ? keeper_.running() : keeper_.latest();
     }
     if (report->has_challenge()) report->challenge = challenge_;
-    Parcel parcel{.device = self_};
+    const bool is_unanswered = report->purpose == DeviceReport::Purpose::ask && asks_ > 2;
+    Parcel parcel{.device = self_, .goes_round = is_unanswered && asks_ % 2 == 1};
     key_.seal(situation.time.mapping.to_network(now), encode_contents(*report, hardware_), parcel);
     return parcel;
 }
