@@ -61,6 +61,15 @@ TEST_F(Hop, ShedsNothingForAMomentsFade) {
 
 TEST_F(Hop, ShedsNothingWhileItLosesNothing) { EXPECT_THAT(run(20s, 1, 60), ElementsAre(last_rank)); }
 
+TEST(Shedding, KeepsOneFlowThatFillsItsHop) {
+    Shedding shedding;
+    for (int reviews = 0; reviews < 50; ++reviews) {
+        shedding.on_offered(1, 980);
+        shedding.review(100ms, 10'000, last_rank);
+    }
+    EXPECT_FALSE(shedding.is_in_excess(1));
+}
+
 TEST_F(Hop, TakesBackOnlyWhatItHasRoomFor) {
     run(10s, 5);
     EXPECT_THAT(run(30s, 5, 200), Each(Le(40)));

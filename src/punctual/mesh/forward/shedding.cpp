@@ -53,8 +53,10 @@ void Shedding::on_lost(FlowRank rank, std::size_t bits) {
 
 FlowRank Shedding::last_within(double room, float Demand::*demand) const {
     for (const Demand& next : demands_) {
-        room -= std::max(next.rate, next.*demand);
-        if (room < 0) return std::max<FlowRank>(next.rank, 1) - 1;
+        const double rate = std::max(next.rate, next.*demand);
+        // The last rank keeps no room for others, which matters if one flow fills the hop.
+        if (full * rate > room) return std::max<FlowRank>(next.rank, 1) - 1;
+        room -= rate;
     }
     return last_rank;
 }
