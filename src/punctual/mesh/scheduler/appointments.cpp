@@ -41,6 +41,11 @@ struct Share {
 
 int essential_bits(const DraftRadio& radio) { return std::max(radio.needs.largest_bits, SlotSizes::parcel_bits); }
 
+/// Whether it sends several messages in a cycle, of which a frame takes only one or two.
+bool is_bulky(const DraftRadio& radio) {
+    return radio.load.messages > 1 && 3 * radio.load.bits > SlotSizes::most_bits * radio.load.messages;
+}
+
 /// The lengths of a calendar's stretches of free time.
 std::vector<int> gaps_of(const Calendar& calendar) {
     const PerTick<int> runs = calendar.free_runs();
@@ -138,10 +143,16 @@ private:
         radio.calendar.keep_stretch(start, length, sizes_.window());
     }
 
+    [[nodiscard]] double usable_bits(const Share& share) const {
+        const DraftRadio& child = draft_.radios[share.child];
+        const double room = sizes_.bits_in(share.length);
+        return is_bulky(child) ? room - std::fmod(room, child.needs.largest_bits) : room;
+    }
+
     /// 1 when the share holds its child's planned load with the wanted room.
     [[nodiscard]] double served(const Share& share) const {
         const double bits = draft_.radios[share.child].appointed_bits + packing_bits;
-        return share.count * sizes_.bits_in(share.length) / (bits * wanted_room);
+        return share.count * usable_bits(share) / (bits * wanted_room);
     }
 
     /// A measure of the child's readings that will be late, for lack of room or of turns.
