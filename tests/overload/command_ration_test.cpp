@@ -38,6 +38,7 @@ TEST(CommandRation, TriesHeavyValvesOneAtATime) {
 
 TEST(CommandRation, ThinsOnlyHeavyValvesThatHaveBeenGivenUp) {
     EXPECT_THAT(shares(heavy, {.kind = Kind::spare_command}), Each(a_trickle()));
+    EXPECT_THAT(shares({.period = 10ms, .q = 0.9999}, {.kind = Kind::command, .on_trial = true}), Each(a_trickle()));
     EXPECT_THAT(shares({.period = 100ms}, {.kind = Kind::spare_command}), Each(1));
 }
 

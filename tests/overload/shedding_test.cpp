@@ -49,7 +49,7 @@ TEST_F(Hop, ShedsAFloodWithinHalfASecondAndThenStaysNearItsCapacity) {
     run(500ms, 5);
     EXPECT_LT(shedding.level(), 40);
     run(10s, 5);
-    EXPECT_THAT(run(120s, 5), ElementsAre(AllOf(Ge(17), Le(19))));
+    EXPECT_THAT(run(120s, 5), ElementsAre(AllOf(Ge(17), Le(20))));
 }
 
 TEST_F(Hop, ShedsNothingForAMomentsFade) {

@@ -7,7 +7,8 @@
 namespace punctual::mesh {
 namespace {
 
-/// Of a radio's time: a dozen short commands a second, so that a usual valve goes on working while it is degraded.
+/// Of a radio's time: a dozen short commands a second. A valve that asks for less goes on working while it is degraded.
+/// The others share this much between them.
 constexpr double trickle = 0.006;
 constexpr Duration saved_trickle = 500ms;
 constexpr Duration review_gap = 100ms;
@@ -21,7 +22,8 @@ bool CommandRation::admits(Instant now, const FlowSpec& valve, Message& command)
     }
     const bool heavy = air_of(valve.payload_bytes) > scaled(valve.period, most_for_a_trial_in_rank);
     command.tenure = heavy ? Tenure::heavy_newcomer : Tenure::newcomer;
-    return (!command.is_spare() && has_turn_on_trial(now, valve, rank_of(command))) || trickles(now, valve);
+    const bool may_be_admitted = !command.is_spare() && miss_budget(valve.q) > 0;
+    return (may_be_admitted && has_turn_on_trial(now, valve, rank_of(command))) || trickles(now, valve);
 }
 
 bool CommandRation::has_turn_on_trial(Instant now, const FlowSpec& valve, FlowRank rank) {
@@ -37,9 +39,12 @@ bool CommandRation::has_turn_on_trial(Instant now, const FlowSpec& valve, FlowRa
 }
 
 bool CommandRation::trickles(Instant now, const FlowSpec& valve) {
+    const Duration air = air_of(valve.payload_bytes);
+    if (air <= scaled(valve.period, trickle)) return true;
+    std::erase_if(paid_until_, [&](const auto& entry) { return entry.second < now; });
     Instant& paid_until = paid_until_.try_emplace(valve.id, now).first->second;
     if (paid_until > now + saved_trickle) return false;
-    paid_until = std::max(paid_until, now) + scaled(air_of(valve.payload_bytes), 1 / trickle);
+    paid_until += scaled(air, static_cast<double>(paid_until_.size()) / trickle);
     return true;
 }
 
