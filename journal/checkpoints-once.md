@@ -64,4 +64,41 @@ and the rig's model of the mesh sent it no record of a sensor's pace. A gateway 
 
 **With a core for each gateway, on an idle machine, the gain is real.** In one run of each with the same two programs, 0.2.0 lost every reading for three seconds and had controller stalls of up to 1.8 s.
 This version missed at most 5 readings in any second after the first, and its longest stall was 34 ms. Its gateways took 3.1 cores together at the peak of admission, against 2.1 at most before, which is why two cores are too few.
-What they spend that on was not traced.
+
+## What the gateways spent it on
+
+The flat profile hid it, since most of the time was in `malloc` and cache misses. So the rig was made to count each kind of message, with its bytes and its thread's processor time.
+In the four seconds of admission, for all 30 gateways:
+
+| | 0.2.0 | 11ce0cc |
+|---|---|---|
+| taking checkpoints | 95 MB, 1.2 s | 145 MB, 2.3 s |
+| after each write, which now appends the journal of checkpoints | 0.09 s | 1.4 s |
+| grants | 0.29 s | 0.55 s |
+
+- **The journal made two allocations for each checkpoint on every gateway:** a node in the set of changed flows, and a copy to encode. The groups' notes copied each again.
+- **A checkpoint has grown** from about 60 to 83 bytes, with what refunds need. On a plant that keeps up, there are no more of them than before.
+- **It feeds itself.** Once the cores are full, readings miss, and each promised miss is saved, in a larger checkpoint. One run that collapsed took 536 MB in those four seconds.
+
+My first guesses were the polls for a quorum and the table of stores in each offer. No poll is sent in those seconds, and offers took 0.19 s against 0.07 s.
+
+Readings missed from the fourth second on, with 30 gateways on two cores of a busy machine. The versions took turns, and every run without the counters is here:
+
+| version | missed, % |
+|---|---|
+| 0.2.0, whose controllers stall for 0.7 to 1.6 s | 25, 13, 39, 5 |
+| 11ce0cc | 65, 58, 60 |
+| a bit set, and encoding through references | 50 |
+| and grants in a vector, which takes an eighth of the time | 2, 7 |
+| and one encoding for a list's message and digest (kept) | 46, with a controller's stall of 0.9 s; 6, 12 |
+
+Two cores are at the edge, so those figures swing. With 18 gateways they have room. The machine's speed varied twofold, so this is what admission adds in seconds of the same run's quiet load:
+
+| 0.2.0 | 11ce0cc | kept |
+|---|---|---|
+| 1.6, 1.2, 1.9 | 3.5, 3.3, 2.7 | 2.0, 2.6, 2.3 |
+
+**So the loss is back in 0.2.0's range, but only about half of the added cost is gone, and 15 gateways to a core still lose readings.** The rest is the journal's bytes and the larger checkpoints.
+Not built: decoding checkpoints as views, which would save the last allocation; and holding batches back while the gateways lag. That would break the loop, but a controller that holds a checkpoint back must not be seen to stop.
+
+**Test:** `GatewayAllocations.*`, which counted 10,643 allocations for 5,000 checkpoints before, and allows 250. No test is timed, so none shows what is left.

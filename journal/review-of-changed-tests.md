@@ -41,3 +41,14 @@ open bug (bug-herd-way-out-unknown.md) moved. The five seeds together reach 93.8
 
 `history_gap` has a new excuse, a loss that nobody witnessed, and no return is owed when most gateways leave or join the lists in haste (warning-oracle.md).
 The first could apply to old trials too, but only where a disk goes back in place. A second model read both, and they were narrowed: no row is excused that a running gateway has, and no budget unless most of one list lacks checkpoints.
+
+## Later edits
+
+Another model, which had written none of them, read these.
+
+| Edit | Verdict |
+|---|---|
+| `test_air_layout.py`, 87efc8b and 887bd3e | As strict. It demands the exit status of 1 that the changelog states, and two lines that the old test did not read. The second commit only moves them to standard output, where `apply` prints them. The later steps are unchanged |
+| `test_known_seeds.py`, dae9434 and 11ce0cc | As strict. The first class keeps its seeds, rule and assertions, and each new one is an error if any other rule breaks. But `SwarmTrialThatSpendsABudget` accepted any `not_readmitted`, so it could go on failing for the mesh's sake. And each class stops at its first failing seed |
+| The swarm's `shared_window`, 5ed1fd6 | Right, but not stricter everywhere. Commands that a restarted primary really sent now age the window, which passes two seeds that failed; the promise counts them too. Commands that were turned down age it for neither controller, which is stricter |
+| The swarm's `owed_budget`, 977efc0 | Stricter for a calm sensor with an alarm rate, which is no longer allowed an outage at that rate. It allows the readings of 250 ms beyond each end of a promise, which for a sensor that is always fast can be a few more than before |
