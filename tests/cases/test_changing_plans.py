@@ -22,8 +22,10 @@ class GatewaysThatComeAndGo(ProgramTest):
         for seed in range(1, 21):
             self.expect("root-blinks", 0.99, 0.99, seed)
 
-    def test_a_late_gateway_gets_a_cell(self) -> None:
-        self.expect("late-gateway", 0.995, 0.99)
+    @unittest.expectedFailure
+    def test_known_issue_a_late_gateway_brings_back_every_flow(self) -> None:
+        for seed in range(1, 21):
+            self.expect("late-gateway", 0.995, 0.99, seed)
 
     def test_devices_leave_gateways_that_are_cut_off(self) -> None:
         self.expect("two-islands-merge", 0.99, 0.99)

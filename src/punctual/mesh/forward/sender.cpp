@@ -65,6 +65,7 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
     const std::vector<LinkState> before = std::exchange(links_, {});
     const auto own = plan.links.empty() ? std::span<const Appointment>() : plan.links.front().appointments;
     const bool is_whole = std::ranges::find_first_of(before, plan.links, {}, &LinkState::plan) == before.end();
+    if (is_whole) watch_.forget_way_up();
     links_.reserve(plan.links.size());
     for (const Link& link : plan.links) {
         const auto old = std::ranges::find_if(before, [&](const LinkState& was) {

@@ -10,8 +10,8 @@ constexpr double nearly_all = 0.97;
 /// Without its standby plan, a quarter or more have no gateway.
 constexpr double enough_for_a_standby = 0.88;
 /// Until a plan runs, parts travel ten times as fast and harm no flow. So the first plan waits for the standby plans,
-/// unless that doubles the cold start, or leaves the flows no time for their trials within its first minute.
-constexpr NetworkTime latest_first_start{42s};
+/// unless that doubles the cold start, or comes near the time at which the controller refuses flows.
+constexpr NetworkTime latest_first_start{35s};
 
 // In cycles: with no new confirmation for so long, those that are missing are off or out of reach.
 constexpr int urgent_patience = 45;
@@ -94,7 +94,15 @@ Changeover::Progress Changeover::progress_of(const Change& change) const {
 bool Changeover::is_due(Instant now, const Change& change, const Progress& progress, const Watch& watch) const {
     const Timing timing(view_.hardware);
     const auto has_stalled = [&](int cycles) { return now >= watch.rose_at + cycles * timing.cycle(); };
-    if (watch.nearly_all_at == never) return has_stalled(change.is_urgent ? urgent_patience : patience_with_many);
+    if (watch.nearly_all_at == never) {
+        if (!change.is_urgent || !has_stalled(urgent_patience)) return has_stalled(patience_with_many);
+        const auto is_served = [&](Address device) {
+            return view_.is_current(device) && !view_.way_in_force(now, device).empty();
+        };
+        std::size_t served = 0;
+        for (const Region& region : change.regions) served += std::ranges::count_if(region.members.devices, is_served);
+        return progress.carried >= served || has_stalled(patience_with_many);
+    }
     if (change.is_urgent) return true;
     // The nodes learn their new neighbours' clocks from beacons, of which every second is firm. A new hop key can't
     // wait for that, and mostly comes with the same links.

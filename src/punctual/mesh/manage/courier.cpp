@@ -25,10 +25,11 @@ constexpr double branch_share = 0.06;
 constexpr double preempting_branch_share = 0.02;
 /// Those shares fall to this part of themselves, as frames come to fill `full_traffic` of the gateway's time.
 constexpr double pace_when_full = 0.25;
-constexpr double light_traffic = 0.25;
-constexpr double full_traffic = 0.5;
-/// Standby plans wait for a calmer time. In the alarm they cost Marrowind with two radios a third of its share.
-constexpr double most_traffic_for_standbys = 0.25;
+constexpr double light_traffic = 0.1;
+constexpr double full_traffic = 0.3;
+/// A whole plan's fall further, and standby plans then wait. At full pace they cost a calm Marrowind with two radios a
+/// tenth of its commands.
+constexpr double whole_plan_pace_when_full = 0.05;
 /// While devices are without a plan that works, speed gains more than it costs.
 constexpr double hurried_pace = 5;
 constexpr int traffic_memory_cycles = 8;
@@ -121,6 +122,11 @@ void Courier::on_traffic(Instant now, std::size_t body_bytes) {
     traffic_.add(now, to_ms(timing_.frame_time(body_bytes)));
 }
 
+double Courier::fullness(Instant now) const {
+    const double busy = traffic_.at(now) / static_cast<double>(radios_);
+    return std::clamp((busy - light_traffic) / (full_traffic - light_traffic), 0.0, 1.0);
+}
+
 /// If the usual way keeps failing, a relay may be dead.
 std::vector<Address> Courier::choose_way(Instant now, const Part& part, int tries) {
     const Address device = part.node;
@@ -187,6 +193,7 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
     const Buffer bytes = encode_assignment(assignment);
     const auto [room, preempts] = starts_here(way) ? passage(part.node, way) : Passage();
     if (!key || room == 0 || bytes.size() >> PlanPiece::size_bits != 0) return;
+    if (need == standing_by && preempts && fullness(now) > 0) return;
     branch.need = need;
     branch.preempts = preempts;
     PlanPiece piece{.version = part.version, .total_bytes = static_cast<std::uint16_t>(bytes.size())};
@@ -235,8 +242,9 @@ bool Courier::awaits_relay(Instant now, const std::set<Delivery>& queue, Address
 
 void Courier::serve(Instant now, Branch& branch, Need need) {
     const bool is_beside_a_plan = !view_.deployment.layout().regions.empty();
-    const double busy = traffic_.at(now) / static_cast<double>(radios_);
-    if (need == standing_by && busy > most_traffic_for_standbys) {
+    const double pace = (need <= urgent ? hurried_pace : 1) *
+                        std::pow(need == in_force ? pace_when_full : whole_plan_pace_when_full, fullness(now));
+    if (need == standing_by && fullness(now) == 1) {
         if (branch.need == standing_by) branch.pieces.clear();
         branch.stands_back_until = now + retry_gap * timing_.cycle();
         return;
@@ -264,10 +272,6 @@ void Courier::serve(Instant now, Branch& branch, Need need) {
         branch.rests_until = now + scaled(slot, 2 / contending_share);
         return;
     }
-    const double traffic = std::clamp(busy, light_traffic, full_traffic);
-    const double pace = need <= urgent
-                            ? hurried_pace
-                            : std::lerp(1, pace_when_full, (traffic - light_traffic) / (full_traffic - light_traffic));
     // The gateways of one region share its air.
     const std::optional<std::size_t> region = view_.deployment.region_of(view_.self);
     const std::size_t sharers = region ? view_.deployment.layout().regions[*region].members.gateways.size() : 1;

@@ -63,6 +63,8 @@ private:
     [[nodiscard]] Passage passage(Address device, const std::vector<Address>& way) const;
     std::vector<Address> choose_way(Instant now, const Part& part, int tries);
     [[nodiscard]] std::vector<Address> way_to(Instant now, Address device, Edition edition, bool by_bypasses) const;
+    /// From 0 in light traffic to 1.
+    [[nodiscard]] double fullness(Instant now) const;
     [[nodiscard]] bool has_hop_key(Address device) const;
     [[nodiscard]] bool starts_here(const std::vector<Address>& way) const;
     [[nodiscard]] Parcel seal(Instant now, Address device, const std::vector<Address>& way, const ParcelKey& key,

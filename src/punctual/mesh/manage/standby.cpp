@@ -111,7 +111,10 @@ std::vector<Region> Standbys::take_due(Instant now, Address gateway) {
     const auto own = std::ranges::find_if(regions, [&](const Region& region) {
         return std::ranges::count(region.members.gateways, gateway, &PlannedGateway::address) > 0;
     });
-    if (own == regions.end() || view_.ready.size() < least_gateways) return {};
+    std::size_t gateways = 0;
+    for (const Region& region : regions) gateways += region.members.gateways.size();
+    // A gateway that is ready and has no region is about to change them all.
+    if (own == regions.end() || gateways < std::max(least_gateways, view_.ready.size())) return {};
     const Edition latest = std::ranges::max_element(regions, {}, &Region::planned)->planned;
     if (tried_[gateway] > latest || has_one(now, gateway)) return {};
     tried_[gateway] = view_.next_version(now);
