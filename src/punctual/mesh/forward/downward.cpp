@@ -32,6 +32,8 @@ constexpr double gain_of_company = 5;     ///< For each command that goes along.
 /// For each tick of slack. Preempting spoils a whole frame of readings, so a command rather spends this share of what
 /// its bound leaves it on waiting for a clear window. Less keeps more for retries, and costs a full gateway readings.
 constexpr double cost_of_preempting = 0.8;
+/// What it keeps back for another link's frame or a failure. Without it, a full gateway loses twice the commands.
+constexpr double slack_in_hand = cycle_ticks / 4.0;
 constexpr double cost_of_chance = 3;  ///< At random, so that senders that have collided part.
 
 /// From a try that fails to the next, on average.
@@ -234,7 +236,8 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
             const double chance =
                 link.window_chance(now, index) * (slot.first_bit < link.busy_until ? chance_while_busy : 1);
             const double cost = ticks(slot.first_bit - now) + cost_of_a_failure / chance + cost_of_slack * slack -
-                                gain_of_company * load.count + (slot.preempts ? cost_of_preempting * slack : 0) +
+                                gain_of_company * load.count +
+                                (slot.preempts ? cost_of_preempting * std::max(slack - slack_in_hand, 0.0) : 0) +
                                 cost_of_chance * random_.uniform();
             candidates.push_back({load.importance(), cost, slot, first.bits});
         }

@@ -1,0 +1,52 @@
+#include "data_plane/plans.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+constexpr FlowId other_valve{10};
+
+/// Gateway 0 and valve 1. All windows but the first `clear` would pre-empt.
+Sketch one_hop(int clear) {
+    Sketch sketch(2);
+    for (int window = 0; window < 10; ++window)
+        sketch.window(0, 1, Use::down, static_cast<Tick>(33 * window), 0, window < clear ? 30 : 0);
+    sketch.route(valve, {0, 1});
+    sketch.route(other_valve, {0, 1});
+    return sketch;
+}
+
+TEST(Commands, OnesThatWaitedByChoiceDoNotCostAnUrgentOneItsBound) {
+    Rig rig(2);
+    rig.start(one_hop(1).plan);
+    rig.schedule({.lasts = 3s, .what = event::Loss{.drop = 0.1, .devices = {1}}});
+    rig.repeat(29ms, 3s, [&] { rig.send(0, other_valve, {900ms, 2, 0, Kind::command}); });
+    rig.repeat(47ms, 500ms, [&] { rig.send(0, valve, {30ms, 2, 0, Kind::command}); });
+    EXPECT_EQ(rig.on_time(valve), 1);
+}
+
+TEST(Commands, AFloodOfLesserOnesLeavesAValveItsVerdict) {
+    Rig rig(2);
+    rig.valves[valve] = {
+        .id = valve, .direction = Direction::down, .period = 1s, .deadline = 60ms, .q = 0.99, .priority = 0};
+    rig.start(one_hop(10).plan);
+    int count = 0;
+    rig.repeat(500us, 2s, [&] {
+        if (count++ % 200 == 0) rig.send(0, valve, command);
+        rig.send(0, other_valve, {200ms, 0, 3, Kind::command});
+    });
+    EXPECT_EQ(rig.on_time(valve), 1);
+    EXPECT_LT(rig.on_time(other_valve), 1);
+    EXPECT_EQ(rig.ways_down[valve].value().verdict, Verdict::fits);
+}
+
+TEST(Commands, ForADeadValveAreSeldomTried) {
+    Rig rig(2);
+    rig.start(one_hop(10).plan);
+    rig.power_off(1);
+    const auto before = rig.air.counters().message_frames;
+    rig.repeat(50ms, 10s, [&] { rig.send(0, valve, command); });
+    EXPECT_LT(rig.air.counters().message_frames - before, 2 * rig.sent.size());
+}
+
+}  // namespace
+}  // namespace punctual::mesh
