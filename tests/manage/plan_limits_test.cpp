@@ -1,5 +1,4 @@
 // Plans that outgrow their format on the air. See journal/review-of-the-planned-link-layer.md.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "punctual/mesh/manage/plan_order.hpp"
@@ -45,9 +44,7 @@ std::vector<EncodedPlan> plan_behind_a_relay(std::uint16_t actuators) {
 
 TEST(PlanLimits, ARelayGetsRoutesToAlmostAThousandValves) { EXPECT_EQ(plan_behind_a_relay(15).size(), 17); }
 
-TEST(PlanLimits, KnownIssueARelayWithOver1023RoutesEndsTheGatewayThatPlans) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(plan_behind_a_relay(16)), "a field fits its width");
-}
+TEST(PlanLimits, ValvesBeyondARelaysRoutesLeaveEveryDeviceItsPlan) { EXPECT_EQ(plan_behind_a_relay(17).size(), 19); }
 
 }  // namespace
 }  // namespace punctual::mesh

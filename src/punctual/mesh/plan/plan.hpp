@@ -111,6 +111,9 @@ struct CommandRoute {
     bool operator==(const CommandRoute&) const = default;
 };
 
+/// As many as a device's plan can list. A valve that has no other relay then gets no route, and is refused.
+inline constexpr std::size_t most_routes = 1023;
+
 /// One device's or gateway's part of a plan. It needs nothing else to take its turns.
 struct NodePlan {
     Address node{};

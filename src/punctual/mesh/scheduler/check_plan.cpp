@@ -323,6 +323,14 @@ private:
             require(has_room(&way_up(node), body), node, "has no room for a message on its way up");
     }
 
+    [[nodiscard]] bool is_behind_full_routes(Address device) const {
+        const auto flows = static_cast<std::size_t>(std::ranges::count(task_.flows, device, &FlowSpec::device));
+        for (Address relay = way_up(device).neighbour; !is_gateway(relay); relay = way_up(relay).neighbour) {
+            if (part(relay).routes.size() + flows > most_routes) return true;
+        }
+        return false;
+    }
+
     void check_commands(const FlowSpec& flow) {
         std::map<Address, const CommandRoute*> routes;
         for (const NodePlan& node : plan_) {
@@ -356,7 +364,8 @@ private:
             while (relay != route->way.next && routes.contains(relay)) relay = routes[relay]->way.next;
             require(relay != route->way.next, node, "has a detour that does not go round its next node");
         }
-        require(from_gateway, flow.device, "has commands that no gateway has a route for");
+        require(from_gateway || is_behind_full_routes(flow.device), flow.device,
+                "has commands that no gateway has a route for");
     }
 
     const PlanningTask& task_;

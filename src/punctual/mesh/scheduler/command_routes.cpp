@@ -1,6 +1,7 @@
 #include "punctual/mesh/scheduler/command_routes.hpp"
 
 #include <algorithm>
+#include <bitset>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -18,6 +19,8 @@ constexpr double weakness_cost = 1500;
 constexpr double air_cost = 1.4;
 /// A command waits for a busy relay, and pre-empts its children. The first ring can least afford that.
 constexpr double busy_relay_cost = 80;
+/// The two ends are never free together, so a command that may not pre-empt would get no try at all.
+constexpr double no_room_cost = 60;
 constexpr double busy_gateway_cost = 33;
 /// What a frame takes of a gateway's radio, with its retries and its wait for a window.
 constexpr double time_per_slot = 1.5;
@@ -48,7 +51,8 @@ CommandRouter::CommandRouter(Draft& draft)
       inlets_(draft.model.size()),
       outlets_(draft.model.size()),
       busy_costs_(draft.model.size()),
-      routes_(draft.demand.valves.size()) {
+      routes_(draft.demand.valves.size()),
+      route_counts_(draft.model.size()) {
     if (routes_.empty()) return;
     for (const RadioIndex device : draft.model.all()) {
         if (draft.is_gateway(device)) continue;
@@ -78,6 +82,30 @@ void CommandRouter::price_relays(std::span<const double> busy) {
             busy_relay_cost * (busy[radio] * (busy[radio] + 0.3) + draft_.radios[radio].window_share / 2);
 }
 
+void CommandRouter::price_links_without_room() {
+    int slot = 0;
+    for (const ValveDemand& valve : draft_.demand.valves)
+        slot = std::max(slot, draft_.sizes.slot(valve.needs.largest_bits) + draft_.sizes.pause());
+    std::vector<std::bitset<cycle_ticks>> clear(draft_.radios.size());
+    for (const RadioIndex radio : draft_.model.all()) {
+        const PerTick<int> runs = draft_.radios[radio].calendar.ticks_until_appointment();
+        for (int tick = 0; tick < cycle_ticks; ++tick) {
+            if (runs[tick] >= slot) clear[draft_.model[radio].node].set(tick);
+        }
+    }
+    draft_.work.add(clear.size(), 4us);
+    for (std::vector<Inlet>& inlets : inlets_) {
+        for (Inlet& inlet : inlets) inlet.cost += (clear[inlet.from] & clear[inlet.to]).none() ? no_room_cost : 0;
+    }
+}
+
+void CommandRouter::count_routes() {
+    for (std::size_t valve = 0; valve < routes_.size(); ++valve) {
+        for (const auto& [node, route] : draft_.routes[valve])
+            route_counts_[node] += draft_.demand.valves[valve].flows.size();
+    }
+}
+
 /// With the wait behind other commands.
 double CommandRouter::relay_cost(RadioIndex device) const {
     const double commands = draft_.radios[device].commands;
@@ -102,7 +130,8 @@ double CommandRouter::gateway_price(RadioIndex gateway) const {
 }
 
 /// A relay on a new route may get a new neighbour on each side.
-bool CommandRouter::fits_tables(const Inlet& inlet, bool ends_route) const {
+bool CommandRouter::fits_tables(const Inlet& inlet, const ValveDemand& valve, bool ends_route) const {
+    if (!draft_.is_gateway(inlet.from) && route_counts_[inlet.from] + valve.flows.size() > most_routes) return false;
     if (!draft_.is_planned(inlet.from)) return false;
     return (draft_.table_room(inlet.from) >= 2 && draft_.table_room(inlet.to) >= (ends_route ? 1 : 2)) ||
            draft_.are_neighbours(inlet.from, inlet.to);
@@ -157,7 +186,7 @@ void CommandRouter::reroute(std::size_t valve, bool within_tables) {
     load(valve, -1);
     std::map<RadioIndex, double> prices;
     const auto extra_cost = [&](const Inlet& inlet) -> std::optional<double> {
-        if (within_tables && !fits_tables(inlet, inlet.to == device)) return std::nullopt;
+        if (within_tables && !fits_tables(inlet, draft_.demand.valves[valve], inlet.to == device)) return std::nullopt;
         if (!draft_.is_gateway(inlet.from)) return new_link_cost / (1 + 8 * inlet.commands);
         if (!prices.contains(inlet.from)) prices[inlet.from] = gateway_price(inlet.from);
         // Its own bits take about a fifth of a frame's time, and it needs a frame if no other command is waiting.
@@ -192,6 +221,8 @@ void CommandRouter::route(std::span<const std::size_t> valves) {
     busy.reserve(draft_.radios.size());
     for (const DraftRadio& radio : draft_.radios) busy.push_back(radio.calendar.busy());
     price_relays(busy);
+    if (!valves.empty()) price_links_without_room();
+    count_routes();
     for (int pass = 0; pass < passes; ++pass) {
         for (const std::size_t valve : valves) reroute(valve, true);
     }
@@ -202,8 +233,10 @@ void CommandRouter::route(std::span<const std::size_t> valves) {
         reroute(valve, true);
         const int windows = windows_for(demand, routes_[valve].size(), draft_.sizes);
         auto hops = static_cast<int>(routes_[valve].size());
-        for (const Inlet* inlet : routes_[valve])
+        for (const Inlet* inlet : routes_[valve]) {
             draft_.routes[valve][inlet->from].way = {&enter(*inlet, demand, 1, windows), hops--};
+            route_counts_[inlet->from] += demand.flows.size();
+        }
     }
 }
 
@@ -228,7 +261,7 @@ void CommandRouter::add_detours(std::size_t valve) {
         const auto extra_cost = [&](const Inlet& inlet) -> std::optional<double> {
             const bool taken =
                 draft_.is_gateway(inlet.from) || inlet.from == demand.device || routes.contains(inlet.from);
-            if ((taken && inlet.from != start) || !fits_tables(inlet, false)) return std::nullopt;
+            if ((taken && inlet.from != start) || !fits_tables(inlet, demand, false)) return std::nullopt;
             const DraftLink* const link = draft_.find_link(inlet.from, inlet.to, Link::Use::down);
             return link != nullptr && link->messages > 0 ? 0 : new_detour_link_cost;
         };
@@ -241,6 +274,7 @@ void CommandRouter::add_detours(std::size_t valve) {
                 routes[start].detour = way;
             } else {
                 routes[inlet.from] = {.way = way, .only_for_detours = true};
+                route_counts_[inlet.from] += demand.flows.size();
                 add_end(inlet.from);
             }
         }

@@ -32,9 +32,11 @@ private:
     using Route = std::vector<Inlet*>;  ///< From its first node to its last.
 
     void price_relays(std::span<const double> busy);
+    void price_links_without_room();
+    void count_routes();
     [[nodiscard]] double relay_cost(RadioIndex device) const;
     [[nodiscard]] double gateway_price(RadioIndex gateway) const;
-    [[nodiscard]] bool fits_tables(const Inlet& inlet, bool ends_route) const;
+    [[nodiscard]] bool fits_tables(const Inlet& inlet, const ValveDemand& valve, bool ends_route) const;
     void load(std::size_t valve, double sign);
     void reroute(std::size_t valve, bool within_tables);
     DraftLink& enter(const Inlet& inlet, const ValveDemand& valve, double share, int windows);
@@ -50,6 +52,7 @@ private:
     std::vector<std::vector<const Inlet*>> outlets_;  ///< By gateway.
     std::vector<double> busy_costs_;
     std::vector<Route> routes_;
+    std::vector<std::size_t> route_counts_;  ///< By node, the flows that it has a route for.
 };
 
 }  // namespace punctual::mesh::scheduler
