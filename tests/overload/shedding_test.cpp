@@ -70,6 +70,18 @@ TEST(Shedding, KeepsOneFlowThatFillsItsHop) {
     EXPECT_FALSE(shedding.is_in_excess(1));
 }
 
+TEST_F(Hop, KeepsMoreRoomWhileWhatFitsIsLate) {
+    run(5s, 1, 75);
+    EXPECT_FALSE(shedding.is_in_excess(60));
+    for (int reviews = 0; reviews < 40; ++reviews) {
+        shedding.on_lost(1, 600);
+        run(1ms, 1, 75);
+    }
+    EXPECT_TRUE(shedding.is_in_excess(50));
+    run(30s, 1, 75);
+    EXPECT_FALSE(shedding.is_in_excess(60));
+}
+
 TEST_F(Hop, TakesBackOnlyWhatItHasRoomFor) {
     run(10s, 5);
     EXPECT_THAT(run(30s, 5, 200), Each(Le(40)));

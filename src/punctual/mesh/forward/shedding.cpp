@@ -22,6 +22,11 @@ constexpr Duration rate_memory = 400ms;
 constexpr Duration time_to_shed = 700ms;
 /// Ranks in excess are not shed while they lose less than this share of the capacity.
 constexpr double tolerated_loss = 0.02;
+/// Short deadlines can't bear the queues of a hop that is nearly full. While the ranks that fit lose more than this
+/// share of the capacity, each second takes the surplus off it, down to `least_timely_share`. Further shedding would
+/// hardly shorten a queue.
+constexpr double tolerated_lateness = 0.015;
+constexpr double least_timely_share = 0.6;
 constexpr Duration time_to_recover = 1s;
 /// For a higher level to reach a source, and for its readings to come again.
 constexpr Duration time_to_return = 3s;
@@ -49,6 +54,7 @@ void Shedding::on_offered(FlowRank rank, std::size_t bits) {
 
 void Shedding::on_lost(FlowRank rank, std::size_t bits) {
     if (is_in_excess(rank) && rank <= level_) lost_ += static_cast<double>(bits);
+    if (!is_in_excess(rank) && class_of(rank) < last_class) late_ += static_cast<double>(bits);
 }
 
 FlowRank Shedding::last_within(double room, float Demand::*demand) const {
@@ -78,9 +84,20 @@ void Shedding::update_demands(Duration elapsed, FlowRank obeyed) {
     std::erase_if(demands_, [](const Demand& demand) { return std::max(demand.remembered, demand.rate) < least_rate; });
 }
 
+void Shedding::update_timely_share(Duration elapsed, double capacity) {
+    // As a burst begins, ranks that are still taken to fit are lost for want of room.
+    double overflow = -capacity * to_seconds(elapsed);
+    for (const Demand& demand : demands_) overflow += is_in_excess(demand.rank) ? 0 : demand.offered;
+    const double late = std::max(std::exchange(late_, 0) - std::max(overflow, 0.0), 0.0) / capacity;
+    timely_share_ =
+        std::clamp(timely_share_ - late + tolerated_lateness * to_seconds(elapsed), least_timely_share, 1.0);
+}
+
 void Shedding::review(Duration elapsed, double capacity, FlowRank obeyed) {
     // Windows may have carried more.
     capacity = std::max({capacity, std::exchange(carried_, 0) / to_seconds(elapsed), 1.0});
+    update_timely_share(elapsed, capacity);
+    capacity *= timely_share_;
     capacity_ += (capacity_ == 0 ? 1 : gain(elapsed, rate_memory)) * (capacity - capacity_);
     update_demands(elapsed, obeyed);
     fitting_ = last_within(full * capacity_, &Demand::rate);

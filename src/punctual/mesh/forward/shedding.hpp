@@ -41,11 +41,14 @@ private:
 
     /// The last rank up to which the demands fit in so many bits a second.
     [[nodiscard]] FlowRank last_within(double room, float Demand::*demand) const;
+    void update_timely_share(Duration elapsed, double capacity);
     void update_demands(Duration elapsed, FlowRank obeyed);
 
     std::vector<Demand> demands_;  ///< In the order of `rank`.
     double carried_ = 0;
-    double lost_ = 0;  ///< Bits of ranks that are in excess and not shed, since that began.
+    double lost_ = 0;          ///< Bits of ranks that are in excess and not shed, since that began.
+    double late_ = 0;          ///< Bits of ranks that fit, since the last review.
+    double timely_share_ = 1;  ///< Of the capacity, what can be used without making messages late.
     double capacity_ = 0;
     double load_ = 0;  ///< With what is about to return.
     FlowRank fitting_ = last_rank;
