@@ -67,6 +67,9 @@ Every gap was taken to show a pace of its length over its lost readings plus one
 And a replacement skipped two blocks of serials, of which the one between counted as an unheard life. That was my first guess, and mending it alone changed nothing on that seed.
 
 **A frozen sensor** loses its first readings as it rejoins, and those were charged to the 2 s before its mark (seed 1200353; 20 misses at 100 ms). Its report had only the least of all calm gaps. A pause is now a run of its own.
+At first that took a gap of two periods, which missed a freeze of 5 s in a period of 20 s (seed 1501910). It now takes 1 s more than the gaps beside it.
+
+**Open: a life's first reading.** It follows no other, so no report dates it. If the flow was admitted and marked before it, and it is then lost, it stays charged, and the reason takes it for real (seed 1501979, `AssumedMisses.KnownIssue*`).
 
 **A wait that began anew.** A controller saved nothing of a sensor that it had never admitted. So it never recorded that its predecessor was gone, and the next one counted 2,000 readings from its own start (seed 1200190). It now saves a flow that assumed misses keep out.
 
@@ -78,6 +81,8 @@ Then both controllers were killed together with the gateways. All seven valves w
 No gateway saw that controller stop, so it may have gone on for 0.3 s, and no disk can show that it did not. Swarm seed 1200217 is the same at 50 ms, twice over: 18 assumed for 2 real.
 
 **`stuck` with `budget_spent`** (seeds 1200124 and 1200234) was no overcharge. Most disks were really lost, and the mesh then carried nothing of a flow that had only spare room.
+In seeds 1501008, 1501816 and 1500688 nothing was spent at all. The mesh lost most messages of a flow with q = 0.999, and the budget's rule fires before the test on misses.
+Its reason then says to lower q, which would not help. That is open (`SmallBudget.KnownIssue*`).
 
 **The swarm's rule** allowed any outage to be charged at the fastest rate. A sensor that has had no alarm, and has not restarted since, is now owed all but the readings lost within 250 ms of a promise, and its period's worth for a controller that stopped.
 That found the frozen sensors and the controller out of earshot. It also showed an error that its slack had hidden: of two controllers in one outage it counted only the worse, though in a split they miss different readings (seed 24: 14 charged, all real).

@@ -252,6 +252,13 @@ TEST_F(GasDetector, NorIfItsControllerRestartsBeforeTheReportThatShowsIt) {
     expect_whole_budget();
 }
 
+TEST_F(GasDetector, NorIfAPauseHadPutOffTheReadingThatWasDueAsTheOutageBegan) {
+    run_until_due_in(100ms);
+    next_reading += 3s;
+    outage(100s);
+    expect_whole_budget();
+}
+
 TEST_F(GasDetector, PaysForAReadingThatWasLostBeforeItsMark) {
     run_until_due_in(100ms);
     outage(600s);
@@ -309,6 +316,32 @@ TEST(AssumedMisses, AreGivenBackIfTheSensorWasFrozenAndLostItsReadingsOnlyAfterw
     plant.run(25s);
     ASSERT_EQ(plant.missed, 0);
     EXPECT_EQ(plant.charged(), 0);
+}
+
+// A report has only the gaps between readings, so it does not date the first.
+TEST(AssumedMisses, KnownIssueStayForASensorsFirstReadingThatIsLostAfterAMark) {
+    Plant plant(20s, 20s, 0.999);
+    plant.next_reading += 15s;
+    plant.run(9s);
+    ASSERT_EQ(plant.status().state, FlowState::admitted);
+    plant.heard = false;
+    plant.run(10s);
+    plant.heard = true;
+    plant.run(60s);
+    ASSERT_EQ(plant.missed, 0);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plant.charged(), 0), "charged");
+}
+
+TEST(SmallBudget, KnownIssueIsTheStatedCauseThoughEveryCommandIsLost) {
+    Bench bench;
+    bench.directory.flows[number(valve)].spec.q = 0.999;
+    Seat& seat = bench.add({valve});
+    bench.receipt_delay = [] { return std::nullopt; };
+    bench.repeat(240, 250ms, [&](int) { bench.command(seat); });
+    const FlowStatus status = seat.controller.status(valve);
+    ASSERT_EQ(status.state, FlowState::refused);
+    ASSERT_EQ(status.budget_left, 2);
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(status.cause, Cause::budget_spent), "cause");
 }
 
 TEST(AssumedMisses, AgeAcrossControllersThatNeverAdmitTheFlow) {

@@ -24,7 +24,8 @@ void SendingDiary::on_reading(Instant now) {
 void SendingDiary::add_gap(Duration gap) {
     const auto joins = [&](const SendingLog::Run& run) {
         if (run.readings == UINT16_MAX || is_calm(gap) != is_calm(run.gap)) return false;
-        return (is_calm(gap) && !is_pause(std::max(gap, run.gap))) || (gap <= 2 * run.gap && run.gap <= 2 * gap);
+        return is_calm(gap) ? std::chrono::abs(gap - run.gap) < shortest_pause
+                            : gap <= 2 * run.gap && run.gap <= 2 * gap;
     };
     if (!runs_.empty() && joins(runs_.front())) {
         ++runs_.front().readings;

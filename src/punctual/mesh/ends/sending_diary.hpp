@@ -24,12 +24,12 @@ private:
     /// Enough for an alarm and the change of pace at each of its ends, between two calm times. Each run costs four
     /// bytes in a report. Beyond that, the oldest two are made one.
     static constexpr std::size_t most_runs = 5;
+    /// A pause gets a run of its own, which shows that the readings lost after it were not sent during it. A shorter
+    /// one is not worth the bytes.
+    static constexpr Duration shortest_pause = 1s;
 
     void add_gap(Duration gap);
     [[nodiscard]] bool is_calm(Duration gap) const { return gap >= scaled(period_, untold_gap); }
-    /// A pause gets a run of its own, which shows that the readings lost after it were not sent during it. A shorter
-    /// one is not worth the bytes.
-    [[nodiscard]] bool is_pause(Duration gap) const { return gap > 2 * period_ + 1s; }
     [[nodiscard]] std::uint32_t spell() const { return slot_ ? note_.spell(*slot_) : 0; }
 
     BurstNote& note_;
