@@ -12,6 +12,9 @@ constexpr double enough_for_a_standby = 0.88;
 /// Until a plan runs, parts travel ten times as fast and harm no flow. So the first plan waits for the standby plans,
 /// unless that doubles the cold start, or comes near the time at which the controller refuses flows.
 constexpr NetworkTime latest_first_start{35s};
+/// A plant of up to so many devices is to have its flows admitted within 15 s.
+constexpr std::size_t small_plant = 200;
+constexpr NetworkTime latest_small_start{9s};
 
 // In cycles: with no new confirmation for so long, those that are missing are off or out of reach.
 constexpr int urgent_patience = 45;
@@ -117,7 +120,8 @@ bool Changeover::awaits_standbys(Instant now, bool is_planning) {
     const Layout& layout = view_.deployment.layout();
     if (!layout.regions.empty()) return false;
     const NetworkTime twice_as_late{2 * static_cast<std::int64_t>(layout.changes.front().edition) * 1ms};
-    if (view_.time.mapping.to_network(now) >= std::min(twice_as_late, latest_first_start)) return false;
+    const NetworkTime latest = view_.lists.devices.size() <= small_plant ? latest_small_start : latest_first_start;
+    if (view_.time.mapping.to_network(now) >= std::min(twice_as_late, latest)) return false;
     Progress all;
     for (const Change& change : layout.changes) {
         const Progress progress = layout.allows(change) ? progress_of(change) : Progress();
