@@ -1,12 +1,14 @@
 """The planned mesh under links, noise and devices that change after its survey."""
+import csv
 import json
 import statistics
+import sys
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, ClassVar
 
-from program import ProgramTest
+from program import SOURCE, ProgramTest
 
 CASES = Path(__file__).resolve().parent
 JOBS = 5  # CMakeLists.txt tells ctest so.
@@ -51,3 +53,22 @@ class ChangingLinks(ProgramTest):
     @unittest.expectedFailure
     def test_known_issue_every_seed_recovers_in_time(self) -> None:
         self.assertGreaterEqual(min(self.shares("half-made-change") + self.shares("late-branch")), 0.99)
+
+
+class HalfAHallRestarts(ProgramTest):
+    """`setUp` plays it, and is an error if a promise breaks."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.call(sys.executable, SOURCE / "tools/make_plant.py", "uneven", "hall", "hall", "--seed", "1")
+        with open(self.scratch / "hall/devices.csv", newline="") as rows:
+            half = [row["device"] for row in csv.DictReader(rows) if row["role"] != "gateway"][::2]
+        scenario = self.scratch / "s.toml"
+        scenario.write_text('duration_s = 53\nscore = [45, 50]\n'
+                            f'[[event]]\ntype = "power_off"\nat_s = 35\nfor_s = 0.5\ndevices = {json.dumps(half)}\n')
+        self.result = json.loads(self.punctual("sim", self.scratch / "hall", scenario, "--router=planned", "--json"))
+        self.assertEqual(self.result["broken"], {})
+
+    @unittest.expectedFailure
+    def test_known_issue_its_flows_are_back_within_ten_seconds(self) -> None:
+        self.assertGreaterEqual(self.result["promised_share"], 0.95)
