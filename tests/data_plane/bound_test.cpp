@@ -52,6 +52,15 @@ TEST(Bound, HoldsOnPathsOfAnyShape) {
     }
 }
 
+TEST(Bound, AHopThatFailsLessThanTheFlowMayMissNeedsNoSlack) {
+    const DelaySamples hop = planned_hop({}, 33ms, 0.97, theta);
+    ClassBounds bounds(hop.delay(theta), theta);
+    EXPECT_GT(bounds.of({.q_class = 1}), 20ms);
+    bounds.tighten(hop.prompt(), theta);
+    EXPECT_EQ(bounds.of({.q_class = 1}), 0ms);
+    EXPECT_GE(bounds.of({.q_class = 2}), 33ms);
+}
+
 TEST(HopMeter, ForgetsAnOutageAltogether) {
     HopMeter meter;
     meter.set_prior(planned_hop({}, 33ms, 1, theta), theta);

@@ -64,9 +64,14 @@ ClassBounds::ClassBounds(const Delay& delay, Theta theta) {
                            [&](double q) { return delay_bound(delay, theta, q).value_or(none); });
 }
 
+void ClassBounds::tighten(const Delay& delay, Theta theta) {
+    std::ranges::transform(bounds_, ClassBounds(delay, theta).bounds_, bounds_.begin(), std::ranges::min);
+}
+
 void DelaySamples::add(Duration delay, Theta theta, double weight) {
     const double ms = to_ms(delay);
     weight_ += weight;
+    delayed_ += delay > 0us ? weight : 0;
     sum_ += weight * ms;
     squares_ += weight * ms * ms;
     exponentials_ += weight * (ms == 0 ? 1 : std::exp(std::min(theta.per_ms * ms, largest_exponent)));
@@ -74,6 +79,7 @@ void DelaySamples::add(Duration delay, Theta theta, double weight) {
 
 DelaySamples& DelaySamples::operator+=(const DelaySamples& more) {
     weight_ += more.weight_;
+    delayed_ += more.delayed_;
     sum_ += more.sum_;
     squares_ += more.squares_;
     exponentials_ += more.exponentials_;
@@ -87,6 +93,10 @@ Delay DelaySamples::delay(Theta theta) const {
     return {static_cast<float>(mean), static_cast<float>(std::max(0.0, squares_ / weight_ - mean * mean)),
             static_cast<float>(std::log(exponentials_ / weight_) / theta.per_ms),
             static_cast<float>(drops_ / (weight_ + drops_))};
+}
+
+Delay DelaySamples::prompt() const {
+    return {.drop = weight_ == 0 ? 0 : static_cast<float>((delayed_ + drops_) / (weight_ + drops_))};
 }
 
 DelaySamples planned_hop(Duration first, Duration gap, double success, Theta theta) {
@@ -109,11 +119,11 @@ DelaySamples& HopMeter::present(Instant now) {
     return newer_;
 }
 
-Delay HopMeter::delay(Instant now) const {
+DelaySamples HopMeter::samples(Instant now) const {
     DelaySamples all = prior_;
     if (now < newer_since_ + meter_step) all += older_;
     if (now < newer_since_ + 2 * meter_step) all += newer_;
-    return all.delay(theta_);
+    return all;
 }
 
 }  // namespace punctual::mesh

@@ -49,6 +49,8 @@ public:
     /// Of a path that does not work.
     ClassBounds() { bounds_.fill(none); }
     ClassBounds(const Delay& delay, Theta theta);
+    /// Takes the bounds of another true account of the same path, where they are less.
+    void tighten(const Delay& delay, Theta theta);
     [[nodiscard]] Duration of(const Message& message) const { return bounds_.at(message.q_class); }
     [[nodiscard]] bool is_none() const { return bounds_.front() == none; }
 
@@ -65,9 +67,12 @@ public:
     [[nodiscard]] double weight() const { return weight_; }
     /// Zero without samples.
     [[nodiscard]] Delay delay(Theta theta) const;
+    /// The same with every message that was delayed at all counted as dropped, which is Boole's inequality.
+    [[nodiscard]] Delay prompt() const;
 
 private:
     double weight_ = 0;
+    double delayed_ = 0;
     double sum_ = 0;
     double squares_ = 0;
     double exponentials_ = 0;
@@ -88,7 +93,8 @@ public:
     }
     void add(Instant now, Duration delay) { present(now).add(delay, theta_); }
     void add_drop(Instant now) { present(now).add_drop(); }
-    [[nodiscard]] Delay delay(Instant now) const;
+    [[nodiscard]] DelaySamples samples(Instant now) const;
+    [[nodiscard]] Delay delay(Instant now) const { return samples(now).delay(theta_); }
 
 private:
     DelaySamples& present(Instant now);

@@ -71,8 +71,7 @@ bool Upward::Option::is_hopeless(const Queued& item) const {
 
 Upward::Option Upward::option(Instant now, const Slot& slot) const {
     const LinkState& link = *slot.link;
-    return {slot, WaysUp::queues(now, link),
-            ways_.works(now, link) ? ClassBounds(ways_.excess(now, link), ways_.theta) : ClassBounds()};
+    return {slot, WaysUp::queues(now, link), ways_.class_bounds(now, link)};
 }
 
 std::optional<Slot> Upward::choose_appointment(Instant now, Instant from, bool hurry) {
@@ -240,7 +239,9 @@ bool Upward::is_turn_of_all(const Slot& slot) const {
 }
 
 void Upward::measure(Instant now, Queued& item, Duration excess) {
-    if (item.has_fitted() && !std::exchange(item.measured, true)) ways_.meter.add(now, std::max(excess, 0us));
+    // Every message that was tried counts. Otherwise a bound that is too high would keep away its own correction.
+    const bool counts = item.has_fitted() || item.tries > 0;
+    if (counts && !std::exchange(item.measured, true)) ways_.meter.add(now, excess > clock_.timing.tick ? excess : 0us);
 }
 
 void Upward::on_missed(const Slot& slot) {

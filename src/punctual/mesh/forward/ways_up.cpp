@@ -136,9 +136,19 @@ Delay WaysUp::planned_beyond(const LinkState& link) const {
     return std::max(link.plan.hops - 1, 0) * usual_hop_ + usual_wired;
 }
 
-Delay WaysUp::excess(Instant now, const LinkState& link) const {
-    return meter.delay(now) + hop_toll(now, guard_, link) +
-           (now < link.news_at + news_life ? link.news.excess : planned_beyond(link));
+Delay WaysUp::excess(Instant now, const LinkState& link) const { return meter.delay(now) + beyond(now, link); }
+
+ClassBounds WaysUp::class_bounds(Instant now, const LinkState& link) const {
+    if (!works(now, link)) return {};
+    const DelaySamples own = meter.samples(now);
+    const Delay rest = beyond(now, link);
+    ClassBounds bounds(own.delay(theta) + rest, theta);
+    bounds.tighten(own.prompt() + rest, theta);
+    return bounds;
+}
+
+Delay WaysUp::beyond(Instant now, const LinkState& link) const {
+    return hop_toll(now, guard_, link) + (now < link.news_at + news_life ? link.news.excess : planned_beyond(link));
 }
 
 Delay WaysUp::planned_excess(const LinkState& link) const { return planned_hop_ + planned_beyond(link); }

@@ -41,7 +41,9 @@ public:
 
     /// Of a reading that is first tried on this link, until its controller has it.
     [[nodiscard]] Delay excess(Instant now, const LinkState& link) const;
-    /// The same as the plan expects it.
+    /// On that excess. There are none for a link that does not work.
+    [[nodiscard]] ClassBounds class_bounds(Instant now, const LinkState& link) const;
+    /// The excess as the plan expects it.
     [[nodiscard]] Delay planned_excess(const LinkState& link) const;
     /// On the whole delay of a reading that may come at any instant.
     [[nodiscard]] std::optional<Duration> bound(const Way& way, const Delay& excess, double q) const;
@@ -57,6 +59,7 @@ public:
     double success = 1;  ///< Of recent tries in appointments, or with messages.
 
 private:
+    [[nodiscard]] Delay beyond(Instant now, const LinkState& link) const;
     [[nodiscard]] Delay planned_beyond(const LinkState& link) const;
 
     const SlotClock& clock_;

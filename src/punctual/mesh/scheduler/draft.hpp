@@ -124,7 +124,7 @@ struct Draft {
     Work work;
     const LinkModel model;
     const SlotSizes sizes;
-    const Demand demand;
+    Demand demand;
     /// Breaks ties. It is seeded by the region, so that regions that are planned blind to each other choose unalike.
     Random random;
     Collisions collisions;

@@ -25,8 +25,12 @@ struct SlotSizes {
         const auto body_bits = static_cast<int>(timing.body_bytes_in(static_cast<Tick>(ticks)) * byte_bits);
         return std::max(body_bits - static_cast<int>(data_overhead_bits), 0);
     }
-    /// The frame alone.
-    [[nodiscard]] int frame(double bits) const { return timing.ticks_for(timing.frame_time(body_bytes(bits))); }
+    /// The frame alone. It makes up for the rounding of a slot's other parts, or adjacent slots would seem to collide.
+    [[nodiscard]] int frame(double bits) const {
+        const int rest =
+            2 * timing.ticks_for(timing.turn) + timing.ticks_for(timing.guard) + timing.ticks_for(timing.ack_time(0));
+        return std::max(slot(bits) - rest, 0);
+    }
     [[nodiscard]] int window() const { return timing.window_ticks(); }
     /// What a radio leaves between two slots in which it sends, for the interframe space and its host's delay.
     [[nodiscard]] int pause() const { return timing.ticks_for(timing.interframe - timing.turn); }

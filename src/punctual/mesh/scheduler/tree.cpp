@@ -43,6 +43,13 @@ constexpr double easy_fill = 0.7;
 constexpr double command_relay_share = 0.35;
 constexpr double share_per_command = 0.24;
 
+/// Heavy devices behind a relay that would be busier than this are planned for less than they ask. The rest would be
+/// shed anyway, and its price would send every flow there over links that hardly work.
+constexpr double most_busy = 0.65;
+constexpr double most_busy_with_commands = 0.45;
+/// A device is heavy while it is planned for more than so many bits in a cycle.
+constexpr double light_bits = 150;
+
 constexpr double unreachable = std::numeric_limits<double>::infinity();
 
 constexpr double square(double value) { return value * value; }
@@ -91,6 +98,7 @@ private:
     void attach_the_rest();
     void keep_time_for_commands();
     void fit_full_gateways();
+    void cut_quotas();
     void commit();
 
     Draft& draft_;
@@ -336,6 +344,25 @@ void TreeSearch::fit_full_gateways() {
     }
 }
 
+void TreeSearch::cut_quotas() {
+    constexpr double kept = 0.8;
+    const auto has_time = [](const Vertex& relay) {
+        return relay.busy <= (relay.kept_for_commands > 0 ? most_busy_with_commands : most_busy);
+    };
+    for (const RadioIndex device : draft_.model.all()) {
+        Load& own = draft_.demand.loads[device];
+        if (own.bits <= light_bits) continue;
+        RadioIndex relay = device;
+        while (vertices_[relay].up != nullptr && has_time(vertices_[relay])) relay = vertices_[relay].up->to;
+        if (vertices_[relay].up == nullptr) continue;
+        const Uplink& link = *vertices_[device].up;
+        const Load less{own.messages * kept, own.bits * kept, own.bits_variance * square(kept), own.haste};
+        detach(device);
+        vertices_[device].load = vertices_[device].load - std::exchange(own, less) + less;
+        attach(device, link);
+    }
+}
+
 void TreeSearch::commit() {
     std::vector<std::vector<RadioIndex>> children(vertices_.size());
     std::vector<RadioIndex> order;
@@ -377,6 +404,8 @@ void TreeSearch::run() {
             attach(device, best != nullptr ? *best : *present);
         }
         fit_full_gateways();
+        // The first passes spread the load.
+        if (pass >= passes_per_routing) cut_quotas();
     }
     attach_the_rest();
     commit();
