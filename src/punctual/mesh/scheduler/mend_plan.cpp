@@ -267,14 +267,18 @@ private:
 }  // namespace
 
 Computed<Plan> mend_plan(const PlanningTask& region, const Plan& running) {
-    constexpr int attempts = 4;
+    constexpr int appointing_attempts = 2;
+    // Each bars one more parent for a device that found no room.
+    constexpr int attempts = 16;
     Computed<Plan> patch;
     BarredMoves barred;
     for (int attempt = 0; attempt < attempts; ++attempt) {
+        const std::size_t barred_before = barred.size();
         // A new appointment may leave some link no time for a window, so the later attempts do without.
-        auto [plan, work] = Mender(region, running).run(attempt < attempts / 2, barred);
+        auto [plan, work] = Mender(region, running).run(attempt < appointing_attempts, barred);
         patch = {std::move(plan), patch.work + work};
-        if (check_plan(region, patch.result).empty()) break;
+        const bool is_stuck = attempt >= appointing_attempts && barred.size() == barred_before;
+        if (is_stuck || check_plan(region, patch.result).empty()) break;
     }
     return patch;
 }
