@@ -87,4 +87,15 @@ Its reason then says to lower q, which would not help. That is open (`SmallBudge
 **The swarm's rule** allowed any outage to be charged at the fastest rate. A sensor that has had no alarm, and has not restarted since, is now owed all but the readings lost within 250 ms of a promise, and its period's worth for a controller that stopped.
 That found the frozen sensors and the controller out of earshot. It also showed an error that its slack had hidden: of two controllers in one outage it counted only the worse, though in a split they miss different readings (seed 24: 14 charged, all real).
 
+**2,000 new seeds** from 1500001 showed only `not_readmitted` and `stuck`, in 27 trials. Fifteen of them state a cause of the path or none, and were not traced. The twelve with `budget_spent` were:
+
+| seeds | were |
+|---|---|
+| 1500688, 1500962, 1501008, 1501816 | charged nothing; messages were lost or receipts slow |
+| 1500405, 1501511 | not carried by the mesh, after a loss of disks had spent the budget |
+| 1500403, 1501438 | held out by dead controllers' assumed commands, which is the fault model's limit |
+| 1501597, 1501602 | the rule's error about two controllers. They pass now |
+| 1501910 | the short freeze. It passes now |
+| 1501979 | the first reading, which is open |
+
 **Tests.** `GasDetector.*`, `Upgrade.*`, `AssumedMisses.*`, `GridSensor.*`, `Bursts.*`, `OldCheckpoints.*`, `cases/test_assumed_misses.py` and `live/test_controller_restart.py`.
