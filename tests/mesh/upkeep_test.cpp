@@ -54,6 +54,44 @@ TEST_F(SpareGrants, ASensorThatAnotherGatewayToldIsReleased) {
     EXPECT_FALSE(receive(Kind::proof).value().spare);
 }
 
+/// A hundred flows that each send ten messages a second.
+class BusyGateway : public testing::Test {
+protected:
+    static constexpr std::uint16_t flows = 100;
+
+    BusyGateway() { grants_in(3s); }
+    void set_all(FlowState state, bool spare) {
+        for (std::uint16_t flow = 0; flow < flows; ++flow) issuer.set({FlowId{flow}, state, spare});
+    }
+    int grants_in(Duration span, Duration gap = 1ms) {
+        int grants = 0;
+        for (std::int64_t message = 0; message < span / gap; ++message) {
+            now += gap;
+            issuer.on_traffic(now, Direction::up);
+            grants +=
+                issuer.on_message(now, {.kind = Kind::proof, .flow = static_cast<FlowId>(message % flows)}) ? 1 : 0;
+        }
+        return grants;
+    }
+
+    GrantIssuer issuer{0, 500};
+    Instant now = start;
+};
+
+TEST_F(BusyGateway, TellsFewStatesUntilItIsCalm) {
+    set_all(FlowState::admitted, false);
+    EXPECT_EQ(grants_in(10s), 5);
+    EXPECT_GT(grants_in(10s, 10ms), 90);
+}
+
+TEST_F(BusyGateway, MakesFewFlowsSpareAndReleasesThemAtOnce) {
+    set_all(FlowState::pending, true);
+    const int told = grants_in(10s);
+    EXPECT_EQ(told, 15);
+    set_all(FlowState::pending, false);
+    EXPECT_EQ(grants_in(100ms), told);
+}
+
 struct RecordingCarrier final : Carrier {
     void set_flow(Instant /*now*/, const FlowSpec& /*flow*/, bool /*open*/) override {}
     void submit(Instant /*now*/, const Message& message) override { last = message; }

@@ -11,6 +11,16 @@ namespace punctual {
 
 using namespace mesh;
 
+namespace {
+
+/// What a gateway's radios can receive at best, in full frames of short readings.
+double messages_per_second(const RootConfig& config, std::size_t radios) {
+    constexpr double bits_with_framing = 100;
+    return static_cast<double>(radios) * 1000 * config.station.hardware.bitrate_kbps / bits_with_framing;
+}
+
+}  // namespace
+
 class Root::Logic final : private RootCarrierHost {
 public:
     Logic(Instant now, const RootConfig& config, const std::vector<Radio*>& radios, BootCounter& boot_counter,
@@ -23,7 +33,8 @@ public:
           clock_ppm_(config.station.hardware.clock_ppm),
           carrier_(make_root_carrier(now, {config.station, derive_keys(config.plant_key, config.station.address, 0),
                                            radios, blocks_, *this, sink_, drops})),
-          grants_(carrier_->readings_for_two_grants()) {}
+          grants_(carrier_->readings_for_two_grants(),
+                  carrier_->busy_share() * messages_per_second(config, radios.size())) {}
 
     void go_on_air(Instant now, std::uint64_t first_count) {
         const bool new_life = first_count > blocks_.first();
@@ -50,6 +61,7 @@ public:
         if (!handling.promised && command.priority < lowest_priority) ++command.priority;
         command.urgent = handling.urgent;
         command.on_trial = grant.state != FlowState::admitted;
+        grants_.on_traffic(now, Direction::down);
         carrier_->submit(now, command);
     }
 
@@ -76,6 +88,7 @@ public:
 
 private:
     void on_message(Instant now, const Message& message) override {
+        grants_.on_traffic(now, Direction::up);
         const bool taken = sink_.on_message(now, message);
         if (const std::optional<Grant> grant = answer_to(now, message, taken)) carrier_->carry(now, *grant);
     }

@@ -68,6 +68,8 @@ public:
     virtual void carry(Instant now, const Grant& grant) = 0;
     /// What a grant and the one that undoes it cost, in readings. Each may spoil a full frame at the gateway.
     [[nodiscard]] virtual int readings_for_two_grants() const { return 16; }
+    /// From this share of the messages that its radios could take, grants cost promises and are rationed.
+    [[nodiscard]] virtual double busy_share() const { return 0.15; }
     /// Whether it holds no command.
     [[nodiscard]] virtual bool idle() const = 0;
     /// Calls `on_route_down` for each valve for which that is due. `next_wakeup` must allow for it.

@@ -15,6 +15,14 @@ constexpr Duration time_to_confirm = grant_answer_wait + 4s;
 /// for a burst.
 constexpr Duration state_cost = 200ms;
 constexpr int saved_states = 50;
+/// A busy gateway's relays have little time between their appointments, so a grant spoils frames and holds commands
+/// up. It tells one sensor a second that its flow is spare, but for a burst. States get half of the turns that are
+/// left. More would tell applications sooner, and cost promises: see journal/mesh-upkeep.md.
+constexpr Duration busy_spare_cost = 1s;
+constexpr int saved_spares = 5;
+constexpr Duration busy_state_cost = 2 * busy_spare_cost;
+/// A command mostly has a frame of its own.
+constexpr int messages_per_command = 4;
 constexpr Duration stray_gap = 500ms;
 
 }  // namespace
@@ -75,9 +83,11 @@ std::optional<Grant> GrantIssuer::on_message(Instant now, const Message& message
     if (flow.held.spare == flow.grant.spare) {
         if (disobeys && now >= flow.sent_at + time_to_obey * (1 << flow.repeats)) {
             flow.repeats = std::min<std::uint8_t>(flow.repeats + 1, most_doublings);
-        } else if ((flow.held == flow.grant && now < flow.doubted_from) || !take_turn(now)) {
+        } else if ((flow.held == flow.grant && now < flow.doubted_from) || !take_turn_for_state(now)) {
             return std::nullopt;
         }
+    } else if (flow.grant.spare && !take_turn_to_spare(now)) {
+        return std::nullopt;
     }
     flow.sent_at = now;
     flow.doubted_from = now + time_to_confirm * (std::exchange(flow.sent, true) ? 2 : 1);
@@ -97,6 +107,24 @@ std::optional<Grant> GrantIssuer::on_refused(Instant now, FlowId flow) {
     asked.may_ask_at = now + time_to_obey * (1 << asked.asks);
     asked.asks = std::min<std::uint8_t>(asked.asks + 1, most_doublings);
     return asked.grant;
+}
+
+void GrantIssuer::on_traffic(Instant now, Direction direction) {
+    traffic_.add(now, direction == Direction::down ? messages_per_command : 1);
+}
+
+bool GrantIssuer::take_turn_to_spare(Instant now) {
+    if (!is_busy(now)) return true;
+    if (busy_paid_until_ > now + saved_spares * busy_spare_cost) return false;
+    busy_paid_until_ = std::max(busy_paid_until_, now) + busy_spare_cost;
+    return true;
+}
+
+bool GrantIssuer::take_turn_for_state(Instant now) {
+    if (!is_busy(now)) return take_turn(now);
+    if (busy_paid_until_ > now) return false;
+    busy_paid_until_ = now + busy_state_cost;
+    return true;
 }
 
 bool GrantIssuer::take_turn(Instant now) {

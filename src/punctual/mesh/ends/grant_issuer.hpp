@@ -1,8 +1,10 @@
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <vector>
 
+#include "punctual/core/fading_rate.hpp"
 #include "punctual/core/grant.hpp"
 #include "punctual/mesh/frame/message.hpp"
 
@@ -20,8 +22,12 @@ class GrantIssuer {
 public:
     /// A sensor is told that its flow is spare only once it has sent `tolerated_readings` more in earnest. Telling it,
     /// and later taking that back, costs air too, and most spells are over before a slow flow has used as much.
-    explicit GrantIssuer(int tolerated_readings = 0) : tolerated_readings_(tolerated_readings) {}
+    /// A gateway is *busy* while it handles over `busy_rate` messages a second. It then sends few grants.
+    explicit GrantIssuer(int tolerated_readings = 0, double busy_rate = std::numeric_limits<double>::infinity())
+        : tolerated_readings_(tolerated_readings), busy_rate_(busy_rate) {}
 
+    /// The gateway has received a message, or sent a command, which takes its radio as long as several.
+    void on_traffic(Instant now, Direction direction);
     void set(const Grant& grant);
     [[nodiscard]] Grant grant(FlowId flow) const;
     /// A report says that its sensor holds this.
@@ -54,8 +60,16 @@ private:
     static void stop_tolerating(Entry& flow);
     /// Whether there is air for one more grant that changes nothing on the air. If so, that is taken.
     bool take_turn(Instant now);
+    /// Likewise for one that only tells a state.
+    bool take_turn_for_state(Instant now);
+    /// Likewise for one that makes a flow spare. One that takes that back never waits.
+    bool take_turn_to_spare(Instant now);
+    [[nodiscard]] bool is_busy(Instant now) const { return traffic_.at(now) * 1000 > busy_rate_; }
 
     int tolerated_readings_;
+    double busy_rate_;
+    FadingRate traffic_{1s};
+    Instant busy_paid_until_ = Instant::min();
     std::vector<Entry> entries_;  ///< By flow number.
     Instant paid_until_ = Instant::min();
     Instant stray_at_ = Instant::min();

@@ -100,6 +100,7 @@ public:
 
     /// Its grants take no appointment's time.
     [[nodiscard]] int readings_for_two_grants() const override { return 0; }
+    [[nodiscard]] double busy_share() const override { return std::numeric_limits<double>::infinity(); }
     [[nodiscard]] bool is_too_heavy_for_a_trial(Instant now, const FlowSpec& valve) override {
         if (air_of(valve.payload_bytes) <= scaled(valve.period, most_for_a_trial) || admitted_.contains(valve.id))
             return false;
