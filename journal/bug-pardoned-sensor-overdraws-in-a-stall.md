@@ -8,4 +8,4 @@
   And a sensor that has returned with the smaller reserve is marked as soon as an alarm is seen, unless it has the larger by then. So it promises no alarm that 0.1.0 would not have.
 - **Cost.** Such a sensor is out for its alarm. After a restart of all gateways, flows need the full reserve.
 - **Left open.** An alarm that begins within [a stall](bug-K11c-late-controller-window.md), or three readings before it, is not seen in time.
-- **Tests.** `SpentInAnAlarm.*`, of which `KnownIssueAfterAGatewaysReturn*` shows what is left.
+- **Tests.** `SpentInAnAlarm.*`, of which `LimitAfterAGatewaysReturn*` shows what is left.
