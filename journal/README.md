@@ -1,0 +1,47 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, and [the manual](../docs/README.md) today's.
+The `bug-*.md` files, one for each bug, are not listed here. The [known issues](../README.md#known-issues) link to those that are open.
+
+## Promises and marks
+
+- **The rules that admit and mark:** [a lease and three rules](status-core.md); [the allowance for `relapsing`](allowance.md); [marking within 2 s](warnings.md); [the rules of 0.1.0](status-rules.md)
+- **Budgets across restarts:** [by majority](budgets-by-majority.md); [confirmed once synced](checkpoints-synced.md); [fetched once](checkpoints-once.md); [judged by store id](custody-by-store-id.md); [assumed misses given back](assumed-misses.md)
+- **Who has a valve:** [fencing](fencing.md); [bids](bids.md); [where a fence is kept](fences-with-the-boot-count.md)
+- **A mark's reason:** [cause and blame](blame.md)
+
+## Gateways and disks
+
+- **Storing a reading:** [two disks](two-disks.md); [repair](repair-and-doubt.md); [damaged and full disks](bad-and-full-disks.md); [what may be deleted or claimed](trusting-a-disk.md)
+- **History:** [store ids](store-ids.md); [its speed for many flows](history-of-many-flows.md)
+- **Changing the lists:** [while the plant runs](live-changes.md); [telling them apart](telling-lists-apart.md); [lists and revocations by majority](lists-by-majority.md)
+- **Keys and counters:** [the state folder](keys-and-state.md); [boot counters that go back](lost-boot-counters.md); [serials and secrecy](serials-and-secrecy.md)
+- **Processes and links:** [clocks, sockets and threads](live-cluster.md); [silent and slow peers](silent-peers.md); [one controller behind many gateways](controller-speed.md)
+
+## The default mesh
+
+- **Sharing the air:** [the backbone](backbone.md); [the earlier choice of contention](contention-or-schedule.md); [the two compared](contention-as-a-rival.md); [a gateway's time](gateway-time.md); [uneven sites](necks.md); [what limits capacity](capacity.md)
+- **Forwarding:** [which bound](bounds.md); [commands](commands.md); [commands beside the backbone](commands-beside-a-backbone.md)
+- **Frames and overhead:** [filling frames](filling-frames.md); [merged tags](merged-tags.md); [control air](overhead.md); [proofs of life, reports and receipts](upkeep.md)
+- **Overload:** [admission by capacity](admission.md); [the earlier shedding by price](shedding.md); [prices or credits](prices-or-credits.md); [when a shed flow returns](shed-flows.md); [grants](grants.md)
+- **Failures:** [finding a new gateway](rerooting.md); [planned ways out](ways-out.md); [meshes that did not heal](collapse.md); [noise that begins later](late-noise.md)
+
+## The planned mesh
+
+- **Its place in the program:** [two meshes side by side](mesh-seam.md); [in real processes](mesh-live.md); [its scores](mesh-scoreboard.md)
+- **Time and links:** [network time](mesh-network-time.md); [the survey](mesh-survey-and-parcels.md); [links that change](mesh-following-links.md)
+- **Plans:** [the scheduler](mesh-scheduler.md); [who plans](mesh-managing-plans.md)
+- **Carrying messages:** [forwarding by a bound](mesh-forwarding.md); [deadlines across a hop](mesh-deadlines-across-a-hop.md); [running slots](mesh-slots-and-news.md); [upkeep](mesh-upkeep.md)
+
+## The radio model and the tools
+
+- **The radio:** [receive windows and RSSI](receive-windows.md); [repeating windows](repeating-windows.md); [links from a trace](measured-links.md); [two kinds of k7 row](k7-traces.md)
+- **The simulator:** [clock, disks and memory](simulator.md); [a fast air](air-speed.md); [the closing report](closing-report.md)
+- **For users:** [reading their files](reading-users-files.md); [`plan`](planning.md); [the page](page.md); [what the page may claim](page-keeps-to-what-it-knows.md); [Modbus and MQTT](bridges.md)
+- **What it is measured against:** [the baselines](baselines.md); [the first version](first-version.md)
+
+## Testing
+
+- **Methods:** [the fault swarm](fault-swarm.md); [judging history's warnings](warning-oracle.md); [the check from outside](outside-check.md)
+- **Checks:** [after store ids](check-after-store-ids.md); [after bids and refunds](check-after-last-fixes.md); [each fault of 0.2.0 and its test](faults-by-cause.md); [earlier leads](old-leads.md)
+- **Reviews:** [changed fault tests](review-of-changed-tests.md); [the planned link layer](review-of-the-planned-link-layer.md)
