@@ -29,5 +29,19 @@ TEST(FirstRing, FullSlotsThatFollowEachOtherAreNotExpectedToCollide) {
     EXPECT_GE(appointments, 4);
 }
 
+TEST(FirstRing, EachRadioOfAFullGatewayHasTwoGapsForCommands) {
+    PlanningTask task = full_cell();
+    add_flow(task, 0, Direction::down, 250ms, 60ms);
+    const Plan plan = make_plan(task).result;
+    const std::vector<IncomingAppointment>& slots = plan.at(number(task.gateways.front().address)).incoming;
+    const auto has_gap_after = [&](const IncomingAppointment& slot) {
+        return std::ranges::none_of(slots, [&](const IncomingAppointment& next) {
+            return next.radio == slot.radio &&
+                   (2 * cycle_ticks + next.start - slot.start - slot.length) % cycle_ticks < 30;
+        });
+    };
+    EXPECT_GE(std::ranges::count_if(slots, has_gap_after), 4);
+}
+
 }  // namespace
 }  // namespace punctual::mesh

@@ -34,7 +34,7 @@ private:
 };
 
 /// The sender's end. After a failure it can't tell whether the frame or only the acknowledgement was lost, so it tries
-/// the channel that it named and the one that it was on in turn.
+/// the channel that it was on and the one that it named in turn. A lost frame is far likelier.
 class ChannelSearch {
 public:
     struct Choice {
@@ -51,8 +51,8 @@ public:
         return {agreed_.channel(cycle, channels), agreed_.channel(cycle + (leads ? 1 : 0), channels)};
     }
     void on_try(Cycle cycle, Choice choice, bool acknowledged) {
+        retry_ = failed_ ? Choice{choice.next, choice.channel} : choice;
         failed_ = !acknowledged;
-        retry_ = {choice.next, choice.channel};
         if (acknowledged) agreed_.agree(cycle, choice.next);
     }
     [[nodiscard]] bool has_failed() const { return failed_; }

@@ -109,18 +109,27 @@ private:
 
     void keep_stretches(const GatewayRoles& gateway) {
         const auto radios = draft_.model.radios_of(gateway.node);
-        int length = static_cast<int>(std::lround((1 - gateway.appointed_share) * cycle_ticks));
-        for (const RadioIndex radio : radios) length = std::max(length, stretch_for(draft_.radios[radio]));
+        int least = 0;
+        for (const RadioIndex radio : radios) least = std::max(least, stretch_for(draft_.radios[radio]));
+        const int length = std::max(static_cast<int>(std::lround((1 - gateway.appointed_share) * cycle_ticks)), least);
         // A window can overlap two appointments of each other radio. If those could take every channel, all the
         // radios pause together. Otherwise they take turns, so that a command waits less for a gap.
         const bool together =
             draft_.model.band().size() <= 2 * std::min<std::size_t>(gateway.appointed_radios, radios.size() - 1);
         const bool has_spare_radio = gateway.appointed_radios < radios.size();
+        // A full gateway's gap is halved, if each part holds a command. Fewer of them then have to pre-empt.
+        const int full_slot = sizes_.slot(SlotSizes::most_bits);
+        const int half_the_slots = (cycle_ticks - length) / full_slot / 2 * full_slot;
+        int second = std::min(length / 2, length - least);
+        if (!gateway.full || largest_command_bits_ == 0 || second < sizes_.slot(largest_command_bits_)) second = 0;
         const int first = static_cast<int>(draft_.random.below(cycle_ticks));
         for (const RadioIndex radio : radios) {
             if (has_spare_radio && !together && radio != radios.back()) continue;
             const int turn = together ? 0 : static_cast<int>((radio - gateway.node) * cycle_ticks / radios.size());
-            draft_.radios[radio].calendar.keep_stretch(first + turn, length, sizes_.window());
+            Calendar& calendar = draft_.radios[radio].calendar;
+            const int start = first + (second > 0 ? turn / 2 : turn);
+            calendar.keep_stretch(start, length - second, sizes_.window());
+            calendar.book(start + length - second + half_the_slots, second, Booking::kept);
         }
     }
 

@@ -21,7 +21,7 @@ constexpr int form_change_bits = 6;
 /// The share of the gateways' receiving time to plan for. Beyond it, reserves for flows that may never burst crowd out
 /// the rest. A full gateway's children pack their frames, so it gets further.
 constexpr double planned_share = 0.42;
-constexpr double planned_share_when_full = 0.78;
+constexpr double planned_share_when_full = 0.7;
 /// Some headroom is always planned, so that a flow that may burst weighs more than one that can't.
 constexpr double least_headroom = 0.01;
 /// A gateway is full if readings take this share of its radios' time, which leaves too little for windows.
@@ -141,12 +141,15 @@ std::vector<ValveDemand> valves_of(const PlacedFlows& flows, const SlotSizes& si
 }
 
 /// Both loads are one gateway's, in radios: readings with half of their headroom, and commands at their fastest.
-GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, double commands) {
+GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, double commands, const SlotSizes& sizes) {
     const bool spares_one_of_two = radios == 2 && commands > command_radio_share && readings < planned_share_when_full;
     const std::size_t spared = radios >= 6 ? 2 : radios >= 3 || spares_one_of_two ? 1 : 0;
     const std::size_t appointed = radios - spared;
     const bool full = appointed <= most_radios_when_full && readings > full_share * static_cast<double>(appointed);
-    const double gap = std::clamp(1 * commands / static_cast<double>(radios), least_gap_share, most_gap_share);
+    // What full slots leave over would only be cut into short ones.
+    const double slot_share = static_cast<double>(sizes.slot(SlotSizes::most_bits)) / cycle_ticks;
+    const double least_gap = least_gap_share + (full ? std::fmod(1 - least_gap_share, slot_share) : 0);
+    const double gap = std::clamp(commands / static_cast<double>(radios), least_gap, most_gap_share);
     return {node, appointed, full, spared == 0 ? 1 - gap : 1};
 }
 
@@ -184,7 +187,7 @@ Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const S
     for (const RadioIndex node : model.all()) {
         if (!model[node].gateway || model[node].node != node) continue;
         const GatewayRoles roles =
-            roles_of(node, model[node].node_radios, (least + most) / 2 / gateways, commands / gateways);
+            roles_of(node, model[node].node_radios, (least + most) / 2 / gateways, commands / gateways, sizes);
         capacity += static_cast<double>(roles.appointed_radios) * roles.appointed_share *
                     (roles.full ? planned_share_when_full : planned_share);
         demand.gateways.push_back(roles);

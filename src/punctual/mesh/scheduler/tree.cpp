@@ -21,10 +21,11 @@ constexpr double reserved_deviations = 1.2;
 constexpr double repeats = 1.11;
 /// From this many messages a cycle, a link's own frames would queue for its windows.
 constexpr double most_window_messages = 0.9;
-/// For each message: a hop, and the failures of its link. A full gateway has no time to make up for a failed frame.
-constexpr double hop_cost = 0.03;
+/// For each message: a hop, and the failures of its link. A full gateway has no time to make up for a failed frame,
+/// but a higher price leaves it too few children to share the load.
+constexpr double hop_cost = 0.1;
 constexpr double appointment_failure_cost = 2.1;
-constexpr double full_gateway_failure_cost = 36;
+constexpr double full_gateway_failure_cost = 8;
 constexpr double window_failure_cost = 3;
 /// For each hop of a flow, and each turn beyond the first that its deadline asks for.
 constexpr double haste_cost = 0.05;
