@@ -2,38 +2,12 @@
 import json
 import shutil
 import unittest
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
-from program import ProgramTest
-
-CASES = Path(__file__).resolve().parent
-SEEDS = range(1, 21)
-JOBS = 5  # CMakeLists.txt tells ctest so.
+from case_test import CASES, CaseTest
 
 
-class Cases(ProgramTest):
-    def report(self, plant: Path, seed: int) -> dict[str, Any]:
-        report: dict[str, Any] = json.loads(
-            self.punctual("sim", plant, plant / "scenarios/s.toml", f"--seed={seed}", "--json"))
-        return report
-
-    def reports(self, plant: Path) -> list[dict[str, Any]]:
-        """One for each of the seeds, which run side by side."""
-        with ThreadPoolExecutor(JOBS) as pool:
-            return list(pool.map(lambda seed: self.report(plant, seed), SEEDS))
-
-    def expect(self, case: str | Path, share: float = 0, valves: float = 0, median_under_ms: float = 0) -> None:
-        for seed, report in zip(SEEDS, self.reports(CASES / case), strict=True):
-            with self.subTest(seed=seed):
-                self.assertEqual(report["broken"], {})
-                self.assertGreaterEqual(report["promised_share"], share)
-                if valves:
-                    self.assertGreaterEqual(report["by_priority"]["0"], valves)
-                if median_under_ms:
-                    self.assertLess(report["delay_ms"]["p50"], median_under_ms)
-
+class Cases(CaseTest):
     def test_a_refused_flow_does_not_starve_a_valve(self) -> None:
         self.expect("refused-flow-starves-valve", valves=0.99)
 

@@ -15,10 +15,12 @@ CHANCE = 0.04
 
 
 class LesserFlows(ProgramTest):
+    options: tuple[str, ...] = ()
+
     def report(self, plant: Plant, seed: int, with_lesser: bool) -> dict[str, Any]:
         folder = plant.write(self.scratch / f"{seed}-{with_lesser}", with_lesser)
         report: dict[str, Any] = json.loads(
-            self.punctual("sim", folder, folder / "scenarios/s.toml", f"--seed={seed}", "--json"))
+            self.punctual("sim", folder, folder / "scenarios/s.toml", f"--seed={seed}", "--json", *self.options))
         self.assertEqual(report["broken"], {}, f"seed {seed}")
         return report
 

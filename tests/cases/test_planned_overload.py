@@ -1,0 +1,43 @@
+"""The cases about priority, overload and marks, on `--router planned`."""
+import unittest
+
+from case_test import CASES, CaseTest
+
+
+class PlannedOverload(CaseTest):
+    options = ("--router", "planned")
+
+    def test_a_refused_flow_does_not_starve_a_valve(self) -> None:
+        self.expect("refused-flow-starves-valve", valves=0.99)
+
+    def test_refused_commands_do_not_starve_a_valve(self) -> None:
+        self.expect("refused-commands-starve-valve", valves=0.99)
+
+    def test_a_path_that_never_meets_q_is_not_readmitted_for_ever(self) -> None:
+        self.expect("bad-path-readmitted")
+
+    def test_a_class_keeps_q_when_an_outage_meets_an_alarm(self) -> None:
+        self.expect("class-excused")
+
+    def test_a_long_deadline_neither_hides_misses_nor_holds_readings_back(self) -> None:
+        self.expect("long-deadline-tail", median_under_ms=1000)
+
+    def test_short_power_dips_cost_no_more_than_they_lost(self) -> None:
+        self.expect("two-power-dips", share=0.99)
+
+    def test_hosts_may_be_late(self) -> None:
+        self.expect("late-host", share=0.99)
+
+    @unittest.expectedFailure
+    def test_known_issue_a_valve_pushes_lower_priorities_off_its_air(self) -> None:
+        self.expect("priority-inversion", share=0.1, valves=0.99)
+
+    @unittest.expectedFailure
+    def test_known_issue_hidden_crowds_hold_every_flow(self) -> None:
+        for report in self.reports(CASES / "colliding-cells"):
+            self.assertGreaterEqual(report["promised_share"], 0.99)
+            self.assertEqual(set(report["held_by_priority"].values()), {1})
+
+    @unittest.expectedFailure
+    def test_known_issue_an_overload_of_priority_0_alone_keeps_half(self) -> None:
+        self.assertGreaterEqual(self.report(CASES / "priority0-overload", 1)["promised_share"], 0.5)
