@@ -1,0 +1,15 @@
+# Lesser flows beside a promise, on the planned mesh
+
+**The problem.** The drawn lines of `tests/cases/lesser_flows.py` were played with and without flows that are refused or of priority 3. On 9 of 72, a higher flow's share fell from 1.0 to under 0.7. In the cases `refused-flow-starves-valve`, `refused-commands-starve-valve` and `priority-inversion`, the valve had about 0. Every queue already served it first.
+
+| cause | change | effect |
+|---|---|---|
+| Commands that wait their turn still keep relays from listening | A gateway rations valves that are not admitted. Trials share 15% of a radio, as whole flows. Heavy valves beyond that share a trickle | With a trickle for each, ten refused valves ruined 3 seeds of 16. With one for all, none |
+| Lesser commands' waits went into the link's bound. Commands for a dead valve were tried 80 times a second | Only the best class's waits count, and a dead link is tried seldom | Dead valves ruined 10 seeds of 12, and then none |
+| A heavy valve's trial preempted appointments | It takes only clear windows | `refused-commands-starve-valve`: 0.02 to 1.0 on most seeds |
+| Routes took links that fail two times in three, to avoid relays that lesser flows made busy | Such links are dear | `refused-flow-starves-valve`: mostly under 0.4, and then 1.0 on most seeds |
+| Demand far beyond capacity made the price of a busy relay dwarf that of a weak link, in the tree too | Heavy devices behind a full relay are planned for less | 4 of 10 ruined runs mended |
+
+So most of the harm was done by the plan, before the lesser flows sent anything. The ration alone mended little: heavy valves on trial still ruined 11 seeds of 12.
+
+**Not built.** Admitted valves are served by class at each hop, but no level sheds them. In an overload of admitted commands of one class, the controller's marks choose the victims. A loop's valves stay admitted when its sensors are shed: dropping them would free little air for readings, and leave the plant without manual control.
