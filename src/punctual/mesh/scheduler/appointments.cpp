@@ -158,6 +158,16 @@ private:
         return is_bulky(child) ? room - std::fmod(room, child.needs.largest_bits) : room;
     }
 
+    /// A relay needs long gaps between its own appointments, if it is to receive bulky messages.
+    [[nodiscard]] int sending_ticks(RadioIndex device) const {
+        const auto sends_bulk = [&](RadioIndex child) {
+            const DraftRadio& radio = draft_.radios[child];
+            return radio.appointed_bits > 0 && 4 * radio.load.bits > SlotSizes::most_bits * radio.load.messages;
+        };
+        return std::ranges::any_of(draft_.radios[device].children, sends_bulk) ? cycle_ticks * 2 / 5
+                                                                               : most_sending_ticks;
+    }
+
     /// 1 when the share holds its child's planned load with the wanted room.
     [[nodiscard]] double served(const Share& share) const {
         const double bits = draft_.radios[share.child].appointed_bits + packing_bits;
@@ -177,7 +187,7 @@ private:
         for (Share& share : shares) {
             share.length = sizes_.slot(essential_bits(draft_.radios[share.child]));
             ticks -= share.count * share.length;
-            if (share.count * share.length > most_sending_ticks) return false;
+            if (share.count * share.length > sending_ticks(share.child)) return false;
         }
         if (ticks < 0 || !fit(shares, gaps)) return false;
         const int longest = sizes_.slot(SlotSizes::most_bits);
@@ -189,8 +199,8 @@ private:
             Share& share = **worst;
             if (served(share) >= enough) break;
             ++share.length;
-            if (share.length <= longest && share.count <= ticks && share.count * share.length <= most_sending_ticks &&
-                fit(shares, gaps)) {
+            if (share.length <= longest && share.count <= ticks &&
+                share.count * share.length <= sending_ticks(share.child) && fit(shares, gaps)) {
                 ticks -= share.count;
             } else {
                 --share.length;
@@ -199,6 +209,17 @@ private:
             draft_.work.add(shares.size(), 150ns);
         }
         return true;
+    }
+
+    [[nodiscard]] bool fit_in_full(std::vector<Share> shares, const std::vector<int>& gaps) const {
+        for (Share& share : shares) share.length = sizes_.slot(SlotSizes::most_bits);
+        return fit(shares, gaps);
+    }
+
+    /// A full gateway's light children need their room too: for a burst, and for their siblings' overflow. So only a
+    /// child that lacks turns gets one at their cost.
+    [[nodiscard]] bool may_shorten_others(const Share& share) const {
+        return share.count < turns_for(draft_.radios[share.child].needs.deadline, sizes_);
     }
 
     /// Each child gets one appointment, the most loaded first. A further one has a slot's whole overhead, so it is
@@ -231,6 +252,8 @@ private:
                 if (shortfall(shares[place]) < least_gain) continue;
                 std::vector<Share> more = shares;
                 ++more[place].count;
+                if (draft_.is_full_gateway(parent) && !may_shorten_others(shares[place]) && !fit_in_full(more, gaps))
+                    continue;
                 if (lengthen(more, ticks, gaps, enough) && total_shortfall(more) + least_gain < total_shortfall(best))
                     best = more;
             }
