@@ -14,7 +14,7 @@ namespace {
 constexpr double hop_cost = 2.5;
 constexpr double retry_cost = 19;
 /// A link that fails more than this does so for seconds at a time, which no retry mends. A busy relay is better.
-constexpr double weak_failure = 0.15;
+constexpr double weak_failure = 0.25;
 constexpr double weakness_cost = 1500;
 constexpr double air_cost = 1.4;
 /// A command waits for a busy relay, and pre-empts its children. The first ring can least afford that.
@@ -22,7 +22,8 @@ constexpr double busy_relay_cost = 80;
 /// The two ends are never free together, so a command that may not pre-empt would get no try at all.
 constexpr double no_room_cost = 60;
 constexpr double busy_gateway_cost = 33;
-/// What a frame takes of a gateway's radio, with its retries and its wait for a window.
+/// What a frame takes of a radio that is kept for commands, with its retries and its wait for a window. In a gap,
+/// frames follow each other, and this price would send all commands through one relay.
 constexpr double time_per_slot = 1.5;
 /// A new link costs the plan a dozen windows, and a command that joins a busy link often shares a frame.
 constexpr double new_link_cost = 0.8;
@@ -126,7 +127,8 @@ double CommandRouter::gateway_price(RadioIndex gateway) const {
     const double radios = draft_.model[gateway].node_radios;
     const double appointed = static_cast<double>(roles.appointed_radios);
     const double free_radios = radios - appointed * (roles.full ? roles.appointed_share : 0.75);
-    return 1 + busy_gateway_cost * std::pow(time_per_slot * ticks / cycle_ticks / free_radios, 3);
+    return 1 + busy_gateway_cost *
+                   std::pow((appointed < radios ? time_per_slot : 1) * ticks / cycle_ticks / free_radios, 3);
 }
 
 /// A relay on a new route may get a new neighbour on each side.
