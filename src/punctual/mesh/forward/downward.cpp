@@ -70,7 +70,8 @@ void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links) {
         for (const FarWindow& window : link.plan.windows) success = std::max<double>(success, window.channel.success);
         const Duration gap = retry_gap(link.plan, timing, usual_body_bytes);
         const Duration crossing = timing.frame_time(usual_body_bytes);
-        link.meter.set_prior(planned_hop(crossing + gap / 2, gap, success, theta_), theta_);
+        for (HopMeter* meter : {&link.meter, &link.lesser_meter})
+            meter->set_prior(planned_hop(crossing + gap / 2, gap, success, theta_), theta_);
         link.hurried.set_prior(planned_hop(crossing, gap, success, theta_), theta_);
     }
     // The old routes' links are gone, and only their news is kept.
@@ -163,7 +164,8 @@ Downward::Heading Downward::heading(Instant now, const Queued& item, Instant fro
             if (!way.link->is_broken()) return {way.link, latest};
             if (last_resort.link == nullptr) last_resort = {way.link, latest};
         } else if (way.next == item.fitted &&
-                   (item.tries > 0 || latest_start(message, way.link->meter.delay(now) + onward) >= item.arrived)) {
+                   (item.tries > 0 ||
+                    latest_start(message, way.link->meter_for(message.priority).delay(now) + onward) >= item.arrived)) {
             kept = &way;
         }
     }
@@ -291,16 +293,15 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
     if (!has_parcels) parcels.pack(slot, packer);
 }
 
-void Downward::measure(Instant now, LinkState& link, const Queued& item, Instant last_try) const {
+void Downward::measure(Instant now, LinkState& link, const Queued& item, std::optional<Instant> last_try) {
+    const std::uint8_t priority = item.message.priority;
+    if (Route* route = find(item.message.flow)) route->priority = priority;
     if (!item.has_fitted()) return;
+    link.best_priority = std::min(link.best_priority, priority);
     const Duration gap = retry_gap(link.plan, clock_.timing, bytes_for(data_overhead_bits + item.bits));
-    const Duration hurried = now - last_try + (item.tries - 1) * gap;
-    link.best_priority = std::min(link.best_priority, item.message.priority);
-    const bool is_lesser = item.message.priority > link.best_priority;
-    if (!is_lesser) link.meter.add(now, now - item.arrived);
-    if (item.tries == 0) return;
-    if (is_lesser) link.meter.add(now, hurried);
-    link.hurried.add(now, hurried);
+    // One that has expired would have needed another try at least.
+    link.meter_for(priority).add(now, now - item.arrived + (last_try ? 0us : gap));
+    if (item.tries > 0) link.hurried.add(now, (last_try ? now - *last_try : gap) + (item.tries - 1) * gap);
 }
 
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
@@ -326,9 +327,8 @@ void Downward::on_queued(Instant now, FlowId flow) {
 void Downward::on_loss(Instant now, const Queued& item, DropReason reason) {
     LinkState* link = present_link(now, item.message.flow);
     if (link == nullptr || !item.has_fitted()) return;
-    // One that has expired would have taken longer still.
-    if (reason != DropReason::queue_full) return measure(now, *link, item, now);
-    if (item.message.priority <= link->best_priority) link->meter.add_drop(now);
+    if (reason != DropReason::queue_full) return measure(now, *link, item, std::nullopt);
+    link->meter_for(item.message.priority).add_drop(now);
 }
 
 void Downward::on_news(Instant now, const LinkState& link, const WayDownNews& news) {
@@ -351,20 +351,20 @@ std::optional<WayDownNews> Downward::next_news(Instant now) {
     const Way* way = present(now, *next);
     if (way == nullptr) return WayDownNews{.flow = next->flow, .closed = true};
     const bool closed = is_dead(now, *way->link, clock_.timing);
-    return WayDownNews{next->flow, way->link->meter.delay(now) + beyond(now, *way), closed};
+    return WayDownNews{next->flow, way->link->meter_for(next->priority).delay(now) + beyond(now, *way), closed};
 }
 
 std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec& flow) const {
     const Route* route = find(flow.id);
     const Way* way = route != nullptr ? present(now, *route) : nullptr;
     if (way == nullptr) return std::nullopt;
-    const LinkState& link = *way->link;
+    LinkState& link = *way->link;
     const auto ahead = std::ranges::count_if(queue_.items(), [&](const Queued& item) {
         return item.waits(Direction::down) && !item.message.is_spare() && item.message.priority <= flow.priority &&
                present_link(now, item.message.flow) == &link;
     });
     const Duration wait = ahead * (clock_.timing.frame_time(usual_body_bytes) - clock_.timing.frame_time(0));
-    const Delay path = link.meter.delay(now) + beyond(now, *way) + Delay::fixed(wait);
+    const Delay path = link.meter_for(flow.priority).delay(now) + beyond(now, *way) + Delay::fixed(wait);
     Assessment result{{.bound = delay_bound(path, theta_, flow.q),
                        .chebyshev_bound = chebyshev_bound(path, flow.q),
                        .hops = way->hops,

@@ -53,6 +53,7 @@ private:
         Few<Way, 2> ways;
         Instant used_at = Instant::min();
         Instant told_at = Instant::min();
+        std::uint8_t priority = 0;  ///< Of its last command.
     };
     /// Where a command would go if it went at once.
     struct Heading {
@@ -70,8 +71,8 @@ private:
     [[nodiscard]] Delay beyond(Instant now, const Way& way) const;
     [[nodiscard]] Heading heading(Instant now, const Queued& item, Instant from) const;
     [[nodiscard]] Instant latest_start(const Message& command, const Delay& delay) const;
-    /// The command's stay here has ended, with a try that began at `last_try`.
-    void measure(Instant now, LinkState& link, const Queued& item, Instant last_try) const;
+    /// The command's stay here has ended, with a try that began at `last_try`, or else by its expiry.
+    void measure(Instant now, LinkState& link, const Queued& item, std::optional<Instant> last_try);
     /// The first bit of the link's next window that can hold the command, or `never`.
     [[nodiscard]] Instant soonest(const LinkState& link, const Queued& item, Instant from) const;
 

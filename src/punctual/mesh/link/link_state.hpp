@@ -67,8 +67,11 @@ public:
     HopMeter meter;                       ///< Of commands, from when they came to the sender.
     /// The same from their first try, if each retry had taken the next window, as it does for one that can't wait.
     HopMeter hurried;
-    /// Of the commands so far. Lesser ones wait for these, so their waits are left out of `meter`.
+    /// Of the commands so far. Lesser ones wait for these, so they have a meter of their own.
     std::uint8_t best_priority = lowest_priority;
+    HopMeter lesser_meter;
+
+    HopMeter& meter_for(std::uint8_t priority) { return priority <= best_priority ? meter : lesser_meter; }
 
 private:
     /// A passing reason to expect failures on a channel: a fade, or a rival.
