@@ -7,7 +7,7 @@
 namespace punctual::mesh::old {
 namespace {
 
-constexpr std::uint8_t version = 4 % 4;  // The field has its two low bits.
+constexpr std::uint8_t version = 5 % 4;  // The field has its two low bits.
 constexpr Duration uptime_unit = 1ms;
 
 void put_path(auto& out, const Advert& advert) {
