@@ -40,7 +40,7 @@ One cold start each, in seconds of network time:
 - **That a second plan only needed more time.** With four times the lead, and retries kept to the way in force, 125 of 448, 70 of 390 and 386 of 761 devices confirmed the plan that followed a gateway's death in the alarm (`lost-gateway`, layout 1).
   Shares were 0.46, 0.29 and 0.54. A start that is fixed beforehand turns a slow delivery into a collapse.
 
-## A second plan for a large region still fails
+## A second plan for a large region failed
 
 With knocks ([mesh-survey-and-parcels.md](mesh-survey-and-parcels.md)), a cell of a 5 by 5 grid moves on 18 seeds of 20 after its gateway's death, where it did on 10.
 `hall` 4 does not recover. It has two radios a gateway, Wi-Fi on three of its seven channels, and 435 devices. One gateway of three dies in the alarm, and the new plan starts 21 s after it is issued.
@@ -56,12 +56,4 @@ Each row is one run, with a full radio's contention slower than on main:
 | eight radios a gateway | 234 | 0.16 |
 
 With no alarm, about 15 devices a second got their part until the start, and about one a second after it. So delivery was on course, and the fixed start ended it. None of these changes was kept.
-The next step is to deliver parts without a start, and to name it once nearly all relays have confirmed. That is not built.
-
-## What is left
-
-A whole new plan for a region is the only repair that gateways make. It takes 2 s on a small plant, and would take over 10 s on Marrowind. It costs a few flows one or two messages at the switch.
-There are no patches, no stored plan for a gateway's death, no fresh samples after the start, and no survey on disk.
-
-`QuietHallThatLosesAGateway` in `tests/cases/test_planned_mesh.py` shows the worst of that, and is expected to fail: 0.29 of a quiet hall is promised 35 s after a gateway's death, against 0.96 if that gateway never ran.
-The design to try next delivers parts without a start, and floods a short notice of version and start once nearly all relays have confirmed. A stored plan for a gateway's death can use the same notice.
+What replaced the fixed start is in [mesh-changing-plans.md](mesh-changing-plans.md) and [mesh-standby-plans.md](mesh-standby-plans.md).

@@ -22,6 +22,8 @@ constexpr std::int64_t cycles_in_beacons = 512;
 
 /// For each purpose: the last that was delivered to all, and one that is being delivered.
 constexpr int most_parts_for_a_purpose = 2;
+/// A recorded piece is good for about a minute, in which the hop key hardly changes more often.
+constexpr std::size_t most_retired_keys = 16;
 /// Of all the parts of a device. Usual ones have under 200 bytes.
 constexpr std::size_t most_held_bytes = std::size_t{3} << PlanPiece::size_bits;
 
@@ -69,6 +71,7 @@ bool PlanKeeper::store(PlanVersion version, const SealedAssignment& sealed, cons
     if (!plan || (!sealed.wrapped_key && earlier == held_.begin())) return false;
     const Held* base = find(running_) != nullptr || sealed.wrapped_key ? find(running_) : &std::prev(earlier)->second;
     Held held{version, sealed, sealed.wrapped_key ? key.wrap(*sealed.wrapped_key, version) : base->hop_key};
+    if (std::ranges::count(retired_keys_, held.hop_key) > 0) return false;
     if (before != nullptr) {
         held.came_after = before->came_after;
         held.sealed.absent = before->sealed.absent;
@@ -106,6 +109,18 @@ void PlanKeeper::make_room(Edition added) {
     for (const Edition edition : surplus) held_.erase(edition);
 }
 
+void PlanKeeper::change_key(Edition edition) {
+    if (retired_keys_.size() == most_retired_keys) retired_keys_.erase(retired_keys_.begin());
+    if (hop_key_) retired_keys_.push_back(*hop_key_);
+    const std::optional<Key> last = std::exchange(hop_key_, held_.at(edition).hop_key);
+    key_edition_ = edition;
+    latest_word_ = passed_on_ = -1;
+    std::erase_if(held_, [&](const auto& other) {
+        const Key& key = other.second.hop_key;
+        return other.first != running_ && (key == last || (other.first < edition && key != hop_key_));
+    });
+}
+
 void PlanKeeper::follow(const Notice& notice) {
     if (notice.start_cycle < latest_word_) return;
     latest_word_ = notice.start_cycle;
@@ -120,16 +135,18 @@ void PlanKeeper::follow(const Notice& notice) {
     running_ = next->first;
     start_cycle_ = notice.start_cycle;
     must_adopt_ = true;
-    // A revoked device knows an earlier hop key, and must find no plan to start with it.
     std::erase_if(held_, [&](const auto& other) {
         const bool is_replaced = !held.sealed.absent && !other.second.sealed.absent;
-        return other.first < running_ && (is_replaced || other.second.hop_key != held.hop_key);
+        return (other.first < running_ && is_replaced) || std::ranges::count(retired_keys_, other.second.hop_key) > 0;
     });
 }
 
 void PlanKeeper::start(PlanVersion version, std::int64_t cycle) {
     const auto held = std::ranges::find_if(held_, [&](const auto& entry) { return entry.second.version == version; });
-    if (held != held_.end()) follow({held->first, cycle});
+    if (held == held_.end()) return;
+    const Edition edition = held->first;
+    if (held->second.hop_key != hop_key_ && (edition > key_edition_ || cycle >= latest_word_)) change_key(edition);
+    follow({edition, cycle});
 }
 
 decltype(Parcel::sealed) PlanKeeper::seal(const Notice& notice, const Key& hop_key) const {
@@ -152,6 +169,10 @@ bool PlanKeeper::take_notice(std::int64_t cycle, const Parcel& parcel) {
                         in.take_uint(1) != 0};
     const Held* keyed = held_.contains(notice.edition) || parcel.is_overheard ? find(notice.edition) : find(running_);
     if (keyed == nullptr || seal(notice, keyed->hop_key) != parcel.sealed) return false;
+    if (keyed->hop_key != hop_key_) {
+        if (notice.edition < key_edition_ || notice.ends) return false;
+        change_key(notice.edition);
+    }
     if (notice.start_cycle <= passed_on_) return true;
     pass_on(notice, keyed->hop_key, cycle + cycles_to_pass_on);
     const bool had_links = running_ != 0;

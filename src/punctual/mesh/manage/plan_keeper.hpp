@@ -63,6 +63,8 @@ private:
     [[nodiscard]] const Held* find(Edition edition) const;
     [[nodiscard]] bool is_in_use(Edition edition) const;
     void make_room(Edition added);
+    /// A revoked device knows the last hop key, so no word or part under that may count from now on.
+    void change_key(Edition edition);
     void follow(const Notice& notice);
     [[nodiscard]] decltype(Parcel::sealed) seal(const Notice& notice, const Key& hop_key) const;
 
@@ -72,6 +74,9 @@ private:
     Epoch epoch_;
     std::map<Edition, Held> held_;
     Edition running_ = 0;
+    std::optional<Key> hop_key_;  ///< Of the part that was last started.
+    Edition key_edition_ = 0;     ///< The one that brought it.
+    std::vector<Key> retired_keys_;
     std::int64_t start_cycle_ = 0;
     std::int64_t latest_word_ = -1;  ///< The cycle. A word about an earlier one has been overtaken.
     bool must_adopt_ = false;

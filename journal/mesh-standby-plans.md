@@ -1,0 +1,43 @@
+# A gateway's death and return
+
+**The problem.** A plan that is made after a death arrives too late. In a quiet `hall` 4, 355 of 435 devices had it after 40 s, since the dead cell can be reached only by contention.
+
+## The design
+
+For each gateway, nodes hold a whole plan without it, for its region and the nearest three other gateways. The survivors name it after 300 ms of silence. On the gateway's return a notice ends it, and each node goes back to its part from before.
+A plan that only adds to the neighbours' was not built: it needs less air, but the prototype got 0.92 with it and 0.96 with whole plans.
+
+| choice | without | with |
+|---|---|---|
+| The first plan waits for the standby plans | `hall` 4: 19 parts a second, beside a running plan | 150 a second, at no cost to flows |
+| Large regions' parts have no detours, rescue links or second alternate | 155 bytes | 90. A noisy hall fell from 0.94 to 0.87, so small regions keep them |
+| The notice follows the dead cell's own links, upwards too | `marrowind-1000`: 92 of 678 late | 2 late |
+| It enters each subtree in three places, and not at every device | `hall` 1: 3,169 tries at contention in half a second | 239 |
+
+The last row's first figure includes a mistake: before the first start no way was in force, so every device counted as an orphan.
+
+**Waiting has a price.** Until 42 s, it ran into the controller's refusal at 45 s. Delivery after the start also took a calm Marrowind with two radios to 0.86 of commands on time, from 0.99. So the wait ends at 35 s, or 9 s on a small plant, and the rest trickles.
+
+## Results
+
+One run each with eight radios, by the simulator's own report. Pairs are share and priority 0. The rest of the mesh improved meanwhile.
+
+| row | before | now | goal |
+|---|---|---|---|
+| Marrowind, `crash-in-alarm` | 0.80, 0.84 | 0.949, 0.946 | 0.98, 0.97 |
+| Marrowind, `herd` | 0.57, 0.86 | 0.721, 0.900 | 0.85, 0.95 |
+| `works` 1, `lost-gateway` | 0.73, 0.78 | 0.855, 0.925 | 0.96, 0.95 |
+
+- On Marrowind the switch comes about 1.2 s after the death. Paths are then up to 22 hops, so 0.91 of messages and 0.84 of commands are on time: hardly any of the dead cell's valves.
+- **On `works` the standby plan was not complete at the death, and never started.** That row's gain is not from it.
+- With two radios, Marrowind's plans are not complete either. A short run that started one with 88% of the devices fell from 0.87 on time to 0.48, which is worse than losing the cell.
+
+| case | seeds at the right value | worst | cause |
+|---|---|---|---|
+| `two-islands-merge` | 20 of 20 | 1.000 | |
+| `root-blinks` | 15 of 20, to three decimals | valves 0.981 | Commands are lost until the switch, since only one gateway has a route |
+| `time-source-loop` | 14 of 20 | 0.842 | In one seed, a first plan that lacked most devices, and slow repairs |
+| `long-absent-root` | 13 of 20 | 0.992 | Not traced |
+| `late-gateway` | 4 of 6 | 0.972 | In one seed, a valve's spent budget and one path that stayed too slow |
+
+**A wrong guess:** that the switch was what cost `root-blinks` its valves (0.72). The controller kept the restarted gateway's old ways for 2.5 s. A gateway now disowns them as it starts.
