@@ -52,3 +52,32 @@ Another model, which had written none of them, read these.
 | `test_known_seeds.py`, dae9434 and 11ce0cc | As strict. The first class keeps its seeds, rule and assertions, and each new one is an error if any other rule breaks. But `SwarmTrialThatSpendsABudget` accepted any `not_readmitted`, so it could go on failing for the mesh's sake. And each class stops at its first failing seed |
 | The swarm's `shared_window`, 5ed1fd6 | Right, but not stricter everywhere. Commands that a restarted primary really sent now age the window, which passes two seeds that failed; the promise counts them too. Commands that were turned down age it for neither controller, which is stricter |
 | The swarm's `owed_budget`, 977efc0 | Stricter for a calm sensor with an alarm rate, which is no longer allowed an outage at that rate. It allows the readings of 250 ms beyond each end of a promise, which for a sensor that is always fast can be a few more than before |
+
+## From 11ce0cc to 58916e1
+
+A third model, which had written none of them, read every edit to an existing test, checker or figure. The radio has gained one counter and is no kinder. The old mesh and the baselines keep their own copy of the frame's code.
+
+| Edit | Verdict |
+|---|---|
+| `tools/check`, `history_wrong`, 1fd6aa4 | As strict. History must have the order in which the valve took its commands, and `unfenced` holds that order to the order of issue. A row that comes twice still fails |
+| `shared_window` on seeds 900538 and 901977 | Both were false alarms at 11ce0cc. Between the first miss and the last, the records have 2,369 and 2,585 commands of the primary alone, of which at most 285 and 82 were turned down. The old checker skipped 202 and 756 that the valve was handed |
+| `has_budget_left`, 82b696a | Looser, rightly. It adds only readings that a controller was really promised and missed, each once, and the controllers share one budget |
+| `Disk::damage` | No kinder to the product. The entry is still lost, until a disk from before the damage is put back |
+| `Status.AControllerThatHasNoRecordCannotWipeOutAnothers` | Its last assertion stands, but its second controller now learns the record. So it no longer plays the case in its name |
+| `GasDetector.KnownIssue*` as `Upgrade.Limit*` | It had lost its limit of one charged miss. The sensor now restarts too, and two are charged, which is what the checkpoint allows for. It has that limit now |
+| `NetworkTime.NeighboursAgreeOverThirtyHops*` | The same 200 us. The other tests of that file now have a smaller guard, so are stricter |
+| `SlotTiming`, `CheckPlan.FindsTooLittleRoom`, `AckNews`, `Rank`, `AMember.IgnoreAPlan*`, `RoutineReports` as `Proofs` | They follow a changed slot, code or rule, and are as exact |
+| `AMember.ReportALinkOnceItHasBeenBrokenForOverASecond` | Replaced. The wait moved to `join/lost_links`, which has no unit test |
+| `Scheduler.ExtendingOnlyAdds*` as `APatchFitsNewcomersIn*` | **Looser.** Only appointments must stay, where windows, routes and links had to. The old assertions were put back for one run, and failed 1,679 times on the 40 seeds: a patch for newcomers now changes other nodes' slots. The three tests of patches pass on 300 seeds |
+| `check_plan` | Looser: a valve behind a relay with full routes may have none. That used to end the gateway |
+| The report's line "Air" | **More flattering.** In the simulator it shows `upkeep_share`, which leaves receipts out, where it showed `control_airtime_share`. It does add proofs that ride with readings, but not the news in their acknowledgements. The two can't be compared. The JSON has both |
+
+The planned mesh's new cases ask less than the same cases do of the default: the median or lower quartile of the seeds, with every seed as an expected failure. Those of `test_planned_overload.py`
+that take a median don't look at broken promises, and an expected failure there or in `test_planned_lesser_flows.py` would hide one.
+
+### Seed 900538 now breaks `window` (open)
+
+Its class of expected failures was deleted when the seed passed. Later changes drew the trial anew, and the primary's record has 21 promised misses in 1,998 commands, where 20 are allowed.
+In a split of 3 s both controllers commanded the valve. With the standby's commands the same misses span 2,042, so `shared_window` holds, and no miss was forgotten early by the flow's whole count.
+But an audit of the primary's own record fails. Which rule credits the overlap was not traced: two stories with a split of 70 s, one with a restart of both controllers, did not show it.
+`SwarmTrialWithTwoControllers` is an expected failure again, for that rule. Seeds 901977, 103030 and 348049 pass.

@@ -197,6 +197,7 @@ TEST_F(Upgrade, LimitCostsAnAssumedMissIfNoFlowIsFaster) {
     exit_controller();
     leave_format_5(pressure, next_serial[pressure]);
     const int charge = charged_afterwards();
+    ASSERT_LE(charge, 2) << "the checkpoint allows for two readings, in an alarm";
     ASSERT_TRUE(charge == 0 || status().reason.find("only assumed") != std::string::npos) << status().reason;
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(charge, 0), "charge");
 }
