@@ -38,3 +38,10 @@ With that every row holds, the four points of `docs/promises.md` show that each 
 
 **Tests.** `Budgets.APendingPrimarysCommandsAgeItsStandbysMisses` (a story that the old checker fails), `LedgerTest.CommandsThatAreTurnedDownAgeNoMissOfTheOtherController`,
 and `Budgets.CommandsSentWithoutAMajorityDoNotAgeAnothersEscrow`, which had 20 misses left where 16 is right.
+
+## Still open: the primary's own record
+
+Seed 900538 now breaks `window`: 21 misses in 1,998 of the primary's commands, which span 2,042 with the standby's. Any controller's commands age a miss, and the primary's record lacks the standby's.
+
+A second window that only a controller's own commands age did not mend it. The primary restarts between its first miss and its last, so the early ones reach it as another's account. It was not kept.
+A fix needs each account to say how many of the commands that aged it were a standby's. `SwarmTrialWithTwoControllers` is expected to fail.
