@@ -27,5 +27,15 @@ class GatewaysThatComeAndGo(ProgramTest):
         for seed in range(1, 21):
             self.expect("late-gateway", 0.995, 0.99, seed)
 
+    @unittest.expectedFailure
+    def test_known_issue_gateways_and_first_relays_may_restart_in_turn(self) -> None:
+        for seed in range(1, 21):
+            self.expect("time-source-loop", 0.99, 0.99, seed)
+
+    @unittest.expectedFailure
+    def test_known_issue_every_flow_returns_with_gateways_that_were_long_off(self) -> None:
+        for seed in range(1, 21):
+            self.expect("long-absent-root", 0.999, 0, seed)
+
     def test_devices_leave_gateways_that_are_cut_off(self) -> None:
         self.expect("two-islands-merge", 0.99, 0.99)

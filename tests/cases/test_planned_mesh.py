@@ -1,6 +1,7 @@
 """Whole plants on `--router planned`, from a cold start."""
 import json
 import sys
+import unittest
 from pathlib import Path
 from typing import Any
 
@@ -8,8 +9,9 @@ from program import SOURCE, ProgramTest
 
 
 class PlannedMesh(ProgramTest):
-    def report(self, plant: Path, scenario: Path) -> dict[str, Any]:
-        report: dict[str, Any] = json.loads(self.punctual("sim", plant, scenario, "--router", "planned", "--json"))
+    def report(self, plant: Path, scenario: Path, *options: str) -> dict[str, Any]:
+        report: dict[str, Any] = json.loads(
+            self.punctual("sim", plant, scenario, "--router", "planned", "--json", *options))
         return report
 
 
@@ -19,6 +21,12 @@ class Pilot(PlannedMesh):
         self.assertEqual(report["broken"], {})
         self.assertGreaterEqual(report["promised_share"], 0.99)
         self.assertGreaterEqual(report["by_priority"]["0"], 0.99)
+
+    @unittest.expectedFailure
+    def test_known_issue_it_carries_the_alarm_on_one_channel(self) -> None:
+        pilot = SOURCE / "plants/pilot"
+        report = self.report(pilot, pilot / "scenarios/alarm.toml", "--set", "radio.channels=[15]")
+        self.assertGreaterEqual(report["promised_share"], 0.99)
 
 
 class QuietHallThatLosesAGateway(PlannedMesh):
