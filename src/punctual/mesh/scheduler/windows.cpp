@@ -17,6 +17,8 @@ constexpr float bunching_cost = 0.1F;
 constexpr float straying_cost = 0.6F;
 /// For letting the commands that have just become ready wait for as long.
 constexpr float command_waiting_cost = 0.3F;
+/// For not starting with a full gateway's gap, which leaves no room for all the commands that have gathered.
+constexpr float late_in_gap_cost = 0.4F;
 /// For being too close to another to serve as its retry.
 constexpr float overlap_cost = 1;
 /// For each cycle that a reading in a hurry then waits on its way.
@@ -131,11 +133,12 @@ private:
     void follow_commands() {
         const PerTick<bool> ready = ready_ticks();
         const float even = even_distance();
+        const float late_cost = draft_.is_full_gateway(link_.from) ? late_in_gap_cost : 0;
         float waited = even;
         // The second round carries the wait over the cycle's end.
         for (int tick = 0; tick < 2 * cycle_ticks; ++tick) {
             waited = ready[in_cycle(tick)] ? 0 : std::min(waited + 1, even);
-            waiting_[in_cycle(tick)] = command_waiting_cost * waited / even;
+            waiting_[in_cycle(tick)] = command_waiting_cost * waited / even + (waited > 0 ? late_cost : 0);
         }
         if (!link_.windows.empty()) return;
         const auto first = static_cast<int>(draft_.random.below(cycle_ticks));
