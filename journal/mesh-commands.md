@@ -34,6 +34,8 @@ it, for 2 s on `skid` and 8 s on the large sites. Why those differ was not found
 | A command keeps a quarter of a cycle in hand when it waits for a gap | priority 0: Marrowind 2, `works` 2 | 0.56, 0.39 | 0.81, 0.62 |
 | the same | their whole share | 0.54, 0.40 | 0.53, 0.42 |
 | A gap's frames are priced at their length, and a link is weak from 25% of failures, not 15% | priority 0, the same sites | 0.96, 0.79 | 0.98, 0.90 |
+| A window starts exactly with a full gateway's gap | the same | 0.979, 0.90 | 0.992, 0.92 |
+| the same | their whole share | 0.90, 0.78 | 0.91, **0.74** |
 
 The five were not measured apart:
 - A hop has two statistics. Its own choice of a slot uses tries times the gap to the next window, which is what a command
@@ -75,6 +77,8 @@ miss fails a valve that sends 80. Valves that the bound rejects get worse servic
 The last column is of all their commands together, where 1% is allowed. Chernoff's term for q alone is 15 ms of the 60.
 
 ## What is left
+
+Priority 0 was last 0.993 on `skid`, 0.976 on `any` 3 and 0.77 on `any` 6, where it had been 0.84.
 
 - With two radios, a gateway has few idle neighbours with good links, and those are half deaf from passing commands on.
   Gateways still pre-empt, 30 to 40 times a second each when last counted.
