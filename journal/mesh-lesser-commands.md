@@ -15,3 +15,5 @@ So most of the harm was done by the plan, before the lesser flows sent anything.
 **Not built.** Admitted valves are served by class at each hop, but no level sheds them. In an overload of admitted commands of one class, the controller's marks choose the victims. A loop's valves stay admitted when its sensors are shed: dropping them would free little air for readings, and leave the plant without manual control.
 
 **What is left.** The valve is under 0.99 on 1 seed of 20 in `refused-flow-starves-valve`, on 4 in `refused-commands-starve-valve` and on 10 in `priority-inversion`. In the three such seeds that were traced, the first plan has an appointment over a link that fails half the time. Priority 3 costs over 0.04 on 6 drawn plants of 51, and refused flows on 3. Holding given-up readings to a tenth of a hop for 30 s after any loss halved a refused sensor's cost on a narrow band, but ruined one more seed of the bulky sensor, and was not kept.
+
+**Taken back.** A relay with bulky children was held to sending for 40% of the cycle. That mended the test of many sensors on trial at one priority, but the valve of `refused-commands-starve-valve` then fell short on over half of 20 seeds, for 4.

@@ -158,16 +158,6 @@ private:
         return is_bulky(child) ? room - std::fmod(room, child.needs.largest_bits) : room;
     }
 
-    /// A relay needs long gaps between its own appointments, if it is to receive bulky messages.
-    [[nodiscard]] int sending_ticks(RadioIndex device) const {
-        const auto sends_bulk = [&](RadioIndex child) {
-            const DraftRadio& radio = draft_.radios[child];
-            return radio.appointed_bits > 0 && 4 * radio.load.bits > SlotSizes::most_bits * radio.load.messages;
-        };
-        return std::ranges::any_of(draft_.radios[device].children, sends_bulk) ? cycle_ticks * 2 / 5
-                                                                               : most_sending_ticks;
-    }
-
     /// 1 when the share holds its child's planned load with the wanted room.
     [[nodiscard]] double served(const Share& share) const {
         const double bits = draft_.radios[share.child].appointed_bits + packing_bits;
@@ -187,7 +177,7 @@ private:
         for (Share& share : shares) {
             share.length = sizes_.slot(essential_bits(draft_.radios[share.child]));
             ticks -= share.count * share.length;
-            if (share.count * share.length > sending_ticks(share.child)) return false;
+            if (share.count * share.length > most_sending_ticks) return false;
         }
         if (ticks < 0 || !fit(shares, gaps)) return false;
         const int longest = sizes_.slot(SlotSizes::most_bits);
@@ -199,8 +189,8 @@ private:
             Share& share = **worst;
             if (served(share) >= enough) break;
             ++share.length;
-            if (share.length <= longest && share.count <= ticks &&
-                share.count * share.length <= sending_ticks(share.child) && fit(shares, gaps)) {
+            if (share.length <= longest && share.count <= ticks && share.count * share.length <= most_sending_ticks &&
+                fit(shares, gaps)) {
                 ticks -= share.count;
             } else {
                 --share.length;
