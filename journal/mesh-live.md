@@ -35,3 +35,12 @@ The two changes were not measured apart. What is left of the early error is prob
 
 `marrowind-1000` with two radios, 20 s of its alarm, simulated: 0.997 to 0.998 with any steady host delay from 0.1 to 1 ms.
 Live in 1,002 processes, on a machine with a load of 98 on 32 cores, hosts were 10 ms late at p99 and the share was 0.39. Three sensors' programs then fell three readings short of the scenario, which the audit calls `bad_record`.
+
+On an idle machine, one run of the whole alarm kept every promise, with hosts 1.2 ms late at p99:
+
+| | share | priority 0 | loops |
+|---|---|---|---|
+| simulated | 0.9971 | 1.0000 | 16 of 16 |
+| live | 0.9768 | 0.9857 | 14 of 16 |
+
+That is just outside the aim of 0.02. The gap was not traced. The air stalled for up to 18 ms.

@@ -58,3 +58,46 @@ Standby plans, repairs and the watch on noise each gained on their own cases, an
 | those, and every grant | 0.781 | 0.972 | 0.90 | 93% |
 
 So the cause was parcels going down. About 15 grants a second at each gateway, or 25 pieces of a plan, were enough to cost its valves their promise.
+
+## After that
+
+At ccfc4ce: draw 0, on which it was tuned, cold and audited, one run of each row.
+
+```
+                                         share (goal)   priority 0     loops held
+main:marrowind-r8/alarm                  0.993 (0.995)  1.000 (0.995)  0.975 (0.97)  short  279 s
+main:marrowind-r2/alarm                  0.930 (0.98)   0.979 (0.99)   0.825 (0.95)  short  254 s
+main:marrowind-r1/alarm                  0.134 (0.7)    0.938 (0.99)   0.000 (0.9)   short  173 s
+main:marrowind-r8/unit-alarm             0.979 (0.98)   1.000 (0.99)   1.000 (0.95)  short  257 s
+main:works-1-r8/alarm                    0.966 (0.99)   0.984 (0.99)   0.775 (0.95)  short  240 s
+main:works-2-r8/alarm                    0.934 (0.99)   0.946 (0.99)   0.575 (0.95)  short  251 s
+main:works-1-r2/alarm                    0.798 (0.95)   0.899 (0.99)   0.350 (0.9)   short  242 s
+main:works-2-r2/alarm                    0.786 (0.95)   0.950 (0.99)   0.575 (0.9)   short  212 s
+small:hall-1/alarm                       0.942 (0.99)   1.000 (0.995)  1.000 (1)     short   30 s
+small:rack-1/alarm                       0.999 (0.99)   1.000 (0.995)  1.000 (0.9)           28 s
+small:yard-1/alarm                       0.999 (0.99)   1.000 (0.99)   1.000 (0.88)          33 s
+small:skid-1/alarm                       0.935 (0.98)   0.948 (0.98)   0.400 (0.9)   short   27 s
+fault:marrowind-r8/crash-in-alarm        0.962 (0.98)   0.948 (0.97)   0.825         short  269 s
+fault:marrowind-r2/crash-in-alarm        0.846 (0.93)   0.943 (0.95)   0.725         short  276 s
+fault:marrowind-r8/herd                  0.740 (0.85)   0.899 (0.95)   0.775         short  230 s
+fault:marrowind-r8/interference          0.970 (0.995)  1.000 (0.99)   0.975 (0.9)   short  192 s
+fault:works-1-r8/lost-gateway            0.896 (0.96)   0.924 (0.95)   0.625         short  238 s
+fault:works-1-r8/overload                0.876 (0.95)   0.972 (0.99)   0.700 (0.9)   short  236 s
+fault:hall-1/overload                    0.393 (0.5)    0.998 (0.99)   0.375 (0.85)  short   46 s
+any:any-1/alarm                          0.989          1.000          1.000                 32 s
+any:any-2/alarm                          0.983          0.991          0.889                 39 s
+any:any-3/alarm                          0.958          0.976          0.433                 29 s
+any:any-4/alarm                          0.598          1.000          0.625                 28 s
+any:any-5/alarm                          0.713          0.999          0.600                 39 s
+any:any-6/alarm                          0.723          0.803          0.556                 62 s
+any:any-7/alarm                          0.104          0.199          0.000                 31 s
+any:any-8/alarm                          0.981          1.000          1.000                 22 s
+any:any-9/alarm                          0.809          0.939          0.800                 32 s
+any:any-10/alarm                         0.983          1.000          1.000                 36 s
+any:any-11/alarm                         0.981          0.992          0.967                 29 s
+any:any-12/alarm                         0.955          1.000          1.000                 25 s
+any: mean                                0.815 (0.9)    0.908 (0.95)   0.739 (0.8)   short
+18 short, 0 broken; mean share 0.834, priority 0 0.943, loops 0.721
+```
+
+Three rows still lose over 0.02 against bb34710: the shares of `hall` and `interference`, and priority 0 on `any` 6. On `hall`, flows are shed or marked `busy_relay` on paths of three and four hops.
