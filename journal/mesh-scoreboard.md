@@ -101,3 +101,5 @@ any: mean                                0.815 (0.9)    0.908 (0.95)   0.739 (0.
 ```
 
 Three rows still lose over 0.02 against bb34710: the shares of `hall` and `interference`, and priority 0 on `any` 6. On `hall`, flows are shed or marked `busy_relay` on paths of three and four hops.
+
+On draw 12, which nothing was tuned on, the means at 946cde2 are 0.789, 0.896 and 0.578, and no promise broke. The large sites' shares are within 0.07 of draw 0. `skid` has 0.80, and the mean of `any` is 0.716, 0.798 and 0.367. Its worst sites have 0.07 and 0.30. bb34710 was not run on that draw.

@@ -75,7 +75,7 @@ TEST(Packets, AReadingHasTheDocumentedLayout) {
     const Frame frame = frame_of(packet);
     EXPECT_EQ(frame.sequence, 1);
     EXPECT_EQ(frame.body,
-              body_of({{0, 5}, {1, 1}, {0, 2}, {0xa5, 9}, {0x040302, 24}, {9, 8}, {1, 1}, {0, 1}, {3, 4}, {0, 1}},
+              body_of({{0, 5}, {1, 1}, {1, 2}, {0xa5, 9}, {0x040302, 24}, {9, 8}, {1, 1}, {0, 1}, {3, 4}, {0, 1}},
                       {{0, 1},
                        {2, 2},
                        {1, 2},
@@ -106,7 +106,7 @@ TEST(Packets, MergedReadingsHaveTheDocumentedLayout) {
                                    .expires = start + 99'900us,
                                    .payload = {1, 2, 3, 4, 5}});
     }
-    EXPECT_EQ(frame_of(packet).body, body_of({{16, 5}, {0, 12}, {no_rank, 8}, {0, 7}}, {{1, 1},
+    EXPECT_EQ(frame_of(packet).body, body_of({{16, 5}, {2, 12}, {no_rank, 8}, {0, 7}}, {{1, 1},
                                                                                         {1, 1},
                                                                                         {40 ^ 45, 32},
                                                                                         {1, 2},
