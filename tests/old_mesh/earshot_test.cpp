@@ -106,7 +106,7 @@ TEST_P(BusyDeafenedSensor, IsToldEachStateWithinSeconds) {
     EXPECT_THAT(rig.states, testing::ElementsAre(admitted, degraded, admitted));
 }
 
-INSTANTIATE_TEST_SUITE_P(Routers, BusyDeafenedSensor, testing::ValuesIn(router_names()));
+INSTANTIATE_TEST_SUITE_P(Routers, BusyDeafenedSensor, testing::ValuesIn(mesh::old::names()));
 
 }  // namespace
 }  // namespace punctual::mesh::old

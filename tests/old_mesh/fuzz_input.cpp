@@ -19,7 +19,7 @@ Value pick(std::uint64_t bits, std::initializer_list<Value> values) {
 
 Rig::Settings settings_from(std::uint64_t bits) {
     Rig::Settings settings;
-    settings.router = router_names()[bits % router_names().size()];
+    settings.router = mesh::old::names()[bits % mesh::old::names().size()];
     settings.gateway_radios = 1 + (bits >> 4) % 16;
     settings.hardware.channels.resize(pick(bits >> 8, {16, 1, 2, 5}));
     settings.hardware.neighbours = pick(bits >> 10, {32, 1, 2, 5});

@@ -264,7 +264,7 @@ protected:
     Rig rig{settings()};
     std::vector<FlowSpec> flows;
 };
-INSTANTIATE_TEST_SUITE_P(Routers, FullFrames, testing::ValuesIn(router_names()));
+INSTANTIATE_TEST_SUITE_P(Routers, FullFrames, testing::ValuesIn(mesh::old::names()));
 
 TEST_P(FullFrames, AreMergedAgainSoonAfterOneFlowGetsADeadlineThatTheGatewayDoesNotKnow) {
     EXPECT_EQ(missing_in(40), 0);

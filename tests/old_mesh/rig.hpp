@@ -6,6 +6,7 @@
 #include <set>
 
 #include "mesh/fakes.hpp"
+#include "punctual/mesh/old/carriers.hpp"
 #include "punctual/mesh/old/link/frame_guard.hpp"
 
 namespace punctual::mesh::old {
@@ -16,7 +17,7 @@ class Rig : private DeviceListener {
 public:
     struct Settings {
         Hardware hardware;
-        std::string router{router_names().front()};
+        std::string router{mesh::old::names().front()};
         std::size_t gateway_radios = 8;
     };
 

@@ -13,26 +13,15 @@ namespace {
 
 /// What one value of `--router` stands for.
 struct Stack {
-    std::string_view name;
     decltype(make_carrier)& device;
     decltype(make_root_carrier)& root;
     ReadMessages& read_messages;
 };
 
-/// The first is the default.
-std::vector<Stack> stacks() {
-    std::vector<Stack> all;
-    for (const std::string_view name : old::names())
-        all.push_back({name, old::make_carrier, old::make_root_carrier, old::read_messages});
-    all.push_back({"planned", make_planned_carrier, make_planned_root_carrier, read_planned_messages});
-    return all;
-}
-
 Stack stack_for(std::string_view router) {
-    const std::vector<Stack> all = stacks();
-    const auto found = std::ranges::find(all, router, &Stack::name);
-    check(found != all.end(), "the router's name is one of all_router_names()");
-    return *found;
+    check(std::ranges::count(all_router_names(), router) == 1, "the router's name is one of all_router_names()");
+    if (is_planned(router)) return {make_planned_carrier, make_planned_root_carrier, read_planned_messages};
+    return {old::make_carrier, old::make_root_carrier, old::read_messages};
 }
 
 }  // namespace
@@ -49,10 +38,14 @@ ReadMessages& message_reader(std::string_view router) { return stack_for(router)
 
 }  // namespace punctual::mesh
 
-std::vector<std::string_view> punctual::router_names() { return mesh::old::names(); }
+std::vector<std::string_view> punctual::router_names() { return {"punctual", "backbone", "contention", "mta", "etx"}; }
 
 std::vector<std::string_view> punctual::all_router_names() {
-    std::vector<std::string_view> names;
-    std::ranges::transform(mesh::stacks(), std::back_inserter(names), &mesh::Stack::name);
+    std::vector<std::string_view> names = router_names();
+    names.insert(names.end(), {"unplanned", "planned"});
     return names;
+}
+
+bool punctual::is_planned(std::string_view router) {
+    return (router == "punctual" ? std::string_view(PUNCTUAL_DEFAULT_MESH) : router) == "planned";
 }

@@ -49,7 +49,7 @@ private:
     StateLog states_;
     StateChecker primarys_lives_{"primary", failures_};
     StateChecker standbys_lives_{"standby", failures_};
-    NonceChecker nonces_{failures_, trial_.options.router != "planned"};
+    NonceChecker nonces_{failures_, !is_planned(trial_.options.router)};
     RollbackWitnesses rollback_witnesses_;
     Replayer replayer_{trial_.scenario.seed};
     Witness witness_{ledger_, [this] { return simulation_.now(); }};
