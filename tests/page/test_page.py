@@ -40,6 +40,16 @@ LONG_PLANT = {"plant.toml": 'name = "long"\n',
               "devices.csv": "device,role,x_m,y_m\nGW-1,gateway,0,0\nGW-2,gateway,9,0\n"
                              "GW-3,gateway,0,9\nPT-1,sensor,1,1\n",
               "flows.csv": "flow,device,direction,period_ms,deadline_ms,q\nPT-1.PV,PT-1,up,8000,4000,0.9\n"}
+# One step of 6 m is a good link, and two are none.
+STEP_BY_STEP = "[radio]\nshadowing_db = 0\npath_loss_exponent = 6\nfading_db = 1\nchannel_spread_db = 1\n"
+# No mesh can keep PIC-101 without GW-1.
+ISLAND_PLANT = {"plant.toml": STEP_BY_STEP,
+                "devices.csv": "device,role,x_m,y_m\nGW-1,gateway,100,0\nGW-2,gateway,0,0\nGW-3,gateway,-100,0\n"
+                               "PT-1,sensor,106,0\nPV-1,actuator,94,0\nA,sensor,6,0\nB,sensor,12,0\nC,sensor,18,0\n"
+                               "D,sensor,-94,0\n",
+                "flows.csv": "flow,device,direction,period_ms,deadline_ms,q,loop\n"
+                             "PT-1.PV,PT-1,up,250,120,0.95,PIC-101\nPV-1.OUT,PV-1,down,250,60,0.99,PIC-101\n"
+                             + "".join(f"{name}.PV,{name},up,250,2000,0.9,PIC-102\n" for name in "ABCD")}
 TWO_LOST = """
 duration_s = 123
 score = [60, 120]
@@ -112,6 +122,12 @@ class Page(PageTest):
         self.assertEqual({urlsplit(name).netloc for name in fetched}, {urlsplit(url).netloc})
         self.assertEqual(self.browser.get_log("browser"), [])
 
+    def plant_of(self, name: str, files: dict[str, str]) -> Path:
+        (self.folder / name).mkdir()
+        for file, text in files.items():
+            (self.folder / name / file).write_text(text)
+        return self.folder / name
+
     def record_of(self, name: str, plant: Path, scenario: str) -> Path:
         (self.folder / f"{name}.toml").write_text(scenario)
         subprocess.run([PUNCTUAL, "sim", plant, self.folder / f"{name}.toml", "--record", self.folder / name],
@@ -132,10 +148,7 @@ class Page(PageTest):
             self.assertEqual([moment["devices"][each]["load"] for each in lost], [0] * len(lost))
 
     def test_a_long_record_opens_at_a_gateways_short_loss(self) -> None:
-        plant = self.folder / "long plant"
-        plant.mkdir()
-        for name, text in LONG_PLANT.items():
-            (plant / name).write_text(text)
+        plant = self.plant_of("long plant", LONG_PLANT)
         self.browser.get(self.view(plant, self.record_of("long", plant, LONG_SCENARIO)))
         self.wait_for_text(".alarm", "Gateway lost: GW-1")
         self.assertRegex(self.texts(".alarm")[0], r"from 1000[01](\.\d)? s to 1003\d(\.\d)? s")
@@ -156,8 +169,8 @@ class Page(PageTest):
 
     def test_a_gateways_outage_names_its_loops_and_is_listed_with_the_times_lost_and_back(self) -> None:
         scenario = TWO_LOST[:TWO_LOST.rindex("[[event]]")] + "for_s = 15\n"
-        record = self.record_of("outage", PILOT, scenario)
-        self.browser.get(self.view(PILOT, record) + "#t=80")
+        record = self.record_of("outage", self.plant_of("island", ISLAND_PLANT), scenario)
+        self.browser.get(self.view(record) + "#t=80")
         self.wait_for_text(".alarm", "1 loop: PIC-101")
         self.assertFalse(self.browser.find_element(By.ID, "zoom").is_displayed())
 
@@ -207,10 +220,7 @@ class Page(PageTest):
         self.assertFalse(self.browser.find_element(By.ID, "trouble").is_displayed())
 
     def test_an_event_from_before_a_zoomed_part_is_gone_to(self) -> None:
-        plant = self.folder / "plant of a long loss"
-        plant.mkdir()
-        for name, text in LONG_PLANT.items():
-            (plant / name).write_text(text)
+        plant = self.plant_of("plant of a long loss", LONG_PLANT)
         scenario = LONG_SCENARIO.replace("28800", "1100").replace("28790", "1090").replace("10000", "500")
         url = self.view(plant, self.record_of("long loss", plant, scenario.replace("for_s = 30", "for_s = 400")))
         self.browser.get(url + "zoom/880/")
@@ -350,9 +360,7 @@ class Page(PageTest):
     def test_a_relay_has_no_room_that_a_repeater_may_use_and_a_removed_flow_stays_as_closed(self) -> None:
         plant, state = self.folder / "line", self.folder / "line state"
         plant.mkdir()
-        # One step of 6 m is a good link, and two are none.
-        (plant / "plant.toml").write_text(
-            "[radio]\nshadowing_db = 0\npath_loss_exponent = 6\nfading_db = 1\nchannel_spread_db = 1\n")
+        (plant / "plant.toml").write_text(STEP_BY_STEP)
         (plant / "devices.csv").write_text(
             "device,role,x_m,y_m\nGW-1,gateway,0,0\nGW-2,gateway,0,1\nGW-3,gateway,0,-1\n"
             "A,sensor,6,0\nB,sensor,12,0\nRP,repeater,18,0\nC,sensor,24,0\n")
