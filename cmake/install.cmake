@@ -48,6 +48,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 # Only to build against the library.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS
-    "libboost-dev, libcsv-dev, libfmt-dev, libpcg-cpp-dev, libssl-dev, libtomlplusplus-dev, nettle-dev, pkg-config")
+    "libboost-dev, libcsv-dev, libfmt-dev, libpcg-cpp-dev, libprotozero-dev, libssl-dev, \
+libtomlplusplus-dev, nettle-dev, pkg-config")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS python3)
 include(CPack)

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/bench.hpp"
+#include "support/later_release.hpp"
 
 namespace punctual::controller_test {
 namespace {
@@ -206,6 +207,11 @@ TEST_F(Delivery, AMalformedMessageClosesItsLink) {
     const Buffer garbage{wire_version, 0xff, 0xff};
     seat.controller.on_link_message(now, LinkId{1}, view(garbage));
     EXPECT_THAT(seat.closed, ElementsAre(LinkId{1}));
+}
+
+TEST_F(Delivery, ALaterReleasesMessageIsIgnored) {
+    seat.controller.on_link_message(now, LinkId{1}, later_message);
+    EXPECT_TRUE(seat.closed.empty());
 }
 
 TEST_F(Delivery, MistakesOfTheApplicationThrow) {

@@ -4,9 +4,11 @@ import json
 import os
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import time
+import tomllib
 from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
@@ -67,6 +69,16 @@ def children_of(run: subprocess.Popen[str]) -> dict[str, int]:
 
 def rows(path: Path) -> list[dict[str, str]]:
     return list(csv.DictReader(path.read_text().splitlines()))
+
+
+def call_gateway(access: Path, gateway: str) -> ssl.SSLSocket:
+    """A bare link, with the credential in a client's folder."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.load_verify_locations(access / "credential.pem")
+    context.load_cert_chain(access / "credential.pem")
+    host, _, port = tomllib.loads((access / "addresses.toml").read_text())["gateways"][gateway].rpartition(":")
+    return context.wrap_socket(socket.create_connection((host, int(port))))
 
 
 class LiveTest(ProgramTest):

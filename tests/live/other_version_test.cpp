@@ -3,7 +3,7 @@
 #include "punctual/client/controller_client.hpp"
 #include "punctual/host/link_wire.hpp"
 #include "punctual/net/tls.hpp"
-#include "punctual/wire/codec.hpp"
+#include "punctual/wire/message.hpp"
 
 namespace punctual::client {
 namespace {

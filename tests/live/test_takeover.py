@@ -4,12 +4,11 @@ import shlex
 import shutil
 import signal
 import socket
-import ssl
 import subprocess
 import tomllib
 from pathlib import Path
 
-from live_plant import LiveTest, children_of, eventually
+from live_plant import LiveTest, call_gateway, children_of, eventually
 
 
 class Takeover(LiveTest):
@@ -68,13 +67,8 @@ class Takeover(LiveTest):
         self.assertEqual(children_of(self.gateway), {})
 
     def test_it_names_a_client_of_another_version(self) -> None:
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        context.check_hostname = False
-        context.load_verify_locations(self.state / "authority.pem")
-        context.load_cert_chain(self.state / "clients/operator/credential.pem")
-
         def greet() -> bool:
-            with context.wrap_socket(socket.create_connection(("127.0.0.1", self.port))) as link:
+            with call_gateway(self.state / "clients/operator", "GW-1") as link:
                 link.sendall((2).to_bytes(4, "little") + b"\3\0")
                 link.recv(1)
             return "operator speaks version 3" in self.log.read_text()

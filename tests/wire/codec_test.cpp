@@ -11,9 +11,7 @@ void expect_round_trip(const T& value) {
 }
 
 TEST(Codec, TheBytesAreThoseOfTheManual) {
-    Buffer bytes;
-    encode_message<wire::ToPeer>(bytes, wire::Synced{{{Address{3}, 300}, 1}});
-    EXPECT_EQ(bytes, (Buffer{wire_version, 1, 3, 0xac, 0x02, 1}));
+    EXPECT_EQ(encoded(BatchId{{Address{3}, 300}, 1}), (Buffer{3, 0xac, 0x02, 1}));
     EXPECT_EQ(encoded(Duration{-2}), Buffer{3});
 }
 
@@ -32,16 +30,14 @@ TEST(Codec, ATimeThatIsOutOfRangeIsSentAsTheNearestThatIsNot) {
     EXPECT_EQ(encoded(Duration::max()), encoded(Duration{codec::max_ticks}));
 }
 
-TEST(Codec, EveryCutOrLengthenedMessageIsRejected) {
-    const Directory directory{7, {{"GW-1", Address{1}, Role::gateway}}, {{"PT-1.PV", "loop", {.q = 0.99}}}};
-    Buffer bytes;
-    encode_message<wire::ToPeer>(bytes, wire::DirectoryUpdate{directory});
-    EXPECT_EQ(std::get<wire::DirectoryUpdate>(decode_message<wire::ToPeer>(bytes).value()).directory, directory);
-    for (std::size_t size = 0; size < bytes.size(); ++size) {
-        EXPECT_FALSE(decode_message<wire::ToPeer>(view(bytes).first(size))) << size;
-    }
+TEST(Codec, EveryCutOrLengthenedValueIsRejected) {
+    const FlowEntry flow{"PT-1.PV", "loop", {.q = 0.99}};
+    Buffer bytes = encoded(flow);
+    EXPECT_EQ(decode<FlowEntry>(bytes), flow);
+    for (std::size_t size = 0; size < bytes.size(); ++size)
+        EXPECT_FALSE(decode<FlowEntry>(view(bytes).first(size))) << size;
     bytes.push_back(0);
-    EXPECT_FALSE(decode_message<wire::ToPeer>(bytes));
+    EXPECT_FALSE(decode<FlowEntry>(bytes));
 }
 
 TEST(Codec, ADirectoryFromBeforeRangesIsRead) {
@@ -60,8 +56,6 @@ TEST(Codec, ValuesOutOfRangeAreRejected) {
     EXPECT_FALSE(decode<Direction>(encoded(2U)));
     EXPECT_FALSE(decode<Instant>(encoded(codec::max_ticks + 1)));
     EXPECT_FALSE(decode<Payload>(encoded(Buffer(max_payload_bytes + 1))));
-    EXPECT_FALSE(decode_message<wire::ToPeer>(Buffer{wire_version, 99}));
-    EXPECT_FALSE(decode_message<wire::ToPeer>(Buffer{wire_version + 1, 2, 0}));
 }
 
 TEST(Codec, AListCannotClaimMoreMemoryThanTheLimit) {

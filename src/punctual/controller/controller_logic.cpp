@@ -85,7 +85,7 @@ void Controller::Logic::on_message(LinkId link, ByteView bytes) {
     if (from == nullptr) return;
     if (const auto message = decode_message<wire::ToController>(bytes)) {
         std::visit([&](const auto& alternative) { handle(*from, alternative); }, *message);
-    } else {
+    } else if (why_undecoded<wire::ToController>(bytes) != Undecoded::later_message) {
         around.gateways.close(link);
     }
 }

@@ -13,10 +13,9 @@ constexpr Duration offer_life = 3s;
 }  // namespace
 
 std::shared_ptr<const CheckpointList> CheckpointList::of(const wire::Checkpoints& checkpoints) {
-    constexpr std::size_t version_and_kind = 2;
     CheckpointList list;
-    const ByteView message = encode_message<wire::ToController>(list.message, checkpoints);
-    list.digest = wire::digest_of_encoding(message.subspan(version_and_kind));
+    encode_message<wire::ToController>(list.message, checkpoints);
+    list.digest = wire::digest_of(checkpoints);
     return std::make_shared<const CheckpointList>(std::move(list));
 }
 

@@ -131,19 +131,19 @@ bool Gateway::radios_idle() const { return logic_->root.idle(); }
 bool Gateway::drained() const { return logic_->wired.drained(); }
 
 Buffer Gateway::leave(Instant now) const {
-    return to_note(SavedPlace{.boot_count = logic_->boot_counter.read(),
-                              .left_at = now,
-                              .left_at_utc = logic_->wall_clock.utc(now),
-                              .plant_time = logic_->wired.plant_time(),
-                              .on_air = logic_->wired.on_air(),
-                              .serving = counters().serving,
-                              .mesh = logic_->root.place()});
+    return to_note(tagged::encoded(SavedPlace{.boot_count = logic_->boot_counter.read(),
+                                              .left_at = now,
+                                              .left_at_utc = logic_->wall_clock.utc(now),
+                                              .plant_time = logic_->wired.plant_time(),
+                                              .on_air = logic_->wired.on_air(),
+                                              .serving = counters().serving,
+                                              .mesh = logic_->root.place()}));
 }
 
 Gateway::Resumption Gateway::resume(Instant now, ByteView place, bool takes_over) {
-    const std::optional<SavedPlace> saved = from_note<SavedPlace>(place);
-    if (!saved || saved->version != SavedPlace::this_version)
-        return {.obstacle = "what it left is damaged, or of another release"};
+    const std::optional<ByteView> contents = from_note<ByteView>(place);
+    const std::optional<SavedPlace> saved = contents ? tagged::decode<SavedPlace>(*contents) : std::nullopt;
+    if (!saved) return {.obstacle = "what it left is damaged, or of another release"};
     if (saved->boot_count != logic_->boot_count_before) return {.obstacle = "another start has come between"};
     if (!saved->on_air) return {.obstacle = "no other gateway had confirmed its boot counter"};
     const Duration away = now - saved->left_at;

@@ -2,7 +2,7 @@
 
 #include "punctual/core/overloaded.hpp"
 #include "punctual/gateway/counters.hpp"
-#include "punctual/wire/codec.hpp"
+#include "punctual/wire/message.hpp"
 #include "punctual/wire/wire.hpp"
 
 namespace punctual {

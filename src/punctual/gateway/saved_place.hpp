@@ -8,10 +8,6 @@ namespace punctual {
 
 /// What a gateway that stops in good order leaves for its next start, which may be of a later release.
 struct SavedPlace {
-    /// Goes up when a field list changes. A start ignores any other version.
-    static constexpr std::uint8_t this_version = 6;
-
-    std::uint8_t version = this_version;
     std::uint64_t boot_count = 0;  ///< Every start raises it, so only the very next one can resume.
     Instant left_at;
     UtcTime left_at_utc;  ///< Shows whether the next start is on the same monotonic clock.
@@ -21,8 +17,8 @@ struct SavedPlace {
     MeshPlace mesh;
 
     static auto fields(auto& self) {
-        return std::tie(self.version, self.boot_count, self.left_at, self.left_at_utc, self.plant_time, self.on_air,
-                        self.serving, self.mesh);
+        return std::tie(self.boot_count, self.left_at, self.left_at_utc, self.plant_time, self.on_air, self.serving,
+                        self.mesh);
     }
 };
 

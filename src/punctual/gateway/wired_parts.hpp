@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "punctual/core/fading_rate.hpp"
 #include "punctual/gateway/administrators.hpp"
@@ -79,6 +80,8 @@ struct WiredSide::Parts {
     Serving serving;
 
     std::map<LinkId, Address> peer_links;
+    /// Those that have brought something to store that only a later release can keep whole.
+    std::set<LinkId> later_links;
     wire::SerialBlocks unshared_blocks;
     FadingRate load{3s};
     std::uint64_t arrivals_in_load = 0;

@@ -118,6 +118,8 @@ void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
     counters.trouble = not_ready.empty() ? revocations.obstacle(now) : not_ready;
     if (counters.trouble.empty()) counters.trouble = stores.trouble();
     if (!directory.trouble().empty()) counters.trouble = directory.trouble();
+    if (!later_links.empty())
+        counters.trouble = "it can't store what a later release sends it: install that release, and restart it";
     if (counters.trouble.empty() && log.health(now) == wire::DiskHealth::slow) counters.trouble = "its disk is slow";
     if (counters.trouble.empty() && !counters.serving) counters.trouble = "it can't reach the controller";
     if (counters.trouble.empty()) counters.trouble = stores.repair_trouble();
@@ -216,6 +218,8 @@ void WiredSide::on_link_message(Instant now, LinkId link, ByteView message) {
     bool understood = true;
     if (const auto peer = parts.peer_links.find(link); peer != parts.peer_links.end()) {
         std::optional<wire::ToPeer> decoded = decode_message<wire::ToPeer>(message);
+        if (!decoded && why_undecoded<wire::ToPeer>(message) == Undecoded::later_contents)
+            parts.later_links.insert(link);
         understood = decoded && parts.on_peer_message(now, link, peer->second, *decoded);
     } else if (parts.administrators.has(link)) {
         understood = parts.administrators.on_bytes(now, link, message);
@@ -229,6 +233,7 @@ void WiredSide::on_link_message(Instant now, LinkId link, ByteView message) {
 
 void WiredSide::on_link_down(Instant now, LinkId link) {
     parts_->peer_links.erase(link);
+    parts_->later_links.erase(link);
     parts_->lists.on_link_down(link);
     parts_->ring.on_link_down(now, link);
     parts_->clients.remove(now, link);

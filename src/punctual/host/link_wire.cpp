@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "punctual/wire/codec.hpp"
+#include "punctual/wire/message.hpp"
 
 namespace punctual::host {
 namespace {

@@ -79,6 +79,10 @@ void Administrator::exchange(const wire::FromAdministrator& request, const std::
     for (const auto& [id, link] : links_) wire_.send(id, bytes);
     news_at_ = net::machine_now();
     for (;;) {
+        if (!later_gateway_.empty()) {
+            throw std::runtime_error(fmt::format(
+                "the lists of {} have what only a later release knows: install that release here", later_gateway_));
+        }
         const bool awaited = std::ranges::any_of(links_, [&](const auto& link) { return awaits(link.second); });
         const Duration patience = awaited && !enough() ? long_patience : short_patience;
         // If some gateways answer but too few, the rest may be starting too.
@@ -98,8 +102,13 @@ void Administrator::on_link_up(Instant /*now*/, LinkId link, const Peer& peer) {
 
 void Administrator::on_link_message(Instant /*now*/, LinkId link, ByteView message) {
     auto decoded = decode_message<wire::ToAdministrator>(message);
-    if (!decoded) return wire_.close(link);
     Link& from = links_.at(link);
+    if (!decoded) {
+        const Undecoded why = why_undecoded<wire::ToAdministrator>(message);
+        if (why == Undecoded::later_contents) later_gateway_ = from.gateway;
+        if (why == Undecoded::malformed) wire_.close(link);
+        return;
+    }
     std::visit(Overloaded{
                    [&](wire::Lists& lists) {
                        from.has_read = true;

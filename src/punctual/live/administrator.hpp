@@ -54,6 +54,7 @@ private:
     std::map<LinkId, Link> links_;
     std::map<std::string, wire::ListsSaved> saved_;
     GatewayLists lists_;
+    std::string later_gateway_;  ///< One whose lists this release could not rewrite without loss.
     Buffer request_;
     net::MachineTime news_at_;
 };

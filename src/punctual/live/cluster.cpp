@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <csignal>
 
-#include "punctual/host/send.hpp"
 #include "punctual/net/local_socket.hpp"
 
 namespace punctual::live {
@@ -48,15 +47,18 @@ void Cluster::load(std::size_t part) {
 }
 
 void Cluster::on_news(std::size_t part, ByteView bytes) {
-    const News news = decode<News>(bytes).value();
-    if (Member& member = members_[part]; std::holds_alternative<Ready>(news)) {
+    std::optional<News> news = decode_message<News>(bytes);
+    if (!news) return;
+    if (auto* tally = std::get_if<Tally>(&*news))
+        std::erase_if(tally->drops, [](const DropCount& drops) { return drops.reason == unknown_value<DropReason>; });
+    if (Member& member = members_[part]; std::holds_alternative<Ready>(*news)) {
         if (std::exchange(member.loading, false)) {
             --loading_;
         } else if (member.start) {
             order(part, *member.start);
         }
     }
-    handlers_.on_news(news);
+    handlers_.on_news(*news);
 }
 
 void Cluster::power_on(std::size_t part, Start start) {
@@ -96,7 +98,7 @@ void Cluster::order(std::size_t part, const Order& order) {
     std::optional<Start>& start = members_[part].start;
     if (const auto* faults = std::get_if<Faults>(&order); faults != nullptr && start) start->faults = *faults;
     if (net::Link* link = members_[part].link.get()) {
-        host::send(*link, order);
+        send_message(*link, order);
         link->flush();
     }
 }

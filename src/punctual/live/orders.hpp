@@ -2,6 +2,7 @@
 
 #include "punctual/core/drops.hpp"
 #include "punctual/host/delays.hpp"
+#include "punctual/net/link.hpp"
 #include "punctual/net/machine_clock.hpp"
 #include "punctual/plant/scenario.hpp"
 #include "punctual/wire/core_fields.hpp"
@@ -111,5 +112,11 @@ struct Notice {
 };
 
 using News = std::variant<Ready, Tally, Census, ScoredAir, Notice>;
+
+template <class Protocol>
+void send_message(net::Link& link, const Protocol& message) {
+    Buffer bytes;
+    link.send(encode_message<Protocol>(bytes, message));
+}
 
 }  // namespace punctual::live

@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "punctual/host/radio_protocol.hpp"
+#include "punctual/mesh/frame/frame_kind.hpp"
 #include "punctual/net/host_addresses.hpp"
 #include "punctual/net/tls.hpp"
 
@@ -15,11 +16,13 @@ namespace {
 constexpr const char* versions_variable = "PUNCTUAL_RUNNING_VERSIONS";
 constexpr const char* address_variable = "PUNCTUAL_RUNNING_ADDRESS";
 
-/// The air's format changes only with the release.
-std::string own_versions() {
-    return fmt::format("release {} (wire {}, radio protocol {})", PUNCTUAL_RELEASE, wire_version,
-                       host::radio_protocol_version);
+/// Releases that agree on these can work in one plant.
+std::string own_formats() {
+    return fmt::format("(wire {}, radio protocol {}, air {})", wire_version, host::radio_protocol_version,
+                       mesh::air_version);
 }
+
+std::string own_versions() { return fmt::format("release {} {}", PUNCTUAL_RELEASE, own_formats()); }
 
 std::optional<net::Endpoint> running_address() {
     const char* text = std::getenv(address_variable);
@@ -51,7 +54,7 @@ bool has_predecessor() { return running_address().has_value(); }
 void check_takeover(const GatewaySettings& settings, const net::Endpoint& own_address,
                     const net::Credential& credential) {
     const char* running = std::getenv(versions_variable);
-    if (running == nullptr || running != own_versions()) {
+    if (running == nullptr || !std::string_view(running).ends_with(own_formats())) {
         throw std::runtime_error(
             fmt::format("{} can't take over from {} while the plant runs: stop all its parts and clients, and start "
                         "them again, as the changelog says",

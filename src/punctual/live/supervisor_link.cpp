@@ -5,7 +5,6 @@
 
 #include "punctual/core/overloaded.hpp"
 #include "punctual/host/log_line.hpp"
-#include "punctual/host/send.hpp"
 #include "punctual/live/process_settings.hpp"
 #include "punctual/net/local_socket.hpp"
 
@@ -46,6 +45,8 @@ void SupervisorLink::finish() {
 }
 
 void SupervisorLink::on_order(ByteView bytes) {
+    const std::optional<Order> order = decode_message<Order>(bytes);
+    if (!order) return;
     std::visit(Overloaded{[this](const Start& start) { start_ = start; },
                           [this](const Faults& faults) {
                               if (start_) start_->faults = faults;
@@ -58,11 +59,11 @@ void SupervisorLink::on_order(ByteView bytes) {
                               if (duties_.on_reload) duties_.on_reload();
                           },
                           [this](const Finish& /*order*/) { finish(); }},
-               decode<Order>(bytes).value());
+               *order);
 }
 
 void SupervisorLink::tell(const News& news) {
-    if (link_) return host::send(*link_, news);
+    if (link_) return send_message(*link_, news);
     if (const auto* notice = std::get_if<Notice>(&news)) host::log_line(notice->text);
 }
 

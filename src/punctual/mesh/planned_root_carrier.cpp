@@ -2,6 +2,7 @@
 #include "punctual/mesh/manage/coordinator.hpp"
 #include "punctual/mesh/planned_carriers.hpp"
 #include "punctual/mesh/planned_node.hpp"
+#include "punctual/wire/tagged.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -57,11 +58,11 @@ public:
     }
 
     [[nodiscard]] Buffer save() const override {
-        return encoded(
+        return tagged::encoded(
             SavedPlace{.joining = joining().save(), .data_plane = data().save(), .coordinator = coordinator_.save()});
     }
     bool resume(Instant now, ByteView saved) override {
-        const std::optional<SavedPlace> place = decode<SavedPlace>(saved);
+        const std::optional<SavedPlace> place = tagged::decode<SavedPlace>(saved);
         if (!place || place->name != SavedPlace::format || !joining().resume(now, place->joining)) return false;
         data().resume(now, place->data_plane);
         coordinator_.resume(now, place->coordinator);

@@ -8,9 +8,8 @@
 
 namespace punctual::wire {
 
-CheckpointDigest digest_of(const Checkpoints& list) { return digest_of_encoding(encoded(list)); }
-
-CheckpointDigest digest_of_encoding(ByteView bytes) {
+CheckpointDigest digest_of(const Checkpoints& list) {
+    const Buffer bytes = encoded(list.checkpoints);
     sha256_ctx context{};
     sha256_init(&context);
     sha256_update(&context, bytes.size(), bytes.data());

@@ -16,7 +16,8 @@
 
 #include "punctual/core/bytes.hpp"
 
-// The encoding of wire messages and stored records. A struct names its fields once, for both directions:
+// The compact encoding of stored records and of the radio protocol, which has no tags: a change to a field list needs a
+// new version of each format that has it. Links use tagged.hpp. A struct names its fields once, for both:
 //
 //     struct Example {
 //         FlowId flow{};
@@ -31,9 +32,6 @@ namespace punctual {
 
 using Buffer = std::vector<std::uint8_t>;
 
-/// The first byte of every message. It goes up when a field list changes; a new last alternative does not need that.
-inline constexpr std::uint8_t wire_version = 5;
-
 /// A struct's field list. Specialise it for a struct that can't have a `fields` member.
 template <class T>
 struct Fields {
@@ -45,13 +43,11 @@ template <class Enum>
 inline constexpr Enum last_value = static_cast<Enum>(std::numeric_limits<std::underlying_type_t<Enum>>::max());
 
 /// Specialise it for the type of a last field that files of earlier releases lack. If a file ends before that field,
-/// it keeps its default. A message must have it.
+/// it keeps its default.
 template <class T>
 inline constexpr bool absent_from_old_files = false;
 
 namespace codec {
-
-enum class Source : bool { file, message };
 
 template <class T, template <class...> class Template>
 inline constexpr bool is_a = false;
@@ -117,11 +113,11 @@ private:
 /// A decoded ByteView points into the input.
 class Decoder {
 public:
-    explicit Decoder(ByteView bytes, Source source = Source::file) : rest_(bytes), source_(source) {}
+    explicit Decoder(ByteView bytes) : rest_(bytes) {}
 
     template <class T>
     void take(T& value) {
-        if (absent_from_old_files<T> && source_ == Source::file && at_end()) return;
+        if (absent_from_old_files<T> && at_end()) return;
         if constexpr (std::is_enum_v<T>) {
             value = static_cast<T>(take_up_to(static_cast<std::uint64_t>(last_value<T>)));
         } else if constexpr (std::is_unsigned_v<T>) {
@@ -201,18 +197,9 @@ private:
     }
 
     ByteView rest_;
-    Source source_;
     std::size_t allowance_ = max_decoded_bytes;
     bool ok_ = true;
 };
-
-template <class T, class... Alternatives>
-constexpr std::size_t index_in(const std::variant<Alternatives...>* /*variant*/) {
-    static_assert((std::is_same_v<T, Alternatives> || ...), "not a message of this protocol");
-    std::size_t index = 0;
-    static_cast<void>(((std::is_same_v<T, Alternatives> || (++index, false)) || ...));
-    return index;
-}
 
 }  // namespace codec
 
@@ -231,31 +218,12 @@ Buffer encoded(const T& value) {
 
 /// The value, if the bytes are exactly one.
 template <class T>
-std::optional<T> decode(ByteView bytes, codec::Source source = codec::Source::file) {
+std::optional<T> decode(ByteView bytes) {
     T value{};
-    codec::Decoder decoder(bytes, source);
+    codec::Decoder decoder(bytes);
     decoder.take(value);
     if (!decoder.ok() || !decoder.at_end()) return std::nullopt;
     return value;
-}
-
-/// Replaces `out` with one message of `Protocol`, which is a std::variant of all that may travel one way on a link.
-template <class Protocol, class Message>
-ByteView encode_message(Buffer& out, const Message& message) {
-    out.clear();
-    out.push_back(wire_version);
-    if constexpr (!std::is_same_v<Protocol, Message>) {
-        encode(out, codec::index_in<Message>(static_cast<const Protocol*>(nullptr)));
-    }
-    encode(out, message);
-    return out;
-}
-
-/// Nothing for a message that is malformed or of another version.
-template <class Protocol>
-std::optional<Protocol> decode_message(ByteView bytes) {
-    if (bytes.empty() || bytes[0] != wire_version) return std::nullopt;
-    return decode<Protocol>(bytes.subspan(1), codec::Source::message);
 }
 
 }  // namespace punctual

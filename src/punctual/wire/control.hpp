@@ -230,6 +230,7 @@ struct Custody {
 };
 
 /// A `gateway` row is a change in a gateway's state, and has the gateway's address for its flow.
+/// A gateway stores and serves the rows of a later release's kinds like any others.
 enum class RowKind : std::uint8_t { arrival, status, command, gateway };
 
 /// One line of a flow's history. Flow, kind and serial name it, and it never changes.
@@ -315,4 +316,8 @@ using ToController = std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKep
 }  // namespace punctual::wire
 
 template <>
-inline constexpr punctual::wire::RowKind punctual::last_value<punctual::wire::RowKind> = wire::RowKind::gateway;
+inline constexpr bool punctual::is_only_read<punctual::wire::ToController> = true;
+template <>
+inline constexpr bool punctual::is_stored<punctual::wire::Checkpoint> = true;
+template <>
+inline constexpr bool punctual::is_stored<punctual::wire::HistoryRow> = true;

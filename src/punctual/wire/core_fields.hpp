@@ -4,7 +4,7 @@
 #include "punctual/core/drops.hpp"
 #include "punctual/core/evidence.hpp"
 #include "punctual/core/grant.hpp"
-#include "punctual/wire/codec.hpp"
+#include "punctual/wire/message.hpp"
 
 // Field lists of the core's types. Each binds every member, so a new member does not compile until it is listed.
 namespace punctual {
@@ -19,6 +19,18 @@ template <>
 inline constexpr Verdict last_value<Verdict> = Verdict::over_rate;
 template <>
 inline constexpr DropReason last_value<DropReason> = static_cast<DropReason>(number(DropReason::count) - 1);
+
+template <>
+inline constexpr std::optional<FlowState> unknown_value<FlowState> = FlowState::pending;
+template <>
+inline constexpr std::optional<Role> unknown_value<Role> = Role::repeater;
+template <>
+inline constexpr std::optional<Verdict> unknown_value<Verdict> = Verdict::path_too_slow;
+template <>
+inline constexpr std::optional<DropReason> unknown_value<DropReason> = DropReason::count;
+
+template <>
+inline constexpr bool is_stored<Directory> = true;
 
 template <std::size_t size>
 struct Fields<std::array<std::uint8_t, size>> {

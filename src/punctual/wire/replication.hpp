@@ -149,3 +149,6 @@ template <>
 inline constexpr punctual::wire::DiskHealth punctual::last_value<punctual::wire::DiskHealth> = wire::DiskHealth::failed;
 template <>
 inline constexpr punctual::wire::Folder punctual::last_value<punctual::wire::Folder> = wire::Folder::copied;
+template <>
+inline constexpr std::optional<punctual::wire::DiskHealth> punctual::unknown_value<punctual::wire::DiskHealth> =
+    wire::DiskHealth::slow;

@@ -114,3 +114,6 @@ struct SoleHolder {
 template <>
 inline constexpr punctual::wire::GoneStore::State punctual::last_value<punctual::wire::GoneStore::State> =
     wire::GoneStore::State::returned;
+template <>
+inline constexpr std::optional<punctual::wire::GoneStore::State>
+    punctual::unknown_value<punctual::wire::GoneStore::State> = wire::GoneStore::State::open;

@@ -10,6 +10,7 @@
 #include "punctual/mesh/link/acknowledger.hpp"
 #include "punctual/mesh/link/seen_messages.hpp"
 #include "punctual/wire/core_fields.hpp"
+#include "punctual/wire/tagged.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -394,10 +395,10 @@ void DataPlane::report_ways_down(Instant now) { logic_->report_ways_down(now); }
 
 Instant DataPlane::last_received() const { return logic_->gateway->last_received; }
 
-std::vector<std::uint8_t> DataPlane::save() const { return encoded(Saved{.guard = logic_->guard.save()}); }
+std::vector<std::uint8_t> DataPlane::save() const { return tagged::encoded(Saved{.guard = logic_->guard.save()}); }
 
 bool DataPlane::resume(Instant /*now*/, ByteView saved) {
-    const std::optional<Saved> place = punctual::decode<Saved>(saved);
+    const std::optional<Saved> place = tagged::decode<Saved>(saved);
     if (!place || place->format != Saved::this_format) return false;
     logic_->guard.resume(place->guard);
     return true;

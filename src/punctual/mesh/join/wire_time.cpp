@@ -1,6 +1,7 @@
 #include "punctual/mesh/join/wire_time.hpp"
 
 #include "punctual/core/overloaded.hpp"
+#include "punctual/wire/tagged.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -43,10 +44,12 @@ void WireTime::set_plant(const std::vector<Address>& gateways, std::size_t devic
 
 void WireTime::on_link(Address gateway, bool up) { up ? void(peers_[gateway] = {}) : void(peers_.erase(gateway)); }
 
-void WireTime::send(Address gateway, const Message& message) { listener_.send_to_peer(gateway, encoded(message)); }
+void WireTime::send(Address gateway, const Message& message) {
+    listener_.send_to_peer(gateway, tagged::encoded(message));
+}
 
 void WireTime::on_message(Instant now, Address gateway, ByteView bytes) {
-    const std::optional<Message> message = decode<Message>(bytes, codec::Source::message);
+    const std::optional<Message> message = tagged::decode<Message>(bytes);
     const auto peer = peers_.find(gateway);
     if (!message || peer == peers_.end()) return;
     peer->second.ping_again_at.reset();
@@ -213,15 +216,15 @@ Buffer WireTime::save() const {
     // Two points of the mapping, as far apart as the rate has been measured over, and at least a second.
     const ClockMapping& mapping = state_.synced->clock.mapping;
     const Instant base = std::min(servo_->base().local, mapping.local - 1s);
-    return encoded(Saved{state_.synced->epoch,
-                         state_.synced->timetable.size(),
-                         since_,
-                         {base, mapping.to_network(base)},
-                         {mapping.local, mapping.network}});
+    return tagged::encoded(Saved{state_.synced->epoch,
+                                 state_.synced->timetable.size(),
+                                 since_,
+                                 {base, mapping.to_network(base)},
+                                 {mapping.local, mapping.network}});
 }
 
 bool WireTime::resume(Instant now, ByteView bytes) {
-    const std::optional<Saved> saved = decode<Saved>(bytes);
+    const std::optional<Saved> saved = tagged::decode<Saved>(bytes);
     if (!saved || number(saved->size) >> plant_size_bits != 0 || saved->last.local > now) return false;
     ClockServo servo(state_.hardware.clock_ppm, saved->base);
     servo.take(saved->last);

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "punctual/core/overloaded.hpp"
+#include "punctual/wire/tagged.hpp"
 
 namespace punctual::mesh {
 
@@ -101,11 +102,11 @@ void Coordinator::follow_epoch(Instant now) {
 }
 
 void Coordinator::send(Address gateway, decltype(InEpoch::body) body) {
-    send_to_peer_(gateway, encoded(between_gateways::Message{InEpoch{view_.time.epoch, std::move(body)}}));
+    send_to_peer_(gateway, tagged::encoded(between_gateways::Message{InEpoch{view_.time.epoch, std::move(body)}}));
 }
 
 void Coordinator::send_to_all(decltype(InEpoch::body) body) {
-    const Buffer bytes = encoded(between_gateways::Message{InEpoch{view_.time.epoch, std::move(body)}});
+    const Buffer bytes = tagged::encoded(between_gateways::Message{InEpoch{view_.time.epoch, std::move(body)}});
     for (const auto& [address, peer] : peers_) {
         if (peer.has_our_knowledge) send_to_peer_(address, bytes);
     }
@@ -236,7 +237,7 @@ void Coordinator::on_peer_link(Instant now, Address gateway, bool up) {
 
 void Coordinator::on_peer(Instant now, Address gateway, ByteView bytes) {
     follow_epoch(now);
-    std::optional<between_gateways::Message> message = decode<between_gateways::Message>(bytes, codec::Source::message);
+    std::optional<between_gateways::Message> message = tagged::decode<between_gateways::Message>(bytes);
     const auto peer = peers_.find(gateway);
     if (!message || peer == peers_.end()) return;
     if (const auto* status = std::get_if<Status>(&*message)) {
@@ -273,7 +274,7 @@ void Coordinator::tell_status(Instant now) {
     for (auto& [address, peer] : peers_) {
         if (std::exchange(peer.told, own) != own || now >= peer.told_at + status_gap) {
             peer.told_at = now;
-            send_to_peer_(address, encoded(between_gateways::Message{own}));
+            send_to_peer_(address, tagged::encoded(between_gateways::Message{own}));
         }
         if (!is_with_us(now, peer) || std::exchange(peer.has_our_knowledge, true)) continue;
         for (Knowledge& knowledge : all_knowledge()) send(address, std::move(knowledge));
@@ -324,11 +325,11 @@ Instant Coordinator::next_wakeup() const {
     return std::min(review_at_, acting_ ? acting_->courier.next_wakeup() : never);
 }
 
-Buffer Coordinator::save() const { return encoded(Saved{view_.time.epoch, all_knowledge()}); }
+Buffer Coordinator::save() const { return tagged::encoded(Saved{view_.time.epoch, all_knowledge()}); }
 
 void Coordinator::resume(Instant now, ByteView saved) {
     follow_epoch(now);
-    const std::optional<Saved> before = decode<Saved>(saved);
+    const std::optional<Saved> before = tagged::decode<Saved>(saved);
     if (!acting_ || !before || before->epoch != view_.time.epoch) return;
     for (const Knowledge& knowledge : before->knowledge) learn(now, knowledge);
 }
