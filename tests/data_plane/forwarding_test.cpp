@@ -96,6 +96,11 @@ TEST(Forwarding, AReadingsBoundFollowsAHopThatItCannotSee) {
     rig.repeat(23ms, 6s, offer);
     const PathReport lossy = assess(rig, leaf, sensor(100ms));
     EXPECT_EQ(lossy.verdict, Verdict::busy_relay);
+    const auto once_proven = [&](Duration deadline) {
+        return rig[leaf].assess(rig.now(leaf), sensor(deadline), {.pace = 1s, .proven = true}).value().verdict;
+    };
+    EXPECT_EQ(once_proven(lossy.bound.value() - 5ms), Verdict::fits);
+    EXPECT_NE(once_proven(60ms), Verdict::fits) << "a quarter could be late";
     FlowSpec fast = sensor(100ms);
     fast.period = 50ms;
     EXPECT_EQ(assess(rig, leaf, fast).verdict, Verdict::fits) << "its own messages will tell";

@@ -63,6 +63,7 @@ private:
     Instant over_rate_until_ = Instant::min();
     std::int64_t spared_ = 0;
     int steady_readings_ = 0;
+    std::int64_t unmarked_readings_ = 0;  ///< In a row, on a path that fitted or under a promise.
     Instant earnest_since_ = never;
     bool established_ = false;
     Forecast forecast_;

@@ -24,6 +24,9 @@ constexpr int spare_cycles = 3;
 constexpr int overdue_cycles = 6;
 /// A link that fails more than this is to blame for a bound that does not fit.
 constexpr double weak_success = 0.8;
+/// A slow flow that has proved its path is held out only if a quarter of its readings could be late, which is the loss
+/// that must be marked within 2 s. At its own q, each fade of a quiet hop would mark it.
+constexpr double proven_q = 0.75;
 /// Fades alone seldom cost a planned link this much.
 constexpr double crowded_success = 0.9;
 constexpr double learning_rate = 1.0 / 32;
@@ -444,12 +447,13 @@ std::optional<PathReport> Upward::assess(Instant now, const FlowSpec& flow, cons
                       .hops = link.plan.hops,
                       .via = link.plan.neighbour};
     const auto fits = [&](const std::optional<Duration>& bound) { return bound && *bound <= flow.deadline; };
+    const double q = offered.proven ? std::min(flow.q, proven_q) : flow.q;
     if (rank > level(now)) {
         own_flow_shed_at_ = now;
         report.verdict = Verdict::shed;
     } else if (link.is_broken() && link.failing_since() < now - cycles_before_search * clock_.timing.cycle()) {
         report.verdict = Verdict::weak_link;
-    } else if (!fits(report.bound) && !fits(ways_.bound(*way, excess, verdict_q(flow.q, offered.pace)))) {
+    } else if (!fits(report.bound) && !fits(ways_.bound(*way, excess, verdict_q(q, offered.pace)))) {
         const bool idle_fits = fits(ways_.bound(*way, ways_.planned_excess(link), flow.q));
         report.verdict = !idle_fits                     ? Verdict::path_too_slow
                          : ways_.success < weak_success ? Verdict::weak_link
