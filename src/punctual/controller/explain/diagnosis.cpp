@@ -33,15 +33,15 @@ Duration disk_wait(const GatewayLink& own, const Surroundings& around) {
 }
 
 std::optional<Address> slow_disk_behind(Cause cause, const FlowSpec& spec, const Surroundings& around) {
-    if (cause != Cause::missing && cause != Cause::budget_spent && cause != Cause::device_silent) return std::nullopt;
+    // A gateway whose disks hang stops serving, and then passes on no heartbeat and offers no way down.
+    const bool unserved = cause == Cause::device_silent || cause == Cause::no_route;
+    if (cause != Cause::missing && cause != Cause::budget_spent && !unserved) return std::nullopt;
     const std::optional<Address> gateway = around.outages.gateway_of(spec.device);
     const GatewayLink* own = gateway ? around.gateways.find(*gateway) : nullptr;
     if (own == nullptr) return std::nullopt;
     // A command does not wait for a disk. Its receipt does, and has a second more.
     const Duration time = spec.deadline + (spec.direction == Direction::down ? 1s : 0s);
-    // Heartbeats don't wait either, so only disks that keep readings for seconds can make a device seem silent.
-    if (disk_wait(*own, around) < (cause == Cause::device_silent ? notice / 2 : time / disks_share))
-        return std::nullopt;
+    if (disk_wait(*own, around) < (unserved ? notice / 2 : time / disks_share)) return std::nullopt;
     const GatewayLink* slowest = own;
     for (const GatewayLink& link : around.gateways.all()) {
         if (slowest->disk.sync < slow_sync && link.prompt(around.now)) slowest = &link;
