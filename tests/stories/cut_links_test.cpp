@@ -1,5 +1,4 @@
 // The primary loses its link to one gateway, which still reaches the others and the standby.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "punctual/sim/plant_builder.hpp"
@@ -26,7 +25,7 @@ protected:
         builder.add_flow(builder.add_device(Role::actuator, {-5, -8}),
                          {.direction = Direction::down, .period = 250ms, .deadline = 200ms, .q = 0.9});
         for (const Position& place : movers) builder.add_device(Role::repeater, place);
-        sim::Simulation simulation(builder.plant, Scenario{.duration = 200s});
+        sim::Simulation simulation(builder.plant, Scenario{.duration = 200s}, {.router = "planned"});
         sim::ControllerNode& standby = simulation.add_controller({.name = "standby", .role = ControllerRole::standby});
         simulation.run_for(50s);
         standby.act([](ControlPort& port) { port.open(FlowId{0}); });
@@ -59,9 +58,9 @@ TEST_F(CutLink, ACellWithAnotherGatewayMovesToThePrimaryAndStays) {
     EXPECT_FALSE(serving);
 }
 
-TEST_F(CutLink, KnownIssueACellWithNoOtherGatewayFirstLosesSecondsOfReadings) {
+TEST_F(CutLink, ACellWithNoOtherGatewayLosesNoReadingsAtTheCut) {
     run(500, 0s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_GE(at_standby.count, 195), "at_standby");
+    EXPECT_GE(at_standby.count, 195);
 }
 
 TEST_F(CutLink, AFarDeviceWithNoOtherGatewayGoesOnDeliveringIfItIsAloneInItsCell) {
@@ -70,13 +69,13 @@ TEST_F(CutLink, AFarDeviceWithNoOtherGatewayGoesOnDeliveringIfItIsAloneInItsCell
     EXPECT_GE(at_standby.count, 195);
 }
 
-TEST_F(CutLink, KnownIssueADeviceWithNoOtherGatewayLosesEveryReadingIfMostOfItsCellCanMove) {
+TEST_F(CutLink, ADeviceWithNoOtherGatewayGoesOnDeliveringIfMostOfItsCellCanMove) {
     // It stands 30 m beyond gateway 2, and these 20 m before it.
     movers = {{20, 0}, {20, 1}, {20, 2}};
     beyond = 30;
     run(40, 40s);
     ASSERT_TRUE(admitted_before);
-    EXPECT_NONFATAL_FAILURE(EXPECT_GT(at_standby.count, 0), "at_standby");
+    EXPECT_GE(at_standby.count, 195);
 }
 
 }  // namespace

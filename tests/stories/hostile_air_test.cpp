@@ -1,4 +1,4 @@
-// What the mesh has no defence against.
+// Forged acknowledgements and jamming.
 #include <gtest/gtest-spi.h>
 
 #include <set>
@@ -38,28 +38,27 @@ TEST_F(ShortFade, KnownIssueCostsReadingsIfBareAcknowledgementsAreForged) {
 
 class JammedGateways : public Story {
 protected:
-    bool on_frame(TrueTime /*now*/, RadioPlace place, Reception& reception) override {
-        if (place.device < 2) listened_on.insert(reception.channel);
-        return true;
+    JammedGateways() { trial.options.router = "planned"; }
+
+    void on_transmit(TrueTime /*now*/, RadioPlace /*place*/, const Transmission& transmission) override {
+        if (transmission.message_bytes > 0) in_use.insert(transmission.channel);
     }
 
-    std::set<Channel> listened_on;
+    std::set<Channel> in_use;  ///< By frames with messages.
 };
 
-TEST_F(JammedGateways, KnownIssueWithOneRadioStayOnTheirChannels) {
+TEST_F(JammedGateways, WithOneRadioLeaveEveryChannelThatTheyWereUsing) {
     radio().gateway_radios = 1;
     two_gateways();
     const FlowId sensor = flow(1, 0, reading);
-    begin(33s);
-    run_until(30s);
-    ASSERT_GT(arrived(sensor, 20s, 29s), 0.9);
-    ASSERT_LE(listened_on.size(), 4);
-
-    happens(30s, 100s, event::Interference{{0, 0}, 0, {listened_on.begin(), listened_on.end()}, 100s});
     begin(123s);
     run_until(120s);
-    const double share = arrived(sensor, 90s, 119s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_GT(share, 0.9), "share");
+    ASSERT_GT(arrived(sensor, 20s, 29s), 0.9);
+
+    happens(30s, 100s, event::Interference{{0, 0}, 0, {in_use.begin(), in_use.end()}, 100s});
+    begin(123s);
+    run_until(120s);
+    EXPECT_GT(arrived(sensor, 90s, 119s), 0.9);
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "stories/story.hpp"
@@ -115,31 +117,54 @@ TEST_P(OneWayLink, AValveTakesTheLongerWay) {
 
 INSTANTIATE_TEST_SUITE_P(EitherWay, OneWayLink, testing::Combine(testing::Bool(), testing::Values(0, 30)));
 
-/// The gateways' frames reach a relay only faintly, and from 30 s not at all on the channel that it has then.
+/// The gateways' frames reach a relay only faintly, and from 30 s not at all on the channels that commands have taken.
 class DeafChannel : public Links {
 protected:
-    bool on_frame(TrueTime now, RadioPlace place, Reception& reception) override {
-        if (place.device != relay || number(reception.frame.source) > 1) return true;
-        if (now < TrueTime{30s}) channel_ = reception.channel;
-        reception.rssi_dbm = -94;
-        return now < TrueTime{30s} || reception.channel != channel_;
+    DeafChannel() { trial.options.router = "planned"; }
+
+    void on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) override {
+        if (now >= TrueTime{30s} || place.device > 1 || transmission.message_bytes == 0) return;
+        if (only_the_last) deaf_on_.clear();
+        deaf_on_.insert(transmission.channel);
     }
 
-    std::size_t relay = 0;
+    bool on_frame(TrueTime now, RadioPlace place, Reception& reception) override {
+        if (place.device != relay_ || number(reception.frame.source) > 1) return true;
+        reception.rssi_dbm = -94;
+        const bool is_heard = now < TrueTime{30s} || !deaf_on_.contains(reception.channel);
+        unheard_ += is_heard ? 0 : 1;
+        return is_heard;
+    }
+
+    FlowId play() {
+        two_gateways();
+        relay_ = repeater(1, 0);
+        const FlowId valve = flow(2, 0, command);
+        begin(93s);
+        end();
+        EXPECT_GT(unheard_, 0);
+        return valve;
+    }
+
+    bool only_the_last = true;  ///< Of those channels.
 
 private:
-    Channel channel_ = 0;
+    std::size_t relay_ = 0;
+    std::set<Channel> deaf_on_;
+    int unheard_ = 0;
 };
 
 TEST_F(DeafChannel, TheOnlyRelayToAValveMovesToAnother) {
-    two_gateways();
-    relay = repeater(1, 0);
-    const FlowId valve = flow(2, 0, command);
-    begin(93s);
-    end();
-    EXPECT_EQ(arrived(valve, 31s, 35s), 0);
+    const FlowId valve = play();
     EXPECT_GE(arrived(valve, 50s, 90s), 0.99);
     EXPECT_TRUE(held(valve, 90s, 90s));
+}
+
+// No noise shows the fault, and a link's strength is not measured again, so each new plan takes the same channels.
+TEST_F(DeafChannel, KnownIssueOnEveryPlannedChannelCutsTheValveOff) {
+    only_the_last = false;
+    const double share = arrived(play(), 50s, 90s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.99), "share");
 }
 
 TEST_F(Links, AValveJoinsLastAmongThreeTimesAsManyNeighboursAsATableHolds) {
