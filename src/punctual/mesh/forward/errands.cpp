@@ -98,9 +98,12 @@ void Errands::offer(Instant now, LinkState& link, const Load& load) {
                 std::min(slot.body_bytes, bytes_for(data_overhead_bits + std::max(needed, load.all_bits)));
         const bool is_hidden = bits == 0 && clocks_.would_hide_answer(own_windows_, link.plan.windows[index]);
         // The answerer may be taken in a slot for good, so questions vary theirs.
-        const double cost = to_ms(slot.first_bit - now - load.waited) / to_ms(cycle) +
-                            1 / link.window_chance(now, index) + (slot.preempts ? 2 : 0) + (is_hidden ? 4 : 0) +
-                            (bits == 0 ? link.unanswered_asks + 0.5 : 0.1) * random_.uniform();
+        double cost = to_ms(slot.first_bit - now - load.waited) / to_ms(cycle) + (slot.preempts ? 2 : 0);
+        // A probe is a sample, of which many are needed soon.
+        if (!probes(&link)) {
+            cost += 1 / link.window_chance(now, index) + (is_hidden ? 4 : 0) +
+                    (bits == 0 ? link.unanswered_asks + 0.5 : 0.1) * random_.uniform();
+        }
         if (!best || cost < best->cost) best = {cost, slot, insists || slot.preempts};
     }
     if (!best) return;

@@ -130,7 +130,9 @@ void Sender::on_answer(const Reception& reception) {
 
 void Sender::on_loss(Instant now, const Queued& item, DropReason reason) {
     item.message.goes_down() ? downward_.on_loss(now, item, reason) : upward_.on_loss(now, item, reason);
-    if (item.tries > 0 && !item.message.is_spare()) watch_.on_loss(item.message);
+    // Other messages' failures may have made it back off, and so have cost it every try.
+    const bool met_failures = item.tries > 0 || (!item.message.goes_down() && ways_up_.cut_off_since() != never);
+    if (met_failures && !item.message.is_spare()) watch_.on_loss(item.message);
 }
 
 void Sender::expire(Instant now) {
@@ -380,7 +382,7 @@ void Sender::list_broken_links() {
 }
 
 void Sender::tell_watch(Instant now, const Try& ended, bool delivered) {
-    const HopWatch::Outcome outcome = delivered ? HopWatch::Outcome::arrived : HopWatch::Outcome::unanswered;
+    const HopWatch::Outcome outcome = delivered ? HopWatch::Outcome::arrived : HopWatch::Outcome::unanswered_in_slot;
     Few<HopWatch::Hop, most_messages> hops;
     for (const Queued& item : queue_.items()) {
         if (item.radio != ended.slot.radio) continue;

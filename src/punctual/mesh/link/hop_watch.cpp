@@ -6,6 +6,9 @@ namespace {
 /// A bad hop fails 85% of its tries, and a busy one 60%. These break even at 71%.
 constexpr double unanswered_odds = 0.35;
 constexpr double arrived_odds = -0.85;
+/// In planned slots, a bad hop fails 75% and a busy one 40%. That breaks even at 58%, and takes half as many tries,
+/// which is as many as a plan has slots for in `timing::time_to_warn`.
+constexpr double unanswered_in_slot_odds = 0.63;
 /// A signal that stays that low is not a passing fade.
 constexpr double barely_arrived_odds = 0.1;
 /// Rivals explain failures, and a crowd is not a link's fault.
@@ -34,6 +37,8 @@ double odds_of(HopWatch::Outcome outcome) {
             return unanswered_odds;
         case HopWatch::Outcome::unanswered_in_turns:
             return unanswered_odds / 2;
+        case HopWatch::Outcome::unanswered_in_slot:
+            return unanswered_in_slot_odds;
         case HopWatch::Outcome::channel_busy:
             return channel_busy_odds;
     }
@@ -45,8 +50,7 @@ double odds_of(HopWatch::Outcome outcome) {
 void HopWatch::on_try(Instant now, Hop hop, Outcome outcome) {
     if (hop) {
         std::erase_if(down_, [&](const auto& entry) { return now >= entry.second.until; });
-        if (outcome == Outcome::unanswered || outcome == Outcome::unanswered_in_turns || down_.contains(*hop))
-            down_[*hop].until = now + way_down_memory;
+        if (odds_of(outcome) > barely_arrived_odds || down_.contains(*hop)) down_[*hop].until = now + way_down_memory;
     }
     on_probe(now, hop, outcome);
 }

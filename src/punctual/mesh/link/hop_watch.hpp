@@ -23,6 +23,7 @@ public:
         barely_arrived,  ///< It did, but the hop has no link whose signal is safe from the next fade.
         unanswered,
         unanswered_in_turns,  ///< The link has two channels in use, and needs only one.
+        unanswered_in_slot,   ///< A plan keeps rivals away, so this says more of the link.
         channel_busy,
     };
 
