@@ -121,6 +121,12 @@ FlowSpec ControllerClient::spec(std::string_view name) const {
 
 std::string ControllerClient::obstacle(const FlowSpec& wanted) const { return parts_->controller.obstacle(wanted); }
 
+bool ControllerClient::ask_links(Address gateway, const wire::LinksWanted& wanted, wire::OnLinkPage answer) {
+    bool asked = false;
+    parts_->call([&] { asked = parts_->controller.ask_links(gateway, wanted, std::move(answer)); });
+    return asked;
+}
+
 void ControllerClient::at_once(const std::function<void(Instant)>& work) {
     if (parts_->waker.inside()) return work(now());
     parts_->waker.enter([&](Instant fresh) {

@@ -56,6 +56,14 @@ Controller::ListsHeard Controller::lists_heard() const {
     return {heard >= links.majority(), heard == links.all().size()};
 }
 
+bool Controller::ask_links(Address gateway, const wire::LinksWanted& wanted, wire::OnLinkPage answer) {
+    const control::GatewayLink* link = logic_->around.gateways.find(gateway);
+    if (link == nullptr || !link->answering(now())) return false;
+    logic_->on_link_page = std::move(answer);
+    logic_->around.gateways.send(link->link, wanted);
+    return true;
+}
+
 std::string Controller::refusal() const { return logic_->around.refusal(); }
 
 void Controller::wind_up(Instant last_receipt) {

@@ -7,6 +7,7 @@
 #include "punctual/controller/control_port.hpp"
 #include "punctual/core/drops.hpp"
 #include "punctual/core/fresh_clock.hpp"
+#include "punctual/wire/links.hpp"
 #include "punctual/wire/wire.hpp"
 
 namespace punctual {
@@ -68,6 +69,8 @@ public:
     [[nodiscard]] std::string refusal() const;
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
+    /// False if that gateway does not answer. Otherwise `answer` gets the next page that comes, if one does.
+    bool ask_links(Address gateway, const wire::LinksWanted& wanted, wire::OnLinkPage answer);
 
     [[nodiscard]] Instant now() const override;
     [[nodiscard]] const Directory& directory() const override;

@@ -172,6 +172,10 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Custody& custody) 
 
 void Controller::Logic::handle(GatewayLink& /*from*/, const wire::NotesKept& kept) { around.notes.on_kept(kept); }
 
+void Controller::Logic::handle(GatewayLink& /*from*/, const wire::LinkPage& page) {
+    if (on_link_page) answers_.emplace_back(std::bind_front(std::exchange(on_link_page, {}), page));
+}
+
 void Controller::Logic::handle(GatewayLink& from, const wire::HistoryReply& reply) {
     history.on_reply(around.now, from.gateway, reply);
 }

@@ -43,6 +43,7 @@ public:
     control::HistoryReader history;
     std::vector<ControlListener*> listeners;
     std::uint64_t commands = 0;
+    wire::OnLinkPage on_link_page;
 
 private:
     void handle(control::GatewayLink& from, const wire::Pulse& pulse);
@@ -57,6 +58,7 @@ private:
     void handle(control::GatewayLink& from, const wire::NotesKept& kept);
     void handle(control::GatewayLink& from, const wire::HistoryReply& reply);
     void handle(control::GatewayLink& from, const wire::StillSearching& searching);
+    void handle(control::GatewayLink& from, const wire::LinkPage& page);
     void handle(control::GatewayLink& from, const wire::DirectoryUpdate& update);
 
     void put_in_force(Directory next);

@@ -56,6 +56,9 @@ public:
                       Handling handling) override {
         root.send_command(now, flow, serial, payload, expires, handling);
     }
+    [[nodiscard]] wire::LinkPage links(Instant now, const wire::LinksWanted& wanted) const override {
+        return root.links(now, wanted);
+    }
     void on_peer_link(Instant now, Address gateway, bool up) override { root.on_peer_link(now, gateway, up); }
     void on_peer(Instant now, Address gateway, ByteView bytes) override { root.on_peer(now, gateway, bytes); }
 
@@ -158,6 +161,8 @@ Gateway::Resumption Gateway::resume(Instant now, ByteView place, bool takes_over
 }
 
 const GatewayCounters& Gateway::counters() const { return logic_->wired.counters(); }
+
+wire::LinkPage Gateway::links(Instant now, const wire::LinksWanted& wanted) const { return logic_->links(now, wanted); }
 
 const Directory& Gateway::directory() const { return logic_->wired.directory(); }
 

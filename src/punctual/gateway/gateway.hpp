@@ -77,6 +77,8 @@ public:
     Resumption resume(Instant now, ByteView place, bool takes_over);
 
     [[nodiscard]] const GatewayCounters& counters() const;
+    /// What it answers a client that asks this.
+    [[nodiscard]] wire::LinkPage links(Instant now, const wire::LinksWanted& wanted) const;
     [[nodiscard]] const Directory& directory() const;
 
 private:

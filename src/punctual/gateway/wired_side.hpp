@@ -25,6 +25,9 @@ public:
     virtual void learn_serial(FlowId flow, Serial serial) = 0;
     virtual void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
                               Handling handling) = 0;
+    [[nodiscard]] virtual wire::LinkPage links(Instant /*now*/, const wire::LinksWanted& /*wanted*/) const {
+        return {};
+    }
     virtual void on_peer_link(Instant /*now*/, Address /*gateway*/, bool /*up*/) {}
     virtual void on_peer(Instant /*now*/, Address /*gateway*/, ByteView /*bytes*/) {}
 };

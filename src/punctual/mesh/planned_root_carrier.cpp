@@ -48,6 +48,9 @@ public:
     }
     /// The other gateways plan for every device that they can reach, so those that still send here have no other way.
     [[nodiscard]] bool cell_is_stranded(Instant since) const override { return data().last_received() >= since; }
+    [[nodiscard]] wire::LinkPage links(Instant now, const wire::LinksWanted& wanted) const override {
+        return coordinator_.links(now, wanted);
+    }
     void set_wired_time(const WiredTime& time) override { data().set_wired_time(time); }
     void set_grant(const Grant& /*grant*/) override {}
     void carry(Instant /*now*/, const Grant& grant) override { grants_.push_back(grant); }

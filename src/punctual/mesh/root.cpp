@@ -166,6 +166,10 @@ void Root::set_serving(Instant now, bool serving) {
 
 bool Root::cell_is_stranded(Instant since) const { return logic_->carrier().cell_is_stranded(since); }
 
+wire::LinkPage Root::links(Instant now, const wire::LinksWanted& wanted) const {
+    return logic_->carrier().links(now, wanted);
+}
+
 bool Root::idle() const { return logic_->carrier().idle(); }
 
 MeshPlace Root::place() const { return {logic_->sink().latest_serials(), logic_->carrier().save()}; }

@@ -11,6 +11,7 @@
 #include "punctual/core/grant.hpp"
 #include "punctual/core/job.hpp"
 #include "punctual/mesh/station_config.hpp"
+#include "punctual/wire/links.hpp"
 
 namespace punctual {
 
@@ -83,6 +84,8 @@ public:
     void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
                       Handling handling);
 
+    /// A page of the survey and the plan.
+    [[nodiscard]] wire::LinkPage links(Instant now, const wire::LinksWanted& wanted) const;
     /// Whether it holds no command.
     [[nodiscard]] bool idle() const;
     [[nodiscard]] MeshPlace place() const;

@@ -56,6 +56,10 @@ public:
     virtual void set_serving(Instant now, bool serving) = 0;
     /// As in `Root`.
     [[nodiscard]] virtual bool cell_is_stranded(Instant since) const = 0;
+    /// As in `Root`.
+    [[nodiscard]] virtual wire::LinkPage links(Instant /*now*/, const wire::LinksWanted& /*wanted*/) const {
+        return {};
+    }
     /// What a reading's bound must allow for beyond this gateway.
     virtual void set_wired_time(const WiredTime& time) = 0;
     /// The controller's latest word on a flow, in either direction. This is only news: `carry` says when to send it.

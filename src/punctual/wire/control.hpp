@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "punctual/wire/core_fields.hpp"
+#include "punctual/wire/links.hpp"
 #include "punctual/wire/peer_clock.hpp"
 #include "punctual/wire/stores.hpp"
 
@@ -309,9 +310,10 @@ struct DirectoryUpdate {
 };
 
 using ToGateway = std::variant<Hello, ClockBeat, Command, Claims, Checkpoints, Notes, HistoryRequest, DirectoryUpdate,
-                               Grants, Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted>;
-using ToController = std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate,
-                                  StillSearching, Statuses, CheckpointsKept, Custody, CheckpointsOffered, ClaimsEcho>;
+                               Grants, Statuses, CheckpointsKept, CheckpointsWithheld, CheckpointsWanted, LinksWanted>;
+using ToController =
+    std::variant<Pulse, Evidence, Claims, Checkpoints, NotesKept, HistoryReply, DirectoryUpdate, StillSearching,
+                 Statuses, CheckpointsKept, Custody, CheckpointsOffered, ClaimsEcho, LinkPage>;
 
 }  // namespace punctual::wire
 

@@ -44,6 +44,10 @@ void Coordinator::set_directory(const Directory& directory) {
     if (acting_) acting_->dispatcher.on_lists();
 }
 
+wire::LinkPage Coordinator::links(Instant now, const wire::LinksWanted& wanted) const {
+    return acting_ && now >= acting_->since + time_to_learn ? link_page(now, wanted, view_, log_) : wire::LinkPage{};
+}
+
 template <class Result>
 void Coordinator::compute(std::function<Computed<Result>()> work, std::function<void(Instant, const Result&)> done) {
     const auto computed = std::make_shared<Computed<Result>>();
@@ -66,6 +70,7 @@ void Coordinator::follow_epoch(Instant now) {
     const std::optional<SharedTime>& time = joining_.time();
     const bool is_same = time && acting_ && time->epoch == view_.time.epoch;
     if (time) view_.time = *time;
+    log_.follow_time();
     if (is_same || (!time && !acting_)) return;
     acting_.reset();
     view_.deployment = {};
@@ -116,12 +121,15 @@ std::vector<Knowledge> Coordinator::all_knowledge() const {
     std::vector<Knowledge> all{{.survey = view_.survey.among(view_.lists.nodes), .is_news = false}};
     for (const auto& [device, holding] : view_.holdings) all.front().holdings.push_back(holding);
     for (PlanUpdate& update : view_.deployment.whole()) all.push_back({.plans = std::move(update)});
+    all.push_back({.logs = log_.all()});
     all.back().is_last = true;
     return all;
 }
 
 void Coordinator::learn(Instant now, const Knowledge& knowledge) {
     for (const RadioReport& report : knowledge.survey) view_.survey.add(report, knowledge.is_news);
+    if (knowledge.is_news) log_.on_survey(view_.time.mapping.to_network(now), knowledge.survey);
+    for (const NodeLog& other : knowledge.logs) log_.merge(other);
     for (const Holding& holding : knowledge.holdings) view_.holdings[holding.device].merge(holding);
     if (knowledge.plans.layout.version == 0) return;
     view_.deployment.merge(knowledge.plans);
@@ -193,6 +201,7 @@ void Coordinator::learn(Instant now, const Report& report) {
     const bool is_survey = contents->purpose == DeviceReport::Purpose::survey;
     if (contents->noise || !contents->links.empty())
         view_.survey.add({report.device, 0, contents->noise, contents->links}, !is_ask);
+    log_.on_report(report.device, report.sent_at, *contents);
     if (!is_survey) learn_holding(now, report, *contents);
     if (is_ask && acting_->dispatcher.awaits_survey(report.device)) request_survey(now, report.device);
 }

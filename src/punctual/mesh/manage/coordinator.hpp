@@ -6,6 +6,7 @@
 
 #include "punctual/mesh/manage/courier.hpp"
 #include "punctual/mesh/manage/dispatcher.hpp"
+#include "punctual/mesh/manage/link_page.hpp"
 #include "punctual/mesh/manage/surveyor.hpp"
 
 namespace punctual::mesh {
@@ -29,9 +30,10 @@ struct Knowledge {
     PlanUpdate plans;
     bool is_news = true;   ///< If not, its survey only fills gaps.
     bool is_last = false;  ///< The sender has now told all that it knows.
+    std::vector<NodeLog> logs;
 
     static auto fields(auto& self) {
-        return std::tie(self.survey, self.holdings, self.plans, self.is_news, self.is_last);
+        return std::tie(self.survey, self.holdings, self.plans, self.is_news, self.is_last, self.logs);
     }
 };
 
@@ -81,6 +83,7 @@ public:
 
     void set_directory(const Directory& directory);
     [[nodiscard]] const Lists& lists() const { return view_.lists; }
+    [[nodiscard]] wire::LinkPage links(Instant now, const wire::LinksWanted& wanted) const;
     void go_on_air(RadioGroup group) { group_ = group; }
     void set_serving(bool serving) { serving_ = serving; }
     void on_parcel(Instant now, const Parcel& parcel);
@@ -134,6 +137,7 @@ private:
     void compute(std::function<Computed<Result>()> work, std::function<void(Instant, const Result&)> done);
 
     PlantView view_;
+    ReportLog log_{view_};
     Key secret_;
     std::size_t radios_;
     std::uint64_t random_seed_;

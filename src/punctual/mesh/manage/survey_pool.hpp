@@ -34,6 +34,11 @@ public:
     void keep_only(std::span<const Address> nodes);
 
     [[nodiscard]] bool has(Address node) const { return reports_.contains({node, 0}); }
+    /// Null if that radio has told nothing.
+    [[nodiscard]] const RadioReport* find(RadioId radio) const {
+        const auto found = reports_.find(radio);
+        return found != reports_.end() ? &found->second : nullptr;
+    }
     /// Whether this noise is notably unlike what is known for the node.
     [[nodiscard]] bool differs(Address node, const NoiseReport& noise, const Hardware& hardware) const;
     /// Those that a device has heard.

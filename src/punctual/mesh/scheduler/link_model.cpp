@@ -29,8 +29,6 @@ constexpr float command_margin_db = 21;
 /// A link's best channels are often taken by its neighbours.
 constexpr float taken_channel_db = 3.2F;
 
-float failure_at(float margin_db, float delivery) { return 1 - delivery * normal_cdf(margin_db / usual::fading_db); }
-
 /// Not a number counts as the least.
 float within(float value, float least, float most) { return value > least ? std::min(value, most) : least; }
 
@@ -79,6 +77,8 @@ float normal_cdf(float deviations) {
     }();
     return table[static_cast<int>((std::clamp<float>(deviations, -reach, reach) + reach) * steps)];
 }
+
+float failure_at(float margin_db, float delivery) { return 1 - delivery * normal_cdf(margin_db / usual::fading_db); }
 
 /// One radio's word of one neighbour.
 struct LinkModel::Hearing {

@@ -39,6 +39,8 @@ inline constexpr float loss_per_decade_db = 35;
 
 /// The standard normal distribution function.
 float normal_cdf(float deviations);
+/// The share of tries that fail without a collision. The margin is as in `LinkModel::margins_db`.
+float failure_at(float margin_db, float delivery);
 
 /// The air between two radios. It is taken to be the same both ways, since a frame needs its acknowledgement.
 struct Path {
