@@ -61,6 +61,17 @@ TEST_F(APlanKeeper, GoesToAStandbyPlanAndBackAndIgnoresRecordings) {
     EXPECT_EQ(keeper.running(), 1);
 }
 
+TEST_F(APlanKeeper, GoesBackAllTheWayThoughItMissedANoticeBetweenTwoStandbyPlans) {
+    store(2, std::nullopt, gateway);
+    store(3, std::nullopt, Address{2});
+    for (const Notice notice : {Notice{2, 110}, {3, 210}, {3, 310, true}})
+        keeper.take_notice(notice.start_cycle, parcel_of(notice));
+    EXPECT_EQ(keeper.running(), 1);
+    for (const Notice notice : {Notice{2, 410}, {3, 510, true}})
+        keeper.take_notice(notice.start_cycle, parcel_of(notice));
+    EXPECT_EQ(keeper.running(), 1);
+}
+
 TEST_F(APlanKeeper, KnowsThatItLacksAPartUnlessTheNoticeIsAnotherRegions) {
     Parcel notice = parcel_of({2, 110});
     notice.is_overheard = true;

@@ -56,7 +56,9 @@ private:
             member_.emplace(config_, device_key_, joining().time()->epoch, static_cast<Challenge>(challenges_.bits()));
         return *member_;
     }
-    [[nodiscard]] Member::Situation situation() const { return {*joining().time(), findings_of(joining())}; }
+    [[nodiscard]] Member::Situation situation() const {
+        return {*joining().time(), findings_of(joining()), data().wayless_since()};
+    }
     [[nodiscard]] Instant member_due() const {
         if (!joining().time()) return never;
         return has_member() ? member_->next_due(situation()) : joining().surveyed_at();

@@ -23,6 +23,8 @@ constexpr Duration old_key_life = 2s;
 /// An expected neighbour's clock is renewed at this doubt: every 25 s at 40 ppm. After a switch, a hop costs messages
 /// about half of it until the link has asked.
 constexpr Duration expected_clock_doubt = 4ms;
+/// Without a way up for this long, parcels contend. Sooner, they would add to the crowd that may be the cause.
+constexpr Duration dead_end_patience = 2s;
 constexpr int checks_per_report = 4;
 /// What a hop costs a command, in ticks, when gateways are compared.
 constexpr int hop_ticks = 40;
@@ -109,6 +111,23 @@ public:
         return wanted;
     }
 
+    [[nodiscard]] std::vector<Address> missing_clocks(Instant now) const {
+        std::vector<Address> missing;
+        if (!active_ || !pending_) return missing;
+        for (const Link& link : pending_->plan.links) {
+            if (guard.clock_doubt(now, link.neighbour)) continue;
+            const auto takes_it = [&](const CommandRoute& route) { return route.way.next == link.neighbour; };
+            if (link.use == Link::Use::parent || std::ranges::any_of(pending_->plan.routes, takes_it))
+                missing.push_back(link.neighbour);
+        }
+        return missing;
+    }
+
+    void close_windows(bool closed) {
+        if (std::exchange(windows_are_closed_, closed) != closed && active_)
+            schedule_.set_plan(closed ? NodePlan() : active_->plan);
+    }
+
     void abandon(Instant now) {
         stop();
         guard.forget_keys();
@@ -182,6 +201,10 @@ public:
         } else {
             sender.expire(now);
         }
+        const WaysUp& ways = sender.ways_up();
+        const auto works = [&](const WaysUp::Way& way) { return ways.works(now, *way.link); };
+        const bool is_wayless = !ways.all().empty() && std::ranges::none_of(ways.all(), works);
+        wayless_since = is_wayless ? std::min(wayless_since, now) : never;
         ran_at_ = now;
         wakeup_ = next_wakeup();
     }
@@ -245,6 +268,7 @@ public:
     HopWatch watch;
     Sender sender;
     Acknowledger acknowledger;
+    Instant wayless_since = never;
 
 private:
     [[nodiscard]] Instant switch_at() const {
@@ -265,7 +289,7 @@ private:
                 guard.forget_clock(link.neighbour);
         }
         sender.set_plan(now, plan);
-        schedule_.set_plan(plan);
+        if (!windows_are_closed_) schedule_.set_plan(plan);
         acknowledger.set_power(plan.ack_power_dbm);
         if (gateway) gateway->check_at = std::min(gateway->check_at, now);
     }
@@ -330,6 +354,7 @@ private:
     std::optional<Assignment> pending_;
     std::vector<Address> expected_;
     bool has_time_ = false;
+    bool windows_are_closed_ = false;
     bool last_went_down_ = false;
     Instant old_key_until_ = never;
     Instant ran_at_ = Instant::min();
@@ -412,6 +437,12 @@ void DataPlane::expect(std::span<const Address> neighbours) { logic_->expect(nei
 
 std::vector<WantedClock> DataPlane::wanted_clocks(Instant now) const { return logic_->wanted_clocks(now); }
 
+std::vector<Address> DataPlane::missing_clocks(Instant now) const { return logic_->missing_clocks(now); }
+
+Instant DataPlane::wayless_since() const { return logic_->wayless_since; }
+
+void DataPlane::close_windows(bool closed) { logic_->close_windows(closed); }
+
 void DataPlane::abandon(Instant now) { logic_->abandon(now); }
 
 const NodePlan* DataPlane::active() const { return logic_->active(); }
@@ -425,6 +456,8 @@ Instant DataPlane::next_gap(std::size_t radio, Instant from, Duration length) co
 }
 
 bool DataPlane::carry(Instant now, const Parcel& parcel) {
+    // A neighbour that is revoked or has another hop key acknowledges the parcel, and it goes no further.
+    if (parcel.direction == Direction::up && logic_->wayless_since <= now - dead_end_patience) return false;
     return logic_->is_running() && logic_->sender.carry(now, parcel);
 }
 

@@ -57,6 +57,9 @@ public:
     void adopt(Instant now, Assignment assignment) override;
     void expect(std::span<const Address> neighbours) override;
     [[nodiscard]] std::vector<WantedClock> wanted_clocks(Instant now) const override;
+    [[nodiscard]] std::vector<Address> missing_clocks(Instant now) const override;
+    [[nodiscard]] Instant wayless_since() const override;
+    void close_windows(bool closed) override;
     void abandon(Instant now) override;
     [[nodiscard]] const NodePlan* active() const override;
     [[nodiscard]] Instant cut_off_since() const override;

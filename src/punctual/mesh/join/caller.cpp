@@ -49,8 +49,9 @@ void Caller::on_transmit_done(Instant now, std::size_t /*radio*/, const Transmit
     if (result.outcome == TransmitResult::Outcome::too_late) state_.lateness.on_missed_order();
     if (!call_ || !call_->is_ordered) return;
     call_->ends_at = now + answer_time(state_.timing) + (call_->in_window ? state_.timing.cycle() : 0us);
-    if (result.outcome == TransmitResult::Outcome::acknowledged && call_->answer_on)
-        state_.tables.front().expect(call_->to, *call_->answer_on);
+    if (result.outcome == TransmitResult::Outcome::acknowledged && call_->answer_on) {
+        for (NeighbourTable& table : state_.tables) table.expect(call_->to, *call_->answer_on);
+    }
     if (result.outcome == TransmitResult::Outcome::no_ack) {
         state_.tables.front().on_silence(call_->to);
         call_->ends_at = now + 2 * state_.timing.frame_time(most_beacon_bytes);

@@ -14,6 +14,8 @@ constexpr int stale_after = 2;
 constexpr int lost_after = 4;
 /// In cycles. A device that is cut off for less may still be rescued by its plan.
 constexpr int cut_off_patience = 30;
+/// In cycles: a stranded device opens its windows within this time of having a way up again.
+constexpr int stranded_check_gap = 4;
 /// In cycles: a searcher that is not calling stays this long on a channel.
 constexpr int resting_stay = 16;
 
@@ -54,9 +56,16 @@ Instant EpochSearch::stale_at() const {
     return state_.synced->stamp_rose_at + stale_after * Timetable::beacon_period(state_.timing) + state_.timing.cycle();
 }
 
+bool EpochSearch::is_stranded(Instant now) const {
+    return state_.synced && now >= stale_at() &&
+           state_.runner.wayless_since() <= now - cut_off_patience * state_.timing.cycle();
+}
+
 bool EpochSearch::may_leave_for(Instant now, Address sender, const Beacon& beacon) const {
     const Rank own = state_.rank(now);
-    if (own == no_rank) return true;
+    // At the end of a long chain, stamps can stay away from a device whose plan works.
+    const bool plan_works = state_.runner.active() != nullptr && state_.runner.wayless_since() == never;
+    if (own == no_rank) return !plan_works || beacon.rank < unserved_rank;
     const bool is_stale = now >= stale_at();
     // Gateways that serve come first, and then those that have a majority.
     const std::pair own_standing{own >= unserved_rank, state_.synced->is_minority};
@@ -67,6 +76,7 @@ bool EpochSearch::may_leave_for(Instant now, Address sender, const Beacon& beaco
     // When all gateways restart, the older epoch is the dead one.
     const bool is_younger = beacon.sent_at < state_.network(now) && find_past(beacon.epoch) == nullptr;
     if (!state_.has_hop_key(now) && (is_younger || is_parent || is_stale)) return true;
+    if (is_younger && is_stranded(now)) return true;
     // A parent that is reached by appointments alone may be too busy to hear calls.
     const Link* link = state_.parent() ? state_.planned_link(*state_.parent()) : nullptr;
     const bool hears_calls = link == nullptr || !link->windows.empty() || link->appointments.empty();
@@ -212,7 +222,12 @@ Instant EpochSearch::run(Instant now) {
     const bool is_lost = keeper_.parent_is_silent() && (caller_.is_sweeping() || is_moving);
     const bool is_outnumbered = is_moving && state_.synced && state_.synced->is_minority;
     state_.pause_plan(now, (is_lost || is_outnumbered) && state_.runner.active() != nullptr);
-    return std::min(candidate, sweeps);
+    // A stranded device has nothing to receive, and its windows would cut off most announcements of a new epoch.
+    state_.runner.close_windows(is_stranded(now));
+    const bool may_strand = state_.synced && state_.runner.active() != nullptr;
+    const int check_gap = is_stranded(now) ? stranded_check_gap : cut_off_patience;
+    const Instant check = may_strand ? std::max(stale_at(), now + check_gap * state_.timing.cycle()) : never;
+    return std::min({candidate, sweeps, check});
 }
 
 }  // namespace punctual::mesh

@@ -41,6 +41,8 @@ private:
     [[nodiscard]] bool is_cut_off(Instant now) const;
     /// From when the gateways' silence is suspicious.
     [[nodiscard]] Instant stale_at() const;
+    /// Whether the gateways are silent, and its plan leads nowhere.
+    [[nodiscard]] bool is_stranded(Instant now) const;
     [[nodiscard]] bool may_leave_for(Instant now, Address sender, const Beacon& beacon) const;
     void adopt(Instant now, const HeardBeacon& heard);
     Instant run_candidate(Instant now);

@@ -2,9 +2,11 @@
 
 #include "punctual/core/overloaded.hpp"
 #include "punctual/mesh/join/beacon_watch.hpp"
+#include "punctual/mesh/join/clock_calls.hpp"
 #include "punctual/mesh/join/epoch_search.hpp"
 #include "punctual/mesh/join/link_prober.hpp"
 #include "punctual/mesh/join/noise_meter.hpp"
+#include "punctual/mesh/join/notice_repeater.hpp"
 #include "punctual/mesh/join/parcel_relay.hpp"
 #include "punctual/mesh/join/wire_time.hpp"
 
@@ -12,7 +14,7 @@ namespace punctual::mesh {
 namespace {
 
 /// A gateway has more neighbours than a device, so more of their answers collide.
-constexpr int late_gateway_sweeps = 4;
+constexpr int late_gateway_sweeps = 2;
 /// In cycles: a gateway that restarts has its plan from its peers by then, and needs no survey.
 constexpr int late_gateway_wait = 8;
 
@@ -25,11 +27,13 @@ public:
         : state(config, is_gateway, join_key, radios, runner),
           noise(state),
           parcels(state, listener),
+          notices(state, parcels),
           wire_time(state, listener),
           beacons(state),
           watch_(state),
           caller_(state),
           prober_(state, caller_),
+          clock_calls_(state, caller_),
           keeper_(state, caller_, beacons),
           search_(now, state, caller_, beacons, keeper_),
           tuned_(radios.count()) {
@@ -46,6 +50,8 @@ public:
         std::visit(Overloaded{[&](const Beacon& beacon) { on_beacon(now, radio, reception, beacon); },
                               [&](const Call& call) {
                                   if (state.synced) beacons.on_call(now, radio, reception, call);
+                                  if (frame.destination == state.self && !call.answer_on)
+                                      notices.tell(now, frame.source);
                                   state.wakeup = now;
                               },
                               [&](const Knock& /*knock*/) { parcels.on_knock(now, radio, reception); },
@@ -55,6 +61,7 @@ public:
 
     void run(Instant now) {
         if (!is_on_air()) return;
+        notices.run(now);
         if (now >= state.wakeup) run_timed_parts(now);
         watch_at_ = std::min(state.lost.run(now, state.runner, state.tables.front()), noise.run(now));
     }
@@ -77,6 +84,7 @@ public:
         if (!state.is_gateway) due = std::min(due, keeper_.run(now));
         follow_epoch(now);
         due = std::min(due, prober_.run(now));
+        due = std::min(due, clock_calls_.run(now));
         due = std::min(due, run_late_survey(now));
         due = std::min(due, beacons.run(now));
         due = std::min(due, caller_.run(now));
@@ -108,6 +116,7 @@ public:
     JoinState state;
     NoiseMeter noise;
     ParcelRelay parcels;
+    NoticeRepeater notices;
     WireTime wire_time;
     BeaconSender beacons;
     bool came_late = false;  ///< After its epoch's survey.
@@ -152,7 +161,12 @@ private:
         if (sweep_at_ != never) {
             if (now < sweep_at_) return sweep_at_;
             sweep_at_ = never;
-            if (!state.has_hop_key(now)) caller_.sweep(now, late_gateway_sweeps);
+            owes_probes_ = !state.has_hop_key(now);
+            if (owes_probes_) caller_.sweep(now, late_gateway_sweeps);
+        }
+        if (!caller_.is_sweeping() && std::exchange(owes_probes_, false)) {
+            prober_.begin(now);
+            return now;
         }
         if (caller_.is_sweeping() || prober_.is_probing()) return never;
         if (noise.is_scanning()) return now + state.timing.cycle();
@@ -192,12 +206,14 @@ private:
     BeaconWatch watch_;
     Caller caller_;
     LinkProber prober_;
+    ClockCalls clock_calls_;
     TimeKeeper keeper_;
     EpochSearch search_;
     std::vector<Channel> tuned_;
     std::optional<Epoch> epoch_;
     std::optional<Timetable::Stay> counted_round_;
     Instant sweep_at_ = never;
+    bool owes_probes_ = false;  ///< Once the sweep has found its neighbours.
     Instant watch_at_ = never;  ///< For the parts that run after every event.
     Instant ran_at_;
     Instant timer_ = never;  ///< The wake-up that the last run asked for.
@@ -256,7 +272,11 @@ const LinkLosses& Joining::losses() const { return logic_->state.lost.losses(); 
 Instant Joining::losses_changed_at() const { return logic_->state.lost.changed_at(); }
 
 void Joining::send(Instant now, const Parcel& parcel) {
-    parcel.device == broadcast ? logic_->beacons.repeat(parcel) : logic_->parcels.send(now, parcel);
+    if (parcel.device != broadcast) return logic_->parcels.send(now, parcel);
+    // It is a notice, so a plan is about to start.
+    logic_->beacons.repeat(parcel);
+    logic_->notices.on_notice(parcel);
+    logic_->state.wakeup = now;
 }
 std::size_t Joining::backlog() const { return logic_->parcels.backlog(); }
 const ParcelDrops& Joining::drops() const { return logic_->parcels.drops(); }

@@ -5,6 +5,10 @@ namespace {
 
 /// Enough for a parent, the other ways up and a few children. Each takes about 50 ms of air.
 constexpr std::size_t probed_neighbours = 8;
+/// A gateway's whole cell enters through its neighbours.
+constexpr std::size_t probed_by_a_gateway = 16;
+/// In cycles. Its cell waits for it, and the channels that it has not reached by then count as average ones.
+constexpr int gateway_probing_time = 30;
 /// In a narrow band a link still needs this many samples, for its mean to be known within about a decibel.
 constexpr std::size_t least_samples = 8;
 /// In cycles. The node first passes on the requests for the newcomers behind it.
@@ -14,27 +18,31 @@ std::size_t samples_per_channel(const Hardware& hardware) {
     return (least_samples + hardware.channels.size() - 1) / hardware.channels.size();
 }
 
+std::size_t most_probed(const JoinState& state) { return state.is_gateway ? probed_by_a_gateway : probed_neighbours; }
+
 }  // namespace
 
 void LinkProber::begin(Instant now) {
     // About every other call finds its neighbour in a slot, or making a call of its own.
-    calls_left_ = 2 * probed_neighbours * samples_per_channel(state_.hardware) * state_.hardware.channels.size();
-    state_.tables.front().forget_misses();
+    calls_left_ = 2 * most_probed(state_) * samples_per_channel(state_.hardware) * state_.hardware.channels.size();
+    for (NeighbourTable& table : state_.tables) table.forget_misses();
     state_.wakeup = now;
-    call_at_ = now + first_call_wait * state_.timing.cycle();
+    ends_at_ = state_.is_gateway ? now + gateway_probing_time * state_.timing.cycle() : never;
+    call_at_ = now + (state_.is_gateway ? 0 : first_call_wait) * state_.timing.cycle();
 }
 
 Instant LinkProber::run(Instant now) {
-    if (!state_.synced || state_.runner.active() != nullptr) calls_left_ = 0;
+    if (!state_.synced || state_.runner.active() != nullptr || now >= ends_at_) calls_left_ = 0;
     if (!is_probing() || !caller_.is_free()) return never;
     NeighbourTable& table = state_.tables.front();
     if (call_at_ == never) {
         // The neighbours that have no plan may be probing too, and must find this node at home.
         const auto rivals = std::ranges::count(table.all(), false, &Neighbour::has_plan);
-        call_at_ = now + state_.random.between(0us, (4 + rivals) * state_.timing.frame_time(most_beacon_bytes));
+        const auto frames = (state_.is_gateway ? 1 : 4) + rivals;
+        call_at_ = now + state_.random.between(0us, frames * state_.timing.frame_time(most_beacon_bytes));
     }
     if (now < call_at_) return call_at_;
-    const auto gaps = table.unsampled(probed_neighbours, samples_per_channel(state_.hardware));
+    const auto gaps = table.unsampled(most_probed(state_), samples_per_channel(state_.hardware));
     calls_left_ = gaps.empty() ? 0 : calls_left_ - 1;
     if (!is_probing()) return now;
 

@@ -19,6 +19,7 @@ private:
     Caller& caller_;
     std::size_t calls_left_ = 0;
     Instant call_at_;
+    Instant ends_at_ = never;
 };
 
 }  // namespace punctual::mesh

@@ -21,6 +21,8 @@ constexpr double least_pace = 0.125;
 constexpr double most_pace = 4;
 /// Gateways are no crowd, and all parcels start or end there.
 constexpr double most_gateway_pace = 0.25;
+/// On their last hop. The gateway has paced them, and links stay broken until they arrive.
+constexpr double most_piece_pace = 0.5;
 /// In cycles. A parcel that has a slot in the plan, which has no room for it yet, waits for this long.
 constexpr int slot_patience = 8;
 constexpr int tries_with_one_neighbour = 3;
@@ -349,10 +351,14 @@ void ParcelRelay::on_transmit_done(Instant now, std::size_t radio, const Transmi
     waiting.times_busy = result.transmissions > 0 ? waiting.times_busy / 2 : waiting.times_busy + 1;
 
     if (state_.runner.active() != nullptr) {
+        const bool is_piece = ends_there && waiting.parcel.useless_at == NetworkTime::max();
         pace_ = std::clamp(pace_ * (taken                                  ? 0.6
                                     : parcels || result.transmissions == 0 ? 1
                                                                            : 2),
-                           least_pace, state_.is_gateway ? most_gateway_pace : most_pace);
+                           least_pace,
+                           state_.is_gateway ? most_gateway_pace
+                           : is_piece        ? most_piece_pace
+                                             : most_pace);
         if (now > paced_until_ + scaled(state_.timing.cycle(), 8 * most_pace)) pace_ = least_pace;
         paced_until_ = now + scaled(state_.timing.cycle(),
                                     (result.transmissions > 0 ? pace_ : least_pace) * state_.random.uniform() * 2);
@@ -387,6 +393,9 @@ Instant ParcelRelay::run(Instant now, Instant radio_needed_at) {
     });
     if (!state_.synced) return never;
     if (state_.is_surveying(now)) return state_.local(state_.synced->timetable.survey_end());
+    // A neighbour that lacks its own part can't take the others in its slots.
+    std::stable_partition(queue_.begin(), queue_.end(),
+                          [](const Waiting& one) { return ends_at_next_device(one.parcel); });
     Instant due = never;
     bool tried_up = false;
     // `carry` may hand another parcel back, which joins the queue's end.

@@ -1,6 +1,7 @@
 #include "punctual/mesh/manage/changeover.hpp"
 
 #include "punctual/mesh/join/timetable.hpp"
+#include "punctual/mesh/manage/round.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -22,12 +23,24 @@ constexpr int patience = 120;
 /// To start without them would cost more flows than an ordinary change gains.
 constexpr int patience_with_many = 360;
 
+/// Devices for each gateway. So few call for their new neighbours' clocks while the notice spreads, and harm no flow.
+constexpr double few_callers = 40;
+/// For a gateway that has returned to link with its controllers.
+constexpr Duration comeback_wait = 1s;
+/// One that has stayed for less than this after its last comeback must be back for as long, since each death costs
+/// misses.
+constexpr Duration short_stay = 10s;
+
+double devices_for_a_gateway(const Change& change, std::size_t devices) {
+    std::size_t gateways = 0;
+    for (const Region& region : change.regions) gateways += region.members.gateways.size();
+    return static_cast<double>(devices) / static_cast<double>(std::max<std::size_t>(gateways, 1));
+}
+
 /// In cycles: a notice's time to spread, as fitted to its last hundredth on plants of 12 to 2,580 devices. Its parcels
 /// queue in a crowd. A node that hears it late loses messages until then, as does its subtree.
 std::int64_t notice_lead(const Change& change, std::size_t devices, std::size_t depth) {
-    std::size_t gateways = 0;
-    for (const Region& region : change.regions) gateways += region.members.gateways.size();
-    const double crowd = static_cast<double>(devices) / static_cast<double>(std::max<std::size_t>(gateways, 1));
+    const double crowd = devices_for_a_gateway(change, devices);
     return std::lround(2 + 0.6 * std::sqrt(crowd) + 0.5 * static_cast<double>(depth)) * (change.is_urgent ? 1 : 2);
 }
 
@@ -76,11 +89,21 @@ void plan_notice(const PlantView& view, const Change& change, std::vector<Part>&
 }
 
 Changeover::Progress Changeover::progress_of(const Change& change) const {
+    // A report that crosses a notice voids a confirmation, but only a restart makes a device forget its last plan.
+    const auto has_run = [&](Address node) {
+        const auto holding = view_.holdings.find(node);
+        const std::optional<std::size_t> place = view_.deployment.region_of(node);
+        return holding != view_.holdings.end() && place &&
+               holding->second.empty_at.time_since_epoch() / Timing(view_.hardware).cycle() <
+                   view_.deployment.layout().regions[*place].notice.start_cycle;
+    };
+    const bool goes_back = change.kind == Change::Kind::comeback;
     Progress progress;
     for (const Region& region : change.regions) {
         const auto parent_of = [&](Address node) {
             const Part* part = view_.deployment.find(region.planned, node);
-            return part != nullptr && view_.holds(*part) ? part->parent : std::nullopt;
+            return part != nullptr && (view_.holds(*part) || (goes_back && has_run(node))) ? part->parent
+                                                                                           : std::nullopt;
         };
         for (const Address device : region.members.devices) {
             const std::vector<Address> way = ancestors(device, parent_of);
@@ -107,13 +130,47 @@ bool Changeover::is_due(Instant now, const Change& change, const Progress& progr
         return progress.carried >= served || has_stalled(patience_with_many);
     }
     if (change.is_urgent) return true;
-    // The nodes learn their new neighbours' clocks from beacons, of which every second is firm. A new hop key can't
+    return now >= watch.nearly_all_at + settling_time(change, progress) &&
+           (change.kind == Change::Kind::comeback || progress.carried == progress.devices || has_stalled(patience));
+}
+
+Duration Changeover::settling_time(const Change& change, const Progress& progress) const {
+    const Layout& layout = view_.deployment.layout();
+    const Timing timing(view_.hardware);
+    // Many nodes learn their new neighbours' clocks from beacons, of which every second is firm. A new hop key can't
     // wait for that, and mostly comes with the same links.
-    const bool rekeys = change.hop_key != view_.deployment.layout().hop_key;
-    // A gateway that returns is idle, and so sends all its beacons.
-    const int periods = change.kind == Change::Kind::comeback ? 1 : 2;
-    const bool knows_clocks = rekeys || now >= watch.nearly_all_at + periods * Timetable::beacon_period(timing);
-    return knows_clocks && (progress.carried == progress.devices || has_stalled(patience));
+    const bool awaits_beacons =
+        devices_for_a_gateway(change, progress.devices) > few_callers && change.hop_key == layout.hop_key;
+    if (change.kind != Change::Kind::comeback) return awaits_beacons ? 2 * Timetable::beacon_period(timing) : 0s;
+    Duration wait = comeback_wait;
+    for (const Region& standby : layout.regions) {
+        if (!change.ends(standby.name)) continue;
+        if (!view_.can_run(standby)) return 0s;
+        for (const Region& before : change.regions) {
+            const bool came_back = before.notice.ends && before.notice.edition == change.edition;
+            if (came_back && (standby.notice.start_cycle - before.notice.start_cycle) * timing.cycle() < short_stay)
+                wait = short_stay;
+        }
+    }
+    return wait;
+}
+
+/// Such a plan would cut off the devices that have joined since it was made, or lack routes for new flows.
+bool Changeover::is_overtaken(const Change& change) const {
+    const Layout& layout = view_.deployment.layout();
+    if (change.kind != Change::Kind::next || change.is_urgent || change.hop_key != layout.hop_key) return false;
+    const auto has_joined_since = [&](Address device) {
+        const Part* part = view_.deployment.find(device);
+        return part != nullptr && part->version > change.edition &&
+               view_.deployment.find(change.edition, device) == nullptr;
+    };
+    const auto has_newcomers = [&](const Region& region) {
+        return change.ends(region.name) && std::ranges::any_of(region.members.devices, has_joined_since);
+    };
+    const auto has_other_flows = [&](const Region& region) {
+        return region.flows_digest != digest(view_.lists.flows_of(region.members.devices));
+    };
+    return std::ranges::any_of(layout.regions, has_newcomers) || std::ranges::any_of(change.regions, has_other_flows);
 }
 
 bool Changeover::awaits_standbys(Instant now, bool is_planning) {
@@ -135,6 +192,18 @@ bool Changeover::awaits_standbys(Instant now, bool is_planning) {
 
 std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
     const Layout& layout = view_.deployment.layout();
+    const auto begin_next = [&] {
+        Layout next = layout;
+        next.version = view_.next_version(now);
+        return next;
+    };
+    if (view_.deployment.is_disputed()) {
+        const Change all{.is_urgent = true, .regions = layout.regions};
+        const Progress progress = progress_of(all);
+        Layout next = begin_next();
+        next.restate(view_.cycle_at(now) + notice_lead(all, progress.devices, progress.depth));
+        return next;
+    }
     std::map<Edition, Watch> before = std::exchange(watches_, {});
     for (std::size_t place = layout.changes.size(); place-- > 0;) {
         const Change& change = layout.changes[place];
@@ -147,14 +216,20 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
             watch.nearly_all_at = std::min(watch.nearly_all_at, now);
         // Devices that have restarted don't know which plan to go back to.
         const bool is_forgotten = change.kind == Change::Kind::comeback && watch.nearly_all_at == never;
-        if (!is_forgotten && (!is_due(now, change, progress, watch) || awaits_standbys(now, is_planning))) continue;
+        const bool is_dropped = is_forgotten || is_overtaken(change);
+        // A notice goes by the links of the plan before, so that must be running.
+        const bool is_early = std::ranges::any_of(layout.regions, [&](const Region& region) {
+            return change.ends(region.name) && view_.cycle_at(now) < region.notice.start_cycle;
+        });
+        if (!is_dropped && (is_early || !is_due(now, change, progress, watch) || awaits_standbys(now, is_planning)))
+            continue;
 
         watches_.merge(before);
         watches_.erase(change.edition);
-        Layout next = layout;
+        Layout next = begin_next();
         const std::int64_t lead = notice_lead(change, progress.devices, progress.depth);
-        is_forgotten ? void(next.changes.erase(next.changes.begin() + static_cast<std::ptrdiff_t>(place)))
-                     : next.apply(place, view_.cycle_at(now) + lead);
+        is_dropped ? void(next.changes.erase(next.changes.begin() + static_cast<std::ptrdiff_t>(place)))
+                   : next.apply(place, view_.cycle_at(now) + lead);
         return next;
     }
     return std::nullopt;

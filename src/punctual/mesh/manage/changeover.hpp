@@ -16,7 +16,7 @@ class Changeover {
 public:
     explicit Changeover(const PlantView& view) : view_(view) {}
 
-    /// The next layout, but for its version, if a change is due. `is_planning` if more plans are being made.
+    /// The next layout, if a change is due. `is_planning` if more plans are being made.
     std::optional<Layout> review(Instant now, bool is_planning);
 
 private:
@@ -34,6 +34,8 @@ private:
 
     [[nodiscard]] Progress progress_of(const Change& change) const;
     [[nodiscard]] bool is_due(Instant now, const Change& change, const Progress& progress, const Watch& watch) const;
+    [[nodiscard]] bool is_overtaken(const Change& change) const;
+    [[nodiscard]] Duration settling_time(const Change& change, const Progress& progress) const;
     [[nodiscard]] bool awaits_standbys(Instant now, bool is_planning);
 
     const PlantView& view_;

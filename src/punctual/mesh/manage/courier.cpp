@@ -32,6 +32,8 @@ constexpr double full_traffic = 0.3;
 constexpr double whole_plan_pace_when_full = 0.05;
 /// While devices are without a plan that works, speed gains more than it costs.
 constexpr double hurried_pace = 5;
+/// Of a bypass's best channel. Parcels contend on any channel, and over a weaker link they only hold up the others.
+constexpr double bypass_margin_db = 9;
 constexpr int traffic_memory_cycles = 8;
 constexpr std::size_t most_backlog_for_a_radio = 8;
 
@@ -78,6 +80,8 @@ void Courier::list_deliveries(Instant now) {
         }
     }
     if (begun.empty()) bypasses_.clear();
+    // It may be cut off from the gateways that have taken its devices over, and would take them back.
+    if (!view_.is_ready(view_.self)) return;
     const auto list = [&](const Region& region, Need need) {
         std::set<std::optional<Address>> relays;
         for (const Address device : region.members.devices) {
@@ -100,6 +104,7 @@ void Courier::list_deliveries(Instant now) {
     }
     for (const Change& change : view_.deployment.layout().changes) {
         if (change.kind == Change::Kind::comeback || !view_.deployment.layout().allows(change)) continue;
+        if (change.kind == Change::Kind::next && !view_.wants(change)) continue;
         const Need need = !view_.wants(change) ? standing_by : change.is_urgent ? urgent : next;
         for (const Region& region : change.regions) list(region, need);
     }
@@ -111,9 +116,12 @@ void Courier::on_asked(Instant now, Address device) {
     for (auto& [neighbour, branch] : branches_) {
         std::set<Delivery>& queue = branch.queues[in_force];
         const auto found = std::ranges::find(queue, device, &Delivery::device);
-        if (found == queue.end() || found->due <= now + retry_gap * timing_.cycle()) continue;
+        if (found == queue.end()) continue;
         auto delivery = queue.extract(found);
-        delivery.value().due = now;
+        Delivery& asked = delivery.value();
+        if (asked.due > now + retry_gap * timing_.cycle()) asked.due = now;
+        // The usual way and bypasses still take turns.
+        asked.tries = std::min(asked.tries, 2 - asked.tries % 2);
         queue.insert(std::move(delivery));
     }
 }
@@ -134,6 +142,7 @@ std::vector<Address> Courier::choose_way(Instant now, const Part& part, int trie
     if (tries >= 2 && tries % 2 == 0) {
         std::vector<LinkReport> reached;
         std::ranges::copy_if(view_.survey.links_of(device), std::back_inserter(reached), [&](const LinkReport& link) {
+            if (link.best_dbm() < view_.hardware.sensitivity_dbm + bypass_margin_db) return false;
             if (link.from == view_.self) return true;
             const Part* other = view_.deployment.find(part.edition(), link.from);
             if (other == nullptr || !view_.holds(*other)) return false;
@@ -189,6 +198,8 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
     const std::vector<Address> way = choose_way(now, part, tries);
     const std::optional<ParcelKey> key = view_.key_of(part.node);
     SealedAssignment assignment = part.assignment;
+    // A device that has been replaced since the part was made has another key.
+    if (key) assignment.wrapped_key = key->wrap(view_.deployment.layout().hop_key_of(part.edition()), part.version);
     if (need == standing_by && has_hop_key(part.node)) assignment.wrapped_key.reset();
     const Buffer bytes = encode_assignment(assignment);
     const auto [room, preempts] = starts_here(way) ? passage(part.node, way) : Passage();

@@ -14,11 +14,27 @@ std::size_t count_devices(const std::vector<Region>& regions) {
     return devices;
 }
 
+void note_start(Layout& layout) {
+    // A gateway that has missed more causes one needless notice.
+    constexpr std::size_t starts_remembered = 32;
+    layout.starts.insert(layout.starts.begin(), layout.version);
+    layout.starts.resize(std::min(layout.starts.size(), starts_remembered));
+}
+
+bool knows_notices_of(const Layout& layout, const Layout& other) {
+    return other.starts.empty() || std::ranges::count(layout.starts, other.starts.front()) > 0;
+}
+
 }  // namespace
 
 const std::vector<Region>& Layout::standing() const {
     const auto first = std::ranges::find(changes, Change::Kind::next, &Change::kind);
     return regions.empty() && first != changes.end() ? first->regions : regions;
+}
+
+const Key& Layout::hop_key_of(Edition edition) const {
+    const auto change = std::ranges::find(changes, edition, &Change::edition);
+    return change != changes.end() ? change->hop_key.key : hop_key.key;
 }
 
 bool Layout::allows(const Change& change) const {
@@ -51,6 +67,13 @@ void Layout::apply(std::size_t place, std::int64_t start_cycle) {
         return other.kind == comeback ? overlaps : !allows(other);
     });
     if (change.kind != next) changes.push_back(std::move(undoing));
+    note_start(*this);
+}
+
+void Layout::restate(std::int64_t start_cycle) {
+    for (Region& region : regions)
+        region.notice = {region.planned, std::max(start_cycle, region.notice.start_cycle + 1)};
+    note_start(*this);
 }
 
 void Deployment::set_layout(const Layout& layout) {
@@ -76,7 +99,8 @@ void Deployment::set_layout(const Layout& layout) {
 }
 
 void Deployment::merge(const PlanUpdate& update) {
-    if (update.layout.version > layout_.version) set_layout(update.layout);
+    if (!knows_notices_of(layout_, update.layout)) is_disputed_ = !knows_notices_of(update.layout, layout_);
+    if (update.layout.supersedes(layout_)) set_layout(update.layout);
     for (const Part& part : update.parts) {
         const auto edition = editions_.find(part.edition());
         if (edition == editions_.end()) continue;

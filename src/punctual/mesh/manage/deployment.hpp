@@ -69,16 +69,24 @@ struct Layout {
     std::vector<Change> changes;  ///< Oldest first.
     HopKey hop_key;
     std::uint64_t lists_version = 0;
+    std::vector<PlanVersion> starts;  ///< The last few versions that gave a notice, this one included. Latest first.
 
     static auto fields(auto& self) {
-        return std::tie(self.version, self.regions, self.changes, self.hop_key, self.lists_version);
+        return std::tie(self.version, self.regions, self.changes, self.hop_key, self.lists_version, self.starts);
+    }
+    /// Devices follow the latest notice, so that counts for more than plans which were only issued.
+    [[nodiscard]] bool supersedes(const Layout& other) const {
+        return std::tie(starts, version) > std::tie(other.starts, other.version);
     }
     /// The regions in force, or before there are any, those of the first plan.
     [[nodiscard]] const std::vector<Region>& standing() const;
+    [[nodiscard]] const Key& hop_key_of(Edition edition) const;
     /// Whether all that the change replaces is standing.
     [[nodiscard]] bool allows(const Change& change) const;
-    /// Puts the change at this place in force.
+    /// Puts the change at this place in force. Set `version` before this and the next.
     void apply(std::size_t place, std::int64_t start_cycle);
+    /// Gives each region a new notice of the plan that it has.
+    void restate(std::int64_t start_cycle);
 };
 
 /// What one node is to hold of one edition.
@@ -100,7 +108,7 @@ struct PlanUpdate {
     static auto fields(auto& self) { return std::tie(self.layout, self.parts); }
 };
 
-/// The plans that the gateways have issued in one epoch. The higher version wins, for the layout and for each part, so
+/// The plans that the gateways have issued in one epoch. The later layout wins, and each part's higher version, so
 /// gateways that have had the same updates agree, and any of them can carry on.
 class Deployment {
 public:
@@ -111,6 +119,8 @@ public:
     [[nodiscard]] std::vector<PlanUpdate> whole() const;
 
     [[nodiscard]] const Layout& layout() const { return layout_; }
+    /// Whether gateways that were cut off from each other have both given notices, and none has been given since.
+    [[nodiscard]] bool is_disputed() const { return is_disputed_; }
     [[nodiscard]] const Part* find(Edition edition, Address node) const;
 
     // These tell of the regions in force.
@@ -125,6 +135,7 @@ private:
     void set_layout(const Layout& layout);
 
     Layout layout_;
+    bool is_disputed_ = false;
     std::map<Edition, Parts> editions_;
     std::map<Address, std::size_t> regions_;
     std::map<Address, std::optional<Address>> former_parents_;  ///< Until their regions start.

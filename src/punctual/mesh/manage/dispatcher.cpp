@@ -10,7 +10,9 @@ namespace {
 /// A gateway that is gone for less is in a planned restart, or its link has had a hiccup.
 constexpr Duration patience_with_a_loss = 300ms;
 /// One that comes back may go again, and the plan works without it.
-constexpr Duration patience_with_a_return = 5s;
+constexpr Duration patience_with_a_return = 1s;
+/// After a gateway has come or gone, reports of the links that broke meanwhile keep arriving for this long.
+constexpr Duration outage_echo = 3s;
 /// In cycles: with no report for this long, the rest are lost or their devices are off.
 constexpr int reports_quiet = 20;
 /// In cycles: the longest wait for a cold start's reports after the last has set out.
@@ -34,7 +36,13 @@ void Dispatcher::on_report(Instant now, Address node, const DeviceReport& report
     using enum DeviceReport::Purpose;
     if (report.purpose == survey) last_survey_at_ = now;
     if (report.ends_survey) surveyed_.insert(node);
-    repairs_.on_report(now, node, report);
+    // Patches for what a gateway's outage has broken would spoil the plan for its return. Real losses are told again.
+    const auto is_explained = [&](const LinkLoss& loss) {
+        const bool is_away =
+            std::ranges::binary_search(view_.lists.gateways, loss.neighbour) && !view_.is_ready(loss.neighbour);
+        return loss.is_used && (is_away || now < ready_since_ + outage_echo);
+    };
+    if (report.noise || std::ranges::none_of(report.losses, is_explained)) repairs_.on_report(now, node, report);
 }
 
 bool Dispatcher::has_all_reports(Instant now, Instant reports_end) const {
@@ -65,10 +73,11 @@ bool Dispatcher::needs_new_regions(Instant now) const {
 void Dispatcher::review(Instant now, Instant reports_end) {
     const Layout& layout = view_.deployment.layout();
     if (view_.ready.empty() || view_.ready.front().address != view_.self) return;
+    // One that hears no peer has been cut off or frozen, or is about to stop serving.
+    if (view_.ready.size() < std::min<std::size_t>(2, view_.lists.gateways.size())) return;
     // With outdated lists it would leave out new devices, and give the hop key to revoked ones.
     if (view_.lists.version < layout.lists_version) return;
     if (std::optional<Layout> next = changeover_.review(now, !rounds_.empty())) {
-        next->version = view_.next_version(now);
         lists_changed_ = true;
         std::erase_if(rounds_, [](const auto& round) { return !round.second.absent; });
         return ports_.issue(now, {std::move(*next)});

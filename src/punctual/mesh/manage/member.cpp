@@ -14,6 +14,8 @@ constexpr int ask_gap = 30;
 constexpr int most_ask_doublings = 3;
 /// In cycles. The pieces of one repeat earn one confirmation.
 constexpr int confirm_gap = 15;
+/// In cycles, and up to as much more at random. A gateway that is away for less costs no parcels.
+constexpr int check_in_wait = 120;
 /// Parts of which some pieces have come.
 constexpr std::size_t most_incomplete = 2;
 
@@ -27,7 +29,8 @@ Member::Member(const StationConfig& config, const Key& device_key, Epoch epoch, 
       key_(device_key, epoch, challenge),
       random_(config.random_seed, number(epoch)),
       surveyor_(hardware_, Random(random_.bits())),
-      keeper_(config.address, 1, config.hardware, epoch) {}
+      keeper_(config.address, 1, config.hardware, epoch),
+      first_check_in_wait_(scaled(check_in_wait * Timing(hardware_).cycle(), 1 + random_.uniform())) {}
 
 Member::News Member::open(Instant now, const SharedTime& time, const Parcel& parcel) {
     if (parcel.direction != Direction::down || parcel.device != self_) return {};
@@ -106,9 +109,16 @@ Instant Member::ask_due(const Situation& situation) const {
     return wants_a_part && !surveyor_.is_sending_survey() ? std::max(ask_at_, situation.findings.surveyed_at) : never;
 }
 
+/// A device whose plan leads nowhere says which part it runs. It may have missed a new plan or hop key together with
+/// its parent, and then has no broken link to report.
+Instant Member::check_in_due(const Situation& situation) const {
+    if (situation.wayless_since == never || !keeper_.running()) return never;
+    return std::max(situation.wayless_since + first_check_in_wait_, check_in_at_);
+}
+
 Instant Member::next_due(const Situation& situation) const {
     const Instant reply_at = std::min(confirm_at_, keeper_.has_parcel() ? pass_on_at_ : never);
-    return std::min({surveyed_ ? ask_due(situation) : situation.findings.surveyed_at, reply_at,
+    return std::min({surveyed_ ? ask_due(situation) : situation.findings.surveyed_at, reply_at, check_in_due(situation),
                      surveyor_.next_due(situation.findings)});
 }
 
@@ -130,6 +140,10 @@ std::optional<Parcel> Member::poll(Instant now, const Situation& situation, cons
     if (now >= confirm_at_) {
         confirm_at_ = never;
         confirmed_at_ = now;
+    } else if (now >= check_in_due(situation)) {
+        check_in_at_ = now + std::min<Duration>(now - situation.wayless_since, 1min);
+        report = {
+            .purpose = DeviceReport::Purpose::news, .held = keeper_.running(), .losses = situation.findings.losses};
     } else {
         report = now >= ask_due(situation) ? ask(now, measure()) : surveyor_.poll(now, situation.findings, measure);
         if (!report) return std::nullopt;

@@ -20,6 +20,7 @@ public:
     struct Situation {
         SharedTime time;
         Surveyor::Findings findings;
+        Instant wayless_since = never;  ///< As in `PlanRunner`.
     };
     using Measure = Surveyor::Measure;
     using News = std::variant<std::monostate, Assignment, Grant, SurveyRequest>;
@@ -49,6 +50,7 @@ private:
     News take_grant(NetworkTime sent_at, const Grant& grant);
     DeviceReport ask(Instant now, const RadioSurvey& survey);
     [[nodiscard]] Instant ask_due(const Situation& situation) const;
+    [[nodiscard]] Instant check_in_due(const Situation& situation) const;
 
     Address self_;
     Hardware hardware_;
@@ -65,6 +67,8 @@ private:
     Instant confirmed_at_ = Instant::min();
     Instant pass_on_at_ = Instant::min();
     Instant ask_at_ = Instant::min();
+    Instant check_in_at_ = Instant::min();
+    Duration first_check_in_wait_;
     int asks_ = 0;  ///< Since the last plan.
     std::size_t next_link_to_tell_ = 0;
     std::map<FlowId, NetworkTime> granted_at_;  ///< Only gateways add to it, for this device's flows.

@@ -17,6 +17,8 @@ static_assert(notice_bytes == SealedNotice::static_capacity);
 constexpr std::int64_t cycles_to_pass_on = 5;
 /// After its switch a node must contend to tell a child, which spoils slots of the new plan.
 constexpr std::int64_t cycles_for_stragglers = 10;
+/// A cell whose gateway is dead is reached by contention, often over weak links.
+constexpr std::int64_t cycles_for_orphans = 45;
 /// Four beacons of each node repeat a notice.
 constexpr std::int64_t cycles_in_beacons = 512;
 
@@ -121,17 +123,32 @@ void PlanKeeper::change_key(Edition edition) {
     });
 }
 
+Edition PlanKeeper::ran_when_made(Edition edition) const {
+    const std::int64_t made_in = static_cast<std::int64_t>(edition) * 1ms / Timing(hardware_).cycle();
+    Edition ran = running_;
+    for (std::size_t step = 0; step < held_.size() && held_.contains(ran); ++step) {
+        const Held& held = held_.at(ran);
+        if (!held.sealed.absent || (ran != edition && held.start_cycle <= made_in)) break;
+        ran = held.came_after;
+    }
+    return ran;
+}
+
 void PlanKeeper::follow(const Notice& notice) {
     if (notice.start_cycle < latest_word_) return;
     latest_word_ = notice.start_cycle;
     lacks_a_part_ = false;
-    if ((notice.edition == running_) != notice.ends) return;
-    const Held* ending = find(running_);
-    const auto next = held_.find(notice.ends && ending != nullptr ? ending->came_after : notice.edition);
+    const Edition replaced = ran_when_made(notice.edition);
+    const Edition wanted = notice.ends ? replaced : notice.edition;
+    if (wanted == running_) return;
+    const auto next = held_.find(wanted);
     if (next == held_.end()) return void(lacks_a_part_ = true);
 
     Held& held = next->second;
-    if (held.sealed.absent && !notice.ends) held.came_after = is_in_use(next->first) ? 0 : running_;
+    if (held.sealed.absent && !notice.ends) {
+        held.came_after = replaced;
+        held.start_cycle = notice.start_cycle;
+    }
     running_ = next->first;
     start_cycle_ = notice.start_cycle;
     must_adopt_ = true;
@@ -182,6 +199,7 @@ bool PlanKeeper::take_notice(std::int64_t cycle, const Parcel& parcel) {
 }
 
 void PlanKeeper::pass_on(const Notice& notice, const Key& hop_key, std::int64_t switch_cycle) {
+    const bool is_late = switch_cycle >= notice.start_cycle + cycles_to_pass_on;
     switch_cycle = std::max(switch_cycle, notice.start_cycle);
     passed_on_ = notice.start_cycle;
     told_ = seal(notice, hop_key);
@@ -194,9 +212,10 @@ void PlanKeeper::pass_on(const Notice& notice, const Key& hop_key, std::int64_t 
                 untold_.emplace_back(neighbour, switch_cycle + grace);
         }
     };
-    if (next != nullptr) tell(next->sealed.orphans, cycles_for_stragglers);
+    if (next != nullptr) tell(next->sealed.orphans, cycles_for_orphans);
     // A dead gateway's cell is entered at its edge, and its own links carry the notice on from there.
-    if (held != nullptr && next != nullptr && next->sealed.is_orphan) tell(held->above, 0);
+    const bool is_orphan = is_late || (next != nullptr && next->sealed.is_orphan);
+    if (held != nullptr && is_orphan) tell(held->above, cycles_for_stragglers);
     if (held != nullptr) tell(held->below, cycles_for_stragglers);
 }
 

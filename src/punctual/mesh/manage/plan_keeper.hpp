@@ -57,11 +57,14 @@ private:
         std::vector<Address> below;
         std::vector<Address> above;  ///< Without gateways.
         std::vector<Address> next_hops;
-        Edition came_after = 0;  ///< Of a standby plan that has started.
+        Edition came_after = 0;        ///< Of a standby plan that has started.
+        std::int64_t start_cycle = 0;  ///< Likewise.
     };
 
     [[nodiscard]] const Held* find(Edition edition) const;
     [[nodiscard]] bool is_in_use(Edition edition) const;
+    /// The plan that a standby plan stands in for. It is not the running one if the node has missed another's end.
+    [[nodiscard]] Edition ran_when_made(Edition edition) const;
     void make_room(Edition added);
     /// A revoked device knows the last hop key, so no word or part under that may count from now on.
     void change_key(Edition edition);

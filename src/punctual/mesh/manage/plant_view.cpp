@@ -35,7 +35,11 @@ std::optional<ParcelKey> PlantView::key_of(Address node) const {
 
 PlanVersion PlantView::next_version(Instant now) const {
     const auto now_ms = static_cast<PlanVersion>(time.mapping.to_network(now).time_since_epoch() / 1ms);
-    return std::max(now_ms, deployment.layout().version + 1);
+    const PlanVersion least = std::max(now_ms, deployment.layout().version + 1);
+    // Both sides of a split wire plan in the same millisecond, so each gateway has versions of its own.
+    const PlanVersion count = std::max<std::size_t>(lists.gateways.size(), 1);
+    const PlanVersion own = std::ranges::lower_bound(lists.gateways, self) - lists.gateways.begin();
+    return least + (own + count - least % count) % count;
 }
 
 void Holding::merge(const Holding& other) {
@@ -77,6 +81,8 @@ bool PlantView::can_run(const Region& region) const {
 bool PlantView::wants(const Change& change) const {
     const bool stands_by = is_ready(change.absent.value_or(self)) || deployment.layout().regions.empty();
     if (change.kind == Change::Kind::standby && stands_by) return false;
+    // If another gateway has died meanwhile, its standby plan follows the comeback.
+    if (change.kind == Change::Kind::comeback) return stands_by && deployment.layout().allows(change);
     // A plan that was made for a gateway's loss is of no use once that is back.
     std::ptrdiff_t left_out = 0;
     for (const Region& region : deployment.layout().regions) {

@@ -45,10 +45,16 @@ public:
     virtual void expect(std::span<const Address> /*neighbours*/) {}
     /// Those of them whose clocks it should take from their next beacons.
     [[nodiscard]] virtual std::vector<WantedClock> wanted_clocks(Instant /*now*/) const { return {}; }
+    /// The parent and the routes' next hops of a plan that is about to replace another, if their clocks are unknown.
+    [[nodiscard]] virtual std::vector<Address> missing_clocks(Instant /*now*/) const { return {}; }
+    /// Since when each link up has been broken, or has said that it leads nowhere. Otherwise `never`.
+    [[nodiscard]] virtual Instant wayless_since() const { return cut_off_since(); }
+    /// While they are closed the node still sends in its slots, and so notices when a way up is back.
+    virtual void close_windows(bool /*closed*/) {}
     /// Forgets both plans. Their network time has ended.
     virtual void abandon(Instant now) = 0;
     [[nodiscard]] virtual const NodePlan* active() const = 0;
-    /// Since when every try on every planned link up has failed, or `never`. A device that stays so asks for a plan.
+    /// Since when every try on every planned link up has failed, or `never`.
     [[nodiscard]] virtual Instant cut_off_since() const = 0;
     /// Of the link to the parent and those that are a route's first way, the ones that fail every try or most of them,
     /// the longest first.

@@ -1,0 +1,39 @@
+#include "punctual/mesh/join/notice_repeater.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// In cycles. A crowd breaks links for less, and parcels that contend would only add to it.
+constexpr int silence = 10;
+constexpr int cycles_to_tell = 15;
+
+}  // namespace
+
+void NoticeRepeater::on_notice(const Parcel& notice) {
+    notice_ = notice;
+    epoch_ = state_.last_epoch;
+    told_.clear();
+}
+
+void NoticeRepeater::tell(Instant now, Address neighbour) {
+    if (!notice_ || !state_.synced || told_.size() == told_.capacity() || std::ranges::count(told_, neighbour) > 0)
+        return;
+    told_.push_back(neighbour);
+    Parcel parcel = *notice_;
+    parcel.device = neighbour;
+    parcel.useless_at = state_.network(now) + cycles_to_tell * state_.timing.cycle();
+    parcels_.send(now, parcel);
+}
+
+void NoticeRepeater::run(Instant now) {
+    if (!notice_) return;
+    if (!state_.synced || state_.last_epoch != epoch_ || state_.network(now) >= notice_->useless_at)
+        return notice_.reset();
+    for (const BrokenLink& broken : state_.runner.broken_links()) {
+        const Link* link = state_.planned_link(broken.neighbour);
+        if (link != nullptr && !link->gateway && broken.silent_since <= now - silence * state_.timing.cycle())
+            tell(now, broken.neighbour);
+    }
+}
+
+}  // namespace punctual::mesh

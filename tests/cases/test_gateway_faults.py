@@ -1,0 +1,35 @@
+"""Gateways of the pilot that freeze, restart or lose their wire must leave the planned mesh as they found it."""
+import json
+
+from case_test import CaseTest
+from program import SOURCE
+
+PILOT = SOURCE / "plants/pilot"
+
+
+def event(kind: str, at_s: float, for_s: float, **settings: object) -> str:
+    settings = {"type": kind, "at_s": at_s, "for_s": for_s, **settings}
+    return "[[event]]\n" + "".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items())
+
+
+class GatewayFaults(CaseTest):
+    def expect_whole_again(self, *events: str) -> None:
+        """The faults are over by 21 s."""
+        scenario = self.scratch / "s.toml"
+        scenario.write_text("duration_s = 37\nscore = [24, 34]\n" + "".join(events))
+        for seed in (1, 2, 3):
+            report = json.loads(self.punctual("sim", PILOT, scenario, f"--seed={seed}", "--router=planned", "--json"))
+            self.assertEqual(report["broken"], {})
+            self.assertGreaterEqual(report["on_time_share"], 0.99, seed)
+
+    def test_one_that_wakes_does_not_take_its_peers_for_dead(self) -> None:
+        self.expect_whole_again(event("pause", 15, 6, devices=["GW-2"]))
+
+    def test_one_that_was_alone_imposes_no_plan(self) -> None:
+        self.expect_whole_again(event("partition", 15, 6, sides=[["GW-1", "controller"], ["GW-2", "GW-3"]]))
+
+    def test_two_that_each_took_the_other_for_dead_agree_again(self) -> None:
+        self.expect_whole_again(event("partition", 15, 3, sides=[["GW-1"], ["GW-2"]]))
+
+    def test_one_freezes_just_after_another_has_blinked(self) -> None:
+        self.expect_whole_again(event("power_off", 15, 0.35, devices=["GW-2"]), event("pause", 16, 5, devices=["GW-3"]))

@@ -1,0 +1,40 @@
+#include "punctual/mesh/manage/deployment.hpp"
+
+#include <gtest/gtest.h>
+
+namespace punctual::mesh {
+namespace {
+
+Layout with_a_notice(Layout layout, PlanVersion version) {
+    layout.version = version;
+    layout.restate(0);
+    return layout;
+}
+
+Deployment merged(const std::vector<Layout>& layouts) {
+    Deployment deployment;
+    for (const Layout& layout : layouts) deployment.merge({layout});
+    return deployment;
+}
+
+TEST(Deployment, ALayoutThatDevicesFollowOutlastsALaterOneOfAGatewayThatWasCutOff) {
+    const Layout common = with_a_notice({}, 1);
+    Layout only_issued = common;
+    only_issued.version = 3;
+    for (const Deployment& deployment :
+         {merged({with_a_notice(common, 2), only_issued}), merged({only_issued, with_a_notice(common, 2)})}) {
+        EXPECT_EQ(deployment.layout().version, 2);
+        EXPECT_FALSE(deployment.is_disputed());
+    }
+}
+
+TEST(Deployment, NoticesOnBothSidesOfASplitAreDisputedUntilTheNext) {
+    const Layout one = with_a_notice(with_a_notice({}, 1), 2);
+    const Layout other = with_a_notice(with_a_notice({}, 1), 3);
+    EXPECT_TRUE(merged({one, other, other}).is_disputed());
+    EXPECT_TRUE(merged({other, one, other}).is_disputed());
+    EXPECT_FALSE(merged({other, one, with_a_notice(other, 4)}).is_disputed());
+}
+
+}  // namespace
+}  // namespace punctual::mesh
