@@ -29,6 +29,9 @@ constexpr float replacing_margin = perfect_hop / 4.F;
 /// was heard less often than this is left out, if the radio has listened for long and has a few others.
 constexpr int least_heard = 3;
 constexpr std::size_t least_links = 3;
+/// A rank that rests on such luck spreads through a crowd at once. When its source takes it back, the crowd's nodes
+/// vouch for each other for many seconds, and their reports go round in circles.
+constexpr int unproven_cost = 8 * perfect_hop;
 /// That luck, which further samples dilute.
 constexpr float flattery_db = 4;
 /// Fading forgets its state in about this time.
@@ -40,7 +43,8 @@ float Neighbour::cautious_dbm() const { return mean_dbm - sample_doubt_db / std:
 
 Rank Neighbour::way() const {
     if (rank == no_rank) return no_rank;
-    const int way = rank + cost + perfect_hop * std::max(silences - excused_silences, 0) / 2;
+    const int way = rank + cost + perfect_hop * std::max(silences - excused_silences, 0) / 2 +
+                    (is_unproven ? unproven_cost : 0);
     return static_cast<Rank>(std::min<int>(way, rank < unserved_rank ? unserved_rank - 1 : no_rank));
 }
 
@@ -61,7 +65,8 @@ float NeighbourTable::worth(const Neighbour& neighbour) const {
     if (!neighbour.is_current) return 2 * no_rank;
     if (at_gateway_) return -2 * neighbour.cautious_dbm();
     const float margin = neighbour.cautious_dbm() - static_cast<float>(hardware_.sensitivity_dbm);
-    return static_cast<float>(neighbour.way()) - 0.3F * std::min(margin, ample_margin_db);
+    const int way = neighbour.way() - (neighbour.is_unproven ? unproven_cost : 0);
+    return static_cast<float>(way) - 0.3F * std::min(margin, ample_margin_db);
 }
 
 const Neighbour* NeighbourTable::find(Address address) const {
@@ -93,6 +98,8 @@ void NeighbourTable::on_beacon(const Reception& reception, const Beacon& beacon,
     Neighbour* known = find(reception.frame.source);
     Neighbour heard = known != nullptr ? *known : Neighbour{reception.frame.source};
     heard.heard = std::min<std::uint16_t>(heard.heard + 1, mean_memory);
+    if (known == nullptr) heard.is_unproven = is_due && !is_answer && neighbours_.size() == hardware_.neighbours;
+    heard.is_unproven &= heard.heard < least_heard;
     heard.mean_dbm += (dbm - heard.mean_dbm) / static_cast<float>(heard.heard);
     heard.cost = static_cast<Rank>(perfect_hop * tries_at(heard.cautious_dbm()));
     if (dbm >= hardware_.sensitivity_dbm + frame_margin_db) heard.heard_well_at = reception.started_at;

@@ -16,6 +16,7 @@ struct Neighbour {
     bool is_current = false;  ///< Heard in this epoch.
     bool has_plan = false;
     bool has_answered = false;  ///< A call of this node.
+    bool is_unproven = false;   ///< It has displaced another in the survey, and may have had only a lucky beacon.
     std::uint8_t silences = 0;  ///< Frames in a row that it has not answered.
     std::uint16_t heard = 0;
     float mean_dbm = 0;
