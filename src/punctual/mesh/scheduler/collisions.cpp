@@ -157,11 +157,14 @@ private:
 
 Collisions::Collisions(const LinkModel& model, const SlotSizes& sizes, Work& work)
     : model_(model),
+      earshot_(model),
       sizes_(sizes),
       work_(work),
       at_radio_(model.size()),
       to_sender_(model.size(), &model.silence()),
-      to_receiver_(model.size(), &model.silence()) {}
+      to_receiver_(model.size(), &model.silence()) {
+    work_.add(earshot_.steps(), 5ns);
+}
 
 Collisions::Id Collisions::add(const Exchange& exchange, int start, ChannelIndex channel) {
     const auto id = static_cast<Id>(placed_.size());
@@ -181,10 +184,10 @@ void Collisions::remove(Id id) {
 }
 
 void Collisions::assess(const Exchange& exchange, CollisionCosts& costs) {
-    const auto& near_sender = model_[exchange.from].neighbours;
-    const auto& near_receiver = model_[exchange.to].neighbours;
-    for (const auto neighbour : near_sender) to_sender_[neighbour.radio] = &model_.path(neighbour);
-    for (const auto neighbour : near_receiver) to_receiver_[neighbour.radio] = &model_.path(neighbour);
+    const auto& near_sender = earshot_[exchange.from];
+    const auto& near_receiver = earshot_[exchange.to];
+    for (const auto neighbour : near_sender) to_sender_[neighbour.radio] = neighbour.path;
+    for (const auto neighbour : near_receiver) to_receiver_[neighbour.radio] = neighbour.path;
 
     Assessment assessment(*this, exchange, costs);
     ++assessments_;

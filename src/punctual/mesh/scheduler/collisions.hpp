@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "punctual/mesh/scheduler/calendar.hpp"
+#include "punctual/mesh/scheduler/earshot.hpp"
 #include "punctual/mesh/scheduler/slot_sizes.hpp"
 #include "punctual/mesh/scheduler/work.hpp"
 
@@ -49,6 +50,7 @@ private:
     class Assessment;
 
     const LinkModel& model_;
+    const Earshot earshot_;
     const SlotSizes& sizes_;
     Work& work_;
     std::vector<Placed> placed_;
