@@ -43,8 +43,8 @@ float Neighbour::cautious_dbm() const { return mean_dbm - sample_doubt_db / std:
 
 Rank Neighbour::way() const {
     if (rank == no_rank) return no_rank;
-    const int way = rank + cost + perfect_hop * std::max(silences - excused_silences, 0) / 2 +
-                    (is_unproven ? unproven_cost : 0);
+    const int way =
+        rank + cost + perfect_hop * std::max(silences - excused_silences, 0) / 2 + (is_unproven ? unproven_cost : 0);
     return static_cast<Rank>(std::min<int>(way, rank < unserved_rank ? unserved_rank - 1 : no_rank));
 }
 
