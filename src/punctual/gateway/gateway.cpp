@@ -42,6 +42,7 @@ public:
     void send_to_peer(Address gateway, ByteView bytes) override {
         if (has_wires) wired.send_to_peer(gateway, bytes);
     }
+    void store_page(std::uint16_t page, ByteView bytes) override { wired.store_page(page, bytes); }
     void start_job(Job job) override { worker.start(std::move(job)); }
 
     void set_directory(const Directory& directory) override { root.set_directory(directory); }
@@ -51,6 +52,7 @@ public:
     [[nodiscard]] bool cell_is_stranded(Instant since) const override { return root.cell_is_stranded(since); }
     void set_grant(const Grant& grant) override { root.set_grant(grant); }
     void set_wired_time(const std::optional<WiredTime>& time) override { root.set_wired_time(time); }
+    void on_stored_page(ByteView bytes) override { root.on_stored_page(bytes); }
     void learn_serial(FlowId flow, Serial serial) override { root.learn_serial(flow, serial); }
     void send_command(Instant now, FlowId flow, Serial serial, const Payload& payload, Instant expires,
                       Handling handling) override {

@@ -7,6 +7,7 @@ namespace punctual {
 namespace {
 
 constexpr Duration share_period = 500ms;
+constexpr const char* mesh_page_prefix = "mesh/";
 
 }  // namespace
 
@@ -40,6 +41,9 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
       started_at(now),
       tick_at(now),
       share_at(now) {
+    for (const auto& [name, note] : notes_at_start) {
+        if (name.starts_with(mesh_page_prefix)) ports.mesh.on_stored_page(from_note<Buffer>(note).value_or(Buffer()));
+    }
     notes_at_start.clear();
     ring.set_directory(directory.directory());
     checkpoints.on_directory(now);
@@ -200,6 +204,10 @@ void WiredSide::on_serial_news(FlowId flow, Serial serial) {
 }
 
 void WiredSide::send_to_peer(Address gateway, ByteView bytes) { parts_->mesh_peers.send(gateway, bytes); }
+
+void WiredSide::store_page(std::uint16_t page, ByteView bytes) {
+    parts_->log.set_passing_note(mesh_page_prefix + std::to_string(page), to_note(Buffer(bytes.begin(), bytes.end())));
+}
 
 void WiredSide::on_link_up(Instant now, LinkId link, const Peer& peer) {
     if (peer.gateway) {

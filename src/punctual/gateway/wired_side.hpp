@@ -28,6 +28,7 @@ public:
     [[nodiscard]] virtual wire::LinkPage links(Instant /*now*/, const wire::LinksWanted& /*wanted*/) const {
         return {};
     }
+    virtual void on_stored_page(ByteView /*bytes*/) {}
     virtual void on_peer_link(Instant /*now*/, Address /*gateway*/, bool /*up*/) {}
     virtual void on_peer(Instant /*now*/, Address /*gateway*/, ByteView /*bytes*/) {}
 };
@@ -52,6 +53,7 @@ public:
     void on_proof(Instant now, const Proof& proof) override;
     void on_route_down(Instant now, FlowId flow, const std::optional<PathReport>& path, Duration cost) override;
     void on_serial_news(FlowId flow, Serial serial) override;
+    void store_page(std::uint16_t page, ByteView bytes) override;
     /// This one goes at once.
     void send_to_peer(Address gateway, ByteView bytes) override;
 

@@ -117,6 +117,8 @@ private:
         listener_.send_to_peer(gateway, bytes);
     }
 
+    void store_page(std::uint16_t page, ByteView bytes) override { listener_.store_page(page, bytes); }
+
     void compute(Job job, std::function<void(Instant now)> done) override {
         completions_.push_back(std::move(done));
         listener_.start_job(std::move(job));
@@ -142,6 +144,8 @@ void Root::set_directory(const Directory& directory) {
     logic_->sink().set_directory(directory);
     logic_->carrier().set_directory(directory);
 }
+
+void Root::on_stored_page(ByteView bytes) { logic_->carrier().on_stored_page(bytes); }
 
 void Root::learn_serial(FlowId flow, Serial serial) { logic_->sink().learn_serial(flow, serial); }
 

@@ -35,6 +35,8 @@ public:
     virtual void send_to_peer(Address /*gateway*/, ByteView /*bytes*/) {}
     /// Each job is answered by one `Root::on_job_done`, in order.
     virtual void start_job(Job /*job*/) {}  // NOLINT(performance-unnecessary-value-param): an override keeps it.
+    /// A few KiB for `Root::on_stored_page` at the next starts. They replace that page, and may be lost.
+    virtual void store_page(std::uint16_t /*page*/, ByteView /*bytes*/) {}
 };
 
 /// What a reading takes from when a gateway hears it until it is on two disks, and so leaves for the controller.
@@ -65,6 +67,8 @@ public:
 
     /// Messages of flows that are not listed are dropped. Call it first, and after each change.
     void set_directory(const Directory& directory);
+    /// Call it for each page that is on the disk, before any event.
+    void on_stored_page(ByteView bytes);
     /// The highest value that its boot counter has reached.
     [[nodiscard]] std::uint64_t boot_count() const;
     /// A root neither sends nor listens before this. If its life began below `first_count`, a new one begins there.

@@ -34,6 +34,8 @@ public:
     /// unless the link goes down, which both ends are then told. While it is down they are dropped.
     /// The link also carries readings on their way to a second disk, and these wait behind a large message.
     virtual void send_to_peer(Address gateway, ByteView bytes) = 0;
+    /// As in `RootListener`.
+    virtual void store_page(std::uint16_t /*page*/, ByteView /*bytes*/) {}
     /// Runs `job` off the data path, after this gateway's earlier jobs, and then `done` as an event of its own, which
     /// `on_wakeup` follows. Neither may happen if the gateway stops. Let the two share their result by a `shared_ptr`.
     /// A `restart` waits for the job that is running, so keep each to seconds.
@@ -49,6 +51,8 @@ class RootCarrier : public RadioHost {
 public:
     /// Comes before `go_on_air`, and again after each change. `find_flow` and `device_key` already follow it.
     virtual void set_directory(const Directory& directory) = 0;
+    /// As in `Root`.
+    virtual void on_stored_page(ByteView /*bytes*/) {}
     /// Before this it must neither send nor take a frame. With `new_life`, the boot counter was found to have gone
     /// back and `Blocks::first` has moved up: no counter may go on from the block that it began in.
     virtual void go_on_air(Instant now, bool new_life) = 0;
