@@ -16,6 +16,8 @@ constexpr int lost_after = 4;
 constexpr int cut_off_patience = 30;
 /// In cycles: a stranded device opens its windows within this time of having a way up again.
 constexpr int stranded_check_gap = 4;
+/// In cycles, between the sweeps of all the nodes in earshot that have a time.
+constexpr int least_sweep_gap = 15;
 /// In cycles: a searcher that is not calling stays this long on a channel.
 constexpr int resting_stay = 16;
 
@@ -50,6 +52,11 @@ void EpochSearch::remember_epoch(Instant now, Stamp stamp) {
 
 bool EpochSearch::is_cut_off(Instant now) const {
     return state_.runner.cut_off_since() <= now - cut_off_patience * state_.timing.cycle();
+}
+
+/// Whoever finds an epoch announces it. In a crowd, the calls and answers of all would keep every link broken.
+bool EpochSearch::others_search(Instant now) const {
+    return state_.sweeps_heard.at(now) * to_ms(least_sweep_gap * state_.timing.cycle()) > 1;
 }
 
 Instant EpochSearch::stale_at() const {
@@ -177,7 +184,7 @@ Instant EpochSearch::run_doubts(Instant now) {
     } else if (!is_cut && doubts_.tries() % 3 != 0) {
         // If only the parent is dead, the plan's other neighbours have newer stamps.
         keeper_.probe_another(now);
-    } else {
+    } else if (!others_search(now)) {
         caller_.sweep(now);
     }
     return doubts_.until();
@@ -207,7 +214,7 @@ Instant EpochSearch::run_sweeps(Instant now) {
         due = rests_until_;
     }
     if (caller_.is_sweeping() || candidate_) return due;
-    if (sweeps_.take(now, state_.random)) caller_.sweep(now);
+    if (sweeps_.take(now, state_.random) && !others_search(now)) caller_.sweep(now);
     return std::min(due, sweeps_.until());
 }
 

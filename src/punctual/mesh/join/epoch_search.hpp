@@ -39,6 +39,7 @@ private:
     [[nodiscard]] const Past* find_past(Epoch epoch) const;
     void remember_epoch(Instant now, Stamp stamp);
     [[nodiscard]] bool is_cut_off(Instant now) const;
+    [[nodiscard]] bool others_search(Instant now) const;
     /// From when the gateways' silence is suspicious.
     [[nodiscard]] Instant stale_at() const;
     /// Whether the gateways are silent, and its plan leads nowhere.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/core/fading_rate.hpp"
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/access/host_lateness.hpp"
 #include "punctual/mesh/join/clock_servo.hpp"
@@ -20,6 +21,7 @@ struct JoinState {
         Instant upstream_heard_at;  ///< When a neighbour nearer to the gateways last agreed with this time, or
                                     ///< corrected it.
         bool is_minority = false;   ///< As in `Beacon`.
+        bool hears_a_plan = false;  ///< As in `Joining`.
     };
 
     JoinState(const StationConfig& config, bool at_gateway, const Key& join_key, SharedRadios& its_radios,
@@ -75,7 +77,8 @@ struct JoinState {
     std::optional<Epoch> last_epoch;     ///< Stays when the time is lost.
     std::vector<NeighbourTable> tables;  ///< One for each radio.
     LostLinks lost;
-    std::optional<GatewayRadios> gateway;  ///< Once a gateway is on the air.
+    FadingRate sweeps_heard{64 * timing.cycle()};  ///< Neighbours' calls to all.
+    std::optional<GatewayRadios> gateway;          ///< Once a gateway is on the air.
     bool serving = true;
     Instant wakeup = never;  ///< When the parts next run. An event brings it forward.
 

@@ -3,6 +3,7 @@
 #include "punctual/core/overloaded.hpp"
 #include "punctual/mesh/join/beacon_watch.hpp"
 #include "punctual/mesh/join/clock_calls.hpp"
+#include "punctual/mesh/join/crowd_count.hpp"
 #include "punctual/mesh/join/epoch_search.hpp"
 #include "punctual/mesh/join/link_prober.hpp"
 #include "punctual/mesh/join/noise_meter.hpp"
@@ -13,6 +14,8 @@
 namespace punctual::mesh {
 namespace {
 
+/// Over the sensitivity. A weaker sender seldom spoils a planned link's frame.
+constexpr double loud_db = 6;
 /// A gateway has more neighbours than a device, so more of their answers collide.
 constexpr int late_gateway_sweeps = 2;
 /// In cycles: a gateway that restarts has its plan from its peers by then, and needs no survey.
@@ -138,7 +141,10 @@ private:
         follow_epoch(now);
         // A survey's beacons are many, and change nothing that is due.
         if (!state.synced || !state.is_surveying(now) || heard.is_answer) state.wakeup = now;
+        if (crowd_.on_beacon(heard.sender(), reception.rssi_dbm >= state.hardware.sensitivity_dbm + loud_db))
+            state.runner.set_crowd(crowd_.nodes() / static_cast<double>(state.hardware.channels.size()));
         if (!is_present) return;
+        state.synced->hears_a_plan |= !beacon.statement.empty();
         if (!beacon.notice.empty())
             parcels.on_parcel(now, {.direction = Direction::down,
                                     .device = state.self,
@@ -203,6 +209,7 @@ private:
         return state.local(stay->until);
     }
 
+    CrowdCount crowd_;
     BeaconWatch watch_;
     Caller caller_;
     LinkProber prober_;
@@ -266,6 +273,7 @@ std::vector<RadioSurvey> Joining::survey(Instant /*now*/) const {
     return radios;
 }
 
+bool Joining::hears_a_plan() const { return logic_->state.synced && logic_->state.synced->hears_a_plan; }
 void Joining::survey_late(Instant now) { logic_->survey_late(now); }
 Instant Joining::noise_changed_at() const { return logic_->noise.changed_at(); }
 const LinkLosses& Joining::losses() const { return logic_->state.lost.losses(); }

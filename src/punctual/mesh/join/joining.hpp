@@ -63,6 +63,8 @@ public:
     [[nodiscard]] Instant surveyed_at() const;
     /// Over how long a time devices should spread their reports from `surveyed_at` on. Zero for one that came later.
     [[nodiscard]] Duration report_spread() const;
+    /// Whether a beacon of the present epoch has shown that its sender has started a plan.
+    [[nodiscard]] bool hears_a_plan() const;
     /// One for each radio, with the links that matter most to a plan first.
     [[nodiscard]] std::vector<RadioSurvey> survey(Instant now) const;
     /// A node that has no plan measures its links and the noise. That takes a few seconds, in which

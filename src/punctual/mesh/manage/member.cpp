@@ -9,6 +9,7 @@ namespace {
 
 /// A device that reports in a cold start's crowd leaves the gateways this many spreads to plan and deliver.
 constexpr int spreads_before_asking = 8;
+constexpr Duration longest_first_delivery = 35s;
 /// In cycles. The gap between asks is about a second, and doubles after every other up to eight.
 constexpr int ask_gap = 30;
 constexpr int most_ask_doublings = 3;
@@ -106,7 +107,11 @@ bool Member::gives_up_plan(const PlanRunner& runner) {
 
 Instant Member::ask_due(const Situation& situation) const {
     const bool wants_a_part = !keeper_.running() || keeper_.lacks_a_part();
-    return wants_a_part && !surveyor_.is_sending_survey() ? std::max(ask_at_, situation.findings.surveyed_at) : never;
+    if (!wants_a_part || surveyor_.is_sending_survey()) return never;
+    // The first plan may wait long for a crowd's last parts, and asks from all that have theirs would drown its notice.
+    const Surveyor::Findings& findings = situation.findings;
+    const bool awaits_first_start = findings.report_spread > 0s && keeper_.latest() && !findings.hears_a_plan;
+    return std::max(ask_at_, findings.surveyed_at + (awaits_first_start ? longest_first_delivery : 0s));
 }
 
 /// A device whose plan leads nowhere says which part it runs. It may have missed a new plan or hop key together with

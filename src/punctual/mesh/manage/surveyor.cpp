@@ -20,8 +20,8 @@ Instant changed_at(const Surveyor::Findings& findings) {
 }  // namespace
 
 Surveyor::Findings findings_of(const Joining& joining) {
-    return {joining.surveyed_at(), joining.report_spread(), joining.noise_changed_at(), joining.losses_changed_at(),
-            joining.losses()};
+    return {joining.surveyed_at(),       joining.report_spread(), joining.noise_changed_at(),
+            joining.losses_changed_at(), joining.losses(),        joining.hears_a_plan()};
 }
 
 std::size_t Surveyor::fill(DeviceReport& report, const RadioSurvey& survey, std::size_t next,

@@ -17,6 +17,7 @@ public:
         Instant noise_changed_at = Instant::min();
         Instant losses_changed_at = Instant::min();
         LinkLosses losses;
+        bool hears_a_plan = false;
     };
     using Measure = std::function<RadioSurvey()>;
 

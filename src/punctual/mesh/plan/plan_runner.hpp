@@ -43,6 +43,8 @@ public:
     virtual void adopt(Instant now, Assignment assignment) = 0;
     /// The node holds plans that send to these neighbours, and may have to start one at short notice.
     virtual void expect(std::span<const Address> /*neighbours*/) {}
+    /// So many nodes are in earshot for each channel of the band.
+    virtual void set_crowd(double /*nodes*/) {}
     /// Those of them whose clocks it should take from their next beacons.
     [[nodiscard]] virtual std::vector<WantedClock> wanted_clocks(Instant /*now*/) const { return {}; }
     /// The parent and the routes' next hops of a plan that is about to replace another, if their clocks are unknown.
