@@ -107,7 +107,7 @@ public:
         if (std::exchange(epoch_, epoch) == epoch) return;
         parcels.end_epoch();
         counted_round_.reset();
-        came_late = epoch && !state.is_surveying(now);
+        came_late = epoch && has_missed_survey(now);
         late_survey_end = never;
         if (!state.is_gateway || !epoch) return;
         beacons.restart();
@@ -122,10 +122,15 @@ public:
     NoticeRepeater notices;
     WireTime wire_time;
     BeaconSender beacons;
-    bool came_late = false;  ///< After its epoch's survey.
+    bool came_late = false;  ///< After its epoch's survey or, for a device, half of it.
     Instant late_survey_end = never;
 
 private:
+    [[nodiscard]] bool has_missed_survey(Instant now) const {
+        const Duration survey = state.synced->timetable.survey_end().time_since_epoch();
+        return state.network(now).time_since_epoch() >= (state.is_gateway ? survey : survey / 2);
+    }
+
     void on_beacon(Instant now, std::size_t radio, const Reception& reception, const Beacon& beacon) {
         HeardBeacon heard{reception, beacon, caller_.take_answer(now, beacon)};
         const bool is_own_epoch = state.synced && beacon.epoch == state.synced->epoch;
@@ -301,6 +306,8 @@ void Joining::go_on_air(Instant now, RadioGroup group) {
     logic_->wire_time.go_on_air(now);
     state.wakeup = now;
 }
+
+void Joining::start_again(Instant now) { logic_->wire_time.start_again(now); }
 
 void Joining::set_serving(Instant now, bool serving) {
     JoinState& state = logic_->state;

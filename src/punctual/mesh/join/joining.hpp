@@ -92,6 +92,8 @@ public:
     void go_on_air(Instant now, RadioGroup group);
     /// One that does not serve still keeps time and sends parcels down, but draws no parcels up.
     void set_serving(Instant now, bool serving);
+    /// Makes all linked gateways end the epoch. The next one begins with a survey.
+    void start_again(Instant now);
     void on_peer_link(Instant now, Address gateway, bool up);
     void on_peer(Instant now, Address gateway, ByteView bytes);
     /// As in `RootCarrier`.

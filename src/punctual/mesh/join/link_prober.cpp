@@ -32,7 +32,8 @@ void LinkProber::begin(Instant now) {
 }
 
 Instant LinkProber::run(Instant now) {
-    if (!state_.synced || state_.runner.active() != nullptr || now >= ends_at_) calls_left_ = 0;
+    if (!state_.synced || state_.is_surveying(now) || state_.runner.active() != nullptr || now >= ends_at_)
+        calls_left_ = 0;
     if (!is_probing() || !caller_.is_free()) return never;
     NeighbourTable& table = state_.tables.front();
     if (call_at_ == never) {

@@ -58,6 +58,7 @@ void WireTime::on_message(Instant now, Address gateway, ByteView bytes) {
                               peer->second.status = status;
                               peer->second.status_at = state_.wakeup = now;
                           },
+                          [&](const End& end) { end_epoch(now, end.epoch); },
                           [&](const Ping& ping) {
                               if (state_.synced)
                                   send(gateway, Pong{ping.sent_at, state_.synced->epoch, state_.network(now)});
@@ -75,6 +76,20 @@ void WireTime::on_message(Instant now, Address gateway, ByteView bytes) {
                               ++batch_->pongs;
                           }},
                *message);
+}
+
+void WireTime::start_again(Instant now) {
+    if (state_.synced) end_epoch(now, state_.synced->epoch);
+}
+
+void WireTime::end_epoch(Instant now, Epoch epoch) {
+    if (!state_.synced || state_.synced->epoch != epoch) return;
+    for (const auto& [address, peer] : peers_) send(address, End{epoch});
+    ended_ = epoch;
+    batch_.reset();
+    on_air_since_ = state_.wakeup = now;
+    state_.runner.abandon(now);
+    state_.drop_time(now);
 }
 
 std::optional<WireTime::Standing> WireTime::standing() const {
@@ -101,6 +116,7 @@ std::optional<Address> WireTime::choose_source(Instant now) const {
     for (const auto& [address, peer] : peers_) {
         if (!peer.status || !peer.status->standing || peer.ping_again_at) continue;
         const Standing& other = *peer.status->standing;
+        if (other.epoch == ended_ && now < on_air_since_ + wait_for_peers) continue;
         const NetworkTime time = peer.status->time + (now - peer.status_at);
         const auto is_better = [&, address = address](const Standing& than) {
             if (other.epoch == than.epoch) return std::tie(other.since, address) < std::tie(than.since, best);

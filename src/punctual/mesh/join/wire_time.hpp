@@ -22,6 +22,8 @@ public:
     void on_link(Address gateway, bool up);
     void on_message(Instant now, Address gateway, ByteView bytes);
     Instant run(Instant now);
+    /// As in `Joining`.
+    void start_again(Instant now);
 
     [[nodiscard]] Buffer save() const;
     bool resume(Instant now, ByteView bytes);
@@ -55,7 +57,12 @@ public:
 
         static auto fields(auto& self) { return std::tie(self.ping_sent_at, self.epoch, self.time); }
     };
-    using Message = std::variant<Status, Ping, Pong>;
+    struct End {
+        Epoch epoch{};
+
+        static auto fields(auto& self) { return std::tie(self.epoch); }
+    };
+    using Message = std::variant<Status, Ping, Pong, End>;
 
 private:
     struct Peer {
@@ -84,6 +91,7 @@ private:
     Instant run_draw(Instant now);
     Instant run_batch(Instant now);
     void start_time(Instant now, Epoch epoch, PlantSize size, const ClockServo& servo);
+    void end_epoch(Instant now, Epoch epoch);
     void end_batch(Instant now, const Batch& batch);
 
     JoinState& state_;
@@ -93,6 +101,7 @@ private:
     Instant on_air_since_ = never;
     std::map<Address, Peer> peers_;
     NetworkTime since_;
+    std::optional<Epoch> ended_;
     std::optional<ClockServo> servo_;
     std::optional<Batch> batch_;
     Instant next_ping_at_ = Instant::min();

@@ -17,6 +17,8 @@ constexpr Duration status_gap = 100ms;
 constexpr Duration longest_silence = 3 * status_gap;
 /// A gateway that has just started gives its peers this long to link, and to tell it of a plan that is running.
 constexpr Duration time_to_learn = 1s;
+/// In a very deep plant, the far devices miss every survey.
+constexpr int most_false_starts = 2;
 
 struct Saved {
     Epoch epoch{};
@@ -196,6 +198,7 @@ void Coordinator::learn(Instant now, const Report& report) {
         if (report.sent_at < latest) return;
         latest = report.sent_at;
     }
+    acting_->false_start.on_report(now, report.device, contents->purpose);
     acting_->dispatcher.on_report(now, report.device, *contents);
     const bool is_ask = contents->purpose == DeviceReport::Purpose::ask;
     const bool is_survey = contents->purpose == DeviceReport::Purpose::survey;
@@ -306,6 +309,21 @@ void Coordinator::report_own_news(Instant now) {
     learn(now, report);
 }
 
+bool Coordinator::keeps_survey(Instant now) {
+    const auto has_devices = [](const Region& region) { return !region.members.devices.empty(); };
+    const bool is_first = !view_.ready.empty() && view_.ready.front().address == view_.self;
+    if (!is_first || false_starts_ == most_false_starts ||
+        std::ranges::any_of(view_.deployment.layout().regions, has_devices))
+        return true;
+    const FalseStart::Verdict verdict = acting_->false_start.verdict(now, view_.lists.devices.size());
+    if (verdict == FalseStart::Verdict::start_again) {
+        ++false_starts_;
+        joining_.start_again(now);
+        follow_epoch(now);
+    }
+    return verdict == FalseStart::Verdict::go_on;
+}
+
 void Coordinator::run(Instant now) {
     follow_epoch(now);
     if (acting_) acting_->courier.run(now);
@@ -327,7 +345,7 @@ void Coordinator::run(Instant now) {
     const bool knows_all = std::ranges::all_of(
         peers_, [&](const auto& peer) { return !is_with_us(now, peer.second) || peer.second.gave_its_knowledge; });
     const Instant reports_end = acting_->surveyed ? joining_.surveyed_at() + joining_.report_spread() : never;
-    if (knows_all) acting_->dispatcher.review(now, reports_end);
+    if (knows_all && keeps_survey(now)) acting_->dispatcher.review(now, reports_end);
 }
 
 Instant Coordinator::next_wakeup() const {

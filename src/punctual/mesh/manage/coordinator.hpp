@@ -6,6 +6,7 @@
 
 #include "punctual/mesh/manage/courier.hpp"
 #include "punctual/mesh/manage/dispatcher.hpp"
+#include "punctual/mesh/manage/false_start.hpp"
 #include "punctual/mesh/manage/link_page.hpp"
 #include "punctual/mesh/manage/surveyor.hpp"
 
@@ -118,11 +119,14 @@ private:
         std::optional<Notice> followed;
         bool surveyed = false;
         std::map<Address, NetworkTime> news_sent_at;
+        FalseStart false_start;
     };
 
     void follow_epoch(Instant now);
     [[nodiscard]] bool is_with_us(Instant now, const Peer& peer) const;
     void tell_status(Instant now);
+    /// False if the survey is to be taken again.
+    bool keeps_survey(Instant now);
     void request_survey(Instant now, Address device);
     void report_own_news(Instant now);
     void send(Address gateway, decltype(between_gateways::InEpoch::body) body);
@@ -150,6 +154,7 @@ private:
     /// When each gateway last said that it is ready. That outlasts a link, so a quick restart changes no plan.
     std::map<Address, std::pair<PlannedGateway, Instant>> ready_at_;
     std::optional<Acting> acting_;
+    int false_starts_ = 0;
     Instant review_at_;
 };
 
