@@ -1,6 +1,9 @@
 #include "punctual/planner/offers.hpp"
 
 #include <algorithm>
+#include <array>
+
+#include "punctual/plant/limits.hpp"
 
 namespace punctual::planner {
 namespace {
@@ -12,6 +15,15 @@ constexpr int most_rounds = 3;
 Duration longer_deadline(const FlowSpec& flow, Duration least) {
     const Duration step = least <= 200ms ? 10ms : least <= 1s ? 50ms : 500ms;
     return std::max(flow.deadline, std::min((least + step - 1us) / step * step, longest_life));
+}
+
+/// Up to a figure that an engineer would write.
+Duration longer_period(Duration least) {
+    for (Duration decade = 100us;; decade *= 10) {
+        for (const int tenths : {10, 20, 25, 50}) {
+            if (tenths * decade >= least) return std::min(tenths * decade, from_ms(limits::period_ms.most));
+        }
+    }
 }
 
 double next_lower(double q) {
@@ -42,8 +54,7 @@ bool depends_on_terms(std::string_view cause) {
     return std::ranges::count(unheard, cause) == 0;
 }
 
-std::array<Terms, offer_steps> terms_to_try(const FlowSpec& flow, std::string_view cause,
-                                            std::optional<Duration> bound) {
+std::vector<Terms> terms_to_try(const FlowSpec& flow, std::string_view cause, std::optional<Duration> bound) {
     // More time is no help to a flow whose window is too small to see an outage out.
     const bool short_of_budget = cause == "budget_spent";
     const Duration needed = std::max(flow.deadline, bound.value_or(0s));
@@ -53,11 +64,43 @@ std::array<Terms, offer_steps> terms_to_try(const FlowSpec& flow, std::string_vi
     return {nearest, Terms{longer_deadline(flow, 4 * needed), next_lower(nearest.q)}};
 }
 
+std::vector<Terms> rates_to_try(const FlowSpec& flow, std::string_view cause, Duration pace) {
+    constexpr std::array of_load{"shed", "busy_relay", "missing", "budget_spent"};
+    if (std::ranges::count(of_load, cause) == 0) return {};
+    const auto every = [&](Duration period) { return Terms{flow.deadline, flow.q, std::max(flow.min_period, period)}; };
+    // A budget is reckoned at the fastest pace that the flow declares, even if it never uses that.
+    const bool declares_more = cause == "budget_spent" && flow.min_period < pace;
+    return {every(declares_more ? pace : longer_period(2 * pace)), every(longer_period(5 * pace)),
+            every(longer_period(10 * pace)), every(longer_period(20 * pace))};
+}
+
+Scenario at_offered_rates(Scenario scenario, const Plant& plant, const Plant& offered) {
+    std::vector<Event> slower;
+    for (Event& event : scenario.events) {
+        auto* alarm = std::get_if<event::Alarm>(&event.what);
+        if (alarm == nullptr) continue;
+        std::map<Duration, FlowIndexes> by_period;
+        for (const std::size_t flow : alarm->flows) {
+            const Duration least = offered.directory.flows[flow].spec.min_period;
+            const bool is_offered = least != plant.directory.flows[flow].spec.min_period;
+            by_period[is_offered ? std::max(alarm->period, least) : alarm->period].push_back(flow);
+        }
+        alarm->flows = std::move(by_period[alarm->period]);
+        by_period.erase(alarm->period);
+        for (auto& [period, flows] : by_period) slower.push_back({event.at, event.lasts, event::Alarm{flows, period}});
+    }
+    scenario.events.insert(scenario.events.end(), slower.begin(), slower.end());
+    return scenario;
+}
+
 Plant with_terms(Plant plant, const std::vector<std::optional<Terms>>& terms) {
     for (std::size_t i = 0; i < terms.size(); ++i) {
         if (!terms[i]) continue;
-        plant.directory.flows[i].spec.deadline = terms[i]->deadline;
-        plant.directory.flows[i].spec.q = terms[i]->q;
+        FlowSpec& flow = plant.directory.flows[i].spec;
+        flow.deadline = terms[i]->deadline;
+        flow.q = terms[i]->q;
+        flow.min_period = terms[i]->min_period.value_or(flow.min_period);
+        flow.period = std::max(flow.period, flow.min_period);
     }
     return plant;
 }
@@ -72,7 +115,9 @@ Offers confirm_offers(const Plant& plant, const std::vector<Trial>& before, std:
         for (std::size_t i = 0; i < offers.terms.size(); ++i) {
             const auto admits = [&](const Trial& trial) { return trial.admitted[i]; };
             if (!offers.terms[i] || std::ranges::all_of(offers.trials, admits)) continue;
-            offers.terms[i].reset();
+            // At its own pace again, it would take the room that the others' offers need.
+            std::optional<Duration>& pace = offers.terms[i]->min_period;
+            pace&& round + 1 < most_rounds ? void(pace = longer_period(2 * *pace)) : offers.terms[i].reset();
             ++offers.in_vain;
         }
     }

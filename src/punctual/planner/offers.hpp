@@ -1,15 +1,14 @@
 #pragma once
 
-#include <array>
-
 #include "punctual/planner/trial.hpp"
 
 namespace punctual::planner {
 
-/// A pair <D, q>.
+/// A pair <D, q>, and perhaps a slower pace.
 struct Terms {
     Duration deadline{};
     double q = 0;
+    std::optional<Duration> min_period;  ///< It holds in alarms too, and lengthens a usual period that is shorter.
 
     bool operator==(const Terms&) const = default;
 };
@@ -22,16 +21,19 @@ struct Offers {
     bool withdrawn = false;                   ///< `trials` were worse than the plan's, so no terms are offered.
 };
 
-inline constexpr std::size_t offer_steps = 2;
-
 /// False for a cause that no terms would mend, such as a device that can't be heard.
 bool depends_on_terms(std::string_view cause);
 
 /// Terms to try for a flow that was not admitted on its own, for this cause, the nearest first.
-std::array<Terms, offer_steps> terms_to_try(const FlowSpec& flow, std::string_view cause,
-                                            std::optional<Duration> bound);
+std::vector<Terms> terms_to_try(const FlowSpec& flow, std::string_view cause, std::optional<Duration> bound);
+
+/// Likewise, slower paces on its own <D, q>. There are none unless the cause is one of load. `pace` is the shortest
+/// period at which it was tried.
+std::vector<Terms> rates_to_try(const FlowSpec& flow, std::string_view cause, Duration pace);
 
 Plant with_terms(Plant plant, const std::vector<std::optional<Terms>>& terms);
+/// The flows that are slower in `offered` than in `plant` keep to that in the alarms.
+Scenario at_offered_rates(Scenario scenario, const Plant& plant, const Plant& offered);
 
 /// Keeps of `terms` what holds when the plan is made again with them, and nothing if that leaves the plant worse off.
 /// `run` makes the same runs as gave `before`, of another plant.

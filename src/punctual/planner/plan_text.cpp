@@ -34,6 +34,19 @@ Json outcome_json(const Plant& plant, const Trial& trial, std::size_t flow, cons
 
 std::string terms_text(Duration deadline, double q) { return fmt::format("<{:g} ms, {}>", to_ms(deadline), q); }
 
+std::optional<Duration> offered_period(const Plan& plan, std::size_t flow) {
+    return flow < plan.rates.terms.size() ? plan.rates.terms[flow].value_or(Terms{}).min_period : std::nullopt;
+}
+
+std::string offer_text(const Plan& plan, std::size_t flow) {
+    std::vector<std::string> offers;
+    if (const auto& terms = plan.offers.terms[flow]) offers.push_back(terms_text(terms->deadline, terms->q));
+    if (const auto period = offered_period(plan, flow))
+        offers.push_back(fmt::format("its own terms at a message every {:g} ms", to_ms(*period)));
+    return offers.empty() ? "and no weaker terms are offered"
+                          : fmt::format("could have {}", fmt::join(offers, ", or "));
+}
+
 std::string trial_text(const Plant& plant, const Plan& plan, const Trial& trial) {
     std::map<std::string_view, std::vector<std::size_t>> by_cause;
     for (std::size_t i = 0; i < trial.admitted.size(); ++i) {
@@ -44,11 +57,8 @@ std::string trial_text(const Plant& plant, const Plan& plan, const Trial& trial)
         text += fmt::format("\n{}, {}: {}\n", trial.name, report::cause_title(cause), flows.size());
         for (const std::size_t i : flows) {
             const FlowEntry& flow = plant.directory.flows[i];
-            const auto& offer = plan.offers.terms[i];
-            text += fmt::format(
-                "  {} {} {}\n      {}\n", flow.name, terms_text(flow.spec.deadline, flow.spec.q),
-                offer ? "could have " + terms_text(offer->deadline, offer->q) : "and no weaker terms are offered",
-                reason_of(plant, trial, i));
+            text += fmt::format("  {} {} {}\n      {}\n", flow.name, terms_text(flow.spec.deadline, flow.spec.q),
+                                offer_text(plan, i), reason_of(plant, trial, i));
         }
     }
     return text;
@@ -63,28 +73,36 @@ Json totals_json(const Trial& trial) {
 }
 
 /// The flows that the plan's trial admits, and its like with the offers does not.
-std::set<std::string> displaced(const Plant& plant, const Plan& plan, std::size_t trial) {
+std::set<std::string> displaced(const Plant& plant, const Plan& plan, const Offers& offers, std::size_t trial) {
     std::set<std::string> flows;
     for (std::size_t i = 0; i < plant.directory.flows.size(); ++i) {
-        if (plan.trials[trial].admitted[i] && !plan.offers.trials[trial].admitted[i])
+        if (plan.trials[trial].admitted[i] && !offers.trials[trial].admitted[i])
             flows.insert(plant.directory.flows[i].name);
     }
     return flows;
 }
 
-std::string offers_text(const Plant& plant, const Plan& plan) {
-    const Offers& offers = plan.offers;
+/// `what` names the kind of offers.
+std::string offers_text(const Plant& plant, const Plan& plan, const Offers& offers, std::string_view what) {
     if (offers.trials.empty()) return {};
-    std::string text = offers.withdrawn
-                           ? "No weaker terms are offered, since those that were admitted left the plant worse off:\n"
-                           : "With all the weaker terms shown (to take only some, run plan again):\n";
+    std::string text =
+        offers.withdrawn
+            ? fmt::format("No {} are offered, since those that were admitted left the plant worse off:\n", what)
+            : fmt::format("With all the {} shown (to take only some, run plan again):\n", what);
     for (std::size_t i = 0; i < offers.trials.size(); ++i) {
         text += fmt::format("  {}: {}", offers.trials[i].name, totals_text(plant, offers.trials[i]));
-        if (const auto flows = displaced(plant, plan, i); !flows.empty())
+        if (const auto flows = displaced(plant, plan, offers, i); !flows.empty())
             text += fmt::format("    no longer admitted: {}\n", first_few({flows.begin(), flows.end()}));
     }
     if (offers.in_vain > 0) text += fmt::format("  Flows that asked for less there too, in vain: {}\n", offers.in_vain);
     return text;
+}
+
+Json offers_json(const Plant& plant, const Plan& plan, const Offers& offers) {
+    Json taken{{"withdrawn", offers.withdrawn}, {"in_vain", offers.in_vain}};
+    for (std::size_t i = 0; i < offers.trials.size(); ++i)
+        (taken[plan.trials[i].name] = totals_json(offers.trials[i]))["displaced"] = displaced(plant, plan, offers, i);
+    return taken;
 }
 
 }  // namespace
@@ -94,11 +112,8 @@ std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& o
     Json result = heading_json(plant, options);
     result["watched_s"] = plan.trials.front().watched_s();
     for (const Trial& trial : plan.trials) result[trial.name] = totals_json(trial);
-    for (std::size_t i = 0; i < plan.offers.trials.size(); ++i) {
-        Json& taken = result["with_offers"];
-        taken.update({{"withdrawn", plan.offers.withdrawn}, {"in_vain", plan.offers.in_vain}});
-        (taken[plan.trials[i].name] = totals_json(plan.offers.trials[i]))["displaced"] = displaced(plant, plan, i);
-    }
+    if (!plan.offers.trials.empty()) result["with_offers"] = offers_json(plant, plan, plan.offers);
+    if (!plan.rates.trials.empty()) result["with_rates"] = offers_json(plant, plan, plan.rates);
     if (plan.trials.size() > 1) {
         result["scenario"].update({{"watched_from_s", to_seconds(plan.watched_from)},
                                    {"watched_s", plan.trials.back().watched_s()},
@@ -112,6 +127,10 @@ std::string plan_json(const Plant& plant, const Plan& plan, const PlanOptions& o
         for (const Trial& trial : plan.trials) row[trial.name] = outcome_json(plant, trial, i, names);
         const auto& offer = plan.offers.terms[i];
         row["offer"] = offer ? Json{{"deadline_ms", to_ms(offer->deadline)}, {"q", offer->q}} : Json();
+        const std::optional<Duration> period = offered_period(plan, i);
+        row["rate"] =
+            period ? Json{{"period_ms", to_ms(std::max(*period, flow.spec.period))}, {"min_period_ms", to_ms(*period)}}
+                   : Json();
         flows.push_back(std::move(row));
     }
     return report::json_text(result, 1) + '\n';
@@ -135,7 +154,8 @@ std::string plan_text(const Plant& plant, const Plan& plan, const PlanOptions& o
     }
     if (plan.later_events > 0)
         text += fmt::format("Events that begin later, and so played no part: {}\n", plan.later_events);
-    return text + offers_text(plant, plan);
+    return text + offers_text(plant, plan, plan.offers, "weaker terms") +
+           offers_text(plant, plan, plan.rates, "slower rates");
 }
 
 }  // namespace punctual::planner

@@ -1,6 +1,7 @@
 #include "punctual/planner/planner.hpp"
 
 #include "punctual/planner/excerpt.hpp"
+#include "punctual/scenario/flow_events.hpp"
 
 namespace punctual::planner {
 namespace {
@@ -8,34 +9,69 @@ namespace {
 // The search for terms needs no reasons. A mesh that takes longer to form may lose an offer by this.
 constexpr Duration brief_settling = 25s;
 
+/// What the flow at this place may ask for instead, the nearest first, given the last trial that did not admit it.
+using Choices = std::function<std::vector<Terms>(std::size_t flow, const Trial& failed)>;
+
+using Step = std::vector<std::optional<Terms>>;
+
+/// For each priority, the first step that admits about as many of its slower flows as any. Flows share their air, so
+/// one that keeps a faster pace in an earlier step does so at the cost of the others.
+std::map<std::uint8_t, std::size_t> first_steps_with_room(const Plant& plant, const std::vector<Step>& asked,
+                                                          const std::vector<Trial>& tried) {
+    std::map<std::uint8_t, std::vector<int>> admitted;
+    for (std::size_t step = 0; step < asked.size(); ++step) {
+        for (std::size_t i = 0; i < asked[step].size(); ++i) {
+            if (!asked[step][i].value_or(Terms{}).min_period || !tried[step].admitted[i]) continue;
+            ++admitted.try_emplace(plant.directory.flows[i].spec.priority, asked.size()).first->second[step];
+        }
+    }
+    std::map<std::uint8_t, std::size_t> firsts;
+    for (const auto& [priority, counts] : admitted) {
+        const double enough = enough_share * std::ranges::max(counts);
+        firsts[priority] = std::ranges::find_if(counts, [&](int count) { return count >= enough; }) - counts.begin();
+    }
+    return firsts;
+}
+
 /// Each step is one run in which every flow that was not admitted asks for less.
-std::vector<std::optional<Terms>> find_terms(const Plant& plant, const std::vector<Trial>& trials,
+std::vector<std::optional<Terms>> find_terms(std::string_view batch, const Plant& plant,
+                                             const std::vector<Trial>& trials, const Choices& choices,
                                              const Scenario& scenario, const PlanOptions& options) {
     const std::size_t flows = plant.directory.flows.size();
     std::vector<std::optional<Terms>> found(flows);
-    std::vector asked(offer_steps, found);
+    std::vector<Step> asked;
     for (std::size_t i = 0; i < flows; ++i) {
         const auto failed =
             std::find_if(trials.rbegin(), trials.rend(), [&](const Trial& trial) { return !trial.admitted[i]; });
         if (failed == trials.rend() || !depends_on_terms(failed->obstacle(i).cause)) continue;
         const FlowSpec& spec = plant.directory.flows[i].spec;
-        const auto& path = failed->findings.flows[i].path;
-        const auto terms = terms_to_try(spec, failed->obstacle(i).cause, path ? path->bound : std::nullopt);
-        for (std::size_t step = 0; step < offer_steps; ++step) {
-            if (terms[step] != Terms{spec.deadline, spec.q}) asked[step][i] = terms[step];
+        const std::vector<Terms> terms = choices(i, *failed);
+        for (std::size_t step = 0; step < terms.size(); ++step) {
+            if (terms[step] == Terms{spec.deadline, spec.q}) continue;
+            asked.resize(std::max(asked.size(), step + 1), found);
+            asked[step][i] = terms[step];
         }
     }
-    if (asked.back() == found) return found;
     std::vector<Run> steps;
-    steps.reserve(offer_steps);
-    for (const auto& terms : asked) steps.push_back({"offer", with_terms(plant, terms), scenario});
-    const std::vector<Trial> tried = run_trials("Weaker terms", steps, options);
-    for (std::size_t step = 0; step < offer_steps; ++step) {
+    for (const auto& terms : asked) {
+        const Plant offered = with_terms(plant, terms);
+        steps.push_back({"offer", offered, at_offered_rates(scenario, plant, offered)});
+    }
+    const std::vector<Trial> tried = run_trials(batch, steps, options);
+    std::map<std::uint8_t, std::size_t> first_steps = first_steps_with_room(plant, asked, tried);
+    for (std::size_t step = 0; step < tried.size(); ++step) {
         for (std::size_t i = 0; i < flows; ++i) {
+            if (step < first_steps[plant.directory.flows[i].spec.priority]) continue;
             if (tried[step].admitted[i] && !found[i]) found[i] = asked[step][i];
         }
     }
     return found;
+}
+
+Duration fastest_pace(const Plant& plant, const Scenario& scenario, std::size_t flow) {
+    Duration pace = plant.directory.flows[flow].spec.period;
+    for (const auto& alarm : events_of(plant.directory, scenario, flow).alarms) pace = std::min(pace, alarm.period);
+    return pace;
 }
 
 }  // namespace
@@ -47,14 +83,25 @@ Plan make_plan(const Plant& plant, const std::optional<Scenario>& scenario, cons
     for (const Event& event : whole.events) plan.later_events += event.at >= hardest.from + hardest.length ? 1 : 0;
     const auto run = [&](std::string_view batch, const Plant& tried) {
         std::vector<Run> runs{{"quiet", tried, watched(std::nullopt, options).part}};
-        if (scenario) runs.push_back({"scenario", tried, hardest.part});
+        if (scenario) runs.push_back({"scenario", tried, at_offered_rates(hardest.part, plant, tried)});
         return run_trials(batch, runs, options);
     };
     plan.trials = run("The plant as it is", plant);
     Scenario brief = excerpt(whole, hardest.from, hardest.length, brief_settling);
     brief.seed = options.seed;
-    plan.offers = confirm_offers(plant, plan.trials, find_terms(plant, plan.trials, brief, options),
-                                 [&](const Plant& weaker) { return run("With the offers taken", weaker); });
+    const auto offer = [&](std::string_view batch, const Choices& choices) {
+        return confirm_offers(plant, plan.trials, find_terms(batch, plant, plan.trials, choices, brief, options),
+                              [&](const Plant& offered) { return run("With the offers taken", offered); });
+    };
+    plan.offers = offer("Weaker terms", [&](std::size_t flow, const Trial& failed) {
+        const auto& path = failed.findings.flows[flow].path;
+        return terms_to_try(plant.directory.flows[flow].spec, failed.obstacle(flow).cause,
+                            path ? path->bound : std::nullopt);
+    });
+    plan.rates = offer("Slower rates", [&](std::size_t flow, const Trial& failed) {
+        return rates_to_try(plant.directory.flows[flow].spec, failed.obstacle(flow).cause,
+                            fastest_pace(plant, failed.scenario, flow));
+    });
     if (options.headroom) plan.headroom = find_headroom(plant, plan.trials.front(), plan.trials.back(), options);
     return plan;
 }

@@ -11,6 +11,7 @@ namespace punctual::planner {
 struct Plan {
     std::vector<Trial> trials;  ///< Quiet, and then the scenario if there is one.
     Offers offers;
+    Offers rates;  ///< Slower paces on the flows' own <D, q>, to be taken in place of the `offers`.
     /// Where the watched seconds begin in the scenario as it was given.
     Duration watched_from{};
     std::size_t later_events = 0;  ///< The scenario's events that begin after the watched seconds.
