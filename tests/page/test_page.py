@@ -16,6 +16,7 @@ from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.by import By
 
 from browser import PATIENCE_S, PILOT, PUNCTUAL, PageTest
+from ports import free_ports
 
 MARKUP = "<img src=x onerror=alert(1)>"
 SCENARIO = """
@@ -78,16 +79,6 @@ def whole_again(record: Path, loop: str, after_s: float) -> float:
     raise AssertionError(f"{loop} is never whole again")
 
 
-def free_ports(count: int) -> int:
-    """The first of so many in a row."""
-    while True:
-        with contextlib.ExitStack() as held, contextlib.suppress(OSError, OverflowError):
-            first = int(held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1])
-            for port in range(first + 1, first + count):
-                held.enter_context(socket.create_server(("127.0.0.1", port)))
-            return first
-
-
 class Page(PageTest):
     @classmethod
     def setUpClass(cls) -> None:
@@ -128,10 +119,10 @@ class Page(PageTest):
             (self.folder / name / file).write_text(text)
         return self.folder / name
 
-    def record_of(self, name: str, plant: Path, scenario: str) -> Path:
+    def record_of(self, name: str, plant: Path, scenario: str, *options: str) -> Path:
         (self.folder / f"{name}.toml").write_text(scenario)
-        subprocess.run([PUNCTUAL, "sim", plant, self.folder / f"{name}.toml", "--record", self.folder / name],
-                       stdout=subprocess.DEVNULL, check=False)
+        subprocess.run([PUNCTUAL, "sim", plant, self.folder / f"{name}.toml", "--record", self.folder / name,
+                        *options], stdout=subprocess.DEVNULL, check=False)
         return self.folder / name
 
     def test_a_lost_gateway_is_an_alarm_while_it_is_lost_and_the_sound_one_is_not_blamed(self) -> None:
@@ -191,6 +182,31 @@ class Page(PageTest):
         self.assertAlmostEqual(float(back), whole_again(record, "PIC-101", 80), delta=0.1)
         self.browser.find_element(By.XPATH, "//*[@id='events']/button[b='Gateway GW-1: lost']").click()
         self.wait_for(lambda: self.texts("#clock")[0] in ("At 71 s", "At 72 s"))
+
+    def test_the_links_lead_from_the_worst_device_to_its_channels_and_follow_the_moment(self) -> None:
+        self.browser.get_log("browser")
+        record = self.record_of("surveyed", self.plant_of("surveyed plant", ISLAND_PLANT),
+                                SCENARIO.replace("PT-1040", "C"), "--router", "planned")
+        self.browser.get(self.view(record) + "#t=75&flow=PV-1.OUT")
+        self.wait_for_text("#flow-note", "way up: PV-1 → GW-1; down: GW-1 → PV-1")
+        self.browser.find_element(By.ID, "links-tab").click()
+        self.wait_for_text("#links .entry", "B → A")
+        self.assertRegex(self.texts("#links .entry")[0], r"(?s)^C\b.*marked: device silent")
+
+        self.browser.find_element(By.CSS_SELECTOR, "#links .entry").click()
+        self.wait_for_text("#links .channels", "26")
+        self.assertNotIn("good", self.texts("#links .entry b"))
+        self.browser.find_element(By.ID, "time").send_keys(Keys.LEFT * 10)
+        self.wait_for_text("#links .entry b", "good")
+        self.assertRegex(self.texts("#links .entry")[1], r"B, parent\s+good\s+-\d+ dBm, loss \d+%, measured \d+ s ago")
+        self.assertEqual(self.browser.get_log("browser"), [])
+
+        (record / "nodes.csv").unlink()
+        (record / "neighbours.csv").unlink()
+        self.browser.get(self.view(record) + "#t=69&flow=C.PV")
+        self.wait_for_text("#flow-note", "way up: C → B → A → GW-2")
+        self.browser.find_element(By.ID, "links-tab").click()
+        self.wait_for_text("#links", "No survey")
 
     def test_the_table_is_whole_at_any_width(self) -> None:
         self.addCleanup(self.browser.set_window_size, 1400, 1000)
@@ -357,7 +373,7 @@ class Page(PageTest):
 
         self.wait_for(lambda: any(name == "GW-1" and abs(metric() - room) < 3 for name, room, *_ in shown("Gateway")))
 
-    def test_a_relay_has_no_room_that_a_repeater_may_use_and_a_removed_flow_stays_as_closed(self) -> None:
+    def test_a_relays_load_has_what_a_repeater_passes_on_and_a_removed_flow_stays_as_closed(self) -> None:
         plant, state = self.folder / "line", self.folder / "line state"
         plant.mkdir()
         (plant / "plant.toml").write_text(STEP_BY_STEP)
@@ -368,18 +384,19 @@ class Page(PageTest):
                  *(f"{name}.PV,{name},up,250,50,2000,0.9" for name in "ABC")]
         (plant / "flows.csv").write_text("\n".join(flows))
         subprocess.run([PUNCTUAL, "plan", plant, "--save", "--jobs", "2"], capture_output=True, check=True)
-        self.start("run", plant, "--state", state)
+        self.start("run", plant, "--state", state, "--router", "planned")
         self.browser.get(self.live_view(plant, state))
         self.wait_for_text("#subtitle", "Live")
         self.browser.find_element(By.ID, "loads-tab").click()
 
-        def has_the_least_room_that_it_may_have() -> bool:
-            found = re.search(r"Relay A\s*room for (\d+)\D*(\d+) to (\d+) messages/s, of (\d+) in",
-                              self.texts("#loads")[0])
-            return found is not None and int(found[1]) == int(found[4]) - int(found[3]) and int(found[3]) >= 12
+        def has_its_true_room() -> bool:
+            found = re.search(r"Relay A\s*room for (\d+)\D*12 messages/s, of (\d+) in", self.texts("#loads")[0])
+            return found is not None and int(found[1]) == int(found[2]) - 12
 
-        self.wait_for(has_the_least_room_that_it_may_have)
-        self.wait_for_text("#loads", "a busy relay may be missing")
+        self.wait_for(has_its_true_room)
+        self.assertNotIn("may be missing", self.texts("#loads")[0])
+        self.browser.find_element(By.ID, "links-tab").click()
+        self.wait_for_text("#links .entry", "has only one way, through RP")
 
         (plant / "flows.csv").write_text("\n".join(flows[:-1]))
         subprocess.run([PUNCTUAL, "apply", plant, "--state", state], capture_output=True, check=True)

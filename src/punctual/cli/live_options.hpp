@@ -23,12 +23,14 @@ public:
 
     /// The positional arguments, without the PLANT.
     [[nodiscard]] std::vector<std::string> words() const;
+    [[nodiscard]] std::optional<std::filesystem::path> plant() const;
+    /// Whether --state or --access was given.
+    [[nodiscard]] bool has_options() const { return state_ || access_; }
     [[nodiscard]] live::StateFolder state() const;
     [[nodiscard]] client::Access access(Use use) const;
 
 private:
     [[nodiscard]] bool names_plant() const;
-    [[nodiscard]] std::optional<std::filesystem::path> plant() const;
 
     std::optional<std::filesystem::path> plant_;
     std::vector<std::string> words_;

@@ -3,7 +3,7 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/refusal_news.hpp"
-#include "punctual/client/controller_client.hpp"
+#include "punctual/client/link_watch.hpp"
 #include "punctual/page/live_source.hpp"
 #include "punctual/page/saved_source.hpp"
 #include "punctual/page/server.hpp"
@@ -40,6 +40,7 @@ public:
         page::LiveSource live(plant, observer, net::utc_now(), [this] { return reread(); });
         const net::Ticker running(loop, page::LiveSource::running_gap, [&] { live.note_running(); });
         const net::Ticker paths(loop, 1s, [&] { live.note_paths(); });
+        const client::LinkWatch links(loop, observer, std::bind_front(&page::LiveSource::note_links, &live));
         const net::Ticker moves(loop, 1s, [&] {
             if (const auto saved = devices_saved(); std::exchange(read_at, saved) != saved) live.note_moves();
         });

@@ -5,6 +5,7 @@
 #include "punctual/cli/event_printer.hpp"
 #include "punctual/cli/flow_choice.hpp"
 #include "punctual/cli/live_options.hpp"
+#include "punctual/cli/notice_printer.hpp"
 #include "punctual/cli/refusal_news.hpp"
 #include "punctual/client/controller_client.hpp"
 #include "punctual/live/stand_in.hpp"
@@ -46,12 +47,16 @@ protected:
         };
         plant.subscribe(*this);
         open_flows_();
+        // Its commands must get their rows even if nobody reads its output any more.
+        if (commands) static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+        return serve(loop, plant);
+    }
+
+    ExitStatus serve(net::Loop& loop, client::ControllerClient& plant) const {
         net::Timer end(loop, [&] { loop.stop(); });
         if (seconds_) end.set_after(from_seconds(*seconds_));
         const RefusalNews refusals(loop, plant);
         loop.stop_on_signals();
-        // Its commands must get their rows even if nobody reads its output any more.
-        if (commands) static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
         try {
             loop.run();
         } catch (const std::exception&) {
@@ -60,6 +65,16 @@ protected:
         }
         plant.finish();
         return ExitStatus::ok;
+    }
+
+    ExitStatus follow_notices() {
+        if (!plant_.words().empty()) throw BadInput("--notices tells of the whole plant, and takes no names");
+        net::Loop loop;
+        client::ControllerClient plant(loop, plant_.access(LivePlantOptions::Use::reading),
+                                       {.role = ControllerRole::observer, .mirror = true});
+        plant.connect();
+        NoticePrinter printer(loop, plant, json_);
+        return serve(loop, plant);
     }
 
 private:
@@ -76,14 +91,16 @@ public:
     void declare(Arguments& arguments) override {
         declare_flows(arguments);
         arguments.flag("--status", status_only_, "Print changes of status, and no readings");
+        arguments.flag("--notices", notices_, "Print only what an operator needs: at most ten lines for an upset");
         arguments.footer(
             "A reading's line has its sample time, flow, value, payload, age at hand-over and flow's state.");
     }
 
-    ExitStatus run() override { return follow(ControllerRole::observer, !status_only_); }
+    ExitStatus run() override { return notices_ ? follow_notices() : follow(ControllerRole::observer, !status_only_); }
 
 private:
     bool status_only_ = false;
+    bool notices_ = false;
 };
 
 class ControllerCommand final : public FollowCommand {

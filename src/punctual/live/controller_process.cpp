@@ -1,6 +1,6 @@
 #include "punctual/live/controller_process.hpp"
 
-#include "punctual/client/controller_client.hpp"
+#include "punctual/client/link_watch.hpp"
 #include "punctual/live/simulated_crystal.hpp"
 #include "punctual/live/supervisor_link.hpp"
 #include "punctual/plant/numbering.hpp"
@@ -26,6 +26,9 @@ void play_controller(const StateFolder& state, const Plant& plant, const Scenari
                       {[&] { return application.next_wakeup(); },
                        [&](Instant /*now*/) { controller.at_once([&](Instant now) { application.on_wakeup(now); }); }});
     waker.settle();
+    const client::LinkWatch links(loop, controller, [&](const wire::NodeLinks& node) {
+        journal.add_links(clock.crystal().when(clock.now()), node);
+    });
 
     const auto take_census = [&](Tally& /*tally*/) {
         Census census{std::vector<std::uint32_t>(number(FlowState::closed) + 1)};

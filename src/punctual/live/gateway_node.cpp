@@ -87,6 +87,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
         if (name != name_) peers_[name] = client::gateway_connector(loop, access, name);
     }
     if (settings.metrics) metrics_ = std::make_unique<MetricsServer>(*settings.metrics, name_);
+    links_due_.set_after(0s);
     report_disk();
 }
 
@@ -212,6 +213,10 @@ void GatewayNode::follow_folder() {
 
     const std::string trouble = figures_.has_radios ? figures_.counters.trouble : radios_.trouble();
     if (trouble != std::exchange(trouble_, trouble)) say(trouble.empty() ? "all is well again" : trouble);
+}
+
+void GatewayNode::follow_links() {
+    if (metrics_) links_due_.set_after(metrics_->links().follow(waker_.clock().now(), gateway_));
 }
 
 void GatewayNode::read_revocations() {

@@ -50,6 +50,7 @@ private:
     void post(SqliteStore::Answer answer);
     /// Takes in what has changed there, and publishes its metrics and its trouble.
     void follow_folder();
+    void follow_links();
     void read_revocations();
     void keep_mark();
     void read_limit();
@@ -84,6 +85,7 @@ private:
     Gateway gateway_;
     std::unique_ptr<net::Pending> listener_;
     std::unique_ptr<MetricsServer> metrics_;
+    net::Timer links_due_{waker_.loop(), [this] { follow_links(); }};
     std::future<void> closing_;
 };
 

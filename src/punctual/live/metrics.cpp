@@ -1,46 +1,15 @@
 #include "punctual/live/metrics.hpp"
 
-#include <fmt/core.h>
-#include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
+
+#include "punctual/live/metric_families.hpp"
 
 namespace punctual::live {
 namespace {
 
-using prometheus::MetricFamily;
-using prometheus::MetricType;
-
-class Families {
-public:
-    explicit Families(const std::string& gateway) : gateway_(gateway) {}
-
-    /// As Prometheus's conventions have it, a name that ends in `_total` is a counter's.
-    void declare(std::string_view name, const char* help) {
-        all.push_back({fmt::format("punctual_gateway_{}", name), help,
-                       name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge});
-    }
-
-    prometheus::ClientMetric& sample(double value) {
-        auto& metric = all.back().metric.emplace_back();
-        metric.label.push_back({"gateway", gateway_});
-        metric.counter.value = metric.gauge.value = value;
-        return metric;
-    }
-
-    void add(std::string_view name, auto value, const char* help) {
-        declare(name, help);
-        sample(static_cast<double>(value));
-    }
-
-    std::vector<MetricFamily> all;
-
-private:
-    const std::string& gateway_;
-};
-
-std::vector<MetricFamily> families_of(const std::string& gateway, const GatewayFigures& figures) {
+std::vector<prometheus::MetricFamily> families_of(const std::string& gateway, const GatewayFigures& figures) {
     const GatewayCounters& counters = figures.counters;
-    Families out(gateway);
+    Families out("punctual_gateway", gateway);
     out.add("arrivals_total", counters.arrivals, "Readings and receipts heard on the air");
     out.add("acknowledged_total", counters.acknowledged, "Readings and receipts that reached two disks");
     out.add("commands_total", counters.commands, "Commands sent into the mesh");
@@ -94,7 +63,8 @@ std::string MetricsServer::text() {
     std::unique_lock lock(mutex_);
     const GatewayFigures figures = figures_;
     lock.unlock();
-    return prometheus::TextSerializer().Serialize(families_of(gateway_, figures));
+    const prometheus::TextSerializer serializer;
+    return serializer.Serialize(families_of(gateway_, figures)) + serializer.Serialize(links_.families(gateway_));
 }
 
 }  // namespace punctual::live

@@ -7,6 +7,7 @@
 #include "punctual/core/drops.hpp"
 #include "punctual/core/time.hpp"
 #include "punctual/gateway/counters.hpp"
+#include "punctual/live/link_metrics.hpp"
 #include "punctual/live/scrape_server.hpp"
 
 namespace punctual::live {
@@ -26,6 +27,7 @@ public:
     MetricsServer(const net::Endpoint& endpoint, std::string gateway);
 
     void publish(const GatewayFigures& figures);
+    [[nodiscard]] LinkMetrics& links() { return links_; }
 
 private:
     [[nodiscard]] std::string text();
@@ -33,6 +35,7 @@ private:
     std::string gateway_;
     std::mutex mutex_;
     GatewayFigures figures_;
+    LinkMetrics links_;
     ScrapeServer server_;
 };
 

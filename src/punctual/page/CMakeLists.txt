@@ -1,5 +1,5 @@
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
-punctual_part(page punctual_controller punctual_net punctual_report Threads::Threads)
+punctual_part(page punctual_controller punctual_links punctual_net punctual_report Threads::Threads)
 target_link_libraries(punctual_page PRIVATE PkgConfig::httplib)
 
 file(GLOB web_files CONFIGURE_DEPENDS web/*.html web/*.css web/*.js)

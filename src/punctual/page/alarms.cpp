@@ -1,11 +1,14 @@
 #include "punctual/page/alarms.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
 #include <span>
 
 #include "punctual/page/routes.hpp"
+#include "punctual/report/cause_titles.hpp"
 
 namespace punctual::page {
 namespace {
@@ -119,6 +122,35 @@ std::vector<Alarm> gateway_alarms(const Board& board, Board::Step step, std::vec
     return alarms;
 }
 
+void absorb(Alarm& alarm, const Alarm& other) {
+    alarm.merged_blames = alarm.all_blamed();
+    alarm.blame.reset();
+    for (const Address device : other.all_blamed()) {
+        if (std::ranges::count(alarm.merged_blames, device) == 0) alarm.merged_blames.push_back(device);
+    }
+    if (other.marked_since < alarm.marked_since)
+        std::tie(alarm.marked_since, alarm.first_known) = std::tie(other.marked_since, other.first_known);
+    if (!other.flows.empty())
+        alarm.priority = alarm.flows.empty() ? other.priority : std::min(alarm.priority, other.priority);
+    alarm.flows.insert(alarm.flows.end(), other.flows.begin(), other.flows.end());
+}
+
+/// False if no two have one cause. Gateways keep their own alarms for longest.
+bool merge_commonest_cause(std::vector<Alarm>& alarms) {
+    std::map<std::string_view, std::size_t> counts;
+    for (const Alarm& alarm : alarms) ++counts[alarm.cause];
+    if (counts.size() == alarms.size()) return false;
+    const auto commonest = std::ranges::max_element(alarms, {}, [&](const Alarm& alarm) {
+        return std::tuple(counts[alarm.cause] > 1, alarm.spell == nullptr, counts[alarm.cause]);
+    });
+    const auto first = std::ranges::find(alarms, commonest->cause, &Alarm::cause);
+    const auto alike =
+        std::stable_partition(first + 1, alarms.end(), [&](const Alarm& alarm) { return alarm.cause != first->cause; });
+    for (const Alarm& other : std::span(alike, alarms.end())) absorb(*first, other);
+    alarms.erase(alike, alarms.end());
+    return true;
+}
+
 }  // namespace
 
 std::vector<Alarm> alarms_at(const Board& board, Board::Step step) {
@@ -149,6 +181,20 @@ std::vector<Alarm> alarms_at(const Board& board, Board::Step step) {
         return std::tuple{alarm.spell != nullptr ? alarm.spell->from : end_of_time, alarm.priority,
                           -std::ssize(alarm.flows)};
     });
+    return alarms;
+}
+
+std::vector<Alarm> fewer(std::vector<Alarm> alarms, std::size_t most) {
+    while (alarms.size() > most && merge_commonest_cause(alarms)) continue;
+    if (alarms.size() <= most) return alarms;
+    Alarm& last = alarms.at(most - 1);
+    std::vector<std::string> causes;
+    for (const Alarm& alarm : std::span(alarms).subspan(most - 1))
+        causes.push_back(fmt::format("{}: {}", report::cause_title(alarm.cause), alarm.flows.size()));
+    for (const Alarm& other : std::span(alarms).subspan(most)) absorb(last, other);
+    last.cause = "several";
+    last.reason = fmt::to_string(fmt::join(causes, "; "));
+    alarms.resize(most);
     return alarms;
 }
 

@@ -129,6 +129,7 @@ const Listing& Board::listing(std::size_t flow, Step step) const {
 
 void Board::advance(TrueTime time) {
     const Step target = step_of(time);
+    if (target > last_) survey_.forget_before(end_of(first_step()));
     for (last_ = std::max(last_, target - std::ssize(totals_)); last_ < target;) {
         const std::size_t reused = place(++last_);
         totals_[reused] = {};

@@ -9,6 +9,7 @@
 
 #include "punctual/controller/gateway_status.hpp"
 #include "punctual/core/directory.hpp"
+#include "punctual/links/history.hpp"
 #include "punctual/report/flow_rows.hpp"
 #include "punctual/scenario/flow_events.hpp"
 
@@ -75,12 +76,16 @@ public:
     void add_gateway(const GatewayRow& row);
     /// What a gateway says that it hears each second. It stands until the next.
     void add_load(Address gateway, TrueTime at, double load);
+    void add_links(TrueTime at, wire::NodeLinks node) { survey_.add(at, std::move(node)); }
+    void set_survey(links::History survey) { survey_ = std::move(survey); }
 
     [[nodiscard]] const Directory& directory() const { return directory_; }
     [[nodiscard]] Duration step_length() const { return step_; }
     [[nodiscard]] Step first_step() const { return std::max<Step>(0, last_ - std::ssize(totals_) + 1); }
     [[nodiscard]] Step last_step() const { return last_; }
     [[nodiscard]] Step step_of(TrueTime time) const { return time.time_since_epoch() / step_; }
+    [[nodiscard]] TrueTime end_of(Step step) const { return TrueTime{(step + 1) * step_}; }
+    [[nodiscard]] const links::History& survey() const { return survey_; }
 
     /// For a step that is held.
     [[nodiscard]] const Slot& slot(std::size_t flow, Step step) const { return flows_[flow].slots[place(step)]; }
@@ -131,6 +136,7 @@ private:
     std::map<Address, std::map<Step, double>> loads_;
     std::set<Address> known_gateways_;
     std::map<Address, Spans> absences_;
+    links::History survey_;
 };
 
 }  // namespace punctual::page

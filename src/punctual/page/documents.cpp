@@ -193,9 +193,12 @@ Json timeline_json(const Source& source, const DevicePlaces& place_of) {
 
 Json alarms_json(const Source& source, Step step, const DevicePlaces& place_of) {
     Json alarms = Json::array();
-    for (const Alarm& alarm : alarms_at(source.board, step)) {
+    for (const Alarm& alarm : fewer(alarms_at(source.board, step))) {
+        Json merged = Json::array();
+        for (const Address device : alarm.merged_blames) merged.push_back(place_of(device));
         alarms.push_back({{"title", report::cause_title(alarm.cause)},
                           {"blame", place_of(alarm.blame)},
+                          {"merged_blames", merged},
                           {"reason", alarm.reason},
                           {"since_s", in_seconds(alarm.marked_since)},
                           {"or_earlier", or_earlier(source, alarm.first_known)},
@@ -243,8 +246,9 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
         const Slot& path = board.path(i, step);
         const Recent lately = recent_of(source, i, step);
         const Listing& listing = board.listing(i, step);
-        // Devices state their first hops only now and then, so a page that has just started knows few.
-        if (!path.via && state.state != report::State::closed && (lately.heard || !state.is_mark())) {
+        // Devices state their first hops only now and then, so without a plan a page that has just started knows few.
+        const bool is_routed = path.via || routes.first_hops().contains(listing.entry.spec.device);
+        if (!is_routed && state.state != report::State::closed && (lately.heard || !state.is_mark())) {
             loads.add_unrouted(listing.entry.spec.device, lately.per_second);
         } else {
             loads.add(listing.entry.spec.device, path.hops, lately.per_second);
@@ -256,6 +260,12 @@ std::string moment_document(const Source& source, std::optional<Step> wanted) {
                          {"budget_left", path.budget_left},
                          {"longest_ms", tenths(lately.longest_ms)},
                          {"missed", lately.missed}});
+        if (listing.listed && listing.entry.spec.direction == Direction::down) {
+            flows.back()["per_s"] = tenths(lately.per_second);
+            for (const Address hop : routes.way_down(listing.entry.spec)) {
+                if (const Json place = place_of(hop); !place.is_null()) flows.back()["way_down"].push_back(place);
+            }
+        }
         if (!listing.listed) flows.back()["unlisted"] = true;
         if (listing.entry != directory.flows[i]) flows.back()["entry"] = flow_json(listing.entry, place_of);
     }

@@ -63,9 +63,14 @@ void LiveSource::note_paths() {
     const TrueTime now = since_start(port_.now());
     const std::scoped_lock lock(source_.mutex);
     source_.board.advance(now);
+    add_waiting();
     if (source_.board.forget_removed()) ++source_.moves;
     for (const auto& [id, watched] : flows_) source_.board.add_path(watched.place, path_row(port_.status(id), now));
     for (const GatewayStatus& gateway : port_.gateways()) source_.board.add_load(gateway.gateway, now, gateway.load);
+}
+
+void LiveSource::note_links(const wire::NodeLinks& node) {
+    waiting_links_.emplace_back(since_start(port_.now()), node);
 }
 
 void LiveSource::on_reading(const Reading& reading) {
@@ -92,6 +97,8 @@ void LiveSource::add_waiting() {
         source_.board.add_misses(seen.flow, seen.at, seen.missed_before);
     }
     waiting_.clear();
+    for (auto& [at, node] : waiting_links_) source_.board.add_links(at, std::move(node));
+    waiting_links_.clear();
 }
 
 void LiveSource::on_status(const FlowStatus& status) {

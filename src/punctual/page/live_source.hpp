@@ -20,6 +20,8 @@ public:
 
     /// Call once a second.
     void note_paths();
+    /// Call with each change of the gateways' survey and plan.
+    void note_links(const wire::NodeLinks& node);
     /// Call when the list of devices has been saved.
     void note_moves();
     /// Call at every `running_gap`. What this process misses while it is held up is not the plant's miss.
@@ -57,6 +59,7 @@ private:
     std::unordered_map<FlowId, Watched> flows_;
     std::set<Address> unheard_;  ///< The gateways that have had no state since the start.
     std::vector<Seen> waiting_;  ///< For the board, while another thread has it.
+    std::vector<std::pair<TrueTime, wire::NodeLinks>> waiting_links_;
 };
 
 }  // namespace punctual::page

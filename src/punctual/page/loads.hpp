@@ -7,9 +7,10 @@
 
 namespace punctual::page {
 
-/// The messages a second at each device at one step: each flow's rate, added along preferred first hops.
+/// The messages a second at each device at one step: each flow's rate, added along its way up.
 ///
-/// A repeater has no flow, and so states no first hop. What goes on from one may pass any device that is not behind it.
+/// Where no plan is known, a repeater's first hop is not either, since it has no flow to state one. What goes on from
+/// it may then pass any device that is not behind it.
 class Loads {
 public:
     /// The board and the routes must outlive it.

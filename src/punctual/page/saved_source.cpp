@@ -24,6 +24,8 @@ nlohmann::json read_summary(const std::filesystem::path& file) {
     return summary;
 }
 
+Duration length_of(const nlohmann::json& summary) { return from_seconds(summary["duration_s"].get<double>()); }
+
 void add_flow(Board& board, std::size_t index, const Spool& spool) {
     const Scenario no_events;
     const report::Blackouts no_blackouts;
@@ -51,9 +53,10 @@ struct Record {
           summary(read_summary(folder / "summary.json")),
           links(report::read_link_table(folder / "links.csv", plant.directory)) {
         read_application_rows(folder, plant.directory, spool);
+        read_survey(folder, plant.directory, std::bind_front(&links::History::add, &survey));
     }
 
-    [[nodiscard]] Duration duration() const { return from_seconds(summary["duration_s"].get<double>()); }
+    [[nodiscard]] Duration duration() const { return length_of(summary); }
 
     /// At most `most_steps`, which end at `until`.
     [[nodiscard]] std::unique_ptr<Source> source(Duration step, Duration until) const {
@@ -61,6 +64,7 @@ struct Record {
         board.advance(TrueTime{until - 1us});
         for (std::size_t i = 0; i < plant.directory.flows.size(); ++i) add_flow(board, i, spool);
         read_gateway_rows(folder, plant.directory, [&](const GatewayRow& row) { board.add_gateway(row); });
+        board.set_survey(survey);
         auto made = std::make_unique<Source>(plant, std::move(board));
         made->summary = summary.dump();
         made->links = links;
@@ -72,9 +76,12 @@ struct Record {
     nlohmann::json summary;
     std::vector<LinkLoad> links;
     Spool spool;
+    links::History survey;
 };
 
 }  // namespace
+
+Duration record_length(const std::filesystem::path& record) { return length_of(read_summary(record / "summary.json")); }
 
 std::unique_ptr<Source> saved_source(const Plant& today, const std::filesystem::path& record) {
     const auto whole = std::make_shared<const Record>(today, record);

@@ -8,6 +8,7 @@
 
 #include "punctual/net/files.hpp"
 #include "punctual/page/documents.hpp"
+#include "punctual/page/link_documents.hpp"
 #include "punctual/page/web_files.hpp"
 
 namespace punctual::page {
@@ -84,6 +85,15 @@ void add_routes(httplib::Server& http, const std::shared_ptr<Sources>& sources) 
             return response.set_content(flow_document(source, flow), json_type);
         response.status = 404;
     });
+    get(R"(links/([0-9]{1,12}(?:/[0-9]{1,9})?)\.json)",
+        [](const Source& source, const std::string& path, Response& response) {
+            const std::size_t slash = path.find('/');
+            const auto device =
+                slash == std::string::npos ? std::nullopt : std::optional(std::stoul(path.substr(slash + 1)));
+            if (device < source.board.directory().devices.size())
+                return response.set_content(links_document(source.board, std::stoll(path), device), json_type);
+            response.status = 404;
+        });
     // These too wait for their part to be made: a browser has more patience with them than the page has with a
     // document.
     for (const WebFile& file : web_files()) {

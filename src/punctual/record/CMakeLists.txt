@@ -1,1 +1,1 @@
-punctual_part(record punctual_plant csv)
+punctual_part(record punctual_plant punctual_wire csv)

@@ -12,8 +12,8 @@ namespace fs = std::filesystem;
 using Files = std::span<const std::string_view>;
 
 constexpr std::array<std::string_view, 3> stage_files{"sent.csv", "delivered.csv", "confirmed.csv"};
-constexpr std::array<std::string_view, 5> other_files{"status.csv", "paths.csv", "gateways.csv", "terms.json",
-                                                      "stored"};
+constexpr std::array<std::string_view, 7> other_files{"status.csv", "paths.csv", "gateways.csv", "terms.json",
+                                                      "stored",     nodes_file,  neighbours_file};
 constexpr std::array<std::string_view, 5> figure_files{"summary.json", "flows.csv", "timeline.csv", "links.csv",
                                                        "relays.csv"};
 constexpr std::string_view message_header = "flow,t_us,payload";
@@ -105,6 +105,7 @@ void RecordWriter::flush() {
     statuses_.flush();
     paths_.flush();
     gateways_.flush();
+    survey_.flush();
     for (auto& [gateway, file] : disks_) file.flush();
 }
 
@@ -116,9 +117,7 @@ void read_application_rows(const fs::path& folder, const Directory& directory, R
             sink.add(MessageRow{stage, read.flow(row[0]), Read::time(row[1]), view(Read::payload(row[2]))});
         });
     }
-    read_csv(folder / "status.csv", {"flow", "t_us", "state", "reason", "cause", "blame"}, 4, [&](auto row) {
-        sink.add(StatusRow{read.flow(row[0]), Read::time(row[1]), row[2], row[3], row[4], read.device(row[5])});
-    });
+    read_status_rows(folder, directory, [&](const StatusRow& row) { sink.add(row); });
     if (const fs::path paths = folder / "paths.csv"; fs::exists(paths)) {
         read_csv(paths, {"flow", "t_us", "bound_us", "chebyshev_us", "hops", "via", "budget_left"}, 7, [&](auto row) {
             sink.add(PathRow{read.flow(row[0]), Read::time(row[1]), Read::bound(row[2]), Read::bound(row[3]),
@@ -126,6 +125,14 @@ void read_application_rows(const fs::path& folder, const Directory& directory, R
                              Read::number<std::int16_t>(row[6])});
         });
     }
+}
+
+void read_status_rows(const fs::path& folder, const Directory& directory,
+                      const std::function<void(const StatusRow&)>& take) {
+    const FieldReader read(directory);
+    read_csv(folder / "status.csv", {"flow", "t_us", "state", "reason", "cause", "blame"}, 4, [&](auto row) {
+        take({read.flow(row[0]), FieldReader::time(row[1]), row[2], row[3], row[4], read.device(row[5])});
+    });
 }
 
 void read_gateway_rows(const fs::path& folder, const Directory& directory,

@@ -7,6 +7,7 @@
 #include "punctual/record/csv_file.hpp"
 #include "punctual/record/names.hpp"
 #include "punctual/record/rows.hpp"
+#include "punctual/record/survey_files.hpp"
 
 namespace punctual {
 
@@ -21,6 +22,7 @@ public:
     void add(const PathRow& row) override;
     void add(const StoredRow& row) override;
     void add_gateway(const GatewayRow& row) override;
+    void add_links(TrueTime at, const wire::NodeLinks& links) override { survey_.add(at, links); }
     /// Must follow the last row.
     void flush();
 
@@ -31,6 +33,7 @@ private:
     CsvWriter statuses_;
     CsvWriter paths_;
     CsvWriter gateways_;
+    SurveyWriter survey_{folder_, names_};
     std::map<Address, CsvWriter> disks_;
 };
 
@@ -38,6 +41,8 @@ private:
 void read_record(const std::filesystem::path& folder, const Directory& directory, RowSink& sink);
 /// The flows' rows alone, without the gateways' disks, which are half of it.
 void read_application_rows(const std::filesystem::path& folder, const Directory& directory, RowSink& sink);
+void read_status_rows(const std::filesystem::path& folder, const Directory& directory,
+                      const std::function<void(const StatusRow&)>& take);
 /// The changes in the gateways' states, if the record has them.
 void read_gateway_rows(const std::filesystem::path& folder, const Directory& directory,
                        const std::function<void(const GatewayRow&)>& take);

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "punctual/wire/links.hpp"
+
 // A row is its kind (1 byte), its flow (2) and then the fields of its kind, in the order of its struct.
 namespace punctual {
 namespace {
 
 /// The first three are the values of Stage.
-enum class Kind : std::uint8_t { sent, delivered, confirmed, status, path, stored, gateway };
+enum class Kind : std::uint8_t { sent, delivered, confirmed, status, path, stored, gateway, links };
 
 constexpr std::size_t time_bytes = 6;  // Four years either side of the start.
 constexpr std::int64_t time_offset = std::int64_t{1} << 47;
@@ -91,6 +93,13 @@ bool decode_row(ByteReader& in, RowSink& sink) {
             if (in.ok()) sink.add_gateway(row);
             return in.ok();
         }
+        case Kind::links: {
+            const TrueTime at = take_time(in);
+            const auto links = decode<wire::NodeLinks>(in.take(in.take_uint(4)));
+            if (!in.ok() || !links) return false;
+            sink.add_links(at, *links);
+            return true;
+        }
     }
     return false;
 }
@@ -140,6 +149,17 @@ void RowEncoder::add_gateway(const GatewayRow& row) {
     put_head(long_row_, Kind::gateway, subject);
     put_time(long_row_, row.at);
     for (const std::string_view text : {row.state, row.reason}) put_text(long_row_, text);
+    put(subject, view(long_row_));
+}
+
+void RowEncoder::add_links(TrueTime at, const wire::NodeLinks& links) {
+    const FlowId subject{number(links.node)};
+    const Buffer bytes = encoded(links);
+    long_row_.clear();
+    put_head(long_row_, Kind::links, subject);
+    put_time(long_row_, at);
+    put_uint(long_row_, bytes.size(), 4);
+    long_row_.insert(long_row_.end(), bytes.begin(), bytes.end());
     put(subject, view(long_row_));
 }
 

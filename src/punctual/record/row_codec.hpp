@@ -9,7 +9,7 @@
 namespace punctual {
 
 /// Goes up with any change to the bytes of a row.
-inline constexpr std::uint8_t row_format_version = 2;
+inline constexpr std::uint8_t row_format_version = 3;
 
 /// Turns rows into bytes, for journals and spools.
 class RowEncoder : public RowSink {
@@ -19,9 +19,10 @@ public:
     void add(const PathRow& row) final;
     void add(const StoredRow& row) final;
     void add_gateway(const GatewayRow& row) final;
+    void add_links(TrueTime at, const wire::NodeLinks& links) final;
 
 private:
-    /// A gateway's row comes with its address for a flow.
+    /// A gateway's or node's row comes with its address for a flow.
     virtual void put(FlowId flow, ByteView row) = 0;
 
     std::vector<std::uint8_t> long_row_;

@@ -12,6 +12,10 @@
 // The rows of a record. Views in a row are valid only during the call that passes it.
 namespace punctual {
 
+namespace wire {
+struct NodeLinks;
+}
+
 /// Which of sent.csv, delivered.csv and confirmed.csv a row belongs to.
 enum class Stage : std::uint8_t { sent, delivered, confirmed };
 
@@ -69,6 +73,7 @@ public:
     virtual void add(const StoredRow& row) = 0;
     /// No promise rests on these, so a sink that only judges may leave them.
     virtual void add_gateway(const GatewayRow& /*row*/) {}
+    virtual void add_links(TrueTime /*at*/, const wire::NodeLinks& /*links*/) {}
 };
 
 }  // namespace punctual

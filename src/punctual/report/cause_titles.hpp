@@ -29,6 +29,7 @@ inline std::string_view cause_title(std::string_view cause) {
         Entry{"no_controller", "no controller in charge"},
         Entry{"slow_disk", "slow disks"},
         Entry{"gateway_lost", "a gateway's outage"},
+        Entry{"several", "several causes"},
         Entry{"state_lost", "gateway lost"},
         Entry{"state_not_ready", "gateway not ready"},
         Entry{"state_disk_failed", "disk failed"},

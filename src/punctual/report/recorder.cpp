@@ -39,6 +39,10 @@ public:
         if (writer_) writer_->add_gateway(row);
     }
 
+    void add_links(TrueTime at, const wire::NodeLinks& links) {
+        if (writer_) writer_->add_links(at, links);
+    }
+
     void note_time(TrueTime time) { scoring_ = scored_span(scenario_).holds(time); }
 
     /// A damaged frame may name any flow, and such a drop is no flow's.
@@ -109,6 +113,7 @@ void Recorder::add(const StatusRow& row) { parts_->add(row); }
 void Recorder::add(const PathRow& row) { parts_->add(row); }
 void Recorder::add(const StoredRow& row) { parts_->add(row); }
 void Recorder::add_gateway(const GatewayRow& row) { parts_->add_gateway(row); }
+void Recorder::add_links(TrueTime at, const wire::NodeLinks& links) { parts_->add_links(at, links); }
 void Recorder::on_drop(FlowId flow, DropReason reason) { parts_->add_drops(flow, reason, 1, true); }
 
 void Recorder::add_drops(FlowId flow, DropReason reason, std::uint64_t count) {

@@ -40,6 +40,7 @@ public:
     void add(const PathRow& row) override;
     void add(const StoredRow& row) override;
     void add_gateway(const GatewayRow& row) override;
+    void add_links(TrueTime at, const wire::NodeLinks& links) override;
     void on_drop(FlowId flow, DropReason reason) override;
     /// For drops that were counted in another process.
     void add_drops(FlowId flow, DropReason reason, std::uint64_t count);

@@ -19,6 +19,9 @@ struct FanOut final : RowSink, DropSink {
     void add_gateway(const GatewayRow& row) override {
         for (RowSink* sink : row_sinks) sink->add_gateway(row);
     }
+    void add_links(TrueTime at, const wire::NodeLinks& links) override {
+        for (RowSink* sink : row_sinks) sink->add_links(at, links);
+    }
     void on_drop(FlowId flow, DropReason reason) override {
         for (DropSink* sink : drop_sinks) sink->on_drop(flow, reason);
     }

@@ -7,6 +7,7 @@
 #include "punctual/sim/fan_out.hpp"
 #include "punctual/sim/faults.hpp"
 #include "punctual/sim/link_counter.hpp"
+#include "punctual/sim/link_recorder.hpp"
 #include "punctual/sim/lookahead.hpp"
 
 namespace punctual::sim {
@@ -54,6 +55,11 @@ public:
             devices.push_back(dynamic_cast<DeviceNode*>(stations.back().get()));
         }
         controllers.push_back(std::make_unique<ControllerNode>(world, options.controller, options.control_program));
+        if (!options.record) return;
+        std::vector<const GatewayNode*> nodes;
+        nodes.reserve(gateways.size());
+        for (const std::size_t index : gateways) nodes.push_back(dynamic_cast<GatewayNode*>(stations[index].get()));
+        link_recorder.emplace(agenda, std::move(nodes), recorder);
     }
 
     void on_frame(TrueTime now, RadioPlace place, const Reception& reception) override {
@@ -107,6 +113,7 @@ public:
     Lookahead lookahead;
     DeviceIndexes gateways;
     std::vector<std::unique_ptr<ControllerNode>> controllers;
+    std::optional<LinkRecorder> link_recorder;
     AirCounters before_scoring;
     AirCounters scored;
 };

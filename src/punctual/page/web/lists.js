@@ -7,7 +7,7 @@ import { button, counted, element, find, gatewayTone, refill, setText, startText
 /** The table's order. */
 export const STATES = ["degraded", "refused", "pending", "admitted", "closed"];
 const ROW_HEIGHT = 26; // As in page.css.
-const MOST_ALARMS = 100;
+const MOST_NAMES = 8;
 
 /** @param {Moment} moment @param {string} state */
 function flowsIn(moment, state) {
@@ -54,12 +54,15 @@ function labelOf(plant, alarm) {
 /** @param {Plant} plant @param {Moment} moment @param {string} chosen @param {(filter: Filter) => void} onFilter */
 export function showAlarms(plant, moment, chosen, onFilter) {
   const { alarms } = moment;
-  const entries = alarms.slice(0, MOST_ALARMS).map((alarm) => {
+  const entries = alarms.map((alarm) => {
     const label = labelOf(plant, alarm);
     const flows = alarm.flows.map((i) => plant.flows[i]);
     const valves = flows.filter((flow) => flow.down).length;
     const loops = [...new Set(flows.map((flow) => flow.loop).filter(Boolean))];
+    const blamed = alarm.merged_blames.flatMap((i) => (i === null ? [] : [plant.devices[i].name]));
+    const more = blamed.length > MOST_NAMES ? ` and ${blamed.length - MOST_NAMES} more` : "";
     const facts = [
+      blamed.length && `at ${blamed.slice(0, MOST_NAMES).join(", ")}${more}`,
       alarm.until_s === null
         ? `since ${startText(plant, alarm)}`
         : `from ${startText(plant, alarm)} to ${timeText(plant, alarm.until_s)}`,
@@ -68,7 +71,7 @@ export function showAlarms(plant, moment, chosen, onFilter) {
       valves && counted(valves, "valve"),
       loops.length && `${counted(loops.length, "loop")}: ${loops.join(", ")}`,
     ];
-    const sample = alarm.blame === null && flows.length > 1 ? "First: " : "";
+    const sample = alarm.blame === null && flows.length > 1 && alarm.title !== "several causes" ? "First: " : "";
     /** @type {Filter["flows"]} */
     const members = (lists, now) => now.alarms.flatMap((each) => (labelOf(lists, each) === label ? each.flows : []));
     return button(
@@ -84,13 +87,11 @@ export function showAlarms(plant, moment, chosen, onFilter) {
       ],
     );
   });
-  if (alarms.length > MOST_ALARMS) entries.push(element("p", `and ${alarms.length - MOST_ALARMS} lesser ones`, "note"));
   if (alarms.length === 0) entries.push(element("p", "No flow is degraded or refused.", "note"));
   const waiting = plant.summary ? 0 : flowsIn(moment, "pending").filter((i) => plant.flows[i].down).length;
   if (waiting)
     entries.push(element("p", `Waiting for a controller to admit them: ${counted(waiting, "valve")}.`, "note"));
-  const marked = alarms.reduce((sum, alarm) => sum + alarm.flows.length, 0);
-  setText("alarm-count", alarms.length ? `${alarms.length} for ${counted(marked, "flow")}` : "");
+  setText("alarm-count", String(alarms.length || ""));
   refill(find("alarms", HTMLElement), entries);
 }
 

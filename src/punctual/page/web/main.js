@@ -1,5 +1,6 @@
 import { drawFlow, drawTimeline } from "./charts.js";
 import { counted, element, find, setText, timeText } from "./dom.js";
+import { showLinks } from "./links.js";
 import { STATES, scrollToRow, showAlarms, showFlows, showGateways, showStates, termsText } from "./lists.js";
 import { PlantMap, wayUp } from "./map.js";
 import { showEvents, showLoads } from "./panels.js";
@@ -15,7 +16,7 @@ const scroller = find("scroller", HTMLElement);
 const zoom = find("zoom", HTMLElement);
 /** A few minutes of a long record have a page of their own, at zoom/SECONDS/. */
 const zoomed = /\/zoom\/\d+\/$/.test(location.pathname);
-const TABS = ["alarms", "events", "loads"];
+const TABS = ["alarms", "events", "loads", "links"];
 /** The last that the server can be asked for. */
 const LAST_STEP = 1e11;
 
@@ -132,7 +133,14 @@ class Page {
       search.value = "";
       this.narrow(null);
     };
-    for (const tab of TABS) find(`${tab}-tab`, HTMLElement).onclick = () => showTab(tab);
+    for (const tab of TABS) {
+      find(`${tab}-tab`, HTMLElement).onclick = () => {
+        // The links are fetched only while they are shown, so any that are there are old.
+        find("links", HTMLElement).replaceChildren();
+        showTab(tab);
+        this.refresh();
+      };
+    }
     zoom.hidden = !zoomed && plant.step_s === 1;
     zoom.textContent = zoomed ? "Whole record" : "Zoom in";
     zoom.onclick = () => this.changeScale(Math.ceil((this.moment.step + 0.5) * plant.step_s));
@@ -197,6 +205,7 @@ class Page {
         this.take(lists, moment);
         if (this.flow < 0 && !this.unlisted) this.flow = this.flowsToShow().concat(-1)[0];
         if (this.flow >= 0) this.series = await fetchJson(`flow/${this.flow}.json`);
+        if (!find("links", HTMLElement).hidden) await this.refreshLinks();
         showTrouble(null);
         this.draw();
         if (lists.started_ms !== null && !this.outdated) this.writeAddress();
@@ -206,6 +215,18 @@ class Page {
     } finally {
       this.fetching = false;
     }
+  }
+
+  /** Those of the device that has been picked, or else of the devices that most need attention. */
+  async refreshLinks() {
+    const { filter, lists } = this;
+    const picked = lists.devices.findIndex(({ name }) => filter && filter.key === `device ${name}`);
+    showLinks(await fetchJson(`links/${this.moment.step}${picked < 0 ? "" : `/${picked}`}.json`), (name) => {
+      const device = this.lists.devices.findIndex((each) => each.name === name);
+      find("links", HTMLElement).scrollTop = 0;
+      if (device < 0) this.narrow(null);
+      else this.pickDevice(device);
+    });
   }
 
   /** @param {Plant} lists @param {Moment} moment */
@@ -315,9 +336,9 @@ class Page {
       return;
     }
     const now = this.moment.flows[this.flow];
-    const way = wayUp(this.moment, flow.device)
-      .map((device) => this.plant.devices[device].name)
-      .join(" → ");
+    /** @param {number[]} hops */
+    const wayText = (hops) => hops.map((device) => this.plant.devices[device].name).join(" → ");
+    const way = wayText(wayUp(this.moment, flow.device)) + (now.way_down ? `; down: ${wayText(now.way_down)}` : "");
     const unseen = flow.down && !this.plant.summary ? " Only the valve's controller sees its commands' delays." : "";
     setText("flow-name", `${flow.name} ${termsText(flow)}`);
     setText("flow-note", `${now.reason ? `${now.state}: ${now.reason}` : `${now.state}; way up: ${way}`}.${unseen}`);

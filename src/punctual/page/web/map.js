@@ -36,6 +36,22 @@ export function wayUp(moment, device) {
   return way;
 }
 
+/**
+ * The hops of the valves' planned routes, each with its commands a second.
+ * @param {Moment} moment
+ */
+function commandLinks({ flows }) {
+  /** @type {Map<string, number[]>} */
+  const links = new Map();
+  for (const { way_down = [], per_s = 0 } of flows) {
+    way_down.slice(1).forEach((to, i) => {
+      const key = `${way_down[i]} ${to}`;
+      links.set(key, [way_down[i], to, (links.get(key) || [0, 0, 0])[2] + per_s]);
+    });
+  }
+  return [...links.values()];
+}
+
 /** The wheel or two fingers zoom, dragging moves, and a double click shows it all again. `press` has the keys. */
 export class PlantMap {
   /** @param {(device: number) => void} onPick */
@@ -186,7 +202,7 @@ export class PlantMap {
     const [x, y] = this.points[device];
     this.tip.textContent = [
       `${name}, ${role}${state ? `: ${state.replace("_", " ")}` : ""}`,
-      unlisted ? "not on the plant's list" : `${loadText(load, untraced)} by preferred routes`,
+      unlisted ? "not on the plant's list" : `${loadText(load, untraced)} by the routes shown`,
       ...flows,
     ].join("\n");
     this.tip.style.left = `${Math.min(x + 14, this.canvas.clientWidth - this.tip.offsetWidth)}px`;
@@ -243,18 +259,24 @@ export class PlantMap {
     const links = measured
       ? plant.links
       : moment.devices.flatMap(({ via, load }, i) => (via === null ? [] : [[i, via, load]]));
-    const most = links.reduce((sofar, link) => Math.max(sofar, link[2]), 1);
+    const commands = measured ? [] : commandLinks(moment);
+    const most = [...links, ...commands].reduce((sofar, link) => Math.max(sofar, link[2]), 1);
     setText("load-legend", `up to ${measured ? counted(most, "frame") : `${Math.round(most)} messages/s`}`);
     setText("route-note", measured ? "" : unroutedText(moment.unrouted));
     find("load-legend", HTMLElement).hidden = links.length === 0;
-    pen.strokeStyle = colour("route");
+    find("command-legend", HTMLElement).hidden = commands.length === 0;
     pen.lineCap = "round";
-    for (const [from, to, load] of links) {
-      const weight = Math.sqrt(load / most);
-      pen.globalAlpha = (measured ? 0.02 : 0.24) + 0.65 * weight;
-      pen.lineWidth = 0.5 + 3.5 * weight ** 1.5;
-      this.trace(pen, [from, to]);
+    for (const [tone, lines] of Object.entries({ route: links, bound: commands })) {
+      pen.strokeStyle = colour(tone);
+      pen.setLineDash(lines === commands ? [3, 5] : []);
+      for (const [from, to, load] of lines) {
+        const weight = Math.sqrt(load / most);
+        pen.globalAlpha = (measured ? 0.02 : lines === commands ? 0.35 : 0.24) + 0.65 * weight;
+        pen.lineWidth = 0.5 + 3.5 * weight ** 1.5;
+        this.trace(pen, [from, to]);
+      }
     }
+    pen.setLineDash([]);
     pen.globalAlpha = 1;
   }
 
@@ -328,7 +350,12 @@ export class PlantMap {
     pen.font = "600 11px system-ui, sans-serif";
     const chosen = plant.flows[flow];
     Object.assign(pen, { lineWidth: 2.5, strokeStyle: colour("chosen") });
-    if (chosen) this.trace(pen, wayUp(moment, chosen.device));
+    if (chosen) {
+      this.trace(pen, wayUp(moment, chosen.device));
+      pen.setLineDash([3, 6]);
+      this.trace(pen, moment.flows[flow].way_down || []);
+      pen.setLineDash([]);
+    }
     const gateways = plant.devices.flatMap(({ role }, i) =>
       role === "gateway" && !moment.devices[i].unlisted ? [i] : [],
     );

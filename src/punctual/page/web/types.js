@@ -15,10 +15,11 @@
  *
  * A flow has an `entry` if its row was another at that moment. What is `or_earlier` was so when it was first seen.
  * @typedef {{state: string, reason: string, hops: number, bound_ms: number | null, budget_left: number | null,
- *            longest_ms: number | null, missed: number, entry?: Flow, unlisted?: boolean}} FlowNow
+ *            longest_ms: number | null, missed: number, entry?: Flow, unlisted?: boolean, per_s?: number,
+ *            way_down?: number[]}} FlowNow
  * @typedef {{title: string, blame: number | null, reason: string, since_s: number, until_s: number | null,
  *            cause_since_s: number, or_earlier: boolean, gateway: string | null, priority: number,
- *            flows: number[]}} Alarm
+ *            flows: number[], merged_blames: (number | null)[]}} Alarm
  * @typedef {{gateway: number, state: string, since_s: number, or_earlier: boolean, until_s: number | null,
  *            closed: boolean}} Spell
  * @typedef {{loop: string, since_s: number, or_earlier: boolean, until_s: number | null, taken_out: string}} LoopOutage
@@ -35,6 +36,15 @@
  * @typedef {{state: string, missed: number, mean_ms: number | null, longest_ms: number | null,
  *            bound_ms: number | null, deadline_ms: number, budget: number, budget_left: number | null}} FlowStep
  * @typedef {{name: string, first: number, steps: FlowStep[]}} FlowSeries
+ *
+ * These go by names, as in `punctual links --json`. `totals` is null if no survey is known.
+ * @typedef {{channel: number, signal_dbm: number | null, far_signal_dbm: number | null, loss: number}} LinkChannel
+ * @typedef {{neighbour: string, use: string | null, state: string, verdict: string, age_s: number | null,
+ *            signal_dbm: number | null, beacons: number | null, loss: number | null, channels?: LinkChannel[]}} Link
+ * @typedef {{device: string, notes: string[], way: string[], joins: number, join_age_s: number | null,
+ *            neighbours: number, usable: number, parent: Link | null, links?: Link[],
+ *            noise?: {channel: number, dbm: number}[], noise_age_s?: number | null}} DeviceLinks
+ * @typedef {{totals: string | null, devices: DeviceLinks[]}} Links
  *
  * What the user has narrowed the flows to. It goes by names, since places change with the plant's lists.
  * @typedef {{key: string, label: string, flows: (plant: Plant, moment: Moment) => number[]}} Filter

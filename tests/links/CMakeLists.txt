@@ -1,0 +1,2 @@
+punctual_tests(links punctual_links punctual_sim)
+punctual_python_tests(links)

@@ -1,0 +1,71 @@
+"""`punctual links` on a record, held against what the scenario did and against the radio model."""
+import csv
+import json
+import statistics
+from typing import Any
+
+from program import SOURCE, ProgramTest
+
+PILOT = SOURCE / "plants/pilot"
+
+
+class RecordedLinks(ProgramTest):
+    def record(self, events: str = "") -> None:
+        (self.scratch / "scenario.toml").write_text("duration_s = 60\nscore = [20, 50]\n" + events)
+        self.punctual("sim", PILOT, "scenario.toml", "--router", "planned", "--record", "record")
+
+    def links(self, *arguments: str) -> list[Any]:
+        return [json.loads(line) for line in self.punctual("links", "record", *arguments, "--json").splitlines()]
+
+    def test_the_signals_are_the_radios_and_the_parents_those_that_carry_the_frames(self) -> None:
+        self.record()
+        model = {(row["from"], row["to"], int(row["channel"])): float(row["rssi_dbm"])
+                 for row in csv.DictReader(self.punctual("links", PILOT, "--least-dbm", "-150").splitlines())}
+        devices = self.links("--channels", "--at", "40")
+        errors = [abs(each["signal_dbm"] - model[link["neighbour"], device["device"], each["channel"]])
+                  for device in devices for link in device["links"] for each in link["channels"]
+                  if (each["signal_dbm"] or -100) > -88 and not link["neighbour"].startswith("GW")]
+        self.assertGreater(len(errors), 1000)
+        self.assertLess(statistics.median(errors), 3)
+
+        frames = list(csv.DictReader((self.scratch / "record/links.csv").read_text().splitlines()))
+        self.assertLessEqual({(device["device"], device["way"][0]) for device in devices
+                              if not device["device"].startswith("RP")}, {(row["from"], row["to"]) for row in frames})
+        self.assertEqual({device["way"][-1][:2] for device in devices}, {"GW"})
+
+    def test_a_dead_devices_links_are_not_good_and_its_return_is_a_join(self) -> None:
+        self.record('[[event]]\ntype = "power_off"\nat_s = 30\nfor_s = 10\ndevices = ["PT-1040"]\n')
+        [before], [dead], [back] = (self.links("pt-1040", "--at", at) for at in ("29", "39", "60"))
+        self.assertEqual((before["parent"]["state"], before["joins"], before["notes"]), ("good", 1, []))
+        self.assertEqual(dead["trouble"], "device_silent")
+        self.assertNotIn("good", {link["state"] for link in dead["links"]})
+        self.assertGreaterEqual(min(link["age_s"] for link in dead["links"]), 9)
+        self.assertEqual(back["joins"], 2)
+        self.assertRegex(self.punctual("links", "record", "--at", "39"), r"\nPT-1040 .*marked: device silent")
+        self.assertRegex(self.punctual("links", "record", "PT-1040"), r"(?s)joined 2 times.*\nchannel +11 +12 ")
+
+    def test_interference_shows_on_its_channels(self) -> None:
+        [place] = (row for row in csv.DictReader((PILOT / "devices.csv").read_text().splitlines())
+                   if row["device"] == "PT-1040")
+        self.record(f'[[event]]\ntype = "interference"\nat_s = 20\nx_m = {float(place["x_m"]) + 2}\n'
+                    f'y_m = {place["y_m"]}\npower_dbm = -5\nchannels = [12, 13]\non_ms = 0\noff_ms = 0\n')
+        [device] = self.links("PT-1040")
+        self.assertEqual([each["channel"] for each in device["noise"] if each["dbm"] > -85], [12, 13])
+        self.assertLess(device["noise_age_s"], 40)
+
+    def test_recording_changes_nothing(self) -> None:
+        plain, recorded = (json.loads(self.punctual("sim", PILOT, "--router", "planned", "--json", *options))
+                           for options in ((), ("--record", "record")))
+        self.assertEqual(plain | {"wall_s": 0}, recorded | {"wall_s": 0})
+
+    def test_mistakes_are_named(self) -> None:
+        self.record()
+        self.assertIn("the record ends at 60 s", self.punctual("links", "record", "--at", "61", status=2))
+        self.assertIn('no flow, loop or device "XY"', self.punctual("links", "record", "XY", status=2))
+        self.assertIn("radio model", self.punctual("links", "record", "--radios", status=2))
+        self.assertIn("plants/none", self.punctual("links", "plants/none", status=2))
+        with open(self.scratch / "record/neighbours.csv", "a") as file:
+            file.write("PT-1040,1,GW-1,1,100,-70 7\n")
+        self.assertRegex(self.punctual("links", "record", status=2), r'neighbours.csv\D+\d+: "-70 7" is not')
+        (self.scratch / "record/nodes.csv").unlink()
+        self.assertIn("has no survey", self.punctual("links", "record", status=2))
