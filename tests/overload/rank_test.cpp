@@ -24,6 +24,7 @@ TEST(Rank, GoesByPriorityThenLoopThenBulkThenTenure) {
             admitted({.id = next(), .priority = 200, .payload_bytes = 64}),
             rank_of({.id = next(), .priority = 0}, Tenure::heavy_newcomer, false),
             rank_of({.id = next(), .priority = 0}, Tenure::newcomer, true),
+            rank_of({.id = next(), .priority = 0, .payload_bytes = 64}, Tenure::newcomer, true),
             rank_of({.id = next(), .priority = 3}, Tenure::newcomer, true),
         };
         EXPECT_EQ(std::ranges::adjacent_find(ranks, std::greater_equal{}), ranks.end()) << first;

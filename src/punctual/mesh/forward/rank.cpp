@@ -14,18 +14,20 @@ constexpr std::array<std::size_t, 3> bulky_from{8, 16, 32};
 constexpr int places = ranks_per_class / (bulky_from.size() + 1);
 
 FlowRank rank_of(FlowId flow, int priority, std::size_t payload_bytes, Tenure tenure, bool spare) {
-    const auto rank = [&](int traffic_class, std::ptrdiff_t group) {
-        // Multiples of the golden ratio spread any run of numbers evenly.
-        const std::uint32_t spread = number(flow) * 0x9E3779B9U;
-        const auto place = static_cast<int>(std::uint64_t{spread} * places >> 32);
-        return static_cast<FlowRank>(traffic_class * ranks_per_class + static_cast<int>(group) * places + place);
+    // Multiples of the golden ratio spread any run of numbers evenly.
+    const std::uint32_t spread = number(flow) * 0x9E3779B9U;
+    const auto bulk = static_cast<int>(std::ranges::upper_bound(bulky_from, payload_bytes) - bulky_from.begin());
+    const int place = bulk * places + static_cast<int>(std::uint64_t{spread} * places >> 32);
+    // All priorities share each of the last two classes.
+    const int shared_place = (priority * ranks_per_class + place) / (lowest_priority + 1);
+    const auto rank = [](int traffic_class, int within) {
+        return static_cast<FlowRank>(traffic_class * ranks_per_class + within);
     };
     const int loops = priority * classes_per_priority;
-    if (tenure < Tenure::single) return static_cast<FlowRank>(loops * ranks_per_class + 1 + number(tenure));
-    if (spare && tenure != Tenure::single) return rank(last_class, priority);
-    if (tenure == Tenure::heavy_newcomer) return rank(heavy_class, priority);
-    return rank(loops + (tenure == Tenure::single ? 1 : 2),
-                std::ranges::upper_bound(bulky_from, payload_bytes) - bulky_from.begin());
+    if (tenure < Tenure::single) return rank(loops, 1 + number(tenure));
+    if (spare && tenure != Tenure::single) return rank(last_class, shared_place);
+    if (tenure == Tenure::heavy_newcomer) return rank(heavy_class, shared_place);
+    return rank(loops + (tenure == Tenure::single ? 1 : 2), place);
 }
 
 }  // namespace

@@ -17,6 +17,8 @@ constexpr double gateway_surplus = 2;
 constexpr double least_gain = 8;
 /// The most of its time that a device sends in appointments.
 constexpr int most_sending_ticks = cycle_ticks * 2 / 3;
+/// What a relay of commands keeps free of further appointments. With none, its windows bunch and valves miss.
+constexpr int command_ticks = cycle_ticks / 4;
 
 // Costs are in units of the appointment's own failure.
 /// For each cycle that its readings then wait on their way.
@@ -164,12 +166,27 @@ private:
         return share.count * usable_bits(share) / (bits * wanted_room);
     }
 
+    /// A flow is promised whole or not at all, so slots that hold most of a bulky one gain nothing.
+    [[nodiscard]] bool is_futile(const Share& share) const {
+        const DraftRadio& child = draft_.radios[share.child];
+        return is_bulky(child) && share.count * usable_bits(share) < child.needs.heaviest_flow;
+    }
+
     /// A measure of the child's readings that will be late, for lack of room or of turns.
     [[nodiscard]] double shortfall(const Share& share) const {
         const DraftRadio& child = draft_.radios[share.child];
-        const double lacking_room = std::max(1 - served(share), 0.0);
+        const double lacking_room = is_futile(share) ? 1 : std::max(1 - served(share), 0.0);
         const double lacking_turns = std::max(1.0 - 1.0 * share.count / turns_for(child.needs.deadline, sizes_), 0.0);
         return child.appointed_bits * (lacking_room * lacking_room + lacking_turns * lacking_turns / 4);
+    }
+
+    /// A relay is given its time before its children are, and must not take what they need to bring it the readings.
+    [[nodiscard]] bool leaves_time_to_receive(const Share& share) const {
+        const DraftRadio& child = draft_.radios[share.child];
+        const double relayed = 1 - draft_.demand.loads[share.child].bits / child.load.bits;
+        const double ticks = share.count * (share.length * (1 + relayed) + 2 * sizes_.pause()) + stretch_for(child);
+        return share.count * share.length <= most_sending_ticks &&
+               (share.count == 1 || ticks <= cycle_ticks - (child.commands > 0 ? command_ticks : 0));
     }
 
     /// Gives the shares their lengths, by letting the one that is served worst grow. False if even the least won't fit.
@@ -177,10 +194,16 @@ private:
         for (Share& share : shares) {
             share.length = sizes_.slot(essential_bits(draft_.radios[share.child]));
             ticks -= share.count * share.length;
-            if (share.count * share.length > most_sending_ticks) return false;
+            if (!leaves_time_to_receive(share)) return false;
         }
         if (ticks < 0 || !fit(shares, gaps)) return false;
-        const int longest = sizes_.slot(SlotSizes::most_bits);
+        // Room for no further bulky message would only make the slots harder to place.
+        const auto longest = [&](Share share) {
+            share.length = sizes_.slot(SlotSizes::most_bits);
+            const DraftRadio& child = draft_.radios[share.child];
+            const bool has_short_ones = child.load.bits < 0.8 * child.load.messages * child.needs.largest_bits;
+            return has_short_ones ? share.length : sizes_.slot(usable_bits(share));
+        };
         std::vector<Share*> growing;
         growing.reserve(shares.size());
         for (Share& share : shares) growing.push_back(&share);
@@ -189,7 +212,7 @@ private:
             Share& share = **worst;
             if (served(share) >= enough) break;
             ++share.length;
-            if (share.length <= longest && share.count <= ticks && share.count * share.length <= most_sending_ticks &&
+            if (share.length <= longest(share) && share.count <= ticks && leaves_time_to_receive(share) &&
                 fit(shares, gaps)) {
                 ticks -= share.count;
             } else {
@@ -241,7 +264,9 @@ private:
             for (std::size_t place = 0; place < shares.size(); ++place) {
                 if (shortfall(shares[place]) < least_gain) continue;
                 std::vector<Share> more = shares;
-                ++more[place].count;
+                Share& grown = more[place];
+                grown.length = sizes_.slot(SlotSizes::most_bits);
+                for (++grown.count; is_futile(grown) && grown.count * grown.length < cycle_ticks;) ++grown.count;
                 if (draft_.is_full_gateway(parent) && !may_shorten_others(shares[place]) && !fit_in_full(more, gaps))
                     continue;
                 if (lengthen(more, ticks, gaps, enough) && total_shortfall(more) + least_gain < total_shortfall(best))

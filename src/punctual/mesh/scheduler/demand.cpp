@@ -66,9 +66,14 @@ struct Headroom {
     double others = 0;
 };
 
+/// A flow that may never miss is never admitted, so it gets a way and no room.
+double planned_rate(const FlowSpec& flow, Duration period, const SlotSizes& sizes) {
+    return 1 / sizes.in_cycles(miss_budget(flow.q) > 0 ? period : std::max(period, heartbeat_period));
+}
+
 Load load_of(const FlowSpec& flow, Headroom headroom, const SlotSizes& sizes) {
-    const double calm = 1 / sizes.in_cycles(flow.period);
-    const double fastest = 1 / sizes.in_cycles(flow.min_period);
+    const double calm = planned_rate(flow, flow.period, sizes);
+    const double fastest = planned_rate(flow, flow.min_period, sizes);
     if (flow.direction == Direction::down) {
         const auto bundled = std::clamp<std::size_t>(
             std::min<std::size_t>(longest_receipt_hold / flow.min_period, max_payload_bytes / receipt_bytes(flow, 1)),
@@ -80,15 +85,17 @@ Load load_of(const FlowSpec& flow, Headroom headroom, const SlotSizes& sizes) {
     const double bits = usual_bits(Kind::reading, flow.payload_bytes, brief);
     const double chance = flow.priority <= lowest_reserved_priority ? headroom.reserved : headroom.others;
     const double burst = std::max(fastest - calm, 0.0);
+    const double tightness = std::min(tries_in_deadline / sizes.in_cycles(flow.deadline), 1.0);
     const double messages = calm + chance * burst;
     return {.messages = messages,
             .bits = messages * bits,
             .bits_variance = chance * (1 - chance) * std::pow(burst * bits, 2),
-            .haste = turns_for(flow.deadline, sizes) - 1.0};
+            .haste = turns_for(flow.deadline, sizes) - 1.0 + tightness * tightness};
 }
 
-Needs upward_needs(const FlowSpec& flow) {
-    if (flow.direction == Direction::up) return {flow.deadline, largest_bits(Kind::reading, flow.payload_bytes)};
+Needs upward_needs(const FlowSpec& flow, const SlotSizes& sizes) {
+    if (flow.direction == Direction::up)
+        return {flow.deadline, largest_bits(Kind::reading, flow.payload_bytes), load_of(flow, {}, sizes).bits};
     return {longest_receipt_hold, largest_bits(Kind::receipt, receipt_bytes(flow, most_bundled))};
 }
 
@@ -127,7 +134,7 @@ std::vector<ValveDemand> valves_of(const PlacedFlows& flows, const SlotSizes& si
     for (const auto& [device, flow] : flows) {
         if (flow->direction != Direction::down) continue;
         ValveDemand& valve = by_device[device];
-        const double commands = 1 / sizes.in_cycles(flow->min_period);
+        const double commands = planned_rate(*flow, flow->min_period, sizes);
         valve.device = device;
         valve.flows.push_back(flow->id);
         valve.commands += commands;
@@ -143,7 +150,9 @@ std::vector<ValveDemand> valves_of(const PlacedFlows& flows, const SlotSizes& si
 /// Both loads are one gateway's, in radios: readings with half of their headroom, and commands at their fastest.
 GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, double commands, const SlotSizes& sizes) {
     const bool spares_one_of_two = radios == 2 && commands > command_radio_share && readings < planned_share_when_full;
-    const std::size_t spared = radios >= 6 ? 2 : radios >= 3 || spares_one_of_two ? 1 : 0;
+    const bool spares_two = radios >= 6 && (commands > command_radio_share ||
+                                            readings < planned_share_when_full * static_cast<double>(radios - 2));
+    const std::size_t spared = spares_two ? 2 : radios >= 3 || spares_one_of_two ? 1 : 0;
     const std::size_t appointed = radios - spared;
     const bool full = appointed <= most_radios_when_full && readings > full_share * static_cast<double>(appointed);
     // What full slots leave over would only be cut into short ones.
@@ -171,7 +180,7 @@ Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const S
         const auto device = model.find(flow.device);
         if (!device || model[*device].gateway) continue;
         flows.emplace_back(*device, &flow);
-        demand.needs[*device].include(upward_needs(flow));
+        demand.needs[*device].include(upward_needs(flow, sizes));
     }
     demand.valves = valves_of(flows, sizes);
     const double commands = radios_for(demand.valves, sizes);

@@ -27,7 +27,10 @@ constexpr double hop_cost = 0.1;
 constexpr double appointment_failure_cost = 2.1;
 constexpr double full_gateway_failure_cost = 8;
 constexpr double window_failure_cost = 3;
-/// For each hop of a flow, and each turn beyond the first that its deadline asks for.
+/// No load moves a device to a link that is poorer than this, which has about 5 dB of margin. A higher limit spreads
+/// load better, but lets a lesser flow push a promised one onto a link that the survey has overrated.
+constexpr float poor_failure = 0.3F;
+/// For each hop, and each unit of `Load::haste`.
 constexpr double haste_cost = 0.05;
 /// Windows are shared and their frames unplanned, so they need this many times the time that they use.
 constexpr double window_slack = 1.8;
@@ -35,8 +38,9 @@ constexpr double gateway_window_slack = 7.7;
 /// The price of a busy relay rises with the fourth power of its load. A sixth of it lost 0.02 more at a relay's death.
 constexpr double busy_relay_cost = 18;
 constexpr double full_gateway_cost = 2.5;
-/// For more slots than fit at their full length, which would all be shortened and hold less together.
-constexpr double extra_slot_cost = 30;
+/// For more slots than fit at their full length, which would all be shortened and hold less together. At a
+/// tenth of this, `hall` got slots that took one bulky reading each, and lost 0.04 of its share.
+constexpr double extra_slot_cost = 300;
 /// For a full gateway's slot that is planned to be fuller than `easy_fill`. It gained 0.1 of the flows on `works`.
 constexpr double overfilling_cost = 3;
 constexpr double easy_fill = 0.7;
@@ -215,9 +219,9 @@ const TreeSearch::Uplink* TreeSearch::best_uplink(RadioIndex device, const Uplin
     const Uplink* best = nullptr;
     double least = unreachable;
     for (const Uplink& link : vertices_[device].uplinks) {
-        // No saving in time makes up for a link that mostly fails.
-        const bool worse_and_poor = present != nullptr && link.quality.appointment_failure >
-                                                              std::max(present->quality.appointment_failure, 1.0F);
+        const bool worse_and_poor =
+            present != nullptr &&
+            link.quality.appointment_failure > std::max(present->quality.appointment_failure, poor_failure);
         if (worse_and_poor || !has_room(link.to)) continue;
         double cost = cost_of_joining(device, link);
         if (noise > 0) cost += noise * std::log(-std::log(draft_.random.uniform()));
