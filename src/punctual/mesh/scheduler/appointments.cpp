@@ -13,6 +13,8 @@ constexpr double wanted_room = 1.23;
 constexpr double packing_bits = 60;
 /// How many times that room a gateway gives, if it has the time.
 constexpr double gateway_surplus = 2;
+/// The same for any parent whose children may burst beyond their planned load.
+constexpr double most_burst_room = 3;
 /// In bits of `shortfall`: a child that is a tenth short of its wanted room gets no second appointment.
 constexpr double least_gain = 8;
 /// The most of its time that a device sends in appointments.
@@ -42,6 +44,9 @@ struct Share {
 };
 
 int essential_bits(const DraftRadio& radio) { return std::max(radio.needs.largest_bits, SlotSizes::parcel_bits); }
+
+/// Room for bursts leaves so much of a radio's time free.
+int ticks_for_windows(const DraftRadio& radio) { return radio.commands > 0 ? cycle_ticks * 2 / 3 : cycle_ticks / 4; }
 
 /// Whether it sends several messages in a cycle, of which a frame takes only one or two.
 bool is_bulky(const DraftRadio& radio) {
@@ -272,9 +277,33 @@ private:
                 if (lengthen(more, ticks, gaps, enough) && total_shortfall(more) + least_gain < total_shortfall(best))
                     best = more;
             }
-            if (best == shares) return shares;
+            if (best == shares) return with_room_for_bursts(shares, ticks - ticks_for_windows(radio), gaps);
             shares = best;
         }
+    }
+
+    [[nodiscard]] double peak_bits(RadioIndex device) const {
+        double bits = 0;
+        for (std::vector<RadioIndex> left{device}; !left.empty();) {
+            const RadioIndex next = left.back();
+            left.pop_back();
+            bits += draft_.demand.peak_loads[next].bits;
+            std::ranges::copy(draft_.radios[next].children, std::back_inserter(left));
+        }
+        return bits;
+    }
+
+    /// Flows that can't all burst at once are planned for a share of their bursts. A few of them can burst in full, if
+    /// the links before the bottleneck use the time that they have to spare.
+    [[nodiscard]] std::vector<Share> with_room_for_bursts(const std::vector<Share>& shares, int ticks,
+                                                          const std::vector<int>& gaps) const {
+        double enough = 1;
+        for (const Share& share : shares)
+            enough = std::max(enough, peak_bits(share.child) / draft_.radios[share.child].appointed_bits);
+        std::vector<Share> longer = shares;
+        const bool gains = lengthen(longer, ticks, gaps, std::min(enough, most_burst_room)) &&
+                           std::ranges::equal(longer, shares, std::greater_equal{}, &Share::length, &Share::length);
+        return gains ? longer : shares;
     }
 
     /// The children take turns, which spreads each one's appointments over the cycle.

@@ -205,6 +205,7 @@ Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const S
         return with > without ? std::clamp((capacity - without) / (with - without), least_headroom, 1.0) : 1;
     };
     demand.loads = loads_at({share_that_fits(calm, least), share_that_fits(least, most)}, flows, model, sizes);
+    demand.peak_loads = loads_at({1, 1}, flows, model, sizes);
     return demand;
 }
 

@@ -61,8 +61,9 @@ struct GatewayRoles {
 };
 
 struct Demand {
-    std::vector<Load> loads;   ///< Each radio's own.
-    std::vector<Needs> needs;  ///< Likewise.
+    std::vector<Load> loads;       ///< Each radio's own.
+    std::vector<Load> peak_loads;  ///< If every flow sends at its fastest.
+    std::vector<Needs> needs;      ///< Likewise.
     std::vector<ValveDemand> valves;
     std::vector<GatewayRoles> gateways;
 };
