@@ -45,6 +45,5 @@ class PlannedOverload(CaseTest):
             self.assertGreaterEqual(report["promised_share"], 0.99)
             self.assertEqual(set(report["held_by_priority"].values()), {1})
 
-    @unittest.expectedFailure
-    def test_known_issue_an_overload_of_priority_0_alone_keeps_half(self) -> None:
+    def test_an_overload_of_priority_0_alone_keeps_half(self) -> None:
         self.assertGreaterEqual(self.report(CASES / "priority0-overload", 1)["promised_share"], 0.5)
