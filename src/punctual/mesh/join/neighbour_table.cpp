@@ -81,14 +81,14 @@ Neighbour* NeighbourTable::find(Address address) {
 
 std::size_t NeighbourTable::current() const { return std::ranges::count(neighbours_, true, &Neighbour::is_current); }
 
+/// It may have had no power before, or have been turned away. So its earlier beacons don't count as missed.
 Neighbour* NeighbourTable::admit(const Neighbour& newcomer) {
     if (neighbours_.size() < hardware_.neighbours) {
-        samples_.push_back(unheard_);
+        samples_.emplace_back();
         return &neighbours_.emplace_back(newcomer);
     }
     const auto worst = std::ranges::max_element(neighbours_, {}, [&](const Neighbour& one) { return worth(one); });
     if (worth(newcomer) + replacing_margin > worth(*worst)) return nullptr;
-    // It may have been heard before and turned away, so its earlier beacons don't count as missed.
     samples_[worst - neighbours_.begin()] = {};
     return &(*worst = newcomer);
 }
@@ -124,12 +124,10 @@ void NeighbourTable::expect(Address neighbour, Channel channel) {
 }
 
 void NeighbourTable::begin_round(Channel channel) {
-    unheard_[channel].expect();
     for (LinkSamples& samples : samples_) samples[channel].expect();
 }
 
 void NeighbourTable::forget_misses() {
-    unheard_ = {};
     for (LinkSamples& samples : samples_) {
         for (ChannelSamples& channel : samples.values) channel.due = channel.arrived = 0;
     }
@@ -138,7 +136,6 @@ void NeighbourTable::forget_misses() {
 void NeighbourTable::begin_epoch() {
     for (Neighbour& neighbour : neighbours_)
         neighbour = {.address = neighbour.address, .heard = neighbour.heard, .mean_dbm = neighbour.mean_dbm};
-    unheard_ = {};
     best_.reset();
 }
 

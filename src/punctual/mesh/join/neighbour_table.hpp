@@ -83,7 +83,6 @@ private:
     bool at_gateway_;
     std::vector<Neighbour> neighbours_;
     std::vector<LinkSamples> samples_;  ///< One for each neighbour.
-    LinkSamples unheard_;               ///< Those of a neighbour that has not been heard in any round.
     std::optional<std::size_t> best_;
 };
 
