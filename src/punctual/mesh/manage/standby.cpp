@@ -15,6 +15,8 @@ constexpr std::size_t heirs = 3;
 constexpr Duration long_absence = 90s;
 /// With fewer, a death leaves no second disk, and nothing can be promised.
 constexpr std::size_t least_gateways = 3;
+/// Parts for more devices than this are not worth one appointment at another gateway, where windows can stand in.
+constexpr std::size_t devices_for_a_link = 25;
 /// Nodes for each gateway. Whole parts for more would take minutes to deliver. Thin ones cost a noisy hall 0.07.
 constexpr std::size_t most_in_full = 300;
 
@@ -85,6 +87,23 @@ bool Standbys::has_one(Instant now, Address gateway) const {
     });
 }
 
+/// A standby plan would cost a large region its air for many seconds, and move only these few links.
+bool Standbys::is_dispensable(const Region& region, Address gateway) const {
+    const auto plan_of = [&](Address node) {
+        const Part* part = view_.deployment.find(region.planned, node);
+        const auto plan =
+            part != nullptr ? decode_plan(part->assignment.plan, node, most_radios, view_.hardware) : std::nullopt;
+        return plan.value_or(NodePlan());
+    };
+    const auto has_another_gateway = [&](const Link& to_child) {
+        return std::ranges::any_of(plan_of(to_child.neighbour).links,
+                                   [&](const Link& link) { return link.gateway && link.neighbour != gateway; });
+    };
+    const NodePlan own = plan_of(gateway);
+    return own.routes.empty() && (own.links.size() + 1) * devices_for_a_link <= region.members.devices.size() &&
+           std::ranges::all_of(own.links, has_another_gateway);
+}
+
 std::vector<Region> Standbys::around(const std::vector<Region>& all, const Region& own) const {
     std::map<Address, std::size_t> places;
     for (std::size_t place = 0; place < all.size(); ++place) {
@@ -118,7 +137,7 @@ std::vector<Region> Standbys::take_due(Instant now, Address gateway) {
     const Edition latest = std::ranges::max_element(regions, {}, &Region::planned)->planned;
     if (tried_[gateway] > latest || has_one(now, gateway)) return {};
     tried_[gateway] = view_.next_version(now);
-    return around(regions, *own);
+    return is_dispensable(*own, gateway) ? std::vector<Region>() : around(regions, *own);
 }
 
 Members survivors(const std::vector<Region>& regions, Address absent) {

@@ -19,6 +19,8 @@ public:
 
 private:
     [[nodiscard]] bool has_one(Instant now, Address gateway) const;
+    /// Whether it sends no commands, and its few children all have links to other gateways.
+    [[nodiscard]] bool is_dispensable(const Region& region, Address gateway) const;
     [[nodiscard]] std::vector<Region> around(const std::vector<Region>& all, const Region& own) const;
 
     const PlantView& view_;
