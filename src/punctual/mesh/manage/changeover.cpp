@@ -137,6 +137,8 @@ bool Changeover::is_due(Instant now, const Change& change, const Progress& progr
 Duration Changeover::settling_time(const Change& change, const Progress& progress) const {
     const Layout& layout = view_.deployment.layout();
     const Timing timing(view_.hardware);
+    // It only ends a cell that no other gateway can take, and a gateway that is merely cut off will serve that again.
+    if (change.regions.empty()) return short_stay;
     // Many nodes learn their new neighbours' clocks from beacons, of which every second is firm. A new hop key can't
     // wait for that, and mostly comes with the same links.
     const bool awaits_beacons =
