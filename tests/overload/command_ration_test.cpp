@@ -42,5 +42,10 @@ TEST(CommandRation, ThinsOnlyHeavyValvesThatHaveBeenGivenUp) {
     EXPECT_THAT(shares({.period = 100ms}, {.kind = Kind::spare_command}), Each(1));
 }
 
+TEST(CommandRation, LetsValvesThatDoNotAnswerShareTheTrickle) {
+    EXPECT_THAT(shares({.period = 100ms}, {.kind = Kind::spare_command, .whole_serial = true}),
+                Each(AllOf(Gt(0.2), Lt(0.6))));
+}
+
 }  // namespace
 }  // namespace punctual::mesh

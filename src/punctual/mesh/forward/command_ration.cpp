@@ -7,8 +7,8 @@
 namespace punctual::mesh {
 namespace {
 
-/// Of a radio's time: a dozen short commands a second. A valve that asks for less goes on working while it is degraded.
-/// The others share this much between them.
+/// Of a radio's time: a dozen short commands a second. A valve that asks for less goes on working while it is degraded,
+/// unless it has stopped answering. The others share this much between them.
 constexpr double trickle = 0.006;
 constexpr Duration saved_trickle = 500ms;
 constexpr Duration review_gap = 100ms;
@@ -23,7 +23,9 @@ bool CommandRation::admits(Instant now, const FlowSpec& valve, Message& command)
     const bool heavy = air_of(valve.payload_bytes) > scaled(valve.period, most_for_a_trial_in_rank);
     command.tenure = heavy ? Tenure::heavy_newcomer : Tenure::newcomer;
     const bool may_be_admitted = !command.is_spare() && miss_budget(valve.q) > 0;
-    return (may_be_admitted && has_turn_on_trial(now, valve, rank_of(command))) || trickles(now, valve);
+    // A controller sends whole serials while receipts are missing.
+    const bool is_answering = !command.whole_serial;
+    return (may_be_admitted && has_turn_on_trial(now, valve, rank_of(command))) || trickles(now, valve, is_answering || may_be_admitted);
 }
 
 bool CommandRation::has_turn_on_trial(Instant now, const FlowSpec& valve, FlowRank rank) {
@@ -38,9 +40,9 @@ bool CommandRation::has_turn_on_trial(Instant now, const FlowSpec& valve, FlowRa
     return !trials_.is_in_excess(rank);
 }
 
-bool CommandRation::trickles(Instant now, const FlowSpec& valve) {
+bool CommandRation::trickles(Instant now, const FlowSpec& valve, bool is_answering) {
     const Duration air = air_of(valve.payload_bytes);
-    if (air <= scaled(valve.period, trickle)) return true;
+    if (air <= scaled(valve.period, trickle) && is_answering) return true;
     std::erase_if(paid_until_, [&](const auto& entry) { return entry.second < now; });
     Instant& paid_until = paid_until_.try_emplace(valve.id, now).first->second;
     if (paid_until > now + saved_trickle) return false;

@@ -18,7 +18,7 @@ public:
 
 private:
     bool has_turn_on_trial(Instant now, const FlowSpec& valve, FlowRank rank);
-    bool trickles(Instant now, const FlowSpec& valve);
+    bool trickles(Instant now, const FlowSpec& valve, bool is_answering);
 
     Shedding trials_;  ///< In microseconds of air.
     Instant reviewed_at_ = never;
