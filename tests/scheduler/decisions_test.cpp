@@ -56,9 +56,16 @@ TEST(MakePlan, AReadingCrossesFiveAppointmentsWithinACycle) {
     EXPECT_LT(way_up(sound_plan(task), 5).appointments.at(0).onward, Timing({}).cycle() / 2);
 }
 
+TEST(MakePlan, ASmallRegionGivesEveryParentLinkWindowsForRetries) {
+    PlanningTask task = grid_task(4, 1, {0});
+    add_flow(task, 3, Direction::up, 20ms, 1s);
+    const Plan plan = sound_plan(task);
+    for (const int device : {1, 2, 3}) EXPECT_GE(way_up(plan, device).windows.size(), ample_windows);
+}
+
 TEST(MakePlan, AShortDeadlineGetsMoreChancesInACycle) {
     const auto chances = [](Duration period, Duration deadline) {
-        PlanningTask task = grid_task(2, 1, {0});
+        PlanningTask task = grid_task(11, 11, {0});
         add_flow(task, 1, Direction::up, period, deadline);
         const Link up = way_up(sound_plan(task), 1);
         return up.appointments.size() + up.windows.size();

@@ -66,8 +66,8 @@ void Errands::on_try(Instant now, LinkState& link) {
 
 Instant Errands::due_at(Instant now, const LinkState& link) const {
     Instant due = link.needs_clock && !asks_in_appointment(link) ? clocks_.ask_at(now, link, false) : never;
-    // An appointment tries its own link.
-    if (link.appointments.empty() && link.needs_clock) due = std::min(due, link.retry_at());
+    // Also where it has an appointment, whose ends may be on different channels.
+    if (link.needs_clock) due = std::min(due, link.retry_at());
     if (WaysUp::is_closed(now, link)) due = std::min(due, link.news_at + closed_way_gap);
     return std::max(due, link.may_ask_at);
 }

@@ -17,6 +17,12 @@ constexpr Duration distrust_time = 10s;
 constexpr int distrusted_deliveries = 3;
 /// At a plan's start, links in reserve ask for their clocks at random within so many cycles.
 constexpr int first_ask_cycles = 30;
+/// A leaf's first question, and the reports that follow it, need a channel for about so many cycles. A crowd's leaves
+/// spread theirs out: all at once, they spoil each other's for five seconds (journal/mesh-crowds.md).
+constexpr double cycles_for_a_start = 4;
+constexpr double most_crowd_cycles = 150;
+/// For each link that is in use.
+constexpr double reserve_links = 3;
 /// At a change of plan the air may be full, and beacons bring most clocks meanwhile.
 constexpr int later_ask_cycles = 512;
 /// A broken appointment gives way to windows, but for one cycle in so many.
@@ -65,7 +71,14 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
     const std::vector<LinkState> before = std::exchange(links_, {});
     const auto own = plan.links.empty() ? std::span<const Appointment>() : plan.links.front().appointments;
     const bool is_whole = std::ranges::find_first_of(before, plan.links, {}, &LinkState::plan) == before.end();
-    if (is_whole) watch_.forget_way_up();
+    // The failure that brought this plan says nothing of the new way.
+    if (is_whole || before.front().plan.neighbour != plan.links.front().neighbour) {
+        watch_.retry_way_up(now);
+        ways_up_.forget_tries();
+    }
+    const bool is_first_plan_of_a_leaf =
+        before.empty() && std::ranges::count(plan.links, Link::Use::down, &Link::use) == 0;
+    const double crowd_cycles = std::min(cycles_for_a_start * crowd_, most_crowd_cycles);
     links_.reserve(plan.links.size());
     for (const Link& link : plan.links) {
         const auto old = std::ranges::find_if(before, [&](const LinkState& was) {
@@ -74,11 +87,12 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
         // New slots, or a new way beyond them, may well mend a link, and probes of it would only crowd them.
         const bool starts_afresh = old == before.end() || (is_whole && (old->is_broken() || old->news.closed));
         LinkState& state = links_.emplace_back(link, own, clock_.timing, starts_afresh ? nullptr : &*old);
+        if (is_whole) state.news.excess = ways_up_.planned_beyond(state);
         const bool in_reserve = link.use == Link::Use::alternate || link.use == Link::Use::rescue;
-        if (old == before.end() && in_reserve)
-            state.may_ask_at =
-                now + random_.between({}, (is_whole && !before.empty() ? later_ask_cycles : first_ask_cycles) *
-                                              clock_.timing.cycle());
+        const double cycles = !in_reserve                   ? (is_first_plan_of_a_leaf ? crowd_cycles : 0)
+                              : is_whole && !before.empty() ? later_ask_cycles
+                                                            : first_ask_cycles + reserve_links * crowd_cycles;
+        if (old == before.end()) state.may_ask_at = now + random_.between({}, scaled(clock_.timing.cycle(), cycles));
     }
     for (std::optional<Try>& sent : tries_) {
         if (sent) sent->slot.link = nullptr;
@@ -103,6 +117,8 @@ void Sender::stop() {
 
 void Sender::submit(Instant now, const Message& message, Address from) {
     message.goes_down() ? downward_.on_queued(now, message.flow) : upward_.on_queued(now, message);
+    if (from == broadcast && message.is_reading() && message.expires < now + clock_.timing.cycle())
+        links_.front().needs_close_clock = true;
     queue_.push(now, message, from);
     expiry_ = std::min(expiry_, message.expires);
     must_plan_ = true;

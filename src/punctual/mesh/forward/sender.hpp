@@ -20,6 +20,7 @@ public:
 
     /// Links that the last plan had too keep what is known of them.
     void set_plan(Instant now, const NodePlan& plan);
+    void set_crowd(double nodes_per_channel) { crowd_ = nodes_per_channel; }
     /// The clock has been corrected, or something has been learnt of a neighbour's.
     void reconsider();
     /// The time or the plan is gone.
@@ -95,6 +96,7 @@ private:
     Errands errands_;
     BrokenLinks broken_links_;
     Instant expiry_ = never;
+    double crowd_ = 0;
     bool must_plan_ = true;
 };
 

@@ -138,20 +138,45 @@ bool Upward::a_window_fits(const Queued& item) const {
     return std::ranges::any_of(windows_, [&](const Option& window) { return window.fits(item); });
 }
 
-const Queued* Upward::first_to_spill(Instant now, const Option& appointment) const {
+bool Upward::is_worth(const Option& window, const Spill& spill) const {
+    const Queued& item = *spill.item;
+    if (!window.slot.holds(item.bits) || window.is_hopeless(item)) return false;
+    if (!item.message.is_spare() && window.fits(item)) return true;
+    // After a failure, a try that is no quicker is still one more.
+    const Duration allowance = missed_appointment_ || overflowed_ ? clock_.timing.cycle() / 2 : 0us;
+    return window.arrival(item) < std::min(spill.arrival + allowance, item.message.expires);
+}
+
+Upward::Spill Upward::first_to_spill(Instant now, const Option& appointment) const {
+    // Where the plan counts on windows, they take all that has no room, as far as they succeed. Elsewhere that cost the
+    // valves of an overloaded hall an eighth of their share, so only a reading that would be late may go.
+    const bool is_ample = ways_.has_ample_windows();
+    double waiting = 0;
+    for (const Queued& item : queue_.items()) waiting += item.waits(Direction::up) ? item.bits : 0;
+    const bool has_backlog = is_ample && waiting > bits_per_cycle();
+    // A retry keeps time in hand. A wait of a cycle would also raise every bound behind this hop.
+    const bool retries_at_once = is_ample || !shedding_.is_crowded();
     double ahead = 0;
-    const Queued* unfit = nullptr;
+    Spill first;
+    Tier first_tier = Tier::hopeless;
     for (const Queued& item : queue_.items()) {
-        if (!item.waits(Direction::up) || goes_last(now, item)) continue;
-        const auto cycles_behind = static_cast<int>(ahead / bits_per_cycle());
-        ahead += item.bits;
-        if (appointment.fits(item, cycles_behind * clock_.timing.cycle()) || backoff(now).open_at(item.rank) > now)
-            continue;
-        if (windows_.empty() || a_window_fits(item)) return &item;
-        if (unfit == nullptr && !std::ranges::all_of(windows_, [&](const Option& by) { return by.is_hopeless(item); }))
-            unfit = &item;
+        if (!item.waits(Direction::up)) continue;
+        const bool is_last = goes_last(now, item);
+        if (is_last && (!is_ample || item.rank > level(now) || (item.message.is_spare() && is_crowded()))) continue;
+        const Duration wait =
+            static_cast<int>((is_last ? waiting - item.bits : ahead) / bits_per_cycle()) * clock_.timing.cycle();
+        ahead += is_last ? 0 : item.bits;
+        const bool retries = retries_at_once && item.tries > 0 && item.message.has_deadline();
+        const Duration in_hand = retries ? spare_cycles * clock_.timing.cycle() : 0us;
+        const bool can_wait = !has_backlog && !(retries && is_ample) && appointment.fits(item, wait + in_hand);
+        if (can_wait || backoff(now).open_at(is_last ? last_rank : item.rank) > now) continue;
+        const Spill spill{&item, appointment.arrival(item) + wait};
+        if (windows_.empty() || (!is_last && a_window_fits(item))) return spill;
+        const Tier tier = is_last ? Tier::spare : Tier::unfit;
+        if (tier < first_tier && std::ranges::any_of(windows_, [&](const Option& by) { return is_worth(by, spill); }))
+            std::tie(first, first_tier) = std::pair(spill, tier);
     }
-    return unfit;
+    return first;
 }
 
 const Queued* Upward::first_to_go(Instant now, Instant from) {
@@ -209,26 +234,22 @@ std::optional<Slot> Upward::choose_window(Instant now, Instant from) {
     std::optional<Option> appointment;
     if (const LinkState* parent = ways_.appointed(); parent != nullptr && ways_.works(now, *parent)) {
         appointment = option(now, choose_appointment(now, from, true).value());
-        if (first_to_spill(now, *appointment) == nullptr) return std::nullopt;
+        if (first_to_spill(now, *appointment).item == nullptr) return std::nullopt;
     }
     if (!appointment) from = std::max(await_news(now, from), backoff(now).open_at(first_rank));
     list_windows(now, from);
-    const Queued* first = appointment ? first_to_spill(now, *appointment) : first_to_go(now, from);
+    const Spill spill = appointment ? first_to_spill(now, *appointment) : Spill{};
+    const Queued* first = appointment ? spill.item : first_to_go(now, from);
     if (first == nullptr) return std::nullopt;
     const Option* best = nullptr;
     double least = 0;
     for (const Option& window : windows_) {
         const Slot& slot = window.slot;
         if (!slot.holds(first->bits) || window.is_hopeless(*first)) continue;
-        if (appointment) {
-            // Without a bound, a window is worth its air only if the appointment has just let the message down.
-            const bool helps = (missed_appointment_ || overflowed_) &&
-                               window.arrival(*first) <= first->message.expires &&
-                               window.arrival(*first) < appointment->arrival(*first) + clock_.timing.cycle() / 2;
-            if ((!window.fits(*first) && !helps) || (slot.cycle == spill_cycle_ && spills_ >= most_spills) ||
-                slot.link->window_chance(now, slot.index) < least_spill_chance)
-                continue;
-        }
+        if (appointment && (!is_worth(window, spill) ||
+                            (slot.cycle == spill_cycle_ && spills_ >= most_spills && !ways_.has_ample_windows()) ||
+                            slot.link->window_chance(now, slot.index) < least_spill_chance))
+            continue;
         if (const double price = cost(now, window, *first, waiting_bits); best == nullptr || price < least) {
             best = &window;
             least = price;
@@ -244,7 +265,7 @@ bool Upward::is_turn_of_all(const Slot& slot) const {
 void Upward::measure(Instant now, Queued& item, Duration excess) {
     // Every message that was tried counts. Otherwise a bound that is too high would keep away its own correction.
     const bool counts = item.has_fitted() || item.tries > 0;
-    if (counts && !std::exchange(item.measured, true)) ways_.meter.add(now, excess > clock_.timing.tick ? excess : 0us);
+    if (counts && !std::exchange(item.measured, true)) ways_.add_sample(now, excess);
 }
 
 void Upward::on_missed(const Slot& slot) {
@@ -368,8 +389,10 @@ void Upward::on_try(Instant now, const Slot& slot, bool delivered) {
     if (had_messages || slot.appointed) ways_.success += learning_rate * ((delivered ? 1 : 0) - ways_.success);
     if (slot.appointed) {
         missed_appointment_ = !delivered;
+        appointed_success_ += learning_rate * ((delivered ? 1 : 0) - appointed_success_);
     } else if (had_messages) {
-        (is_turn_of_all(slot) ? backoff_ : spill_backoff_).on_try(now, delivered);
+        const double usual = !is_turn_of_all(slot) && ways_.has_ample_windows() ? appointed_success_ : 1;
+        (is_turn_of_all(slot) ? backoff_ : spill_backoff_).on_try(now, delivered, usual);
         spills_ = std::exchange(spill_cycle_, slot.cycle) == slot.cycle ? spills_ + 1 : 1;
     }
     review_load(now);
@@ -388,7 +411,8 @@ void Upward::review_load(Instant now) {
     if (last == Instant::min() || ways_.cut_off_since() < now - cycles_before_search * cycle) {
         shedding_ = {};
     } else {
-        shedding_.review(now - last, bits_per_cycle() * ways_.success / to_seconds(cycle), level(now));
+        const double bits = bits_per_cycle() + ways_.reserve() * density_;
+        shedding_.review(now - last, bits * ways_.success / to_seconds(cycle), level(now));
     }
 }
 
@@ -403,7 +427,7 @@ void Upward::on_loss(Instant now, const Queued& item, DropReason reason) {
         if (!item.unfit && std::ranges::none_of(queue_.items(), is_ahead)) ways_.meter.add_drop(now);
     } else if (item.has_fitted() && !item.measured && item.planned_arrival != never) {
         // It would have taken at least this much longer, and a message with more time would still be waiting.
-        ways_.meter.add(now, std::max(now - item.planned_arrival, 0us) + clock_.timing.cycle());
+        ways_.add_sample(now, std::max(now - item.planned_arrival, 0us) + clock_.timing.cycle());
     }
 }
 

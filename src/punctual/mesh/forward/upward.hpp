@@ -58,10 +58,17 @@ private:
         [[nodiscard]] bool is_hopeless(const Queued& item) const;
     };
 
+    /// A message that had better not wait for its appointment.
+    struct Spill {
+        const Queued* item = nullptr;
+        Instant arrival;  ///< If it did.
+    };
+
     [[nodiscard]] Option option(Instant now, const Slot& slot) const;
     void list_windows(Instant now, Instant from);
     [[nodiscard]] bool a_window_fits(const Queued& item) const;
-    [[nodiscard]] const Queued* first_to_spill(Instant now, const Option& appointment) const;
+    [[nodiscard]] bool is_worth(const Option& window, const Spill& spill) const;
+    [[nodiscard]] Spill first_to_spill(Instant now, const Option& appointment) const;
     const Queued* first_to_go(Instant now, Instant from);
     [[nodiscard]] const WindowBackoff& backoff(Instant now) const;
     [[nodiscard]] double cost(Instant now, const Option& window, const Queued& first, std::size_t waiting_bits);
@@ -93,6 +100,7 @@ private:
     double density_ = 1.2;
     Backlog left_over_;  ///< The most that has lately found an appointment full.
     Instant left_over_at_;
+    double appointed_success_ = 1;  ///< Of recent tries.
     bool missed_appointment_ = false;
     bool overflowed_ = false;
     Cycle spill_cycle_ = 0;

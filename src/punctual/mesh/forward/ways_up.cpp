@@ -16,6 +16,8 @@ constexpr Duration news_life = 20s;
 /// A closed way is asked about again within this time.
 constexpr Duration closed_life = 4s;
 constexpr int sampled_phases = 66;
+/// A reading that is held up for longer counts as dropped. One such delay would otherwise decide the hop's moments.
+constexpr int outlier_cycles = 4;
 
 /// The planned delay on this link of a reading that comes at this place in the cycle.
 Duration planned_delay(const LinkState& link, Duration phase, const Timing& timing) {
@@ -34,6 +36,10 @@ Duration planned_delay(const LinkState& link, Duration phase, const Timing& timi
             consider(link.plan.windows[index].start, link.plan.windows[index].onward);
     }
     return std::max(least, 0us);
+}
+
+double room_in(std::size_t body_bytes) {
+    return static_cast<double>(std::max(byte_bits * body_bytes, data_overhead_bits) - data_overhead_bits);
 }
 
 double planned_success(const Link& link) {
@@ -69,18 +75,29 @@ void WaysUp::set_links(std::span<LinkState> links) {
             samples.add(delays.at(phase) = planned_delay(link, timing.cycle() * phase / sampled_phases, timing), theta);
         ways_.push_back({&link, samples.delay(theta), std::ranges::max(delays) + timing.cycle() / sampled_phases});
         if (ways_.size() > 1) continue;
-        // A failed try costs about as much as just missing the best slot.
-        const DelaySamples prior =
-            planned_hop({}, std::ranges::max(delays) - std::ranges::min(delays), planned_success(link.plan), theta);
+        // A failed try costs a whole wait for the next relay's turn, unless another window comes before that.
+        // Failures come in runs, so each further window helps less.
+        const std::size_t chances = link.appointments.empty() ? std::max<std::size_t>(link.windows.size(), 1) : 1;
+        const double in_time = 1 - (1 - planned_success(link.plan)) / std::sqrt(static_cast<double>(chances));
+        const DelaySamples prior = planned_hop({}, std::ranges::max(delays) - std::ranges::min(delays), in_time, theta);
         meter.set_prior(prior, theta);
         planned_hop_ = prior.delay(theta);
         capacity_ = 1;
-        const auto add_room = [&](std::size_t bytes) {
-            capacity_ += static_cast<double>(std::max(byte_bits * bytes, data_overhead_bits) - data_overhead_bits);
-        };
-        for (const Appointment& slot : link.plan.appointments) add_room(timing.body_bytes_in(slot.length, 0));
-        for (const LinkState::WindowState& window : link.windows) add_room(appointed() ? 0 : window.clear_bytes);
+        for (const Appointment& slot : link.plan.appointments)
+            capacity_ += room_in(timing.body_bytes_in(slot.length, 0));
+        for (const LinkState::WindowState& window : link.windows)
+            capacity_ += room_in(appointed() ? 0 : window.clear_bytes);
+        // Windows overlap, and others send in them too. So only one is counted on.
+        const bool has_reserve = appointed() != nullptr && link.windows.size() >= ample_windows;
+        reserve_ = has_reserve
+                       ? room_in(std::ranges::max(link.windows, {}, &LinkState::WindowState::clear_bytes).clear_bytes)
+                       : 0;
     }
+}
+
+void WaysUp::add_sample(Instant now, Duration excess) {
+    if (excess > outlier_cycles * clock_.timing.cycle()) return meter.add_drop(now);
+    meter.add(now, excess > clock_.timing.tick ? excess : 0us);
 }
 
 LinkState* WaysUp::appointed() const {

@@ -24,12 +24,22 @@ public:
     WaysUp(const SlotClock& clock, const HopGuard& guard);
 
     void set_links(std::span<LinkState> links);
+    /// Before `set_links`, for a way that is new.
+    void forget_tries() {
+        meter = {};
+        success = 1;
+    }
+    /// Of this hop's excess.
+    void add_sample(Instant now, Duration excess);
     /// The parent's is first.
     [[nodiscard]] std::span<const Way> all() const { return ways_; }
     /// Null unless it has appointments.
     [[nodiscard]] LinkState* appointed() const;
     /// The bits that the parent's slots hold in a cycle.
     [[nodiscard]] double capacity() const { return capacity_; }
+    /// What windows add to that, for a link that has appointments.
+    [[nodiscard]] double reserve() const { return reserve_; }
+    [[nodiscard]] bool has_ample_windows() const { return reserve_ > 0; }
 
     [[nodiscard]] bool has_clock(Instant now, const LinkState& link) const;
     [[nodiscard]] static bool is_closed(Instant now, const LinkState& link);
@@ -45,6 +55,8 @@ public:
     [[nodiscard]] ClassBounds class_bounds(Instant now, const LinkState& link) const;
     /// The excess as the plan expects it.
     [[nodiscard]] Delay planned_excess(const LinkState& link) const;
+    /// The same from the link's far end on.
+    [[nodiscard]] Delay planned_beyond(const LinkState& link) const;
     /// On the whole delay of a reading that may come at any instant.
     [[nodiscard]] std::optional<Duration> bound(const Way& way, const Delay& excess, double q) const;
     /// The backlogs beyond the link, which drain while no news comes.
@@ -60,7 +72,6 @@ public:
 
 private:
     [[nodiscard]] Delay beyond(Instant now, const LinkState& link) const;
-    [[nodiscard]] Delay planned_beyond(const LinkState& link) const;
 
     const SlotClock& clock_;
     const HopGuard& guard_;
@@ -68,6 +79,7 @@ private:
     Delay usual_hop_;
     Delay planned_hop_;
     double capacity_ = 1;
+    double reserve_ = 0;
 };
 
 }  // namespace punctual::mesh

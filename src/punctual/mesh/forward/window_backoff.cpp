@@ -17,9 +17,10 @@ constexpr double most_tolerated = 6;
 
 }  // namespace
 
-void WindowBackoff::on_try(Instant now, bool delivered) {
+void WindowBackoff::on_try(Instant now, bool delivered, double usual_success) {
     if (debt_ > 0) debt_ = std::max(0.0, debt_ - to_ms(now - tried_at_) / to_ms(cycle_) / longest_pause);
-    debt_ = std::clamp(debt_ + 2 * (least_success_ - (delivered ? 1 : 0)), 0.0, most_tolerated + doublings);
+    debt_ =
+        std::clamp(debt_ + 2 * (least_success_ * usual_success - (delivered ? 1 : 0)), 0.0, most_tolerated + doublings);
     tried_at_ = now;
 }
 

@@ -13,7 +13,8 @@ public:
     /// Nothing waits while more than `least_success` of the tries succeed.
     WindowBackoff(Duration cycle, double least_success = 0.5) : cycle_(cycle), least_success_(least_success) {}
 
-    void on_try(Instant now, bool delivered);
+    /// `usual_success` is that of tries that have no rivals. No pause mends their failures.
+    void on_try(Instant now, bool delivered, double usual_success = 1);
     /// From when a message of this rank may take a window.
     [[nodiscard]] Instant open_at(FlowRank rank) const;
 

@@ -7,6 +7,7 @@ namespace {
 
 /// The doubt at which a link that is in use asks: every 19 s at 40 ppm. A hop then costs a message 0.75 ms on average.
 constexpr Duration working_doubt = 3ms;
+constexpr Duration close_doubt = working_doubt / 6;
 /// For a link that is kept in reserve, and for a question that displaces messages.
 constexpr Duration standby_doubt = 4 * working_doubt;
 /// With poor crystals the air would fill with questions. Messages then bear the doubt, which their bounds allow for.
@@ -28,10 +29,12 @@ Duration ClockExchange::time_doubt() const {
 
 Instant ClockExchange::ask_at(Instant now, const LinkState& link, bool at_a_cost) const {
     const std::optional<Duration> doubt = guard_.clock_doubt(now, link.plan.neighbour);
-    if (!doubt) return std::max(now, link.may_ask_at);
+    // A wrong tag on an acknowledgement may be the only sign that the neighbour has restarted.
+    if (!doubt || link.false_acks > 0) return std::max(now, link.may_ask_at);
     if (doubt_per_second_ == 0) return never;
     const bool in_use = link.plan.use == Link::Use::parent || link.carries_commands;
-    const Duration allowed = std::max(in_use && !at_a_cost ? working_doubt : standby_doubt,
+    const Duration in_work = link.needs_close_clock ? close_doubt : working_doubt;
+    const Duration allowed = std::max(in_use && !at_a_cost ? in_work : standby_doubt,
                                       scaled(least_cycles_between_asks * clock_.timing.cycle(), doubt_per_second_));
     const Duration wait = scaled(std::max(allowed - *doubt, 0us), std::min(1 / doubt_per_second_, 1e6));
     return std::max(now + wait, link.may_ask_at);

@@ -42,6 +42,11 @@ public:
     }
     [[nodiscard]] bool warns_of_way_up(Instant now) const { return up_.holds(now); }
     void forget_way_up() { up_ = {}; }
+    /// The way up has changed. A warning stands, but a few good probes end it.
+    void retry_way_up(Instant now) {
+        up_.lower();
+        paid_until_ = now;
+    }
     /// Stamps a message whose journey ends here. A warning on a command goes back up on its valve's receipts and
     /// proofs.
     Message on_delivery(Instant now, Message message);

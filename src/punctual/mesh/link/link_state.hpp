@@ -60,6 +60,8 @@ public:
 
     Instant may_ask_at = Instant::min();  ///< For the neighbour's clock.
     int unanswered_asks = 0;
+    /// It carries readings of the sender's own that have less than a cycle, and so little to lose to doubt of clocks.
+    bool needs_close_clock = false;
 
     bool carries_commands = false;        ///< It is the first way of a route.
     bool needs_clock = true;              ///< One that carries only parcels does not.

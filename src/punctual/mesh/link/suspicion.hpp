@@ -22,6 +22,8 @@ public:
     }
     /// Opens the matter, so that a few good observations are needed to close it.
     void raise() { sum_ = std::max(sum_, doubt + 2); }
+    /// The same from the other side.
+    void lower() { sum_ = std::min(sum_, doubt + 2); }
 
     /// From when it is proven until nothing is left of the sum.
     [[nodiscard]] bool holds(Instant now) const { return proven_ && !is_clear(now); }

@@ -75,6 +75,10 @@ struct FarWindow {
     bool operator==(const FarWindow&) const = default;
 };
 
+/// With so many windows beside its appointments, a link counts on them: a reading that has failed or come late goes on
+/// in the same cycle. Fewer are only for overflow.
+inline constexpr std::size_t ample_windows = 4;
+
 /// A neighbour that a node may send to, for one purpose.
 struct Link {
     enum class Use : std::uint8_t {

@@ -173,11 +173,15 @@ int Draft::ticks_to_gateway(RadioIndex radio, int tick) const {
     int ticks = 0;
     for (const DraftLink* link = radios[radio].way_up; link != nullptr; link = radios[link->to].way_up) {
         const bool appointed = !link->appointments.empty();
-        const int window_slot = appointed ? 0 : sizes.window_slot(link->needs.largest_bits, Direction::up);
+        const int window_slot = sizes.window_slot(link->needs.largest_bits, Direction::up);
         // A link whose windows are still to be placed will have a few.
         int soonest = appointed || !link->windows.empty() ? 2 * cycle_ticks : cycle_ticks / 4;
-        for (const DraftSlot& slot : appointed ? link->appointments : link->windows)
-            soonest = std::min(soonest, in_cycle(slot.start - tick - ticks) + (appointed ? slot.length : window_slot));
+        for (const DraftSlot& slot : link->appointments)
+            soonest = std::min(soonest, in_cycle(slot.start - tick - ticks) + slot.length);
+        if (!appointed || link->windows.size() >= ample_windows) {
+            for (const DraftSlot& slot : link->windows)
+                soonest = std::min(soonest, in_cycle(slot.start - tick - ticks) + window_slot);
+        }
         ticks += soonest;
     }
     return ticks;

@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "punctual/mesh/scheduler/appointments.hpp"
+#include "punctual/mesh/scheduler/margins.hpp"
 #include "punctual/mesh/scheduler/node_plans.hpp"
 #include "punctual/mesh/scheduler/tree.hpp"
 #include "punctual/mesh/scheduler/ways_up.hpp"
@@ -38,6 +39,10 @@ Computed<Plan> make_plan(const PlanningTask& region) {
     Draft draft(region);
     CommandRouter router(draft);
     grow_tree(draft, router);
+    for (DraftRadio& radio : draft.radios) {
+        // Readings that can't wait for company are better off with a window every few milliseconds.
+        if (radio.children.empty() && draft.sizes.in_cycles(radio.needs.deadline) < 0.5) radio.appointed_bits = 0;
+    }
     place_appointments(draft);
 
     std::vector<std::size_t> valves(draft.demand.valves.size());
@@ -58,6 +63,8 @@ Computed<Plan> make_plan(const PlanningTask& region) {
         }
         choose_appointment_channels(draft);
     }
+
+    add_retry_windows(draft, devices);
 
     Plan plan;
     write_plan(draft, plan);

@@ -3,6 +3,7 @@
 
 #include "punctual/mesh/scheduler/appointments.hpp"
 #include "punctual/mesh/scheduler/command_routes.hpp"
+#include "punctual/mesh/scheduler/margins.hpp"
 #include "punctual/mesh/scheduler/mend_tree.hpp"
 #include "punctual/mesh/scheduler/node_plans.hpp"
 #include "punctual/mesh/scheduler/ways_up.hpp"
@@ -47,6 +48,7 @@ public:
         for (DraftLink& link : draft_.links) keep_windows(link);
         for (DraftLink& link : draft_.links) place_windows(draft_, link);
         choose_appointment_channels(draft_);
+        add_retry_windows(draft_, moved);
         for (const RadioIndex device : moved) {
             if (!has_room_to_gateway(device)) barred.emplace(device, draft_.radios[device].way_up->to);
         }
@@ -215,12 +217,13 @@ private:
         const RadioIndex parent = draft_.radios[device].way_up->to;
         for (const Link& old : running_.part(device).links) {
             const auto node = draft_.model.find(old.neighbour);
-            const bool is_rescue = old.use == Link::Use::rescue;
+            // A parent that it has left may well mend.
+            const bool is_rescue = old.use == Link::Use::rescue || old.use == Link::Use::parent;
             if ((!is_rescue && old.use != Link::Use::alternate) || !node || node == parent ||
                 !draft_.is_planned(*node) || !draft_.may_link(device, *node) || leads(*node, device, !is_rescue) ||
                 (is_rescue && !draft_.is_gateway(parent) && leads(*node, parent, false)))
                 continue;
-            draft_.link(device, *node, old.use).needs = draft_.radios[device].needs;
+            draft_.link(device, *node, is_rescue ? Link::Use::rescue : old.use).needs = draft_.radios[device].needs;
         }
     }
 
@@ -244,9 +247,27 @@ private:
         });
     }
 
+    /// A device that moves is reached, and can go on sending, before it has its new part: its new links take over the
+    /// windows that it has open, and those that it already sends to.
+    void inherit_windows(DraftLink& link) {
+        const bool down = link.direction() == Direction::down;
+        const std::optional<RadioIndex> sender = down ? running_.parent(link.to) : link.from;
+        if (!sender || (down && draft_.radios[link.to].way_up->to != link.from)) return;
+        for (const Link& old : running_.part(*sender).links) {
+            if (old.neighbour != draft_.model[link.to].id.node || (old.use == Link::Use::down) != down) continue;
+            for (const FarWindow& window : old.windows) {
+                DraftSlot slot = running_.slot(link, window);
+                const Calendar& own = draft_.radios[slot.from].calendar;
+                slot.length = std::min(slot.length, own.ticks_until_appointment()[slot.start]);
+                const bool is_new = std::ranges::count(link.windows, slot.start, &DraftSlot::start) == 0;
+                if (is_new && !is_displaced(slot)) draft_.add_window(link, slot);
+            }
+        }
+    }
+
     void keep_windows(DraftLink& link) {
         const Link* old = running_.find(link);
-        if (old == nullptr) return;
+        if (old == nullptr) return inherit_windows(link);
         const bool may_grow = link.use == Link::Use::parent
                                   ? has_grown(link.from) || link.appointments.size() < old->appointments.size()
                                   : std::ranges::count(rerouted_, &link) > 0;

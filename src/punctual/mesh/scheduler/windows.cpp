@@ -172,7 +172,8 @@ private:
         if (link_.use == Link::Use::alternate) keep_away(draft_.radios[link_.from].way_up->windows);
 
         const float even = even_distance();
-        const int too_close = sizes_.slot(0) * 2 / 3;
+        const int too_close =
+            link_.use == Link::Use::parent ? sizes_.slot(link_.needs.largest_bits) : sizes_.slot(0) * 2 / 3;
         PerTick<float> costs = waiting_;
         for (int start = 0; start < cycle_ticks; ++start) {
             const float closeness = std::max(1 - static_cast<float>(nearest[start]) / even, 0.0F);
