@@ -131,10 +131,10 @@ TEST_F(CarrierPortsTest, AGatewayHasTheOwnKeyOfEveryListedDevice) {
     directory.past.named_from = repeater;
     play();
     EXPECT_EQ(root_probes[first].directory.devices, directory.devices);
-    EXPECT_EQ(host(first).device_key(sensor), device_probes.at(sensor).device);
-    EXPECT_EQ(host(first).device_key(repeater), device_probes.at(repeater).device);
-    EXPECT_NE(host(first).device_key(sensor), host(first).device_key(repeater));
-    EXPECT_EQ(host(first).device_key(Address{99}), std::nullopt);
+    EXPECT_EQ(host(first).keys().of(sensor).value().sealing, device_probes.at(sensor).device);
+    EXPECT_EQ(host(first).keys().of(repeater).value().sealing, device_probes.at(repeater).device);
+    EXPECT_NE(host(first).keys().of(sensor).value().sealing, host(first).keys().of(repeater).value().sealing);
+    EXPECT_EQ(host(first).keys().of(Address{99}), std::nullopt);
 }
 
 }  // namespace

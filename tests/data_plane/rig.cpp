@@ -109,7 +109,9 @@ public:
     const FlowSpec* find_flow(FlowId flow) override {
         return rig_.valves.contains(flow) ? &rig_.valves[flow] : nullptr;
     }
-    [[nodiscard]] std::optional<Key> device_key(Address /*device*/) const override { return std::nullopt; }
+    [[nodiscard]] mesh::NodeKeys& keys() override {
+        throw std::logic_error("the data plane has no use for keys of devices");
+    }
     void send_to_peer(Address /*gateway*/, ByteView /*bytes*/) override {}
     void compute(Job /*job*/, std::function<void(Instant)> /*done*/) override {}
     std::optional<Tag> expected_tag(const Message& reading) override {

@@ -1,6 +1,5 @@
 #include "punctual/change/change.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "punctual/change/rules.hpp"
@@ -30,9 +29,7 @@ net::Descriptor lock(const live::StateFolder& state) {
     if (fs::exists(state.scenario_mark())) {
         throw BadInput("this plant plays a scenario, whose record is judged against the plant as it started");
     }
-    net::Descriptor file = net::open_file(state.root / "apply.lock", O_RDWR | O_CREAT);
-    if (!net::try_lock(file)) throw BadInput("another `punctual apply` is changing this plant");
-    return file;
+    return live::lock_for_change(state);
 }
 
 /// Without one, no number is known to be free, and no change could be confirmed.

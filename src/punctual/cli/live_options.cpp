@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "punctual/live/origin.hpp"
+#include "punctual/net/credential_file.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
 
@@ -19,6 +20,14 @@ std::optional<live::Path> from_environment(const char* variable) {
 live::StateFolder existing_state(const live::Path& folder) {
     if (exists(folder / live::numbering_file)) return {folder};
     throw BadInput(fmt::format("{} is not the state folder of a plant that has run", folder.string()));
+}
+
+/// A gateway may see a short command's certificate too briefly to warn of it.
+client::Access read_and_warn(const std::filesystem::path& folder) {
+    client::Access access = client::read_access(folder);
+    if (const std::string warning = access.credential.file->warning(); !warning.empty())
+        fmt::print(stderr, "Warning: {}.\n", warning);
+    return access;
 }
 
 }  // namespace
@@ -73,10 +82,10 @@ live::StateFolder LivePlantOptions::state() const {
 }
 
 client::Access LivePlantOptions::access(Use use) const {
-    if (access_) return client::read_access(*access_);
+    if (access_) return read_and_warn(*access_);
     const auto usual = from_environment("PUNCTUAL_ACCESS");
-    if (!usual) return client::read_access(state().client(live::operator_client));
-    client::Access access = client::read_access(*usual);
+    if (!usual) return read_and_warn(state().client(live::operator_client));
+    client::Access access = read_and_warn(*usual);
     if (!state_ && !plant()) return access;
     if (!state_ && !from_environment("PUNCTUAL_STATE") && !live::has_state_here(plant().value())) {
         if (use == Use::reading) return access;

@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "punctual/net/credential_file.hpp"
 #include "punctual/net/tls.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/toml_section.hpp"
@@ -59,14 +60,10 @@ std::string to_toml(const Addresses& addresses) {
 }
 
 Access read_access(const std::filesystem::path& folder) {
-    using std::filesystem::perms;
     const auto file = folder / credential_file;
     try {
-        Access access{read_addresses(folder / addresses_file), {net::read_file(file)}};
-        if ((std::filesystem::status(file).permissions() & perms::others_all) != perms::none) {
-            throw std::runtime_error("every user of this machine may use it: run chmod 600 on it");
-        }
-        net::identity_of(access.credential);
+        Access access{read_addresses(folder / addresses_file), {.file = std::make_shared<net::CredentialFile>(file)}};
+        access.credential = access.credential.current();
         return access;
     } catch (const BadInput&) {
         throw;

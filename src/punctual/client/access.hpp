@@ -32,7 +32,7 @@ struct Access {
     net::Credential credential;
 };
 
-/// Throws BadInput, also if others may read the credential.
+/// Throws BadInput, also if others may read the credential. Links that use it follow its file as that is renewed.
 Access read_access(const std::filesystem::path& folder);
 
 net::Connector gateway_connector(net::Loop& loop, const Access& access, const std::string& gateway);

@@ -14,6 +14,9 @@
 namespace punctual::client {
 namespace {
 
+/// A gateway has to guess which of a frame's messages have the new key, so devices take theirs at different times.
+constexpr Duration key_check_period = 4s;
+
 template <class Test>
 const FlowEntry& flow_where(const DeviceSetup& setup, const Test& test) {
     const auto found = std::ranges::find_if(setup.flows, test);
@@ -45,10 +48,32 @@ struct DeviceClient::Parts {
                  {{setup.device.address, setup.hardware, setup.router, host::random_value<std::uint64_t>()},
                   setup.keys,
                   options.clock->fresh(),
-                  [this](FlowId flow) { return entry_of(setup, flow).name; }},
-                 *radios.radios().front(), boot_counter, listener, host::or_ignored(options.drops)) {
+                  [this](FlowId flow) { return entry_of(setup, flow).name; },
+                  setup.former.key},
+                 *radios.radios().front(), boot_counter, listener, host::or_ignored(options.drops)),
+          key_check(loop, [this, file = absolute(setup_file)] { check_keys(file); }) {
+        key_check.set_after(key_check_period * host::random_value<std::uint8_t>() / 256);
         radios.serve(device);
         waker.settle();
+    }
+
+    void check_keys(const std::filesystem::path& file) {
+        key_check.set_after(key_check_period);
+        DeviceSetup newer;
+        try {
+            newer = read_device_setup(file);
+        } catch (const std::runtime_error&) {
+            return;  // Someone is still copying it here.
+        }
+        set_keys(newer);
+    }
+
+    void set_keys(const DeviceSetup& newer) {
+        if (!setup.is_same_transmitter(newer)) return;
+        if (newer.keys.device == setup.keys.device && newer.former.key == setup.former.key) return;
+        setup.keys = newer.keys;
+        setup.former = newer.former;
+        waker.enter([this](Instant now) { device.set_keys(now, {setup.keys.device, setup.former.key}); });
     }
 
     DeviceSetup setup;
@@ -57,6 +82,7 @@ struct DeviceClient::Parts {
     host::Waker waker;
     host::RemoteRadios radios;
     Device device;
+    net::Timer key_check;
 };
 
 DeviceClient::DeviceClient(net::Loop& loop, const std::filesystem::path& setup_file, net::Connector radio,

@@ -26,7 +26,7 @@ struct DeviceOptions {
 ///     loop.run();
 class DeviceClient {
 public:
-    /// The device's boot counter must never be lost or put back.
+    /// The device's boot counter must never be lost or put back. It takes renewed keys from `setup_file` within 4 s.
     DeviceClient(net::Loop& loop, const std::filesystem::path& setup_file, net::Connector radio,
                  DeviceListener& listener, const DeviceOptions& options = {});
     ~DeviceClient();

@@ -7,23 +7,43 @@
 
 #include "punctual/core/directory.hpp"
 #include "punctual/radio/radio.hpp"
+#include "punctual/wire/codec.hpp"
 
 namespace punctual::client {
 
+/// While the plant key is being renewed: the device's own key from before, with which gateways may still seal.
+struct FormerKey {
+    std::optional<Key> key;
+    static auto fields(auto& self) { return std::tie(self.key); }
+};
+
 /// All that one device is told when it is provisioned. It holds no key of another device.
 struct DeviceSetup {
-    static constexpr std::string_view heading = "punctual device 1\n";
+    static constexpr std::string_view heading = "punctual device 2\n";
+    /// It has no former key.
+    static constexpr std::string_view older_heading = "punctual device 1\n";
 
     DeviceEntry device;
     DeviceKeys keys;
     Hardware hardware;
     std::string router;
     std::vector<FlowEntry> flows;
+    FormerKey former;
 
-    static auto fields(auto& self) { return std::tie(self.device, self.keys, self.hardware, self.router, self.flows); }
+    /// Whether both are for one transmitter of one plant, so that only a renewal can have changed its key.
+    [[nodiscard]] bool is_same_transmitter(const DeviceSetup& other) const {
+        return device.address == other.device.address && device.hardware == other.device.hardware &&
+               keys.frame == other.keys.frame;
+    }
+    static auto fields(auto& self) {
+        return std::tie(self.device, self.keys, self.hardware, self.router, self.flows, self.former);
+    }
 };
 
 /// Reads a `.device` file. Throws std::runtime_error.
 DeviceSetup read_device_setup(const std::filesystem::path& file);
 
 }  // namespace punctual::client
+
+template <>
+inline constexpr bool punctual::absent_from_old_files<punctual::client::FormerKey> = true;

@@ -103,6 +103,7 @@ bool GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     from.trouble = pulse.trouble;
     if (!from.gave_lists && !from.trouble.empty() && now - from.linked_at > longest_hold)
         refusals_[from.gateway] = {from.trouble, now};
+    from.renewal_warning = pulse.renewal_warning;
     from.disk = pulse.disk;
     from.load = pulse.load;
     if (pulse.mark) {

@@ -26,6 +26,7 @@ struct GatewayLink {
     bool owes_checkpoints = false;         ///< It has offered some that have yet to come.
     bool vouched = false;                  ///< The past was read on its word.
     std::string trouble;
+    std::string renewal_warning;
     wire::DiskReport disk;
     std::uint32_t load = 0;
     std::optional<UtcTime> date;  ///< These two are of its last pulse.

@@ -13,11 +13,12 @@ namespace punctual {
 enum class GatewayState : std::uint8_t {
     unknown,  ///< The controller has only just started, or the gateway has only just been listed.
     working,
-    lost,         ///< It does not answer.
-    alone,        ///< Nothing is wrong with it, but every other is lost or has a failed disk.
-    not_ready,    ///< It answers, but reaches no second disk though there is one, or refuses this controller.
-    disk_failed,  ///< It answers, but its disk takes no writes.
-    slow_disk,    ///< It works, but every reading that waits for its disk is delayed.
+    lost,           ///< It does not answer.
+    alone,          ///< Nothing is wrong with it, but every other is lost or has a failed disk.
+    not_ready,      ///< It answers, but reaches no second disk though there is one, or refuses this controller.
+    disk_failed,    ///< It answers, but its disk takes no writes.
+    slow_disk,      ///< It works, but every reading that waits for its disk is delayed.
+    needs_renewal,  ///< It works, but its certificate or that of a part that it has a link to will cease to.
 };
 
 std::string_view name(GatewayState state);

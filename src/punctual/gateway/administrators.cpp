@@ -7,9 +7,12 @@ bool Administrators::on_bytes(Instant now, LinkId link, ByteView bytes) {
     if (!message) return false;
     std::visit(Overloaded{
                    [&](const wire::ListsRequest& /*request*/) {
-                       gateway_.outlet.send(link,
-                                            wire::Lists{gateway_.directory.directory(), gateway_.revocations.names(),
-                                                        gateway_.flows_used(), gateway_.quorum.whole()});
+                       gateway_.outlet.send(
+                           link, wire::Lists{gateway_.directory.directory(), gateway_.revocations.names(),
+                                             gateway_.flows_used(), gateway_.quorum.whole(), gateway_.renewals.keys()});
+                   },
+                   [&](const wire::Renewal& renewal) {
+                       gateway_.outlet.send(link, gateway_.renewals.on_administrator(renewal));
                    },
                    [&](const wire::Revoked& revoked) { gateway_.revocations.revoke(now, revoked.names); },
                    [&](const wire::DirectoryUpdate& update) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "punctual/gateway/directory_keeper.hpp"
+#include "punctual/gateway/renewals.hpp"
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/wire/administration.hpp"
 
@@ -19,6 +20,7 @@ public:
         const BatchLog& log;
         const DirectoryKeeper& directory;
         Revocations& revocations;
+        Renewals& renewals;
         const ReadQuorum& quorum;
         std::function<void(Instant, const Directory&)> adopt;
         /// As in `wire::Lists`.

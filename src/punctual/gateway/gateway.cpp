@@ -63,6 +63,8 @@ public:
     }
     void on_peer_link(Instant now, Address gateway, bool up) override { root.on_peer_link(now, gateway, up); }
     void on_peer(Instant now, Address gateway, ByteView bytes) override { root.on_peer(now, gateway, bytes); }
+    void set_keys(const PlantKeys& keys) override { root.set_keys(keys); }
+    [[nodiscard]] std::optional<KeyProgress> key_progress() const override { return root.key_progress(); }
 
     BootCounter& boot_counter;
     Worker& worker;
@@ -126,6 +128,10 @@ void Gateway::revoke(Instant now, const std::vector<std::string>& names) { logic
 wire::Revoked Gateway::revoked() const { return logic_->wired.revoked(); }
 
 void Gateway::follow(Instant now, const Directory& given) { logic_->wired.follow(now, given); }
+
+wire::Renewal Gateway::follow(wire::FolderSecrets secrets) { return logic_->wired.follow(std::move(secrets)); }
+
+std::optional<KeyProgress> Gateway::key_progress() const { return logic_->key_progress(); }
 
 void Gateway::close_disk(Instant now) { logic_->wired.close_disk(now); }
 

@@ -54,6 +54,8 @@ public:
     [[nodiscard]] wire::Revoked revoked() const;
     /// Takes the lists that have been put in its folder, or else shows `trouble`.
     void follow(Instant now, const Directory& given);
+    wire::Renewal follow(wire::FolderSecrets secrets);
+    [[nodiscard]] std::optional<KeyProgress> key_progress() const;
 
     // A planned stop takes these steps in order. It may be killed between any two, which is then an ordinary crash.
 

@@ -26,6 +26,7 @@ void WiredSide::Parts::on_peer_link(Instant now, LinkId link, Address peer) {
     ring.on_link_up(now, link, peer);
     lists.on_link_up(link, peer);
     if (ring.find(peer) == nullptr) return;
+    renewals.on_peer_link(peer);
     boots.on_link_up(peer);
     for (auto& blocks : serial_blocks.all()) {
         if (!blocks.empty()) to_peers.send(link, wire::SerialBlocks{std::move(blocks)});
@@ -62,6 +63,7 @@ bool WiredSide::Parts::on_peer_message(Instant now, LinkId link, Address peer, w
                    [&](const wire::BootCounts& news) { boots.on_counts(now, peer, news); },
                    [&](const wire::MeshBytes& bytes) { mesh_peers.on_message(now, peer, bytes); },
                    [&](const wire::Revoked& revoked) { revocations.revoke(now, revoked.names); },
+                   [&](const PlantKeys& keys) { renewals.learn(keys); },
                    [&](const wire::Poll& poll) { quorum.on_poll(peer, poll); },
                    [&](const wire::PollAnswer& answer) {
                        quorum.on_answer(now, peer, answer);

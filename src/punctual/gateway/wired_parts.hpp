@@ -13,6 +13,7 @@
 #include "punctual/gateway/grant_book.hpp"
 #include "punctual/gateway/lists_exchange.hpp"
 #include "punctual/gateway/mesh_peers.hpp"
+#include "punctual/gateway/renewals.hpp"
 #include "punctual/gateway/repair.hpp"
 #include "punctual/gateway/replicator.hpp"
 #include "punctual/gateway/revocations.hpp"
@@ -74,6 +75,7 @@ struct WiredSide::Parts {
     ReadQuorum quorum;
     ListsExchange lists;
     Revocations revocations;
+    Renewals renewals{ring, ports.mesh};
     Administrators administrators;
     GrantBook grants{ports.mesh};
     MeshPeers mesh_peers{ring, directory, ports.mesh};

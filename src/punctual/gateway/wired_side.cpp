@@ -35,6 +35,7 @@ WiredSide::Parts::Parts(Instant now, GatewayConfig given, const WiredPorts& give
                       log,
                       directory,
                       revocations,
+                      renewals,
                       quorum,
                       std::bind_front(&ListsExchange::adopt, &lists),
                       [this] { return checkpoints.flows_used(); }}),
@@ -65,6 +66,7 @@ void WiredSide::Parts::advance(Instant now) {
 }
 
 void WiredSide::Parts::tick(Instant now) {
+    renewals.tick(now);
     tick_at = now + beat_period;
     const bool needs_all = serving.has_lost_controller();
     for (const Ring::Member& member : ring.others()) {
@@ -275,6 +277,8 @@ void WiredSide::follow(Instant now, const Directory& given) {
     parts_->lists.on_folder(now, given);
     parts_->advance(now);
 }
+
+wire::Renewal WiredSide::follow(wire::FolderSecrets secrets) { return parts_->renewals.on_folder(std::move(secrets)); }
 
 void WiredSide::close_disk(Instant now) {
     parts_->boots.close();

@@ -31,6 +31,8 @@ public:
     virtual void on_stored_page(ByteView /*bytes*/) {}
     virtual void on_peer_link(Instant /*now*/, Address /*gateway*/, bool /*up*/) {}
     virtual void on_peer(Instant /*now*/, Address /*gateway*/, ByteView /*bytes*/) {}
+    virtual void set_keys(const PlantKeys& /*keys*/) {}
+    [[nodiscard]] virtual std::optional<KeyProgress> key_progress() const { return std::nullopt; }
 };
 
 struct WiredPorts {
@@ -69,6 +71,8 @@ public:
     [[nodiscard]] wire::Revoked revoked() const;
     /// The lists in its folder have changed.
     void follow(Instant now, const Directory& given);
+    /// Tells it which keys and certificates its folder has. Returns what the folder should have.
+    wire::Renewal follow(wire::FolderSecrets secrets);
 
     /// Stops storing.
     void close_disk(Instant now);

@@ -59,6 +59,17 @@ Confirmations Administrator::put_in_force(const Directory& directory) {
     return result;
 }
 
+std::map<std::string, wire::RenewalState> Administrator::renew(const std::map<std::string, wire::Renewal>& requests) {
+    for (const auto& [gateway, request] : requests)
+        encode_message<wire::FromAdministrator>(own_requests_[gateway], request);
+    renewals_.clear();
+    exchange(
+        wire::Renewal{}, [this](const Link& link) { return !renewals_.contains(link.gateway); }, [] { return true; });
+    own_requests_.clear();
+    std::erase_if(renewals_, [&](const auto& answer) { return !requests.contains(answer.first); });
+    return renewals_;
+}
+
 Confirmations Administrator::write(const wire::FromAdministrator& request, const std::vector<std::string>& members,
                                    const std::function<bool(const std::string&)>& has_it) {
     const auto count = [&] {
@@ -75,8 +86,8 @@ Confirmations Administrator::write(const wire::FromAdministrator& request, const
 
 void Administrator::exchange(const wire::FromAdministrator& request, const std::function<bool(const Link&)>& awaits,
                              const std::function<bool()>& enough) {
-    const ByteView bytes = encode_message<wire::FromAdministrator>(request_, request);
-    for (const auto& [id, link] : links_) wire_.send(id, bytes);
+    encode_message<wire::FromAdministrator>(request_, request);
+    for (const auto& [id, link] : links_) send_request(id);
     news_at_ = net::machine_now();
     for (;;) {
         if (!later_gateway_.empty()) {
@@ -97,7 +108,12 @@ void Administrator::exchange(const wire::FromAdministrator& request, const std::
 
 void Administrator::on_link_up(Instant /*now*/, LinkId link, const Peer& peer) {
     links_[link] = {peer.name};
-    if (!request_.empty()) wire_.send(link, view(request_));
+    if (!request_.empty()) send_request(link);
+}
+
+void Administrator::send_request(LinkId link) {
+    const auto own = own_requests_.find(links_.at(link).gateway);
+    wire_.send(link, own != own_requests_.end() ? own->second : request_);
 }
 
 void Administrator::on_link_message(Instant /*now*/, LinkId link, ByteView message) {
@@ -115,6 +131,7 @@ void Administrator::on_link_message(Instant /*now*/, LinkId link, ByteView messa
                        lists_.add(from.gateway, std::move(lists));
                    },
                    [&](wire::ListsSaved& saved) { saved_[from.gateway] = std::move(saved); },
+                   [&](wire::RenewalState& state) { renewals_[from.gateway] = std::move(state); },
                },
                *decoded);
     news_at_ = net::machine_now();

@@ -31,6 +31,8 @@ public:
                          const std::set<std::string>& confirmed);
     /// Throws std::runtime_error if a gateway has put other lists in force meanwhile.
     Confirmations put_in_force(const Directory& directory);
+    /// Sends each of these gateways its own request. Returns the answers of those that have a link.
+    std::map<std::string, wire::RenewalState> renew(const std::map<std::string, wire::Renewal>& requests);
 
 private:
     struct Link {
@@ -42,6 +44,7 @@ private:
     void on_link_message(Instant now, LinkId link, ByteView message) override;
     void on_link_down(Instant now, LinkId link) override;
 
+    void send_request(LinkId link);
     /// Sends the request on every link, and on each that comes up, until `awaits` holds for none. Stragglers get only
     /// a moment once there is `enough`.
     void exchange(const wire::FromAdministrator& request, const std::function<bool(const Link&)>& awaits,
@@ -56,6 +59,8 @@ private:
     GatewayLists lists_;
     std::string later_gateway_;  ///< One whose lists this release could not rewrite without loss.
     Buffer request_;
+    std::map<std::string, Buffer> own_requests_;  ///< For the gateways that get another than `request_`.
+    std::map<std::string, wire::RenewalState> renewals_;
     net::MachineTime news_at_;
 };
 

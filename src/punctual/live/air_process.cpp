@@ -8,6 +8,7 @@
 #include "punctual/live/air_builder.hpp"
 #include "punctual/live/process_settings.hpp"
 #include "punctual/live/supervisor_link.hpp"
+#include "punctual/net/credential_file.hpp"
 #include "punctual/net/link_threads.hpp"
 #include "punctual/net/local_socket.hpp"
 #include "punctual/net/tls.hpp"
@@ -91,12 +92,15 @@ void run_air(const Path& folder, Plant plant, const Scenario& scenario, std::opt
     score_ends.set(zero + scenario.score_until);
 
     std::uint64_t frames = 0;
+    std::string warning;
     supervisor.serve({.on_frozen = [&](const Frozen& host) { server.set_paused(host.device, host.frozen); },
                       .count =
                           [&](Tally& tally) {
                               tally.air_lags = server.take_lags();
                               tally.frames = server.frames() - frames;
                               frames += tally.frames;
+                              const std::string before = std::exchange(warning, access.credential.file->warning());
+                              if (!start && !warning.empty() && warning != before) supervisor.tell(Notice{warning});
                               if (!start && tally.air_lags.quantile(0.99) > 10 * tolerable_air_lag) {
                                   supervisor.tell(Notice{"this machine is too slow for the plant: the air is behind"});
                               }

@@ -9,24 +9,13 @@
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/disk_owner.hpp"
 #include "punctual/live/founding.hpp"
+#include "punctual/live/key_files.hpp"
 #include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/revoked_list.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::live {
 namespace {
-
-/// The gateways that last ran from the state folder itself. The disk of one with another machine's address is a copy
-/// that was left behind.
-std::set<std::string> local_gateways(const StateFolder& state) {
-    std::set<std::string> names;
-    const Path file = state.root / client::addresses_file;
-    if (!exists(file)) return names;
-    for (const auto& [name, endpoint] : client::read_addresses(file).gateways) {
-        if (endpoint.host == net::loopback && exists(state.gateway(name) / disk_folder)) names.insert(name);
-    }
-    return names;
-}
 
 /// A store that can't be read, or may be another plant's, counts as an empty one. Its gateway deals with that.
 wire::Lists stored_lists(const Path& folder) {
@@ -44,6 +33,7 @@ wire::Lists stored_lists(const Path& folder) {
 
 void note_answers(const StateFolder& state, const GatewayLists& lists) {
     if (!lists.empty()) note_founded(state);
+    if (lists.keys().version > 0) write_keys(state.root, read_founding_key(state), lists.keys());
     if (!lists.revoked().empty()) add_revoked(state.root / revoked_file, lists.revoked());
 }
 
@@ -56,6 +46,16 @@ bool is_edit(const Directory& loaded, const Numbering& known) {
 }
 
 }  // namespace
+
+std::set<std::string> local_gateways(const StateFolder& state) {
+    std::set<std::string> names;
+    const Path file = state.root / client::addresses_file;
+    if (!exists(file)) return names;
+    for (const auto& [name, endpoint] : client::read_addresses(file).gateways) {
+        if (endpoint.host == net::loopback && exists(state.gateway(name) / disk_folder)) names.insert(name);
+    }
+    return names;
+}
 
 Numbering learn(const StateFolder& state, const GatewayLists& lists) {
     note_answers(state, lists);

@@ -7,8 +7,12 @@
 // revokes, goes by the gateways.
 namespace punctual::live {
 
-/// Adds their revoked names to the state folder, and notes that the plant has run. Returns the state's numbering with
-/// all that they know, which the caller saves.
+/// The gateways that last ran from the state folder itself. The disk of one with another machine's address is a copy
+/// that was left behind.
+std::set<std::string> local_gateways(const StateFolder& state);
+
+/// Adds their revoked names and renewed keys to the state folder, and notes that the plant has run. Returns the state's
+/// numbering with all that they know, which the caller saves.
 Numbering learn(const StateFolder& state, const GatewayLists& lists);
 
 /// What `provision` or `run` is about to do.

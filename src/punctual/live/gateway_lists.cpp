@@ -17,6 +17,7 @@ void GatewayLists::add(const std::string& gateway, wire::Lists lists) {
             gateway, words);
     }
     revoked_.insert(lists.revoked.begin(), lists.revoked.end());
+    keys_ = std::max(keys_, lists.keys);
     flows_used_ = std::max(flows_used_, lists.flows_used);
     whole_[gateway] |= lists.whole;
 }

@@ -17,6 +17,7 @@ public:
     [[nodiscard]] const Directory& directory() const;
     [[nodiscard]] const std::set<std::string>& revoked() const { return revoked_; }
     [[nodiscard]] std::uint32_t flows_used() const { return flows_used_; }
+    [[nodiscard]] const PlantKeys& keys() const { return keys_; }
     [[nodiscard]] bool empty() const { return whole_.empty(); }
 
     /// The gateways that the newest lists name. `known` stands in if none has been read.
@@ -32,6 +33,7 @@ private:
     std::set<std::string> revoked_;
     std::uint32_t flows_used_ = 0;
     std::map<std::string, bool> whole_;
+    PlantKeys keys_;
     std::string clash_;
 };
 

@@ -58,6 +58,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
       endpoint_(settings.listen.value_or(access.addresses.gateways.at(name_))),
       supervisor_(supervisor),
       setup_(folder_, setup),
+      secrets_(folder_, setup.plant_key, access.credential.file),
       waker_(loop, clock,
              {[this] { return gateway_.next_wakeup(); }, [this](Instant now) { gateway_.on_wakeup(now); }}),
       wire_(waker_),
@@ -80,6 +81,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
           {{setup.gateway.address, setup.hardware, setup.router, host::random_value<std::uint64_t>()}, setup.plant_key},
           {radios_.radios(), boot_counter_, wire_, store_, jobs_, *this, *this}) {
     gateway_.revoke(clock.now(), marked_.names);
+    gateway_.follow(secrets_.read());
     keep_mark();
     radios_.serve(gateway_);
     wire_.serve(gateway_);
@@ -162,11 +164,12 @@ bool GatewayNode::put_away(Duration patience) {
     if (!loop.run_until(closed, patience)) return false;
 
     keep_mark();
-    closing_ =
-        std::async(std::launch::async, [server = std::move(metrics_), mark = std::move(mark_written_)]() mutable {
-            if (mark.valid()) mark.wait();
-            server.reset();
-        });
+    closing_ = std::async(std::launch::async, [server = std::move(metrics_), mark = std::move(mark_written_),
+                                               secrets = secrets_.take_write()]() mutable {
+        if (secrets.valid()) secrets.wait();
+        if (mark.valid()) mark.wait();
+        server.reset();
+    });
     return loop.run_until(closed, patience);
 }
 
@@ -192,6 +195,7 @@ void GatewayNode::count(Tally& tally) {
     boot_counter_.renew();
     report_disk();
     figures_.host_delay_p99 = tally.host_delays.quantile(0.99);
+    follow_secrets();
     follow_folder();
     keep_mark();
 }
@@ -205,6 +209,7 @@ void GatewayNode::follow_folder() {
     if (putting_away_) figures_.counters.trouble = "it waits for its disk, in order to stop or restart";
     if (figures_.counters.trouble.empty()) figures_.counters.trouble = list_trouble_;
     if (figures_.counters.trouble.empty()) figures_.counters.trouble = limit_trouble_;
+    if (figures_.counters.trouble.empty()) figures_.counters.trouble = secrets_.warning();
     if (const std::string others = wire_.other_versions(); !others.empty()) {
         figures_.counters.trouble += (figures_.counters.trouble.empty() ? "" : "; ") + others;
     }
@@ -217,6 +222,16 @@ void GatewayNode::follow_folder() {
 
 void GatewayNode::follow_links() {
     if (metrics_) links_due_.set_after(metrics_->links().follow(waker_.clock().now(), gateway_));
+}
+
+void GatewayNode::follow_secrets() {
+    const wire::FolderSecrets& secrets = secrets_.read();
+    figures_.expiries.clear();
+    for (const wire::Certificate& certificate : secrets.certificates) {
+        UtcTime& first = figures_.expiries.try_emplace(certificate.holder, certificate.expires).first->second;
+        first = std::min(first, certificate.expires);
+    }
+    waker_.enter([&](Instant /*now*/) { secrets_.write(gateway_.follow(secrets)); });
 }
 
 void GatewayNode::read_revocations() {

@@ -10,6 +10,7 @@
 #include "punctual/live/gateway_setup.hpp"
 #include "punctual/live/job_thread.hpp"
 #include "punctual/live/metrics.hpp"
+#include "punctual/live/secrets_keeper.hpp"
 #include "punctual/live/setup_watch.hpp"
 #include "punctual/live/supervisor_link.hpp"
 #include "punctual/store/sqlite_store.hpp"
@@ -51,6 +52,7 @@ private:
     /// Takes in what has changed there, and publishes its metrics and its trouble.
     void follow_folder();
     void follow_links();
+    void follow_secrets();
     void read_revocations();
     void keep_mark();
     void read_limit();
@@ -64,6 +66,7 @@ private:
     net::Endpoint endpoint_;
     SupervisorLink& supervisor_;
     SetupWatch setup_;
+    SecretsKeeper secrets_;
     std::string list_trouble_;  ///< Why its list of revoked clients can't be read.
     std::string limit_trouble_;
     std::set<std::string> turned_away_;

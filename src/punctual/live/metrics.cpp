@@ -41,6 +41,10 @@ std::vector<prometheus::MetricFamily> families_of(const std::string& gateway, co
         out.add("carried_per_second", *figures.carried, "The highest load that `punctual plan` found it to carry");
         out.add("headroom_per_second", *figures.carried - counters.load, "That, less the present load");
     }
+    out.declare("certificate_expiry_timestamp_seconds",
+                "When its certificate ends, or that of a part that it has a link to");
+    for (const auto& [holder, expires] : figures.expiries)
+        out.sample(to_seconds(expires.time_since_epoch())).label.push_back({"holder", holder});
     out.declare("drops_total", "Messages let go, by reason; another copy may still have arrived");
     for (std::size_t reason = 0; reason < figures.drops.size(); ++reason) {
         out.sample(static_cast<double>(figures.drops[reason]))

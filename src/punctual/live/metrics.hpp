@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -17,7 +18,8 @@ struct GatewayFigures {
     std::array<std::uint64_t, number(DropReason::count)> drops{};
     bool has_radios = false;
     Duration host_delay_p99{};
-    std::optional<double> carried;  ///< The load that `plan` found it to carry.
+    std::optional<double> carried;            ///< The load that `plan` found it to carry.
+    std::map<std::string, UtcTime> expiries;  ///< Of its own certificate and those on its links, by holder.
 };
 
 /// Serves a gateway's figures to Prometheus at /metrics, from a thread of its own.

@@ -49,7 +49,7 @@ void PlainDevice::follow_setup() {
         boot_counter_.emplace(host::boot_counter_path(setup_file_.parent_path(), setup.device.address));
         return start();
     }
-    if (setup.keys.device != device_->setup().keys.device) return start();
+    if (!setup.is_same_transmitter(device_->setup())) return start();
     const std::vector<FlowEntry> before = device_->setup().flows;
     if (setup.flows == before) return;
     device_->set_flows(setup.flows);

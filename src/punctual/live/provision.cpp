@@ -8,10 +8,10 @@
 #include "punctual/core/lineage.hpp"
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/host/boot_counter_file.hpp"
-#include "punctual/host/entropy.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/founding.hpp"
 #include "punctual/live/gateway_setup.hpp"
+#include "punctual/live/key_files.hpp"
 #include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/revoked_list.hpp"
 #include "punctual/live/sites.hpp"
@@ -22,12 +22,6 @@ namespace punctual::live {
 namespace {
 
 namespace fs = std::filesystem;
-
-struct PlantKey {
-    static constexpr std::string_view heading = "punctual plant key 1\n";
-    Key key{};
-    static auto fields(auto& self) { return std::tie(self.key); }
-};
 
 /// For files that the next provisioning would write again, were they lost.
 /// Returns whether the file had to be written.
@@ -125,15 +119,14 @@ void follow_moves(const StateFolder& state, const Directory& directory) {
     }
 }
 
-void write_devices(const StateFolder& state, const Plant& plant, const std::string& router, const Key& plant_key) {
+void write_devices(const StateFolder& state, const Plant& plant, const std::string& router, const StateKeys& keys) {
     std::map<Address, std::vector<FlowEntry>> flows;
     for (const FlowEntry& flow : plant.directory.flows) flows[flow.spec.device].push_back(flow);
     std::set<Path> stale{fs::directory_iterator(state.devices()), {}};
     for (const DeviceEntry& device : plant.directory.devices) {
         if (device.role == Role::gateway) continue;
-        const DeviceKeys keys =
-            derive_keys(plant_key, device.address, device.hardware, name_in_key(plant.directory, device));
-        const client::DeviceSetup setup{device, keys, plant.radio.hardware, router, flows[device.address]};
+        client::DeviceSetup setup{device, {}, plant.radio.hardware, router, flows[device.address]};
+        keys.give_to(setup, plant.directory);
         refresh(state.device(device.name), host::setup_text(setup));
         stale.erase(state.device(device.name));
     }
@@ -185,10 +178,8 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
         note_new_plant(state);
         net::write_private_file(state.authority(), net::make_authority().pem);
     }
-    if (!fs::exists(state.plant_key())) {
-        net::write_private_file(state.plant_key(), host::setup_text(PlantKey{host::random_value<Key>()}));
-    }
-    const Key plant_key = host::read_setup<PlantKey>(state.plant_key()).key;
+    if (!fs::exists(state.plant_key())) make_founding_key(state);
+    const StateKeys keys(state);
     const std::set<std::string> revoked = revoked_clients(state);
 
     const bool founded = is_founded(state);
@@ -199,14 +190,15 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
 
     net::write_private_file(state.root / client::addresses_file, to_toml(addresses));
     write_access(state, state.air(), {std::string(client::air_name), net::Rights::air});
-    write_devices(state, plant, router, plant_key);
+    write_devices(state, plant, router, keys);
     for (const DeviceEntry& gateway : plant.directory.devices) {
         if (gateway.role != Role::gateway) continue;
         write_access(
             state, folder_of(state, gateway),
             {gateway.name, net::Rights::gateway, gateway.address, departures_of(plant.directory, gateway.address)});
         if (founded) refresh(folder_of(state, gateway) / founded_file, "");
-        const GatewaySetup setup{gateway, plant_key,      plant.radio.hardware, plant.radio.gateway_radios,
+        write_keys(folder_of(state, gateway), keys.founding, keys.renewed);
+        const GatewaySetup setup{gateway, keys.founding,  plant.radio.hardware, plant.radio.gateway_radios,
                                  router,  plant.directory};
         net::write_private_file(folder_of(state, gateway) / gateway_setup_file, host::setup_text(setup));
     }

@@ -18,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view lock_file = "running.lock";
+constexpr std::string_view plant_id_file = "plant.id";
 constexpr std::string_view temporary_mark = ".run-";
 
 Path required_state_home() {
@@ -50,6 +51,12 @@ void refuse_others_files(const StateFolder& state) {
     }
 }
 
+/// The same in every backup of the state folder, wherever that is.
+std::string plant_id(const StateFolder& state) {
+    if (fs::exists(state.root / plant_id_file)) return net::read_file(state.root / plant_id_file);
+    return fmt::format("{:016x}", mix(0, net::read_file(state.authority())));
+}
+
 bool is_abandoned(const Path& folder) {
     std::error_code gone;
     const auto age = fs::file_time_type::clock::now() - fs::last_write_time(folder / lock_file, gone);
@@ -71,8 +78,16 @@ std::optional<Path> state_home() {
 std::optional<Path> outside_copy(const StateFolder& state, std::string_view kind, std::string_view extension) {
     const std::optional<Path> home = state_home();
     if (!home) return std::nullopt;
-    // The authority stays the same for as long as the credentials are good, wherever the folder is.
-    return *home / kind / fmt::format("{:016x}{}", mix(0, net::read_file(state.authority())), extension);
+    return *home / kind / plant_id(state).append(extension);
+}
+
+void keep_plant_id(const StateFolder& state) { net::write_private_file(state.root / plant_id_file, plant_id(state)); }
+
+net::Descriptor lock_for_change(const StateFolder& state) {
+    net::Descriptor file = net::open_file(state.root / "apply.lock", O_RDWR | O_CREAT);
+    if (!net::try_lock(file))
+        throw BadInput("another `punctual apply` is changing this plant, or a `punctual renew` is");
+    return file;
 }
 
 StateFolder usual_state_folder(const Path& plant_folder) {

@@ -53,6 +53,12 @@ std::optional<Path> state_home();
 /// A file of this plant's under `state_home`, which stays as it is when the state folder is put back from a backup.
 std::optional<Path> outside_copy(const StateFolder& state, std::string_view kind, std::string_view extension);
 
+/// Call it before the authority is replaced: the first one names the `outside_copy` files.
+void keep_plant_id(const StateFolder& state);
+
+/// Keeps other changes and renewals out while the result is kept. Throws BadInput if one is under way.
+[[nodiscard]] net::Descriptor lock_for_change(const StateFolder& state);
+
 /// Where a plant's state is kept unless the user names a place: under $XDG_STATE_HOME/punctual.
 StateFolder usual_state_folder(const Path& plant_folder);
 

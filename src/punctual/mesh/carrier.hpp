@@ -7,6 +7,7 @@
 #include "punctual/core/drops.hpp"
 #include "punctual/core/evidence.hpp"
 #include "punctual/core/grant.hpp"
+#include "punctual/core/plant_keys.hpp"
 #include "punctual/mesh/forward/rank.hpp"
 #include "punctual/mesh/link/blocks.hpp"
 
@@ -31,6 +32,8 @@ public:
     virtual void on_command(Instant now, const Message& command) = 0;
     /// False if the device has never opened the flow.
     virtual bool on_grant(Instant now, const Grant& grant) = 0;
+    /// A gateway has sealed something with the `sealing` one of the device's keys.
+    virtual void on_own_key_used(Instant /*now*/) {}
 };
 
 /// Takes a device's messages to a gateway, brings its commands and grants, and relays those of others.
@@ -47,6 +50,10 @@ class Carrier : public RadioHost {
 public:
     /// A flow of this device has been opened or changed, or else closed. Messages already submitted still go.
     virtual void set_flow(Instant now, const FlowSpec& flow, bool open) = 0;
+    /// The device's own, in place of `DeviceKeys::device`.
+    virtual void set_keys(const KeyPair& /*keys*/) {}
+    /// Sends the gateways something that is sealed with the device's key. It may be lost.
+    virtual void show_key(Instant /*now*/) {}
     /// A reading, receipt or proof that starts here. There may be no way for it yet.
     virtual void submit(Instant now, const Message& message) = 0;
     /// The way up for a flow, or nothing while there is none: the flow then sends no reports or heartbeats, and asks

@@ -17,7 +17,7 @@ public:
         : blocks_(boot_counter, static_cast<std::uint16_t>(config.station.random_seed)),
           bursts_(now, boot_counter, blocks_),
           carrier_(make_carrier(now, {config.station, config.keys, radio, blocks_, *this, drops})),
-          device_key_(config.keys.device),
+          keys_({config.keys.device, config.former_key}),
           flow_name_(config.flow_name),
           random_(config.station.random_seed, number(broadcast)),
           flash_(boot_counter),
@@ -26,12 +26,19 @@ public:
           listener_(listener),
           clock_(config.clock),
           started_(now),
-          wakeup_(now) {}
+          wakeup_(now) {
+        carrier_->set_keys({config.keys.device, config.former_key});
+    }
+
+    void set_keys(const KeyPair& keys) {
+        keys_.set(keys);
+        carrier_->set_keys(keys);
+    }
 
     void open(Instant now, const FlowSpec& flow) {
-        const MessageKey& key =
-            keys_.insert_or_assign(flow.id, MessageKey(device_key_, flow_name_(flow.id))).first->second;
-        const EndContext context{*carrier_, key, flash_, blocks_, bursts_, random_, drops_, last_heard_, clock_ppm_};
+        const MessageKey& key = keys_.open(flow.id, flow_name_(flow.id));
+        const EndContext context{*carrier_, key,    flash_,      blocks_,    bursts_,
+                                 random_,   drops_, last_heard_, clock_ppm_, &keys_};
         if (flow.direction == Direction::up) {
             close_valve(now, flow.id);
             open_end(sources_[flow.id], now, flow, blocks_.first() * serial_block, context, listener_);
@@ -67,11 +74,16 @@ public:
                 if (slot.open) slot.end->on_bad_hop(now);
             }
         }
+        const auto is_open = [](const auto& entry) { return entry.second.open; };
+        // An open flow shows the key with its own messages.
+        if (keys_.review(now) && std::ranges::none_of(sources_, is_open) && std::ranges::none_of(valves_, is_open))
+            carrier_->show_key(now);
         wake(valves_, now);
         wake(sources_, now);
         call_roll(now);
         carrier_->on_wakeup(now);
-        wakeup_ = std::min({carrier_->next_wakeup(), first_wakeup(valves_), first_wakeup(sources_)});
+        wakeup_ =
+            std::min({carrier_->next_wakeup(), keys_.next_review(), first_wakeup(valves_), first_wakeup(sources_)});
     }
 
     void on_window_failed(Instant now, std::size_t radio, const WindowFailure& failure) {
@@ -111,6 +123,8 @@ private:
         if (valve != valves_.end()) valve->second.end->on_grant(now);
         return source != sources_.end() || valve != valves_.end();
     }
+
+    void on_own_key_used(Instant now) override { keys_.on_used_by_gateway(now); }
 
     void call_roll(Instant now) {
         const auto wants = [&](const auto& entry) { return entry.second.open && entry.second.end->wants_roll(now); };
@@ -160,9 +174,8 @@ private:
     Blocks blocks_;
     BurstNote bursts_;
     std::unique_ptr<Carrier> carrier_;
-    Key device_key_;
+    OwnKeys keys_;
     std::function<std::string(FlowId)> flow_name_;
-    std::map<FlowId, MessageKey> keys_;
     Random random_;
     Instant last_heard_ = Instant::min();
     BootCounter& flash_;
@@ -192,6 +205,11 @@ void Device::open(Instant now, const FlowSpec& flow) {
 
 void Device::close(Instant now, FlowId flow) {
     logic_->close(now, flow);
+    logic_->run(now);
+}
+
+void Device::set_keys(Instant now, const KeyPair& keys) {
+    logic_->set_keys(keys);
     logic_->run(now);
 }
 

@@ -8,6 +8,7 @@
 #include "punctual/core/flow.hpp"
 #include "punctual/core/fresh_clock.hpp"
 #include "punctual/core/grant.hpp"
+#include "punctual/core/plant_keys.hpp"
 #include "punctual/core/prefetch.hpp"
 #include "punctual/mesh/station_config.hpp"
 
@@ -32,6 +33,8 @@ struct DeviceConfig {
     FreshClock clock{};
     /// Asked whenever a flow is opened. Its messages are sealed with the name, which must be the gateways' for it.
     std::function<std::string(FlowId)> flow_name = [](FlowId /*flow*/) { return std::string(); };
+    /// While `keys.device` is being renewed, the one before it.
+    std::optional<Key> former_key;
 };
 
 /// A sensor, actuator or repeater. A restart is a new Device with the same boot counter.
@@ -44,6 +47,8 @@ public:
     /// Opens a flow in either direction, or changes an open one. A device starts with none.
     void open(Instant now, const FlowSpec& flow);
     void close(Instant now, FlowId flow);
+    /// Its own key has been renewed. Flows and their serials go on.
+    void set_keys(Instant now, const KeyPair& keys);
     /// Offers a reading of an open flow, sampled at `now`. It must not be empty.
     void send(Instant now, FlowId flow, const Payload& payload);
     /// The messages that it holds for sending or forwarding.

@@ -11,11 +11,18 @@ public:
     PlannedCarrier(Instant now, const CarrierPorts& ports)
         : PlannedNode(now, ports.config, ports.keys, {&ports.radio}, ports.listener, ports.drops),
           config_(ports.config),
-          device_key_(ports.keys.device),
+          keys_{ports.keys.device},
           listener_(ports.listener),
           challenges_(ports.config.random_seed, challenge_stream) {}
 
     void set_flow(Instant /*now*/, const FlowSpec& /*flow*/, bool /*open*/) override {}
+    void set_keys(const KeyPair& keys) override {
+        keys_ = keys;
+        if (member_) member_->set_keys(keys);
+    }
+    void show_key(Instant now) override {
+        if (member_) member_->show_key(now);
+    }
     std::optional<PathReport> assess(Instant now, const FlowSpec& flow, const Offered& offered) override {
         return data().assess(now, flow, offered);
     }
@@ -44,6 +51,7 @@ private:
     void on_parcel_arrived(Instant now, const Parcel& parcel) override {
         if (!joining().time()) return;
         Member::News news = member().open(now, *joining().time(), parcel);
+        if (member().take_own_key_used()) listener_.on_own_key_used(now);
         if (auto* assignment = std::get_if<Assignment>(&news)) data().adopt(now, std::move(*assignment));
         data().expect(member().expected_neighbours());
         if (std::holds_alternative<SurveyRequest>(news)) joining().survey_late(now);
@@ -52,8 +60,11 @@ private:
 
     [[nodiscard]] bool has_member() const { return member_ && member_->epoch() == joining().time()->epoch; }
     Member& member() {
-        if (!has_member())
-            member_.emplace(config_, device_key_, joining().time()->epoch, static_cast<Challenge>(challenges_.bits()));
+        if (!has_member()) {
+            member_.emplace(config_, keys_.sealing, joining().time()->epoch,
+                            static_cast<Challenge>(challenges_.bits()));
+            member_->set_keys(keys_);
+        }
         return *member_;
     }
     [[nodiscard]] Member::Situation situation() const {
@@ -68,7 +79,7 @@ private:
     static constexpr std::uint64_t challenge_stream = 0x6368616c;
 
     StationConfig config_;
-    Key device_key_;
+    KeyPair keys_;
     CarrierListener& listener_;
     Random challenges_;
     std::optional<Member> member_;  ///< Each epoch has its own.

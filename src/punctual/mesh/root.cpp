@@ -110,7 +110,7 @@ private:
         return flow != nullptr ? &flow->spec : nullptr;
     }
 
-    [[nodiscard]] std::optional<Key> device_key(Address device) const override { return sink_.device_key(device); }
+    [[nodiscard]] NodeKeys& keys() override { return sink_.keys(); }
 
     void send_to_peer(Address gateway, ByteView bytes) override {
         check(bytes.size() <= most_peer_bytes, "a message for a peer fits its link");
@@ -146,6 +146,14 @@ void Root::set_directory(const Directory& directory) {
 }
 
 void Root::on_stored_page(ByteView bytes) { logic_->carrier().on_stored_page(bytes); }
+
+void Root::set_keys(const PlantKeys& keys) { logic_->sink().set_keys(keys); }
+
+std::optional<KeyProgress> Root::key_progress() const {
+    const std::optional<std::uint32_t> hop_renewals = logic_->carrier().hop_renewals();
+    if (!hop_renewals) return std::nullopt;
+    return KeyProgress{logic_->sink().keys().renewed(), *hop_renewals};
+}
 
 void Root::learn_serial(FlowId flow, Serial serial) { logic_->sink().learn_serial(flow, serial); }
 

@@ -10,6 +10,7 @@
 #include "punctual/core/evidence.hpp"
 #include "punctual/core/grant.hpp"
 #include "punctual/core/job.hpp"
+#include "punctual/core/plant_keys.hpp"
 #include "punctual/mesh/station_config.hpp"
 #include "punctual/wire/links.hpp"
 
@@ -67,6 +68,9 @@ public:
 
     /// Messages of flows that are not listed are dropped. Call it first, and after each change.
     void set_directory(const Directory& directory);
+    void set_keys(const PlantKeys& keys);
+    /// Nothing if the router can't change keys.
+    [[nodiscard]] std::optional<KeyProgress> key_progress() const;
     /// Call it for each page that is on the disk, before any event.
     void on_stored_page(ByteView bytes);
     /// The highest value that its boot counter has reached.

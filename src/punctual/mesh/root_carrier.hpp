@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "punctual/mesh/ends/node_keys.hpp"
 #include "punctual/mesh/link/blocks.hpp"
 #include "punctual/mesh/link/objections.hpp"
 #include "punctual/mesh/root.hpp"
@@ -26,9 +27,8 @@ public:
 
     /// Null unless the directory lists it. Good until the next `set_directory`.
     [[nodiscard]] virtual const FlowSpec* find_flow(FlowId flow) = 0;
-    /// `DeviceKeys::device` of any device that the directory lists, repeaters too. It is derived anew for each call.
-    /// The ends encipher messages with it, so derive another key from it for any other use.
-    [[nodiscard]] virtual std::optional<Key> device_key(Address device) const = 0;
+    /// The ends encipher messages with a device's key, so derive another from it for any other use.
+    [[nodiscard]] virtual NodeKeys& keys() = 0;
 
     /// Sends up to `most_peer_bytes` to another gateway's carrier, at once. They arrive whole, once and in order,
     /// unless the link goes down, which both ends are then told. While it is down they are dropped.
@@ -49,8 +49,10 @@ public:
 /// calls neither, so a carrier that wants to act on them must bring `next_wakeup` forward.
 class RootCarrier : public RadioHost {
 public:
-    /// Comes before `go_on_air`, and again after each change. `find_flow` and `device_key` already follow it.
+    /// Comes before `go_on_air`, and again after each change. `find_flow` and `keys` already follow it.
     virtual void set_directory(const Directory& directory) = 0;
+    /// The `PlantKeys::hop_renewals` of the hop key in force. Nothing if that can't be changed.
+    [[nodiscard]] virtual std::optional<std::uint32_t> hop_renewals() const { return std::nullopt; }
     /// As in `Root`.
     virtual void on_stored_page(ByteView /*bytes*/) {}
     /// Before this it must neither send nor take a frame. With `new_life`, the boot counter was found to have gone

@@ -1,8 +1,7 @@
 #include "punctual/net/credential.hpp"
 
-#include <fmt/core.h>
+#include <fmt/chrono.h>
 #include <openssl/err.h>
-#include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
@@ -10,26 +9,25 @@
 #include <array>
 #include <stdexcept>
 
+#include "punctual/net/credential_file.hpp"
 #include "punctual/net/openssl.hpp"
 
 namespace punctual::net {
 namespace {
 
-using Buffer = std::unique_ptr<BIO, Release<BIO_free>>;
-
 constexpr std::array<std::string_view, 6> rights_names{"authority",   "gateway", "air",
                                                        "device-host", "reader",  "commander"};
 
-void add_subject_field(X509* certificate, int field, std::string_view text) {
-    require_openssl(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), field, MBSTRING_UTF8,
-                                               reinterpret_cast<const unsigned char*>(text.data()),
-                                               static_cast<int>(text.size()), -1, 0) == 1,
-                    "a certificate's name needs 1 to 64 characters");
+void add_name_field(X509_NAME* subject, int field, std::string_view text) {
+    require_openssl(
+        X509_NAME_add_entry_by_NID(subject, field, MBSTRING_UTF8, reinterpret_cast<const unsigned char*>(text.data()),
+                                   static_cast<int>(text.size()), -1, 0) == 1,
+        "a certificate's name needs 1 to 64 characters");
 }
 
-std::string subject_field(const X509* certificate, int field) {
+std::string name_field(const X509_NAME* subject, int field) {
     std::array<char, 257> text{};
-    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), field, text.data(), text.size());
+    X509_NAME_get_text_by_NID(subject, field, text.data(), text.size());
     return text.data();
 }
 
@@ -39,81 +37,118 @@ void add_extension(X509* certificate, int extension, const char* value) {
     require_openssl(made && X509_add_ext(certificate, made.get(), -1) == 1, "adding a certificate extension");
 }
 
+Identity identity_in(const X509_NAME* subject) {
+    const auto* rights = std::ranges::find(rights_names, name_field(subject, NID_organizationalUnitName));
+    if (rights == rights_names.end()) throw std::runtime_error("the certificate names no rights");
+    const std::string returns = name_field(subject, NID_generationQualifier);
+    return {name_field(subject, NID_commonName), static_cast<Rights>(rights - rights_names.begin()),
+            static_cast<Address>(std::stoul(name_field(subject, NID_serialNumber))),
+            returns.empty() ? 0 : static_cast<std::uint32_t>(std::stoul(returns))};
+}
+
+PrivateKey make_key() {
+    PrivateKey key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
+    require_openssl(key != nullptr, "making a key");
+    return key;
+}
+
 /// Without an `issuer`, the certificate signs itself.
-Credential certify(const Identity& identity, const ParsedCredential* issuer) {
-    const PrivateKey key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
-    const Certificate owned(X509_new());
+Certificate certify(const Identity& identity, EVP_PKEY* key, UtcTime expires, const ParsedCredential* issuer) {
+    Certificate owned(X509_new(), X509_free);
     X509* certificate = owned.get();
     std::uint64_t serial = 0;
-    require_openssl(key && owned && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1,
-                    "making a key");
-    add_subject_field(certificate, NID_commonName, identity.name);
-    add_subject_field(certificate, NID_organizationalUnitName, name(identity.rights));
-    add_subject_field(certificate, NID_serialNumber, std::to_string(number(identity.address)));
-    if (identity.returns > 0) add_subject_field(certificate, NID_generationQualifier, std::to_string(identity.returns));
-    add_extension(certificate, NID_basic_constraints, issuer != nullptr ? "critical,CA:FALSE" : "critical,CA:TRUE");
-    add_extension(certificate, NID_key_usage, issuer != nullptr ? "critical,digitalSignature" : "critical,keyCertSign");
-    const X509* signer = issuer != nullptr ? issuer->certificate.get() : certificate;
-    // A plant must not stop because a machine's date is wrong, so certificates hold for all time (RFC 5280, 4.1.2.5).
+    require_openssl(owned && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1,
+                    "making a certificate");
+    X509_NAME* subject = X509_get_subject_name(certificate);
+    add_name_field(subject, NID_commonName, identity.name);
+    add_name_field(subject, NID_organizationalUnitName, name(identity.rights));
+    add_name_field(subject, NID_serialNumber, std::to_string(number(identity.address)));
+    if (identity.returns > 0) add_name_field(subject, NID_generationQualifier, std::to_string(identity.returns));
+    const bool signs = issuer == nullptr || identity.is_same_holder(identity_of(issuer->chain.front().get()));
+    add_extension(certificate, NID_basic_constraints, signs ? "critical,CA:TRUE" : "critical,CA:FALSE");
+    add_extension(certificate, NID_key_usage, signs ? "critical,keyCertSign" : "critical,digitalSignature");
+    const X509* signer = issuer != nullptr ? issuer->chain.front().get() : certificate;
+    // It holds from 1970, since a machine that has lost its date starts there.
     require_openssl(X509_set_version(certificate, X509_VERSION_3) == 1 &&
                         ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial) == 1 &&
-                        ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19700101000000Z") == 1 &&
-                        ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z") == 1 &&
+                        ASN1_TIME_set(X509_getm_notBefore(certificate), 0) != nullptr &&
+                        ASN1_TIME_set(X509_getm_notAfter(certificate), expires.time_since_epoch() / 1s) != nullptr &&
                         X509_set_issuer_name(certificate, X509_get_subject_name(signer)) == 1 &&
-                        X509_set_pubkey(certificate, key.get()) == 1 &&
-                        X509_sign(certificate, issuer != nullptr ? issuer->key.get() : key.get(), nullptr) > 0,
+                        X509_set_pubkey(certificate, key) == 1 &&
+                        X509_sign(certificate, issuer != nullptr ? issuer->key.get() : key, nullptr) > 0,
                     "signing a certificate");
+    return owned;
+}
 
-    const Buffer out(BIO_new(BIO_s_mem()));
-    require_openssl(PEM_write_bio_PrivateKey(out.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) == 1 &&
-                        PEM_write_bio_X509(out.get(), certificate) == 1 && PEM_write_bio_X509(out.get(), signer) == 1,
-                    "writing a credential");
-    char* text = nullptr;
-    const auto length = static_cast<std::size_t>(BIO_get_mem_data(out.get(), &text));
-    return {std::string(text, length)};
+Identity authority_named(std::uint32_t renewals) { return {"Punctual", Rights::authority, Address{}, renewals}; }
+
+ParsedCredential make_root(std::uint32_t renewals) {
+    PrivateKey key = make_key();
+    const Certificate root = certify(authority_named(renewals), key.get(), utc_now() + authority_life, nullptr);
+    return {std::move(key), {root}, {root}};
 }
 
 }  // namespace
 
-void require_openssl(bool succeeded, const char* what) {
-    if (succeeded) return;
-    const char* reason = ERR_reason_error_string(ERR_get_error());
-    ERR_clear_error();
-    throw std::runtime_error(reason != nullptr ? fmt::format("{} ({})", what, reason) : what);
-}
-
-ParsedCredential parse(const Credential& credential) {
-    const Buffer in(BIO_new_mem_buf(credential.pem.data(), static_cast<int>(credential.pem.size())));
-    ParsedCredential parsed{PrivateKey(PEM_read_bio_PrivateKey(in.get(), nullptr, nullptr, nullptr)),
-                            Certificate(PEM_read_bio_X509(in.get(), nullptr, nullptr, nullptr)),
-                            Certificate(PEM_read_bio_X509(in.get(), nullptr, nullptr, nullptr))};
-    require_openssl(parsed.key && parsed.certificate && parsed.authority,
-                    "not a credential: it needs a private key, its certificate and the authority's, as PEM");
-    return parsed;
-}
-
 std::string_view name(Rights rights) { return rights_names.at(static_cast<std::size_t>(rights)); }
 
-Credential make_authority() { return certify({"Punctual", Rights::authority}, nullptr); }
+Credential Credential::current() const { return {file ? file->current().pem : pem, file}; }
 
-Credential issue(const Credential& authority, const Identity& identity) {
+Credential make_authority() { return make_root(0).text(); }
+
+Credential renew_authority(const Credential& authority) {
+    const ParsedCredential former = parse(authority);
+    const std::uint32_t renewals = facts_of(authority).authority + 1;
+    ParsedCredential next = make_root(renewals);
+    next.chain.push_back(certify(authority_named(renewals), next.key.get(), utc_now() + authority_life, &former));
+    next.chain.insert(next.chain.end(), former.chain.begin() + 1, former.chain.end());
+    next.authorities.insert(next.authorities.begin(), former.authorities.back());
+    return next.text();
+}
+
+bool trusts_former_authority(const Credential& credential) { return parse(credential).authorities.size() > 1; }
+
+Credential without_former_authority(const Credential& credential) {
+    ParsedCredential parsed = parse(credential);
+    parsed.authorities = {parsed.authorities.back()};
+    return parsed.text();
+}
+
+Credential issue(const Credential& authority, const Identity& identity, Duration life) {
     const ParsedCredential issuer = parse(authority);
-    return certify(identity, &issuer);
+    ParsedCredential issued{make_key(), issuer.chain, issuer.authorities};
+    const UtcTime expires = std::min(utc_now() + life, facts_of(issuer.chain.front().get()).expires);
+    issued.chain.front() = certify(identity, issued.key.get(), expires, &issuer);
+    return issued.text();
 }
 
 bool of_one_plant(const Credential& first, const Credential& second) {
-    return X509_cmp(parse(first).authority.get(), parse(second).authority.get()) == 0;
+    const ParsedCredential one = parse(first);
+    const ParsedCredential other = parse(second);
+    return one.trusts(other.chain) || other.trusts(one.chain);
 }
 
-Identity identity_of(const Credential& credential) { return identity_of(parse(credential).certificate.get()); }
-
-Identity identity_of(const X509* certificate) {
-    const auto* rights = std::ranges::find(rights_names, subject_field(certificate, NID_organizationalUnitName));
-    if (rights == rights_names.end()) throw std::runtime_error("the certificate names no rights");
-    const std::string returns = subject_field(certificate, NID_generationQualifier);
-    return {subject_field(certificate, NID_commonName), static_cast<Rights>(rights - rights_names.begin()),
-            static_cast<Address>(std::stoul(subject_field(certificate, NID_serialNumber))),
-            returns.empty() ? 0 : static_cast<std::uint32_t>(std::stoul(returns))};
+bool is_whole(const Credential& credential) {
+    const ParsedCredential parsed = parse(credential);
+    return X509_check_issued(parsed.authorities.back().get(), parsed.chain.front().get()) == X509_V_OK;
 }
+
+CertificateFacts facts_of(const Credential& credential) { return facts_of(parse(credential).chain.front().get()); }
+
+CertificateFacts facts_of(const X509* certificate) {
+    std::tm end{};
+    std::uint64_t serial = 0;
+    ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &end);
+    // A longer one, from another tool, stays 0.
+    if (ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(certificate)) != 1) ERR_clear_error();
+    return {identity_of(certificate), UtcTime{timegm(&end) * 1s},
+            identity_in(X509_get_issuer_name(certificate)).returns, serial};
+}
+
+std::string date_of(UtcTime time) { return fmt::format("{:%F}", fmt::gmtime(time.time_since_epoch() / 1s)); }
+
+Identity identity_of(const Credential& credential) { return facts_of(credential).holder; }
+
+Identity identity_of(const X509* certificate) { return identity_in(X509_get_subject_name(certificate)); }
 
 }  // namespace punctual::net

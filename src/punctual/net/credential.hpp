@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 
 #include "punctual/core/ids.hpp"
+#include "punctual/core/time.hpp"
 
 struct x509_st;
 
@@ -21,23 +23,58 @@ struct Identity {
     std::string name;
     Rights rights = Rights::reader;
     Address address{};          ///< Of a gateway.
-    std::uint32_t returns = 0;  ///< How often a gateway has been put back on the lists.
+    std::uint32_t returns = 0;  ///< How often a gateway has been put back on the lists, or the authority renewed.
 
+    [[nodiscard]] bool is_same_holder(const Identity& other) const {
+        return name == other.name && rights == other.rights;
+    }
     bool operator==(const Identity&) const = default;
 };
+
+class CredentialFile;
 
 /// PEM text: a private key, its certificate, and the certificate of the plant's authority.
 struct Credential {
     std::string pem;
+    std::shared_ptr<CredentialFile> file{};  ///< If it has one, its links follow that as it is renewed.
+
+    [[nodiscard]] Credential current() const;
 };
+
+struct CertificateFacts {
+    Identity holder;
+    UtcTime expires;
+    std::uint32_t authority = 0;  ///< How often the plant's authority had been renewed when it signed this.
+    std::uint64_t serial = 0;
+};
+
+/// Shorter would sooner shut out a copy that nobody knows to be lost, and would need more renewals.
+inline constexpr std::chrono::days certificate_life{730};
+inline constexpr std::chrono::days authority_life = 10 * certificate_life;
+/// Leaves a plant that changes things only a few times a year more than one occasion.
+inline constexpr std::chrono::days expiry_notice{180};
 
 /// A new certificate authority, for one plant.
 Credential make_authority();
-/// Throws std::runtime_error for a name of more than 64 characters.
-Credential issue(const Credential& authority, const Identity& identity);
+/// Its successor, with a new key. Both are trusted by the credentials that the successor issues.
+Credential renew_authority(const Credential& authority);
+bool trusts_former_authority(const Credential& credential);
+Credential without_former_authority(const Credential& credential);
 
-/// Whether one authority issued both.
+/// The certificate ends with its authority's at the latest. Throws std::runtime_error for a name of more than 64
+/// characters.
+Credential issue(const Credential& authority, const Identity& identity, Duration life = certificate_life);
+
+/// Whether one authority, or it and a successor, issued both.
 bool of_one_plant(const Credential& first, const Credential& second);
+
+/// False for a file that is still being copied.
+bool is_whole(const Credential& credential);
+
+CertificateFacts facts_of(const Credential& credential);
+CertificateFacts facts_of(const x509_st* certificate);
+/// Such as 2029-01-05.
+std::string date_of(UtcTime time);
 
 Identity identity_of(const Credential& credential);
 Identity identity_of(const x509_st* certificate);

@@ -34,8 +34,17 @@ public:
 
     /// Makes the check once a period, from `start` until the link ends. Call it before `start`.
     void watch(Duration period, Check check) { state_->watch(period, std::move(check)); }
+    /// Control messages pass between the two ends' transports, in order with the others, and no user of a link sees
+    /// them.
+    void send_control(ByteView message) { state_->send(message, control_bit); }
+    void on_control(std::function<void(ByteView)> handler) { state_->on_control = std::move(handler); }
 
 private:
+    /// Marks one in its length.
+    static constexpr std::size_t control_bit = std::size_t{1} << 31;
+    /// A certificate and a century's worth of authorities.
+    static constexpr std::size_t max_control_bytes = std::size_t{64} << 10;
+
     /// Lives on until the operations in flight have ended.
     class State : public std::enable_shared_from_this<State> {
     public:
@@ -53,12 +62,12 @@ private:
             read();
         }
 
-        void send(ByteView message) {
+        void send(ByteView message, std::size_t mark = 0) {
             if (closed_ || overflowed_) return;
             overflowed_ = message.size() > max_message_bytes || backlog() + message.size() > max_backlog_bytes;
             if (overflowed_) return later([](State& state) { state.fail("too much is waiting to be sent"); });
             if (gathered_.empty() && writing_.empty()) later([](State& state) { state.write(); });
-            put_uint(gathered_, message.size(), length_bytes);
+            put_uint(gathered_, message.size() | mark, length_bytes);
             gathered_.insert(gathered_.end(), message.begin(), message.end());
         }
 
@@ -80,6 +89,8 @@ private:
         }
 
         [[nodiscard]] std::size_t backlog() const { return gathered_.size() + writing_.size(); }
+
+        std::function<void(ByteView)> on_control;
 
     private:
         static constexpr std::size_t length_bytes = 4;
@@ -116,13 +127,16 @@ private:
             }
             ByteView rest = view(incoming_).first(filled_);
             while (!closed_ && rest.size() >= length_bytes) {
-                const std::size_t length = ByteReader(rest).take_uint(length_bytes);
-                if (length > max_message_bytes) return fail("the other end sent an oversized message");
+                const std::size_t marked = ByteReader(rest).take_uint(length_bytes);
+                const bool is_control = on_control && marked >= control_bit;
+                const std::size_t length = is_control ? marked - control_bit : marked;
+                if (length > (is_control ? max_control_bytes : max_message_bytes))
+                    return fail("the other end sent an oversized message");
                 if (rest.size() < length_bytes + length) break;
                 const ByteView message = rest.subspan(length_bytes, length);
                 rest = rest.subspan(length_bytes + length);
                 try {
-                    handlers_.on_message(message);
+                    (is_control ? on_control : handlers_.on_message)(message);
                 } catch (...) {
                     // The loop may be run again, and then this goes on with the next message.
                     keep(rest);

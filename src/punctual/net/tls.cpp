@@ -10,33 +10,62 @@
 
 #include "punctual/net/acceptor.hpp"
 #include "punctual/net/host_addresses.hpp"
+#include "punctual/net/machine_clock.hpp"
 #include "punctual/net/openssl.hpp"
-#include "punctual/net/stream_link.hpp"
 #include "punctual/net/tcp_watch.hpp"
+#include "punctual/net/tls_link.hpp"
 
 namespace punctual::net {
 namespace {
 
 using asio::ip::tcp;
-using Stream = asio::ssl::stream<tcp::socket>;
+using Stream = TlsStream;
 
 /// Beyond this, the oldest unfinished handshake makes room, so strangers can't use up the descriptors.
 constexpr std::size_t max_handshakes = 256;
 /// How long an address may take to connect while another is still to be tried. The last has the rest of the attempt.
 constexpr Duration address_limit = 500ms;
 
-std::shared_ptr<asio::ssl::context> make_context(const Credential& credential) {
-    const ParsedCredential parsed = parse(credential);
-    auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tlsv13);
-    SSL_CTX* native = context->native_handle();
-    require_openssl(SSL_CTX_use_certificate(native, parsed.certificate.get()) == 1 &&
-                        SSL_CTX_use_PrivateKey(native, parsed.key.get()) == 1 &&
-                        X509_STORE_add_cert(SSL_CTX_get_cert_store(native), parsed.authority.get()) == 1 &&
-                        SSL_CTX_set_num_tickets(native, 0) == 1,
-                    "loading a credential");
-    context->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
-    return context;
-}
+/// Makes the streams of one listener or connector, each with the credential as it then is.
+class StreamMaker {
+public:
+    StreamMaker(Loop& loop, const Credential& credential) : loop_(loop) { load(credential.current()); }
+
+    std::shared_ptr<Stream> make() {
+        if (const Credential current = credential_.current(); current.pem != credential_.pem) load(current);
+        auto stream = std::make_shared<Stream>(loop_.context(), context_);
+        // If this end's own certificate has expired too, its date is wrong or nobody has renewed any. Neither may stop
+        // a plant. And the authority must reach the gateways in order to renew theirs.
+        if (own_.expires <= utc_now() || own_.holder.rights == Rights::authority)
+            X509_VERIFY_PARAM_set_flags(SSL_get0_param(stream->native_handle()), X509_V_FLAG_NO_CHECK_TIME);
+        return stream;
+    }
+    /// Of the last stream.
+    [[nodiscard]] const Credential& credential() const { return credential_; }
+
+private:
+    void load(const Credential& credential) {
+        const ParsedCredential parsed = parse(credential);
+        context_ = asio::ssl::context(asio::ssl::context::tlsv13);
+        SSL_CTX* native = context_.native_handle();
+        bool loaded = SSL_CTX_use_certificate(native, parsed.chain.front().get()) == 1 &&
+                      SSL_CTX_use_PrivateKey(native, parsed.key.get()) == 1 && SSL_CTX_set_num_tickets(native, 0) == 1;
+        for (const Certificate& link : std::span(parsed.chain).subspan(1))
+            loaded &= SSL_CTX_add1_chain_cert(native, link.get()) == 1;
+        for (const Certificate& root : parsed.authorities)
+            loaded &= X509_STORE_add_cert(SSL_CTX_get_cert_store(native), root.get()) == 1;
+        require_openssl(loaded, "loading a credential");
+        context_.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+        credential_ = credential;
+        own_ = facts_of(parsed.chain.front().get());
+    }
+
+    Loop& loop_;
+    asio::ssl::context context_{
+        asio::ssl::context::tlsv13};  ///< OpenSSL keeps a former one for the streams that use it.
+    Credential credential_;
+    CertificateFacts own_;
+};
 
 void tune(tcp::socket& socket) {
     std::error_code ignored;  // A socket that has closed fails at its first read.
@@ -49,21 +78,10 @@ void close(Stream& stream) {
     stream.lowest_layer().close(ignored);
 }
 
-Identity peer_of(Stream& stream) { return identity_of(SSL_get0_peer_certificate(stream.native_handle())); }
-
-std::unique_ptr<Link> link_over(const std::shared_ptr<Stream>& stream) {
-    std::error_code ignored;  // A socket that has closed fails at its first read.
-    stream->next_layer().non_blocking(true, ignored);
-    auto link = std::make_unique<StreamLink<Stream>>(
-        stream, peer_of(*stream), [](Stream& tls) { return BIO_ctrl_pending(SSL_get_rbio(tls.native_handle())) > 0; });
-    link->watch(TcpWatch::period, TcpWatch(stream->next_layer().native_handle()));
-    return link;
-}
-
 class Listener final : public Pending {
 public:
     Listener(Loop& loop, const Credential& credential, const tcp::endpoint& endpoint, OnTlsAccept on_accept)
-        : context_(make_context(credential)),
+        : maker_(loop, credential),
           on_accept_(std::move(on_accept)),
           acceptor_(loop, endpoint, [this](tcp::socket socket) { greet(std::move(socket)); }) {}
 
@@ -78,16 +96,17 @@ private:
             handshakes_->pop_front();
         }
         tune(socket);
-        const auto stream = handshakes_->emplace_back(std::make_shared<Stream>(std::move(socket), *context_));
-        stream->async_handshake(Stream::server,
-                                [this, stream, alive = std::weak_ptr(handshakes_)](std::error_code error) {
-                                    if (alive.expired() || handshakes_->remove(stream) == 0 || error) return;
-                                    on_accept_(link_over(stream));
-                                });
+        const auto stream = handshakes_->emplace_back(maker_.make());
+        stream->next_layer() = std::move(socket);
+        stream->async_handshake(Stream::server, [this, stream, shown = maker_.credential(),
+                                                 alive = std::weak_ptr(handshakes_)](std::error_code error) {
+            if (alive.expired() || handshakes_->remove(stream) == 0 || error) return;
+            on_accept_(tls_link(stream, shown));
+        });
     }
 
     using Streams = std::list<std::shared_ptr<Stream>>;
-    std::shared_ptr<asio::ssl::context> context_;
+    StreamMaker maker_;
     OnTlsAccept on_accept_;
     std::shared_ptr<Streams> handshakes_ = std::make_shared<Streams>();
     Acceptor<tcp> acceptor_;
@@ -96,11 +115,12 @@ private:
 /// The steps of one attempt, which live on until the one in flight has ended.
 class Call : public std::enable_shared_from_this<Call> {
 public:
-    Call(Loop& loop, asio::ssl::context& context, std::shared_ptr<HostAddresses> addresses, Identity expected,
+    Call(Loop& loop, StreamMaker& maker, std::shared_ptr<HostAddresses> addresses, Identity expected,
          OnConnect on_connect)
         : pause_(loop.context()),
           addresses_(std::move(addresses)),
-          stream_(std::make_shared<Stream>(loop.context(), context)),
+          stream_(maker.make()),
+          shown_(maker.credential()),
           expected_(std::move(expected)),
           on_connect_(std::move(on_connect)) {}
 
@@ -159,7 +179,7 @@ private:
     bool is_expected(const X509* certificate) {
         try {
             const Identity peer = identity_of(certificate);
-            if (peer.name == expected_.name && peer.rights == expected_.rights) return true;
+            if (peer.is_same_holder(expected_)) return true;
             distrust_ = fmt::format("answered by {} {} instead of {}", name(peer.rights), peer.name, expected_.name);
         } catch (const std::exception& error) {  // It must not pass through OpenSSL.
             distrust_ = error.what();
@@ -169,12 +189,16 @@ private:
 
     void finish() {
         addresses_->prefer(order_[turn_]);
-        std::exchange(on_connect_, nullptr)(link_over(stream_), "");
+        std::exchange(on_connect_, nullptr)(tls_link(stream_, shown_), "");
     }
 
     /// The handshake fails by itself otherwise, but in words that help nobody.
     bool trusts_peer() {
-        if (on_connect_ && SSL_get_verify_result(stream_->native_handle()) != X509_V_OK) fail(distrust_);
+        const long result = SSL_get_verify_result(stream_->native_handle());
+        if (on_connect_ && result != X509_V_OK)
+            fail(result == X509_V_ERR_CERT_HAS_EXPIRED
+                     ? "its certificate has expired: run `punctual renew certificates`"
+                     : distrust_);
         return on_connect_ != nullptr;
     }
 
@@ -193,8 +217,9 @@ private:
     std::size_t turn_ = 0;  ///< The place in `order_` of the address being tried.
     bool connecting_ = false;
     std::shared_ptr<Stream> stream_;
+    Credential shown_;
     Identity expected_;
-    std::string distrust_ = "its certificate is another plant's";
+    std::string distrust_ = "its certificate is another plant's, or from a retired authority";
     OnConnect on_connect_;
 };
 
@@ -225,11 +250,11 @@ Connector tls_connector(Loop& loop, const Credential& credential, const Endpoint
 
 Connector tls_connector(Loop& loop, const Credential& credential, std::shared_ptr<HostAddresses> addresses,
                         const Identity& expected) {
-    return
-        [&loop, context = make_context(credential), addresses = std::move(addresses), expected](OnConnect on_connect) {
-            return std::make_unique<Attempt>(
-                std::make_shared<Call>(loop, *context, addresses, expected, std::move(on_connect)));
-        };
+    return [&loop, maker = std::make_shared<StreamMaker>(loop, credential), addresses = std::move(addresses),
+            expected](OnConnect on_connect) {
+        return std::make_unique<Attempt>(
+            std::make_shared<Call>(loop, *maker, addresses, expected, std::move(on_connect)));
+    };
 }
 
 }  // namespace punctual::net

@@ -93,7 +93,8 @@ void join_lone_alarms(std::vector<Mark>& marks) {
 /// disk is an alarm of its own.
 bool accounts_for(const Spell& spell, const Mark& mark) {
     const auto& [cause, blame] = mark.key;
-    if (blame != spell.gateway || cause == "no_replica") return false;
+    if (blame != spell.gateway || cause == "no_replica" || spell.state == name(GatewayState::needs_renewal))
+        return false;
     return spell.state != name(GatewayState::slow_disk) || cause == "slow_disk";
 }
 

@@ -34,6 +34,7 @@ inline std::string_view cause_title(std::string_view cause) {
         Entry{"state_not_ready", "gateway not ready"},
         Entry{"state_disk_failed", "disk failed"},
         Entry{"state_slow_disk", "slow disk"},
+        Entry{"state_needs_renewal", "certificate needs renewing"},
     };
     const auto* found = std::ranges::find(titles, cause, &Entry::first);
     return found == titles.end() ? cause : found->second;

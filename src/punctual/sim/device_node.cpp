@@ -13,14 +13,25 @@ DeviceNode::DeviceNode(World& world, std::size_t index) : Station(world, index) 
 
 void DeviceNode::start() {
     program_ = world().options.device_program(now(), world().setting(clock()), entry().address);
-    const std::string name = name_in_key(*world().directory, entry());
-    DeviceConfig config{next_config(), derive_keys(world().plant_key, entry().address, entry().hardware, name)};
+    DeviceConfig config{next_config(), derive_keys(world().plant_key, entry().address, entry().hardware)};
+    config.keys.device = own_keys().sealing;
+    config.former_key = own_keys().other;
     config.flow_name = [this](FlowId id) {
         const std::vector<FlowEntry>& flows = world().directory->flows;
         const auto found = std::ranges::find(flows, id, [](const FlowEntry& flow) { return flow.spec.id; });
         return found != flows.end() ? found->name : "";
     };
     device_.emplace(now(), config, *start_radios().front(), boot_counter(), *program_, world().drops);
+}
+
+KeyPair DeviceNode::own_keys() {
+    return keys_.of_devices(world().plant_key)
+        .of_device(entry().address, entry().hardware, name_in_key(*world().directory, entry()));
+}
+
+void DeviceNode::give_keys(const PlantKeys& keys) {
+    keys_ = keys;
+    if (running()) call([this](Instant now) { device_->set_keys(now, own_keys()); });
 }
 
 void DeviceNode::stop() {

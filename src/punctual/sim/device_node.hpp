@@ -17,8 +17,11 @@ public:
         if (device_) device_->prefetch(reach);
         __builtin_prefetch(program_.get());
     }
+    /// Writes its setup file, as `punctual renew` does.
+    void give_keys(const PlantKeys& keys);
 
 private:
+    KeyPair own_keys();
     RadioHost& host() override { return *device_; }
     void start() override;
     void stop() override;
@@ -27,6 +30,7 @@ private:
 
     std::unique_ptr<DeviceProgram> program_;
     std::optional<Device> device_;
+    PlantKeys keys_;
 };
 
 }  // namespace punctual::sim

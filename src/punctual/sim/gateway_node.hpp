@@ -27,6 +27,10 @@ public:
     /// These two are for a gateway without power. A folder that is not a `copy` shows no sign of having been put back.
     void restore(bool copy = true);
     void replace_machine();
+    /// Only while it runs. It keeps none over a restart, and learns them from its peers again.
+    void give_keys(const PlantKeys& keys) {
+        call([&](Instant /*now*/) { gateway_->follow({.keys = keys}); });
+    }
     [[nodiscard]] Network::Port& port() { return port_; }
     void step_time_of_day(Duration step) { time_of_day_error_ += step; }
 

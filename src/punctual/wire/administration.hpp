@@ -17,7 +17,10 @@ struct Lists {
     /// Flows below this number may have history, even if no list remembers their names.
     std::uint32_t flows_used = 0;
     bool whole = false;  ///< As in `PollAnswer`.
-    static auto fields(auto& self) { return std::tie(self.directory, self.revoked, self.flows_used, self.whole); }
+    PlantKeys keys;
+    static auto fields(auto& self) {
+        return std::tie(self.directory, self.revoked, self.flows_used, self.whole, self.keys);
+    }
 };
 
 /// What the gateway's disk has. It opens the link, and is sent again whenever it changes.
@@ -30,7 +33,7 @@ struct ListsSaved {
     static auto fields(auto& self) { return std::tie(self.directory, self.revoked, self.disk_fails); }
 };
 
-using FromAdministrator = std::variant<ListsRequest, Revoked, DirectoryUpdate>;
-using ToAdministrator = std::variant<Lists, ListsSaved>;
+using FromAdministrator = std::variant<ListsRequest, Revoked, DirectoryUpdate, Renewal>;
+using ToAdministrator = std::variant<Lists, ListsSaved, RenewalState>;
 
 }  // namespace punctual::wire

@@ -50,9 +50,10 @@ struct Pulse {
     Duration date_error{};
     /// Of the peers that take its copies. The controller may not be served by those, and yet be given their rows.
     std::vector<StoreMark> peers_marks;
+    std::string renewal_warning;  ///< As in `FolderSecrets`.
     static auto fields(auto& self) {
         return std::tie(self.beat, self.ready, self.trouble, self.disk, self.stopped, self.load, self.mark,
-                        self.running_for, self.date, self.date_error, self.peers_marks);
+                        self.running_for, self.date, self.date_error, self.peers_marks, self.renewal_warning);
     }
 };
 

@@ -4,6 +4,7 @@
 
 #include "punctual/wire/control.hpp"
 #include "punctual/wire/offer.hpp"
+#include "punctual/wire/renewal.hpp"
 
 // What gateways say to each other.
 namespace punctual::wire {
@@ -140,8 +141,9 @@ struct MeshBytes {
     static auto fields(auto& self) { return std::tie(self.bytes); }
 };
 
-using ToPeer = std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
-                            BootCounts, Revoked, Checkpoints, PeerCustody, MeshBytes, Poll, PollAnswer, DirectorySaved>;
+using ToPeer =
+    std::variant<Batch, Synced, Ping, Pong, Offer, Want, Page, SerialBlocks, DirectoryStamp, DirectoryUpdate,
+                 BootCounts, Revoked, Checkpoints, PeerCustody, MeshBytes, Poll, PollAnswer, DirectorySaved, PlantKeys>;
 
 }  // namespace punctual::wire
 

@@ -7,7 +7,8 @@
 namespace punctual {
 
 std::string_view name(GatewayState state) {
-    constexpr std::array names{"unknown", "working", "lost", "alone", "not_ready", "disk_failed", "slow_disk"};
+    constexpr std::array names{"unknown",   "working",     "lost",      "alone",
+                               "not_ready", "disk_failed", "slow_disk", "needs_renewal"};
     return number(state) < names.size() ? names.at(number(state)) : names.front();
 }
 
@@ -22,14 +23,18 @@ GatewayState state_of(Instant now, const GatewayLink* link, std::ptrdiff_t disks
     if (link == nullptr || !link->prompt(now)) return GatewayState::lost;
     if (!link->disk.error.empty()) return GatewayState::disk_failed;
     if (!link->ready) return disks < 2 ? GatewayState::alone : GatewayState::not_ready;
-    return link->disk.sync >= slow_sync ? GatewayState::slow_disk : GatewayState::working;
+    if (link->disk.sync >= slow_sync) return GatewayState::slow_disk;
+    return link->renewal_warning.empty() ? GatewayState::working : GatewayState::needs_renewal;
 }
 
 int beats_to_believe(GatewayState before, GatewayState seen) {
+    const bool works = seen == GatewayState::working || seen == GatewayState::needs_renewal;
     // A first link takes a TLS handshake, and the gateway may have been started at the same moment.
-    if (before == GatewayState::unknown) return seen == GatewayState::working ? 1 : 30;
+    if (before == GatewayState::unknown) return works ? 1 : 30;
     // A disk near the limit must not fill the history.
-    if (before == GatewayState::slow_disk && seen == GatewayState::working) return 50;
+    if (before == GatewayState::slow_disk && works) return 50;
+    // The parts take up a renewal within seconds of each other.
+    if (before == GatewayState::working && works) return 50;
     // Longer than a planned restart takes.
     return seen == GatewayState::working ? 3 : 8;
 }
@@ -47,6 +52,8 @@ std::string reason_for(GatewayState state, const std::string& name, const Gatewa
         case GatewayState::slow_disk:
             return fmt::format("the disk of {} takes {:.0f} ms to sync: take other work off it, or fit a faster one",
                                name, to_ms(link->disk.sync));
+        case GatewayState::needs_renewal:
+            return fmt::format("{} works, but {}", name, link->renewal_warning);
         default:
             return {};
     }

@@ -1,6 +1,5 @@
 #include "punctual/mesh/ends/sink.hpp"
 
-#include "punctual/core/lineage.hpp"
 #include "punctual/mesh/frame/receipts.hpp"
 #include "punctual/mesh/frame/short_time.hpp"
 #include "punctual/radio/seal.hpp"
@@ -19,19 +18,14 @@ Instant sent_after(Instant now, const FlowSpec& flow, const Message& message) {
 }  // namespace
 
 void Sink::set_directory(const Directory& directory) {
-    hardware_.clear();
-    for (const DeviceEntry& device : directory.devices) {
-        hardware_[device.address] = device.hardware;
-        std::string name = name_in_key(directory, device);
-        if (!name.empty() || names_in_keys_.contains(device.address)) names_in_keys_[device.address] = std::move(name);
-    }
+    keys_.set_directory(directory);
     for (std::optional<Listing>& listing : flows_) {
         if (listing) listing->retired = true;
     }
     for (const FlowEntry& entry : directory.flows) {
         const FlowSpec& spec = entry.spec;
         if (number(spec.id) >= flows_.size()) flows_.resize(number(spec.id) + 1);
-        flows_[number(spec.id)] = {spec, entry.name, hardware_.at(spec.device)};
+        flows_[number(spec.id)] = {spec, entry.name, keys_.hardware(spec.device)};
         learn_serial(spec.id, 0);
     }
     former_deadlines_.clear();
@@ -46,19 +40,22 @@ bool Sink::is_listed(FlowId flow) const {
 
 const Sink::Flow* Sink::find_known(FlowId flow) {
     if (number(flow) >= flows_.size() || !flows_[number(flow)]) return nullptr;
-    auto& [spec, name, hardware, keyed, proofs, payloads, reports, retired] = *flows_[number(flow)];
-    if (!keyed) keyed = std::make_unique<Flow>(Flow{spec, MessageKey(device_key(spec.device, hardware), name)});
-    return keyed.get();
+    Listing& listing = *flows_[number(flow)];
+    if (!listing.keyed) listing.keyed = std::make_unique<Flow>(keyed(listing.spec, listing));
+    return listing.keyed.get();
 }
 
-std::optional<Key> Sink::device_key(Address device) const {
-    const auto listed = hardware_.find(device);
-    return listed != hardware_.end() ? std::optional(device_key(device, listed->second)) : std::nullopt;
+Sink::Flow Sink::keyed(const FlowSpec& spec, const Listing& listing) const {
+    const KeyPair keys = keys_.of(spec.device, listing.hardware);
+    return {spec, MessageKey(keys.sealing, listing.name),
+            keys.other ? std::make_unique<MessageKey>(*keys.other, listing.name) : nullptr};
 }
 
-Key Sink::device_key(Address device, std::uint32_t hardware) const {
-    const auto named = names_in_keys_.find(device);
-    return derive_keys(plant_key_, device, hardware, named != names_in_keys_.end() ? named->second : "").device;
+void Sink::set_keys(const PlantKeys& keys) {
+    keys_.set(keys);
+    for (std::optional<Listing>& listing : flows_) {
+        if (listing && listing->keyed) *listing->keyed = keyed(listing->keyed->spec, *listing);
+    }
 }
 
 void Sink::learn_serial(FlowId flow, Serial serial) {
@@ -94,8 +91,10 @@ void Sink::match_deadline(Instant now, const Message& reading) {
     const auto fits = [&](Duration deadline) {
         FlowSpec spec = listing.spec;
         spec.deadline = deadline;
-        const Contents contents = listing.keyed->key.open(reading, spec);
-        if (!windows_[number(reading.flow)].find(reading, contents, spec, sent_after(now, spec, reading))) return false;
+        const auto opens = [&](const MessageKey* key) {
+            return key != nullptr && serial_of(now, spec, reading, key->open(reading, spec));
+        };
+        if (!opens(&listing.keyed->key) && !opens(listing.keyed->other_key.get())) return false;
         listing.keyed->spec = spec;
         return true;
     };
@@ -106,29 +105,51 @@ void Sink::match_deadline(Instant now, const Message& reading) {
     for (auto former = first; former != end && !fits(former->second);) ++former;
 }
 
+std::optional<Serial> Sink::serial_of(Instant now, const FlowSpec& spec, const Message& message,
+                                      const Contents& contents) const {
+    if (message.kind == Kind::proof) {
+        const std::optional<ProofBody> body = decode_proof(contents.payload);
+        if (!body) return std::nullopt;
+        if (body->report)
+            return contents.is_of(body->report->next_serial) ? std::optional(body->report->next_serial) : std::nullopt;
+    }
+    return windows_[number(message.flow)].find(message, contents, spec, sent_after(now, spec, message));
+}
+
 bool Sink::on_message(Instant now, const Message& message) {
     if (message.is_reading()) match_deadline(now, message);
     const Flow* flow = message.kind == Kind::proof ? find_known(message.flow) : find(message.flow);
-    const auto take = message.kind == Kind::proof ? &Sink::take_proof : &Sink::take_payload;
-    const bool taken = flow != nullptr && (this->*take)(now, *flow, message, flow->key.open(message, flow->spec));
-    if (!taken) drops_.on_drop(message.flow, DropReason::bad_tag);
-    return taken;
+    if (flow != nullptr) {
+        const bool has_other_key =
+            flow->other_key && serial_of(now, flow->spec, message, flow->other_key->open(message, flow->spec));
+        const auto take = message.kind == Kind::proof ? &Sink::take_proof : &Sink::take_payload;
+        if ((this->*take)(now, *flow, message,
+                          (has_other_key ? *flow->other_key : flow->key).open(message, flow->spec))) {
+            keys_.on_heard(flow->spec.device, has_other_key);
+            return true;
+        }
+    }
+    drops_.on_drop(message.flow, DropReason::bad_tag);
+    return false;
 }
 
-std::optional<Tag> Sink::expected_tag(const Message& reading) {
+std::optional<Tag> Sink::expected_tag(const Message& reading) { return tag_for(reading, true); }
+
+std::optional<Tag> Sink::other_tag(const Message& reading) { return tag_for(reading, false); }
+
+std::optional<Tag> Sink::tag_for(const Message& reading, bool likeliest) {
     const Flow* flow = reading.kind == Kind::proof ? find_known(reading.flow) : find(reading.flow);
     if (flow == nullptr || !belongs_to(reading, flow->spec)) return std::nullopt;
+    const MessageKey* key = keys_.uses_other(flow->spec.device) == likeliest ? flow->other_key.get() : &flow->key;
     const Instant sent = reading.expires - life_of(reading.kind, flow->spec);
     const std::optional<Serial> serial = windows_[number(reading.flow)].guess(reading, sent);
-    return serial ? std::optional(flow->key.tag_for(reading, flow->spec, *serial)) : std::nullopt;
+    return serial && key != nullptr ? std::optional(key->tag_for(reading, flow->spec, *serial)) : std::nullopt;
 }
 
 bool Sink::take_proof(Instant now, const Flow& flow, const Message& message, const Contents& contents) {
     const std::optional<ProofBody> body = decode_proof(contents.payload);
     const Instant sent = sent_after(now, flow.spec, message);
-    std::optional<Serial> serial;
-    if (body && !body->report) serial = windows_[number(message.flow)].find(message, contents, flow.spec, sent);
-    if (body && body->report && contents.is_of(body->report->next_serial)) serial = body->report->next_serial;
+    const std::optional<Serial> serial = serial_of(now, flow.spec, message, contents);
     Listing& listing = *flows_[number(message.flow)];
     KeyDoubt& doubt = body && body->report ? listing.reports : listing.proofs;
     if (!believe(doubt, message.flow, contents, serial, sent)) return false;
@@ -167,7 +188,7 @@ void Sink::take_sibling(Instant now, const ProofBody::Sibling& sibling, const Li
 bool Sink::take_payload(Instant now, const Flow& flow, const Message& message, const Contents& contents) {
     if (!belongs_to(message, flow.spec)) return false;
     const Instant sent = sent_after(now, flow.spec, message);
-    const std::optional<Serial> serial = windows_[number(message.flow)].find(message, contents, flow.spec, sent);
+    const std::optional<Serial> serial = serial_of(now, flow.spec, message, contents);
     const bool believed = believe(flows_[number(message.flow)]->payloads, message.flow, contents, serial, sent);
     windows_[number(message.flow)].on_reading(believed);
     if (!believed) return false;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "punctual/mesh/ends/key_doubt.hpp"
+#include "punctual/mesh/ends/node_keys.hpp"
 #include "punctual/mesh/ends/serial_window.hpp"
 #include "punctual/mesh/frame/proof_body.hpp"
 #include "punctual/mesh/link/objections.hpp"
@@ -21,25 +22,28 @@ public:
     struct Flow {
         FlowSpec spec;
         MessageKey key;
+        std::unique_ptr<MessageKey> other_key;  ///< As in `KeyPair`.
     };
 
     /// Is told which grant a sensor holds, with each of its reports.
     using OnHeld = std::function<void(Instant now, const Grant& held)>;
 
     Sink(const Key& key, RootListener& listener, DropSink& drops, OnHeld on_held = {})
-        : plant_key_(key), listener_(listener), drops_(drops), on_held_(std::move(on_held)) {}
+        : keys_(key), listener_(listener), drops_(drops), on_held_(std::move(on_held)) {}
 
     void set_directory(const Directory& directory);
+    void set_keys(const PlantKeys& keys);
     void learn_serial(FlowId flow, Serial serial);
     /// Learns a serial of a listed flow, and tells the listener if other gateways need it.
     void note_serial(FlowId flow, Serial serial);
     /// False if it is refused.
     bool on_message(Instant now, const Message& message);
     std::optional<Tag> expected_tag(const Message& reading) override;
+    std::optional<Tag> other_tag(const Message& reading) override;
+    bool may_guess() override { return keys_.spend_guess(); }
 
     [[nodiscard]] const Flow* find(FlowId flow);
-    /// Nothing unless the device is listed.
-    [[nodiscard]] std::optional<Key> device_key(Address device) const;
+    [[nodiscard]] NodeKeys& keys() { return keys_; }
     /// By flow number.
     [[nodiscard]] std::vector<Serial> latest_serials() const;
 
@@ -59,7 +63,12 @@ private:
         bool retired = false;
     };
 
-    [[nodiscard]] Key device_key(Address device, std::uint32_t hardware) const;
+    [[nodiscard]] Flow keyed(const FlowSpec& spec, const Listing& listing) const;
+    /// With `likeliest`, under the key with which the device was last heard, and otherwise under its other one.
+    std::optional<Tag> tag_for(const Message& reading, bool likeliest);
+    /// The serial that the contents fit, if any. It changes nothing.
+    [[nodiscard]] std::optional<Serial> serial_of(Instant now, const FlowSpec& spec, const Message& message,
+                                                  const Contents& contents) const;
     [[nodiscard]] bool is_listed(FlowId flow) const;
     /// Finds a retired flow too.
     const Flow* find_known(FlowId flow);
@@ -71,9 +80,7 @@ private:
     /// Whether to take a message, given the `serial` that it fits, if any. If so, that is noted.
     bool believe(KeyDoubt& doubt, FlowId flow, const Contents& contents, std::optional<Serial> serial, Instant sent);
 
-    Key plant_key_;
-    std::map<Address, std::uint32_t> hardware_;  ///< Of each listed device.
-    std::map<Address, std::string> names_in_keys_;
+    NodeKeys keys_;
     /// Those that a sensor may still have, until it is heard with the one in force.
     std::multimap<FlowId, Duration> former_deadlines_;
     RootListener& listener_;

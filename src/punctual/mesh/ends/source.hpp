@@ -2,6 +2,7 @@
 
 #include "punctual/mesh/device.hpp"
 #include "punctual/mesh/ends/forecast.hpp"
+#include "punctual/mesh/ends/own_keys.hpp"
 #include "punctual/mesh/ends/reporter.hpp"
 #include "punctual/mesh/ends/roll_call.hpp"
 #include "punctual/mesh/ends/sending_diary.hpp"
@@ -19,6 +20,7 @@ struct EndContext {
     DropSink& drops;
     const Instant& last_heard;  ///< When the device last had a frame or an acknowledgement.
     double clock_ppm = 0;
+    const OwnKeys* keys = nullptr;  ///< For a former key.
 };
 
 /// Where one flow's readings enter the mesh. It numbers and tags them, holds the application to its declared rate,

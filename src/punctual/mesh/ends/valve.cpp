@@ -60,7 +60,11 @@ void Valve::arm_watchdog(Instant now) {
 void Valve::on_command(Instant now, Message command) {
     if (!command.whole_serial && next_serial_ > 0) command.serial += (next_serial_ - 1) / serial_block * serial_block;
     const auto place = std::ranges::lower_bound(waiting_, command.serial, {}, &Message::serial);
-    const Contents contents = context_.key.open(command, flow_);
+    Contents contents = context_.key.open(command, flow_);
+    if (!contents.is_of(command.serial) && context_.keys != nullptr) {
+        if (const std::optional<MessageKey> former = context_.keys->former(flow_.id))
+            contents = former->open(command, flow_);
+    }
     command.payload = contents.payload;
     if (!contents.is_of(command.serial)) doubt_.on_noise();
     if (!contents.is_of(command.serial) || !doubt_.on_fit()) {

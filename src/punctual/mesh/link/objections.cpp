@@ -30,7 +30,28 @@ bool Objections::restore_tags(MessageList& list) {
         if (!tag || std::ranges::count(tags, *tag) > 0) return false;
         rest ^= message.tag = tags.emplace_back(*tag);
     }
-    return tags.empty() || rest == 0;
+    return tags.empty() || rest == 0 || try_other_keys(list.messages, rest);
+}
+
+bool Objections::try_other_keys(Messages& messages, Tag rest) {
+    Few<std::pair<Message*, Tag>, most_messages> changes;
+    for (Message& message : messages) {
+        const std::optional<Tag> other = message.merged ? judge_.other_tag(message) : std::nullopt;
+        if (other) changes.emplace_back(&message, *other ^ message.tag);
+    }
+    for (std::size_t count = 1; count <= changes.size(); ++count) {
+        Few<bool, most_messages> chosen(count, true);
+        chosen.resize(changes.size());
+        do {
+            if (!judge_.may_guess()) return false;
+            Tag sum = 0;
+            for (std::size_t i = 0; i < changes.size(); ++i) sum ^= chosen[i] ? changes[i].second : 0;
+            if (sum != rest) continue;
+            for (std::size_t i = 0; i < changes.size(); ++i) changes[i].first->tag ^= chosen[i] ? changes[i].second : 0;
+            return true;
+        } while (std::prev_permutation(chosen.begin(), chosen.end()));
+    }
+    return false;
 }
 
 void Objections::part_tags(Instant now, std::size_t radio, Address relay, MessageList& list) {

@@ -15,6 +15,10 @@ public:
     virtual ~TagJudge() = default;
     /// The tag that a reading would have with the serial that is likeliest. Nothing if there is no telling.
     virtual std::optional<Tag> expected_tag(const Message& reading) = 0;
+    /// The same under the device's other key, while that is being renewed.
+    virtual std::optional<Tag> other_tag(const Message& /*reading*/) { return std::nullopt; }
+    /// Whether one more choice of keys may be tried on a merged tag. Each is a chance for a wrong one to fit.
+    virtual bool may_guess() { return false; }
 };
 
 /// A gateway's side of merged tags. It parts them, and keeps what its acknowledgements must tell the relays whose
@@ -42,6 +46,8 @@ private:
     };
 
     bool restore_tags(MessageList& list);
+    /// Looks for the fewest merged messages whose other keys make up for `rest`, and gives them those tags.
+    bool try_other_keys(Messages& messages, Tag rest);
 
     TagJudge& judge_;
     DropSink& drops_;

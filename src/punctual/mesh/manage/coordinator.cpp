@@ -32,7 +32,6 @@ struct Saved {
 Coordinator::Coordinator(Instant now, const RootCarrierPorts& ports, Joining& joining, PlanRunner& runner,
                          SendToPeer send_to_peer)
     : view_{.self = ports.config.address, .hardware = ports.config.hardware, .host = ports.host},
-      secret_(ports.keys.device),
       radios_(ports.radios.size()),
       random_seed_(ports.config.random_seed),
       joining_(joining),
@@ -102,8 +101,7 @@ void Coordinator::follow_epoch(Instant now) {
                 send_to_all(news);
                 learn(at, news);
             }};
-    acting_.emplace(Acting{Dispatcher(view_, secret_, std::move(ports)),
-                           Courier(view_, joining_, radios_, random_seed_),
+    acting_.emplace(Acting{Dispatcher(view_, std::move(ports)), Courier(view_, joining_, radios_, random_seed_),
                            PlanKeeper(view_.self, radios_, view_.hardware, time->epoch),
                            Surveyor(view_.hardware, Random(random_seed_)), now});
 }
@@ -222,8 +220,11 @@ void Coordinator::on_parcel(Instant now, const Parcel& parcel) {
     follow_epoch(now);
     const std::optional<ParcelKey> key = acting_ ? view_.key_of(parcel.device) : std::nullopt;
     if (!key || parcel.direction != Direction::up) return;
-    const std::optional<ParcelKey::Opened> opened = key->open(view_.time.mapping.to_network(now), parcel);
+    std::optional<ParcelKey::Opened> opened = key->open(view_.time.mapping.to_network(now), parcel);
+    const std::optional<ParcelKey> other = opened ? std::nullopt : view_.key_of(parcel.device, true);
+    if (other) opened = other->open(view_.time.mapping.to_network(now), parcel);
     if (!opened) return;
+    view_.host.keys().on_heard(parcel.device, other.has_value());
     const Report report{parcel.device, opened->sent_at, {opened->contents.begin(), opened->contents.end()}};
     send_to_all(report);
     learn(now, report);

@@ -83,6 +83,7 @@ public:
                 SendToPeer send_to_peer);
 
     void set_directory(const Directory& directory);
+    [[nodiscard]] const HopKey& hop_key() const { return view_.deployment.layout().hop_key; }
     [[nodiscard]] const Lists& lists() const { return view_.lists; }
     [[nodiscard]] wire::LinkPage links(Instant now, const wire::LinksWanted& wanted) const;
     void go_on_air(RadioGroup group) { group_ = group; }
@@ -142,7 +143,6 @@ private:
 
     PlantView view_;
     ReportLog log_{view_};
-    Key secret_;
     std::size_t radios_;
     std::uint64_t random_seed_;
     Joining& joining_;

@@ -34,8 +34,9 @@ struct Region {
 struct HopKey {
     Key key{};
     std::uint64_t revocations = 0;  ///< As `Lists` counted them when it was made.
+    std::uint32_t renewals = 0;     ///< Likewise `PlantKeys::hop_renewals`.
 
-    static auto fields(auto& self) { return std::tie(self.key, self.revocations); }
+    static auto fields(auto& self) { return std::tie(self.key, self.revocations, self.renewals); }
     bool operator==(const HopKey&) const = default;
 };
 

@@ -21,8 +21,8 @@ constexpr Duration rest_after_unsound_plan = 2s;
 
 }  // namespace
 
-Dispatcher::Dispatcher(const PlantView& view, const Key& secret, Ports ports)
-    : view_(view), secret_(secret), ports_(std::move(ports)), changeover_(view), standbys_(view) {}
+Dispatcher::Dispatcher(const PlantView& view, Ports ports)
+    : view_(view), ports_(std::move(ports)), changeover_(view), standbys_(view) {}
 
 void Dispatcher::on_gateways(Instant now) {
     ready_since_ = now;
@@ -75,8 +75,9 @@ void Dispatcher::review(Instant now, Instant reports_end) {
     if (view_.ready.empty() || view_.ready.front().address != view_.self) return;
     // One that hears no peer has been cut off or frozen, or is about to stop serving.
     if (view_.ready.size() < std::min<std::size_t>(2, view_.lists.gateways.size())) return;
-    // With outdated lists it would leave out new devices, and give the hop key to revoked ones.
-    if (view_.lists.version < layout.lists_version) return;
+    // With outdated lists or keys it would leave out new devices, and give the hop key to revoked ones.
+    if (view_.lists.version < layout.lists_version || view_.host.keys().hop_renewals() < layout.hop_key.renewals)
+        return;
     if (std::optional<Layout> next = changeover_.review(now, !rounds_.empty())) {
         lists_changed_ = true;
         std::erase_if(rounds_, [](const auto& round) { return !round.second.absent; });
@@ -91,8 +92,7 @@ void Dispatcher::review(Instant now, Instant reports_end) {
 }
 
 bool Dispatcher::begin_jobs(Instant now) {
-    const bool rekeys =
-        view_.deployment.layout().hop_key.revocations != view_.lists.revocations && !view_.is_changing();
+    const bool rekeys = view_.needs_new_hop_key() && !view_.is_changing();
     const std::vector<Repairs::Need> needs = repairs_.take_needs(now, !view_.is_changing());
     const auto is_some = [](const Repairs::Need& need) { return need.patch || need.whole_plan; };
     if (!rekeys && !lists_changed_ && std::ranges::none_of(needs, is_some)) return false;
@@ -206,7 +206,7 @@ void Dispatcher::on_plans(Instant now, Ticket ticket, const std::vector<EncodedP
 
 void Dispatcher::issue_if_complete(Instant now, const Round& round) {
     if (!round.is_complete()) return;
-    const std::optional<PlanUpdate> update = to_update(now, round, view_, secret_);
+    const std::optional<PlanUpdate> update = to_update(now, round, view_);
     rounds_.erase(rounds_.find(round.id));
     if (update) ports_.issue(now, *update);
 }

@@ -35,8 +35,7 @@ public:
         std::function<void(Instant now, const PlanUpdate& update)> issue;
     };
 
-    /// `secret` is known to gateways alone.
-    Dispatcher(const PlantView& view, const Key& secret, Ports ports);
+    Dispatcher(const PlantView& view, Ports ports);
 
     /// The gateways that are ready have changed, or the links to them.
     void on_gateways(Instant now);
@@ -65,7 +64,6 @@ private:
     void issue_if_complete(Instant now, const Round& round);
 
     const PlantView& view_;
-    CmacKey secret_;
     Ports ports_;
     Changeover changeover_;
     Standbys standbys_;

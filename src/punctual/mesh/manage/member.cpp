@@ -33,11 +33,25 @@ Member::Member(const StationConfig& config, const Key& device_key, Epoch epoch, 
       keeper_(config.address, 1, config.hardware, epoch),
       first_check_in_wait_(scaled(check_in_wait * Timing(hardware_).cycle(), 1 + random_.uniform())) {}
 
+void Member::set_keys(const KeyPair& keys) {
+    key_ = ParcelKey(keys.sealing, epoch_, challenge_);
+    former_key_ = keys.other;
+}
+
+void Member::show_key(Instant now) {
+    if (!keeper_.running() || confirm_at_ != never) return;
+    to_confirm_ = *keeper_.running();
+    confirm_at_ = now;
+}
+
 Member::News Member::open(Instant now, const SharedTime& time, const Parcel& parcel) {
     if (parcel.direction != Direction::down || parcel.device != self_) return {};
     const NetworkTime network_now = time.mapping.to_network(now);
     if (!keeper_.take_notice(network_now.time_since_epoch() / Timing(hardware_).cycle(), parcel)) {
-        const std::optional<ParcelKey::Opened> opened = key_.open(network_now, parcel);
+        std::optional<ParcelKey::Opened> opened = key_.open(network_now, parcel);
+        own_key_used_ |= opened.has_value();
+        std::optional<ParcelKey> former;
+        if (!opened && former_key_) opened = former.emplace(*former_key_, epoch_, challenge_).open(network_now, parcel);
         const std::optional<ToDevice> contents = opened ? decode_to_device(view(opened->contents)) : std::nullopt;
         if (!contents) return {};
         if (const auto* grant = std::get_if<Grant>(&*contents)) return take_grant(opened->sent_at, *grant);
@@ -48,7 +62,7 @@ Member::News Member::open(Instant now, const SharedTime& time, const Parcel& par
             ask_at_ = now;
             return SurveyRequest{};
         }
-        take_piece(now, opened->sent_at, std::get<PlanPiece>(*contents));
+        take_piece(now, opened->sent_at, std::get<PlanPiece>(*contents), former ? *former : key_);
     }
     std::optional<Assignment> assignment = keeper_.take_assignment();
     if (!assignment) return {};
@@ -64,25 +78,27 @@ Member::News Member::take_grant(NetworkTime sent_at, const Grant& grant) {
     return grant;
 }
 
-void Member::assemble(const PlanPiece& piece) {
+void Member::assemble(const PlanPiece& piece, const ParcelKey& key) {
+    const bool has_former_key = &key != &key_;
     auto part = std::ranges::find_if(incomplete_, [&](const Incomplete& begun) {
-        return begun.version == piece.version && begun.bytes.size() == piece.total_bytes;
+        return begun.version == piece.version && begun.bytes.size() == piece.total_bytes &&
+               begun.has_former_key == has_former_key;
     });
     if (part == incomplete_.end()) {
         if (incomplete_.size() == most_incomplete) incomplete_.erase(incomplete_.begin());
-        part = incomplete_.insert(incomplete_.end(),
-                                  {piece.version, Buffer(piece.total_bytes), std::vector<bool>(piece.total_bytes)});
+        part = incomplete_.insert(incomplete_.end(), {piece.version, Buffer(piece.total_bytes),
+                                                      std::vector<bool>(piece.total_bytes), has_former_key});
     }
     std::ranges::copy(piece.bytes, part->bytes.begin() + piece.offset);
     std::fill_n(part->present.begin() + piece.offset, piece.bytes.size(), true);
     if (std::ranges::count(part->present, false) > 0) return;
-    if (const auto sealed = decode_assignment(part->bytes)) keeper_.store(piece.version, *sealed, key_);
+    if (const auto sealed = decode_assignment(part->bytes)) keeper_.store(piece.version, *sealed, key);
     incomplete_.erase(part);
 }
 
-void Member::take_piece(Instant now, NetworkTime sent_at, const PlanPiece& piece) {
+void Member::take_piece(Instant now, NetworkTime sent_at, const PlanPiece& piece, const ParcelKey& key) {
     const Duration cycle = Timing(hardware_).cycle();
-    if (!keeper_.holds(piece.version)) assemble(piece);
+    if (!keeper_.holds(piece.version)) assemble(piece, key);
     if (!keeper_.holds(piece.version)) return;
     const bool is_repeat = std::exchange(to_confirm_, piece.version) == piece.version;
     confirm_at_ = is_repeat ? std::min(confirm_at_, std::max(now, confirmed_at_ + confirm_gap * cycle)) : now;

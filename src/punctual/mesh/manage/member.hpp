@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "punctual/core/plant_keys.hpp"
 #include "punctual/core/random.hpp"
 #include "punctual/mesh/manage/plan_keeper.hpp"
 #include "punctual/mesh/manage/surveyor.hpp"
@@ -28,6 +29,11 @@ public:
     Member(const StationConfig& config, const Key& device_key, Epoch epoch, Challenge challenge);
 
     [[nodiscard]] Epoch epoch() const { return epoch_; }
+    void set_keys(const KeyPair& keys);
+    /// Confirms its part again, if it runs one. If not, it is asking for one anyway.
+    void show_key(Instant now);
+    /// Whether a parcel has come under the `sealing` key since the last call.
+    bool take_own_key_used() { return std::exchange(own_key_used_, false); }
     /// What is new in a parcel for this device.
     News open(Instant now, const SharedTime& time, const Parcel& parcel);
     /// The next parcel, if one is due.
@@ -43,10 +49,11 @@ private:
         PlanVersion version = 0;
         Buffer bytes;
         std::vector<bool> present;
+        bool has_former_key = false;  ///< The bytes differ with the key, which wraps the hop key in them.
     };
 
-    void take_piece(Instant now, NetworkTime sent_at, const PlanPiece& piece);
-    void assemble(const PlanPiece& piece);
+    void take_piece(Instant now, NetworkTime sent_at, const PlanPiece& piece, const ParcelKey& key);
+    void assemble(const PlanPiece& piece, const ParcelKey& key);
     News take_grant(NetworkTime sent_at, const Grant& grant);
     DeviceReport ask(Instant now, const RadioSurvey& survey);
     [[nodiscard]] Instant ask_due(const Situation& situation) const;
@@ -57,6 +64,8 @@ private:
     Epoch epoch_;
     Challenge challenge_;
     ParcelKey key_;
+    std::optional<Key> former_key_;
+    bool own_key_used_ = false;
     Random random_;
     bool surveyed_ = false;
     Surveyor surveyor_;

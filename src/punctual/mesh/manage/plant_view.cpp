@@ -26,11 +26,17 @@ std::vector<FlowSpec> Lists::flows_of(const std::vector<Address>& some_devices) 
     return found;
 }
 
-std::optional<ParcelKey> PlantView::key_of(Address node) const {
-    const std::optional<Key> key = host.device_key(node);
+std::optional<ParcelKey> PlantView::key_of(Address node, bool other) const {
+    const std::optional<KeyPair> keys = host.keys().of(node);
+    const std::optional<Key> key = !keys ? std::nullopt : other ? keys->other : keys->sealing;
     if (!key) return std::nullopt;
     const auto holding = holdings.find(node);
     return ParcelKey(*key, time.epoch, holding != holdings.end() ? holding->second.challenge : Challenge{});
+}
+
+bool PlantView::needs_new_hop_key() const {
+    const HopKey& hop_key = deployment.layout().hop_key;
+    return hop_key.revocations != lists.revocations || hop_key.renewals < host.keys().hop_renewals();
 }
 
 PlanVersion PlantView::next_version(Instant now) const {

@@ -68,7 +68,8 @@ struct PlantView {
     }
     [[nodiscard]] PlanVersion next_version(Instant now) const;
     /// Nothing unless the node is listed.
-    [[nodiscard]] std::optional<ParcelKey> key_of(Address node) const;
+    [[nodiscard]] std::optional<ParcelKey> key_of(Address node, bool other = false) const;
+    [[nodiscard]] bool needs_new_hop_key() const;
     /// Whether its device has confirmed it.
     [[nodiscard]] bool holds(const Part& part) const;
     /// Whether the device has confirmed its part of the plan in force.

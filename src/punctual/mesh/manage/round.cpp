@@ -15,7 +15,7 @@ class Issuer {
 public:
     Issuer(const Round& round, const PlantView& view) : round_(round), view_(view) {}
 
-    [[nodiscard]] std::optional<PlanUpdate> run(Instant now, const CmacKey& secret) const;
+    [[nodiscard]] std::optional<PlanUpdate> run(Instant now) const;
 
 private:
     using Job = Round::Job;
@@ -78,7 +78,7 @@ void Issuer::add_whole_plan(const Job& job, Change& change, PlanUpdate& update) 
     }
 }
 
-std::optional<PlanUpdate> Issuer::run(Instant now, const CmacKey& secret) const {
+std::optional<PlanUpdate> Issuer::run(Instant now) const {
     const std::vector<Job>& jobs = round_.jobs;
     PlanUpdate update{view_.deployment.layout()};
     Layout& layout = update.layout;
@@ -89,10 +89,12 @@ std::optional<PlanUpdate> Issuer::run(Instant now, const CmacKey& secret) const 
     for (const Region& region : round_.redrawn) change.replaces.push_back(region.name);
     const bool may_rekey =
         !round_.absent && (!view_.is_changing() || std::ranges::count(jobs, Work::replace, &Job::work) > 0);
-    const bool rekeys = may_rekey && (layout.regions.empty() || layout.hop_key.revocations != view_.lists.revocations);
+    const bool rekeys = may_rekey && (layout.regions.empty() || view_.needs_new_hop_key());
     if (rekeys) {
+        const NodeKeys& keys = view_.host.keys();
         const std::vector<std::uint64_t> label{'h', number(view_.time.epoch), layout.version, view_.lists.version};
-        change.hop_key = {secret.digest(encoded(label)), view_.lists.revocations};
+        change.hop_key = {CmacKey(keys.secret_of(view_.self)).digest(encoded(label)), view_.lists.revocations,
+                          keys.hop_renewals()};
     }
     if (rekeys && layout.regions.empty()) {
         layout.hop_key = change.hop_key;
@@ -122,8 +124,8 @@ bool Round::is_complete() const {
     return std::ranges::all_of(jobs, [](const Job& job) { return job.work == Work::none || job.plans; });
 }
 
-std::optional<PlanUpdate> to_update(Instant now, const Round& round, const PlantView& view, const CmacKey& secret) {
-    return Issuer(round, view).run(now, secret);
+std::optional<PlanUpdate> to_update(Instant now, const Round& round, const PlantView& view) {
+    return Issuer(round, view).run(now);
 }
 
 }  // namespace punctual::mesh

@@ -34,7 +34,7 @@ struct Round {
     [[nodiscard]] bool is_complete() const;
 };
 
-/// Nothing if the round changes nothing. Hop keys come from `secret`.
-std::optional<PlanUpdate> to_update(Instant now, const Round& round, const PlantView& view, const CmacKey& secret);
+/// Nothing if the round changes nothing.
+std::optional<PlanUpdate> to_update(Instant now, const Round& round, const PlantView& view);
 
 }  // namespace punctual::mesh

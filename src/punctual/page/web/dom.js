@@ -72,7 +72,7 @@ export function refill(parent, children) {
  */
 export function gatewayTone(state) {
   if (!state || state === "alone") return "ink";
-  return state === "slow_disk" ? "degraded" : "refused";
+  return state === "slow_disk" || state === "needs_renewal" ? "degraded" : "refused";
 }
 
 /**

@@ -35,7 +35,7 @@ export function showGateways(plant, moment) {
   const states = moment.devices
     .filter(({ unlisted }, i) => plant.devices[i].role === "gateway" && !unlisted)
     .map(({ state }) => state);
-  const faulty = states.filter((state) => gatewayTone(state) !== "ink").length;
+  const faulty = states.filter((state) => gatewayTone(state) !== "ink" && state !== "needs_renewal").length;
   setText("gateways", `${states.length - faulty} of ${states.length}`);
   find("gateways", HTMLElement).className = faulty ? "broken" : "";
   // A record from before gateways had states says nothing of them.

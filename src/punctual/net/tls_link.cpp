@@ -1,0 +1,136 @@
+#include "punctual/net/tls_link.hpp"
+
+#include "punctual/net/credential_file.hpp"
+#include "punctual/net/openssl.hpp"
+#include "punctual/net/stream_link.hpp"
+#include "punctual/net/tcp_watch.hpp"
+
+namespace punctual::net {
+namespace {
+
+/// Of Ed25519.
+constexpr std::size_t signature_bytes = 64;
+/// Two ends whose files are renewed together notice that up to a second apart.
+constexpr Duration time_to_show_renewal = 2s;
+
+using Signing = std::unique_ptr<EVP_MD_CTX, Release<EVP_MD_CTX_free>>;
+using Binding = std::array<std::uint8_t, 32>;
+
+/// A secret of this session and of one end of it (RFC 8446, 7.5). A signature of that is of no use on another link.
+Binding binding_of(SSL* session, bool of_server) {
+    const std::string_view label = of_server ? "EXPERIMENTAL Punctual server" : "EXPERIMENTAL Punctual client";
+    Binding binding{};
+    require_openssl(SSL_export_keying_material(session, binding.data(), binding.size(), label.data(), label.size(),
+                                               nullptr, 0, 0) == 1,
+                    "naming a session");
+    return binding;
+}
+
+/// In TLS 1.3 a caller learns that it was refused only when it first reads.
+std::string explained(const std::string& reason) {
+    if (reason.find("alert certificate expired") != std::string::npos)
+        return "this end's certificate has expired: run `punctual renew certificates`, and copy credential.pem here";
+    if (reason.find("alert unknown ca") != std::string::npos)
+        return "this end's certificate is from a retired authority: copy the renewed credential.pem here";
+    return reason;
+}
+
+class TlsLink final : public Link {
+public:
+    TlsLink(const std::shared_ptr<TlsStream>& stream, Credential shown)
+        : session_(stream->native_handle()),
+          shown_(std::move(shown)),
+          link_(stream, identity_of(SSL_get0_peer_certificate(session_)),
+                [](TlsStream& tls) { return BIO_ctrl_pending(SSL_get_rbio(tls.native_handle())) > 0; }) {
+        Chain chain{shared(SSL_get0_peer_certificate(session_))};
+        const STACK_OF(X509)* sent = SSL_get_peer_cert_chain(session_);
+        for (int i = 0; i < sk_X509_num(sent); ++i) chain.push_back(shared(sk_X509_value(sent, i)));
+        set_peers_chain(std::move(chain));
+        link_.on_control([this](ByteView renewal) { take_renewal(renewal); });
+        link_.watch(TcpWatch::period, [this, tcp = TcpWatch(stream->next_layer().native_handle())]() mutable {
+            follow_credential();
+            if (distrusted_at_ && machine_now() > *distrusted_at_ + time_to_show_renewal)
+                return std::optional<std::string>("its certificate is from a retired authority");
+            return tcp();
+        });
+    }
+    ~TlsLink() override {
+        if (shown_.file) shown_.file->forget_peer(this);
+    }
+
+    void start(Handlers handlers) override {
+        link_.start(
+            {std::move(handlers.on_message), [on_close = std::move(handlers.on_close)](const std::string& reason) {
+                 if (on_close) on_close(explained(reason));
+             }});
+    }
+    void send(ByteView message) override { link_.send(message); }
+    void flush() override { link_.flush(); }
+    [[nodiscard]] std::size_t backlog() const override { return link_.backlog(); }
+    [[nodiscard]] std::optional<Identity> peer() const override { return link_.peer(); }
+
+private:
+    void set_peers_chain(Chain chain) {
+        peers_chain_ = std::move(chain);
+        distrusted_at_.reset();
+        if (shown_.file) shown_.file->note_peer(this, facts_of(peers_chain_.front().get()));
+    }
+
+    void follow_credential() {
+        Credential current = shown_.current();
+        if (current.pem == shown_.pem) return;
+        shown_ = std::move(current);
+        const ParsedCredential own = parse(shown_);
+        if (!own.trusts(peers_chain_)) distrusted_at_ = distrusted_at_.value_or(machine_now());
+        show_renewal(own);
+    }
+
+    /// The new key's signature of the session, and then the chain as PEM.
+    void show_renewal(const ParsedCredential& own) {
+        const Binding binding = binding_of(session_, SSL_is_server(session_) == 1);
+        std::vector<std::uint8_t> renewal(signature_bytes);
+        std::size_t size = renewal.size();
+        const Signing signing(EVP_MD_CTX_new());
+        require_openssl(EVP_DigestSignInit(signing.get(), nullptr, nullptr, nullptr, own.key.get()) == 1 &&
+                            EVP_DigestSign(signing.get(), renewal.data(), &size, binding.data(), binding.size()) == 1,
+                        "signing a session");
+        std::ranges::copy(to_pem(own.chain), std::back_inserter(renewal));
+        link_.send_control(renewal);
+    }
+
+    /// One that does not hold changes nothing.
+    void take_renewal(ByteView renewal) {
+        if (renewal.size() < signature_bytes) return;
+        Chain chain = certificates_in(std::string(renewal.begin() + signature_bytes, renewal.end()));
+        if (chain.empty() || !parse(shown_.current()).trusts(chain)) return;
+        const Binding binding = binding_of(session_, SSL_is_server(session_) != 1);
+        const Signing signing(EVP_MD_CTX_new());
+        const bool is_signed =
+            EVP_DigestVerifyInit(signing.get(), nullptr, nullptr, nullptr, X509_get0_pubkey(chain.front().get())) ==
+                1 &&
+            EVP_DigestVerify(signing.get(), renewal.data(), signature_bytes, binding.data(), binding.size()) == 1;
+        ERR_clear_error();
+        try {
+            if (is_signed && identity_of(chain.front().get()).is_same_holder(peer().value()))
+                set_peers_chain(std::move(chain));
+        } catch (const std::exception&) {
+            return;  // It names no holder.
+        }
+    }
+
+    SSL* session_;
+    Credential shown_;
+    StreamLink<TlsStream> link_;
+    Chain peers_chain_;
+    std::optional<MachineTime> distrusted_at_;
+};
+
+}  // namespace
+
+std::unique_ptr<Link> tls_link(const std::shared_ptr<TlsStream>& stream, const Credential& shown) {
+    std::error_code ignored;  // A socket that has closed fails at its first read.
+    stream->next_layer().non_blocking(true, ignored);
+    return std::make_unique<TlsLink>(stream, shown);
+}
+
+}  // namespace punctual::net

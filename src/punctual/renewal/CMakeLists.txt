@@ -1,0 +1,1 @@
+punctual_part(renewal punctual_live)

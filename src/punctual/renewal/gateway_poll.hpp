@@ -1,0 +1,44 @@
+#pragma once
+
+#include "punctual/live/administrator.hpp"
+
+namespace punctual::renewal {
+
+/// A renewal has stopped at a step at which the plant can stay. The same command takes it up there.
+struct Unfinished : std::runtime_error {
+    using std::runtime_error::runtime_error;
+};
+
+/// Asks a plant's gateways how their keys and certificates stand, until they are as a step of a renewal needs them.
+class GatewayPoll {
+public:
+    /// Of the listed gateways that answer.
+    using Answers = std::map<std::string, wire::RenewalState>;
+
+    /// The state folder learns the gateways' keys and revoked clients. `patience` is for each step.
+    GatewayPoll(const live::StateFolder& state, Duration patience);
+
+    /// The newest lists.
+    [[nodiscard]] const Directory& directory() const { return directory_; }
+    /// What each listed gateway is sent by `ask`.
+    std::map<std::string, wire::Renewal>& requests() { return requests_; }
+
+    /// With the authority that the state folder now has.
+    void dial_again(const live::StateFolder& state) { administrator_.emplace(loop_, state); }
+    Answers ask();
+    /// Asks until `obstacle` gives no words, or patience runs out. Returns its last words.
+    std::string await(const std::function<std::string(const Answers&)>& obstacle);
+    void pause(Duration span);
+
+private:
+    net::Loop loop_;
+    std::optional<live::Administrator> administrator_;
+    Duration patience_;
+    Directory directory_;
+    std::map<std::string, wire::Renewal> requests_;
+};
+
+/// The first few, and a count of the rest.
+std::string some_of(const std::set<std::string>& names);
+
+}  // namespace punctual::renewal
