@@ -58,6 +58,11 @@ private:
         if (const auto* grant = std::get_if<Grant>(&news)) listener_.on_grant(now, *grant);
     }
 
+    /// Devices that get power together are mostly all new, and a request would take seconds to find the far ones.
+    void on_probed(Instant now) override {
+        if (member().begin_first_survey(now)) joining().survey_late(now);
+    }
+
     [[nodiscard]] bool has_member() const { return member_ && member_->epoch() == joining().time()->epoch; }
     Member& member() {
         if (!has_member()) {

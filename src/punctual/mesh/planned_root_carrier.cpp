@@ -36,6 +36,7 @@ public:
         joining().set_plant(coordinator_.lists().gateways, coordinator_.lists().devices.size());
     }
     [[nodiscard]] std::optional<std::uint32_t> hop_renewals() const override { return coordinator_.hop_key().renewals; }
+    void on_stored_page(ByteView bytes) override { coordinator_.on_stored_page(bytes); }
     void go_on_air(Instant now, bool /*new_life*/) override {
         const std::vector<Address>& gateways = coordinator_.lists().gateways;
         const RadioGroup group = radio_group(std::ranges::lower_bound(gateways, self_) - gateways.begin());

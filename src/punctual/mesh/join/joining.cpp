@@ -33,6 +33,7 @@ public:
           notices(state, parcels),
           wire_time(state, listener),
           beacons(state),
+          listener_(listener),
           watch_(state),
           caller_(state),
           prober_(state, caller_),
@@ -53,6 +54,7 @@ public:
         std::visit(Overloaded{[&](const Beacon& beacon) { on_beacon(now, radio, reception, beacon); },
                               [&](const Call& call) {
                                   if (state.synced) beacons.on_call(now, radio, reception, call);
+                                  if (call.answer_on && may_probe_unasked(now)) listener_.on_probed(now);
                                   if (frame.destination == state.self && !call.answer_on)
                                       notices.tell(now, frame.source);
                                   state.wakeup = now;
@@ -166,6 +168,12 @@ private:
         if (beacon.answers) beacons.on_answer(now, *beacon.answers);
     }
 
+    /// A crowd that has only restarted would all probe, once one newcomer had begun.
+    [[nodiscard]] bool may_probe_unasked(Instant now) const {
+        return !state.is_gateway && state.synced && came_late && now >= late_survey_end && !state.has_hop_key(now) &&
+               2 * state.tables.front().current() < state.hardware.neighbours;
+    }
+
     /// A node that has missed the survey has only the answers to its calls.
     Instant run_late_survey(Instant now) {
         if (!came_late || late_survey_end != never) return never;
@@ -215,6 +223,7 @@ private:
     }
 
     CrowdCount crowd_;
+    JoiningListener& listener_;
     BeaconWatch watch_;
     Caller caller_;
     LinkProber prober_;

@@ -34,6 +34,8 @@ public:
     virtual ~JoiningListener() = default;
     /// A parcel's journey ends here: one going up at a gateway, or one going down at its device.
     virtual void on_parcel_arrived(Instant now, const Parcel& parcel) = 0;
+    /// Only at a device that has missed the survey, has no plan, and is in no crowd: a neighbour is probing its links.
+    virtual void on_probed(Instant /*now*/) {}
     /// Only at a gateway. As `RootCarrierHost::send_to_peer`; the peer's `Joining::on_peer` is given them.
     virtual void send_to_peer(Address /*gateway*/, ByteView /*bytes*/) {}
 };

@@ -8,7 +8,7 @@ constexpr std::size_t probed_neighbours = 8;
 /// A gateway's whole cell enters through its neighbours.
 constexpr std::size_t probed_by_a_gateway = 16;
 /// In cycles. Its cell waits for it, and the channels that it has not reached by then count as average ones.
-constexpr int gateway_probing_time = 30;
+constexpr int gateway_probing_time = 26;
 /// In a narrow band a link still needs this many samples, for its mean to be known within about a decibel.
 constexpr std::size_t least_samples = 8;
 /// In cycles. The node first passes on the requests for the newcomers behind it.
@@ -44,6 +44,11 @@ Instant LinkProber::run(Instant now) {
     }
     if (now < call_at_) return call_at_;
     const auto gaps = table.unsampled(most_probed(state_), samples_per_channel(state_.hardware));
+    if (gaps.empty() && state_.is_gateway) {
+        // A neighbour that runs a plan misses about every other sweep.
+        if (!caller_.is_sweeping()) caller_.sweep(now);
+        return call_at_ = never;
+    }
     calls_left_ = gaps.empty() ? 0 : calls_left_ - 1;
     if (!is_probing()) return now;
 

@@ -123,7 +123,7 @@ bool Changeover::is_due(Instant now, const Change& change, const Progress& progr
     if (watch.nearly_all_at == never) {
         if (!change.is_urgent || !has_stalled(urgent_patience)) return has_stalled(patience_with_many);
         const auto is_served = [&](Address device) {
-            return view_.is_current(device) && !view_.way_in_force(now, device).empty();
+            return view_.has_a_plan(device) && !view_.way_in_force(now, device).empty();
         };
         std::size_t served = 0;
         for (const Region& region : change.regions) served += std::ranges::count_if(region.members.devices, is_served);

@@ -13,8 +13,9 @@ using namespace between_gateways;
 namespace {
 
 constexpr Duration review_gap = 50ms;
-constexpr Duration status_gap = 100ms;
-constexpr Duration longest_silence = 3 * status_gap;
+constexpr Duration status_gap = review_gap;
+/// Each 50 ms more costs a dead gateway's flows as much. Less would take a host that stalls for dead.
+constexpr Duration longest_silence = 4 * status_gap;
 /// A gateway that has just started gives its peers this long to link, and to tell it of a plan that is running.
 constexpr Duration time_to_learn = 1s;
 /// In a very deep plant, the far devices miss every survey.
@@ -76,6 +77,7 @@ void Coordinator::follow_epoch(Instant now) {
     acting_.reset();
     view_.deployment = {};
     view_.holdings.clear();
+    view_.survey.end_epoch();
     view_.ready.clear();
     ready_at_.clear();
     for (auto& [address, peer] : peers_) peer.has_our_knowledge = peer.gave_its_knowledge = false;
@@ -127,7 +129,10 @@ std::vector<Knowledge> Coordinator::all_knowledge() const {
 }
 
 void Coordinator::learn(Instant now, const Knowledge& knowledge) {
-    for (const RadioReport& report : knowledge.survey) view_.survey.add(report, knowledge.is_news);
+    for (const RadioReport& report : knowledge.survey) {
+        if (knowledge.is_news) view_.survey.on_surveyed(report.node);
+        knowledge.is_news ? view_.survey.add(report, true) : view_.survey.add_old(report);
+    }
     if (knowledge.is_news) log_.on_survey(view_.time.mapping.to_network(now), knowledge.survey);
     for (const NodeLog& other : knowledge.logs) log_.merge(other);
     for (const Holding& holding : knowledge.holdings) view_.holdings[holding.device].merge(holding);
@@ -184,7 +189,7 @@ void Coordinator::learn_holding(Instant now, const Report& report, const DeviceR
 }
 
 void Coordinator::learn(Instant now, const Report& report) {
-    const std::optional<DeviceReport> contents = decode_report(report.contents, view_.hardware);
+    std::optional<DeviceReport> contents = decode_report(report.contents, view_.hardware);
     if (!contents || !std::ranges::binary_search(view_.lists.nodes, report.device)) return;
     if (contents->has_challenge()) {
         view_.holdings[report.device].merge(
@@ -196,14 +201,18 @@ void Coordinator::learn(Instant now, const Report& report) {
         if (report.sent_at < latest) return;
         latest = report.sent_at;
     }
-    acting_->false_start.on_report(now, report.device, contents->purpose);
+    const bool is_remembered = contents->purpose == DeviceReport::Purpose::ask &&
+                               view_.survey.take_as_surveyed(report.device, contents->links);
+    contents->ends_survey |= is_remembered;
+    acting_->false_start.on_report(now, report.device,
+                                   is_remembered ? DeviceReport::Purpose::survey : contents->purpose);
     acting_->dispatcher.on_report(now, report.device, *contents);
     const bool is_ask = contents->purpose == DeviceReport::Purpose::ask;
     const bool is_survey = contents->purpose == DeviceReport::Purpose::survey;
     if (contents->noise || !contents->links.empty())
         view_.survey.add({report.device, 0, contents->noise, contents->links}, !is_ask);
     log_.on_report(report.device, report.sent_at, *contents);
-    if (!is_survey) learn_holding(now, report, *contents);
+    is_survey ? view_.survey.on_surveyed(report.device) : learn_holding(now, report, *contents);
     if (is_ask && acting_->dispatcher.awaits_survey(report.device)) request_survey(now, report.device);
 }
 
@@ -211,7 +220,8 @@ void Coordinator::request_survey(Instant now, Address device) {
     const std::vector<Address> way = way_to_newcomer(now, view_, device);
     const std::optional<ParcelKey> key = view_.key_of(device);
     if (!key || way.empty() || way.back() != view_.self) return;
-    Parcel parcel{.direction = Direction::down, .device = device, .route = {way.begin(), way.end() - 1}};
+    Parcel parcel{
+        .direction = Direction::down, .device = device, .route = {way.begin(), way.end() - 1}, .is_for_planless = true};
     key->seal(view_.time.mapping.to_network(now), encode_contents(SurveyRequest{}), parcel);
     joining_.send(now, parcel);
 }
@@ -278,10 +288,15 @@ bool Coordinator::is_with_us(Instant now, const Peer& peer) const {
     return acting_ && peer.status.epoch == view_.time.epoch && now < peer.heard_at + longest_silence;
 }
 
+bool Coordinator::is_planned_for() const {
+    const std::vector<Change>& changes = view_.deployment.layout().changes;
+    return view_.deployment.region_of(view_.self) || std::ranges::count(changes, view_.self, &Change::absent) > 0;
+}
+
 void Coordinator::tell_status(Instant now) {
     Status own;
     if (acting_) own.epoch = view_.time.epoch;
-    if (acting_ && group_ && serving_ && view_.survey.has(view_.self))
+    if (acting_ && group_ && serving_ && (acting_->surveyed || is_planned_for()))
         own.ready = {view_.self, *group_, static_cast<std::uint8_t>(radios_)};
     if (own.ready) ready_at_[view_.self] = {*own.ready, now};
     for (auto& [address, peer] : peers_) {
@@ -331,8 +346,8 @@ void Coordinator::run(Instant now) {
     if (now < review_at_) return;
     review_at_ = now + review_gap;
     if (acting_ && now >= joining_.surveyed_at() && !std::exchange(acting_->surveyed, true)) {
-        // One that came late has heard too little to replace what its peers have kept for it.
-        const bool is_needed = joining_.report_spread() > 0s || !view_.survey.has(view_.self);
+        // One that has restarted has heard too little to replace what its peers have kept for it.
+        const bool is_needed = joining_.report_spread() > 0s || !is_planned_for();
         Knowledge own;
         for (const RadioSurvey& radio : joining_.survey(now)) own.survey.push_back(to_report(radio, view_.hardware));
         if (is_needed) {
@@ -346,7 +361,10 @@ void Coordinator::run(Instant now) {
     const bool knows_all = std::ranges::all_of(
         peers_, [&](const auto& peer) { return !is_with_us(now, peer.second) || peer.second.gave_its_knowledge; });
     const Instant reports_end = acting_->surveyed ? joining_.surveyed_at() + joining_.report_spread() : never;
-    if (knows_all && keeps_survey(now)) acting_->dispatcher.review(now, reports_end);
+    if (!knows_all) return;
+    stored_survey_.recall(view_.deployment.layout().version != 0);
+    if (!view_.deployment.layout().regions.empty()) stored_survey_.save_some();
+    if (keeps_survey(now)) acting_->dispatcher.review(now, reports_end);
 }
 
 Instant Coordinator::next_wakeup() const {

@@ -8,6 +8,7 @@
 #include "punctual/mesh/manage/dispatcher.hpp"
 #include "punctual/mesh/manage/false_start.hpp"
 #include "punctual/mesh/manage/link_page.hpp"
+#include "punctual/mesh/manage/stored_survey.hpp"
 #include "punctual/mesh/manage/surveyor.hpp"
 
 namespace punctual::mesh {
@@ -15,7 +16,7 @@ namespace punctual::mesh {
 /// What the gateways' coordinators tell each other.
 namespace between_gateways {
 
-/// Sent after each change, and ten times a second, since a link does not show that its far end has stopped.
+/// Sent after each change, and twenty times a second, since a link does not show that its far end has stopped.
 struct Status {
     std::optional<Epoch> epoch;
     std::optional<PlannedGateway> ready;  ///< Only if it serves, and its own links are known.
@@ -86,6 +87,7 @@ public:
     [[nodiscard]] const HopKey& hop_key() const { return view_.deployment.layout().hop_key; }
     [[nodiscard]] const Lists& lists() const { return view_.lists; }
     [[nodiscard]] wire::LinkPage links(Instant now, const wire::LinksWanted& wanted) const;
+    void on_stored_page(ByteView bytes) { stored_survey_.on_page(bytes); }
     void go_on_air(RadioGroup group) { group_ = group; }
     void set_serving(bool serving) { serving_ = serving; }
     void on_parcel(Instant now, const Parcel& parcel);
@@ -125,6 +127,7 @@ private:
 
     void follow_epoch(Instant now);
     [[nodiscard]] bool is_with_us(Instant now, const Peer& peer) const;
+    [[nodiscard]] bool is_planned_for() const;
     void tell_status(Instant now);
     /// False if the survey is to be taken again.
     bool keeps_survey(Instant now);
@@ -142,6 +145,7 @@ private:
     void compute(std::function<Computed<Result>()> work, std::function<void(Instant, const Result&)> done);
 
     PlantView view_;
+    StoredSurvey stored_survey_{view_};
     ReportLog log_{view_};
     std::size_t radios_;
     std::uint64_t random_seed_;

@@ -34,7 +34,7 @@ void Dispatcher::on_gateways(Instant now) {
 
 void Dispatcher::on_report(Instant now, Address node, const DeviceReport& report) {
     using enum DeviceReport::Purpose;
-    if (report.purpose == survey) last_survey_at_ = now;
+    if (report.purpose == survey || report.ends_survey) last_survey_at_ = now;
     if (report.ends_survey) surveyed_.insert(node);
     // Patches for what a gateway's outage has broken would spoil the plan for its return. Real losses are told again.
     const auto is_explained = [&](const LinkLoss& loss) {
@@ -145,7 +145,8 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Ne
 }
 
 PlanOrder Dispatcher::order_for(Instant now, const Round& round, const Members& members) const {
-    PlanOrder order{members, round.lists.flows_of(members.devices), view_.survey.among(members.nodes())};
+    const auto has_reported = [&](Address node) { return view_.is_ready(node) || view_.holdings.contains(node); };
+    PlanOrder order{members, round.lists.flows_of(members.devices), view_.survey.among(members.nodes(), has_reported)};
     repairs_.faults().discount(now, order.survey);
     return order;
 }

@@ -38,6 +38,14 @@ bool LinkFaults::is_changing_plans(Instant now, Address node) const {
            view_.cycle_at(now - change_explains) < view_.deployment.layout().regions[*region].notice.start_cycle;
 }
 
+/// A device that is silent may be dead, and will then never have its part.
+bool LinkFaults::awaits_part(Instant now, Address node) const {
+    const Part* part = view_.deployment.find(node);
+    if (part == nullptr || !part->parent || !part->assignment.patches || view_.holds(*part)) return false;
+    const auto heard = heard_at_.find(node);
+    return heard != heard_at_.end() && now < heard->second + change_explains;
+}
+
 bool LinkFaults::on_report(Instant now, Address node, const DeviceReport& report) {
     using enum DeviceReport::Purpose;
     heard_at_[node] = now;
@@ -54,7 +62,7 @@ bool LinkFaults::on_report(Instant now, Address node, const DeviceReport& report
     for (const auto& [neighbour, is_used] : report.losses) {
         // The links of an outdated part break by themselves.
         if (!is_used || part == nullptr || (report.held != part->version && neighbour != part->parent) ||
-            is_changing_plans(now, neighbour) || is_changing_plans(now, node))
+            awaits_part(now, neighbour) || is_changing_plans(now, neighbour) || is_changing_plans(now, node))
             continue;
         Fault& fault = faults_[{node, neighbour}];
         if (fault.times_lost == 0 || now >= fault.until) fault.since = now;
@@ -86,10 +94,12 @@ void LinkFaults::on_planned(Instant now, std::span<const Address> nodes, Allowan
     }
 }
 
-std::vector<std::pair<Address, Instant>> LinkFaults::changes(Instant now) const {
+std::vector<std::pair<Address, Instant>> LinkFaults::changes(
+    Instant now, const std::function<bool(Address)>& plans_are_cheap) const {
     std::vector<std::pair<Address, Instant>> changes;
     for (const auto& [ends, fault] : faults_) {
-        const Instant undone_at = fault.until + (fault.allowance == Allowance::patch ? patch_life : 0s);
+        const bool keeps_patch = fault.allowance == Allowance::patch && !plans_are_cheap(ends.first);
+        const Instant undone_at = fault.until + (keeps_patch ? patch_life : 0s);
         if (now >= undone_at && fault.allowance != Allowance::none) changes.emplace_back(ends.first, undone_at);
         if (now < fault.until && now >= fault.since + lasting && fault.allowance != Allowance::whole_plan)
             changes.emplace_back(ends.first, fault.since + lasting);
@@ -97,11 +107,10 @@ std::vector<std::pair<Address, Instant>> LinkFaults::changes(Instant now) const 
     return changes;
 }
 
-std::size_t LinkFaults::newly_lost(Instant now, std::size_t region) const {
+std::size_t LinkFaults::newly_lost(Instant now, std::size_t region, Duration within) const {
     std::set<Address> nodes;
     for (const auto& [ends, fault] : faults_) {
-        if (now < fault.since + 2 * lasting && view_.deployment.region_of(ends.first) == region)
-            nodes.insert(ends.second);
+        if (now < fault.since + within && view_.deployment.region_of(ends.first) == region) nodes.insert(ends.second);
     }
     return nodes.size();
 }

@@ -25,9 +25,10 @@ public:
     /// Makes the faults show in a survey. The links stay usable, since a poor one is better than none.
     void discount(Instant now, std::vector<RadioReport>& survey) const;
     /// The faults that have lasted, or have ended, since the last whole plan: who reported each, and since when.
-    [[nodiscard]] std::vector<std::pair<Address, Instant>> changes(Instant now) const;
+    [[nodiscard]] std::vector<std::pair<Address, Instant>> changes(
+        Instant now, const std::function<bool(Address)>& plans_are_cheap) const;
     /// How many nodes of a region their neighbours have lost lately. A death or an obstacle concerns only a few.
-    [[nodiscard]] std::size_t newly_lost(Instant now, std::size_t region) const;
+    [[nodiscard]] std::size_t newly_lost(Instant now, std::size_t region, Duration within) const;
     /// Whether a link that this node has lost is no passing fade: it has lasted, or others have lost that neighbour
     /// too.
     /// With `trusts_children`, a node's word on its parent is enough.
@@ -42,6 +43,7 @@ private:
         Allowance allowance = Allowance::none;
     };
 
+    [[nodiscard]] bool awaits_part(Instant now, Address node) const;
     [[nodiscard]] bool is_changing_plans(Instant now, Address node) const;
 
     const PlantView& view_;

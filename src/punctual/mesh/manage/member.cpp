@@ -17,6 +17,8 @@ constexpr int most_ask_doublings = 3;
 constexpr int confirm_gap = 15;
 /// In cycles, and up to as much more at random. A gateway that is away for less costs no parcels.
 constexpr int check_in_wait = 120;
+/// In cycles. A request that comes sooner after a survey began has crossed its report.
+constexpr int survey_gap = 120;
 /// Parts of which some pieces have come.
 constexpr std::size_t most_incomplete = 2;
 
@@ -56,11 +58,7 @@ Member::News Member::open(Instant now, const SharedTime& time, const Parcel& par
         if (!contents) return {};
         if (const auto* grant = std::get_if<Grant>(&*contents)) return take_grant(opened->sent_at, *grant);
         if (std::holds_alternative<SurveyRequest>(*contents)) {
-            if (surveyor_.is_sending_survey() || keeper_.running()) return {};
-            surveyor_.owe_survey();
-            asks_ = 0;
-            ask_at_ = now;
-            return SurveyRequest{};
+            return begin_survey(now) ? News(SurveyRequest{}) : News();
         }
         take_piece(now, opened->sent_at, std::get<PlanPiece>(*contents), former ? *former : key_);
     }
@@ -69,6 +67,16 @@ Member::News Member::open(Instant now, const SharedTime& time, const Parcel& par
     asks_ = 0;
     ask_at_ = now;
     return std::move(*assignment);
+}
+
+bool Member::begin_survey(Instant now) {
+    if (surveyor_.is_sending_survey() || keeper_.running() ||
+        now < survey_began_at_ + survey_gap * Timing(hardware_).cycle())
+        return false;
+    surveyor_.owe_survey();
+    asks_ = 0;
+    survey_began_at_ = ask_at_ = now;
+    return true;
 }
 
 Member::News Member::take_grant(NetworkTime sent_at, const Grant& grant) {

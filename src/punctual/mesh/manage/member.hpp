@@ -36,6 +36,8 @@ public:
     bool take_own_key_used() { return std::exchange(own_key_used_, false); }
     /// What is new in a parcel for this device.
     News open(Instant now, const SharedTime& time, const Parcel& parcel);
+    /// As if a gateway had asked for a survey. False if the device has made one, or needs none.
+    bool begin_first_survey(Instant now) { return survey_began_at_ == Instant::min() && begin_survey(now); }
     /// The next parcel, if one is due.
     std::optional<Parcel> poll(Instant now, const Situation& situation, const Measure& measure);
     [[nodiscard]] Instant next_due(const Situation& situation) const;
@@ -52,6 +54,7 @@ private:
         bool has_former_key = false;  ///< The bytes differ with the key, which wraps the hop key in them.
     };
 
+    bool begin_survey(Instant now);
     void take_piece(Instant now, NetworkTime sent_at, const PlanPiece& piece, const ParcelKey& key);
     void assemble(const PlanPiece& piece, const ParcelKey& key);
     News take_grant(NetworkTime sent_at, const Grant& grant);
@@ -68,6 +71,7 @@ private:
     bool own_key_used_ = false;
     Random random_;
     bool surveyed_ = false;
+    Instant survey_began_at_ = Instant::min();  ///< The last that was made after the common one.
     Surveyor surveyor_;
     PlanKeeper keeper_;
     std::vector<Incomplete> incomplete_;  ///< Oldest first.

@@ -75,6 +75,14 @@ bool PlantView::is_current(Address device) const {
     return part != nullptr && holds(*part);
 }
 
+bool PlantView::has_a_plan(Address device) const {
+    const Part* part = deployment.find(device);
+    const auto holding = holdings.find(device);
+    return part != nullptr && holding != holdings.end() &&
+           std::ranges::any_of(holding->second.confirmed,
+                               [&](const Holding::Word& word) { return word.version >= part->edition(); });
+}
+
 bool PlantView::is_ready(Address gateway) const {
     return std::ranges::binary_search(ready, gateway, {}, &PlannedGateway::address);
 }

@@ -74,6 +74,8 @@ struct PlantView {
     [[nodiscard]] bool holds(const Part& part) const;
     /// Whether the device has confirmed its part of the plan in force.
     [[nodiscard]] bool is_current(Address device) const;
+    /// Whether it is in the plan in force, and lacks patches at most.
+    [[nodiscard]] bool has_a_plan(Address device) const;
     [[nodiscard]] bool is_ready(Address gateway) const;
     /// Whether all its gateways are ready.
     [[nodiscard]] bool can_run(const Region& region) const;

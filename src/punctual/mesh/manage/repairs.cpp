@@ -23,8 +23,12 @@ constexpr Duration longest_neglect = 5min;
 /// It waits until no change has come for the first of these, or the first change is as old as the second.
 constexpr Duration settling = 2s;
 constexpr Duration longest_settling = 7s;
+/// Links of a large region count as still breaking for this long after the last.
+constexpr Duration trouble_memory = 20s;
 /// Over the sensitivity. Such a link works although its one beacon may have been lucky.
 constexpr double ample_margin_db = 12;
+/// Over a weaker one, a parcel would hold up the others for seconds and then fail.
+constexpr double least_margin_db = 2;
 
 }  // namespace
 
@@ -95,7 +99,8 @@ bool Repairs::is_crowded(Instant now, std::size_t region) const {
     const std::vector<Address>& devices = view_.deployment.layout().regions[region].members.devices;
     const bool is_delivering = now < confirmed_at_ + restarts_end_after &&
                                std::cmp_greater(std::ranges::count_if(devices, lacks_its_part), most_troubled_nodes);
-    return is_delivering || (!is_small(region) && faults_.newly_lost(now, region) > most_troubled_nodes);
+    return is_delivering ||
+           (!is_small(region) && faults_.newly_lost(now, region, trouble_memory) > most_troubled_nodes);
 }
 
 /// A crowd's own frames can pass for noise, so a few nodes' word counts only if links break too.
@@ -137,11 +142,14 @@ std::vector<Repairs::Need> Repairs::take_needs(Instant now, bool may_plan_wholly
     const std::vector<Region>& regions = view_.deployment.layout().regions;
     std::vector<Need> needs(regions.size());
     place_newcomers(now, needs);
-    std::vector<std::pair<Address, Instant>> changes = faults_.changes(now);
+    std::vector<std::pair<Address, Instant>> changes = faults_.changes(now, [&](Address node) {
+        const std::optional<std::size_t> region = view_.deployment.region_of(node);
+        return region && is_small(*region);
+    });
     // While links keep breaking, a plan that allows for the last ones would be outdated before it starts.
     std::erase_if(changes, [&](const auto& change) {
         const std::optional<std::size_t> region = view_.deployment.region_of(change.first);
-        return !region || faults_.newly_lost(now, *region) > 0;
+        return !region || faults_.newly_lost(now, *region, is_small(*region) ? settling : trouble_memory) > 0;
     });
     for (const auto* more : {&joined_at_, &noise_changed_at_})
         changes.insert(changes.end(), more->begin(), more->end());
@@ -186,6 +194,7 @@ std::vector<Address> way_to_newcomer(Instant now, const PlantView& view, Address
         if (view.is_ready(way.back())) return {way.begin() + 1, way.end()};
         for (const LinkReport& link : view.survey.links_of(way.back())) {
             const double margin_db = link.best_dbm() - view.hardware.sensitivity_dbm;
+            if (margin_db < least_margin_db) continue;
             ways.emplace(cost + 1 + std::max(ample_margin_db - margin_db, 0.0), way)->second.push_back(link.from);
         }
     }

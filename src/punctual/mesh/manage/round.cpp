@@ -104,7 +104,7 @@ std::optional<PlanUpdate> Issuer::run(Instant now) const {
         rekeys || job.work == Work::replace ? add_whole_plan(job, change, update) : add_patch(job, update);
     const bool has_change = !change.replaces.empty() || !change.regions.empty();
     if (has_change) {
-        const auto has_no_plan = [&](const Part& part) { return part.parent && !view_.is_current(part.node); };
+        const auto has_no_plan = [&](const Part& part) { return part.parent && !view_.has_a_plan(part.node); };
         change.is_urgent |= std::ranges::count_if(update.parts, has_no_plan) * urgent_share > std::ssize(update.parts);
         plan_notice(view_, change, update.parts);
         // The last standby plan stays, since it may be needed before this one has been delivered.

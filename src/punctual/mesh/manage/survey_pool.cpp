@@ -30,22 +30,59 @@ Survey from_reports(const std::vector<RadioReport>& reports, const Hardware& har
     return survey;
 }
 
-void SurveyPool::add(const RadioReport& report, bool replaces) {
+void SurveyPool::merge(const RadioReport& report, const std::function<bool(const LinkReport&, bool is_known)>& takes,
+                       bool replaces_noise) {
     RadioReport& kept =
         reports_.try_emplace({report.node, report.radio}, RadioReport{report.node, report.radio}).first->second;
+    const RadioReport before = kept;
     for (auto radio = reports_.lower_bound({report.node, 0});
          radio != reports_.end() && radio->first.node == report.node; ++radio) {
-        if (report.noise && (replaces || !radio->second.noise)) radio->second.noise = report.noise;
+        if (report.noise && (replaces_noise || !radio->second.noise)) radio->second.noise = report.noise;
     }
     for (const LinkReport& link : report.links) {
         const auto known = std::ranges::find(kept.links, link.from, &LinkReport::from);
+        if (!takes(link, known != kept.links.end())) continue;
         if (known == kept.links.end()) {
             if (kept.links.size() == most_links) kept.links.erase(kept.links.begin());
             kept.links.push_back(link);
-        } else if (replaces) {
+        } else {
             *known = link;
         }
     }
+    if (kept.noise != before.noise || kept.links != before.links) changed_.insert(report.node);
+}
+
+void SurveyPool::add(const RadioReport& report, bool replaces) {
+    const auto takes = [&](const LinkReport& link, bool is_known) {
+        if (is_known && !replaces) return false;
+        old_links_.erase({{report.node, report.radio}, link.from});
+        return true;
+    };
+    merge(report, takes, replaces);
+}
+
+void SurveyPool::add_old(const RadioReport& report) {
+    const auto takes = [&](const LinkReport& link, bool is_known) {
+        if (!is_known) old_links_.emplace(RadioId{report.node, report.radio}, link.from);
+        return !is_known;
+    };
+    merge(report, takes, false);
+}
+
+void SurveyPool::on_surveyed(Address node) { surveyed_.insert(node); }
+
+void SurveyPool::end_epoch() {
+    surveyed_.clear();
+    taken_as_surveyed_.clear();
+    for (const auto& [radio, report] : reports_) {
+        for (const LinkReport& link : report.links) old_links_.emplace(radio, link.from);
+    }
+}
+
+bool SurveyPool::take_as_surveyed(Address device, std::span<const LinkReport> named) {
+    if (surveyed_.contains(device) || !has(device) || !reports_.at({device, 0}).noise || named.empty()) return false;
+    return old_links_.contains({{device, 0}, std::ranges::max(named, {}, &LinkReport::best).from}) &&
+           taken_as_surveyed_.insert(device).second;
 }
 
 void SurveyPool::keep_only(std::span<const Address> nodes) {
@@ -64,14 +101,36 @@ std::span<const LinkReport> SurveyPool::links_of(Address device) const {
     return found != reports_.end() ? std::span(found->second.links) : std::span<const LinkReport>();
 }
 
-std::vector<RadioReport> SurveyPool::among(std::span<const Address> nodes) const {
+std::vector<RadioReport> SurveyPool::told_by(Address first, Address last) const {
     std::vector<RadioReport> found;
-    for (const Address node : nodes) {
-        for (auto entry = reports_.lower_bound({node, 0}); entry != reports_.end() && entry->first.node == node;
-             ++entry) {
-            std::erase_if(found.emplace_back(entry->second).links,
-                          [&](const LinkReport& link) { return !std::ranges::binary_search(nodes, link.from); });
+    for (auto entry = reports_.lower_bound({first, 0}); entry != reports_.end() && entry->first.node <= last; ++entry) {
+        std::erase_if(found.emplace_back(entry->second).links, [&](const LinkReport& link) {
+            return old_links_.contains({entry->first, link.from}) && surveyed_.contains(entry->first.node) &&
+                   surveyed_.contains(link.from);
+        });
+    }
+    return found;
+}
+
+std::vector<RadioReport> SurveyPool::among(std::span<const Address> nodes,
+                                           const std::function<bool(Address)>& has_reported) const {
+    std::vector<RadioReport> found;
+    for (const Address node : nodes) std::ranges::move(told_by(node, node), std::back_inserter(found));
+    std::set<Address> gone;
+    for (const Address node : has_reported ? nodes : std::span<const Address>()) {
+        if (!has_reported(node)) gone.insert(node);
+    }
+    for (const RadioReport& report : found) {
+        for (const LinkReport& link : report.links) {
+            if (gone.contains(link.from) && !old_links_.contains({{report.node, report.radio}, link.from}))
+                gone.erase(link.from);
         }
+    }
+    std::erase_if(found, [&](const RadioReport& report) { return gone.contains(report.node); });
+    for (RadioReport& report : found) {
+        std::erase_if(report.links, [&](const LinkReport& link) {
+            return gone.contains(link.from) || !std::ranges::binary_search(nodes, link.from);
+        });
     }
     return found;
 }
