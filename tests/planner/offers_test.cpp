@@ -78,6 +78,8 @@ TEST_F(Confirming, AFlowThatMakesWayForMoreOfItsPriorityIsNamed) {
 
 TEST(Offers, TheTermsSuitTheCause) {
     EXPECT_EQ(terms_to_try({.deadline = 1s, .q = 0.999}, "budget_spent", {}).front(), (Terms{1s, 0.99}));
+    EXPECT_EQ(rates_to_try({.deadline = 1s, .q = 0.9}, "shed", 50ms).front(), (Terms{1s, 0.9, 100ms}));
+    EXPECT_TRUE(rates_to_try({.deadline = 1s, .q = 0.9}, "missing", 50ms).empty());
     EXPECT_FALSE(depends_on_terms("device_silent"));
 }
 

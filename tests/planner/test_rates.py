@@ -1,6 +1,7 @@
 """The rate that `punctual plan` offers a flow, held against a run of `sim` on another seed."""
 import csv
 import json
+import re
 from typing import Any
 
 from program import ProgramTest
@@ -47,3 +48,13 @@ class Rates(ProgramTest):
 
     def test_a_flow_that_is_too_fast_for_its_budget_is_admitted_at_the_rate_offered(self) -> None:
         self.check_offers(1, period_ms=10, min_period_ms=10, deadline_ms=500, q=0.999)
+
+    def test_the_controller_itself_names_a_pace_that_the_budget_allows(self) -> None:
+        for direction in "up", "down":
+            flow = {"flow": "F", "device": "S", "direction": direction, "deadline_ms": 500, "q": 0.997}
+            command = "sim", "plant", "alarm.toml", "--router", "planned", "--json"
+            self.save([flow | {"period_ms": 1000, "min_period_ms": 5}])
+            self.assertEqual(json.loads(self.punctual(*command, "--record", "record"))["held"], 0)
+            pace = re.findall(r"for which (\d+) is enough", (self.scratch / "record/status.csv").read_text())[0]
+            self.save([flow | {"period_ms": 1000, "min_period_ms": pace}])
+            self.assertEqual(json.loads(self.punctual(*command))["held"], 1)

@@ -65,8 +65,10 @@ std::vector<Terms> terms_to_try(const FlowSpec& flow, std::string_view cause, st
 }
 
 std::vector<Terms> rates_to_try(const FlowSpec& flow, std::string_view cause, Duration pace) {
-    constexpr std::array of_load{"shed", "busy_relay", "missing", "budget_spent"};
-    if (std::ranges::count(of_load, cause) == 0) return {};
+    constexpr std::array of_load{"shed", "busy_relay", "budget_spent"};
+    // Other misses would only take longer to show at a slower pace, and the offer would be false.
+    const bool is_rationed = cause == "missing" && flow.direction == Direction::down && flow.priority > 0;
+    if (std::ranges::count(of_load, cause) == 0 && !is_rationed) return {};
     const auto every = [&](Duration period) { return Terms{flow.deadline, flow.q, std::max(flow.min_period, period)}; };
     // A budget is reckoned at the fastest pace that the flow declares, even if it never uses that.
     const bool declares_more = cause == "budget_spent" && flow.min_period < pace;

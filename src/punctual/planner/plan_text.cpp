@@ -98,6 +98,17 @@ std::string offers_text(const Plant& plant, const Plan& plan, const Offers& offe
     return text;
 }
 
+/// The admitted flows that the slower rates ask to slow down too.
+std::string sharing_text(const Plant& plant, const Plan& plan) {
+    std::string text;
+    for (std::size_t i = 0; i < plant.directory.flows.size(); ++i) {
+        const std::optional<Duration> period = offered_period(plan, i);
+        if (period && std::ranges::all_of(plan.trials, [&](const Trial& trial) { return trial.admitted[i]; }))
+            text += fmt::format("  {} to a message every {:g} ms\n", plant.directory.flows[i].name, to_ms(*period));
+    }
+    return text.empty() ? "" : "Those rates have room only if these admitted flows slow down too:\n" + text;
+}
+
 Json offers_json(const Plant& plant, const Plan& plan, const Offers& offers) {
     Json taken{{"withdrawn", offers.withdrawn}, {"in_vain", offers.in_vain}};
     for (std::size_t i = 0; i < offers.trials.size(); ++i)
@@ -155,7 +166,7 @@ std::string plan_text(const Plant& plant, const Plan& plan, const PlanOptions& o
     if (plan.later_events > 0)
         text += fmt::format("Events that begin later, and so played no part: {}\n", plan.later_events);
     return text + offers_text(plant, plan, plan.offers, "weaker terms") +
-           offers_text(plant, plan, plan.rates, "slower rates");
+           offers_text(plant, plan, plan.rates, "slower rates") + sharing_text(plant, plan);
 }
 
 }  // namespace punctual::planner

@@ -9,8 +9,9 @@ namespace {
 // The search for terms needs no reasons. A mesh that takes longer to form may lose an offer by this.
 constexpr Duration brief_settling = 25s;
 
-/// What the flow at this place may ask for instead, the nearest first, given the last trial that did not admit it.
-using Choices = std::function<std::vector<Terms>(std::size_t flow, const Trial& failed)>;
+/// What the flow at this place may ask for instead, the nearest first, given the last trial that did not admit it, if
+/// any.
+using Choices = std::function<std::vector<Terms>(std::size_t flow, const Trial* failed)>;
 
 using Step = std::vector<std::optional<Terms>>;
 
@@ -43,9 +44,9 @@ std::vector<std::optional<Terms>> find_terms(std::string_view batch, const Plant
     for (std::size_t i = 0; i < flows; ++i) {
         const auto failed =
             std::find_if(trials.rbegin(), trials.rend(), [&](const Trial& trial) { return !trial.admitted[i]; });
-        if (failed == trials.rend() || !depends_on_terms(failed->obstacle(i).cause)) continue;
+        if (failed != trials.rend() && !depends_on_terms(failed->obstacle(i).cause)) continue;
         const FlowSpec& spec = plant.directory.flows[i].spec;
-        const std::vector<Terms> terms = choices(i, *failed);
+        const std::vector<Terms> terms = choices(i, failed != trials.rend() ? &*failed : nullptr);
         for (std::size_t step = 0; step < terms.size(); ++step) {
             if (terms[step] == Terms{spec.deadline, spec.q}) continue;
             asked.resize(std::max(asked.size(), step + 1), found);
@@ -74,6 +75,38 @@ Duration fastest_pace(const Plant& plant, const Scenario& scenario, std::size_t 
     return pace;
 }
 
+/// The admitted flows that take all the room of shed ones which have no offer: they pass the same last relay, are no
+/// slower and no more important, and are in no loop.
+std::set<std::size_t> rivals_of_unserved(const Plant& plant, const Trial& trial, const Offers& offers) {
+    const std::vector<FlowEntry>& flows = plant.directory.flows;
+    std::map<std::size_t, FlowIndexes> by_last_relay;
+    std::vector<Duration> paces;
+    for (std::size_t i = 0; i < flows.size(); ++i) {
+        const DeviceIndexes& way = trial.traffic.ways[i];
+        if (way.size() > 1) by_last_relay[way[way.size() - 2]].push_back(i);
+        paces.push_back(fastest_pace(plant, trial.scenario, i));
+    }
+    std::set<std::size_t> rivals;
+    for (const auto& [relay, sharing] : by_last_relay) {
+        for (const std::size_t shed : sharing) {
+            if (trial.admitted[shed] || offers.terms[shed] || trial.obstacle(shed).cause != "shed") continue;
+            for (const std::size_t other : sharing) {
+                if (trial.admitted[other] && flows[other].loop.empty() && paces[other] <= paces[shed] &&
+                    flows[other].spec.priority >= flows[shed].spec.priority)
+                    rivals.insert(other);
+            }
+        }
+    }
+    return rivals;
+}
+
+/// How many of the flows that the trial did not admit have an offer.
+std::size_t served(const Trial& trial, const Offers& offers) {
+    std::size_t count = 0;
+    for (std::size_t i = 0; i < offers.terms.size(); ++i) count += offers.terms[i] && !trial.admitted[i] ? 1 : 0;
+    return count;
+}
+
 }  // namespace
 
 Plan make_plan(const Plant& plant, const std::optional<Scenario>& scenario, const PlanOptions& options) {
@@ -93,15 +126,26 @@ Plan make_plan(const Plant& plant, const std::optional<Scenario>& scenario, cons
         return confirm_offers(plant, plan.trials, find_terms(batch, plant, plan.trials, choices, brief, options),
                               [&](const Plant& offered) { return run("With the offers taken", offered); });
     };
-    plan.offers = offer("Weaker terms", [&](std::size_t flow, const Trial& failed) {
-        const auto& path = failed.findings.flows[flow].path;
-        return terms_to_try(plant.directory.flows[flow].spec, failed.obstacle(flow).cause,
+    plan.offers = offer("Weaker terms", [&](std::size_t flow, const Trial* failed) {
+        if (failed == nullptr) return std::vector<Terms>();
+        const auto& path = failed->findings.flows[flow].path;
+        return terms_to_try(plant.directory.flows[flow].spec, failed->obstacle(flow).cause,
                             path ? path->bound : std::nullopt);
     });
-    plan.rates = offer("Slower rates", [&](std::size_t flow, const Trial& failed) {
-        return rates_to_try(plant.directory.flows[flow].spec, failed.obstacle(flow).cause,
-                            fastest_pace(plant, failed.scenario, flow));
-    });
+    const auto slower = [&](std::size_t flow, const Trial& trial, std::string_view cause) {
+        return rates_to_try(plant.directory.flows[flow].spec, cause, fastest_pace(plant, trial.scenario, flow));
+    };
+    const Choices own_rates = [&](std::size_t flow, const Trial* failed) {
+        return failed != nullptr ? slower(flow, *failed, failed->obstacle(flow).cause) : std::vector<Terms>();
+    };
+    plan.rates = offer("Slower rates", own_rates);
+    if (const std::set<std::size_t> rivals = rivals_of_unserved(plant, plan.trials.back(), plan.rates);
+        !rivals.empty()) {
+        Offers shared = offer("Shared rates", [&](std::size_t flow, const Trial* failed) {
+            return rivals.contains(flow) ? slower(flow, plan.trials.back(), "shed") : own_rates(flow, failed);
+        });
+        if (served(plan.trials.back(), shared) > served(plan.trials.back(), plan.rates)) plan.rates = std::move(shared);
+    }
     if (options.headroom) plan.headroom = find_headroom(plant, plan.trials.front(), plan.trials.back(), options);
     return plan;
 }

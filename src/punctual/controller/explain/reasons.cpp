@@ -46,6 +46,13 @@ std::string_view ration_note(const FlowSpec& spec) {
     return "; beside higher priorities its commands are rationed, so a longer period or a higher priority may do";
 }
 
+/// At this pace the budget outlasts the longest silence that is not marked anyway, so the path can't matter.
+std::string safe_pace_note(const FlowSpec& spec, int budget_left) {
+    if (budget_left < 2) return {};
+    const auto pace = std::chrono::ceil<std::chrono::milliseconds>((notice + longest_wait(spec)) / (budget_left - 1));
+    return pace > spec.min_period ? fmt::format(", for which {} is enough", pace.count()) : "";
+}
+
 std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroundings& around, std::string_view rival) {
     const std::string device = around.roster.name(spec.device);
     const std::string blamed = around.roster.name(status.blame.value_or(spec.device));
@@ -119,8 +126,9 @@ std::string reason(const FlowStatus& status, const FlowSpec& spec, const Surroun
             if (status.budget_left * 4 >= status.budget * 3) {
                 return fmt::format(
                     "its {} allowed misses last only {:g} ms at its fastest rate, too short to be sure of news over "
-                    "{}: lower q or raise min_period_ms",
-                    status.budget_left, to_ms(spec.min_period * status.budget_left), path);
+                    "{}: lower q or raise min_period_ms{}",
+                    status.budget_left, to_ms(spec.min_period * status.budget_left), path,
+                    safe_pace_note(spec, status.budget_left));
             }
             return fmt::format(
                 "{} of the {} misses allowed in {} messages are left, too few for an outage: it returns as they age; "
