@@ -35,7 +35,8 @@ protected:
 };
 
 TEST_F(Surveyed, AWeakLinkNamesItsCause) {
-    hear(2, 0, -95);
+    hear(2, 0, -91);
+    nodes[2].noise = wire::ChannelLevels(16, 96);
     hear(3, 0, -70, 40);
     hear(4, 1);
     nodes[1].noise = wire::ChannelLevels(16, 68);

@@ -92,6 +92,13 @@ TEST_F(Upset, AGatewaysLossIsToldAtOnceThoughAnotherUpsetHasUsedItsNotices) {
     EXPECT_THAT(told.front().alarm.all_blamed(), ElementsAre(Address{flows}));
 }
 
+TEST_F(Upset, FurtherFlowsOfAKnownFaultWaitForTheEnd) {
+    for (std::uint16_t flow = 0; flow < 8; ++flow, wait(2s)) mark(flow, "weak_link", 20);
+    wait(Notices::calm);
+    ASSERT_EQ(told.size(), 2U);
+    EXPECT_EQ(told[1].alarm.flows.size(), 8U);
+}
+
 TEST_F(Upset, WhatStaysWrongIsToldOnceAndSoIsItsReturn) {
     mark(5, "device_silent", 5);
     wait(5min);

@@ -32,6 +32,11 @@ int usual_noise_dbm(const Snapshot& snapshot) {
     return quietest.empty() ? static_cast<int>(Hardware{}.sensitivity_dbm) : quietest[quietest.size() / 2];
 }
 
+double loss_at(int over_noise_db, const Link& link) {
+    return model::failure_at(static_cast<float>(over_noise_db) - model::usual::decoding_db,
+                             static_cast<float>(link.beacons.value_or(1)));
+}
+
 Use use_of(const wire::NodeLinks& near, const wire::NodeLinks& far) {
     const auto way = std::ranges::find(near.ways_up, far.node);
     if (way != near.ways_up.end()) return way == near.ways_up.begin() ? Use::parent : Use::other_way;
@@ -101,10 +106,8 @@ void Diagnosis::pair_up() {
     }
 }
 
-void Diagnosis::add_figures(Link& link, const Pair& pair, bool with_noise) const {
-    Few<double, wire::ChannelLevels::static_capacity> losses;
-    link.channels.reserve(losses.capacity());
-    for (std::size_t place = 0; place < losses.capacity(); ++place) {
+void Diagnosis::for_each_channel(const Pair& pair, bool with_noise, const auto& visit) const {
+    for (std::size_t place = 0; place < wire::ChannelLevels::static_capacity; ++place) {
         const auto signal_at = [&](const End& end) {
             return end.hears != nullptr ? dbm_at(end.hears->signal, place) : std::nullopt;
         };
@@ -117,15 +120,22 @@ void Diagnosis::add_figures(Link& link, const Pair& pair, bool with_noise) const
         // A direction that was not measured is taken to be like the other.
         const int near_dbm = near ? *near : far.value();
         const int far_dbm = far.value_or(near_dbm);
-        const int over_noise_db = std::min(near_dbm - noise_at(pair.near), far_dbm - noise_at(pair.far));
-        losses.push_back(model::failure_at(static_cast<float>(over_noise_db) - model::usual::decoding_db,
-                                           static_cast<float>(link.beacons.value_or(1))));
-        link.channels.push_back({model::first_channel + static_cast<int>(place), near, far, losses.back()});
-        link.signal_dbm = std::max(link.signal_dbm, {std::min(near_dbm, far_dbm)});
+        visit(ChannelFigures{model::first_channel + static_cast<int>(place), near, far}, std::min(near_dbm, far_dbm),
+              std::min(near_dbm - noise_at(pair.near), far_dbm - noise_at(pair.far)));
     }
-    std::ranges::sort(losses);
-    losses.resize(std::min(losses.size(), planned_channels));
-    if (!losses.empty()) link.loss = std::reduce(losses.begin(), losses.end()) / static_cast<double>(losses.size());
+}
+
+void Diagnosis::add_figures(Link& link, const Pair& pair, bool with_noise) const {
+    Few<int, planned_channels> best;
+    for_each_channel(pair, with_noise, [&](const ChannelFigures& /*figures*/, int dbm, int over_noise_db) {
+        link.signal_dbm = std::max(link.signal_dbm.value_or(dbm), dbm);
+        for (int& kept : best)
+            std::tie(over_noise_db, kept) = std::pair(std::min(kept, over_noise_db), std::max(kept, over_noise_db));
+        if (best.size() < planned_channels) best.push_back(over_noise_db);
+    });
+    double sum = 0;
+    for (const int over_noise_db : best) sum += loss_at(over_noise_db, link);
+    if (!best.empty()) link.loss = sum / static_cast<double>(best.size());
 }
 
 Link Diagnosis::judge(const Pair& pair) const {
@@ -141,12 +151,14 @@ Link Diagnosis::judge(const Pair& pair) const {
         link.beacons = std::min(link.beacons.value_or(1), end.hears->beacons / 100.0);
     }
     if (!is_dated) link.age.reset();
-    Link in_quiet = link;
     add_figures(link, pair, true);
     if (link.loss > most_good_loss) {
+        Link in_quiet = link;
         add_figures(in_quiet, pair, false);
         link.state = LinkState::weak;
-        link.weakness = in_quiet.loss <= most_good_loss     ? Weakness::noise
+        // The decibel by which receivers differ can tip a marginal link, and is no interference.
+        const bool is_noisy = in_quiet.loss <= std::min(most_good_loss, link.loss.value() - most_good_loss);
+        link.weakness = is_noisy                            ? Weakness::noise
                         : link.beacons < 1 - most_good_loss ? Weakness::missed_beacons
                                                             : Weakness::signal;
     } else if (link.age && *link.age < measurement_life && !is_doubted) {
@@ -203,7 +215,7 @@ void Diagnosis::find_only_ways(const Directory& directory) {
     }
 }
 
-Device Diagnosis::device(Address address) const {
+Device Diagnosis::device(Address address, Use channels_up_to) const {
     Device device{.address = address, .trouble = troubles_.of(address)};
     const auto found = snapshot_.find(address);
     if (found == snapshot_.end()) return device;
@@ -220,7 +232,15 @@ Device Diagnosis::device(Address address) const {
             device.noise_dbm.emplace_back(model::first_channel + place, *dbm);
     }
     if (const auto pairs = pairs_.find(address); pairs != pairs_.end()) {
-        for (const Pair& pair : pairs->second) device.links.push_back(judge(pair));
+        device.links.reserve(pairs->second.size());
+        for (const Pair& pair : pairs->second) {
+            Link& link = device.links.emplace_back(judge(pair));
+            if (link.use > channels_up_to) continue;
+            for_each_channel(pair, true, [&](ChannelFigures figures, int /*dbm*/, int over_noise_db) {
+                figures.loss = loss_at(over_noise_db, link);
+                link.channels.push_back(figures);
+            });
+        }
     }
     std::ranges::sort(device.links, {}, [](const Link& link) {
         return std::tuple(link.use, -link.signal_dbm.value_or(0), link.neighbour);
@@ -233,10 +253,7 @@ Device Diagnosis::device(Address address) const {
 std::vector<Device> worst_first(const Directory& directory, const Diagnosis& diagnosis) {
     std::vector<Device> devices;
     for (const DeviceEntry& entry : directory.devices) {
-        if (entry.role == Role::gateway) continue;
-        for (Link& link : devices.emplace_back(diagnosis.device(entry.address)).links) {
-            if (link.use != Use::parent) link.channels = std::vector<ChannelFigures>();
-        }
+        if (entry.role != Role::gateway) devices.push_back(diagnosis.device(entry.address, Use::parent));
     }
     std::ranges::stable_sort(devices, std::greater(), [](const Device& device) {
         const Link* link = device.parent_link();

@@ -86,7 +86,8 @@ public:
     /// Only the nodes that the directory lists count.
     Diagnosis(const Directory& directory, Snapshot snapshot, TrueTime now, Troubles troubles);
 
-    [[nodiscard]] Device device(Address address) const;
+    /// Links of a later use than `channels_up_to` have no `channels`.
+    [[nodiscard]] Device device(Address address, Use channels_up_to = Use::none) const;
 
 private:
     struct End {
@@ -101,7 +102,9 @@ private:
 
     [[nodiscard]] std::optional<Duration> age(TrueTime told_at, std::optional<Duration> age_then) const;
     [[nodiscard]] Link judge(const Pair& pair) const;
-    /// Fills in the channels, and what follows from them. Without `with_noise`, both ends have the plant's usual noise.
+    /// Gives each channel's signals, the weaker of them, and the least by which either is above its noise. Without
+    /// `with_noise`, both ends have the plant's usual noise.
+    void for_each_channel(const Pair& pair, bool with_noise, const auto& visit) const;
     void add_figures(Link& link, const Pair& pair, bool with_noise) const;
     void pair_up();
     void find_only_ways(const Directory& directory);

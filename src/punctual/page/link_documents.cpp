@@ -24,26 +24,33 @@ links::Troubles troubles_at(const Board& board, Board::Step step) {
     return troubles;
 }
 
-}  // namespace
-
-std::string links_document(const Board& board, Board::Step wanted, std::optional<std::size_t> device) {
-    const Board::Step step = std::clamp(wanted, board.first_step(), board.last_step());
-    Directory listed{.devices = board.directory().devices};
-    std::erase_if(listed.devices, [&](const DeviceEntry& each) { return !board.is_listed(each.address, step); });
-    links::Snapshot snapshot = board.survey().at(board.end_of(step));
-    if (snapshot.empty()) return report::json_text({{"totals", nullptr}, {"devices", report::Json::array()}});
-    const links::Diagnosis diagnosis(listed, std::move(snapshot), board.end_of(step), troubles_at(board, step));
-    const Names names(board.directory());
+std::string document(const Directory& listed, const links::Diagnosis& diagnosis, std::optional<Address> device) {
+    const Names names(listed);
     report::Json devices = report::Json::array();
     if (device) {
-        const Address address = board.directory().devices.at(*device).address;
-        devices.push_back(to_json(diagnosis.device(address), names, links::Detail::all_links));
+        devices.push_back(to_json(diagnosis.device(*device), names, links::Detail::all_links));
         return report::json_text({{"totals", ""}, {"devices", devices}});
     }
     const std::vector<links::Device> all = worst_first(listed, diagnosis);
     for (const links::Device& each : std::span(all).first(std::min(all.size(), most_devices)))
         devices.push_back(to_json(each, names, links::Detail::parent_link));
     return report::json_text({{"totals", totals(all)}, {"devices", devices}});
+}
+
+}  // namespace
+
+std::function<std::string()> links_document(const Board& board, Board::Step wanted, std::optional<std::size_t> device) {
+    const Board::Step step = std::clamp(wanted, board.first_step(), board.last_step());
+    Directory listed{.devices = board.directory().devices};
+    std::optional<Address> picked;
+    if (device && board.is_listed(listed.devices.at(*device).address, step)) picked = listed.devices[*device].address;
+    std::erase_if(listed.devices, [&](const DeviceEntry& each) { return !board.is_listed(each.address, step); });
+    const TrueTime at = board.end_of(step);
+    return [listed = std::move(listed), picked, at, snapshot = board.survey().at(at),
+            troubles = troubles_at(board, step)] {
+        if (snapshot.empty()) return report::json_text({{"totals", nullptr}, {"devices", report::Json::array()}});
+        return document(listed, {listed, snapshot, at, troubles}, picked);
+    };
 }
 
 }  // namespace punctual::page

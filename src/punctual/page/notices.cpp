@@ -56,10 +56,19 @@ std::vector<Notice> Notices::review(const Board& board, Board::Step step) {
         if (std::exchange(told_, present) == present && passed == 0) return {};
         return {{alarms.empty() ? Alarm{} : fewer(alarms, 1).front(), true, passed}};
     }
+    // That a known fault has cost further flows is not worth a notice, unless it has cost a loop.
+    std::erase_if(news, [&](const Alarm& alarm) {
+        return alarm.blame && upset_->culprits.contains({alarm.cause, *alarm.blame}) &&
+               std::ranges::all_of(alarm.flows,
+                                   [&](std::size_t flow) { return board.directory().flows[flow].loop.empty(); });
+    });
     if (news.empty() || allowed() == 0) return {};
-    told_.insert(present.begin(), present.end());
+    told_.merge(subjects_of(board, news));
     std::set<std::string> causes;
-    for (const Alarm& alarm : news) causes.insert(alarm.cause);
+    for (const Alarm& alarm : news) {
+        causes.insert(alarm.cause);
+        if (alarm.blame) upset_->culprits.emplace(alarm.cause, *alarm.blame);
+    }
     std::vector<Notice> notices;
     for (Alarm& alarm : fewer(std::move(news), std::min(causes.size(), allowed())))
         notices.push_back({std::move(alarm)});

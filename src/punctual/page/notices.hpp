@@ -33,6 +33,7 @@ private:
         Duration last_news{};
         std::size_t notices = 0;
         std::set<Subject> seen;
+        std::set<std::pair<std::string, Address>> culprits;  ///< The causes that have been told, and their devices.
     };
 
     static std::set<Subject> subjects_of(const Board& board, const std::vector<Alarm>& alarms);

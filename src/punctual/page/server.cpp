@@ -85,15 +85,17 @@ void add_routes(httplib::Server& http, const std::shared_ptr<Sources>& sources) 
             return response.set_content(flow_document(source, flow), json_type);
         response.status = 404;
     });
-    get(R"(links/([0-9]{1,12}(?:/[0-9]{1,9})?)\.json)",
-        [](const Source& source, const std::string& path, Response& response) {
-            const std::size_t slash = path.find('/');
-            const auto device =
-                slash == std::string::npos ? std::nullopt : std::optional(std::stoul(path.substr(slash + 1)));
+    const std::string links = fmt::format("{}/{}", Sources::prefix, R"(links/([0-9]{1,12})(?:/([0-9]{1,9}))?\.json)");
+    http.Get(links, [sources](const Request& request, Response& response) {
+        const auto device = request.matches[3].matched ? std::optional(std::stoul(request.matches[3])) : std::nullopt;
+        std::function<std::string()> document;
+        sources->use(request, response, [&](const Source& source) {
             if (device < source.board.directory().devices.size())
-                return response.set_content(links_document(source.board, std::stoll(path), device), json_type);
-            response.status = 404;
+                document = links_document(source.board, std::stoll(request.matches[2]), device);
         });
+        if (document) return response.set_content(document(), json_type);
+        response.status = 404;
+    });
     // These too wait for their part to be made: a browser has more patience with them than the page has with a
     // document.
     for (const WebFile& file : web_files()) {

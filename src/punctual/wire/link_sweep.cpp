@@ -19,6 +19,7 @@ LinkSweep::Progress LinkSweep::take(const LinkPage& page, std::size_t gateways) 
         known[place] = node.digests;
         on_node_(node);
     }
+    if (page.has_more) return Progress::more;
     page_ = page.next > page_ ? page.next : 0;
     if (page_ > 0) return Progress::more;
     passed_over_ = 0;

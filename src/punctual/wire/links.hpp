@@ -92,8 +92,9 @@ struct LinkPage {
     std::uint16_t page = 0;
     std::uint16_t next = 0;        ///< The next page that has any node, or 0 after the last.
     std::vector<NodeLinks> nodes;  ///< Those whose digests differ from the client's.
+    bool has_more = false;         ///< Further nodes of this page differ.
     static auto fields(auto& self) {
-        return std::tie(self.has_survey, self.is_serving, self.page, self.next, self.nodes);
+        return std::tie(self.has_survey, self.is_serving, self.page, self.next, self.nodes, self.has_more);
     }
 };
 

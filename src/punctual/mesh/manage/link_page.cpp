@@ -8,6 +8,9 @@
 namespace punctual::mesh {
 namespace {
 
+/// In one answer. A node with all its neighbours takes about 20 us, for which the gateway's readings wait.
+constexpr std::size_t most_nodes = 16;
+
 std::uint32_t digest_of(const auto&... numbers) {
     std::size_t hash = 1;
     (boost::hash_combine(hash, numbers), ...);
@@ -125,6 +128,8 @@ wire::LinkPage link_page(Instant now, const wire::LinksWanted& wanted, const Pla
         const wire::LinkDigests known = place < wanted.known.size() ? wanted.known[place] : wire::LinkDigests{};
         const Node node(now, address, view, log);
         if (node.digests() == known) continue;
+        page.has_more = page.nodes.size() == most_nodes;
+        if (page.has_more) break;
         wire::NodeLinks& links = page.nodes.emplace_back(node.without_neighbours());
         if (links.digests.neighbours != known.neighbours) links.neighbours = node.neighbours();
     }

@@ -1,0 +1,40 @@
+# Showing why a link is bad
+
+## The problem
+
+A mark said "the links of X lose too many frames", and the page had one first hop for each device that has a flow. The gateways of the planned mesh
+hold every device's neighbours, and the whole plan, but no times, joins or lost links, and no client could ask for any of it.
+
+## Options for getting it out
+
+| option | verdict |
+|---|---|
+| The whole survey on each request | 2.2 MB and 30 ms of a gateway's thread on Marrowind, each time |
+| Every gateway pushes changes in its pulses | Not built. Six copies on Marrowind, and state for each client |
+| Revision numbers | Not built. They are one gateway's, so a failover sends and records everything again |
+| **The client sends digests, in pages of 64 nodes** | Chosen. A gateway keeps nothing, and a failover repeats only the gateways' own rows |
+
+Processor time of a gateway's answers in the simulator, with encoding, on a busy machine, in `alarm`:
+
+| | pilot | Marrowind |
+|---|---|---|
+| first sweep | 0.9 ms, 44 kB | 28 to 31 ms, 2.2 MB |
+| its longest answer | 0.8 ms | 1.4 ms; 0.54 ms once an answer had at most 16 nodes |
+| each later second | 0.15 ms, 1 kB asked | 4.6 to 6.7 ms in 41 answers of at most 0.3 ms; 36 kB asked, 0.4 kB answered |
+
+Nothing more goes on the air. The simulator asks its gateways directly: each message on its wire draws a random delay, so asking there would make
+`--record` change the run. Marrowind's 253 MB record has 20 MB of survey, since a survey arrives in up to four parts and each repeats the earlier ones.
+
+Judging all of Marrowind's links took 260 ms, under the page's lock at first, where it would have held up the viewer's readings. It is now outside the
+lock. Working out only the best three channels' loss brought it to 145 ms. The pilot's took 2.4 ms.
+
+## Wrong guesses
+
+- **"Only one way" as the immediate dominator,** gateways included, flagged 69 of the pilot's 69 devices: only weak links join its cells. It now
+  takes a relay, or a single link to a gateway, and flags 29 of Marrowind's 2,580. Resting on one gateway is a separate figure.
+- **That the survey can tell a dead device.** Nobody sends to a dead leaf, so nobody loses it. The controller's marks now make its links stale. The metrics lack that.
+
+## What is missing
+
+Loss is the scheduler's estimate. Senders measure their real tries, but don't report them, and a working link is never measured again. So ten minutes after
+a cold start every sound link reads "stale". That is true, and a slow refresh over the air would make it more useful.
