@@ -36,6 +36,7 @@ void BeaconSender::announce(Instant now, bool to_each) {
 void BeaconSender::repeat(const Parcel& notice) {
     notice_.assign(notice.sealed.begin(), notice.sealed.end());
     notice_until_ = notice.useless_at;
+    notice_epoch_ = state_.last_epoch;
 }
 
 void BeaconSender::on_call(Instant now, std::size_t radio, const Reception& reception, const Call& call) {
@@ -76,7 +77,8 @@ void BeaconSender::send(Instant now, std::size_t radio, Channel channel, Network
                   read_crystal(first_bit, synced.clock),
                   state_.gateway,
                   answers};
-    if (!answers && at < notice_until_) beacon.notice = notice_;
+    // A new epoch's time starts again at 0, and a beacon with a notice would overrun its slot of the survey.
+    if (!answers && synced.epoch == notice_epoch_ && at < notice_until_) beacon.notice = notice_;
 
     beacon.statement = state_.runner.state_clock(view(state_.codec.before_statement(beacon)),
                                                  first_bit - state_.radios[radio].time_doubt());

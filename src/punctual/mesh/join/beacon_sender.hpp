@@ -71,6 +71,7 @@ private:
     std::optional<Announcement> announcement_;
     SealedNotice notice_;
     NetworkTime notice_until_;
+    std::optional<Epoch> notice_epoch_;
 };
 
 /// How long a caller listens for answers.

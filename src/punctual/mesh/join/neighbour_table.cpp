@@ -124,7 +124,10 @@ void NeighbourTable::expect(Address neighbour, Channel channel) {
 }
 
 void NeighbourTable::begin_round(Channel channel) {
-    for (LinkSamples& samples : samples_) samples[channel].expect();
+    // A neighbour that has not yet been heard in this epoch may still be in the last, and sends no beacon then.
+    for (std::size_t place = 0; place < neighbours_.size(); ++place) {
+        if (neighbours_[place].is_current) samples_[place][channel].expect();
+    }
 }
 
 void NeighbourTable::forget_misses() {
@@ -136,6 +139,8 @@ void NeighbourTable::forget_misses() {
 void NeighbourTable::begin_epoch() {
     for (Neighbour& neighbour : neighbours_)
         neighbour = {.address = neighbour.address, .heard = neighbour.heard, .mean_dbm = neighbour.mean_dbm};
+    // If the last survey was cut short, the neighbours that left it first seem to have lost their beacons.
+    forget_misses();
     best_.reset();
 }
 

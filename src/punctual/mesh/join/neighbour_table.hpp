@@ -44,7 +44,7 @@ public:
     void begin_round(Channel channel);
     /// The node may have listened at the wrong times.
     void forget_misses();
-    /// Forgets the ranks, and keeps the links.
+    /// Forgets the ranks and the misses, and keeps the signals.
     void begin_epoch();
 
     void on_rank(Address neighbour, Rank rank);
