@@ -87,12 +87,12 @@ std::optional<PathReport> Source::assess(Instant now) {
     assess_at_ = now + assess_gap;
     FlowSpec ranked = flow_;
     ranked.priority = priority();
-    path_ = context_.carrier.assess(
-        now, ranked,
-        Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
-                is_given_up() && takes_over(most_booked_in_vain), rank_of(ranked, tenure(), is_spare()),
-                static_cast<double>(unmarked_readings_) * (1 - flow_.q) >= 1});
+    path_ = context_.carrier.assess(now, ranked,
+                                    Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
+                                            is_given_up() && takes_over(most_booked_in_vain),
+                                            rank_of(ranked, tenure(), is_spare()), record_.is_proven(flow_.q)});
     if (!path_) return path_;
+    record_.on_path(now, *path_);
     // Without a radio no frame fails, so a way stays on the router's list.
     if (now < context_.last_heard + grant_life) grant_expires_ = context_.last_heard + grant_life;
     const Verdict before = std::exchange(verdict_, forecast_.follow(now, path_->verdict));
@@ -129,7 +129,7 @@ void Source::send(Instant now, const Payload& payload) {
     assess(now);
     steady_readings_ = path_ && verdict_ == Verdict::fits ? std::min(steady_readings_ + 1, readings_before_brief) : 0;
     const bool unmarked = grant_.state == FlowState::admitted || (verdict_ == Verdict::fits && !is_spare());
-    unmarked_readings_ = path_ && unmarked ? unmarked_readings_ + 1 : 0;
+    path_&& unmarked ? record_.on_unmarked_reading() : record_.on_mark(now);
     if (verdict_ == Verdict::shed) {
         context_.drops.on_drop(flow_.id, DropReason::shed);
         return;
@@ -154,7 +154,7 @@ void Source::send(Instant now, const Payload& payload) {
 }
 
 void Source::on_grant(Instant now, const Grant& grant) {
-    if (grant.state == FlowState::degraded && grant_.state != grant.state) unmarked_readings_ = 0;
+    if (grant.state == FlowState::degraded && grant_.state != grant.state) record_.on_mark(now);
     grant_ = grant;
     grant_expires_ = now + grant_life;
     // The wait lets one report answer two grants.

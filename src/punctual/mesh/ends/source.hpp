@@ -1,6 +1,7 @@
 #pragma once
 
 #include "punctual/mesh/device.hpp"
+#include "punctual/mesh/ends/clean_record.hpp"
 #include "punctual/mesh/ends/forecast.hpp"
 #include "punctual/mesh/ends/own_keys.hpp"
 #include "punctual/mesh/ends/reporter.hpp"
@@ -65,7 +66,7 @@ private:
     Instant over_rate_until_ = Instant::min();
     std::int64_t spared_ = 0;
     int steady_readings_ = 0;
-    std::int64_t unmarked_readings_ = 0;  ///< In a row, on a path that fitted or under a promise.
+    CleanRecord record_;
     Instant earnest_since_ = never;
     bool established_ = false;
     Forecast forecast_;

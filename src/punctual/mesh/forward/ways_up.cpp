@@ -18,6 +18,8 @@ constexpr Duration closed_life = 4s;
 constexpr int sampled_phases = 66;
 /// A reading that is held up for longer counts as dropped. One such delay would otherwise decide the hop's moments.
 constexpr int outlier_cycles = 4;
+/// A new way's first failures are those of neighbours that have not yet switched.
+constexpr int settling_cycles = 30;
 
 /// The planned delay on this link of a reading that comes at this place in the cycle.
 Duration planned_delay(const LinkState& link, Duration phase, const Timing& timing) {
@@ -96,6 +98,8 @@ void WaysUp::set_links(std::span<LinkState> links) {
 }
 
 void WaysUp::add_sample(Instant now, Duration excess) {
+    settled_at_ = std::min(settled_at_, now + settling_cycles * clock_.timing.cycle());
+    if (now < settled_at_) return;
     if (excess > outlier_cycles * clock_.timing.cycle()) return meter.add_drop(now);
     meter.add(now, excess > clock_.timing.tick ? excess : 0us);
 }

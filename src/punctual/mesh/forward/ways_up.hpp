@@ -28,6 +28,7 @@ public:
     void forget_tries() {
         meter = {};
         success = 1;
+        settled_at_ = ways_.empty() ? Instant::min() : never;
     }
     /// Of this hop's excess.
     void add_sample(Instant now, Duration excess);
@@ -80,6 +81,7 @@ private:
     Delay planned_hop_;
     double capacity_ = 1;
     double reserve_ = 0;
+    Instant settled_at_ = Instant::min();  ///< `never` until a new way's first sample.
 };
 
 }  // namespace punctual::mesh

@@ -4,8 +4,10 @@ namespace punctual::mesh {
 namespace {
 
 constexpr int candidate_calls = 4;
+/// A relay misses about every other call, and may be the only neighbour. So many sweeps follow each other at once.
+constexpr int quick_sweeps = 8;
 /// A device that finds itself in a minority's epoch looks for another for about ten seconds.
-constexpr int minority_sweeps = 6;
+constexpr int minority_sweeps = quick_sweeps + 6;
 /// In beacon periods. An orphan's rate holds for far longer, so it keeps to its plan while it searches.
 constexpr int orphan_life = 12;
 /// In beacon periods: a firm beacon has come and gone without a newer stamp.
@@ -29,9 +31,9 @@ EpochSearch::EpochSearch(Instant now, JoinState& state, Caller& caller, BeaconSe
       beacons_(beacons),
       keeper_(keeper),
       // The first gap is about a sweep's own length, and the last 4 s: those who find the time announce it.
-      sweeps_(8 * state.timing.cycle(), 4),
+      sweeps_(8 * state.timing.cycle(), 4, quick_sweeps),
       // These may go on for good, after a relay's death or on a border between two epochs that both work.
-      doubts_(sweeps_),
+      doubts_(8 * state.timing.cycle(), 4),
       stranger_probes_(4 * state.timing.cycle(), 5),
       deserter_probes_(stranger_probes_),
       resting_channel_(state.hardware.channels.back()),

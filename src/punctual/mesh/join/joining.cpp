@@ -30,9 +30,9 @@ public:
         : state(config, is_gateway, join_key, radios, runner),
           noise(state),
           parcels(state, listener),
-          notices(state, parcels),
           wire_time(state, listener),
           beacons(state),
+          notices(state, parcels, beacons),
           listener_(listener),
           watch_(state),
           caller_(state),
@@ -121,9 +121,9 @@ public:
     JoinState state;
     NoiseMeter noise;
     ParcelRelay parcels;
-    NoticeRepeater notices;
     WireTime wire_time;
     BeaconSender beacons;
+    NoticeRepeater notices;
     bool came_late = false;  ///< After its epoch's survey or, for a device, half of it.
     Instant late_survey_end = never;
 
@@ -294,6 +294,7 @@ const LinkLosses& Joining::losses() const { return logic_->state.lost.losses(); 
 Instant Joining::losses_changed_at() const { return logic_->state.lost.changed_at(); }
 
 void Joining::send(Instant now, const Parcel& parcel) {
+    logic_->notices.on_sent(now, parcel);
     if (parcel.device != broadcast) return logic_->parcels.send(now, parcel);
     // It is a notice, so a plan is about to start.
     logic_->beacons.repeat(parcel);

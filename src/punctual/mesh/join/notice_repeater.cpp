@@ -13,6 +13,19 @@ void NoticeRepeater::on_notice(const Parcel& notice) {
     notice_ = notice;
     epoch_ = state_.last_epoch;
     told_.clear();
+    has_announced_ = false;
+}
+
+void NoticeRepeater::announce(Instant now) {
+    if (std::exchange(has_announced_, true)) return;
+    beacons_.announce(now);
+    state_.wakeup = now;
+}
+
+void NoticeRepeater::on_sent(Instant now, const Parcel& parcel) {
+    if (notice_ && parcel.sealed == notice_->sealed && state_.runner.active() != nullptr &&
+        state_.planned_link(parcel.device) == nullptr)
+        announce(now);
 }
 
 void NoticeRepeater::tell(Instant now, Address neighbour) {
@@ -31,8 +44,10 @@ void NoticeRepeater::run(Instant now) {
         return notice_.reset();
     for (const BrokenLink& broken : state_.runner.broken_links()) {
         const Link* link = state_.planned_link(broken.neighbour);
-        if (link != nullptr && !link->gateway && broken.silent_since <= now - silence * state_.timing.cycle())
+        if (link != nullptr && !link->gateway && broken.silent_since <= now - silence * state_.timing.cycle()) {
             tell(now, broken.neighbour);
+            announce(now);
+        }
     }
 }
 

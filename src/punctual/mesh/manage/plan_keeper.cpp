@@ -191,15 +191,15 @@ bool PlanKeeper::take_notice(std::int64_t cycle, const Parcel& parcel) {
         change_key(notice.edition);
     }
     if (notice.start_cycle <= passed_on_) return true;
-    pass_on(notice, keyed->hop_key, cycle + cycles_to_pass_on);
+    pass_on(notice, keyed->hop_key, cycle + cycles_to_pass_on, parcel.is_overheard);
     const bool had_links = running_ != 0;
     follow(notice);
     if (must_adopt_ && had_links) start_cycle_ = std::max(start_cycle_, cycle + cycles_to_pass_on);
     return true;
 }
 
-void PlanKeeper::pass_on(const Notice& notice, const Key& hop_key, std::int64_t switch_cycle) {
-    const bool is_late = switch_cycle >= notice.start_cycle + cycles_to_pass_on;
+void PlanKeeper::pass_on(const Notice& notice, const Key& hop_key, std::int64_t switch_cycle, bool is_overheard) {
+    const bool is_late = is_overheard || switch_cycle >= notice.start_cycle + cycles_to_pass_on;
     switch_cycle = std::max(switch_cycle, notice.start_cycle);
     passed_on_ = notice.start_cycle;
     told_ = seal(notice, hop_key);

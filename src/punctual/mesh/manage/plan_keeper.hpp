@@ -33,7 +33,7 @@ public:
     /// False unless the parcel is a genuine notice.
     bool take_notice(std::int64_t cycle, const Parcel& parcel);
     /// Call it before following the notice, since it goes by the links of the running plan.
-    void pass_on(const Notice& notice, const Key& hop_key, std::int64_t switch_cycle = 0);
+    void pass_on(const Notice& notice, const Key& hop_key, std::int64_t switch_cycle = 0, bool is_overheard = false);
 
     /// What the data plane must adopt, once after each change.
     std::optional<Assignment> take_assignment();

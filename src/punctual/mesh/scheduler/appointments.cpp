@@ -4,6 +4,8 @@
 #include <cmath>
 #include <limits>
 
+#include "punctual/mesh/scheduler/margins.hpp"
+
 namespace punctual::mesh::scheduler {
 namespace {
 
@@ -15,6 +17,9 @@ constexpr double packing_bits = 60;
 constexpr double gateway_surplus = 2;
 /// The same for any parent whose children may burst beyond their planned load.
 constexpr double most_burst_room = 3;
+/// With that room, a relay can carry as much again for a neighbour that has died.
+constexpr double room_for_a_rescue = 2 / wanted_room;
+constexpr double patient_cycles = 9;
 /// In bits of `shortfall`: a child that is a tenth short of its wanted room gets no second appointment.
 constexpr double least_gain = 8;
 /// The most of its time that a device sends in appointments.
@@ -297,7 +302,11 @@ private:
     /// the links before the bottleneck use the time that they have to spare.
     [[nodiscard]] std::vector<Share> with_room_for_bursts(const std::vector<Share>& shares, int ticks,
                                                           const std::vector<int>& gaps) const {
-        double enough = 1;
+        // Readings in a hurry have more use for the windows that longer slots would displace.
+        const auto can_wait = [&](const Share& share) {
+            return sizes_.in_cycles(draft_.radios[share.child].needs.deadline) >= patient_cycles;
+        };
+        double enough = has_time_to_spare(draft_) && std::ranges::all_of(shares, can_wait) ? room_for_a_rescue : 1;
         for (const Share& share : shares)
             enough = std::max(enough, peak_bits(share.child) / draft_.radios[share.child].appointed_bits);
         std::vector<Share> longer = shares;
