@@ -92,6 +92,7 @@ public:
         due = std::min(due, clock_calls_.run(now));
         due = std::min(due, run_late_survey(now));
         due = std::min(due, beacons.run(now));
+        call_lost_neighbour(now);
         due = std::min(due, caller_.run(now));
         due = std::min(due, tune(now));
         due = std::min(due, watch_.run(now));
@@ -164,7 +165,7 @@ private:
         state.tables[radio].on_beacon(reception, beacon, is_due || (heard.is_answer && caller_.is_probing()),
                                       heard.is_answer);
 
-        state.lost.on_beacon(now, reception);
+        state.lost.on_beacon(now, reception, heard.is_answer);
         if (beacon.answers) beacons.on_answer(now, *beacon.answers);
     }
 
@@ -193,6 +194,15 @@ private:
         // Only now can it hear the calls that an announcement brings.
         if (state.is_gateway && !state.has_hop_key(now)) beacons.announce(now);
         return never;
+    }
+
+    void call_lost_neighbour(Instant now) {
+        const std::optional<Address> lost = state.synced && caller_.is_free() ? state.lost.take_call() : std::nullopt;
+        if (!lost) return;
+        const Neighbour* known = state.tables.front().find(*lost);
+        const std::size_t radios = known != nullptr && known->gateway ? known->gateway->count : 1;
+        const RadioId radio{*lost, static_cast<std::uint8_t>(state.random.below(radios))};
+        caller_.call(now, *lost, state.synced->timetable.home(radio, radios, state.network(now)).channel);
     }
 
     void begin_round(Instant now, const Timetable::Stay& round) {

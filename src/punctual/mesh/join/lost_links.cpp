@@ -10,8 +10,8 @@ constexpr int patience = 40;
 /// A link that fails only most of its tries may be in a crowd, which no repair helps. It is lost once the neighbour's
 /// beacons have failed too, for this many times as long: three of them.
 constexpr int poor_patiences = 9;
-/// One may be a lucky fade, on the one good channel.
-constexpr int beacons_to_mend = 2;
+/// After each good beacon. A relay misses about every other call.
+constexpr int calls_to_confirm = 5;
 /// Under a link's former mean: about one deviation of its beacons.
 constexpr float usual_fade_db = 4;
 /// Over the sensitivity. Such a link is good, whatever it was before.
@@ -56,7 +56,7 @@ Instant LostLinks::run(Instant now, const PlanRunner& runner, const NeighbourTab
         }
         if (!std::exchange(loss->is_used, true)) changed_at_ = now;
         Evidence& evidence = evidence_[losses_.index_of(loss)];
-        evidence.beacons = 0;
+        evidence.calls_left = 0;
         evidence.failed_at = now;
     }
     for (std::size_t place = losses_.size(); place-- > 0;) {
@@ -67,12 +67,21 @@ Instant LostLinks::run(Instant now, const PlanRunner& runner, const NeighbourTab
     return due;
 }
 
-void LostLinks::on_beacon(Instant now, const Reception& reception) {
+void LostLinks::on_beacon(Instant now, const Reception& reception, bool is_answer) {
     const auto loss = std::ranges::find(losses_, reception.frame.source, &LinkLoss::neighbour);
     if (loss == losses_.end()) return;
     Evidence& evidence = evidence_[losses_.index_of(loss)];
-    evidence.beacons = reception.rssi_dbm >= evidence.mended_dbm ? evidence.beacons + 1 : 0;
-    if (evidence.beacons == beacons_to_mend) forget(now, losses_.index_of(loss));
+    const bool is_good = reception.rssi_dbm >= evidence.mended_dbm;
+    evidence.calls_left = is_good ? calls_to_confirm : 0;
+    // One beacon may be a lucky fade, and only an answer shows that the link works both ways.
+    if (std::exchange(evidence.last_was_good, is_good) && is_good && is_answer) forget(now, losses_.index_of(loss));
+}
+
+std::optional<Address> LostLinks::take_call() {
+    const auto due = std::ranges::find_if(evidence_, [](const Evidence& one) { return one.calls_left > 0; });
+    if (due == evidence_.end()) return std::nullopt;
+    --due->calls_left;
+    return losses_[evidence_.index_of(due)].neighbour;
 }
 
 }  // namespace punctual::mesh

@@ -12,7 +12,9 @@ public:
 
     /// Call it after every event. Returns when to call it at the latest.
     Instant run(Instant now, const PlanRunner& runner, const NeighbourTable& table);
-    void on_beacon(Instant now, const Reception& reception);
+    void on_beacon(Instant now, const Reception& reception, bool is_answer);
+    /// A neighbour to call, since its link seems to have mended.
+    std::optional<Address> take_call();
 
     [[nodiscard]] const LinkLosses& losses() const { return losses_; }
     /// When a link was last lost, or found mended.
@@ -21,7 +23,8 @@ public:
 private:
     struct Evidence {
         float mended_dbm = 0;  ///< A beacon counts from this strength on.
-        int beacons = 0;
+        bool last_was_good = false;
+        int calls_left = 0;
         Instant failed_at;
     };
 
