@@ -16,7 +16,7 @@ rates in the simulator and confirms them. On that plant:
 | The same, after a change to the mesh let two flows keep their full rate | 1 offer for 10 flows: those two take all the room |
 | **If flows are left over, their admitted equals slow down too** | All 12 admitted on each of six seeds: at 200 ms on four, with one flow at 500 ms on one, and at 500 ms on one |
 
-Readings that merely miss get no rate. At a slower pace a weak link only takes longer to show, so a short watch would confirm a false offer.
+Readings that merely miss get no rate, unless others are shed at their last relay. At a slower pace a weak link only takes longer to show, so a short watch would confirm a false offer.
 
 It costs four short runs and up to three confirmations, twice if equals must share, and nothing where no flow is out for load.
 

@@ -75,6 +75,20 @@ Duration fastest_pace(const Plant& plant, const Scenario& scenario, std::size_t 
     return pace;
 }
 
+/// The last device before the flow's gateway.
+std::size_t last_relay(const Trial& trial, std::size_t flow) {
+    const DeviceIndexes& way = trial.traffic.ways[flow];
+    return way.at(std::max<std::size_t>(way.size(), 2) - 2);
+}
+
+/// A flow that is out where others are shed may be short of room too, whichever rule has marked it.
+std::string_view cause_for_rates(const Trial& trial, std::size_t flow) {
+    for (std::size_t other = 0; other < trial.admitted.size(); ++other) {
+        if (trial.obstacle(other).cause == "shed" && last_relay(trial, other) == last_relay(trial, flow)) return "shed";
+    }
+    return trial.obstacle(flow).cause;
+}
+
 /// The admitted flows that take all the room of shed ones which have no offer: they pass the same last relay, are no
 /// slower and no more important, and are in no loop.
 std::set<std::size_t> rivals_of_unserved(const Plant& plant, const Trial& trial, const Offers& offers) {
@@ -82,8 +96,7 @@ std::set<std::size_t> rivals_of_unserved(const Plant& plant, const Trial& trial,
     std::map<std::size_t, FlowIndexes> by_last_relay;
     std::vector<Duration> paces;
     for (std::size_t i = 0; i < flows.size(); ++i) {
-        const DeviceIndexes& way = trial.traffic.ways[i];
-        if (way.size() > 1) by_last_relay[way[way.size() - 2]].push_back(i);
+        by_last_relay[last_relay(trial, i)].push_back(i);
         paces.push_back(fastest_pace(plant, trial.scenario, i));
     }
     std::set<std::size_t> rivals;
@@ -136,7 +149,7 @@ Plan make_plan(const Plant& plant, const std::optional<Scenario>& scenario, cons
         return rates_to_try(plant.directory.flows[flow].spec, cause, fastest_pace(plant, trial.scenario, flow));
     };
     const Choices own_rates = [&](std::size_t flow, const Trial* failed) {
-        return failed != nullptr ? slower(flow, *failed, failed->obstacle(flow).cause) : std::vector<Terms>();
+        return failed != nullptr ? slower(flow, *failed, cause_for_rates(*failed, flow)) : std::vector<Terms>();
     };
     plan.rates = offer("Slower rates", own_rates);
     if (const std::set<std::size_t> rivals = rivals_of_unserved(plant, plan.trials.back(), plan.rates);
