@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "punctual/mesh/scheduler/tree.hpp"
 #include "scheduler/drawn_task.hpp"
 
 namespace punctual::mesh {
@@ -23,6 +24,21 @@ TEST(MakePlan, ACommandGoesDownSixteenHopsInAWave) {
         }
         EXPECT_LT(tick - issued, hops * crossing * 3 / 2) << issued;
     }
+}
+
+TEST(CommandRouter, SizesALinksWindowsForItsBestValveAndOneForTheLongestCommand) {
+    PlanningTask task = grid_task(4, 1, {0});
+    FlowSpec& lesser = add_flow(task, 2, Direction::down, 250ms, 60ms);
+    lesser.priority = 3;
+    lesser.payload_bytes = 64;
+    add_flow(task, 3, Direction::down, 250ms, 60ms).priority = 0;
+    scheduler::Draft draft(task);
+    scheduler::CommandRouter router(draft);
+    grow_tree(draft, router);
+    router.route(std::array<std::size_t, 2>{0, 1});
+    const scheduler::DraftLink& first = *draft.routes[0].at(0).way.link;
+    EXPECT_LT(first.needs.largest_bits, 32 * byte_bits);
+    EXPECT_GT(first.essential_bits, 64 * byte_bits);
 }
 
 }  // namespace

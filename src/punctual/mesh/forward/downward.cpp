@@ -22,6 +22,8 @@ constexpr double weak_chance = 0.8;
 constexpr int failures_to_leave = 2 * failures_to_break;
 /// That a neighbour listens while it should be passing commands on.
 constexpr double chance_while_busy = 0.3;
+/// Beside each one's slot: the wait for a window, and retries. Traces showed relays deaf for 4.2 ms a short command.
+constexpr int ticks_to_pass_on = 20;
 /// More commands than this share frames on their way on.
 constexpr int most_frames_onward = 3;
 
@@ -45,6 +47,12 @@ Duration retry_gap(const Link& link, const Timing& timing, std::size_t body_byte
 /// A link that has only just broken is likely to mend.
 bool is_dead(Instant now, const LinkState& link, const Timing& timing) {
     return link.failures() >= failures_to_leave && link.failing_since() < now - cycles_before_search * timing.cycle();
+}
+
+/// Whether to keep off a link after so many failures. Commands try it again when its probe is due, since a busy sender
+/// has no time for probes.
+bool is_shunned(Instant now, const LinkState& link, int failures) {
+    return link.failures() >= failures && now < link.retry_at();
 }
 
 }  // namespace
@@ -110,7 +118,7 @@ Downward::Route* Downward::find(FlowId flow) {
 }
 
 bool Downward::works(Instant now, const Way& way) const {
-    return way.link->failures() < failures_to_leave && !(way.news.closed && now < way.news_at + closed_life) &&
+    return !is_shunned(now, *way.link, failures_to_leave) && !(way.news.closed && now < way.news_at + closed_life) &&
            guard_.clock_doubt(now, way.next);
 }
 
@@ -161,7 +169,7 @@ Downward::Heading Downward::heading(Instant now, const Queued& item, Instant fro
         const Delay onward = beyond(now, way);
         const Instant latest = latest_start(message, way.link->hurried.delay(now) + onward);
         if (latest >= from + clock_.timing.cycle() || latest >= soonest(*way.link, item, from)) {
-            if (!way.link->is_broken()) return {way.link, latest};
+            if (!is_shunned(now, *way.link, failures_to_break)) return {way.link, latest};
             if (last_resort.link == nullptr) last_resort = {way.link, latest};
         } else if (way.next == item.fitted &&
                    (item.tries > 0 ||
@@ -307,17 +315,18 @@ void Downward::measure(Instant now, LinkState& link, const Queued& item, std::op
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
     if (!delivered) return;
     LinkState& link = *slot.link;
+    const Timing& timing = clock_.timing;
+    link.busy_until = now;
     int to_pass_on = 0;
     for (const Queued& item : queue_.items()) {
         if (item.radio != slot.radio || item.deliveries > 0) continue;
         const Route* route = find(item.message.flow);
         const auto goes_on = [&](const Way& way) { return way.link == &link && way.hops > 1; };
-        if (route != nullptr && std::ranges::any_of(route->ways, goes_on)) ++to_pass_on;
+        if (route != nullptr && std::ranges::any_of(route->ways, goes_on) && ++to_pass_on <= most_frames_onward)
+            link.busy_until +=
+                (timing.slot_ticks(bytes_for(data_overhead_bits + item.bits)) + ticks_to_pass_on) * timing.tick;
         measure(now, link, item, slot.first_bit);
     }
-    const Timing& timing = clock_.timing;
-    link.busy_until = now + std::min(to_pass_on, most_frames_onward) *
-                                (timing.slot_ticks(usual_body_bytes) * timing.tick + timing.turn);
 }
 
 void Downward::on_queued(Instant now, FlowId flow) {
@@ -369,7 +378,7 @@ std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec
                        .chebyshev_bound = chebyshev_bound(path, flow.q),
                        .hops = way->hops,
                        .via = way->next},
-                      !works(now, *way)};
+                      !works(now, *way) || link.failures() >= failures_to_leave};
     const auto fits = [&](const std::optional<Duration>& bound) { return bound && *bound <= flow.deadline; };
     if (fits(delay_bound(path, theta_, verdict_q(flow.q, flow.period)))) return result;
     double chance = 0;

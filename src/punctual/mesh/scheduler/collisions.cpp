@@ -129,10 +129,11 @@ private:
         const int their_ack = theirs.frame_ticks + turn_;
         add(other, channel, -mine_.frame_ticks, theirs.frame_ticks, hits_me(their_sender_here),
             hits_them(my_sender_there));
-        add(other, channel, their_ack - mine_.frame_ticks, their_ack + ack_, hits_me(between_receivers),
-            ack_weight * hits_them(between_senders));
+        // A node acknowledges at the power that its weakest sender needs, which is mostly all that it has.
+        add(other, channel, their_ack - mine_.frame_ticks, their_ack + ack_,
+            drowns(between_receivers, signal_dbm_[channel]), ack_weight * hits_them(between_senders));
         add(other, channel, -my_ack - ack_, theirs.frame_ticks - my_ack, ack_weight * hits_me(between_senders),
-            hits_them(between_receivers));
+            drowns(between_receivers, other.signal_dbm));
         if (channel != other.channel) return;
 
         // A receiver locks onto the first frame that begins in its window, however weak.

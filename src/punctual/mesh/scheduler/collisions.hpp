@@ -35,6 +35,7 @@ public:
 
     Id add(const Exchange& exchange, int start, ChannelIndex channel);
     void remove(Id id);
+    [[nodiscard]] const Earshot& earshot() const { return earshot_; }
     /// Counts frames, acknowledgements, adjacent channels, busy radios, and receivers that lock onto a foreign frame.
     void assess(const Exchange& exchange, CollisionCosts& costs);
 

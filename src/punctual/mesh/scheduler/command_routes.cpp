@@ -1,7 +1,6 @@
 #include "punctual/mesh/scheduler/command_routes.hpp"
 
 #include <algorithm>
-#include <bitset>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -11,20 +10,23 @@ namespace punctual::mesh::scheduler {
 namespace {
 
 // Costs are about the milliseconds that a command loses, at 250 kbit/s. They were fitted with those of tree.cpp.
+constexpr double ms_per_tick = 0.1;
 constexpr double hop_cost = 2.5;
-constexpr double retry_cost = 19;
+/// A valve is judged by its slowest commands, which meet several times the mean of retries and waits.
+constexpr double retry_weight = 6;
+constexpr double waiting_weight = 1.5;
+/// For each that a relay passes on in a cycle, during which it is deaf.
+constexpr double other_command_cost = 1.35;
 /// A link that fails more than this does so for seconds at a time, which no retry mends. A busy relay is better.
 constexpr double weak_failure = 0.25;
 constexpr double weakness_cost = 1500;
 constexpr double air_cost = 1.4;
 /// A command waits for a busy relay, and pre-empts its children. The first ring can least afford that.
 constexpr double busy_relay_cost = 80;
-/// The two ends are never free together, so a command that may not pre-empt would get no try at all.
-constexpr double no_room_cost = 60;
 constexpr double busy_gateway_cost = 33;
-/// What a frame takes of a radio that is kept for commands, with its retries and its wait for a window. In a gap,
-/// frames follow each other, and this price would send all commands through one relay.
-constexpr double time_per_slot = 1.5;
+/// What a frame takes of a radio that is kept for commands, with its wait for a window. In a gap, frames follow each
+/// other.
+constexpr double time_per_slot = 1.15;
 /// A new link costs the plan a dozen windows, and a command that joins a busy link often shares a frame.
 constexpr double new_link_cost = 0.8;
 constexpr double new_detour_link_cost = 2;
@@ -35,6 +37,8 @@ constexpr int passes = 2;
 /// receiver's time, and air when the plan is delivered. With fewer than six, all of a link's channels may fade at once.
 constexpr int most_windows = 12;
 constexpr int fewest_windows = most_windows / 2;
+/// A gateway's radio serves many links, and is idle from the end of each frame until some window opens.
+constexpr int most_gateway_windows = 20;
 /// The share of its commands that a detour is planned for.
 constexpr double detour_share = 0.03;
 
@@ -44,6 +48,18 @@ int windows_for(const ValveDemand& valve, std::size_t hops, const SlotSizes& siz
     const double chances = (sizes.in_cycles(valve.needs.deadline) - on_air) * fewest_windows;
     return chances >= static_cast<double>(24 + hops) ? fewest_windows : most_windows;
 }
+
+bool has_spare_radio(const Draft& draft, RadioIndex gateway) {
+    return draft.roles(gateway).appointed_radios < draft.model[gateway].node_radios;
+}
+
+/// A full gateway's radios that take appointments have no time for commands, if it has another.
+bool sends_commands(const Draft& draft, RadioIndex radio) {
+    return !draft.is_full_gateway(radio) || !draft.takes_appointments(radio) || !has_spare_radio(draft, radio);
+}
+
+/// The cycles for which commands gather at a busy gateway, and so may share a frame.
+double gathering_cycles(const Draft& draft, RadioIndex gateway) { return has_spare_radio(draft, gateway) ? 0.5 : 1; }
 
 }  // namespace
 
@@ -60,16 +76,15 @@ CommandRouter::CommandRouter(Draft& draft)
         std::vector<Inlet>& inlets = inlets_[device];
         for (const auto neighbour : draft.model[device].neighbours) {
             const auto quality = draft.model.quality(neighbour.radio, device);
-            if (!quality) continue;
+            if (!quality || !sends_commands(draft, neighbour.radio)) continue;
             const double failure = quality->window_failure;
             const double weakness = std::max(failure - weak_failure, 0.0);
             const Inlet inlet{draft.model[neighbour.radio].node, device,
-                              hop_cost + retry_cost * failure * (0.4 + 0.6 * failure) / (1.05 - failure) +
-                                  weakness_cost * weakness * weakness +
-                                  air_cost * draft.air_price() * quality->footprint};
+                              weakness_cost * weakness * weakness + air_cost * draft.air_price() * quality->footprint,
+                              1 + retry_weight * failure * (0.4 + 0.6 * failure) / (1.05 - failure)};
             // A gateway's radios come in a row, and it sends on the best.
             if (inlets.empty() || inlets.back().from != inlet.from) inlets.push_back(inlet);
-            inlets.back().cost = std::min(inlets.back().cost, inlet.cost);
+            if (inlet.tries < inlets.back().tries) inlets.back() = inlet;
         }
         for (const Inlet& inlet : inlets) {
             if (draft.is_gateway(inlet.from)) outlets_[inlet.from].push_back(&inlet);
@@ -83,21 +98,35 @@ void CommandRouter::price_relays(std::span<const double> busy) {
             busy_relay_cost * (busy[radio] * (busy[radio] + 0.3) + draft_.radios[radio].window_share / 2);
 }
 
-void CommandRouter::price_links_without_room() {
-    int slot = 0;
-    for (const ValveDemand& valve : draft_.demand.valves)
-        slot = std::max(slot, draft_.sizes.slot(valve.needs.largest_bits) + draft_.sizes.pause());
-    std::vector<std::bitset<cycle_ticks>> clear(draft_.radios.size());
-    for (const RadioIndex radio : draft_.model.all()) {
+const std::bitset<cycle_ticks>& CommandRouter::clear_starts(RadioIndex node, int slot) {
+    const auto [known, is_new] = clear_starts_.try_emplace({node, slot});
+    if (!is_new) return known->second;
+    for (const RadioIndex radio : draft_.model.radios_of(node)) {
         const PerTick<int> runs = draft_.radios[radio].calendar.ticks_until_appointment();
         for (int tick = 0; tick < cycle_ticks; ++tick) {
-            if (runs[tick] >= slot) clear[draft_.model[radio].node].set(tick);
+            if (runs[tick] >= slot + draft_.sizes.pause()) known->second.set(tick);
         }
     }
-    draft_.work.add(clear.size(), 4us);
-    for (std::vector<Inlet>& inlets : inlets_) {
-        for (Inlet& inlet : inlets) inlet.cost += (clear[inlet.from] & clear[inlet.to]).none() ? no_room_cost : 0;
+    draft_.work.add(1, 4us);
+    return known->second;
+}
+
+/// A try's slot, and the mean wait for a window in which neither end has an appointment.
+double CommandRouter::try_time(Inlet& inlet, int slot) {
+    const double least = ms_per_tick * (slot + cycle_ticks / 2.0 / most_windows);
+    if (!has_appointments_) return least;
+    const auto known = std::ranges::find(inlet.times, slot, &std::pair<int, double>::first);
+    if (known != inlet.times.end()) return known->second;
+    const std::bitset<cycle_ticks> clear = clear_starts(inlet.from, slot) & clear_starts(inlet.to, slot);
+    int wait = 0;
+    int waits = 0;
+    // The first round carries the wait over the cycle's end.
+    for (int tick = 2 * cycle_ticks - 1; tick >= 0; --tick) {
+        wait = clear[tick % cycle_ticks] ? 0 : wait + 1;
+        if (tick < cycle_ticks) waits += wait;
     }
+    draft_.work.add(1, 1us);
+    return inlet.times.emplace_back(slot, least + waiting_weight * ms_per_tick * waits / cycle_ticks).second;
 }
 
 void CommandRouter::count_routes() {
@@ -110,18 +139,18 @@ void CommandRouter::count_routes() {
 /// With the wait behind other commands.
 double CommandRouter::relay_cost(RadioIndex device) const {
     const double commands = draft_.radios[device].commands;
-    return busy_costs_[device] + commands * (0.9 + 0.09 * commands);
+    return busy_costs_[device] + other_command_cost * commands * (1 + commands / 10);
 }
 
 /// Of one more frame. It rises with the share of the gateway's time for commands that is in use.
 double CommandRouter::gateway_price(RadioIndex gateway) const {
     const SlotSizes& sizes = draft_.sizes;
-    constexpr double command_bits = 120;
     double ticks = 0;
+    const double gathering = gathering_cycles(draft_, gateway);
     for (const Inlet* outlet : outlets_[gateway]) {
         if (outlet->commands <= 0) continue;
-        ticks += (1 - std::exp(-outlet->commands)) * sizes.slot(0) +
-                 outlet->commands * (sizes.frame(command_bits) - sizes.frame(0));
+        ticks += (1 - std::exp(-outlet->commands * gathering)) / gathering * sizes.slot(0) +
+                 outlet->commands * (sizes.frame(outlet->bits / outlet->commands) - sizes.frame(0));
     }
     const GatewayRoles& roles = draft_.roles(gateway);
     const double radios = draft_.model[gateway].node_radios;
@@ -140,7 +169,8 @@ bool CommandRouter::fits_tables(const Inlet& inlet, const ValveDemand& valve, bo
 }
 
 template <class IsStart, class ExtraCost>
-CommandRouter::Route CommandRouter::search(std::span<const std::pair<double, RadioIndex>> ends, IsStart is_start,
+CommandRouter::Route CommandRouter::search(const ValveDemand& valve,
+                                           std::span<const std::pair<double, RadioIndex>> ends, IsStart is_start,
                                            ExtraCost extra_cost) {
     std::vector<double> costs(inlets_.size(), std::numeric_limits<double>::infinity());
     std::vector<Inlet*> onward(inlets_.size());
@@ -149,6 +179,7 @@ CommandRouter::Route CommandRouter::search(std::span<const std::pair<double, Rad
     for (const auto& [cost, node] : ends) queue.emplace(costs[node] = cost, node);
     draft_.work.add(inlets_.size(), 4ns);
 
+    const int slot = draft_.sizes.slot(valve.needs.largest_bits);
     Route route;
     while (!queue.empty()) {
         const auto [cost, node] = queue.top();
@@ -160,10 +191,12 @@ CommandRouter::Route CommandRouter::search(std::span<const std::pair<double, Rad
         }
         const double here = cost + relay_cost(node);
         for (Inlet& inlet : inlets_[node]) {
-            if (here + inlet.cost >= costs[inlet.from]) continue;
+            if (here + inlet.cost + inlet.tries * ms_per_tick * slot >= costs[inlet.from]) continue;
             const std::optional<double> extra = extra_cost(inlet);
-            if (!extra || here + inlet.cost + *extra >= costs[inlet.from]) continue;
-            costs[inlet.from] = here + inlet.cost + *extra;
+            if (!extra) continue;
+            const double there = here + inlet.cost + inlet.tries * try_time(inlet, slot) + *extra;
+            if (there >= costs[inlet.from]) continue;
+            costs[inlet.from] = there;
             onward[inlet.from] = &inlet;
             queue.emplace(costs[inlet.from], inlet.from);
         }
@@ -179,6 +212,7 @@ void CommandRouter::load(std::size_t valve, double sign) {
     };
     for (Inlet* inlet : routes_[valve]) {
         add(inlet->commands);
+        inlet->bits = std::max(inlet->bits + sign * draft_.demand.valves[valve].bits, 0.0);
         add(draft_.radios[inlet->to].commands);
     }
 }
@@ -186,17 +220,20 @@ void CommandRouter::load(std::size_t valve, double sign) {
 void CommandRouter::reroute(std::size_t valve, bool within_tables) {
     const RadioIndex device = draft_.demand.valves[valve].device;
     load(valve, -1);
+    const ValveDemand& demand = draft_.demand.valves[valve];
+    const double own_share = 1.0 * draft_.sizes.slot(demand.bits / demand.commands) / draft_.sizes.slot(0) - 1;
     std::map<RadioIndex, double> prices;
     const auto extra_cost = [&](const Inlet& inlet) -> std::optional<double> {
         if (within_tables && !fits_tables(inlet, draft_.demand.valves[valve], inlet.to == device)) return std::nullopt;
         if (!draft_.is_gateway(inlet.from)) return new_link_cost / (1 + 8 * inlet.commands);
         if (!prices.contains(inlet.from)) prices[inlet.from] = gateway_price(inlet.from);
-        // Its own bits take about a fifth of a frame's time, and it needs a frame if no other command is waiting.
-        return prices[inlet.from] * (0.22 + std::exp(-inlet.commands));
+        // It needs a frame if no other command is waiting.
+        const double company = inlet.commands * gathering_cycles(draft_, inlet.from);
+        return prices[inlet.from] * (own_share + std::exp(-company));
     };
     const std::array ends{std::pair(0.0, device)};
     routes_[valve] = search(
-        ends, [&](RadioIndex node) { return draft_.is_gateway(node); }, extra_cost);
+        demand, ends, [&](RadioIndex node) { return draft_.is_gateway(node); }, extra_cost);
     load(valve, 1);
 }
 
@@ -207,11 +244,24 @@ void CommandRouter::sketch(std::span<const double> busy) {
     }
 }
 
+std::vector<int> CommandRouter::longest_slots() const {
+    std::vector<int> slots(draft_.model.size());
+    for (std::size_t valve = 0; valve < routes_.size(); ++valve) {
+        const int slot = draft_.sizes.slot(draft_.demand.valves[valve].needs.largest_bits);
+        for (const Inlet* inlet : routes_[valve]) slots[inlet->from] = std::max(slots[inlet->from], slot);
+    }
+    return slots;
+}
+
 DraftLink& CommandRouter::enter(const Inlet& inlet, const ValveDemand& valve, double share, int windows) {
     DraftLink& link = draft_.link(inlet.from, inlet.to, Link::Use::down);
     link.messages += share * valve.commands;
     link.bits += share * valve.bits;
-    link.needs.include(valve.needs);
+    // Windows that must hold a lesser valve's long commands would leave holes for the best one's.
+    std::uint8_t& best = best_priorities_.try_emplace(&link, valve.priority).first->second;
+    if (valve.priority < best) link.needs = {};
+    best = std::min(best, valve.priority);
+    if (valve.priority == best) link.needs.include(valve.needs);
     link.essential_bits = std::max(link.essential_bits, valve.needs.largest_bits);
     const int for_load = static_cast<int>(std::ceil(2 * link.bits / SlotSizes::most_bits + link.messages));
     link.wanted_windows = std::max({link.wanted_windows, windows, std::min(for_load, most_windows)});
@@ -222,8 +272,8 @@ void CommandRouter::route(std::span<const std::size_t> valves) {
     std::vector<double> busy;
     busy.reserve(draft_.radios.size());
     for (const DraftRadio& radio : draft_.radios) busy.push_back(radio.calendar.busy());
+    has_appointments_ = true;
     price_relays(busy);
-    if (!valves.empty()) price_links_without_room();
     count_routes();
     for (int pass = 0; pass < passes; ++pass) {
         for (const std::size_t valve : valves) reroute(valve, true);
@@ -236,7 +286,9 @@ void CommandRouter::route(std::span<const std::size_t> valves) {
         const int windows = windows_for(demand, routes_[valve].size(), draft_.sizes);
         auto hops = static_cast<int>(routes_[valve].size());
         for (const Inlet* inlet : routes_[valve]) {
-            draft_.routes[valve][inlet->from].way = {&enter(*inlet, demand, 1, windows), hops--};
+            const bool is_first = windows == most_windows && draft_.is_gateway(inlet->from);
+            DraftLink& link = enter(*inlet, demand, 1, is_first ? most_gateway_windows : windows);
+            draft_.routes[valve][inlet->from].way = {&link, hops--};
             route_counts_[inlet->from] += demand.flows.size();
         }
     }
@@ -268,7 +320,7 @@ void CommandRouter::add_detours(std::size_t valve) {
             return link != nullptr && link->messages > 0 ? 0 : new_detour_link_cost;
         };
         const Route detour = search(
-            ends, [&](RadioIndex node) { return node == start; }, extra_cost);
+            demand, ends, [&](RadioIndex node) { return node == start; }, extra_cost);
         for (std::size_t left = detour.size(); left > 0; --left) {
             const Inlet& inlet = *detour[left - 1];
             const DraftRoute::Way way{&enter(inlet, demand, detour_share, fewest_windows), hops_from(inlet.to) + 1};

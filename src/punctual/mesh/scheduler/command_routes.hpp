@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -15,6 +17,8 @@ public:
 
     /// Routes all valves, blind to the tables, and enters only `DraftRadio::commands`. `busy` is each radio's.
     void sketch(std::span<const double> busy);
+    /// For each radio, the ticks of the longest command that it is to pass on, or 0.
+    [[nodiscard]] std::vector<int> longest_slots() const;
     /// Gives these valves their routes and `down` links, once the appointments are placed.
     void route(std::span<const std::size_t> valves);
     /// Gives each hop of their routes a way round its next node. When a relay died, that took the valves behind it from
@@ -26,13 +30,17 @@ private:
     struct Inlet {
         RadioIndex from = 0;
         RadioIndex to = 0;
-        double cost = 0;
+        double cost = 0;   ///< Beside its time.
+        double tries = 1;  ///< Weighted towards the worst commands'.
         double commands = 0;
+        double bits = 0;
+        std::vector<std::pair<int, double>> times;  ///< What `try_time` has found for each slot's length.
     };
     using Route = std::vector<Inlet*>;  ///< From its first node to its last.
 
     void price_relays(std::span<const double> busy);
-    void price_links_without_room();
+    const std::bitset<cycle_ticks>& clear_starts(RadioIndex node, int slot);
+    double try_time(Inlet& inlet, int slot);
     void count_routes();
     [[nodiscard]] double relay_cost(RadioIndex device) const;
     [[nodiscard]] double gateway_price(RadioIndex gateway) const;
@@ -45,12 +53,17 @@ private:
     /// Dijkstra's algorithm, backwards from `ends`, each with its cost so far, to the first node that `is_start`.
     /// `extra_cost` of an inlet is none where it can't be used.
     template <class IsStart, class ExtraCost>
-    Route search(std::span<const std::pair<double, RadioIndex>> ends, IsStart is_start, ExtraCost extra_cost);
+    Route search(const ValveDemand& valve, std::span<const std::pair<double, RadioIndex>> ends, IsStart is_start,
+                 ExtraCost extra_cost);
 
     Draft& draft_;
     std::vector<std::vector<Inlet>> inlets_;          ///< By the device that they lead to.
     std::vector<std::vector<const Inlet*>> outlets_;  ///< By gateway.
     std::vector<double> busy_costs_;
+    /// By node and slot's length, the ticks at which the slot touches no appointment.
+    std::map<std::pair<RadioIndex, int>, std::bitset<cycle_ticks>> clear_starts_;
+    std::map<const DraftLink*, std::uint8_t> best_priorities_;
+    bool has_appointments_ = false;
     std::vector<Route> routes_;
     std::vector<std::size_t> route_counts_;  ///< By node, the flows that it has a route for.
 };

@@ -138,6 +138,7 @@ std::vector<ValveDemand> valves_of(const PlacedFlows& flows, const SlotSizes& si
         valve.device = device;
         valve.flows.push_back(flow->id);
         valve.commands += commands;
+        valve.priority = std::min(valve.priority, flow->priority);
         valve.bits += commands * usual_bits(Kind::command, flow->payload_bytes);
         valve.needs.include({flow->deadline, largest_bits(Kind::command, flow->payload_bytes)});
     }
@@ -205,6 +206,7 @@ Demand estimate_demand(const PlanningTask& task, const LinkModel& model, const S
         return with > without ? std::clamp((capacity - without) / (with - without), least_headroom, 1.0) : 1;
     };
     demand.loads = loads_at({share_that_fits(calm, least), share_that_fits(least, most)}, flows, model, sizes);
+    demand.calm_loads = loads_at({0, 0}, flows, model, sizes);
     demand.peak_loads = loads_at({1, 1}, flows, model, sizes);
     return demand;
 }

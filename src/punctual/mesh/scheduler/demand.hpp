@@ -47,6 +47,7 @@ struct ValveDemand {
     std::vector<FlowId> flows;
     double commands = 0;  ///< At their fastest.
     double bits = 0;
+    std::uint8_t priority = UINT8_MAX;  ///< The best of its flows'.
     Needs needs;
 };
 
@@ -64,6 +65,7 @@ struct Demand {
     std::vector<Load> loads;       ///< Each radio's own.
     std::vector<Load> peak_loads;  ///< If every flow sends at its fastest.
     std::vector<Needs> needs;      ///< Likewise.
+    std::vector<Load> calm_loads;  ///< If no flow bursts.
     std::vector<ValveDemand> valves;
     std::vector<GatewayRoles> gateways;
 };

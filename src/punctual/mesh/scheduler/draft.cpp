@@ -12,8 +12,10 @@ constexpr double command_weight = 9;
 /// An appointment's costs its readings a whole cycle, and grows with their number.
 constexpr double appointment_weight = 1.7;
 constexpr double bits_per_appointment_weight = 200;
-/// A frame is planned this much longer than the mean, since collisions matter most when a burst has filled it.
-constexpr double burst_frame_growth = 1.9;
+/// Collisions matter most on the links that bursts have come to. So an appointment is kept clear for this many times
+/// its mean messages, and for a frame this much longer than its mean. Less lets windows fall on its frames' tails.
+constexpr double burst_growth = 1.6;
+constexpr double burst_frame_growth = 3;
 constexpr double tries_per_message = 1.15;
 /// A sender prefers its other windows to one that pre-empts an appointment.
 constexpr float pre_empting_use = 0.25F;
@@ -105,7 +107,7 @@ Exchange Draft::appointment_exchange(const DraftSlot& slot) const {
     const double mean_bits = sender.load.bits * (is_gateway(slot.to) ? sender.load.last_hop_share() : 1) /
                              std::max(std::ceil(sender.appointed_bits / SlotSizes::most_bits), 1.0);
     const double bits = std::min<double>(mean_bits * burst_frame_growth, sizes.bits_in(slot.length));
-    const double use = std::max(1 - std::exp(-sender.load.messages), 1.0 / cycles_per_long_ack);
+    const double use = std::max(1 - std::exp(-burst_growth * sender.load.messages), 1.0 / cycles_per_long_ack);
     return {.from = slot.from,
             .to = slot.to,
             .frame_ticks = sizes.frame(bits),

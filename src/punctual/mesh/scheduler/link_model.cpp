@@ -78,7 +78,10 @@ float normal_cdf(float deviations) {
     return table[static_cast<int>((std::clamp<float>(deviations, -reach, reach) + reach) * steps)];
 }
 
-float failure_at(float margin_db, float delivery) { return 1 - delivery * normal_cdf(margin_db / usual::fading_db); }
+/// Fading, and a survey's error of 2.7 dB. With fading alone, plans rest on links that were only measured well.
+constexpr float margin_deviation_db = 4;
+
+float failure_at(float margin_db, float delivery) { return 1 - delivery * normal_cdf(margin_db / margin_deviation_db); }
 
 /// One radio's word of one neighbour.
 struct LinkModel::Hearing {

@@ -55,6 +55,17 @@ constexpr double most_busy_with_commands = 0.45;
 /// A device is heavy while it is planned for more than so many bits in a cycle.
 constexpr double light_bits = 150;
 
+/// Bursts get less room where rivals would take more than this share of each channel's time. Without the limit, crowds
+/// on five channels lose 0.1 to 0.2 of their share to collisions. A lower one costs a plant whose sensors all burst.
+constexpr double most_air = 0.33;
+/// Likewise behind a relay whose free time would hold fewer of its longest commands. It comes in pieces, which must
+/// also meet its neighbours'.
+constexpr double free_slots = 6;
+constexpr double least_headroom = 0.25;
+/// Over the noise: a rival that drowns half of the frames of a usual link.
+constexpr float drowning_db = 11;
+constexpr float drowning_deviation_db = 6;
+
 constexpr double unreachable = std::numeric_limits<double>::infinity();
 
 constexpr double square(double value) { return value * value; }
@@ -85,7 +96,11 @@ private:
         Price price;
         double busy = 0;
         double kept_for_commands = 0;
+        double most_busy_for_bursts = unreachable;
         std::size_t children = 0;
+        double headroom = 1;  ///< The share of its planned bursts that has not been cut.
+        /// Each with the chance that it drowns a usual frame here.
+        std::vector<std::pair<RadioIndex, float>> rivals;
     };
 
     [[nodiscard]] Price price(const Uplink& link, const Load& load) const;
@@ -103,6 +118,9 @@ private:
     void attach_the_rest();
     void keep_time_for_commands();
     void fit_full_gateways();
+    void set_load(RadioIndex device, const Load& load);
+    [[nodiscard]] std::vector<double> air_in_use() const;
+    void cut_headroom();
     void cut_quotas();
     void commit();
 
@@ -134,6 +152,14 @@ TreeSearch::TreeSearch(Draft& draft, CommandRouter& router)
         vertex.load = draft.demand.loads[radio];
         vertex.gateway = draft.is_gateway(radio);
         if (draft.is_full_gateway(radio)) vertex.full = &draft.roles(radio);
+        for (const Earshot::Rival& rival : draft.collisions.earshot()[radio]) {
+            float drowns = 0;
+            for (const ChannelIndex channel : draft.model.band()) {
+                const float over_noise_db = rival.path->signal_dbm[channel] - draft.model[radio].noise_dbm[channel];
+                drowns += normal_cdf((over_noise_db - drowning_db) / drowning_deviation_db);
+            }
+            vertex.rivals.emplace_back(rival.radio, drowns / static_cast<float>(draft.model.band().size()));
+        }
         if (vertex.gateway) continue;
         for (const auto neighbour : draft.model[radio].neighbours) {
             const auto quality = draft.model.quality(radio, neighbour.radio);
@@ -325,10 +351,13 @@ void TreeSearch::keep_time_for_commands() {
     std::vector<double> busy(vertices_.size());
     std::ranges::transform(vertices_, busy.begin(), [](const Vertex& vertex) { return std::min(vertex.busy, 1.0); });
     router_.sketch(busy);
+    const std::vector<int> slots = router_.longest_slots();
     for (const RadioIndex radio : draft_.model.all()) {
         const double commands = vertices_[radio].gateway ? 0 : draft_.radios[radio].commands;
-        vertices_[radio].kept_for_commands =
-            commands > 0 ? std::min(command_relay_share + commands * share_per_command, 2 * command_relay_share) : 0;
+        const double slot = static_cast<double>(slots[radio]) / cycle_ticks;
+        const double kept = std::max(command_relay_share, (free_slots - 1) * slot) + commands * share_per_command;
+        vertices_[radio].most_busy_for_bursts = commands > 0 ? 1 - free_slots * slot : unreachable;
+        vertices_[radio].kept_for_commands = commands > 0 ? std::min(kept, 2 * command_relay_share) : 0;
     }
 }
 
@@ -349,22 +378,58 @@ void TreeSearch::fit_full_gateways() {
     }
 }
 
+void TreeSearch::set_load(RadioIndex device, const Load& load) {
+    const Uplink& link = *vertices_[device].up;
+    detach(device);
+    vertices_[device].load = vertices_[device].load - std::exchange(draft_.demand.loads[device], load) + load;
+    attach(device, link);
+}
+
+/// For each radio, the share of each channel's time that frames take which could drown its own.
+std::vector<double> TreeSearch::air_in_use() const {
+    const double command_share = slot_share_ + light_bits * bit_share_;
+    std::vector<double> shares(vertices_.size());
+    for (const RadioIndex radio : draft_.model.all()) {
+        for (const auto& [rival, drowns] : vertices_[radio].rivals)
+            shares[radio] += drowns * (vertices_[rival].price.sending + draft_.radios[rival].commands * command_share);
+        shares[radio] /= static_cast<double>(draft_.model.band().size());
+        draft_.work.add(vertices_[radio].rivals.size(), 5ns);
+    }
+    return shares;
+}
+
+/// Room for bursts is no use where the air could not carry them, and its slots crowd out the traffic that there is.
+void TreeSearch::cut_headroom() {
+    constexpr double kept = 0.9;
+    const std::vector<double> air = air_in_use();
+    const auto has_room = [&](RadioIndex radio) {
+        return air[radio] <= most_air && vertices_[radio].busy <= vertices_[radio].most_busy_for_bursts;
+    };
+    for (const RadioIndex device : draft_.model.all()) {
+        if (vertices_[device].up == nullptr || vertices_[device].headroom < least_headroom) continue;
+        RadioIndex relay = device;
+        while (vertices_[relay].up != nullptr && has_room(relay)) relay = vertices_[relay].up->to;
+        const Load& own = draft_.demand.loads[device];
+        const Load burst = own - draft_.demand.calm_loads[device];
+        if (has_room(relay) || burst.messages <= 0) continue;
+        vertices_[device].headroom *= kept;
+        set_load(device,
+                 own - Load{(1 - kept) * burst.messages, (1 - kept) * burst.bits, (1 - kept) * burst.bits_variance});
+    }
+}
+
 void TreeSearch::cut_quotas() {
     constexpr double kept = 0.8;
     const auto has_time = [](const Vertex& relay) {
         return relay.busy <= (relay.kept_for_commands > 0 ? most_busy_with_commands : most_busy);
     };
     for (const RadioIndex device : draft_.model.all()) {
-        Load& own = draft_.demand.loads[device];
+        const Load& own = draft_.demand.loads[device];
         if (own.bits <= light_bits) continue;
         RadioIndex relay = device;
         while (vertices_[relay].up != nullptr && has_time(vertices_[relay])) relay = vertices_[relay].up->to;
         if (vertices_[relay].up == nullptr) continue;
-        const Uplink& link = *vertices_[device].up;
-        const Load less{own.messages * kept, own.bits * kept, own.bits_variance * square(kept), own.haste};
-        detach(device);
-        vertices_[device].load = vertices_[device].load - std::exchange(own, less) + less;
-        attach(device, link);
+        set_load(device, {own.messages * kept, own.bits * kept, own.bits_variance * square(kept), own.haste});
     }
 }
 
@@ -410,7 +475,9 @@ void TreeSearch::run() {
         }
         fit_full_gateways();
         // The first passes spread the load.
-        if (pass >= passes_per_routing) cut_quotas();
+        if (pass < passes_per_routing) continue;
+        cut_headroom();
+        cut_quotas();
     }
     attach_the_rest();
     commit();
