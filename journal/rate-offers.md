@@ -15,6 +15,8 @@ rates in the simulator and confirms them. On that plant:
 | Each priority takes the first step at which about all fit | 200 ms for all 11, share 1.000 |
 | The same, after a change to the mesh let two flows keep their full rate | 1 offer for 10 flows: those two take all the room |
 | **If flows are left over, their admitted equals slow down too** | All 12 admitted on each of six seeds: at 200 ms on four, with one flow at 500 ms on one, and at 500 ms on one |
+| The same, after further changes to the mesh | 100 ms on 5 of 16 seeds, which then lost a flow or two on 5 of 12 seeds of `sim` |
+| **The search tries each rate a third faster than it offers it** | 200 or 500 ms on all 16. At 200 ms, every flow held on all 12 |
 
 Readings that merely miss get no rate, unless others are shed at their last relay. At a slower pace a weak link only takes longer to show, so a short watch would confirm a false offer.
 

@@ -8,6 +8,8 @@ namespace {
 
 // The search for terms needs no reasons. A mesh that takes longer to form may lose an offer by this.
 constexpr Duration brief_settling = 25s;
+// The search tries each period shortened by this. A rate that only just fits fails on about two seeds in five.
+constexpr double period_margin = 0.75;
 
 /// What the flow at this place may ask for instead, the nearest first, given the last trial that did not admit it, if
 /// any.
@@ -54,7 +56,10 @@ std::vector<std::optional<Terms>> find_terms(std::string_view batch, const Plant
         }
     }
     std::vector<Run> steps;
-    for (const auto& terms : asked) {
+    for (Step terms : asked) {
+        for (std::optional<Terms>& each : terms) {
+            if (each && each->min_period) each->min_period = scaled(*each->min_period, period_margin);
+        }
         const Plant offered = with_terms(plant, terms);
         steps.push_back({"offer", offered, at_offered_rates(scenario, plant, offered)});
     }
