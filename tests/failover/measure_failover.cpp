@@ -3,11 +3,9 @@
 // Measures what the death of one gateway, the scenario's first power_off, costs. Fails if a message that another
 // gateway heard missed in replication, or if under 95% of the dead one's flows that have another feasible path and
 // budget left are admitted 5 s later. The seeds are judged together. It fails too if any run breaks a rule of the
-// swarm's ledger. A seed written as "2=8" is expected to fail the rule of 95% by itself, with 8 late flows at most.
-// Those must be admitted again within 20 s, and it must keep the other rules.
+// swarm's ledger.
 #include <fmt/format.h>
 
-#include <cstring>
 #include <set>
 
 #include "gateway_watch.hpp"
@@ -39,6 +37,7 @@ struct Run {
         std::optional<sim::Simulation> simulation;
         swarm::Witness witness(ledger, [&] { return simulation->now(); });
         const sim::Options options{
+            .router = trial.options.router,
             .device_program = witness.watch(trial.options.device_program),
             .control_program = witness.watch(swarm::Party::primary, trial.options.control_program),
             .taps = {&ledger, &watch},
@@ -89,7 +88,6 @@ struct Counts {
     int owed = 0;  ///< Feasible, and with budget left.
     int back = 0;
     int stayed = 0;
-    int never_back = 0;
     int heard = 0;
     int missed_in_replication = 0;
     int expired_in_a_sync = 0;  ///< No gateway can be quicker than two disks.
@@ -133,7 +131,6 @@ void play(const swarm::Trial& trial, std::size_t victim, TrueTime died, const st
         ++counts.owed;
         counts.back += back ? 1 : 0;
         counts.stayed += states.admissions(flow, afterwards) == Spans{afterwards} ? 1 : 0;
-        counts.never_back += !back && states.admissions(flow, afterwards).empty() ? 1 : 0;
         if (!back) fmt::print("seed {}: {} is {}\n", trial.scenario.seed, entry.name, states.cause(flow, due));
     }
 }
@@ -169,21 +166,11 @@ int main(int argc, char** argv) try {
     const std::size_t victim = std::get<event::PowerOff>(death.what).devices.at(0);
     const std::set<FlowId> feasible = failover::feasible_flows(trial, victim, died);
     failover::Counts counts;
-    failover::Counts late;
-    int most_late = 0;
     for (int i = 3; i < std::max(argc, 4); ++i) {
         if (i < argc) trial.scenario.seed = std::stoull(argv[i]);
-        const char* known_late = i < argc ? std::strchr(argv[i], '=') : nullptr;
-        if (known_late != nullptr) most_late += std::stoi(known_late + 1);
-        failover::play(trial, victim, died, feasible, known_late != nullptr ? late : counts);
+        failover::play(trial, victim, died, feasible, counts);
     }
-    bool passed = failover::report(counts) && counts.are_back();
-    if (most_late > 0) {
-        fmt::print("expected to be late, of which {} are not back in 20 s:\n", late.never_back);
-        const bool no_worse = late.owed - late.back <= most_late && late.never_back == 0;
-        passed = failover::report(late) && !late.are_back() && no_worse && passed;
-    }
-    return passed ? 0 : 1;
+    return failover::report(counts) && counts.are_back() ? 0 : 1;
 } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());
     return 1;
