@@ -18,7 +18,7 @@ public:
         Instant first_bit;
     };
 
-    explicit SlotClock(const Hardware& hardware) : timing(hardware) {}
+    explicit SlotClock(const Hardware& hardware) : timing(hardware), channels(hardware.channels.size()) {}
 
     [[nodiscard]] Cycle cycle_at(Instant instant) const { return cycles_in(network_time(instant)); }
     [[nodiscard]] Instant start_of(Cycle cycle) const { return mapping.to_local(NetworkTime(cycle * timing.cycle())); }
@@ -36,6 +36,7 @@ public:
     }
 
     Timing timing;
+    std::size_t channels;  ///< How many the slots are spread over.
     ClockMapping mapping;
 
 private:

@@ -25,7 +25,8 @@ bool CommandRation::admits(Instant now, const FlowSpec& valve, Message& command)
     const bool may_be_admitted = !command.is_spare() && miss_budget(valve.q) > 0;
     // A controller sends whole serials while receipts are missing.
     const bool is_answering = !command.whole_serial;
-    return (may_be_admitted && has_turn_on_trial(now, valve, rank_of(command))) || trickles(now, valve, is_answering || may_be_admitted);
+    return (may_be_admitted && has_turn_on_trial(now, valve, rank_of(command))) ||
+           trickles(now, valve, is_answering || may_be_admitted);
 }
 
 bool CommandRation::has_turn_on_trial(Instant now, const FlowSpec& valve, FlowRank rank) {

@@ -1,5 +1,6 @@
 #include "punctual/mesh/forward/errands.hpp"
 
+#include "punctual/core/status_timing.hpp"
 #include "punctual/mesh/forward/ways_up.hpp"
 
 namespace punctual::mesh {
@@ -35,7 +36,8 @@ std::optional<HopWatch::Hop> Errands::take_probe(Instant now) {
 }
 
 void Errands::set_probe(Instant now, HopWatch::Hop hop, const LinkState* link) {
-    if (link != nullptr) probe_ = {hop, link};
+    // A link that has long been silent has been tried enough, and its retries will show when it mends.
+    if (link != nullptr && !(link->is_broken() && link->failing_since() < now - timing::notice)) probe_ = {hop, link};
     probe_at_ = probe_ ? never : watch_.probe_due(now);
     reconsider();
 }

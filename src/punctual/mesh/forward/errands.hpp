@@ -23,7 +23,7 @@ public:
           watch_(watch),
           random_(random),
           chosen_(radios),
-          backoff_(clock.timing.cycle()) {}
+          backoff_(clock) {}
 
     void set_own_windows(const std::vector<Window>& windows) { own_windows_ = windows; }
     /// The links are gone.

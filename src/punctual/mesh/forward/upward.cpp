@@ -38,6 +38,7 @@ constexpr double cost_of_queues = 0.2;
 constexpr double cost_of_haste = 0.5;     ///< For each cycle of slack that is missing, to have one in hand.
 constexpr double cost_of_a_detour = 0.1;  ///< For leaving the parent, and for each hop that this adds.
 constexpr double cost_of_leaving = 0.06;  ///< For a window that is too short for all that waits.
+constexpr double cost_of_no_room = 3;     ///< Where it replaces an appointment, and may block a longer one.
 constexpr double cost_of_chance = 0.045;  ///< At random, so that senders that have collided part.
 constexpr double cost_of_harm = 2;        ///< For sending a message back, or to a relay that sheds its rank.
 constexpr double cost_of_no_bound = 100;  ///< Beyond all the others together.
@@ -52,8 +53,8 @@ Upward::Upward(const SlotClock& clock, WaysUp& ways, Queue& queue, Random& rando
       ways_(ways),
       queue_(queue),
       random_(random),
-      backoff_(clock.timing.cycle()),
-      spill_backoff_(clock.timing.cycle(), least_spill_success) {}
+      backoff_(clock),
+      spill_backoff_(clock, least_spill_success) {}
 
 bool Upward::Option::fits(const Queued& item, Duration wait) const {
     const Message& message = item.message;
@@ -86,11 +87,11 @@ std::optional<Slot> Upward::choose_appointment(Instant now, Instant from, bool h
         const Tick start = link->plan.appointments[index].start;
         Slot slot = ways_.appointment_slot(index, clock_.next(start, from));
         std::optional<Option> next;
-        // A rest must leave every message a cycle more than its bound needs.
+        // A rest must leave every message time for what its bound does not know of, such as slow disks.
         const auto can_wait = [&](const Queued& item) {
             if (!item.waits(Direction::up)) return true;
             if (!next) next = option(now, slot);
-            const Instant arrival = slot.arrival + next->queues.wait + 2 * cycle;
+            const Instant arrival = slot.arrival + next->queues.wait + (1 + spare_cycles) * cycle;
             const Message& message = item.message;
             return !message.urgent && item.tries == 0 &&
                    arrival + (message.is_reading() ? next->bounds.of(message) : 0us) <= item.turn;
@@ -211,11 +212,13 @@ double Upward::cost(Instant now, const Option& window, const Queued& first, std:
     // A relay that has lost its appointments needs every window that it can get, and a message may have little time.
     const double haste =
         std::max(slot.preempts ? 1 : cost_of_waiting, 1 / cycles(std::max(first.message.expires - now, 1us)));
+    const bool replaces_appointment = ways_.appointed() != nullptr && !ways_.works(now, *ways_.appointed());
+    const double lacking_room = replaces_appointment ? 1 - static_cast<double>(slot.body_bytes) / max_body_bytes : 0;
     return haste * cycles(slot.first_bit - now) + cost_of_a_try / slot.link->window_chance(now, slot.index) +
            cost_of_queues * cycles(window.queues.wait) +
            cost_of_haste * std::max(0.0, 1 + cycles(window.arrival(first) - first.turn)) + cost_of_a_detour * detours +
-           (slot.holds(waiting_bits) ? 0 : cost_of_leaving) + cost_of_chance * random_.uniform() +
-           (harms ? cost_of_harm : 0) +
+           (slot.holds(waiting_bits) ? 0 : cost_of_leaving + cost_of_no_room * lacking_room) +
+           cost_of_chance * random_.uniform() + (harms ? cost_of_harm : 0) +
            (window.fits(first)         ? 0
             : window.is_open_to(first) ? cost_of_no_bound
                                        : 2 * cost_of_no_bound);
@@ -265,7 +268,8 @@ bool Upward::is_turn_of_all(const Slot& slot) const {
 void Upward::measure(Instant now, Queued& item, Duration excess) {
     // Every message that was tried counts. Otherwise a bound that is too high would keep away its own correction.
     const bool counts = item.has_fitted() || item.tries > 0;
-    if (counts && !std::exchange(item.measured, true)) ways_.add_sample(now, excess);
+    // One that did not count at its first turn has since waited for room, which is no delay of the hop.
+    if (!std::exchange(item.measured, true) && counts) ways_.add_sample(now, excess);
 }
 
 void Upward::on_missed(const Slot& slot) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "punctual/mesh/access/slot_clock.hpp"
 #include "punctual/mesh/forward/rank.hpp"
 
 namespace punctual::mesh {
@@ -11,7 +12,7 @@ namespace punctual::mesh {
 class WindowBackoff {
 public:
     /// Nothing waits while more than `least_success` of the tries succeed.
-    WindowBackoff(Duration cycle, double least_success = 0.5) : cycle_(cycle), least_success_(least_success) {}
+    explicit WindowBackoff(const SlotClock& clock, double least_success = 0.5);
 
     /// `usual_success` is that of tries that have no rivals. No pause mends their failures.
     void on_try(Instant now, bool delivered, double usual_success = 1);
@@ -21,6 +22,7 @@ public:
 private:
     Duration cycle_;
     double least_success_;
+    double lacking_channels_;
     double debt_ = 0;  ///< At an even `least_success_`, the failures that no success or lapse of time has made up for.
     Instant tried_at_;
 };

@@ -12,6 +12,8 @@ constexpr Duration survey_patience = 10s;
 constexpr Duration restarts_end_after = 2s;
 /// Devices for each gateway. So small a region gets a new plan in a second or two, and so follows every change.
 constexpr std::size_t small_region = 40;
+/// Devices for each channel. With more, a plan's parts collide with the flows, and cost them their promises.
+constexpr std::size_t small_crowd = 12;
 /// In a larger one, parts take air from the flows for tens of seconds. A whole plan needs a change for each so many
 /// devices.
 constexpr std::size_t devices_for_a_change = 4;
@@ -91,7 +93,8 @@ void Repairs::place_newcomers(Instant now, std::vector<Need>& needs) {
 
 bool Repairs::is_small(std::size_t region) const {
     const Members& members = view_.deployment.layout().regions[region].members;
-    return members.devices.size() <= small_region * members.gateways.size();
+    return members.devices.size() <=
+           std::min(small_region * members.gateways.size(), small_crowd * view_.hardware.channels.size());
 }
 
 bool Repairs::is_crowded(Instant now, std::size_t region) const {

@@ -131,9 +131,11 @@ private:
         const Borders borders = borders_of(cells);
         std::vector<double> links(count);
         for (const auto& [between, crossing] : borders) links[between.first] += crossing;
+        // Slots that are planned blind meet more often on fewer channels.
+        const double least_shared = shared_links * static_cast<double>(model_.band().size()) / PerChannel{}.size();
         std::vector<std::tuple<double, std::size_t, std::size_t>> closest;
         for (const auto& [between, crossing] : borders) {
-            if (crossing > shared_links * links[between.first])
+            if (crossing > least_shared * links[between.first])
                 closest.emplace_back(crossing / links[between.first], between.first, between.second);
         }
         std::ranges::sort(closest, std::greater{});
