@@ -18,7 +18,7 @@ struct DiskTest : testing::Test, StoreHost {
         written_at = now;
         failed = error.has_value();
     }
-    void on_read(Instant /*now*/, const std::vector<StoreEntry>& /*entries*/) override {}
+    void on_read(Instant /*now*/, const std::vector<StoreEntry>& entries) override { last_read = entries; }
 
     /// Takes 100 ms, and returns how long the sync took.
     Duration write(StoreWrite write) {
@@ -44,6 +44,7 @@ struct DiskTest : testing::Test, StoreHost {
     Disk disk{agenda, process, Random(1)};
     Instant written_at;
     bool failed = false;
+    std::vector<StoreEntry> last_read;
 };
 
 TEST_F(DiskTest, SyncsInAMillisecondAndAHalfAndSometimesStalls) {
@@ -69,6 +70,18 @@ TEST_F(DiskTest, ReadsAnyRangeOfALogThatHasSpilled) {
     write({.trim_from = 200, .trim_to = 300});
     write({.trim_from = 250, .trim_to = 310});
     expect_entries({0, 500}, 290);
+}
+
+TEST_F(DiskTest, AReadForOneFlowSaysThatAnEntryIsLost) {
+    append(10);
+    disk.damage(7);
+    const auto tells_of_a_loss = [&](LogPosition to) {
+        disk.read({0, to, FlowId{1}});
+        agenda.run_until(agenda.now() + 100ms);
+        return last_read.back().bytes.empty();
+    };
+    EXPECT_FALSE(tells_of_a_loss(7));
+    EXPECT_TRUE(tells_of_a_loss(10));
 }
 
 TEST_F(DiskTest, IsPutBackThirtySeconds) {

@@ -34,7 +34,8 @@ struct StoreWrite {
 struct StoreRead {
     LogPosition from = 0;
     LogPosition to = 0;  ///< Not included.
-    /// A hint: entries that hold nothing of this flow may be left out.
+    /// A hint: entries that hold nothing of this flow may be left out. A count then can't show that one was lost, so
+    /// the store says so with a last entry that has no bytes.
     std::optional<FlowId> flow;
 };
 

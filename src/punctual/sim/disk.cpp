@@ -100,6 +100,7 @@ void Disk::write(StoreWrite write) {
 void Disk::read(const StoreRead& read) {
     check(!read_, "a disk has one read under way at a time");
     read_ = read_now(read);
+    if (read.flow && read_->size() < read.to - read.from) read_->push_back({read.to - 1, {}});
     std::size_t bytes = 0;
     for (const StoreEntry& entry : *read_) bytes += entry.bytes.size();
     read_timer_.set(agenda_.now() + least_read + Duration(bytes / read_bytes_per_us));
