@@ -153,7 +153,7 @@ class SizingTest(ProgramTest):
         self.assertEqual(self.sim("fixed", alarm)["promised_share"], fix["after"][0]["promised_share"])
 
     def test_a_plant_that_radios_can_carry_gets_no_device(self) -> None:
-        fix = self.plan(self.crowd(35), self.alarm(35), "--fix", "fixed", "--set", "radio.site_seed=5")
+        fix = self.plan(self.crowd(60), self.alarm(60), "--fix", "fixed", "--set", "radio.site_seed=5")
         self.assertLess(fix["before"]["promised_share"], 0.97)
         self.assertEqual((fix["enough"], fix["added"]), (True, []))
         self.assertGreater(fix["gateway_radios"], 1)
