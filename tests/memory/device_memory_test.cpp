@@ -14,7 +14,7 @@ constexpr std::size_t device_memory = 128 << 10;
 
 /// The most that any device holds at `time`: what its logic and application give back when it loses power.
 std::size_t largest_state(const Plant& plant, const Scenario& scenario, Duration time) {
-    Simulation simulation(plant, scenario);
+    Simulation simulation(plant, scenario, {.router = "planned"});
     simulation.run_until(TrueTime{time});
     std::size_t largest = 0;
     for (std::size_t index = 0; index < plant.directory.devices.size(); ++index) {
@@ -35,7 +35,7 @@ TEST(DeviceMemory, SufficesInAPlantsOverload) {
 }
 
 /// Its tables of neighbours and routes and its queue are full, and a valve takes more room than a sensor.
-TEST(DeviceMemory, SufficesForSixteenValvesOnTheOnlyRelayOfACrowd) {
+std::size_t state_of_a_crowds_only_relay(std::size_t own_valves) {
     PlantBuilder builder;
     builder.plant.radio.shadowing_db = 0;
     builder.add_device(Role::gateway, {0, 0});
@@ -43,13 +43,22 @@ TEST(DeviceMemory, SufficesForSixteenValvesOnTheOnlyRelayOfACrowd) {
     FlowSpec flow{
         .direction = Direction::down, .period = 250ms, .deadline = 2s, .q = 0.9, .payload_bytes = max_payload_bytes};
     const std::size_t relay = builder.add_device(Role::actuator, {30, 0});
-    for (int i = 0; i < 16; ++i) builder.add_flow(relay, flow);
+    for (std::size_t i = 0; i < own_valves; ++i) builder.add_flow(relay, flow);
     flow.period = 2s;
     for (int i = 0; i < 110; ++i) builder.add_flow(builder.add_device(Role::actuator, {60, 0.1 * i}), flow);
-    EXPECT_LE(largest_state(builder.plant, {}, 60s), device_memory);
+    return largest_state(builder.plant, {}, 60s);
 }
 
-TEST(DeviceMemory, KnownIssueDoesNotSufficeForAllTheValvesThatCheckAllows) {
+TEST(DeviceMemory, SufficesForSixteenValvesOnTheOnlyRelayOfACrowd) {
+    EXPECT_LE(state_of_a_crowds_only_relay(16), device_memory);
+}
+
+TEST(DeviceMemory, KnownIssueDoesNotSufficeThereForAllTheValvesThatCheckAllows) {
+    const std::size_t largest = state_of_a_crowds_only_relay(limits::flows_of_a_device / 2);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(largest, device_memory), "largest");
+}
+
+TEST(DeviceMemory, SufficesForAllTheValvesThatCheckAllows) {
     PlantBuilder builder;
     builder.add_device(Role::gateway, {0, 0});
     builder.add_device(Role::gateway, {0, 5});
@@ -57,8 +66,7 @@ TEST(DeviceMemory, KnownIssueDoesNotSufficeForAllTheValvesThatCheckAllows) {
     const FlowSpec flow{
         .direction = Direction::down, .period = 2s, .deadline = 2s, .q = 0.9, .payload_bytes = max_payload_bytes};
     for (std::size_t i = 0; i < limits::flows_of_a_device / 2; ++i) builder.add_flow(device, flow);
-    const std::size_t largest = largest_state(builder.plant, {}, 60s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(largest, device_memory), "largest");
+    EXPECT_LE(largest_state(builder.plant, {}, 60s), device_memory);
 }
 
 }  // namespace

@@ -433,6 +433,7 @@ void DataPlane::set_time(Instant /*now*/, const std::optional<ClockMapping>& tim
 
 void DataPlane::adopt(Instant now, Assignment assignment) { logic_->adopt(now, std::move(assignment)); }
 
+void DataPlane::set_crowd(double nodes) { logic_->sender.set_crowd(nodes); }
 void DataPlane::expect(std::span<const Address> neighbours) { logic_->expect(neighbours); }
 
 std::vector<WantedClock> DataPlane::wanted_clocks(Instant now) const { return logic_->wanted_clocks(now); }

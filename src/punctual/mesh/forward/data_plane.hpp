@@ -55,6 +55,7 @@ public:
 
     void set_time(Instant now, const std::optional<ClockMapping>& time) override;
     void adopt(Instant now, Assignment assignment) override;
+    void set_crowd(double nodes) override;
     void expect(std::span<const Address> neighbours) override;
     [[nodiscard]] std::vector<WantedClock> wanted_clocks(Instant now) const override;
     [[nodiscard]] std::vector<Address> missing_clocks(Instant now) const override;

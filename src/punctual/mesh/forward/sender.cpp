@@ -1,12 +1,15 @@
 #include "punctual/mesh/forward/sender.hpp"
 
 #include "punctual/mesh/frame/traffic_share.hpp"
+#include "punctual/mesh/plan/crowd.hpp"
 
 namespace punctual::mesh {
 namespace {
 
 /// A gateway's queues, against a device's.
 constexpr std::size_t gateway_scale = 16;
+/// A device's slots take hardly more within a parcel's patience. Further ones wait with those that contend.
+constexpr std::size_t most_held_parcels = 16;
 /// After so many failures in a row, a frame goes at full power.
 constexpr int failures_for_full_power = 2;
 /// A wrong tag may be damage. So many in a row mean that the neighbour has restarted, or is frozen.
@@ -21,6 +24,8 @@ constexpr int first_ask_cycles = 30;
 /// spread theirs out: all at once, they spoil each other's for five seconds (journal/mesh-crowds.md).
 constexpr double cycles_for_a_start = 4;
 constexpr double most_crowd_cycles = 150;
+/// On each channel, for a whole crowd. With less it is slower to recover from an outage, and with more from a fade.
+constexpr double cycles_for_a_wasted_try = 1.5;
 /// For each link that is in use.
 constexpr double reserve_links = 3;
 /// At a change of plan the air may be full, and beacons bring most clocks meanwhile.
@@ -57,7 +62,8 @@ Sender::Sender(const StationConfig& config, bool is_gateway, SharedRadios& radio
       random_(config.random_seed, number(config.address)),
       queue_(config.hardware.queue_messages * (is_gateway ? gateway_scale : 1), drops,
              [this](Instant now, const Queued& item, DropReason reason) { on_loss(now, item, reason); }),
-      parcels_(config.hardware.queue_messages * (is_gateway ? gateway_scale : 1)),
+      parcels_(is_gateway ? config.hardware.queue_messages * gateway_scale
+                          : std::min<std::size_t>(config.hardware.queue_messages, most_held_parcels)),
       ways_up_(clock, guard),
       upward_(clock, ways_up_, queue_, random_),
       downward_(clock, guard, queue_, random_),
@@ -102,6 +108,12 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
     ways_up_.set_links(links_);
     downward_.set_plan(plan, links_);
     list_broken_links();
+}
+
+void Sender::set_crowd(double nodes_per_channel) {
+    crowd_ = nodes_per_channel;
+    allowance_.set_gap(
+        scaled(clock_.timing.cycle(), cycles_for_a_wasted_try * std::max(nodes_per_channel - harmless_crowd, 0.0)));
 }
 
 void Sender::reconsider() {
@@ -171,11 +183,13 @@ void Sender::run(Instant now) {
             }
         }
     }
-    if (must_plan_ || now >= errands_.next_wakeup()) plan(now);
+    if (must_plan_ || now >= errands_due()) plan(now);
 }
 
+Instant Sender::errands_due() const { return std::max(errands_.next_wakeup(), allowance_.open_to_errands_at()); }
+
 Instant Sender::next_wakeup() const {
-    return must_plan_ ? Instant::min() : std::min({runner_.next_wakeup(), errands_.next_wakeup(), expiry_});
+    return must_plan_ ? Instant::min() : std::min({runner_.next_wakeup(), errands_due(), expiry_});
 }
 
 std::optional<Instant> Sender::booked_until(std::size_t radio, Instant from, Instant until) const {
@@ -204,14 +218,15 @@ void Sender::plan(Instant now) {
     for (const Slot& slot : downward_.choose(now, {free.data(), free.size()}))
         runner_.book({slot, slot.preempts ? Claim::preempting_command : Claim::command});
     book_appointment(now);
-    if (const std::optional<Slot> slot = tries_[0] ? std::nullopt : upward_.choose_window(now, free[0]))
+    if (const std::optional<Slot> slot =
+            tries_[0] ? std::nullopt : upward_.choose_window(now, std::max(free[0], allowance_.open_to_messages_at())))
         runner_.book({*slot, slot->preempts ? Claim::preempting : Claim::window_up});
 
     if (const std::optional<HopWatch::Hop> hop = errands_.take_probe(now)) {
         const WaysUp::Way* up = ways_up_.present(now);
         errands_.set_probe(now, *hop, *hop ? downward_.present_link(now, **hop) : up != nullptr ? up->link : nullptr);
     }
-    errands_.book(now, links_, parcels_);
+    now < allowance_.open_to_errands_at() ? errands_.reconsider() : errands_.book(now, links_, parcels_);
 }
 
 void Sender::book_appointment(Instant now) {
@@ -379,6 +394,8 @@ void Sender::learn(Instant now, const Try& ended, const TransmitResult& result, 
     if (link.bad_since() != was_bad_since || link.is_broken() != was_broken) list_broken_links();
     if (was_broken || link.is_broken()) errands_.reconsider();
     if (ended.asks_clock) clocks_.on_asked(now, slot, ended.channel, acknowledged);
+    if (!slot.appointed && !link.goes_down() && ways_up_.appointed() == nullptr)
+        allowance_.on_try(now, acknowledged && !ended.is_errand);
     Errands::on_try(now, link);
     if (ended.is_errand && !ended.is_probe) errands_.on_ended(now, acknowledged);
     if (ended.asks_clock || ended.is_errand) errands_.reconsider();

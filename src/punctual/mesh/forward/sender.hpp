@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "punctual/mesh/access/slot_runner.hpp"
+#include "punctual/mesh/forward/air_allowance.hpp"
 #include "punctual/mesh/forward/downward.hpp"
 #include "punctual/mesh/forward/errands.hpp"
 #include "punctual/mesh/forward/upward.hpp"
@@ -20,7 +21,7 @@ public:
 
     /// Links that the last plan had too keep what is known of them.
     void set_plan(Instant now, const NodePlan& plan);
-    void set_crowd(double nodes_per_channel) { crowd_ = nodes_per_channel; }
+    void set_crowd(double nodes_per_channel);
     /// The clock has been corrected, or something has been learnt of a neighbour's.
     void reconsider();
     /// The time or the plan is gone.
@@ -60,6 +61,7 @@ private:
         bool is_probe = false;
     };
 
+    [[nodiscard]] Instant errands_due() const;
     void plan(Instant now);
     void book_appointment(Instant now);
 
@@ -93,6 +95,7 @@ private:
     ClockExchange clocks_;
     SlotRunner runner_;
     std::vector<std::optional<Try>> tries_;  ///< By radio.
+    AirAllowance allowance_;
     Errands errands_;
     BrokenLinks broken_links_;
     Instant expiry_ = never;

@@ -53,7 +53,7 @@ void EpochSearch::remember_epoch(Instant now, Stamp stamp) {
 }
 
 bool EpochSearch::is_cut_off(Instant now) const {
-    return state_.runner.cut_off_since() <= now - cut_off_patience * state_.timing.cycle();
+    return state_.runner.cut_off_since() <= now - scaled(cut_off_patience * state_.timing.cycle(), state_.caution());
 }
 
 /// Whoever finds an epoch announces it. In a crowd, the calls and answers of all would keep every link broken.

@@ -5,6 +5,7 @@
 #include "punctual/mesh/access/host_lateness.hpp"
 #include "punctual/mesh/join/clock_servo.hpp"
 #include "punctual/mesh/join/lost_links.hpp"
+#include "punctual/mesh/plan/crowd.hpp"
 
 namespace punctual::mesh {
 
@@ -45,6 +46,8 @@ struct JoinState {
     /// From then on a device takes it that it has no way to a gateway, unless a newer stamp comes.
     [[nodiscard]] Instant orphaned_at() const;
 
+    /// Stretches the waits before a node contends. A crowd's links break together, and it can't all react at once.
+    [[nodiscard]] double caution() const { return std::max(1.0, crowd / harmless_crowd); }
     [[nodiscard]] Rank rank(Instant now) const;
     /// The plan's parent, or without a plan the neighbour with the cheapest way.
     [[nodiscard]] std::optional<Address> parent() const;
@@ -79,6 +82,7 @@ struct JoinState {
     LostLinks lost;
     FadingRate sweeps_heard{64 * timing.cycle()};  ///< Neighbours' calls to all.
     std::optional<GatewayRadios> gateway;          ///< Once a gateway is on the air.
+    double crowd = 0;                              ///< Nodes in earshot, for each channel.
     bool serving = true;
     Instant wakeup = never;  ///< When the parts next run. An event brings it forward.
 

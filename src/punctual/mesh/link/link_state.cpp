@@ -59,12 +59,20 @@ LinkState::LinkState(const Link& link, std::span<const Appointment> own, const T
     }
 }
 
-float LinkState::Trouble::left(Instant now) const {
-    return risk == 0 ? 0 : risk * std::exp(static_cast<float>(to_ms(at - now) / to_ms(trouble_memory)));
+float LinkState::trouble_left(Instant now) const {
+    return now <= troubled_at_ ? 1 : std::exp(static_cast<float>(to_ms(troubled_at_ - now) / to_ms(trouble_memory)));
+}
+
+void LinkState::set_trouble(Instant now, Channel channel, float risk) {
+    const float left = trouble_left(now);
+    // Denormal numbers are slow.
+    for (float& other : troubles_.values) other = other > 1e-6F ? other * left : 0;
+    troubles_[channel] = risk;
+    troubled_at_ = now;
 }
 
 double LinkState::chance(Instant now, Channel channel, float success) const {
-    return std::max(success, learning_rate) * (1 - troubles_[channel].left(now));
+    return std::max(success, learning_rate) * (1 - trouble(now, channel));
 }
 
 std::uint8_t LinkState::best_channel(Instant now, std::size_t appointment, std::uint8_t present) const {
@@ -86,7 +94,7 @@ std::uint8_t LinkState::best_channel(Instant now, std::size_t appointment, std::
 void LinkState::on_success(Instant now, Channel channel, float& success, double margin_db) {
     success += learning_rate * (1 - success);
     const double risk = 1 / (1 + std::exp((std::max(margin_db, even_margin_db) - even_margin_db) / fade_step_db));
-    troubles_[channel] = {static_cast<float>(risk), now};
+    set_trouble(now, channel, static_cast<float>(risk));
     // A window that is shunned is never measured, so it is slowly forgiven.
     for (std::size_t index = 0; index < windows.size(); ++index) {
         float& learnt = windows[index].success;
@@ -105,10 +113,10 @@ void LinkState::on_success(Instant now, Channel channel, float& success, double 
 }
 
 void LinkState::on_failure(Instant now, Channel channel, float& success) {
-    const float risk = troubles_[channel].left(now);
+    const float risk = trouble(now, channel);
     // What the trouble or an outage explains says nothing of the long run.
     if (!is_broken()) success -= learning_rate * success * (1 - risk);
-    troubles_[channel] = {std::min(risk + lasting_failures * (1 - risk), 1 - learning_rate), now};
+    set_trouble(now, channel, std::min(risk + lasting_failures * (1 - risk), 1 - learning_rate));
     failing_since_ = std::min(failing_since_, now);
     success_ -= learning_rate * success_;
     if (success_ < poor_success) poor_since_ = std::min(poor_since_, now);

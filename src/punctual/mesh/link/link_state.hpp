@@ -76,15 +76,13 @@ public:
     HopMeter& meter_for(std::uint8_t priority) { return priority <= best_priority ? meter : lesser_meter; }
 
 private:
-    /// A passing reason to expect failures on a channel: a fade, or a rival.
-    struct Trouble {
-        float risk = 0;
-        Instant at;
+    /// The chance that a recent fade or interferer still spoils the channel.
+    [[nodiscard]] float trouble(Instant now, Channel channel) const { return troubles_[channel] * trouble_left(now); }
+    [[nodiscard]] float trouble_left(Instant now) const;
+    void set_trouble(Instant now, Channel channel, float risk);
 
-        [[nodiscard]] float left(Instant now) const;
-    };
-
-    ByChannel<Trouble> troubles_;
+    ByChannel<float> troubles_{};  ///< As of `troubled_at_`.
+    Instant troubled_at_ = never;
     Duration cycle_;
     int failures_ = 0;
     Instant failing_since_ = never;
