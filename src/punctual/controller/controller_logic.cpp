@@ -11,6 +11,11 @@
 namespace punctual {
 namespace {
 
+// A gateway that was away for this long needs some seconds to take its cell over. Valves are pardoned only then, since
+// they would spend the rest of their small budgets on their old paths.
+constexpr Duration long_absence = 60s;
+// `relapsing` counts marks from 10 s after a change.
+constexpr Duration time_to_take_a_cell = 9s;
 // A listener may answer each notice with a call that makes another, as a retry does. After so many rounds of that, the
 // rest wait, so that the driver reads its links, and a simulator's time moves on.
 constexpr int rounds_at_once = 4;
@@ -128,6 +133,7 @@ void Controller::Logic::handle(GatewayLink& from, const wire::Evidence& evidence
             flows.review(*found);
         }
     }
+    from.has_heard_devices |= !evidence.proofs.empty() || !evidence.arrivals.empty();
     for (const wire::RouteDown& route : evidence.routes) {
         if (control::ValveFlow* found = flows.find_valve(route.flow)) {
             found->on_route(from.gateway, route);
@@ -264,6 +270,13 @@ void Controller::Logic::review_gateways() {
     if (std::exchange(around.gateway_trouble, trouble) != trouble) flows.review_all();
 }
 
+void Controller::Logic::pardon(Direction direction) {
+    for (const FlowEntry& entry : directory.flows) {
+        control::Flow* flow = flows.find(entry.spec.id);
+        if (flow != nullptr && entry.spec.direction == direction) flow->pardon();
+    }
+}
+
 void Controller::Logic::beat() {
     next_beat_ = around.now + beat_period;
     around.gateways.beat(around.now);
@@ -275,8 +288,21 @@ void Controller::Logic::beat() {
     // Gateways that only this controller has missed, in a stall or a break of its own, bring no new paths.
     const bool listening = around.gateways.listening_since(around.now) <= around.now - all_answer_within;
     const bool new_paths = listening && answering > std::exchange(answering_while_listening_, answering);
+    const bool is_new_to_a_running_mesh =
+        new_paths && answering_ >= 2 && around.now > std::max(around.started, fewer_since_) + long_absence;
+    if (answering < answering_) fewer_since_ = around.now;
     const bool has_come = answering > std::exchange(answering_, answering);
-    if (has_come || (new_paths && around.now > around.started + control::notice)) flows.pardon_all(new_paths);
+    if (is_new_to_a_running_mesh) {
+        pardon_by_ = around.now + time_to_take_a_cell;
+        pardon(Direction::up);
+    } else if (has_come || (new_paths && around.now > around.started + control::notice)) {
+        flows.pardon_all(new_paths);
+    }
+    if (pardon_by_ != never &&
+        (around.now >= pardon_by_ || std::ranges::all_of(around.gateways.all(), &GatewayLink::has_heard_devices))) {
+        pardon_by_ = never;
+        pardon(Direction::down);
+    }
     // It may have missed checkpoints, or bring another controller.
     if (has_come) flows.save_all();
     history.poll(around.now);

@@ -67,6 +67,7 @@ private:
     void send_proposal();
     void review_gateways();
     void beat();
+    void pardon(Direction direction);
     void watch_gateways();
     void review_mirror();
     void send_statuses();
@@ -89,6 +90,8 @@ private:
     control::LastWords last_words_;
     std::ptrdiff_t answering_ = 0;  ///< Gateways, at the last beat.
     std::ptrdiff_t answering_while_listening_ = 0;
+    Instant fewer_since_ = Instant::min();  ///< When a gateway last stopped answering.
+    Instant pardon_by_ = never;
     Instant majority_since_ = never;  ///< Since when one has answered at every beat.
     bool has_been_away_ = false;
     Instant reviewed_takeover_ = control::long_ago;

@@ -20,6 +20,7 @@ struct GatewayLink {
     Instant linked_at;
     Instant pulse_at;  ///< Or when the link came up.
     bool ready = false;
+    bool has_heard_devices = false;
     bool gave_lists = false;
     bool gave_checkpoints = false;
     std::optional<wire::Custody> custody;  ///< Once it has given them all.

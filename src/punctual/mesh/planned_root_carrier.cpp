@@ -77,6 +77,7 @@ public:
     void on_peer_link(Instant now, Address gateway, bool up) override {
         joining().on_peer_link(now, gateway, up);
         coordinator_.on_peer_link(now, gateway, up);
+        if (up && data().active() != nullptr) host_.share_serials();
     }
     void on_peer(Instant now, Address gateway, ByteView bytes) override {
         if (bytes.empty()) return;

@@ -117,6 +117,13 @@ private:
         listener_.send_to_peer(gateway, bytes);
     }
 
+    void share_serials() override {
+        const std::vector<Serial> serials = sink_.latest_serials();
+        for (std::size_t flow = 0; flow < serials.size(); ++flow) {
+            if (serials[flow] != 0) listener_.on_serial_news(static_cast<FlowId>(flow), serials[flow]);
+        }
+    }
+
     void store_page(std::uint16_t page, ByteView bytes) override { listener_.store_page(page, bytes); }
 
     void compute(Job job, std::function<void(Instant now)> done) override {

@@ -34,6 +34,9 @@ public:
     /// unless the link goes down, which both ends are then told. While it is down they are dropped.
     /// The link also carries readings on their way to a second disk, and these wait behind a large message.
     virtual void send_to_peer(Address gateway, ByteView bytes) = 0;
+    /// Tells the other gateways each flow's latest serial. One that has restarted knows only their blocks, and would
+    /// refuse brief readings.
+    virtual void share_serials() {}
     /// As in `RootListener`.
     virtual void store_page(std::uint16_t /*page*/, ByteView /*bytes*/) {}
     /// Runs `job` off the data path, after this gateway's earlier jobs, and then `done` as an event of its own, which

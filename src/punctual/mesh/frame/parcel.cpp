@@ -10,7 +10,11 @@ namespace {
 constexpr std::size_t address_bits = 16;
 constexpr std::size_t hop_bits = std::bit_width(most_route_hops);
 constexpr std::size_t length_bits = std::bit_width(most_parcel_bytes);
-constexpr std::size_t header_bits = 2 + address_bits + hop_bits + length_bits;
+constexpr std::size_t openings_bits = std::bit_width(most_openings);
+constexpr std::size_t header_bits = 2 + address_bits + hop_bits + length_bits + 1;
+constexpr std::size_t opening_bits = address_bits + Opening::start_bits + Opening::channel_bits;
+static_assert(opening_bits + openings_bits <= Opening::as_hops * address_bits &&
+              cycle_ticks >> Opening::start_bits == 0);
 
 bool fits(const Parcel& parcel) {
     return bytes_for(encoded_bits(parcel)) <= most_parcel_bytes && parcel.hops <= most_route_hops;
@@ -19,7 +23,8 @@ bool fits(const Parcel& parcel) {
 }  // namespace
 
 std::size_t encoded_bits(const Parcel& parcel) {
-    return header_bits + address_bits * parcel.route.size() + byte_bits * parcel.sealed.size();
+    const std::size_t openings = parcel.openings.empty() ? 0 : openings_bits + opening_bits * parcel.openings.size();
+    return header_bits + openings + address_bits * parcel.route.size() + byte_bits * parcel.sealed.size();
 }
 
 std::size_t sealed_room(std::size_t route_hops, std::size_t parcel_bytes) {
@@ -34,6 +39,13 @@ void put_parcel(BitWriter& out, const Parcel& parcel) {
     out.put_flag(parcel.is_for_planless);
     out.put(down ? parcel.route.size() : parcel.hops, hop_bits);
     for (const Address relay : parcel.route) out.put(number(relay), address_bits);
+    out.put_flag(!parcel.openings.empty());
+    if (!parcel.openings.empty()) out.put(parcel.openings.size(), openings_bits);
+    for (const Opening& opening : parcel.openings) {
+        out.put(number(opening.node), address_bits);
+        out.put(opening.start, Opening::start_bits);
+        out.put(opening.channel, Opening::channel_bits);
+    }
     out.put(parcel.sealed.size(), length_bits);
     out.put_bytes(view(parcel.sealed));
 }
@@ -46,6 +58,13 @@ bool take_parcel(BitReader& in, Parcel& parcel) {
     if (hops > most_route_hops) return false;
     down ? parcel.route.resize(hops) : void(parcel.hops = hops);
     for (Address& relay : parcel.route) relay = in.take<Address>(address_bits);
+    if (in.take_flag()) {
+        parcel.openings.resize(in.take(openings_bits));
+        if (parcel.openings.empty()) return false;
+    }
+    for (Opening& opening : parcel.openings)
+        opening = {in.take<Address>(address_bits), in.take<Tick>(Opening::start_bits),
+                   in.take<Channel>(Opening::channel_bits)};
     const std::size_t length = in.take(length_bits);
     if (length > most_parcel_bytes) return false;
     parcel.sealed.resize(length);

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <tuple>
+
 #include "punctual/core/few.hpp"
 #include "punctual/core/flow.hpp"
 #include "punctual/mesh/frame/bits.hpp"
 #include "punctual/mesh/plan/network_time.hpp"
+#include "punctual/mesh/plan/timing.hpp"
 
 namespace punctual::mesh {
 
@@ -16,6 +19,23 @@ inline constexpr std::size_t most_route_hops = 40;
 /// What a notice's parcel holds: see manage/plan_keeper.hpp.
 using SealedNotice = Bytes<12>;
 
+/// A receive window of a node to which the sender has no working link. A relay has so many windows that a frame to its
+/// home channel fails five times in six.
+struct Opening {
+    static constexpr std::size_t start_bits = 9;
+    static constexpr std::size_t channel_bits = 5;
+    /// It takes about as much of a parcel as so many hops of a route.
+    static constexpr std::size_t as_hops = 2;
+
+    Address node{};
+    Tick start = 0;
+    Channel channel = 11;
+
+    static auto fields(auto& self) { return std::tie(self.node, self.start, self.channel); }
+    bool operator==(const Opening&) const = default;
+};
+inline constexpr std::size_t most_openings = 3;
+
 /// What a device and the gateways tell each other about the mesh: a survey, a part of a plan, a request, a grant.
 /// Relays can't read it. It may be lost, repeated, overtaken or held up for any time.
 struct Parcel {
@@ -24,8 +44,9 @@ struct Parcel {
     /// Going down, the relays that it has still to reach, with the next one last.
     Few<Address, most_route_hops> route;
     std::uint8_t hops = 0;  ///< Going up, how many it has made. One that exceeds `most_route_hops` is dropped.
-    Bytes<most_parcel_bytes> sealed;  ///< Under the device's own key.
-    bool is_for_planless = false;     ///< Going down. Its device opens no windows, so the last hop contends.
+    Bytes<most_parcel_bytes> sealed;       ///< Under the device's own key.
+    bool is_for_planless = false;          ///< Going down. Its device opens no windows, so the last hop contends.
+    Few<Opening, most_openings> openings;  ///< Going down.
     /// Going up, and not on the air: its first hop avoids the usual neighbours, whose radios may acknowledge what their
     /// hosts never get.
     bool goes_round = false;

@@ -39,6 +39,10 @@ void BeaconSender::repeat(const Parcel& notice) {
     notice_epoch_ = state_.last_epoch;
 }
 
+void BeaconSender::greet(Instant now, Channel channel) {
+    if (!answer_) answer_ = {Challenge{}, 0, channel, now, now + state_.timing.cycle()};
+}
+
 void BeaconSender::on_call(Instant now, std::size_t radio, const Reception& reception, const Call& call) {
     const bool to_all = reception.frame.destination == broadcast;
     if (to_all) state_.sweeps_heard.add(now, 1);

@@ -21,6 +21,8 @@ public:
     /// Scheduled beacons carry this notice until it is useless.
     void repeat(const Parcel& notice);
 
+    /// Sends one beacon on this channel, in the next gap.
+    void greet(Instant now, Channel channel);
     void on_call(Instant now, std::size_t radio, const Reception& reception, const Call& call);
     /// A neighbour has answered a call.
     void on_answer(Instant now, Challenge challenge);

@@ -21,6 +21,16 @@ constexpr int late_gateway_sweeps = 2;
 /// In cycles: a gateway that restarts has its plan from its peers by then, and needs no survey.
 constexpr int late_gateway_wait = 8;
 
+/// A node that came late hears a weak neighbour only in its good moments, and can't count the others.
+void allow_for_luck(HeardLink& link, const Hardware& hardware) {
+    constexpr double weak_margin_db = 5;
+    constexpr float luck_db = 3;
+    double sum_dbm = 0;
+    for (const Channel channel : hardware.channels) sum_dbm += link.signal_dbm[channel];
+    if (sum_dbm / static_cast<double>(hardware.channels.size()) >= hardware.sensitivity_dbm + weak_margin_db) return;
+    for (float& dbm : link.signal_dbm.values) dbm -= luck_db;
+}
+
 }  // namespace
 
 class Joining::Logic {
@@ -37,7 +47,7 @@ public:
           watch_(state),
           caller_(state),
           prober_(state, caller_),
-          clock_calls_(state, caller_),
+          clock_calls_(state, caller_, beacons),
           keeper_(state, caller_, beacons),
           search_(now, state, caller_, beacons, keeper_),
           tuned_(radios.count()) {
@@ -56,7 +66,7 @@ public:
                                   if (state.synced) beacons.on_call(now, radio, reception, call);
                                   if (call.answer_on && may_probe_unasked(now)) listener_.on_probed(now);
                                   if (frame.destination == state.self && !call.answer_on)
-                                      notices.tell(now, frame.source);
+                                      notices.on_call(now, frame.source);
                                   state.wakeup = now;
                               },
                               [&](const Knock& /*knock*/) { parcels.on_knock(now, radio, reception); },
@@ -71,6 +81,14 @@ public:
         watch_at_ = std::min(state.lost.run(now, state.runner, state.tables.front()), noise.run(now));
     }
     [[nodiscard]] Instant next_wakeup() const { return is_on_air() ? std::min(state.wakeup, watch_at_) : never; }
+
+    /// A plan is about to start.
+    void on_notice(Instant now, const Parcel& notice) {
+        beacons.repeat(notice);
+        notices.on_notice(now, notice);
+        clock_calls_.on_notice(now);
+        state.wakeup = now;
+    }
 
     void survey_late(Instant now) {
         if (!state.synced || state.is_surveying(now)) return;
@@ -293,6 +311,8 @@ std::vector<RadioSurvey> Joining::survey(Instant /*now*/) const {
         const Timetable& timetable = state.synced->timetable;
         radio.heard = table.links(noise_dbm, logic_->came_late || !timetable.has_slot_for_each(),
                                   timetable.survey_end().time_since_epoch());
+        if (!logic_->came_late) continue;
+        for (HeardLink& link : radio.heard) allow_for_luck(link, state.hardware);
     }
     return radios;
 }
@@ -306,10 +326,7 @@ Instant Joining::losses_changed_at() const { return logic_->state.lost.changed_a
 void Joining::send(Instant now, const Parcel& parcel) {
     logic_->notices.on_sent(now, parcel);
     if (parcel.device != broadcast) return logic_->parcels.send(now, parcel);
-    // It is a notice, so a plan is about to start.
-    logic_->beacons.repeat(parcel);
-    logic_->notices.on_notice(parcel);
-    logic_->state.wakeup = now;
+    logic_->on_notice(now, parcel);
 }
 std::size_t Joining::backlog() const { return logic_->parcels.backlog(); }
 const ParcelDrops& Joining::drops() const { return logic_->parcels.drops(); }

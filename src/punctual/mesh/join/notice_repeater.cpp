@@ -6,10 +6,17 @@ namespace {
 /// In cycles. A crowd breaks links for less, and parcels that contend would only add to it.
 constexpr int silence = 10;
 constexpr int cycles_to_tell = 15;
+/// In cycles. Earlier calls are from neighbours that have the notice, and want this node's clock.
+constexpr int clock_calls_end = 30;
 
 }  // namespace
 
-void NoticeRepeater::on_notice(const Parcel& notice) {
+void NoticeRepeater::on_call(Instant now, Address caller) {
+    if (now >= noticed_at_ + clock_calls_end * state_.timing.cycle()) tell(now, caller);
+}
+
+void NoticeRepeater::on_notice(Instant now, const Parcel& notice) {
+    noticed_at_ = now;
     notice_ = notice;
     epoch_ = state_.last_epoch;
     told_.clear();

@@ -15,7 +15,8 @@ public:
     NoticeRepeater(JoinState& state, ParcelRelay& parcels, BeaconSender& beacons)
         : state_(state), parcels_(parcels), beacons_(beacons) {}
 
-    void on_notice(const Parcel& notice);
+    void on_notice(Instant now, const Parcel& notice);
+    void on_call(Instant now, Address caller);
     /// For each parcel that starts at this node.
     void on_sent(Instant now, const Parcel& parcel);
     /// Nothing happens without a recent notice, or if the neighbour has been told.
@@ -31,6 +32,7 @@ private:
     BeaconSender& beacons_;
     bool has_announced_ = false;
     std::optional<Parcel> notice_;
+    Instant noticed_at_;
     std::optional<Epoch> epoch_;
     Few<Address, 16> told_;
 };

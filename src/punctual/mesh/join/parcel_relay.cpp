@@ -46,6 +46,12 @@ bool ends_at_next_device(const Parcel& parcel) { return parcel.direction == Dire
 
 bool goes_to_planless(const Parcel& parcel) { return parcel.is_for_planless && ends_at_next_device(parcel); }
 
+/// Whether the next node may be expected to follow the sender's plan.
+bool may_take_slots(const Parcel& parcel) {
+    return !goes_to_planless(parcel) &&
+           std::ranges::count(parcel.openings, parcel.next_hop_down(), &Opening::node) == 0;
+}
+
 /// FNV-1a.
 std::uint64_t digest(const Parcel& parcel) {
     constexpr std::uint64_t prime = 0x100000001b3;
@@ -86,7 +92,7 @@ void ParcelRelay::enqueue(Instant now, const Parcel& parcel, bool was_returned) 
 }
 
 bool ParcelRelay::carry(Instant now, const Parcel& parcel) {
-    return state_.runner.active() != nullptr && !goes_to_planless(parcel) && state_.runner.carry(now, parcel);
+    return state_.runner.active() != nullptr && may_take_slots(parcel) && state_.runner.carry(now, parcel);
 }
 
 bool ParcelRelay::awaits_slot(Instant now, const Waiting& waiting) const {
@@ -94,7 +100,7 @@ bool ParcelRelay::awaits_slot(Instant now, const Waiting& waiting) const {
     const bool is_up = parcel.direction == Direction::up;
     const std::optional<Address> next = is_up ? state_.parent() : parcel.next_hop_down();
     const Link* link = next ? state_.planned_link(*next) : nullptr;
-    if (link == nullptr || goes_to_planless(parcel) || now >= waiting.since + slot_patience * state_.timing.cycle())
+    if (link == nullptr || !may_take_slots(parcel) || now >= waiting.since + slot_patience * state_.timing.cycle())
         return false;
     if (is_up) return state_.runner.cut_off_since() == never && bytes_for(encoded_bits(parcel)) <= small_parcel_bytes;
     const Tick needed = state_.timing.slot_ticks(parcel_frame_bytes(encoded_bits(parcel)));
@@ -122,6 +128,9 @@ void ParcelRelay::on_parcel(Instant now, Parcel parcel) {
     if (!parcel.is_overheard && is_copy(parcel)) return void(++drops_.copies);
     if (is_down ? parcel.route.empty() : state_.is_gateway) return listener_.on_parcel_arrived(now, parcel);
     if (is_down) parcel.route.pop_back();
+    const auto is_own = [&](const Opening& opening) { return opening.node == state_.self; };
+    parcel.openings.erase(std::remove_if(parcel.openings.begin(), parcel.openings.end(), is_own),
+                          parcel.openings.end());
     if (!is_down && ++parcel.hops > most_route_hops) return void(++drops_.astray);
     send(now, parcel);
 }
@@ -300,7 +309,13 @@ std::optional<Instant> ParcelRelay::try_to_send(Instant now, std::size_t place, 
     const bool in_window = waiting.was_returned || goes_to_planless(waiting.parcel) ? waiting.failures % 3 == 2
                                                                                     : waiting.failures % 3 != 1;
     const std::optional<Address> next = is_up ? state_.parent() : waiting.parcel.next_hop_down();
-    const auto opening = in_window && next ? next_opening(state_, now, *next, bytes) : std::nullopt;
+    // A named window may be of a part that the neighbour has lost.
+    auto opening = waiting.failures % 3 != 2
+                       ? named_opening(state_, now, waiting.parcel, waiting.failures - waiting.failures / 3)
+                       : std::nullopt;
+    if (!opening && in_window && next &&
+        (may_take_slots(waiting.parcel) || goes_to_planless(waiting.parcel) || waiting.failures % 2 == 1))
+        opening = next_opening(state_, now, *next, bytes);
     if (!opening) return try_home(now, places, bytes, radio_needed_at);
 
     const Instant order_at = opening->first_bit - state_.lead();

@@ -19,4 +19,7 @@ struct PlannedOpening {
 std::optional<PlannedOpening> next_opening(const JoinState& state, Instant now, Address neighbour,
                                            std::size_t body_bytes);
 
+/// One of the windows that a parcel names for its next hop. They take turns.
+std::optional<PlannedOpening> named_opening(const JoinState& state, Instant now, const Parcel& parcel, int tries);
+
 }  // namespace punctual::mesh

@@ -1,6 +1,7 @@
 #include "punctual/mesh/manage/changeover.hpp"
 
 #include "punctual/mesh/join/timetable.hpp"
+#include "punctual/mesh/manage/plan_codec.hpp"
 #include "punctual/mesh/manage/round.hpp"
 
 namespace punctual::mesh {
@@ -47,13 +48,27 @@ std::int64_t notice_lead(const Change& change, std::size_t devices, std::size_t 
 /// The notice is brought to each cut-off subtree in so many places. Each costs a parcel that contends.
 constexpr int entries_for_a_subtree = 3;
 
+/// Spread over the cycle.
+std::vector<Opening> openings_of(const PlantView& view, const Part* part, Address node) {
+    const std::optional<NodePlan> plan =
+        part != nullptr ? decode_plan(part->assignment.plan, node, 1, view.hardware) : std::nullopt;
+    if (!plan || plan->windows.empty()) return {{node, 0, 0}};
+    std::vector<Opening> openings(std::min(plan->windows.size(), most_openings));
+    for (std::size_t place = 0; place < openings.size(); ++place) {
+        const Window& window = plan->windows[place * plan->windows.size() / openings.size()];
+        openings[place] = {node, window.start, window.channel};
+    }
+    return openings;
+}
+
 }  // namespace
 
 void plan_notice(const PlantView& view, const Change& change, std::vector<Part>& parts) {
     std::map<Address, std::optional<Address>> old_parents;
+    std::map<Address, const Part*> old_parts;
     for (const Region& region : view.deployment.layout().standing()) {
         for (const Address device : change.replaces.empty() ? std::vector<Address>() : region.members.devices) {
-            const Part* part = view.deployment.find(region.planned, device);
+            const Part* part = old_parts[device] = view.deployment.find(region.planned, device);
             const Address parent = part != nullptr ? part->parent.value_or(broadcast) : broadcast;
             const bool lives = view.is_ready(parent) || std::ranges::binary_search(view.lists.devices, parent);
             if (lives && parent != change.absent) old_parents[device] = parent;
@@ -81,7 +96,8 @@ void plan_notice(const PlantView& view, const Change& change, std::vector<Part>&
         if (!parent || !own.contains(*parent) || view.is_ready(way.back()) || old_way(*parent).back() == way.back() ||
             ++entries[way.back()] > entries_for_a_subtree)
             continue;
-        own[*parent]->assignment.orphans.push_back(node);
+        std::ranges::copy(openings_of(view, old_parts[node], node),
+                          std::back_inserter(own[*parent]->assignment.orphans));
         for (const Address relay : way) {
             if (own.contains(relay)) own[relay]->assignment.is_orphan = true;
         }
@@ -158,13 +174,20 @@ Duration Changeover::settling_time(const Change& change, const Progress& progres
 }
 
 /// Such a plan would cut off the devices that have joined since it was made, or lack routes for new flows.
-bool Changeover::is_overtaken(const Change& change) const {
+bool Changeover::is_overtaken(const Change& change, std::size_t devices) const {
     const Layout& layout = view_.deployment.layout();
-    if (change.kind != Change::Kind::next || change.is_urgent || change.hop_key != layout.hop_key) return false;
+    const auto can_run = [&](const Region& region) { return view_.can_run(region); };
+    if (change.kind != Change::Kind::next || change.hop_key != layout.hop_key || layout.regions.empty() ||
+        !std::ranges::all_of(layout.regions, can_run))
+        return false;
+    // A small one is soon made again, and would bring back links that have been lost since.
+    const bool keeps_regions =
+        std::ranges::all_of(change.regions, [&](const Region& region) { return change.ends(region.name); });
+    const bool is_cheap = keeps_regions && !change.is_urgent && devices_for_a_gateway(change, devices) <= few_callers;
     const auto has_joined_since = [&](Address device) {
         const Part* part = view_.deployment.find(device);
         return part != nullptr && part->version > change.edition &&
-               view_.deployment.find(change.edition, device) == nullptr;
+               (is_cheap || view_.deployment.find(change.edition, device) == nullptr);
     };
     const auto has_newcomers = [&](const Region& region) {
         return change.ends(region.name) && std::ranges::any_of(region.members.devices, has_joined_since);
@@ -218,7 +241,7 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
             watch.nearly_all_at = std::min(watch.nearly_all_at, now);
         // Devices that have restarted don't know which plan to go back to.
         const bool is_forgotten = change.kind == Change::Kind::comeback && watch.nearly_all_at == never;
-        const bool is_dropped = is_forgotten || is_overtaken(change);
+        const bool is_dropped = is_forgotten || is_overtaken(change, progress.devices);
         // A notice goes by the links of the plan before, so that must be running.
         const bool is_early = std::ranges::any_of(layout.regions, [&](const Region& region) {
             return change.ends(region.name) && view_.cycle_at(now) < region.notice.start_cycle;
@@ -229,6 +252,10 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
         watches_.merge(before);
         watches_.erase(change.edition);
         Layout next = begin_next();
+        for (Region& region : next.regions) {
+            // As if its flows had changed, so that it is planned again at once.
+            if (is_dropped && !is_forgotten && change.ends(region.name)) region.flows_digest = 0;
+        }
         const std::int64_t lead = notice_lead(change, progress.devices, progress.depth);
         is_dropped ? void(next.changes.erase(next.changes.begin() + static_cast<std::ptrdiff_t>(place)))
                    : next.apply(place, view_.cycle_at(now) + lead);

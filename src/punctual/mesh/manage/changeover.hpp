@@ -34,7 +34,7 @@ private:
 
     [[nodiscard]] Progress progress_of(const Change& change) const;
     [[nodiscard]] bool is_due(Instant now, const Change& change, const Progress& progress, const Watch& watch) const;
-    [[nodiscard]] bool is_overtaken(const Change& change) const;
+    [[nodiscard]] bool is_overtaken(const Change& change, std::size_t devices) const;
     [[nodiscard]] Duration settling_time(const Change& change, const Progress& progress) const;
     [[nodiscard]] bool awaits_standbys(Instant now, bool is_planning);
 

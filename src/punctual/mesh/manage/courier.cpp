@@ -69,6 +69,12 @@ std::vector<Address> Courier::way_to(Instant now, Address device, Edition editio
     });
 }
 
+bool Courier::is_delivered(const Part& part, Need need) {
+    if (!view_.holds(part)) return false;
+    if (need == in_force) held_plans_[part.node] = part.assignment.plan;
+    return true;
+}
+
 void Courier::list_deliveries(Instant now) {
     list_at_ = never;
     std::map<std::tuple<int, Address, PlanVersion>, Delivery> begun;
@@ -89,7 +95,7 @@ void Courier::list_deliveries(Instant now) {
         }
         for (const Address device : region.members.devices) {
             const Part* part = view_.deployment.find(region.planned, device);
-            if (part == nullptr || view_.holds(*part)) continue;
+            if (part == nullptr || is_delivered(*part, need)) continue;
             const std::vector<Address> way = way_to(now, device, region.planned, false);
             if (!starts_here(way)) continue;
             const Delivery fresh{now, region.planned, !relays.contains(device), way.size(), device, part->version};
@@ -164,19 +170,60 @@ Parcel Courier::seal(Instant now, Address device, const std::vector<Address>& wa
     return parcel;
 }
 
+std::optional<NodePlan> Courier::plan_of(Address node) const {
+    const Part* part = view_.deployment.find(node);
+    return part != nullptr ? decode_plan(part->assignment.plan, node, most_radios, view_.hardware) : std::nullopt;
+}
+
+/// For the hops that have no link, or whose receiver lacks a patch.
+Few<Opening, most_openings> Courier::choose_openings(Address device, const std::vector<Address>& way) {
+    std::vector<NodePlan> receivers;
+    for (std::size_t hop = 0; hop < way.size(); ++hop) {
+        const Address receiver = hop > 0 ? way[hop - 1] : device;
+        if (!view_.has_a_plan(receiver) || !held_plans_.contains(receiver)) continue;
+        const std::optional<NodePlan> sender = plan_of(way[hop]);
+        if (sender && view_.is_current(receiver) && std::ranges::count(sender->links, receiver, &Link::neighbour) > 0)
+            continue;
+        std::optional<NodePlan> plan = decode_plan(held_plans_.at(receiver), receiver, most_radios, view_.hardware);
+        const auto is_planned = [&](const Link& link) {
+            return link.neighbour == receiver && link.use == Link::Use::down &&
+                   std::ranges::all_of(link.windows, [&](const FarWindow& far) {
+                       return std::ranges::count(plan->windows, far.start, &Window::start) > 0;
+                   });
+        };
+        if (plan && !plan->windows.empty() && !(sender && std::ranges::any_of(sender->links, is_planned)))
+            receivers.push_back(std::move(*plan));
+    }
+    std::ranges::stable_sort(receivers, std::greater(), [](const NodePlan& plan) { return plan.windows.size(); });
+    Few<Opening, most_openings> openings;
+    while (openings.size() < std::min(most_openings, 2 * receivers.size())) {
+        const NodePlan& plan = receivers[openings.size() % receivers.size()];
+        const Window& window = plan.windows[random_.below(plan.windows.size())];
+        openings.push_back({plan.node, window.start, window.channel});
+    }
+    return openings;
+}
+
+/// Whether it and its relays run the plan in force. Until then, other plans' pieces would hold up their parts.
+bool Courier::is_settled(Instant now, Address device) const {
+    const std::optional<std::size_t> region = view_.deployment.region_of(device);
+    const auto is_current = [&](Address node) { return node == view_.self || view_.is_current(node); };
+    return region &&
+           view_.cycle_at(now) >= view_.deployment.layout().regions[*region].notice.start_cycle + retry_gap / 2 &&
+           is_current(device) && std::ranges::all_of(view_.way_in_force(now, device), is_current);
+}
+
 /// A piece that is too long for a link's windows would have to contend.
-Courier::Passage Courier::passage(Address device, const std::vector<Address>& way) const {
+Courier::Passage Courier::passage(Address device, const std::vector<Address>& way, std::size_t openings) const {
     const auto room_in = [&](Tick length) {
         const std::size_t body = timing_.body_bytes_in(length);
         const std::size_t bytes = std::min(body - std::min(body, bytes_for(data_overhead_bits + 1)), most_parcel_bytes);
-        return PlanPiece::room(ParcelKey::room(way.size() - 1, bytes));
+        return PlanPiece::room(ParcelKey::room(way.size() - 1 + Opening::as_hops * openings, bytes));
     };
     const std::size_t most = room_in(cycle_ticks);
     Passage passage{most};
     for (std::size_t hop = 0; hop < way.size(); ++hop) {
-        const Part* part = view_.deployment.find(way[hop]);
-        const std::optional<NodePlan> plan =
-            part != nullptr ? decode_plan(part->assignment.plan, way[hop], most_radios, view_.hardware) : std::nullopt;
+        const std::optional<NodePlan> plan = plan_of(way[hop]);
         for (const Link& link : plan ? std::span(plan->links) : std::span<const Link>()) {
             if (link.use != Link::Use::down || link.neighbour != (hop > 0 ? way[hop - 1] : device)) continue;
             std::size_t clear = 0;
@@ -187,6 +234,7 @@ Courier::Passage Courier::passage(Address device, const std::vector<Address>& wa
             }
             // Many small pieces on every hop would cost more than pre-emption or contention on one.
             const bool is_clear = 2 * clear >= most;
+            if (hop > 0 && !link.windows.empty()) passage.windows = std::min(passage.windows, link.windows.size());
             passage.preempts |= !is_clear;
             if (3 * longest >= most) passage.piece_bytes = std::min(passage.piece_bytes, is_clear ? clear : longest);
         }
@@ -202,11 +250,15 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
     if (key) assignment.wrapped_key = key->wrap(view_.deployment.layout().hop_key_of(part.edition()), part.version);
     if (need == standing_by && has_hop_key(part.node)) assignment.wrapped_key.reset();
     const Buffer bytes = encode_assignment(assignment);
-    const auto [room, preempts] = starts_here(way) ? passage(part.node, way) : Passage();
+    // A long route leaves no room for them.
+    const auto openings =
+        2 * way.size() < most_route_hops ? choose_openings(part.node, way) : Few<Opening, most_openings>();
+    const auto [room, preempts, windows] = starts_here(way) ? passage(part.node, way, openings.size()) : Passage();
     if (!key || room == 0 || bytes.size() >> PlanPiece::size_bits != 0) return;
     if (need == standing_by && preempts && fullness(now) > 0) return;
     branch.need = need;
     branch.preempts = preempts;
+    branch.windows = windows;
     PlanPiece piece{.version = part.version, .total_bytes = static_cast<std::uint16_t>(bytes.size())};
     if (const std::optional<std::size_t> place = view_.deployment.region_of(part.node); place && need == in_force) {
         const std::int64_t start = view_.deployment.layout().regions[*place].notice.start_cycle;
@@ -222,6 +274,7 @@ void Courier::load(Instant now, Branch& branch, const Part& part, Need need, int
         piece.bytes = {bytes.begin() + edge(index), bytes.begin() + edge(index + 1)};
         branch.pieces.push_back(seal(now, part.node, way, *key, piece));
         branch.pieces.back().is_for_planless = is_planless;
+        branch.pieces.back().openings = openings;
     }
 }
 
@@ -264,9 +317,13 @@ void Courier::serve(Instant now, Branch& branch, Need need) {
         std::set<Delivery>& queue = branch.queues.at(need);
         Delivery delivery = queue.extract(queue.begin()).value();
         const Part* part = view_.deployment.find(delivery.edition, delivery.device);
-        if (part == nullptr || view_.holds(*part)) return;
+        if (part == nullptr || is_delivered(*part, need)) return;
         if (need == in_force && awaits_relay(now, queue, delivery.device)) {
             delivery.due = now + 2 * timing_.cycle();
+            return void(queue.insert(delivery));
+        }
+        if (need == standing_by && is_beside_a_plan && !is_settled(now, delivery.device)) {
+            delivery.due = now + retry_gap * timing_.cycle();
             return void(queue.insert(delivery));
         }
         load(now, branch, *part, need, delivery.tries);
@@ -288,6 +345,9 @@ void Courier::serve(Instant now, Branch& branch, Need need) {
     const std::size_t sharers = region ? view_.deployment.layout().regions[*region].members.gateways.size() : 1;
     rests_until_ = now + scaled(slot, 1 / (pace * gateway_share)) * sharers / radios_;
     branch.rests_until = now + scaled(slot, 1 / (pace * (branch.preempts ? preempting_branch_share : branch_share)));
+    // A relay gets a piece into about every other window. The rest would queue up there, and then contend.
+    branch.rests_until =
+        std::max<Instant>(branch.rests_until, now + 2 * timing_.cycle() / static_cast<int>(branch.windows));
 }
 
 void Courier::run(Instant now) {

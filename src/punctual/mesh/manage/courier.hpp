@@ -42,7 +42,8 @@ private:
     /// What a way's windows can take.
     struct Passage {
         std::size_t piece_bytes = 0;
-        bool preempts = false;  ///< On some hop, each piece takes an appointment's time.
+        bool preempts = false;                         ///< On some hop, each piece takes an appointment's time.
+        std::size_t windows = most_repeating_windows;  ///< The fewest that take a piece, on any hop before the last.
     };
     /// What goes through one of the gateway's neighbours.
     struct Branch {
@@ -50,17 +51,22 @@ private:
         std::deque<Parcel> pieces;  ///< The rest of the part that is being sent.
         Need need = in_force;       ///< Of that part.
         bool preempts = false;      ///< Likewise.
+        std::size_t windows = 1;    ///< Likewise.
         Instant rests_until = Instant::min();
         Instant stands_back_until = Instant::min();  ///< With standby plans.
 
         [[nodiscard]] Instant due_at(Need wanted) const;
     };
 
+    bool is_delivered(const Part& part, Need need);
     void list_deliveries(Instant now);
     [[nodiscard]] bool awaits_relay(Instant now, const std::set<Delivery>& queue, Address device) const;
     void serve(Instant now, Branch& branch, Need need);
     void load(Instant now, Branch& branch, const Part& part, Need need, int tries);
-    [[nodiscard]] Passage passage(Address device, const std::vector<Address>& way) const;
+    [[nodiscard]] std::optional<NodePlan> plan_of(Address node) const;
+    [[nodiscard]] Passage passage(Address device, const std::vector<Address>& way, std::size_t openings) const;
+    Few<Opening, most_openings> choose_openings(Address device, const std::vector<Address>& way);
+    [[nodiscard]] bool is_settled(Instant now, Address device) const;
     std::vector<Address> choose_way(Instant now, const Part& part, int tries);
     [[nodiscard]] std::vector<Address> way_to(Instant now, Address device, Edition edition, bool by_bypasses) const;
     /// From 0 in light traffic to 1.
@@ -79,6 +85,7 @@ private:
     std::map<Address, Branch> branches_;
     /// The neighbour through which a device was last tried in place of its parent. Those behind it go that way too.
     std::map<Address, Address> bypasses_;
+    std::map<Address, Buffer> held_plans_;  ///< The last part in force that each device was seen to hold.
     Instant list_at_ = never;
     Instant due_at_ = never;
     Instant rests_until_ = Instant::min();

@@ -42,6 +42,9 @@ bool LinkFaults::is_changing_plans(Instant now, Address node) const {
 bool LinkFaults::awaits_part(Instant now, Address node) const {
     const Part* part = view_.deployment.find(node);
     if (part == nullptr || !part->parent || !part->assignment.patches || view_.holds(*part)) return false;
+    // The patch may have put it where no part can reach it.
+    const NetworkTime issued{static_cast<std::int64_t>(part->version) * 1ms};
+    if (view_.time.mapping.to_network(now) >= issued + change_explains) return false;
     const auto heard = heard_at_.find(node);
     return heard != heard_at_.end() && now < heard->second + change_explains;
 }

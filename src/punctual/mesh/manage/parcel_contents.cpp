@@ -48,7 +48,11 @@ void code_assignment(auto& io, auto& assignment) {
     });
     io.maybe(assignment.patches, [&](auto& edition) { io.field(edition, plan_version_bits); });
     io.maybe(assignment.absent, [&](auto& gateway) { io.field(gateway, 16); });
-    io.list(assignment.orphans, 14, [&](auto& child) { io.field(child, 16); });
+    io.list(assignment.orphans, 14, [&](auto& child) {
+        io.field(child.node, 16);
+        io.field(child.start, Opening::start_bits);
+        io.field(child.channel, Opening::channel_bits);
+    });
     io.field(assignment.is_orphan, 1);
     io.list(assignment.plan, 20, [&](auto& byte) { io.field(byte, byte_bits); });
 }

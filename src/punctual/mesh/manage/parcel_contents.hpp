@@ -72,8 +72,9 @@ struct SealedAssignment {
     Buffer plan;
     std::optional<Edition> patches;  ///< The edition whose part it replaces, unless it begins one.
     std::optional<Address> absent;   ///< The gateway for whose death it stands by.
-    /// Its children that the plan before it can't reach, so that this node must pass the notice to them.
-    std::vector<Address> orphans;
+    /// Its children that the plan before it can't reach, so that this node must pass the notice to them. Each
+    /// comes with a few of its windows, or once with channel 0.
+    std::vector<Opening> orphans;
     bool is_orphan = false;  ///< If so, it passes the notice to all its neighbours in the plan before.
 
     static auto fields(auto& self) {

@@ -212,7 +212,8 @@ void PlanKeeper::pass_on(const Notice& notice, const Key& hop_key, std::int64_t 
                 untold_.emplace_back(neighbour, switch_cycle + grace);
         }
     };
-    if (next != nullptr) tell(next->sealed.orphans, cycles_for_orphans);
+    orphans_ = next != nullptr ? next->sealed.orphans : std::vector<Opening>();
+    for (const Opening& orphan : orphans_) tell({orphan.node}, cycles_for_orphans);
     // A dead gateway's cell is entered at its edge, and its own links carry the notice on from there.
     const bool is_orphan = is_late || (next != nullptr && next->sealed.is_orphan);
     if (held != nullptr && is_orphan) tell(held->above, cycles_for_stragglers);
@@ -224,6 +225,10 @@ Parcel PlanKeeper::take_parcel() {
                   .device = untold_.back().first,
                   .sealed = told_,
                   .useless_at = NetworkTime{untold_.back().second * Timing(hardware_).cycle()}};
+    for (const Opening& opening : orphans_) {
+        if (opening.node == parcel.device && opening.channel != 0 && parcel.openings.size() < most_openings)
+            parcel.openings.push_back(opening);
+    }
     untold_.pop_back();
     return parcel;
 }

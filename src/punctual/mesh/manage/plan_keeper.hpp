@@ -86,6 +86,7 @@ private:
     bool lacks_a_part_ = false;
     std::int64_t passed_on_ = -1;  ///< The start of the notice in `told_`.
     decltype(Parcel::sealed) told_;
+    std::vector<Opening> orphans_;  ///< Of its edition.
     /// With the next last, and each with the cycle from which it is not worth telling.
     std::vector<std::pair<Address, std::int64_t>> untold_;
 };

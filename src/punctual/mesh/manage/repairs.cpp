@@ -8,6 +8,7 @@ namespace {
 /// Newcomers that get power together are planned together, since each may be another's best parent. None waits longer
 /// than this for its own survey or the others'.
 constexpr Duration survey_patience = 10s;
+constexpr Duration company_patience = 2500ms;
 /// While devices restart, links break that need no patch. Those that do are reported again.
 constexpr Duration restarts_end_after = 2s;
 /// Devices for each gateway. So small a region gets a new plan in a second or two, and so follows every change.
@@ -68,6 +69,14 @@ void Repairs::place_newcomers(Instant now, std::vector<Need>& needs) {
     const auto has_waited = [&](const auto& entry) { return now >= entry.second.asked_at + survey_patience; };
     const auto is_ready = [&](const auto& entry) { return entry.second.is_surveyed || has_waited(entry); };
     if (!std::ranges::all_of(newcomers_, is_ready) && std::ranges::none_of(newcomers_, has_waited)) return;
+    // One with an old survey is ready at once, perhaps before its only good parent has asked.
+    const auto is_fresh = [&](const auto& entry) { return now < entry.second.asked_at + company_patience; };
+    const auto is_missing = [&](Address device) {
+        return !view_.deployment.region_of(device) && !newcomers_.contains(device);
+    };
+    if (newcomers_.empty() ||
+        (std::ranges::all_of(newcomers_, is_fresh) && std::ranges::any_of(view_.lists.devices, is_missing)))
+        return;
     std::vector<Address> waiting;
     for (const auto& entry : newcomers_) {
         if (is_ready(entry)) waiting.push_back(entry.first);

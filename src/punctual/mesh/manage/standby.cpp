@@ -100,7 +100,7 @@ bool Standbys::is_dispensable(const Region& region, Address gateway) const {
                                    [&](const Link& link) { return link.gateway && link.neighbour != gateway; });
     };
     const NodePlan own = plan_of(gateway);
-    return own.routes.empty() && (own.links.size() + 1) * devices_for_a_link <= region.members.devices.size() &&
+    return own.routes.empty() && own.links.size() * devices_for_a_link <= region.members.devices.size() &&
            std::ranges::all_of(own.links, has_another_gateway);
 }
 
