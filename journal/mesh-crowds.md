@@ -18,11 +18,24 @@ Frames were counted by kind for each 2 s, and then each try by its fate. Shares 
 
 On six small scoreboard rows of 20 s, the mean share went from 0.894 to 0.881 with `Earshot`, which is within their noise, to 0.903 with the hop's price, and to 0.912 with the early retry.
 
+## After an outage
+
+With all that, 90% loss for 3 s still ended the crowd for good: probes, retries on broken links, news of lost links and calls kept every link broken. So a node with over four others in earshot for each channel holds back in proportion.
+
+| change | on time 5 to 9 s after the outage | 33 to 37 s after |
+|---|---|---|
+| none | 2 to 5% | 0 to 7% |
+| a token bucket of 3 on failed tries (`AirAllowance`) | 4 to 8%, and 0.1 less share in calm | 4 to 48% |
+| and slower contention for parcels | 14 to 18% | 69 to 79% |
+| a bucket of 12 that probes and questions always pay, and longer patience before a link is lost or a search begins | 68 to 88% | 100% |
+
+Seeds 1 to 3 then promise 0.974, 0.951 and 0.966. `hall` had 0.959 where it had 0.970, in means of three runs of 20 s. So a delivery now pays for two wasted tries, which was not measured by itself.
+
 ## What failed
 
 | tried | result |
 |---|---|
-| A token bucket on each node's failed tries, scaled by the crowd. The first guess was that retries kept the collapse going | no gain at two rates. The collapse came from lost reports and standby plans |
+| The token bucket, as the first cure for the start | no gain at two rates, and it was taken out. That collapse came from lost reports and standby plans |
 | Three more windows for each quiet relay | +0.03 alone, and nothing beside the early retry |
 | Theta of 1.3, 1.6 or 3 for each cycle, in place of 2 | 0.08 to 0.2 lower |
 | Inferring pairs down to the noise, in place of 6 dB over it | 0.78 to 0.79: steadier, no higher, and more work |

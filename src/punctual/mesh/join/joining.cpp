@@ -78,7 +78,7 @@ public:
         if (!is_on_air()) return;
         notices.run(now);
         if (now >= state.wakeup) run_timed_parts(now);
-        watch_at_ = std::min(state.lost.run(now, state.runner, state.tables.front()), noise.run(now));
+        watch_at_ = std::min(state.lost.run(now, state.runner, state.tables.front(), state.caution()), noise.run(now));
     }
     [[nodiscard]] Instant next_wakeup() const { return is_on_air() ? std::min(state.wakeup, watch_at_) : never; }
 
@@ -167,8 +167,10 @@ private:
         follow_epoch(now);
         // A survey's beacons are many, and change nothing that is due.
         if (!state.synced || !state.is_surveying(now) || heard.is_answer) state.wakeup = now;
-        if (crowd_.on_beacon(heard.sender(), reception.rssi_dbm >= state.hardware.sensitivity_dbm + loud_db))
-            state.runner.set_crowd(crowd_.nodes() / static_cast<double>(state.hardware.channels.size()));
+        if (crowd_.on_beacon(heard.sender(), reception.rssi_dbm >= state.hardware.sensitivity_dbm + loud_db)) {
+            state.crowd = crowd_.nodes() / static_cast<double>(state.hardware.channels.size());
+            state.runner.set_crowd(state.crowd);
+        }
         if (!is_present) return;
         state.synced->hears_a_plan |= !beacon.statement.empty();
         if (!beacon.notice.empty())

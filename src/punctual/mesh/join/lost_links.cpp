@@ -38,12 +38,13 @@ void LostLinks::forget(Instant now, std::size_t place) {
     if (now > changed_at_ + patience_ / 2) changed_at_ = now;
 }
 
-Instant LostLinks::run(Instant now, const PlanRunner& runner, const NeighbourTable& table) {
+Instant LostLinks::run(Instant now, const PlanRunner& runner, const NeighbourTable& table, double caution) {
     Instant due = never;
     for (const auto& [neighbour, since, silent_since] : runner.broken_links()) {
         const Neighbour* known = table.find(neighbour);
         const Instant unheard_since = known != nullptr ? std::max(since, known->heard_well_at) : since;
-        const Instant lost_at = std::min(silent_since, unheard_since + poor_patiences * patience_) + patience_;
+        const Instant lost_at =
+            std::min(silent_since, unheard_since + poor_patiences * patience_) + scaled(patience_, caution);
         auto loss = std::ranges::find(losses_, neighbour, &LinkLoss::neighbour);
         if (now < lost_at && (loss == losses_.end() || !loss->is_used)) {
             due = std::min(due, lost_at);

@@ -10,8 +10,8 @@ class LostLinks {
 public:
     explicit LostLinks(const Hardware& hardware);
 
-    /// Call it after every event. Returns when to call it at the latest.
-    Instant run(Instant now, const PlanRunner& runner, const NeighbourTable& table);
+    /// Call it after every event. Returns when to call it at the latest. `caution` is as in `JoinState`.
+    Instant run(Instant now, const PlanRunner& runner, const NeighbourTable& table, double caution);
     void on_beacon(Instant now, const Reception& reception, bool is_answer);
     /// A neighbour to call, since its link seems to have mended.
     std::optional<Address> take_call();

@@ -367,14 +367,15 @@ void ParcelRelay::on_transmit_done(Instant now, std::size_t radio, const Transmi
 
     if (state_.runner.active() != nullptr) {
         const bool is_piece = ends_there && waiting.parcel.useless_at == NetworkTime::max();
+        const double slowest = most_pace * (2 * state_.caution() - 1);
         pace_ = std::clamp(pace_ * (taken                                  ? 0.6
                                     : parcels || result.transmissions == 0 ? 1
                                                                            : 2),
                            least_pace,
                            state_.is_gateway ? most_gateway_pace
                            : is_piece        ? most_piece_pace
-                                             : most_pace);
-        if (now > paced_until_ + scaled(state_.timing.cycle(), 8 * most_pace)) pace_ = least_pace;
+                                             : slowest);
+        if (now > paced_until_ + scaled(state_.timing.cycle(), 8 * slowest)) pace_ = least_pace;
         paced_until_ = now + scaled(state_.timing.cycle(),
                                     (result.transmissions > 0 ? pace_ : least_pace) * state_.random.uniform() * 2);
     }
