@@ -39,6 +39,28 @@ TEST(Commands, AFloodOfLesserOnesLeavesAValveItsVerdict) {
     EXPECT_EQ(rig.ways_down[valve].value().verdict, Verdict::fits);
 }
 
+TEST(Commands, ThatWaitAtALaterHopLengthenTheGatewaysBound) {
+    for (const std::size_t stuck : {1, 2}) {
+        Rig rig(4);
+        Sketch sketch = chain();
+        // Nothing fits this hop's windows, so it has no samples, and only its queue can tell.
+        for (FarWindow& window : sketch.link(stuck, stuck + 1, Use::down).windows)
+            window.clear_length = window.longest = Timing({}).slot_ticks(14);
+        rig.valves[valve] = {.id = valve, .direction = Direction::down, .period = 1s, .deadline = 60s, .q = 0.5};
+        rig.start(sketch.plan);
+        const auto fetch_news = [&] { rig.send(0, valve, {100ms, 0, 0, Kind::spare_command}); };
+        rig.repeat(23ms, 6s, fetch_news);
+        const Duration before = rig.ways_down[valve].value().bound.value();
+        for (int count = 0; count < 6; ++count) rig.send(stuck, valve, {60s, 0, 0, Kind::command});
+        Duration after{};
+        rig.repeat(23ms, 20s, [&] {
+            fetch_news();
+            after = std::max(after, rig.ways_down[valve].value().bound.value());
+        });
+        EXPECT_GT(after, before + 3ms) << stuck;
+    }
+}
+
 TEST(Commands, ForADeadValveAreSeldomTried) {
     Rig rig(2);
     rig.start(one_hop(10).plan);

@@ -55,6 +55,24 @@ TEST_P(AtEveryHop, OnlyACommandWhoseBoundFitsMayPreempt) {
     }
 }
 
+TEST_P(AtEveryHop, ARetryMayPreemptOnlyWhileItsBoundStillFits) {
+    const std::size_t from = GetParam() - 1;
+    Rig rig(4);
+    Sketch sketch = chain();
+    for (FarWindow& window : sketch.link(from, from + 1, Use::down).windows) window.clear_length = 0;
+    rig.start(sketch.plan);
+    run_to_tick(rig, 0);
+    // The hop is deaf for its first cycle's windows. The next cycle's would be in time, but with no time for retries.
+    rig.schedule({.lasts = 21ms, .what = event::Loss{.drop = 1, .devices = {from + 1}}});
+    rig.send(from, valve, {37ms + static_cast<int>(2 - from) * 6ms, 1, 0, Kind::command});
+    rig.run_for(4ms);
+    EXPECT_EQ(rig.drops(from, DropReason::no_bound_fits), 0);
+    rig.run_for(300ms);
+    EXPECT_EQ(rig.drops(from, DropReason::no_bound_fits), 1);
+    EXPECT_EQ(rig.drops(from, DropReason::expired_in_mesh), 1);
+    EXPECT_EQ(rig.sent.back().copies, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Chain, AtEveryHop, testing::Values(1, 2, 3));
 
 TEST(Forwarding, ACommandSpendsItsSlackOnWaitingForAClearWindow) {

@@ -14,11 +14,13 @@ constexpr int usual_windows = 8;
 constexpr double usual_success = 0.97;
 constexpr std::size_t usual_body_bytes = 22;
 constexpr Duration news_life = 20s;
+constexpr Duration unused_news_life = 4s;
 /// A closed way is tried again after this time.
 constexpr Duration closed_life = 1s;
 /// A link that fails more than this is to blame for a bound that does not fit.
 constexpr double weak_chance = 0.8;
-/// A busy relay misses three tries now and then. A detour that is too slow is worth taking only after this many.
+/// A relay whose acknowledgement was lost misses the next tries, since it is passing the command on. To leave it sooner
+/// would send many copies down slow detours.
 constexpr int failures_to_leave = 2 * failures_to_break;
 /// That a neighbour listens while it should be passing commands on.
 constexpr double chance_while_busy = 0.3;
@@ -36,6 +38,8 @@ constexpr double gain_of_company = 5;     ///< For each command that goes along.
 constexpr double cost_of_preempting = 0.8;
 /// What it keeps back for another link's frame or a failure. Without it, a full gateway loses twice the commands.
 constexpr double slack_in_hand = cycle_ticks / 4.0;
+/// A relay's appointments are less full than a gateway's, and later hops may have no clear window at all.
+constexpr double relay_slack_in_hand = cycle_ticks * 0.6;
 constexpr double cost_of_chance = 3;  ///< At random, so that senders that have collided part.
 
 /// From a try that fails to the next, on average.
@@ -44,15 +48,26 @@ Duration retry_gap(const Link& link, const Timing& timing, std::size_t body_byte
     return (timing.slot_ticks(body_bytes) * timing.tick / gap + 1) * gap;
 }
 
+/// For the link's next window, from any moment.
+Duration mean_wait(const Link& link, const Timing& timing) {
+    int squares = 0;
+    for (const FarWindow& window : link.windows) {
+        int gap = cycle_ticks;
+        for (const FarWindow& next : link.windows)
+            gap = std::min(gap, (next.start - window.start + cycle_ticks - 1) % cycle_ticks + 1);
+        squares += gap * gap;
+    }
+    return squares * timing.tick / (2 * cycle_ticks);
+}
+
 /// A link that has only just broken is likely to mend.
 bool is_dead(Instant now, const LinkState& link, const Timing& timing) {
     return link.failures() >= failures_to_leave && link.failing_since() < now - cycles_before_search * timing.cycle();
 }
 
-/// Whether to keep off a link after so many failures. Commands try it again when its probe is due, since a busy sender
-/// has no time for probes.
-bool is_shunned(Instant now, const LinkState& link, int failures) {
-    return link.failures() >= failures && now < link.retry_at();
+/// Commands try a link that they have left when its probe is due, since a busy sender has no time for probes.
+bool is_shunned(Instant now, const LinkState& link) {
+    return link.failures() >= failures_to_leave && now < link.retry_at();
 }
 
 }  // namespace
@@ -65,8 +80,8 @@ Downward::Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, 
       theta_{static_cast<float>(theta_per_cycle / to_ms(clock.timing.cycle()))} {
     const Timing& timing = clock.timing;
     const Duration gap = timing.cycle() / usual_windows;
-    const Duration first = timing.slot_ticks(usual_body_bytes) * timing.tick + gap / 2;
-    usual_hop_ = planned_hop(first, gap, usual_success, theta_).delay(theta_);
+    usual_slot_ = timing.slot_ticks(usual_body_bytes) * timing.tick;
+    usual_hop_ = planned_hop(usual_slot_ + gap / 2, gap, usual_success, theta_).delay(theta_);
 }
 
 void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links) {
@@ -79,7 +94,7 @@ void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links) {
         const Duration gap = retry_gap(link.plan, timing, usual_body_bytes);
         const Duration crossing = timing.frame_time(usual_body_bytes);
         for (HopMeter* meter : {&link.meter, &link.lesser_meter})
-            meter->set_prior(planned_hop(crossing + gap / 2, gap, success, theta_), theta_);
+            meter->set_prior(planned_hop(crossing + mean_wait(link.plan, timing), gap, success, theta_), theta_);
         link.hurried.set_prior(planned_hop(crossing, gap, success, theta_), theta_);
     }
     // The old routes' links are gone, and only their news is kept.
@@ -118,7 +133,7 @@ Downward::Route* Downward::find(FlowId flow) {
 }
 
 bool Downward::works(Instant now, const Way& way) const {
-    return !is_shunned(now, *way.link, failures_to_leave) && !(way.news.closed && now < way.news_at + closed_life) &&
+    return !is_shunned(now, *way.link) && !(way.news.closed && now < way.news_at + closed_life) &&
            guard_.clock_doubt(now, way.next);
 }
 
@@ -139,15 +154,21 @@ LinkState* Downward::present_link(Instant now, FlowId flow) const {
     return way != nullptr ? way->link : nullptr;
 }
 
-Delay Downward::beyond(Instant now, const Way& way) const {
-    return hop_toll(now, guard_, *way.link) +
-           (now < way.news_at + news_life ? way.news.delay : std::max(way.hops - 1, 0) * usual_hop_);
+Duration Downward::queues_beyond(Instant now, const Way& way) const {
+    return way.news.queued > 0 ? Backlog{way.news.queued * usual_slot_}.after(now - way.news_at).wait : 0us;
 }
 
-Instant Downward::soonest(const LinkState& link, const Queued& item, Instant from) const {
+Delay Downward::beyond(Instant now, const Way& way) const {
+    // Bad news keeps commands from a way, and with them all better news.
+    const bool has_news = now < way.news_at + (way.sent_at + unused_news_life < now ? unused_news_life : news_life);
+    return hop_toll(now, guard_, *way.link) + (has_news ? way.news.delay : std::max(way.hops - 1, 0) * usual_hop_);
+}
+
+Instant Downward::soonest(const LinkState& link, const Queued& item, Instant from, bool clear) const {
     Instant first = never;
     for (std::size_t index = 0; index < link.windows.size(); ++index) {
-        if (Slot{.body_bytes = link.windows[index].most_bytes}.holds(item.bits))
+        const LinkState::WindowState& window = link.windows[index];
+        if (Slot{.body_bytes = clear ? window.clear_bytes : window.most_bytes}.holds(item.bits))
             first = std::min(first, clock_.next(link.plan.windows[index].start, from).first_bit);
     }
     return first;
@@ -162,26 +183,12 @@ Downward::Heading Downward::heading(Instant now, const Queued& item, Instant fro
     const Message& message = item.message;
     const Route* route = find(message.flow);
     if (route == nullptr) return {};
-    const Way* kept = nullptr;
-    Heading last_resort;
     for (const Way& way : route->ways) {
         if (message.is_spare() || message.tenure == Tenure::heavy_newcomer || !works(now, way)) continue;
-        const Delay onward = beyond(now, way);
-        const Instant latest = latest_start(message, way.link->hurried.delay(now) + onward);
-        if (latest >= from + clock_.timing.cycle() || latest >= soonest(*way.link, item, from)) {
-            if (!is_shunned(now, *way.link, failures_to_break)) return {way.link, latest};
-            if (last_resort.link == nullptr) last_resort = {way.link, latest};
-        } else if (way.next == item.fitted &&
-                   (item.tries > 0 ||
-                    latest_start(message, way.link->meter_for(message.priority).delay(now) + onward) >= item.arrived)) {
-            kept = &way;
-        }
-    }
-    if (last_resort.link != nullptr) return last_resort;
-    if (kept != nullptr) {
-        // No hop is quicker than its frame.
-        const Instant latest = message.expires - kept->hops * clock_.timing.frame_time(usual_body_bytes);
-        if (latest >= from) return {kept->link, latest, true};
+        const Delay queues = Delay::fixed(queues_beyond(now, way));
+        const Instant latest = latest_start(message, way.link->hurried.delay(now) + beyond(now, way) + queues);
+        if (latest >= from + clock_.timing.cycle() || latest >= soonest(*way.link, item, from))
+            return {way.link, latest};
     }
     const Way* way = present(now, *route);
     return {way != nullptr ? way->link : nullptr};
@@ -210,9 +217,10 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
         if (fits) item.fitted = own.heading.link->plan.neighbour;
         if (!fits && !item.message.is_spare()) queue_.count_unfit(item);
         if (own.heading.link == nullptr) continue;
+        if (!fits) end_wait(*own.heading.link, item, now);
         auto load = std::ranges::find(loads, own.heading.link, [](const Load& held) { return held.heading.link; });
         if (load == loads.end()) load = loads.insert(load, own);
-        if (std::pair(own.importance(), own.heading.due()) < std::pair(load->importance(), load->heading.due()))
+        if (std::pair(own.importance(), own.heading.latest) < std::pair(load->importance(), load->heading.latest))
             *load = {own.heading, &item, load->bits, load->count};
         load->bits += fits ? item.bits : 0;
         load->count += fits ? 1 : 0;
@@ -230,8 +238,8 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
         LinkState& link = *load.heading.link;
         const Queued& first = *load.first;
         const bool fits = load.heading.latest != Instant::min();
-        const double slack =
-            load.heading.is_behind ? 0 : ticks((fits ? load.heading.latest : first.message.expires) - now);
+        const double slack = ticks((fits ? load.heading.latest : first.message.expires) - now);
+        const double in_hand = first.from == broadcast ? slack_in_hand : relay_slack_in_hand;
         // Behind a queue, a short frame would leave the rest for a later window each time.
         const bool has_waited = first.arrived < now - clock_.timing.cycle() / 5;
         // Commands for a dead valve would take the air of all the others.
@@ -247,7 +255,7 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
                 link.window_chance(now, index) * (slot.first_bit < link.busy_until ? chance_while_busy : 1);
             const double cost = ticks(slot.first_bit - now) + cost_of_a_failure / chance + cost_of_slack * slack -
                                 gain_of_company * load.count +
-                                (slot.preempts ? cost_of_preempting * std::max(slack - slack_in_hand, 0.0) : 0) +
+                                (slot.preempts ? cost_of_preempting * std::max(slack - in_hand, 0.0) : 0) +
                                 cost_of_chance * random_.uniform();
             candidates.push_back({load.importance(), cost, slot, first.bits});
         }
@@ -295,10 +303,19 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
         Message message = item->message;
         watch.stamp(now, message);
         if (packer.is_full() || !packer.add(message)) continue;
+        end_wait(*slot.link, *item, slot.first_bit);
         item->radio = slot.radio;
         item->tries = std::min<std::uint8_t>(item->tries, UINT8_MAX - 1) + 1;
     }
     if (!has_parcels) parcels.pack(slot, packer);
+}
+
+/// A command waits for a clear window only while its bound fits all the same, so that wait is no part of the bound.
+void Downward::end_wait(const LinkState& link, Queued& item, Instant until) const {
+    if (item.planned_arrival != never) return;
+    const Instant first = soonest(link, item, item.arrived);
+    const Instant clear = soonest(link, item, item.arrived, true);
+    item.planned_arrival = first == never ? until : std::max(first, until - (clear == never ? 0us : clear - first));
 }
 
 void Downward::measure(Instant now, LinkState& link, const Queued& item, std::optional<Instant> last_try) {
@@ -308,8 +325,9 @@ void Downward::measure(Instant now, LinkState& link, const Queued& item, std::op
     link.best_priority = std::min(link.best_priority, priority);
     const Duration gap = retry_gap(link.plan, clock_.timing, bytes_for(data_overhead_bits + item.bits));
     // One that has expired would have needed another try at least.
-    link.meter_for(priority).add(now, now - item.arrived + (last_try ? 0us : gap));
-    if (item.tries > 0) link.hurried.add(now, (last_try ? now - *last_try : gap) + (item.tries - 1) * gap);
+    const Duration tries = (last_try ? now - *last_try : gap) + std::max(item.tries - 1, 0) * gap;
+    link.meter_for(priority).add(now, std::min(item.planned_arrival, now) - item.arrived + tries);
+    if (item.tries > 0) link.hurried.add(now, tries);
 }
 
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
@@ -320,7 +338,10 @@ void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
     int to_pass_on = 0;
     for (const Queued& item : queue_.items()) {
         if (item.radio != slot.radio || item.deliveries > 0) continue;
-        const Route* route = find(item.message.flow);
+        Route* route = find(item.message.flow);
+        for (Way& way : route != nullptr ? std::span(route->ways.data(), route->ways.size()) : std::span<Way>()) {
+            if (way.link == &link) way.sent_at = now;
+        }
         const auto goes_on = [&](const Way& way) { return way.link == &link && way.hops > 1; };
         if (route != nullptr && std::ranges::any_of(route->ways, goes_on) && ++to_pass_on <= most_frames_onward)
             link.busy_until +=
@@ -360,7 +381,14 @@ std::optional<WayDownNews> Downward::next_news(Instant now) {
     const Way* way = present(now, *next);
     if (way == nullptr) return WayDownNews{.flow = next->flow, .closed = true};
     const bool closed = is_dead(now, *way->link, clock_.timing);
-    return WayDownNews{next->flow, way->link->meter_for(next->priority).delay(now) + beyond(now, *way), closed};
+    const auto waiting = std::ranges::count_if(queue_.items(), [&](const Queued& item) {
+        return item.waits(Direction::down) && item.has_fitted() && !item.unfit &&
+               item.message.priority <= next->priority;
+    });
+    const auto queued = std::min<std::ptrdiff_t>(waiting + (queues_beyond(now, *way) + usual_slot_ / 2) / usual_slot_,
+                                                 WayDownNews::most_queued);
+    return WayDownNews{next->flow, way->link->meter_for(next->priority).delay(now) + beyond(now, *way), closed,
+                       static_cast<std::uint8_t>(queued)};
 }
 
 std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec& flow) const {
@@ -373,7 +401,8 @@ std::optional<Downward::Assessment> Downward::assess(Instant now, const FlowSpec
                present_link(now, item.message.flow) == &link;
     });
     const Duration wait = ahead * (clock_.timing.frame_time(usual_body_bytes) - clock_.timing.frame_time(0));
-    const Delay path = link.meter_for(flow.priority).delay(now) + beyond(now, *way) + Delay::fixed(wait);
+    const Delay path =
+        link.meter_for(flow.priority).delay(now) + beyond(now, *way) + Delay::fixed(wait + queues_beyond(now, *way));
     Assessment result{{.bound = delay_bound(path, theta_, flow.q),
                        .chebyshev_bound = chebyshev_bound(path, flow.q),
                        .hops = way->hops,

@@ -12,7 +12,8 @@ namespace punctual::mesh {
 /// Picks the next hop and the window for each command, and what goes in each frame.
 ///
 /// A promised command takes the planned way, or the detour, only if that one's bound fits its time left. It may then
-/// preempt appointments. One that neither fits is counted, and has only clear windows that no other command wants.
+/// preempt appointments. Each try asks anew. One that neither fits is counted, and has only clear windows that no other
+/// command wants.
 class Downward {
 public:
     Downward(const SlotClock& clock, const HopGuard& guard, Queue& queue, Random& random);
@@ -47,6 +48,7 @@ private:
         std::uint8_t hops = 0;
         WayDownNews news;
         Instant news_at = Instant::min();
+        Instant sent_at = Instant::min();  ///< When it last took a command.
     };
     struct Route {
         FlowId flow{};
@@ -59,9 +61,6 @@ private:
     struct Heading {
         LinkState* link = nullptr;
         Instant latest = Instant::min();  ///< The last first bit with which its bound fits.
-        bool is_behind = false;  ///< Its bound did fit, and it is now using what that allowed for retries and queues.
-
-        [[nodiscard]] Instant due() const { return is_behind ? Instant::min() : latest; }
     };
 
     [[nodiscard]] const Route* find(FlowId flow) const;
@@ -71,16 +70,21 @@ private:
     [[nodiscard]] Delay beyond(Instant now, const Way& way) const;
     [[nodiscard]] Heading heading(Instant now, const Queued& item, Instant from) const;
     [[nodiscard]] Instant latest_start(const Message& command, const Delay& delay) const;
+    /// The command has waited until now for its first try, or until no bound fitted it any more.
+    void end_wait(const LinkState& link, Queued& item, Instant until) const;
     /// The command's stay here has ended, with a try that began at `last_try`, or else by its expiry.
     void measure(Instant now, LinkState& link, const Queued& item, std::optional<Instant> last_try);
     /// The first bit of the link's next window that can hold the command, or `never`.
-    [[nodiscard]] Instant soonest(const LinkState& link, const Queued& item, Instant from) const;
+    [[nodiscard]] Instant soonest(const LinkState& link, const Queued& item, Instant from, bool clear = false) const;
+    /// The wait behind the commands that are queued at later hops. Old news counts for less.
+    [[nodiscard]] Duration queues_beyond(Instant now, const Way& way) const;
 
     const SlotClock& clock_;
     const HopGuard& guard_;
     Queue& queue_;
     Random& random_;
     Theta theta_;
+    Duration usual_slot_{};
     Delay usual_hop_;
     std::vector<Route> routes_;  ///< In the order of `flow`.
 };

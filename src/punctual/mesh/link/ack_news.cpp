@@ -9,6 +9,7 @@ namespace punctual::mesh {
 namespace {
 
 constexpr std::size_t id_bits = 16;
+constexpr std::size_t queued_bits = 3;
 /// The codes beyond the last rank. A way that has a level is crowded, and a closed one needs none.
 constexpr FlowRank roomy_code = last_rank + 1;
 constexpr FlowRank closed_code = last_rank + 2;
@@ -73,7 +74,7 @@ AckNews encode(const News& news) {
                           [&](const WayDownNews& down) {
                               out.put(number(down.flow), id_bits);
                               put_delay(out, down.delay);
-                              out.put_flag(down.closed);
+                              out.put(down.closed ? WayDownNews::most_queued + 1 : down.queued, queued_bits);
                           },
                           [&](const Objection& objection) {
                               out.put(number(objection.relay), id_bits);
@@ -100,7 +101,9 @@ std::optional<News> decode_news(const AckNews& bytes) {
         auto& down = news.topic.emplace<WayDownNews>();
         down.flow = in.take<FlowId>(id_bits);
         down.delay = take_delay(in);
-        down.closed = in.take_flag();
+        const auto code = in.take<std::uint8_t>(queued_bits);
+        down.closed = code > WayDownNews::most_queued;
+        down.queued = down.closed ? 0 : code;
     } else {
         auto& objection = news.topic.emplace<Objection>();
         objection.relay = in.take<Address>(id_bits);

@@ -38,9 +38,12 @@ struct WayUpNews {
 
 /// From the acknowledging node to one valve.
 struct WayDownNews {
+    static constexpr std::uint8_t most_queued = 6;
+
     FlowId flow{};
     Delay delay;
     bool closed = false;
+    std::uint8_t queued = 0;  ///< The commands that are now waiting on the way, and would go first.
 };
 
 struct News {

@@ -37,6 +37,9 @@ constexpr int passes = 2;
 /// receiver's time, and air when the plan is delivered. With fewer than six, all of a link's channels may fade at once.
 constexpr int most_windows = 12;
 constexpr int fewest_windows = most_windows / 2;
+/// For a path whose slots alone take this share of the deadline. On ten hops they halved the commands lost.
+constexpr int tight_windows = 16;
+constexpr double tight_share = 0.17;
 /// A gateway's radio serves many links, and is idle from the end of each frame until some window opens.
 constexpr int most_gateway_windows = 20;
 /// The share of its commands that a detour is planned for.
@@ -46,6 +49,7 @@ constexpr double detour_share = 0.03;
 int windows_for(const ValveDemand& valve, std::size_t hops, const SlotSizes& sizes) {
     const double on_air = static_cast<double>(hops) * sizes.slot(valve.needs.largest_bits) / cycle_ticks;
     const double chances = (sizes.in_cycles(valve.needs.deadline) - on_air) * fewest_windows;
+    if (on_air > tight_share * sizes.in_cycles(valve.needs.deadline)) return tight_windows;
     return chances >= static_cast<double>(24 + hops) ? fewest_windows : most_windows;
 }
 
@@ -286,7 +290,7 @@ void CommandRouter::route(std::span<const std::size_t> valves) {
         const int windows = windows_for(demand, routes_[valve].size(), draft_.sizes);
         auto hops = static_cast<int>(routes_[valve].size());
         for (const Inlet* inlet : routes_[valve]) {
-            const bool is_first = windows == most_windows && draft_.is_gateway(inlet->from);
+            const bool is_first = windows >= most_windows && draft_.is_gateway(inlet->from);
             DraftLink& link = enter(*inlet, demand, 1, is_first ? most_gateway_windows : windows);
             draft_.routes[valve][inlet->from].way = {&link, hops--};
             route_counts_[inlet->from] += demand.flows.size();
