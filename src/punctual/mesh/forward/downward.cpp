@@ -28,6 +28,8 @@ constexpr double chance_while_busy = 0.3;
 constexpr int ticks_to_pass_on = 20;
 /// More commands than this share frames on their way on.
 constexpr int most_frames_onward = 3;
+/// After a failed try. With none, dead valves cost a sound one behind the same relays its promise.
+constexpr int spare_pause_cycles = 2;
 
 // What a window costs, in ticks of waiting for it.
 constexpr double cost_of_a_failure = 35;  ///< For each that is expected: the time until its retry.
@@ -97,6 +99,7 @@ void Downward::set_plan(const NodePlan& plan, std::span<LinkState> links) {
             meter->set_prior(planned_hop(crossing + mean_wait(link.plan, timing), gap, success, theta_), theta_);
         link.hurried.set_prior(planned_hop(crossing, gap, success, theta_), theta_);
     }
+    spare_pauses_.clear();
     // The old routes' links are gone, and only their news is kept.
     const std::vector<Route> before = std::exchange(routes_, {});
     for (const CommandRoute& planned : plan.routes) {
@@ -243,7 +246,8 @@ Few<Slot, most_radios> Downward::choose(Instant now, RadiosFree free) {
         // Behind a queue, a short frame would leave the rest for a later window each time.
         const bool has_waited = first.arrived < now - clock_.timing.cycle() / 5;
         // Commands for a dead valve would take the air of all the others.
-        const Instant link_open = is_dead(now, link, clock_.timing) ? link.retry_at() : now;
+        Instant link_open = is_dead(now, link, clock_.timing) ? link.retry_at() : now;
+        if (first.message.is_spare()) link_open = std::max(link_open, open_to_spare(link));
         for (std::size_t index = 0; index < link.windows.size(); ++index) {
             const Instant radio_free = free[link.plan.windows[index].radio];
             if (radio_free == never) continue;
@@ -286,7 +290,7 @@ void Downward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& 
     for (Queued& item : queue_.items()) {
         if (!item.waits(Direction::down) || item.message.expires < slot.first_bit) continue;
         const Heading to = heading(now, item, slot.first_bit);
-        if (to.link != slot.link) continue;
+        if (to.link != slot.link || (item.message.is_spare() && slot.first_bit < open_to_spare(*to.link))) continue;
         const Tier tier = item.message.is_spare()       ? Tier::spare
                           : to.latest >= slot.first_bit ? Tier::fitting
                                                         : Tier::unfit;
@@ -331,7 +335,10 @@ void Downward::measure(Instant now, LinkState& link, const Queued& item, std::op
 }
 
 void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
-    if (!delivered) return;
+    if (!delivered) {
+        spare_pauses_[slot.link->plan.neighbour] = now + spare_pause_cycles * clock_.timing.cycle();
+        return;
+    }
     LinkState& link = *slot.link;
     const Timing& timing = clock_.timing;
     link.busy_until = now;
@@ -348,6 +355,11 @@ void Downward::on_try(Instant now, const Slot& slot, bool delivered) {
                 (timing.slot_ticks(bytes_for(data_overhead_bits + item.bits)) + ticks_to_pass_on) * timing.tick;
         measure(now, link, item, slot.first_bit);
     }
+}
+
+Instant Downward::open_to_spare(const LinkState& link) const {
+    const auto pause = spare_pauses_.find(link.plan.neighbour);
+    return pause != spare_pauses_.end() ? pause->second : Instant::min();
 }
 
 void Downward::on_queued(Instant now, FlowId flow) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "punctual/core/evidence.hpp"
@@ -79,6 +80,8 @@ private:
     /// The wait behind the commands that are queued at later hops. Old news counts for less.
     [[nodiscard]] Duration queues_beyond(Instant now, const Way& way) const;
 
+    [[nodiscard]] Instant open_to_spare(const LinkState& link) const;
+
     const SlotClock& clock_;
     const HopGuard& guard_;
     Queue& queue_;
@@ -86,6 +89,8 @@ private:
     Theta theta_;
     Duration usual_slot_{};
     Delay usual_hop_;
+    /// Until when each link takes no spare commands. A relay that retried those at will would be deaf to promised ones.
+    std::map<Address, Instant> spare_pauses_;
     std::vector<Route> routes_;  ///< In the order of `flow`.
 };
 
