@@ -34,6 +34,8 @@ constexpr double whole_plan_pace_when_full = 0.05;
 constexpr double hurried_pace = 5;
 /// Of a bypass's best channel. Parcels contend on any channel, and over a weaker link they only hold up the others.
 constexpr double bypass_margin_db = 9;
+/// In a larger plant, a cell's parts would spoil too many slots if they all contended.
+constexpr std::size_t most_devices_to_contend = 200;
 constexpr int traffic_memory_cycles = 8;
 constexpr std::size_t most_backlog_for_a_radio = 8;
 
@@ -61,11 +63,19 @@ bool Courier::has_hop_key(Address device) const {
 
 /// The way that is in force has slots. An orphan is reached from its parent in the edition.
 std::vector<Address> Courier::way_to(Instant now, Address device, Edition edition, bool by_bypasses) const {
+    const auto planned_parent = [&](Address node) -> std::optional<Address> {
+        const Part* part = view_.deployment.find(edition, node);
+        return part != nullptr ? part->parent : std::nullopt;
+    };
+    // A cell that has done without its gateway often hangs on one weak link. If it is small, its own gateway delivers.
+    if (const std::vector<Address> way = ancestors(device, planned_parent);
+        !way.empty() && view_.is_ready(way.back()) && !view_.deployment.region_of(way.back()) &&
+        view_.lists.devices.size() <= most_devices_to_contend && way.size() < view_.way_in_force(now, device).size())
+        return way;
     return ancestors(device, [&](Address node) -> std::optional<Address> {
         if (const auto bypass = bypasses_.find(node); by_bypasses && bypass != bypasses_.end()) return bypass->second;
         if (const std::vector<Address> way = view_.way_in_force(now, node); !way.empty()) return way.front();
-        const Part* part = view_.deployment.find(edition, node);
-        return part != nullptr ? part->parent : std::nullopt;
+        return planned_parent(node);
     });
 }
 
