@@ -1,6 +1,7 @@
 #include "punctual/mesh/manage/plan_order.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "punctual/mesh/manage/plan_codec.hpp"
 
@@ -25,6 +26,24 @@ Plan decode_all(const std::vector<EncodedPlan>& encoded, const Hardware& hardwar
     return plan;
 }
 
+/// A running plan may rest on an earlier survey's links, which neither end has heard since. They are put back as links
+/// that deliver nothing, since the checker would otherwise reject every patch that leaves one in place.
+void add_vanished_links(const Plan& running, Survey& survey) {
+    std::set<std::pair<Address, Address>> known;
+    for (const RadioSurvey& radio : survey) {
+        for (const HeardLink& link : radio.heard) known.insert(std::minmax(radio.at.node, link.from));
+    }
+    for (RadioSurvey& radio : survey) {
+        const auto part = std::ranges::lower_bound(running, radio.at.node, {}, &NodePlan::node);
+        if (part == running.end() || part->node != radio.at.node) continue;
+        for (const Link& link : part->links) {
+            if (!known.insert(std::minmax(part->node, link.neighbour)).second) continue;
+            HeardLink& vanished = radio.heard.emplace_back(HeardLink{.from = link.neighbour, .delivery = 0});
+            vanished.signal_dbm = radio.noise_dbm;
+        }
+    }
+}
+
 }  // namespace
 
 std::vector<Address> Members::nodes() const {
@@ -42,8 +61,9 @@ Computed<std::vector<Members>> divide(const PlanOrder& plant, const Hardware& ha
 }
 
 Computed<std::vector<EncodedPlan>> fulfil(const PlanOrder& order, const Hardware& hardware) {
-    const PlanningTask task = to_task(order, hardware);
+    PlanningTask task = to_task(order, hardware);
     const Plan running = decode_all(order.running, hardware);
+    if (!running.empty()) add_vanished_links(running, task.survey);
     const auto [plan, work] = running.empty() ? make_plan(task) : mend_plan(task, running);
     Computed<std::vector<EncodedPlan>> parts{.work = work + work_for_a_node * std::ssize(order.survey)};
     if (!check_plan(task, plan).empty()) return parts;
