@@ -1,6 +1,7 @@
 #include "punctual/mesh/join/noise_meter.hpp"
 
 #include <algorithm>
+#include <functional>
 
 namespace punctual::mesh {
 namespace {
@@ -11,8 +12,10 @@ constexpr std::size_t checked_channels = 3;
 constexpr int check_gap = 128;
 constexpr int troubled_check_gap = 16;  ///< While a link is broken.
 constexpr int loud_samples_for_a_scan = 3;
-/// In cycles: a node that knows of interference looks about once a minute whether it has ended.
-constexpr int rescan_gap = 2048;
+/// In cycles. A node that knows of interference looks whether it has ended after as long again as it has lasted, within
+/// these limits: 17 s and about a minute. Each look may miss a source that is seldom on.
+constexpr int least_rescan_gap = 512;
+constexpr int most_rescan_gap = 2048;
 /// Of a scan's samples. A busy neighbour's frames seldom take this much more of one channel than of the calmest.
 constexpr int jammed_samples = 11;
 
@@ -100,20 +103,34 @@ void NoiseMeter::end_scan(Instant now) {
         const Channel calmest = std::ranges::min(band, {}, [&](Channel other) { return count_over(other, dbm); });
         return count_over(channel, dbm) - count_over(calmest, dbm);
     };
+    const auto still_loud = [&](Channel channel) {
+        return count_over(channel, noise_dbm_[channel] - notable_noise_db);
+    };
+    // One sample may be a neighbour's frame. If that clears half of the noisy channels, their source has stopped, and
+    // what is left on the others is the mesh's own traffic.
+    int cleared = 0;
+    for (const Channel channel : band) cleared += !is_noisy(channel) ? 0 : still_loud(channel) <= 1 ? 1 : -1;
+    const int own_frames = cleared >= 0 ? samples_kept / 4 : 1;
     for (const Channel channel : band) {
         float& known = noise_dbm_[channel];
         if (samples_[channel].empty()) continue;
         const bool has_risen = excess_over(channel, known + notable_noise_db) >= jammed_samples;
-        // One sample may be a neighbour's frame.
-        const bool has_fallen = count_over(channel, known - notable_noise_db) <= 1;
+        const bool has_fallen = still_loud(channel) <= own_frames;
         if (!has_risen && !has_fallen) continue;
         known = quantile(samples_[channel], 2, 3);
         changed_at_ = now;
     }
 }
 
-bool NoiseMeter::knows_of_interference() const {
-    return std::ranges::max(noise_dbm_.values) >= noise_floor_dbm(state_.hardware) + notable_noise_db;
+bool NoiseMeter::is_noisy(Channel channel) const {
+    return noise_dbm_[channel] >= noise_floor_dbm(state_.hardware) + notable_noise_db;
+}
+
+bool NoiseMeter::needs_rescan(Instant now) const {
+    const Duration cycle = state_.timing.cycle();
+    if (std::ranges::none_of(state_.hardware.channels, std::bind_front(&NoiseMeter::is_noisy, this))) return false;
+    const Duration lasted = scanned_at_ - std::max(changed_at_, silence_end_);
+    return now >= scanned_at_ + std::clamp(lasted, least_rescan_gap * cycle, most_rescan_gap * cycle);
 }
 
 /// A sample waits for a window, its frame and the acknowledgement. A timed frame that is ordered meanwhile waits for
@@ -143,7 +160,7 @@ Instant NoiseMeter::run(Instant now) {
         left_ = checked_channels;
         loud_in_a_row_ = 0;
         sample_at_ = now;
-        if (now >= scanned_at_ + rescan_gap * state_.timing.cycle() && knows_of_interference()) scan(now);
+        if (needs_rescan(now)) scan(now);
     }
     if (now < sample_at_) return sample_at_;
     const std::size_t radio = state_.radios.count() - 1;

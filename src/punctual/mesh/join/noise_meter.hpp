@@ -39,7 +39,8 @@ private:
     void continue_silence(Instant now);
     void on_spot_check(Instant now, Channel channel, float dbm);
     void end_scan(Instant now);
-    [[nodiscard]] bool knows_of_interference() const;
+    [[nodiscard]] bool is_noisy(Channel channel) const;
+    [[nodiscard]] bool needs_rescan(Instant now) const;
     [[nodiscard]] Instant next_gap(Instant now, std::size_t radio) const;
 
     JoinState& state_;
@@ -49,7 +50,7 @@ private:
     std::size_t taken_ = 0;
     Task task_ = Task::none;
     bool measuring_ = false;
-    Instant silence_end_;
+    Instant silence_end_ = Instant::min();
     std::size_t left_ = 0;  ///< Channels of a spot check, or samples of a scan.
     Instant sample_at_;
     std::size_t waits_ = 0;  ///< For a gap, since the last sample.
