@@ -5,6 +5,8 @@ namespace {
 
 /// In cycles. A crowd breaks links for less, and parcels that contend would only add to it.
 constexpr int silence = 10;
+/// In a larger crowd each announcement breaks further links, until every node has made its own.
+constexpr double most_caution_to_announce = 2;
 constexpr int cycles_to_tell = 15;
 /// In cycles. Earlier calls are from neighbours that have the notice, and want this node's clock.
 constexpr int clock_calls_end = 30;
@@ -51,9 +53,10 @@ void NoticeRepeater::run(Instant now) {
         return notice_.reset();
     for (const BrokenLink& broken : state_.runner.broken_links()) {
         const Link* link = state_.planned_link(broken.neighbour);
-        if (link != nullptr && !link->gateway && broken.silent_since <= now - silence * state_.timing.cycle()) {
+        if (link != nullptr && !link->gateway &&
+            broken.silent_since <= now - scaled(silence * state_.timing.cycle(), state_.caution())) {
             tell(now, broken.neighbour);
-            announce(now);
+            if (state_.caution() < most_caution_to_announce) announce(now);
         }
     }
 }
