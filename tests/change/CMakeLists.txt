@@ -1,4 +1,5 @@
-punctual_tests(change punctual_change punctual_sim)
+punctual_tests(change punctual_change punctual_swarm)
+target_sources(test_change PRIVATE ../stories/story.cpp)
 
 # Measures what restarting each gateway in turn costs a plant.
 add_executable(gateway_restarts restarts/main.cpp)

@@ -4,11 +4,13 @@
 
 #include "punctual/change/rules.hpp"
 #include "punctual/core/lineage.hpp"
+#include "punctual/core/membership.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/consult.hpp"
 #include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/provision.hpp"
 #include "punctual/live/sites.hpp"
+#include "punctual/mesh/station_config.hpp"
 
 namespace punctual::change {
 namespace {
@@ -16,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* stopped_text = "its watch was cut short";
+constexpr Duration worth_saying = 3s;
 
 /// In the state folder from before a trial begins until the gateways have its result.
 struct OpenTrial {
@@ -34,9 +37,9 @@ net::Descriptor lock(const live::StateFolder& state) {
 
 /// Without one, no number is known to be free, and no change could be confirmed.
 void require_majority(const live::GatewayLists& lists, const Directory& known) {
-    const std::vector<std::string> members = lists.members(known);
+    const live::Voters members = lists.members(known);
     const std::vector<std::string> unread = lists.unread(members);
-    if (lists.is_complete(members) && members.size() - unread.size() >= wire::majority_of(members.size())) return;
+    if (lists.is_complete(members) && lists.has_majority(members)) return;
     throw std::runtime_error(fmt::format(
         "a change needs a majority of the gateways, with disks that have caught up. Run this again when {} can answer",
         fmt::join(unread, ", ")));
@@ -48,12 +51,15 @@ std::string in_words(const std::optional<Position>& position) {
 
 }  // namespace
 
-Change::Change(net::Loop& loop, live::StateFolder state, net::Credential commander, Plant loaded, bool dry_run)
-    : state_(std::move(state)),
+Change::Change(net::Loop& loop, live::StateFolder state, net::Credential commander, Plant loaded, Options options)
+    : options_(std::move(options)),
+      state_(std::move(state)),
       lock_(lock(state_)),
       trial_(loop, {client::read_addresses(state_.root / client::addresses_file), std::move(commander)}),
       administrator_(loop, state_),
       loaded_(std::move(loaded)) {
+    const bool dry_run = options_.dry_run;
+    administrator_.follow(trial_.directory());
     const live::GatewayLists lists = administrator_.read(trial_.directory());
     if (!dry_run || lists.empty()) require_majority(lists, trial_.directory());
     running_ = lists.directory();
@@ -61,13 +67,26 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     trial_.await_version(running_.version);
     const Directory written = load_numbering(state_.root / live::numbering_file).directory;
     files_outdated_ = written.version != known_.directory.version || !same_lists(written, known_.directory);
-    Mistakes impossible = impossible_changes(running_, loaded_.directory);
+    Mistakes impossible = impossible_changes(running_, loaded_.directory, is_planned(provisioned_setup(state_).router));
+    // `provision` may have changed them in the folders alone. Those must not reach the running plant in one leap.
+    if (const std::set<std::string> in_force = gateway_names(running_);
+        known_.directory.membership.steps == running_.membership.steps && gateway_names(known_.directory) != in_force) {
+        if (gateway_names(loaded_.directory) == in_force) {
+            known_ = renumber(loaded_.directory, known_);
+        } else if (impossible.count() == 0) {
+            impossible.add("devices.csv", 0,
+                           "`provision` has changed the gateways, which needs a restart of the plant");
+        }
+    }
     if (impossible.count() > 0 && !dry_run && written.version < running_.version) live::save_numbering(state_, known_);
     wanted_ = renumber(loaded_.directory, known_, std::move(impossible)).directory;
     discount_open_trial();
     differences_ = punctual::differences(running_, wanted_);
     for (const FlowEntry& flow : running_.flows) before_[flow.spec.id] = flow;
     add_moves();
+    std::set<std::string> added = gateway_names(wanted_);
+    for (const std::string& name : gateway_names(known_.directory)) added.erase(name);
+    new_addresses_.emplace(state_, added, options_.addresses);
 }
 
 void Change::discount_open_trial() {
@@ -84,6 +103,8 @@ void Change::discount_open_trial() {
 
 void Change::add_moves() {
     const live::Sites sites = live::read_sites(state_.air());
+    // That file is written last.
+    files_outdated_ = files_outdated_ || sites.version != known_.directory.version;
     std::map<Address, std::optional<Position>> before;
     for (std::size_t i = 0; i < sites.devices.size(); ++i) before[sites.devices[i].address] = sites.positions.at(i);
     for (std::size_t i = 0; i < wanted_.devices.size(); ++i) {
@@ -117,6 +138,7 @@ Outcome Change::apply(Duration watch) {
     put_in_force(outcome);
     resumed.empty() ? close_trial() : open_trial(resumed);
     outcome.limits_replaced = live::write_load_limits(state_, loaded_);
+    change_gateways(outcome);
     trial_.await_admission(ids_of(resumed), watch);
     std::vector<std::size_t> on_trial = screen(watch, outcome);
     on_trial.insert(on_trial.end(), resumed.begin(), resumed.end());
@@ -201,12 +223,54 @@ void Change::keep(std::size_t row, std::string reason, Outcome& outcome) {
     outcome.kept.push_back({wanted_.flows[row].name, "kept", std::move(reason)});
 }
 
-void Change::put_in_force(Outcome& outcome) {
+void Change::change_gateways(Outcome& outcome) {
+    std::set<std::string> wanted = gateway_names(wanted_);
+    if (wanted == gateway_names(known_.directory) && !known_.directory.membership.change) return;
+    net::MachineTime stepped_at = net::machine_now();
+    std::set<std::string> said;
+    for (;; trial_.pause()) {
+        if (trial_.directory().version > known_.directory.version) put_in_force(outcome);
+        const NextStep next = next_step(known_.directory, wanted, administrator_.progress());
+        if (std::holds_alternative<Finished>(next)) return set_aside_departed(state_, known_.directory);
+        if (const auto* step = std::get_if<GatewayStep>(&next)) {
+            put_in_force(outcome, *step);
+            options_.say(in_words(*step));
+            if (step->stage == GatewayChange::Stage::catching_up) {
+                options_.say(fmt::format("Unless `punctual run` does so, start it from a copy of {}",
+                                         state_.gateway(step->gateway).string()));
+            }
+            stepped_at = net::machine_now();
+            said.clear();
+        } else if (const auto* stranded = std::get_if<Stranded>(&next)) {
+            wanted.insert(stranded->gateway);
+            outcome.unfinished = fmt::format(
+                "{} stays, since no other gateway can serve {}. Add a repeater, or switch it off to remove it all the "
+                "same",
+                stranded->gateway, fmt::join(stranded->devices, ", "));
+        } else {
+            const std::string& reason = std::get<Waiting>(next).reason;
+            const Duration waited = net::machine_now() - stepped_at;
+            if (waited > worth_saying && said.insert(reason).second) options_.say("Waiting for " + reason);
+            if (waited < options_.wait && !trial_.interrupted()) continue;
+            outcome.unfinished = fmt::format("It still waits for {}. Run this again to go on", reason);
+            return;
+        }
+    }
+}
+
+void Change::put_in_force(Outcome& outcome, const std::optional<GatewayStep>& step) {
     Plant plant = loaded_;
     for (const std::size_t row : held_)
         put_back(plant.directory, row, running_, before_.at(wanted_.flows[row].spec.id));
     // A controller may have proposed a change during the watch.
     known_ = catch_up(known_, trial_.directory());
+    std::set<std::string> gateways = gateway_names(known_.directory);
+    plant.directory.membership = known_.directory.membership;
+    if (step) {
+        step->is_listed ? void(gateways.insert(step->gateway)) : void(gateways.erase(step->gateway));
+        plant.directory.membership = after(*step, known_.directory, new_addresses_.value().of(step->gateway));
+    }
+    list_gateways(plant, gateways, known_, state_);
     const Numbering next = renumber(plant.directory, known_);
     // The version is higher too if a change was cut short between the devices' files and the gateways.
     if (!std::exchange(files_outdated_, false) && next.directory.version == trial_.directory().version)

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "punctual/change/gateway_rows.hpp"
+#include "punctual/change/gateway_steps.hpp"
 #include "punctual/change/rollout.hpp"
 #include "punctual/change/trial.hpp"
 #include "punctual/plant/difference.hpp"
@@ -19,6 +21,15 @@ struct Outcome {
     std::vector<Verdict> kept;
     std::vector<Verdict> added;
     bool limits_replaced = false;  ///< What `plan --save` found.
+    std::string unfinished;        ///< Why the gateways are not yet those of the files.
+};
+
+struct Options {
+    bool dry_run = false;
+    client::Addresses addresses;  ///< Of the gateways that are added.
+    Duration wait{};              ///< The longest that it waits for one stage of a change of gateways.
+    /// Is told of each such stage, and of what takes long.
+    std::function<void(const std::string&)> say;
 };
 
 /// The difference between a plant's files and the plant that runs, and the way to put it in force.
@@ -28,7 +39,7 @@ public:
     /// Changes nothing in the plant. Throws BadInput if the change is impossible, and std::runtime_error if too few
     /// gateways answer. Unless it is a `dry_run`, the state folder learns of a newer version even then, for the
     /// restart.
-    Change(net::Loop& loop, live::StateFolder state, net::Credential commander, Plant loaded, bool dry_run);
+    Change(net::Loop& loop, live::StateFolder state, net::Credential commander, Plant loaded, Options options);
 
     [[nodiscard]] const std::vector<Difference>& differences() const { return differences_; }
     /// Watches the flows that ask for more for `watch` before the change and again after it.
@@ -44,9 +55,12 @@ private:
     void open_trial(const std::vector<std::size_t>& rows) const;
     void close_trial() const;
     void keep(std::size_t row, std::string reason, Outcome& outcome);
-    void put_in_force(Outcome& outcome);
+    void change_gateways(Outcome& outcome);
+    /// The gateways stay as they are, but for the step.
+    void put_in_force(Outcome& outcome, const std::optional<GatewayStep>& step = {});
     [[nodiscard]] std::vector<FlowId> ids_of(const std::vector<std::size_t>& rows) const;
 
+    Options options_;
     live::StateFolder state_;
     net::Descriptor lock_;
     Trial trial_;
@@ -59,6 +73,7 @@ private:
     std::map<FlowId, FlowSpec> left_on_trial_;  ///< As they are in force.
     std::set<std::size_t> held_;                ///< The rows that are put in force as they were before.
     std::vector<Difference> differences_;
+    std::optional<NewAddresses> new_addresses_;
     bool files_outdated_ = false;  ///< The parts' folders need writing even if the gateways' lists stay.
 };
 

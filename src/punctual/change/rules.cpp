@@ -5,32 +5,31 @@
 #include <algorithm>
 #include <utility>
 
+#include "punctual/core/membership.hpp"
 #include "punctual/plant/words.hpp"
 
 namespace punctual::change {
-namespace {
 
-std::vector<std::string> gateways_of(const Directory& directory) {
-    std::vector<std::string> gateways;
-    for (const DeviceEntry& device : directory.devices) {
-        if (device.role == Role::gateway) gateways.push_back(device.name);
-    }
-    std::ranges::sort(gateways);
-    return gateways;
-}
-
-}  // namespace
-
-Mistakes impossible_changes(const Directory& before, const Directory& after) {
+Mistakes impossible_changes(const Directory& before, const Directory& after, bool is_planned) {
     Mistakes mistakes;
-    std::vector<std::string> gateways;
-    std::ranges::set_symmetric_difference(gateways_of(before), gateways_of(after), std::back_inserter(gateways));
-    for (const std::string& name : gateways) {
-        mistakes.add(
-            "devices.csv", 0,
-            fmt::format("gateway {} is added, removed or renamed, which needs a restart of the plant", shown(name)));
+    const std::set<std::string> listed = gateway_names(before);
+    std::vector<std::string> changed;
+    std::ranges::set_symmetric_difference(listed, gateway_names(after), std::back_inserter(changed));
+    for (const std::string& name : changed) {
+        const auto is_it = [&](const auto& node) { return folded(node.name) == folded(name); };
+        const bool was_a_device =
+            std::ranges::any_of(before.past.devices, is_it) && std::ranges::none_of(before.past.departures, is_it);
+        const auto refuse = [&](std::string_view why) {
+            mistakes.add("devices.csv", 0, fmt::format("gateway {} {}", shown(name), why));
+        };
+        if (!is_planned) {
+            refuse("is added, removed or renamed, which needs a restart of the plant");
+        } else if (was_a_device ||
+                   (std::ranges::any_of(before.devices, is_it) && std::ranges::any_of(after.devices, is_it))) {
+            refuse("changes its role or its letter case, which needs a restart of the plant: take a new name instead");
+        }
     }
-    if (gateways.empty() && gateways_of(after).size() < 2)
+    if (mistakes.count() == 0 && std::min(listed.size(), gateway_names(after).size()) < 2)
         mistakes.add("devices.csv", 0, "only a plant of two gateways or more takes a change while it runs");
     return mistakes;
 }

@@ -6,8 +6,8 @@
 // Which changes a running plant can take.
 namespace punctual::change {
 
-/// One for each change that needs a restart.
-Mistakes impossible_changes(const Directory& before, const Directory& after);
+/// One for each change that needs a restart. Only the planned mesh can change its gateways.
+Mistakes impossible_changes(const Directory& before, const Directory& after, bool is_planned = true);
 
 /// Whether the flow asks for a shorter deadline or a higher q.
 bool is_tighter(const FlowSpec& before, const FlowSpec& after);

@@ -31,7 +31,11 @@ void Trial::on_status(const FlowStatus& status) {
 // Asking after each of a large plant's events would take longer than the events do.
 void Trial::run_until(const std::function<bool()>& done, Duration longest) {
     const net::MachineTime limit = net::machine_now() + longest;
-    while (!done() && net::machine_now() < limit && !interrupted_) loop_.run_until([] { return false; }, 50ms);
+    while (!done() && net::machine_now() < limit && !interrupted_) pause();
+}
+
+void Trial::pause() {
+    loop_.run_until([] { return false; }, 50ms);
 }
 
 void Trial::await_admission(const std::vector<FlowId>& flows, Duration longest) {

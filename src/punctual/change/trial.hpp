@@ -32,6 +32,8 @@ public:
     void forget_marks() { marks_.clear(); }
     /// After SIGINT, SIGTERM or SIGHUP it watches no more.
     [[nodiscard]] bool interrupted() const { return interrupted_; }
+    /// Runs the loop for a moment.
+    void pause();
     /// Lets the directory reach a version that gateways have confirmed, so that flows are judged by it.
     void await_version(std::uint64_t version);
 

@@ -32,6 +32,7 @@ void print_json(const std::vector<Difference>& differences, const change::Outcom
                      {"told", rollout->gateways.confirmed},
                      {"silent", rollout->gateways.silent}});
     }
+    if (!outcome.unfinished.empty()) json["unfinished"] = outcome.unfinished;
     if (!edited.empty()) json["needs_restart"] = edited;
     fmt::print("{}\n", json.dump());
 }
@@ -48,8 +49,11 @@ void print_text(const std::vector<Difference>& differences, const change::Outcom
     } else if (outcome.limits_replaced) {
         fmt::print("The gateways' folders have the new {}.\n", load_limits_file);
     } else {
-        fmt::print("{}\n", differences.empty() && edited.empty() ? "Nothing has changed." : "Nothing is put in force.");
+        fmt::print("{}\n", differences.empty() && edited.empty() && outcome.unfinished.empty()
+                               ? "Nothing has changed."
+                               : "Nothing is put in force.");
     }
+    if (!outcome.unfinished.empty()) fmt::print("{}.\n", outcome.unfinished);
     for (const std::string& setting : edited)
         fmt::print("Not in force until the plant is provisioned and started again: {}\n", setting);
     for (const change::Verdict& flow : outcome.kept) fmt::print("{} stays as it was: {}\n", flow.flow, flow.reason);
@@ -68,11 +72,16 @@ public:
         arguments.add("--watch", watch_s_, "How long to watch a flow that asks for more, before the change and after")
             .between(6, 3600)
             .called("SECONDS");
+        arguments.add("--addresses", addresses_, "A TOML file that says where each new gateway listens").called("FILE");
+        arguments.add("--wait", wait_s_, "How long to wait for each stage of a change of gateways")
+            .between(1, 86400)
+            .called("SECONDS");
         declare_json(arguments, json_);
         arguments.footer(
             "To replace a transmitter, raise its number in the hardware column. To revoke one, delete its rows.\n"
             "plant.toml is read only when the plant starts.\n"
-            "Exit status 1 means that a flow or a setting stays as it was, or that a new one is not admitted yet.");
+            "Exit status 1 means that a flow, a gateway or a setting stays as it was, or that a new one is not "
+            "admitted yet.");
     }
 
     ExitStatus run() override {
@@ -83,7 +92,13 @@ public:
         require_command_right(access);
         const Settings edited = live::edited_settings(running_.state(), folder_, plant);
         net::Loop loop;
-        change::Change change(loop, running_.state(), access.credential, std::move(plant), dry_run_);
+        const auto say = [this](const std::string& text) {
+            fmt::print(json_ ? stderr : stdout, "{}\n", text);
+            std::fflush(stdout);
+        };
+        change::Change change(loop, running_.state(), access.credential, std::move(plant),
+                              {dry_run_, addresses_ ? client::read_addresses(*addresses_) : client::Addresses{},
+                               from_seconds(wait_s_), say});
         if (!json_) {
             for (const Difference& difference : change.differences()) fmt::print("{}\n", to_text(difference));
             std::fflush(stdout);
@@ -91,7 +106,8 @@ public:
         const change::Outcome outcome = dry_run_ ? change::Outcome{} : change.apply(from_seconds(watch_s_));
         json_ ? print_json(change.differences(), outcome, edited) : print_text(change.differences(), outcome, edited);
         const auto admitted = [](const change::Verdict& flow) { return flow.state == name(FlowState::admitted); };
-        const bool all_done = edited.empty() && outcome.kept.empty() && std::ranges::all_of(outcome.added, admitted);
+        const bool all_done = edited.empty() && outcome.unfinished.empty() && outcome.kept.empty() &&
+                              std::ranges::all_of(outcome.added, admitted);
         return all_done || dry_run_ ? ExitStatus::ok : ExitStatus::broken;
     }
 
@@ -101,6 +117,8 @@ private:
     bool dry_run_ = false;
     bool json_ = false;
     double watch_s_ = 20;
+    double wait_s_ = 600;
+    std::optional<std::filesystem::path> addresses_;
 };
 
 const Registration<ApplyCommand> registration{"apply", "Put a plant's edited lists in force while it runs"};

@@ -35,7 +35,7 @@ private:
         const bool known = live::revoke_client(state, name);
         live::keep_revoked_copy(state);
         const live::Confirmations gateways = live::spread_revoked(state);
-        if (!gateways.by_majority()) {
+        if (!gateways.by_majority) {
             fmt::print(
                 stderr,
                 "Not yet revoked: it takes a majority of the gateways, and {} did not confirm it. Run this again "

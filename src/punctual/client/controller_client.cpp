@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "punctual/client/gateway_dialer.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/ignored_drops.hpp"
 #include "punctual/host/link_wire.hpp"
@@ -34,21 +35,26 @@ ControllerConfig config_for(const Access& access, const ControllerOptions& optio
 
 }  // namespace
 
-struct ControllerClient::Parts {
+struct ControllerClient::Parts final : ControlListener {
     Parts(net::Loop& loop, const Access& access, const ControllerOptions& options)
         : observer(role_of(access, options) == ControllerRole::observer),
           waker(loop, *options.clock,
                 {[this] { return next_wakeup(); }, [this](Instant now) { controller.on_wakeup(now); }}),
           wire(waker),
+          dialer(loop, access, wire),
           controller(options.clock->now(), config_for(access, options), options.directory, wire,
                      host::or_ignored(options.drops)),
           time_of_day(loop, 1s, [this] {
               waker.enter([this](Instant now) { controller.set_time_of_day(now, net::utc_now()); });
           }) {
         wire.serve(controller);
-        for (const auto& [name, endpoint] : access.addresses.gateways) wire.dial(gateway_connector(loop, access, name));
+        controller.subscribe(*this);
+        dialer.start();
+        dialer.follow(options.directory);
         waker.settle();
     }
+
+    void on_directory(const Directory& directory) override { dialer.follow(directory); }
 
     /// Each flow has reviews of its own, and setting the machine's timer costs more than a review. So they share turns.
     [[nodiscard]] Instant next_wakeup() const {
@@ -70,6 +76,7 @@ struct ControllerClient::Parts {
     bool observer;
     host::Waker waker;
     host::LinkWire wire;
+    GatewayDialer dialer;
     Controller controller;
     net::Ticker time_of_day;
 };

@@ -52,8 +52,8 @@ std::string Controller::obstacle(const FlowSpec& wanted) const { return logic_->
 
 Controller::ListsHeard Controller::lists_heard() const {
     const control::GatewayLinks& links = logic_->around.gateways;
-    const auto heard = static_cast<std::size_t>(std::ranges::count_if(links.all(), &control::GatewayLink::gave_lists));
-    return {heard >= links.majority(), heard == links.all().size()};
+    constexpr auto heard = &control::GatewayLink::gave_lists;
+    return {links.quorum().is_majority(links.with_link(heard)), std::ranges::all_of(links.all(), heard)};
 }
 
 bool Controller::ask_links(Address gateway, const wire::LinksWanted& wanted, wire::OnLinkPage answer) {

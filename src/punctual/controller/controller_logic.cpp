@@ -7,6 +7,7 @@
 
 #include "punctual/core/directory_sense.hpp"
 #include "punctual/core/lineage.hpp"
+#include "punctual/core/membership.hpp"
 
 namespace punctual {
 namespace {
@@ -211,6 +212,8 @@ void Controller::Logic::put_in_force(Directory next) {
     directory = std::move(next);
     around.gateways.on_directory(directory);
     if (proposed_ && proposed_->directory.version <= directory.version) proposed_.reset();
+    // The gateways would not take it any more.
+    if (proposed_ && proposed_->directory.membership.steps != directory.membership.steps) proposed_.reset();
     flows.set_directory(directory);
     if (mirror_) {
         for (const RemovedFlow& removed : directory.past.flows) mirror_->forget(removed.id);
@@ -230,6 +233,9 @@ void Controller::Logic::propose(Directory wanted) {
         throw std::invalid_argument(fmt::format("{} has another number: keep that, or take a new name", name));
     if (!makes_sense(wanted))
         throw std::invalid_argument("a change needs two gateways, distinct numbers, and flows within their limits");
+    if (wanted.band != directory.band ||
+        ((wanted.membership != Membership{} || directory.membership.steps > 0) && !same_gateways(wanted, directory)))
+        throw std::invalid_argument("its gateways or channels are not those in force: start from `directory()`");
     if (const FlowEntry* moved = moved_flow(wanted, directory))
         throw std::invalid_argument(fmt::format("{} has run with another device or direction", moved->name));
     if (const auto names = replace_revoked_keys(wanted, directory); !names.empty())

@@ -13,8 +13,8 @@ constexpr std::size_t reviews_at_once = 16;
 
 void FlowTable::set_directory(const Directory& directory) {
     around_.roster.set_directory(directory);
-    around_.gateways.set_listed(static_cast<std::size_t>(around_.roster.gateways()));
-    around_.others.set_gateways(static_cast<std::size_t>(around_.roster.gateways()));
+    around_.gateways.set_quorum(around_.now, Quorum(directory));
+    around_.others.set_quorum(around_.gateways.quorum());
     valves_.clear();
     for (Slot& slot : slots_) slot.listed = false;
     for (const FlowEntry& entry : directory.flows) list(entry.spec);

@@ -30,6 +30,11 @@ Instant as_if_near(Instant now, Instant answered, Instant before) {
 
 }  // namespace
 
+void GatewayLinks::set_quorum(Instant now, const Quorum& quorum) {
+    // Lists by which it has no majority may be several changes old, and what it read by them proves nothing.
+    if (std::exchange(quorum_, quorum) != quorum && now >= majority_answered_ + ready_lease) has_read_past_ = false;
+}
+
 void GatewayLinks::add(Instant now, LinkId link, Address gateway, wire::Hello hello) {
     std::erase_if(links_, [&](const GatewayLink& old) { return old.gateway == gateway; });
     const auto place =
@@ -124,14 +129,11 @@ bool GatewayLinks::on_pulse(Instant now, GatewayLink& from, const wire::Pulse& p
     if (pulse.ready && from.gave_checkpoints) answered_ready_ = std::max(answered_ready_, answered);
     forget_past_if_away(now);
     read_past(now);
-    answers_.clear();
-    for (const GatewayLink& each : links_) {
-        if (each.custody) answers_.push_back(each.clock.answered().value_or(long_ago));
-    }
-    if (answers_.size() < majority()) return false;
-    const auto last_of_majority = answers_.end() - static_cast<std::ptrdiff_t>(majority());
-    std::ranges::nth_element(answers_, last_of_majority);
-    if (*last_of_majority <= majority_answered_) return false;
+    const std::optional<Instant> last_of_majority = quorum_.reached_by_majority([this](Address gateway) {
+        const GatewayLink* link = find(gateway);
+        return link != nullptr && link->custody ? link->clock.answered().value_or(long_ago) : long_ago;
+    });
+    if (!last_of_majority || *last_of_majority <= majority_answered_) return false;
     const bool was_away = now >= std::exchange(majority_answered_, *last_of_majority) + ready_lease;
     majority_heard_ = as_if_near(now, majority_answered_, majority_heard_);
     return was_away;
@@ -153,13 +155,13 @@ void GatewayLinks::forget_past_if_away(Instant now) {
 
 void GatewayLinks::read_past(Instant now) {
     // A pulse comes before the lists do.
-    if (has_read_past_ || listed_ == 0) return;
+    if (has_read_past_ || quorum_.voters().empty()) return;
     const auto whole = [&](const GatewayLink& each) {
         return each.custody && each.custody->whole && !each.owes_checkpoints && now < each.current_to() + ready_lease;
     };
-    has_read_past_ = std::cmp_greater_equal(std::ranges::count_if(links_, whole), wire::meets_every_majority(listed_));
+    has_read_past_ = quorum_.meets_every_majority(with_link(whole));
     read_past_at_ = now;
-    for (GatewayLink& each : links_) each.vouched = has_read_past_ && whole(each);
+    for (GatewayLink& each : links_) each.vouched = has_read_past_ && quorum_.has_vote(each.gateway) && whole(each);
 }
 
 std::vector<LinkId> GatewayLinks::custodians(Instant now) const {
@@ -167,7 +169,7 @@ std::vector<LinkId> GatewayLinks::custodians(Instant now) const {
     for (const GatewayLink& each : links_) {
         if (each.custody) found.push_back(each.link);
     }
-    if (found.size() < majority() || now > majority_heard_ + lately) found.clear();
+    if (!quorum_.is_majority(with_link(&GatewayLink::custody)) || now > majority_heard_ + lately) found.clear();
     return found;
 }
 
@@ -205,7 +207,8 @@ std::vector<LinkId> GatewayLinks::choose(Instant now, std::size_t count) {
     for (const bool best : {true, false}) {
         for (std::size_t i = 0; i < links_.size() && chosen.size() < count; ++i) {
             const GatewayLink& gateway = links_[(turn_ + i) % links_.size()];
-            if (gateway.answering(now) && gateway.working(now) == best) chosen.push_back(gateway.link);
+            const bool is_good = gateway.working(now) && quorum_.has_vote(gateway.gateway);
+            if (gateway.answering(now) && is_good == best) chosen.push_back(gateway.link);
         }
     }
     return chosen;

@@ -8,6 +8,7 @@
 #include "punctual/controller/lookout.hpp"
 #include "punctual/controller/promise/terms.hpp"
 #include "punctual/controller/status.hpp"
+#include "punctual/core/quorum.hpp"
 #include "punctual/wire/control.hpp"
 #include "punctual/wire/wire.hpp"
 
@@ -53,7 +54,7 @@ public:
     /// Only a controller that `promises` needs a majority of the gateways.
     GatewayLinks(Wire& wire, bool promises) : wire_(wire), promises_(promises) {}
 
-    void set_listed(std::size_t gateways) { listed_ = gateways; }
+    void set_quorum(Instant now, const Quorum& quorum);
 
     /// Replaces any other link to the same gateway.
     void add(Instant now, LinkId link, Address gateway, wire::Hello hello);
@@ -73,9 +74,14 @@ public:
     /// Up to `count` gateways that are ready and prompt, or failing those, answering. Calls take them in turn.
     std::vector<LinkId> choose(Instant now, std::size_t count);
 
-    [[nodiscard]] std::size_t majority() const { return wire::majority_of(listed_); }
-    /// The listed gateways to which there is no link.
-    [[nodiscard]] std::size_t unlinked() const { return listed_ - std::min(listed_, links_.size()); }
+    [[nodiscard]] const Quorum& quorum() const { return quorum_; }
+    /// The set of the gateways that have such a link, as `Quorum` takes it.
+    [[nodiscard]] auto with_link(auto test) const {
+        return [this, test](Address gateway) {
+            const GatewayLink* link = find(gateway);
+            return link != nullptr && std::invoke(test, *link);
+        };
+    }
     /// All that have given their checkpoints, if a majority of the listed ones has and is answering. Otherwise none.
     [[nodiscard]] std::vector<LinkId> custodians(Instant now) const;
     /// A majority has answered beats that were sent no earlier than this.
@@ -139,12 +145,11 @@ private:
 
     Wire& wire_;
     bool promises_;
-    std::size_t listed_ = 0;
+    Quorum quorum_;
     bool has_read_past_ = false;
     Instant read_past_at_ = long_ago;
     Instant majority_answered_ = long_ago;
     Instant majority_heard_ = long_ago;                            ///< The same, but for the delay of a long wire.
-    std::vector<Instant> answers_;                                 ///< Kept only so that it need not be allocated.
     std::vector<GatewayLink> links_;                               ///< One a gateway, by address.
     std::map<Address, std::pair<std::string, Instant>> refusals_;  ///< Why, and when.
     std::map<Address, wire::StoreMark> marks_;

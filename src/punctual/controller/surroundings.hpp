@@ -107,7 +107,11 @@ struct Surroundings {
         return gateway ? roster.name(*gateway) + " says that " + gateways.refusal(now, *gateway) : "";
     }
     /// So many links have closed that the gateways may tell a successor that this controller has stopped.
-    [[nodiscard]] bool may_seem_stopped() const { return gateways.unlinked() >= others.witnesses(); }
+    [[nodiscard]] bool may_seem_stopped() const {
+        const Quorum& quorum = gateways.quorum();
+        return quorum.voters().size() > 1 &&
+               quorum.may_be_majority([this](Address gateway) { return gateways.find(gateway) == nullptr; });
+    }
     [[nodiscard]] bool observer() const { return config.role == ControllerRole::observer; }
     [[nodiscard]] UtcTime time_of_day(Instant at) const { return UtcTime{at.time_since_epoch() + day_offset}; }
 };

@@ -83,7 +83,8 @@ struct Departure {
     Address address{};
     std::uint32_t count = 1;  ///< It may come back, and go again.
     std::string name;
-    std::uint32_t replaced = 0;  ///< At so many of those times another took its place, so the list got no shorter.
+    /// At so many of those times no vote was lost: another took its place, or it had given its vote up.
+    std::uint32_t replaced = 0;
 
     auto operator<=>(const Departure&) const = default;
 };
@@ -103,6 +104,45 @@ struct Past {
     bool operator==(const Past&) const = default;
 };
 
+/// The one gateway that is being added to a running plant, or removed from it. Meanwhile the mesh gives it no cell,
+/// and its disk does not count as one of a reading's two.
+struct GatewayChange {
+    enum class Stage : std::uint8_t {
+        catching_up,  ///< It is being filled, and has no vote.
+        joining,      ///< A majority must be one both with it and without it.
+        leaving,      ///< The same, while its devices move to other gateways.
+        retiring,     ///< It has no vote, and the others copy what it holds.
+    };
+
+    std::string gateway;
+    Stage stage = Stage::catching_up;
+
+    bool operator==(const GatewayChange&) const = default;
+};
+
+struct GatewayEndpoint {
+    std::string gateway;
+    std::string endpoint;  ///< HOST:PORT
+
+    bool operator==(const GatewayEndpoint&) const = default;
+};
+
+/// How the set of gateways has been changed while the plant ran. See journal/changing-gateways.md.
+struct Membership {
+    std::uint32_t steps = 0;  ///< Goes up with each stage.
+    std::optional<GatewayChange> change;
+    std::vector<GatewayEndpoint> endpoints;  ///< Of those that were added, which older folders don't name.
+
+    bool operator==(const Membership&) const = default;
+};
+
+/// The channels of a plant whose list has been changed, so that some devices' files may have an earlier one.
+struct ChannelList {
+    std::vector<std::uint8_t> channels;  ///< Empty if it never has.
+
+    bool operator==(const ChannelList&) const = default;
+};
+
 /// The lists of devices and flows: all that gateways and controllers know of a plant.
 /// Addresses and flow numbers are small, but may have gaps and need not follow the order of the lists.
 struct Directory {
@@ -111,6 +151,8 @@ struct Directory {
     std::vector<FlowEntry> flows;
     std::vector<FlowRange> ranges;  ///< Of the flows that have a `min` or a `max`.
     Past past;
+    Membership membership;
+    ChannelList band;
 
     bool operator==(const Directory&) const = default;
 };

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "punctual/core/names.hpp"
+#include "punctual/core/quorum.hpp"
 
 namespace punctual {
 namespace {
@@ -91,6 +92,8 @@ void add_departures(std::vector<Departure>& known, const std::vector<Departure>&
 
 Directory lists_of(const Directory& directory) {
     Directory lists{0, directory.devices, directory.flows, directory.ranges, {.named_from = directory.past.named_from}};
+    lists.membership = {directory.membership.steps, directory.membership.change};
+    lists.band = directory.band;
     std::ranges::sort(lists.devices, {}, &DeviceEntry::address);
     std::ranges::sort(lists.flows, {}, [](const FlowEntry& flow) { return flow.spec.id; });
     std::ranges::sort(lists.ranges, {}, &FlowRange::flow);
@@ -159,7 +162,7 @@ void inherit_departures(Directory& next, const Directory& before) {
     const auto gateways = [](const Directory& lists) {
         return std::ranges::count(lists.devices, Role::gateway, &DeviceEntry::role);
     };
-    const std::uint32_t replaced = gateways(next) >= gateways(before) ? 1 : 0;
+    const Quorum quorum(before);
     std::vector<Departure> gone = before.past.departures;
     for (const DeviceEntry& node : before.devices) {
         const auto stays = [&](const DeviceEntry& other) {
@@ -168,7 +171,8 @@ void inherit_departures(Directory& next, const Directory& before) {
         if (node.role != Role::gateway || std::ranges::any_of(next.devices, stays)) continue;
         const auto last = std::ranges::find(gone, node.address, &Departure::address);
         const Departure earlier = last != gone.end() ? *last : Departure{.count = 0};
-        gone.push_back({node.address, earlier.count + 1, node.name, earlier.replaced + replaced});
+        const bool replaced = gateways(next) >= gateways(before) || !quorum.has_vote(node.address);
+        gone.push_back({node.address, earlier.count + 1, node.name, earlier.replaced + (replaced ? 1 : 0)});
     }
     add_departures(next.past.departures, gone);
 }

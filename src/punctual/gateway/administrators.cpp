@@ -30,6 +30,7 @@ void Administrators::report(Instant now) {
         saved.directory = gateway_.directory.saved_stamp();
         if (gateway_.revocations.saved()) saved.revoked = gateway_.revocations.names();
         saved.disk_fails = gateway_.log.health_as_keeper(now) == wire::DiskHealth::failed;
+        saved.progress = progress_;
         if (saved == told) continue;
         gateway_.outlet.send(link, saved);
         told = std::move(saved);

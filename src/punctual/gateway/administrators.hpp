@@ -34,12 +34,15 @@ public:
     [[nodiscard]] bool has(LinkId link) const { return told_.contains(link); }
     /// Returns false if they are no message.
     bool on_bytes(Instant now, LinkId link, ByteView bytes);
+    [[nodiscard]] bool any() const { return !told_.empty(); }
+    void set_progress(wire::ChangeProgress progress) { progress_ = std::move(progress); }
     /// Tells each what has reached the disk.
     void report(Instant now);
 
 private:
     Neighbours gateway_;
     std::map<LinkId, std::optional<wire::ListsSaved>> told_;
+    wire::ChangeProgress progress_;
 };
 
 }  // namespace punctual

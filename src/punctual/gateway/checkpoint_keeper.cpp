@@ -8,9 +8,11 @@ CheckpointKeeper::CheckpointKeeper(const GatewayConfig& config, const Notes& not
     : config_(config),
       gateway_(neighbours),
       store_(notes, gateway_.log),
-      custodian_(config.address, notes, store_.was_damaged(), {gateway_.log, gateway_.ring, gateway_.stores}) {}
+      custodian_(config.address, notes, store_.was_damaged(),
+                 {gateway_.log, gateway_.ring, gateway_.stores, gateway_.directory}) {}
 
 void CheckpointKeeper::on_directory(Instant now) {
+    merged_at_.reset();
     custodian_.set_directory(gateway_.directory.directory());
     if (review_custody(now)) return;
     // A gateway that was not listed until now may have ignored this one.
@@ -24,6 +26,7 @@ void CheckpointKeeper::tick() {
 
 void CheckpointKeeper::advance(Instant now) {
     review_custody(now);
+    merged_at_ = custodian_.has_merged() ? std::optional(merged_at_.value_or(store_.mark())) : std::nullopt;
     store_.advance();
     // The disk must not call itself whole before it has the checkpoints that make it so.
     if (save_custody_at_ && store_.has_synced(*save_custody_at_)) {

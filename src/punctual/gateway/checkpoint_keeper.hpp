@@ -48,6 +48,8 @@ public:
 
     /// Whether this disk lacks nothing that it has ever confirmed.
     [[nodiscard]] bool whole() const { return custodian_.custody().whole && !custodian_.is_unproven_founder(); }
+    /// Whether this disk has all that `Custodian::has_merged` speaks of.
+    [[nodiscard]] bool has_merged() const { return merged_at_ && store_.has_synced(*merged_at_); }
     /// One more than the highest number of a flow that has a checkpoint or a block of serials.
     [[nodiscard]] std::uint32_t flows_used() const {
         return std::max(store_.kept().end(), gateway_.serial_blocks.end());
@@ -84,6 +86,7 @@ private:
     std::pair<wire::PeerCustody, bool> told_peers_;
     wire::Custody told_clients_;
     std::optional<CheckpointStore::Mark> save_custody_at_;
+    std::optional<CheckpointStore::Mark> merged_at_;
     std::map<Address, std::uint64_t> requests_;  ///< Each peer's last `PeerCustody::asks`.
 };
 

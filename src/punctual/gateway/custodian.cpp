@@ -37,8 +37,23 @@ wire::PeerCustody Custodian::word() const {
             .whole = is_whole(),
             .merged = kept_.merged,
             .loss = kept_.loss,
-            .asks = custody().whole ? 0 : request_,
-            .damaged = kept_.damaged};
+            .asks = custody().whole && !gateway_.ring.quorum().is_joint() ? 0 : request_,
+            .damaged = kept_.damaged,
+            .joint_lists = joint_lists()};
+}
+
+std::uint64_t Custodian::joint_lists() const {
+    const DirectoryKeeper& lists = gateway_.directory;
+    return gateway_.ring.quorum().is_joint() && lists.is_announced() ? lists.stamp().version : 0;
+}
+
+// A controller gets a gateway's lists before any later confirmation of that gateway's. So what the gateway confirmed to
+// a controller with earlier lists, it had before it answered here.
+bool Custodian::has_merged() const {
+    return joint_lists() != 0 && custody().whole && gateway_.ring.quorum().meets_every_majority([&](Address gateway) {
+        const wire::PeerCustody* answer = answer_of(gateway);
+        return gateway == address_ || (answer != nullptr && answer->whole && answer->joint_lists == joint_lists());
+    });
 }
 
 void Custodian::set_directory(const Directory& directory) {
@@ -63,7 +78,7 @@ void Custodian::review() {
     if (is_unproven_founder()) {
         std::set<Address> met;
         for (const wire::StoreRecord& each : gateway_.stores.table().stores) met.insert(each.address);
-        met_majority_ = met.size() >= wire::majority_of(gateway_.ring.others().size() + 1);
+        met_majority_ = met.size() >= majority_of(gateway_.ring.quorum().voters().size());
     }
     if (!custody().whole && !is_unproven_founder()) judge_answers();
     if (custody().whole) kept_.loss = std::max(kept_.loss, heard_loss_);
@@ -95,30 +110,37 @@ bool Custodian::is_newcomer(Address gateway, const wire::PeerCustody& its_word) 
 }
 
 void Custodian::judge_answers() {
+    const Quorum& quorum = gateway_.ring.quorum();
+    const wire::PeerCustody own = word();
+    std::set<Address> whole;
     std::size_t answered = 0;
-    std::size_t whole = is_whole() ? 1 : 0;
-    std::size_t newcomers = is_newcomer(address_, word()) ? 1 : 0;
-    std::uint32_t most_merged = is_whole() ? kept_.merged : 0;
-    bool any_unmerged = is_whole();
-    for (const Ring::Member& member : gateway_.ring.others()) {
-        const wire::PeerCustody* answer = answer_of(member.address);
+    std::size_t newcomers = 0;
+    std::uint32_t most_merged = 0;
+    bool any_unmerged = own.whole;
+    for (const Address gateway : quorum.voters()) {
+        const wire::PeerCustody* answer = gateway == address_ ? &own : answer_of(gateway);
         if (answer == nullptr) continue;
         ++answered;
-        newcomers += is_newcomer(member.address, *answer) ? 1 : 0;
+        newcomers += is_newcomer(gateway, *answer) ? 1 : 0;
         if (!answer->whole) continue;
-        ++whole;
+        whole.insert(gateway);
         most_merged = std::max(most_merged, answer->merged);
         any_unmerged = any_unmerged || answer->merged < departures_;
     }
+    const bool meets_joint_quorum =
+        !quorum.is_joint() || quorum.meets_every_majority([&](Address gateway) { return whole.contains(gateway); });
+    const auto enough_of = [&](std::size_t listed) {
+        return meets_joint_quorum && whole.size() >= read_quorum_of(listed);
+    };
     // The majorities to meet are those of the list before the departures that no disk has made up for.
     const std::size_t left = any_unmerged ? departures_ - std::min(most_merged, departures_ - 1) : 0;
-    const std::size_t listed = gateway_.ring.others().size() + 1 + left;
-    if (whole < wire::meets_every_majority(listed)) {
-        if (answered < gateway_.ring.others().size()) return;
+    const std::size_t listed = quorum.voters().size() + left;
+    if (!enough_of(listed)) {
+        if (answered < quorum.voters().size()) return;
         // A newcomer has lost nothing, but one that took another's place lacks what that one had.
         const std::size_t added = newcomers - std::min<std::size_t>(newcomers, replacements_);
         kept_.loss = std::max(kept_.loss, heard_loss_);
-        if (whole == 0 || whole < wire::meets_every_majority(listed - added))
+        if (whole.empty() || !enough_of(listed - added))
             kept_.loss = {kept_.loss.count + 1, std::max(kept_.loss.flows, flows_)};
     }
     if (!is_whole()) kept_.refilled = gateway_.stores.id();

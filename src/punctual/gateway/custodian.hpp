@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "punctual/gateway/directory_keeper.hpp"
 #include "punctual/gateway/ring.hpp"
 #include "punctual/gateway/store_tracker.hpp"
 
@@ -16,12 +17,15 @@ namespace punctual {
 ///
 /// When the list gets shorter, majorities of the longer list have to be met too. So each of the others vouches to
 /// no controller until it has merged the checkpoints of enough disks for that, its own included.
+///
+/// A change of a running plant needs none of that. Each gateway merges under the joint quorum, and stays whole.
 class Custodian {
 public:
     struct Neighbours {
         BatchLog& log;
         const Ring& ring;
         const StoreTracker& stores;
+        const DirectoryKeeper& directory;
     };
 
     Custodian(Address address, const Notes& notes, bool checkpoints_damaged, const Neighbours& neighbours);
@@ -42,6 +46,8 @@ public:
     /// nothing to peers of its checkpoints before it has met a majority.
     [[nodiscard]] bool is_unproven_founder() const { return is_whole() && !kept_.refilled && !met_majority_; }
     [[nodiscard]] bool is_whole() const;
+    /// Under a joint quorum: it has been sent every checkpoint that was, or ever will be, confirmed by earlier lists.
+    [[nodiscard]] bool has_merged() const;
 
 private:
     struct Kept {
@@ -53,6 +59,8 @@ private:
     };
 
     [[nodiscard]] bool has_to_merge() const { return kept_.merged < departures_; }
+    /// As in `wire::PeerCustody`.
+    [[nodiscard]] std::uint64_t joint_lists() const;
     /// The peer's answer to the present request, if it is from the store that the table has at that address.
     [[nodiscard]] const wire::PeerCustody* answer_of(Address peer) const;
     /// It was added to the list or put back on it, and has had one store since, which is not whole yet but has lost no

@@ -7,6 +7,7 @@
 
 #include "punctual/core/directory_sense.hpp"
 #include "punctual/core/lineage.hpp"
+#include "punctual/core/membership.hpp"
 #include "punctual/gateway/stored_messages.hpp"
 
 namespace punctual {
@@ -14,17 +15,6 @@ namespace {
 
 constexpr const char* directory_note = "directory";
 constexpr const char* followed_note = "directory-followed";
-
-bool same_gateways(const Directory& one, const Directory& other) {
-    const auto gateways = [](const Directory& directory) {
-        std::map<Address, std::string> names;
-        for (const DeviceEntry& node : directory.devices) {
-            if (node.role == Role::gateway) names[node.address] = node.name;
-        }
-        return names;
-    };
-    return gateways(one) == gateways(other);
-}
 
 /// Earlier releases kept no past but the flows' names.
 std::shared_ptr<const Directory> with_past_flows(std::shared_ptr<const Directory> directory, FlowNames names) {
@@ -40,7 +30,13 @@ std::shared_ptr<const Directory> with_past_flows(std::shared_ptr<const Directory
 
 wire::DirectoryStamp stamp_of(const Directory& directory) {
     // The first version comes from each gateway's own files, and is never sent.
-    return {directory.version, directory.version > 1 ? checksum(encoded(lists_of(directory))) : 0};
+    if (directory.version <= 1) return {directory.version, 0};
+    const Directory lists = lists_of(directory);
+    Buffer bytes = encoded(lists);
+    // Stores hold stamps, so lists that 0.2.0 could have had keep the checksum that they had there.
+    if (lists.membership == Membership{} && lists.band == ChannelList{})
+        bytes.resize(bytes.size() - encoded(lists.membership).size() - encoded(lists.band).size());
+    return {directory.version, checksum(bytes)};
 }
 
 Directory lists_in(const Notes& notes) {

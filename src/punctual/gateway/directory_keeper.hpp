@@ -28,8 +28,10 @@ public:
     /// Returns true if `saved_stamp` has changed. Call it after each write.
     bool note_saving();
     /// A majority has saved the one in force.
-    void confirm() { confirmed_ = directory_; }
+    void confirm() { std::tie(confirmed_, confirmed_stamp_) = std::tie(directory_, stamp_); }
     [[nodiscard]] bool is_confirmed() const { return confirmed_ == directory_; }
+    /// Whether its clients have been told of the one in force, and none will ever be told of an earlier one.
+    [[nodiscard]] bool is_announced() const { return confirmed_stamp_ == stamp_ && saved_stamp_ == stamp_; }
 
     /// Returns true on first finding that this peer's numbers mean other names.
     bool finds_clash(Address peer, const Directory& theirs);
@@ -66,6 +68,7 @@ private:
     Buffer names_;  ///< The note of every flow's name, in its stored form, which is the smallest.
     std::shared_ptr<const Directory> directory_;
     std::shared_ptr<const Directory> confirmed_;
+    wire::DirectoryStamp confirmed_stamp_;
     wire::DirectoryStamp saved_stamp_;
     wire::DirectoryStamp stamp_;
     wire::DirectoryStamp followed_;  ///< Of the last given one that was in force. Later changes may have come by wire.

@@ -50,6 +50,7 @@ public:
     void go_on_air(Instant now, std::uint64_t first_count) override { root.go_on_air(now, first_count); }
     void set_serving(Instant now, bool serving) override { root.set_serving(now, serving); }
     [[nodiscard]] bool cell_is_stranded(Instant since) const override { return root.cell_is_stranded(since); }
+    [[nodiscard]] Coverage coverage(Instant now) const override { return root.coverage(now); }
     void set_grant(const Grant& grant) override { root.set_grant(grant); }
     void set_wired_time(const std::optional<WiredTime>& time) override { root.set_wired_time(time); }
     void on_stored_page(ByteView bytes) override { root.on_stored_page(bytes); }

@@ -81,7 +81,10 @@ void ListsExchange::advance(Instant now) {
     if (gateway_.directory.follow_folder(current_to)) gateway_.on_change(now);
     if (!proposal_ || current_to < proposal_->since || !gateway_.quorum.majority_answered(proposal_->since)) return;
     const Directory proposed = std::exchange(proposal_, std::nullopt)->directory;
-    if (proposed.version > gateway_.directory.stamp().version) adopt(now, proposed);
+    // One that was made before the last stage of a change of gateways would undo that stage.
+    const Directory& in_force = gateway_.directory.directory();
+    if (proposed.version > in_force.version && proposed.membership.steps == in_force.membership.steps)
+        adopt(now, proposed);
 }
 
 bool ListsExchange::fetch_newer(Instant now) {
@@ -99,12 +102,13 @@ bool ListsExchange::fetch_newer(Instant now) {
 void ListsExchange::confirm() {
     DirectoryKeeper& directory = gateway_.directory;
     if (directory.is_confirmed()) return;
-    const auto has_saved = [&](const auto& peer) {
-        return peer.second.saved == directory.stamp() && gateway_.ring.find(peer.second.address) != nullptr;
+    const auto has_saved = [&](Address gateway) {
+        if (gateway == gateway_.ring.self()) return directory.saved_stamp() == directory.stamp();
+        return std::ranges::any_of(peers_, [&](const auto& peer) {
+            return peer.second.address == gateway && peer.second.saved == directory.stamp();
+        });
     };
-    const auto disks =
-        std::ranges::count_if(peers_, has_saved) + (directory.saved_stamp() == directory.stamp() ? 1 : 0);
-    if (std::cmp_less(disks, wire::majority_of(gateway_.ring.others().size() + 1))) return;
+    if (!gateway_.ring.quorum().is_majority(has_saved)) return;
     directory.confirm();
     const wire::DirectoryUpdate update = directory.for_clients();
     for (const Clients::Client& client : gateway_.clients.all()) {

@@ -19,28 +19,26 @@ void ReadQuorum::on_answer(Instant now, Address peer, const wire::PollAnswer& an
     has_answered_ = has_answered_ || answer.whole || current_to(now) != Instant::min();
 }
 
+wire::PollAnswer ReadQuorum::answer_of(Instant now, Address gateway) const {
+    if (gateway == ring_.self()) return {now, whole()};
+    const auto found = answers_.find(gateway);
+    return found != answers_.end() ? found->second : wire::PollAnswer{Instant::min()};
+}
+
 bool ReadQuorum::majority_answered(Instant since) const {
-    const auto answered = [&](const Ring::Member& member) {
-        const auto found = answers_.find(member.address);
-        return found != answers_.end() && found->second.poll_sent_at >= since;
-    };
-    const std::size_t majority = wire::majority_of(ring_.others().size() + 1);
-    return std::cmp_greater_equal(1 + std::ranges::count_if(ring_.others(), answered), majority);
+    return ring_.quorum().is_majority([&](Address gateway) { return answer_of(since, gateway).poll_sent_at >= since; });
 }
 
 Instant ReadQuorum::current_to(Instant now) const {
+    const std::optional<Instant> by_whole_disks = ring_.quorum().reached_by_read_quorum([&](Address gateway) {
+        const wire::PollAnswer answer = answer_of(now, gateway);
+        return answer.whole ? answer.poll_sent_at : Instant::min();
+    });
+    if (by_whole_disks && *by_whole_disks != Instant::min()) return *by_whole_disks;
     Instant all_heard = now;
-    std::vector<Instant> whole_heard(whole() ? 1 : 0, now);
-    for (const Ring::Member& member : ring_.others()) {
-        const auto found = answers_.find(member.address);
-        const wire::PollAnswer answer = found != answers_.end() ? found->second : wire::PollAnswer{Instant::min()};
-        all_heard = std::min(all_heard, answer.poll_sent_at);
-        if (answer.whole) whole_heard.push_back(answer.poll_sent_at);
-    }
-    const std::size_t needed = wire::meets_every_majority(ring_.others().size() + 1);
-    if (whole_heard.size() < needed) return all_heard;
-    std::ranges::sort(whole_heard, std::greater{});
-    return whole_heard[needed - 1];
+    for (const Address gateway : ring_.quorum().voters())
+        all_heard = std::min(all_heard, answer_of(now, gateway).poll_sent_at);
+    return all_heard;
 }
 
 }  // namespace punctual

@@ -38,6 +38,8 @@ public:
     [[nodiscard]] bool has_answered() const { return has_answered_ || ring_.others().empty(); }
 
 private:
+    [[nodiscard]] wire::PollAnswer answer_of(Instant now, Address gateway) const;
+
     Ring& ring_;
     std::function<bool()> whole_;
     Instant polled_at_ = Instant::min();

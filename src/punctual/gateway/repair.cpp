@@ -44,6 +44,10 @@ void Repair::tick(Instant now) {
     if (!missing.empty() || !log_.damaged().empty()) fetch_at_ = now;
 }
 
+void Repair::on_directory() {
+    for (auto& [address, donor] : donors_) donor.is_current = donor.was_level = false;
+}
+
 void Repair::make_offers(Instant now) {
     const bool own_disk_works = log_.health_as_keeper(now) != wire::DiskHealth::failed;
     std::map<Address, Holdings> offers;
@@ -72,6 +76,7 @@ void Repair::on_offer(Instant now, Address from, const wire::Offer& offer) {
     const bool begins_to_wait = !std::exchange(donor.awaits_taken, offer.awaits_taken) && offer.awaits_taken;
     owes_answer_ = owes_answer_ || begins_to_wait;
     donor.offered_at = now;
+    donor.is_current = true;
     donor.reached.reset();
     settle(from, donor);
     // It may be far off in the ring, and neither a fetch nor an offer goes to a peer that is not watched.
@@ -84,6 +89,7 @@ void Repair::settle(Address address, Donor& donor) {
     donor.missing.remove(log_.holdings());
     donor.missing.remove(declined_);
     if (!donor.missing.empty()) return;
+    donor.was_level = donor.is_current;
     stores_.on_level_with(address);
     owes_answer_ = owes_answer_ || (lacked_some && donor.awaits_taken);
 }

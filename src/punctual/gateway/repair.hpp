@@ -23,6 +23,13 @@ public:
     void on_want(Address from, wire::Want want);
     void on_page(Instant now, Address from, const wire::Page& page);
 
+    /// The ring may have other homes now.
+    void on_directory();
+    /// Whether this disk has had all of an offer that the peer has made since then.
+    [[nodiscard]] bool is_level_with(Address peer) const {
+        return donors_.contains(peer) && donors_.at(peer).was_level;
+    }
+
     void on_wakeup(Instant now);
     [[nodiscard]] Instant next_wakeup() const { return fetch_at_; }
 
@@ -32,6 +39,8 @@ private:
         Holdings offered;
         Holdings missing;
         bool awaits_taken = false;
+        bool is_current = false;  ///< Its offer has come since the directory last changed.
+        bool was_level = false;
         Instant offered_at;
         /// Batches in an offer may still be on their way here from their origin.
         Instant not_before;

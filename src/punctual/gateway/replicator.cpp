@@ -94,7 +94,8 @@ Replicator::Flight& Replicator::launch(Instant now, const wire::TimeSpan& times)
     flight.widen_at = now + patience();
     review_at_ = std::min(review_at_, flight.widen_at);
 
-    copy(now, flight, log_.health(now) == wire::DiskHealth::good ? home_disks - 1 : home_disks);
+    const bool own_disk_helps = log_.health(now) == wire::DiskHealth::good && ring_.counts(config_.address);
+    copy(now, flight, own_disk_helps ? home_disks - 1 : home_disks);
     log_.append(batch, BatchLog::Source::own);
     return flight;
 }
@@ -104,7 +105,8 @@ std::size_t Replicator::copy(Instant now, Flight& flight, std::size_t count) {
     for (const auto suits : {&Ring::Member::works_well, &Ring::Member::works}) {
         for (const Ring::Member& member : ring_.others()) {
             if (sent == count) return sent;
-            if (!(member.*suits)(now) || std::count(flight.sent_on.begin(), flight.sent_on.end(), member.link) > 0) {
+            if (!(member.*suits)(now) || !ring_.counts(member.address) ||
+                std::count(flight.sent_on.begin(), flight.sent_on.end(), member.link) > 0) {
                 continue;
             }
             flight.sent_on.push_back(member.link.value());
@@ -119,7 +121,7 @@ void Replicator::on_synced(Instant now, const BatchId& batch, Address disk) {
     const std::uint64_t place = batch.number - first_number_;
     if (batch.stream != StreamId{config_.address, config_.life} || place >= flights_.size()) return;
     Flight& flight = flights_[place];
-    if (flight.ended) return;
+    if (flight.ended || !ring_.counts(disk)) return;
     if (!flight.first_disk) {
         flight.first_disk = disk;
         // The second disk's wait would include the patience itself whenever that ran out, and so feed on it.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "punctual/core/membership.hpp"
+
 namespace punctual {
 namespace {
 
@@ -19,6 +21,8 @@ std::uint16_t distance(Address from, Address to) { return static_cast<std::uint1
 bool Ring::Member::answers(Instant now) const { return answered && now - *answered <= silence; }
 
 void Ring::set_directory(const Directory& directory) {
+    quorum_ = Quorum(directory);
+    changing_ = changing_gateway(directory);
     std::vector<Member> members;
     for (const DeviceEntry& device : directory.devices) {
         if (device.role != Role::gateway) continue;
@@ -29,6 +33,7 @@ void Ring::set_directory(const Directory& directory) {
         const Member* known = find(device.address);
         members.push_back(known != nullptr ? *known : Member{device.address});
         members.back().name = device.name;
+        members.back().is_new = !counts(device.address) && is_at_stage(directory, GatewayChange::Stage::catching_up);
     }
     std::sort(members.begin(), members.end(), [&](const Member& a, const Member& b) {
         return distance(self_, a.address) < distance(self_, b.address);
@@ -128,11 +133,13 @@ std::vector<Address> Ring::keepers(Instant now, Address origin, bool own_disk_wo
     std::size_t passed = 0;
     std::size_t working = 0;
     walk(origin, [&](const Member* member) {
+        const std::size_t weight = counts(member != nullptr ? member->address : self_) ? 1 : 0;
         if (member != nullptr ? member->works(now) : own_disk_works) {
-            ++working;
+            working += weight;
             if (member != nullptr) found.push_back(member->address);
         }
-        return ++passed < home_disks || working < 2;
+        passed += weight;
+        return passed < home_disks || working < 2;
     });
     return found;
 }

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "punctual/core/directory.hpp"
+#include "punctual/core/quorum.hpp"
 #include "punctual/gateway/outlet.hpp"
 #include "punctual/wire/replication.hpp"
 
@@ -29,6 +29,7 @@ public:
         wire::Pong pong;
         std::optional<Duration> round_trip;  ///< Of that pong, if one has ever come.
         Instant of_interest_until = Instant::min();
+        bool is_new = false;  ///< It is still catching up after being added, so no row depends on its disk.
 
         [[nodiscard]] bool answers(Instant now) const;
         [[nodiscard]] bool works(Instant now) const { return answers(now) && pong.disk != wire::DiskHealth::failed; }
@@ -61,6 +62,10 @@ public:
 
     /// The other gateways, starting with the next after this one.
     [[nodiscard]] const std::vector<Member>& others() const { return others_; }
+    [[nodiscard]] Address self() const { return self_; }
+    [[nodiscard]] const Quorum& quorum() const { return quorum_; }
+    /// Whether a copy on that gateway's disk is one of the two that a batch needs: not while it is added or removed.
+    [[nodiscard]] bool counts(Address gateway) const { return gateway != changing_; }
     [[nodiscard]] const Member* find(Address address) const;
     [[nodiscard]] std::string name_of(Address address) const;
     /// The other working gateways that should hold `origin`'s batches: its home, and past that enough to make two.
@@ -75,6 +80,8 @@ private:
     std::string self_name_;
     Outlet<wire::ToPeer>& outlet_;
     std::vector<Member> others_;
+    Quorum quorum_;
+    std::optional<Address> changing_;
 };
 
 }  // namespace punctual

@@ -26,6 +26,7 @@ public:
 
     /// While it has, it takes a view of all gateways to tell whether its devices would be better off elsewhere.
     [[nodiscard]] bool has_lost_controller() const { return controller_lost_at_.has_value() || misses_one_; }
+    [[nodiscard]] bool misses_a_controller() const { return misses_one_; }
 
 private:
     [[nodiscard]] bool peers_went_with_controller(Instant now, const Ring& ring) const;

@@ -65,7 +65,10 @@ public:
     /// Whether peers should get an offer now, and not at the usual time.
     bool take_news() { return std::exchange(has_news_, false); }
 
-    [[nodiscard]] bool awaits(Address peer) const { return kept_.catching_up && !level_with_.contains(peer); }
+    [[nodiscard]] bool awaits(Address peer) const {
+        const Ring::Member* member = ring_.find(peer);
+        return kept_.catching_up && !level_with_.contains(peer) && (member == nullptr || !member->is_new);
+    }
     /// It lacks nothing but what is lost, and every row that is left has two copies again.
     [[nodiscard]] bool caught_up() const;
     /// Those of the table, and one more while rows that are damaged here are damaged on a peer's disk too.

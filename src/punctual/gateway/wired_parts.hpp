@@ -35,6 +35,7 @@ struct WiredSide::Parts {
     void keep_block_of(const wire::Checkpoint& news);
     void share_blocks(Instant now);
     void report(Instant now, const std::string& not_ready);
+    [[nodiscard]] wire::ChangeProgress progress(Instant now) const;
     void on_synced(Instant now, const BatchId& batch, BatchLog::Source source);
     void on_safe(Instant now, const std::vector<Arrival>& arrivals, std::optional<Replicator::Writer> writer);
     void spread_directory(Instant now);

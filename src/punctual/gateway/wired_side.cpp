@@ -68,7 +68,7 @@ void WiredSide::Parts::advance(Instant now) {
 void WiredSide::Parts::tick(Instant now) {
     renewals.tick(now);
     tick_at = now + beat_period;
-    const bool needs_all = serving.has_lost_controller();
+    const bool needs_all = serving.has_lost_controller() || directory.directory().membership.change;
     for (const Ring::Member& member : ring.others()) {
         if (needs_all || stores.awaits(member.address)) ring.take_interest(member.address, tick_at);
     }
@@ -99,6 +99,25 @@ void WiredSide::Parts::tick(Instant now) {
     if (std::exchange(counters.serving, serve) != serve) ports.mesh.set_serving(now, serve);
     ports.mesh.set_wired_time(replicator.wired_time(now));
     report(now, not_ready);
+    administrators.set_progress(administrators.any() ? progress(now) : wire::ChangeProgress{});
+}
+
+wire::ChangeProgress WiredSide::Parts::progress(Instant now) const {
+    if (!directory.is_announced()) return {};
+    const auto has_given_all = [&](const Ring::Member& member) {
+        return repair.is_level_with(member.address) || (!ring.counts(member.address) && !member.works(now));
+    };
+    Coverage mesh = ports.mesh.coverage(now);
+    return {.lists = directory.stamp(),
+            .serving = counters.serving,
+            .whole = quorum.whole(),
+            .caught_up = counters.caught_up,
+            .merged = checkpoints.has_merged() && revocations.saved(),
+            .has_copies = std::ranges::all_of(ring.others(), has_given_all),
+            .hears_controllers = !serving.misses_a_controller(),
+            .cells = std::move(mesh.cells),
+            .stranded = std::move(mesh.stranded),
+            .channels = std::move(mesh.channels)};
 }
 
 void WiredSide::Parts::keep_block_of(const wire::Checkpoint& news) {
@@ -129,6 +148,8 @@ void WiredSide::Parts::report(Instant now, const std::string& not_ready) {
     if (counters.trouble.empty() && log.health(now) == wire::DiskHealth::slow) counters.trouble = "its disk is slow";
     if (counters.trouble.empty() && !counters.serving) counters.trouble = "it can't reach the controller";
     if (counters.trouble.empty()) counters.trouble = stores.repair_trouble();
+    if (counters.trouble.empty() && !ring.counts(config.address))
+        counters.trouble = "it is being added or removed, and has no cell until `punctual apply` has finished";
 }
 
 void WiredSide::Parts::on_synced(Instant now, const BatchId& batch, BatchLog::Source source) {
@@ -153,6 +174,7 @@ void WiredSide::Parts::spread_directory(Instant now) {
     }
     ring.set_directory(newer);
     stores.set_directory(newer);
+    repair.on_directory();
     for (const auto& [link, peer] : peer_links) ring.on_link_up(now, link, peer);
     // Boot counts and blocks of serials are told only as a link comes up.
     for (const LinkId link : ignored) {

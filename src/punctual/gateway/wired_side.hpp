@@ -29,6 +29,7 @@ public:
         return {};
     }
     virtual void on_stored_page(ByteView /*bytes*/) {}
+    [[nodiscard]] virtual Coverage coverage(Instant /*now*/) const { return {}; }
     virtual void on_peer_link(Instant /*now*/, Address /*gateway*/, bool /*up*/) {}
     virtual void on_peer(Instant /*now*/, Address /*gateway*/, ByteView /*bytes*/) {}
     virtual void set_keys(const PlantKeys& /*keys*/) {}

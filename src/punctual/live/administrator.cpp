@@ -15,21 +15,38 @@ constexpr Duration short_patience = 2s;
 /// The same for gateways that it needs and has links to. Sixty starved ones have taken tens of seconds over a change.
 constexpr Duration long_patience = 30s;
 
+client::Access access_with_authority(const StateFolder& state) {
+    const Path file = state.root / client::addresses_file;
+    // Any client that the folder has may have been revoked since it was backed up. This one is never written down.
+    return {exists(file) ? client::read_addresses(file) : client::Addresses{},
+            net::issue({net::read_file(state.authority())}, {"administrator", net::Rights::authority})};
+}
+
 }  // namespace
 
 Administrator::Administrator(net::Loop& loop, const StateFolder& state, const client::Addresses& other)
-    : waker_(loop, host::machine_clock(), {[] { return never; }, [](Instant /*now*/) {}}), wire_(waker_) {
+    : waker_(loop, host::machine_clock(), {[] { return never; }, [](Instant /*now*/) {}}),
+      wire_(waker_),
+      dialer_(loop, access_with_authority(state), wire_) {
     wire_.serve(*this);
-    // Any client that the folder has may have been revoked since it was backed up. This one is never written down.
-    const net::Credential credential =
-        net::issue({net::read_file(state.authority())}, {"administrator", net::Rights::authority});
-    const Path file = state.root / client::addresses_file;
-    client::Access access{exists(file) ? client::read_addresses(file) : client::Addresses{}, credential};
-    for (const auto& [name, endpoint] : access.addresses.gateways) wire_.dial(gateway_connector(loop, access, name));
+    dialer_.start();
+    client::Access access = dialer_.access();
     for (const auto& [name, endpoint] : other.gateways) {
         if (std::exchange(access.addresses.gateways[name], endpoint) != endpoint)
             wire_.dial(gateway_connector(loop, access, name));
     }
+}
+
+std::uint64_t Administrator::newest_version() const {
+    std::uint64_t newest = 0;
+    for (const auto& [gateway, saved] : saved_) newest = std::max(newest, saved.directory.version);
+    return newest;
+}
+
+std::map<std::string, wire::ChangeProgress> Administrator::progress() const {
+    std::map<std::string, wire::ChangeProgress> all;
+    for (const auto& [id, link] : links_) all[link.gateway] = link.progress;
+    return all;
 }
 
 GatewayLists Administrator::read(const Directory& known) {
@@ -40,7 +57,7 @@ GatewayLists Administrator::read(const Directory& known) {
     return std::exchange(lists_, {});
 }
 
-Confirmations Administrator::revoke(const std::set<std::string>& names, const std::vector<std::string>& members,
+Confirmations Administrator::revoke(const std::set<std::string>& names, const Voters& members,
                                     const std::set<std::string>& confirmed) {
     return write(wire::Revoked{{names.begin(), names.end()}}, members, [&](const std::string& gateway) {
         return confirmed.contains(gateway) || std::ranges::includes(saved_[gateway].revoked, names);
@@ -49,9 +66,9 @@ Confirmations Administrator::revoke(const std::set<std::string>& names, const st
 
 Confirmations Administrator::put_in_force(const Directory& directory) {
     const wire::DirectoryStamp stamp = stamp_of(directory);
-    Confirmations result =
-        write(wire::DirectoryUpdate{directory}, GatewayLists().members(directory),
-              [&](const std::string& gateway) { return saved_[gateway].directory.version >= stamp.version; });
+    Confirmations result = write(wire::DirectoryUpdate{directory}, Voters(directory), [&](const std::string& gateway) {
+        return saved_[gateway].directory.version >= stamp.version;
+    });
     for (const std::string& gateway : result.confirmed) {
         if (saved_[gateway].directory.checksum == stamp.checksum) continue;
         throw std::runtime_error(fmt::format("{} has taken another change at the same time. Run this again", gateway));
@@ -70,17 +87,18 @@ std::map<std::string, wire::RenewalState> Administrator::renew(const std::map<st
     return renewals_;
 }
 
-Confirmations Administrator::write(const wire::FromAdministrator& request, const std::vector<std::string>& members,
+Confirmations Administrator::write(const wire::FromAdministrator& request, const Voters& members,
                                    const std::function<bool(const std::string&)>& has_it) {
     const auto count = [&] {
         Confirmations result;
-        for (const std::string& gateway : members)
+        for (const auto& [address, gateway] : members.names)
             (has_it(gateway) ? result.confirmed : result.silent).push_back(gateway);
+        result.by_majority = members.quorum.is_majority([&](Address each) { return has_it(members.names.at(each)); });
         return result;
     };
     exchange(
         request, [&](const Link& link) { return !has_it(link.gateway) && !saved_[link.gateway].disk_fails; },
-        [&] { return count().by_majority(); });
+        [&] { return count().by_majority; });
     return count();
 }
 
@@ -130,8 +148,11 @@ void Administrator::on_link_message(Instant /*now*/, LinkId link, ByteView messa
                        from.has_read = true;
                        lists_.add(from.gateway, std::move(lists));
                    },
-                   [&](wire::ListsSaved& saved) { saved_[from.gateway] = std::move(saved); },
                    [&](wire::RenewalState& state) { renewals_[from.gateway] = std::move(state); },
+                   [&](wire::ListsSaved& saved) {
+                       from.progress = saved.progress;
+                       saved_[from.gateway] = std::move(saved);
+                   },
                },
                *decoded);
     news_at_ = net::machine_now();

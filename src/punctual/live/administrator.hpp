@@ -1,6 +1,6 @@
 #pragma once
 
-#include "punctual/client/access.hpp"
+#include "punctual/client/gateway_dialer.hpp"
 #include "punctual/host/link_wire.hpp"
 #include "punctual/live/gateway_lists.hpp"
 #include "punctual/live/state_folder.hpp"
@@ -11,10 +11,7 @@ namespace punctual::live {
 struct Confirmations {
     std::vector<std::string> confirmed;
     std::vector<std::string> silent;  ///< They take it from their peers when they are back.
-
-    [[nodiscard]] bool by_majority() const {
-        return confirmed.size() >= wire::majority_of(confirmed.size() + silent.size());
-    }
+    bool by_majority = false;
 };
 
 /// Reads and writes the gateways' lists and revoked clients, with the authority of a state folder. Its calls run the
@@ -27,17 +24,24 @@ public:
     /// `known` names the gateways until one has answered.
     GatewayLists read(const Directory& known);
     /// Those in `confirmed` count as having the names already.
-    Confirmations revoke(const std::set<std::string>& names, const std::vector<std::string>& members,
+    Confirmations revoke(const std::set<std::string>& names, const Voters& members,
                          const std::set<std::string>& confirmed);
     /// Throws std::runtime_error if a gateway has put other lists in force meanwhile.
     Confirmations put_in_force(const Directory& directory);
     /// Sends each of these gateways its own request. Returns the answers of those that have a link.
     std::map<std::string, wire::RenewalState> renew(const std::map<std::string, wire::Renewal>& requests);
+    /// Of the lists that any gateway has said that it has saved.
+    [[nodiscard]] std::uint64_t newest_version() const;
+    /// The last word of each gateway to which it has a link, by name.
+    [[nodiscard]] std::map<std::string, wire::ChangeProgress> progress() const;
+    /// Dials the gateways that these lists have added, too.
+    void follow(const Directory& directory) { dialer_.follow(directory); }
 
 private:
     struct Link {
         std::string gateway;
         bool has_read = false;
+        wire::ChangeProgress progress;
     };
 
     void on_link_up(Instant now, LinkId link, const Peer& peer) override;
@@ -49,11 +53,12 @@ private:
     /// a moment once there is `enough`.
     void exchange(const wire::FromAdministrator& request, const std::function<bool(const Link&)>& awaits,
                   const std::function<bool()>& enough);
-    Confirmations write(const wire::FromAdministrator& request, const std::vector<std::string>& members,
+    Confirmations write(const wire::FromAdministrator& request, const Voters& members,
                         const std::function<bool(const std::string&)>& has_it);
 
     host::Waker waker_;
     host::LinkWire wire_;
+    client::GatewayDialer dialer_;
     std::map<LinkId, Link> links_;
     std::map<std::string, wire::ListsSaved> saved_;
     GatewayLists lists_;

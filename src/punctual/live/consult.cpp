@@ -78,7 +78,7 @@ void consult_gateways(const StateFolder& state, const Provisioning& next) {
         for (const std::string& name : local) lists.add(name, stored_lists(state.gateway(name)));
     }
     const Numbering learnt = with_lists(known, lists);
-    const std::vector<std::string> members = lists.members(known.directory);
+    const Voters members = lists.members(known.directory);
     if (is_edit(next.loaded, learnt) && !lists.is_complete(members) && !next.recover && !is_new_plant(state)) {
         throw BadInput(fmt::format(
             "the lists have changed, and too few gateways answer to tell which numbers and keys the plant has used. "
@@ -97,18 +97,23 @@ Confirmations spread_revoked(const StateFolder& state) {
     net::Loop loop;
     Administrator administrator(loop, state);
     const Directory known = known_numbering(state).directory;
-    const GatewayLists lists = administrator.read(known);
+    GatewayLists lists = administrator.read(known);
     note_answers(state, lists);
     const std::set<std::string> names = revoked_clients(state);
-    const std::vector<std::string> members = lists.members(known);
-    // One that is off reads the list in its folder before it takes a call.
-    std::set<std::string> in_folder;
     const std::set<std::string> local = local_gateways(state);
-    for (const std::string& name : lists.unread(members)) {
-        if (local.contains(name) && has_all(state.gateway(name) / revoked_file, names)) in_folder.insert(name);
+    Confirmations result;
+    // A majority of gateways that `apply` has changed meanwhile may be none of the present ones.
+    for (std::optional<Voters> members; members != lists.members(known);) {
+        members = lists.members(known);
+        // One that is off reads the list in its folder before it takes a call.
+        std::set<std::string> in_folder;
+        for (const std::string& name : lists.unread(*members)) {
+            if (local.contains(name) && has_all(state.gateway(name) / revoked_file, names)) in_folder.insert(name);
+        }
+        result = administrator.revoke(names, *members, in_folder);
+        if (administrator.newest_version() > lists.version()) lists = administrator.read(known);
     }
-    Confirmations result = administrator.revoke(names, members, in_folder);
-    if (result.by_majority() && !result.silent.empty()) std::this_thread::sleep_for(ReadQuorum::lease + beat_period);
+    if (result.by_majority && !result.silent.empty()) std::this_thread::sleep_for(ReadQuorum::lease + beat_period);
     return result;
 }
 

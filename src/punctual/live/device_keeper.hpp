@@ -3,20 +3,23 @@
 #include <set>
 
 #include "punctual/live/director.hpp"
+#include "punctual/live/run_settings.hpp"
 #include "punctual/live/sites.hpp"
 
 namespace punctual::live {
 
-/// Starts, stops and tells the devices' processes as `punctual apply` changes the plant.
+/// Starts, stops and tells the nodes' processes as `punctual apply` changes the plant.
 class DeviceKeeper {
 public:
-    /// `directory` is the one that the cluster was planned for. The devices named `elsewhere` are never started here.
-    DeviceKeeper(net::Loop& loop, StateFolder state, const Directory& directory,
-                 const std::vector<std::string>& elsewhere, Cluster& cluster, Director& director);
+    /// `directory` is the one that the cluster was planned for. The nodes that run elsewhere are never started here.
+    DeviceKeeper(net::Loop& loop, StateFolder state, const Directory& directory, const RunSettings& settings,
+                 Cluster& cluster, Director& director);
 
 private:
     void follow(const Sites& sites);
+    void start_gateway(const std::string& name);
 
+    const RunSettings& settings_;
     StateFolder state_;
     Cluster& cluster_;
     Director& director_;

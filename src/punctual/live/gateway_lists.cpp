@@ -9,6 +9,12 @@
 
 namespace punctual::live {
 
+Voters::Voters(const Directory& directory) : quorum(directory) {
+    for (const DeviceEntry& node : directory.devices) {
+        if (node.role == Role::gateway && quorum.has_vote(node.address)) names[node.address] = node.name;
+    }
+}
+
 void GatewayLists::add(const std::string& gateway, wire::Lists lists) {
     if (const std::string words = merge(directory_, std::move(lists.directory)); !words.empty()) {
         clash_ = fmt::format(
@@ -27,23 +33,27 @@ const Directory& GatewayLists::directory() const {
     return directory_;
 }
 
-std::vector<std::string> GatewayLists::members(const Directory& known) const {
+Voters GatewayLists::members(const Directory& known) const {
+    return Voters(directory_.version > 0 ? directory_ : known);
+}
+
+bool GatewayLists::is_complete(const Voters& members) const {
+    return unread(members).empty() || members.quorum.meets_every_majority([&](Address gateway) {
+        const auto read = whole_.find(members.names.at(gateway));
+        return read != whole_.end() && read->second;
+    });
+}
+
+bool GatewayLists::has_majority(const Voters& members) const {
+    return members.quorum.is_majority([&](Address gateway) { return whole_.contains(members.names.at(gateway)); });
+}
+
+std::vector<std::string> GatewayLists::unread(const Voters& members) const {
     std::vector<std::string> names;
-    for (const DeviceEntry& node : (directory_.version > 0 ? directory_ : known).devices) {
-        if (node.role == Role::gateway) names.push_back(node.name);
+    for (const auto& [address, name] : members.names) {
+        if (!whole_.contains(name)) names.push_back(name);
     }
     return names;
-}
-
-bool GatewayLists::is_complete(const std::vector<std::string>& members) const {
-    const auto whole = [this](const std::string& name) { return whole_.contains(name) && whole_.at(name); };
-    return unread(members).empty() ||
-           std::cmp_greater_equal(std::ranges::count_if(members, whole), wire::meets_every_majority(members.size()));
-}
-
-std::vector<std::string> GatewayLists::unread(std::vector<std::string> members) const {
-    std::erase_if(members, [this](const std::string& name) { return whole_.contains(name); });
-    return members;
 }
 
 }  // namespace punctual::live

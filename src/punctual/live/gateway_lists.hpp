@@ -3,9 +3,20 @@
 #include <map>
 #include <set>
 
+#include "punctual/core/quorum.hpp"
 #include "punctual/wire/administration.hpp"
 
 namespace punctual::live {
+
+/// A `Quorum`, for those who know gateways by their names.
+struct Voters {
+    explicit Voters(const Directory& directory);
+
+    Quorum quorum;
+    std::map<Address, std::string> names;
+
+    bool operator==(const Voters&) const = default;
+};
 
 /// What the gateways that have been read know between them.
 class GatewayLists {
@@ -15,18 +26,20 @@ public:
     /// The newest, with the past of all. Its version is 0 if none had any. Throws BadInput if they give one number to
     /// different names, since there is no telling which of them is right.
     [[nodiscard]] const Directory& directory() const;
+    [[nodiscard]] std::uint64_t version() const { return directory_.version; }
     [[nodiscard]] const std::set<std::string>& revoked() const { return revoked_; }
     [[nodiscard]] std::uint32_t flows_used() const { return flows_used_; }
     [[nodiscard]] const PlantKeys& keys() const { return keys_; }
     [[nodiscard]] bool empty() const { return whole_.empty(); }
 
-    /// The gateways that the newest lists name. `known` stands in if none has been read.
-    [[nodiscard]] std::vector<std::string> members(const Directory& known) const;
+    /// The voters that the newest lists name. `known` stands in if none has been read.
+    [[nodiscard]] Voters members(const Directory& known) const;
     /// Whether all that a majority of the `members` has ever confirmed is among it: enough whole disks were read to
     /// meet every majority, or every disk was.
-    [[nodiscard]] bool is_complete(const std::vector<std::string>& members) const;
+    [[nodiscard]] bool is_complete(const Voters& members) const;
     /// Those of the `members` that were not read.
-    [[nodiscard]] std::vector<std::string> unread(std::vector<std::string> members) const;
+    [[nodiscard]] std::vector<std::string> unread(const Voters& members) const;
+    [[nodiscard]] bool has_majority(const Voters& members) const;
 
 private:
     Directory directory_{.version = 0};

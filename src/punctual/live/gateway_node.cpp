@@ -62,6 +62,7 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
       waker_(loop, clock,
              {[this] { return gateway_.next_wakeup(); }, [this](Instant now) { gateway_.on_wakeup(now); }}),
       wire_(waker_),
+      peers_(loop, access, wire_, name_),
       store_(Succession::patiently([&] {
           return SqliteStore(settings.disk.value_or(folder_ / disk_folder), std::bind_front(&GatewayNode::post, this),
                              opening);
@@ -85,9 +86,6 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
     keep_mark();
     radios_.serve(gateway_);
     wire_.serve(gateway_);
-    for (const auto& [name, endpoint] : access.addresses.gateways) {
-        if (name != name_) peers_[name] = client::gateway_connector(loop, access, name);
-    }
     if (settings.metrics) metrics_ = std::make_unique<MetricsServer>(*settings.metrics, name_);
     links_due_.set_after(0s);
     report_disk();
@@ -103,8 +101,8 @@ Gateway::Resumption GatewayNode::begin(bool takes_over) {
     place.clear();
     place.reserve(place_bytes);
     read_revocations();
-    const std::set<std::string> dialled = take_dialled(folder_ / dialled_file);
-    for (const auto& [name, connector] : peers_) wire_.pair(name_, name, connector, dialled.contains(name));
+    peers_.start(take_dialled(folder_ / dialled_file));
+    peers_.follow(gateway_.directory());
     listener_ = net::listen_tls(waker_.loop(), credential_, endpoint_,
                                 [this](std::unique_ptr<net::Link> link) { admit(std::move(link)); });
     waker_.settle();
@@ -204,6 +202,7 @@ void GatewayNode::follow_folder() {
     read_revocations();
     read_limit();
     if (const auto given = setup_.look()) waker_.enter([&](Instant now) { gateway_.follow(now, *given); });
+    peers_.follow(gateway_.directory());
     figures_.counters = gateway_.counters();
     if (!setup_.trouble().empty()) figures_.counters.trouble = setup_.trouble();
     if (putting_away_) figures_.counters.trouble = "it waits for its disk, in order to stop or restart";

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "punctual/client/access.hpp"
+#include "punctual/client/gateway_dialer.hpp"
 #include "punctual/gateway/gateway.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/link_wire.hpp"
@@ -62,7 +62,6 @@ private:
     Path folder_;
     std::string name_;
     net::Credential credential_;
-    std::map<std::string, net::Connector> peers_;
     net::Endpoint endpoint_;
     SupervisorLink& supervisor_;
     SetupWatch setup_;
@@ -76,6 +75,7 @@ private:
     std::string trouble_;
     host::Waker waker_;
     host::LinkWire wire_;
+    client::GatewayDialer peers_;
     SqliteStore store_;
     host::RemoteRadios radios_;
     // After all that may fail to open: a start that has raised the counter counts as a life.

@@ -51,19 +51,14 @@ std::vector<bool> started_elsewhere(const RunSettings& settings, const Directory
     return elsewhere;
 }
 
-namespace {
-
-Part gateway_part(const RunSettings& settings, const StateFolder& state, const std::string& name, std::size_t node,
-                  std::size_t rank) {
-    Part part{Part::Kind::gateway, name, {installed_program(), "gateway", state.gateway(name)}, {node}};
+Part gateway_part(const RunSettings& settings, const StateFolder& state, const std::string& name, std::size_t rank) {
+    Part part{Part::Kind::gateway, name, {installed_program(), "gateway", state.gateway(name)}};
     if (auto metrics = settings.metrics) {
         metrics->port += rank;
         part.command.insert(part.command.end(), {"--metrics", to_string(*metrics)});
     }
     return part;
 }
-
-}  // namespace
 
 std::vector<Part> plan_parts(const RunSettings& settings, const StateFolder& state, const Directory& directory,
                              const Scenario& scenario, const FaultPlan& faults) {
@@ -85,7 +80,7 @@ std::vector<Part> plan_parts(const RunSettings& settings, const StateFolder& sta
         const DeviceEntry& entry = directory.devices[node];
         if (elsewhere[node]) continue;
         if (entry.role == Role::gateway) {
-            parts.push_back(gateway_part(settings, state, entry.name, node, gateways++));
+            parts.emplace_back(gateway_part(settings, state, entry.name, gateways++)).nodes = {node};
             continue;
         }
         Part& part = faults.strikes(node) ? parts.emplace_back() : shared[node % shared.size()];

@@ -16,6 +16,9 @@ std::vector<bool> started_elsewhere(const RunSettings& settings, const Directory
 std::vector<Part> plan_parts(const RunSettings& settings, const StateFolder& state, const Directory& directory,
                              const Scenario& scenario, const FaultPlan& faults);
 
+/// Its metrics are `rank` ports above the first gateway's.
+Part gateway_part(const RunSettings& settings, const StateFolder& state, const std::string& name, std::size_t rank);
+
 /// A process of its own for a device that is added to a running plant.
 Part device_part(const StateFolder& state, const std::string& name);
 

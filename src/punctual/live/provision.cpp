@@ -6,6 +6,7 @@
 
 #include "punctual/client/device_setup.hpp"
 #include "punctual/core/lineage.hpp"
+#include "punctual/core/membership.hpp"
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/setup_file.hpp"
@@ -41,9 +42,16 @@ std::vector<Path> folders_in(const Path& folder) {
 /// A row may be on two disks alone. So gateways leave one at a time, and each one's copies are made again first.
 /// Another letter case counts too: on the gateway's own machine, its new folder has no disk.
 void check_departures(const StateFolder& state, const Numbering& before, const Directory& after) {
-    std::set<std::string> listed;
-    for (const DeviceEntry& node : after.devices) {
-        if (node.role == Role::gateway) listed.insert(node.name);
+    std::set<std::string> listed = gateway_names(after);
+    if (const auto& open = before.directory.membership.change) {
+        std::set<std::string> were_listed = gateway_names(before.directory);
+        if (!listed.contains(open->gateway)) were_listed.erase(open->gateway);
+        // Every gateway had caught up when that change began.
+        if (were_listed == listed) return;
+        throw BadInput(fmt::format(
+            "devices.csv: `punctual apply` has not finished adding or removing gateway {}. Let it finish, or "
+            "take that one out, before you change another",
+            shown(open->gateway)));
     }
     std::vector<std::string> gone;
     for (const DeviceEntry& node : before.directory.devices) {

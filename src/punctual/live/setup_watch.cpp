@@ -16,7 +16,10 @@ std::set<Address> gateways_of(const Directory& directory) {
 }  // namespace
 
 SetupWatch::SetupWatch(const Path& folder, const GatewaySetup& started)
-    : file_(folder / gateway_setup_file), plant_key_(started.plant_key), gateways_(gateways_of(started.directory)) {}
+    : file_(folder / gateway_setup_file),
+      plant_key_(started.plant_key),
+      gateways_(gateways_of(started.directory)),
+      steps_(started.directory.membership.steps) {}
 
 std::optional<Directory> SetupWatch::look() {
     std::error_code missing;
@@ -25,6 +28,11 @@ std::optional<Directory> SetupWatch::look() {
     try {
         auto setup = host::read_setup<GatewaySetup>(file_);
         trouble_.clear();
+        // `apply` writes a stage only once it is safe.
+        if (setup.plant_key == plant_key_ && setup.directory.membership.steps > steps_) {
+            steps_ = setup.directory.membership.steps;
+            gateways_ = gateways_of(setup.directory);
+        }
         if (setup.plant_key == plant_key_ && gateways_of(setup.directory) == gateways_)
             return std::move(setup.directory);
         trouble_ = "its folder now has other gateways or another plant's key, and it takes those only at a restart";

@@ -21,6 +21,7 @@ private:
     Path file_;
     Key plant_key_;
     std::set<Address> gateways_;
+    std::uint32_t steps_;  ///< As in `Membership`.
     std::filesystem::file_time_type seen_;
     std::string trouble_;
 };

@@ -86,7 +86,7 @@ private:
         if (!scripted) log_.say("try `punctual watch` in another terminal; Ctrl-C stops the plant");
 
         std::optional<DeviceKeeper> keeper;
-        if (!scripted) keeper.emplace(loop_, state_, plant_.directory, settings_.elsewhere, cluster_, *director_);
+        if (!scripted) keeper.emplace(loop_, state_, plant_.directory, settings_, cluster_, *director_);
         const net::Ticker progress(loop_, scripted ? 10s : 30s, [this] { log_.show_progress(); });
         net::Timer end(loop_, [this] { loop_.stop(); });
         if (scripted) end.set(zero + scenario_.duration);

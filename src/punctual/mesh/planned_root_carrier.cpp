@@ -38,7 +38,7 @@ public:
     [[nodiscard]] std::optional<std::uint32_t> hop_renewals() const override { return coordinator_.hop_key().renewals; }
     void on_stored_page(ByteView bytes) override { coordinator_.on_stored_page(bytes); }
     void go_on_air(Instant now, bool /*new_life*/) override {
-        const std::vector<Address>& gateways = coordinator_.lists().gateways;
+        const std::vector<Address>& gateways = coordinator_.lists().gateways_ever;
         const RadioGroup group = radio_group(std::ranges::lower_bound(gateways, self_) - gateways.begin());
         joining().go_on_air(now, group);
         coordinator_.go_on_air(group);
@@ -53,6 +53,7 @@ public:
     [[nodiscard]] wire::LinkPage links(Instant now, const wire::LinksWanted& wanted) const override {
         return coordinator_.links(now, wanted);
     }
+    [[nodiscard]] Coverage coverage(Instant now) const override { return coordinator_.coverage(now); }
     void set_wired_time(const WiredTime& time) override { data().set_wired_time(time); }
     void set_grant(const Grant& /*grant*/) override {}
     void carry(Instant /*now*/, const Grant& grant) override { grants_.push_back(grant); }

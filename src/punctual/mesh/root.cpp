@@ -183,6 +183,7 @@ void Root::set_serving(Instant now, bool serving) {
     logic_->carrier().on_wakeup(now);
 }
 
+Coverage Root::coverage(Instant now) const { return logic_->carrier().coverage(now); }
 bool Root::cell_is_stranded(Instant since) const { return logic_->carrier().cell_is_stranded(since); }
 
 wire::LinkPage Root::links(Instant now, const wire::LinksWanted& wanted) const {

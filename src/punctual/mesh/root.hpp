@@ -11,6 +11,7 @@
 #include "punctual/core/grant.hpp"
 #include "punctual/core/job.hpp"
 #include "punctual/core/plant_keys.hpp"
+#include "punctual/mesh/coverage.hpp"
 #include "punctual/mesh/station_config.hpp"
 #include "punctual/wire/links.hpp"
 
@@ -82,6 +83,7 @@ public:
     void set_serving(Instant now, bool serving);
     /// While it does not serve: whether most devices in earshot have found no other way, and still said so at `since`.
     [[nodiscard]] bool cell_is_stranded(Instant since) const;
+    [[nodiscard]] Coverage coverage(Instant now) const;
     /// It stands until the next. A sensor is told when it is next heard.
     void set_grant(const Grant& grant);
     /// Nothing while the gateway has no recent measure of it. It then tells the usual time.

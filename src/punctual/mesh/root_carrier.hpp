@@ -69,6 +69,7 @@ public:
     [[nodiscard]] virtual wire::LinkPage links(Instant /*now*/, const wire::LinksWanted& /*wanted*/) const {
         return {};
     }
+    [[nodiscard]] virtual Coverage coverage(Instant /*now*/) const { return {}; }
     /// What a reading's bound must allow for beyond this gateway.
     virtual void set_wired_time(const WiredTime& time) = 0;
     /// The controller's latest word on a flow, in either direction. This is only news: `carry` says when to send it.

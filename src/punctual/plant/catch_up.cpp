@@ -108,7 +108,8 @@ Numbering catch_up(const Numbering& own, const Directory& running, std::uint32_t
     Numbering next{.directory = running};
     merge_devices(next, own, running);
     merge_flows(next, own, running, flows_used);
-    if (own.directory.version >= running.version && clash(own.directory, running).empty()) {
+    if (own.directory.version >= running.version && own.directory.membership.steps >= running.membership.steps &&
+        clash(own.directory, running).empty()) {
         // Devices may have their files of this change already, and keep the keys in them.
         next.directory = own.directory;
         inherit(next.directory, running);

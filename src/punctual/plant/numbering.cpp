@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "punctual/core/lineage.hpp"
+#include "punctual/core/membership.hpp"
 #include "punctual/plant/limits.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
@@ -24,11 +25,24 @@ std::uint16_t number_for(const std::string& name, std::map<std::string, std::uin
     return entry->second;
 }
 
+/// The plant's files say nothing of it. Only `apply` gives a loaded directory a later stage.
+void carry_membership(Directory& next, const Directory& previous) {
+    Membership& membership = next.membership;
+    if (membership.steps <= previous.membership.steps) membership = previous.membership;
+    const std::set<std::string> listed = gateway_names(next);
+    std::erase_if(membership.endpoints, [&](const GatewayEndpoint& each) { return !listed.contains(each.gateway); });
+    if (!membership.change || listed.contains(membership.change->gateway)) return;
+    membership.change.reset();
+    ++membership.steps;
+}
+
 }  // namespace
 
 Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes mistakes) {
     Numbering next = previous;
     next.directory = loaded;
+    carry_membership(next.directory, previous.directory);
+    if (loaded.band.channels.empty()) next.directory.band = previous.directory.band;
     std::optional<Address>& named_from = next.directory.past.named_from;
     named_from = previous.directory.past.named_from;
 

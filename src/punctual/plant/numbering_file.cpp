@@ -26,20 +26,23 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueRange, min, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowRange, flow, range)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Directory, version, devices, flows, ranges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Departure, address, count, name, replaced)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayChange, gateway, stage)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayEndpoint, gateway, endpoint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HardwareCount, count, listed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowOwner, device, direction)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Numbering, directory, addresses, flows, loops, hardware, owners)
 
 namespace {
 
-constexpr int format_version = 3;
+/// 3 has no `membership` and no `channels`.
+constexpr int format_version = 4;
 
 void upgrade_from_2(nlohmann::json& json) {
     // Files of the first release have none.
     json.at("directory").emplace("ranges", nlohmann::json::array());
     for (nlohmann::json& hardware : json.at("hardware"))
         hardware["count"] = hardware.at("listed").get<std::uint32_t>() + hardware.at("returns").get<std::uint32_t>();
-    json["format"] = format_version;
+    json["format"] = 3;
 }
 
 // A gap or a repeat would make `renumber` give one number to two names.
@@ -59,6 +62,11 @@ std::string to_text(const Numbering& numbering) {
     json["format"] = format_version;
     if (const auto first = numbering.directory.past.named_from) json["named_from"] = *first;
     if (const auto& gone = numbering.directory.past.departures; !gone.empty()) json["departures"] = gone;
+    if (const auto& [steps, change, endpoints] = numbering.directory.membership; steps > 0) {
+        json["membership"] = {{"steps", steps}, {"endpoints", endpoints}};
+        if (change) json["membership"]["change"] = *change;
+    }
+    if (const auto& channels = numbering.directory.band.channels; !channels.empty()) json["channels"] = channels;
     return json.dump();
 }
 
@@ -67,6 +75,7 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
     try {
         auto json = nlohmann::json::parse(text);
         if (json.at("format") == 2) upgrade_from_2(json);
+        if (json.at("format") == 3) json["format"] = format_version;
         if (json.at("format") != format_version) {
             throw BadInput(fmt::format("{}: has format {}, but this version of Punctual reads format {}", source,
                                        json.at("format").dump(), format_version));
@@ -74,6 +83,13 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
         json.get_to(numbering);
         if (json.contains("named_from")) numbering.directory.past.named_from = json["named_from"].get<Address>();
         if (json.contains("departures")) json["departures"].get_to(numbering.directory.past.departures);
+        if (const auto found = json.find("membership"); found != json.end()) {
+            Membership& membership = numbering.directory.membership;
+            found->at("steps").get_to(membership.steps);
+            found->at("endpoints").get_to(membership.endpoints);
+            if (found->contains("change")) membership.change = found->at("change").get<GatewayChange>();
+        }
+        if (json.contains("channels")) json["channels"].get_to(numbering.directory.band.channels);
     } catch (const nlohmann::json::exception& error) {
         throw BadInput(fmt::format("{}: the plant's numbering is damaged: {}", source, error.what()));
     }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "punctual/core/quorum.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/setup_file.hpp"
 #include "punctual/live/restart.hpp"
@@ -14,7 +15,7 @@ using Stage = PlantKeys::Stage;
 Keys::Keys(live::StateFolder state, GatewayPoll& gateways)
     : state_(std::move(state)), gateways_(gateways), keys_(state_) {
     const GatewayPoll::Answers answers = gateways_.ask();
-    if (answers.size() < wire::majority_of(gateways_.requests().size()))
+    if (answers.size() < majority_of(gateways_.requests().size()))
         throw std::runtime_error("keys are renewed while the plant runs, and no majority of its gateways answers");
     PlantKeys newest = keys_.renewed;
     for (const auto& [gateway, answer] : answers) {
@@ -33,7 +34,7 @@ void Keys::put_in_force(const PlantKeys& keys) {
             if (!answers.contains(gateway) || answers.at(gateway).folder.keys != keys) behind.insert(gateway);
         }
         const std::size_t listed = gateways_.requests().size();
-        return listed - behind.size() >= wire::majority_of(listed) ? "" : some_of(behind);
+        return listed - behind.size() >= majority_of(listed) ? "" : some_of(behind);
     });
     if (!missing.empty())
         throw Unfinished("no majority of the gateways has stored the keys. Run this again when " + missing + " can");

@@ -16,7 +16,7 @@ GatewayNode::GatewayNode(World& world, std::size_t index)
 
 void GatewayNode::start() {
     GatewayConfig config = world().options.gateway;
-    config.directory = world().directory;
+    config.directory = own_lists_ ? own_lists_ : world().directory;
     config.folder = folder_;
     config.plant_has_run = is_replacement_;
     config.life = random().bits();

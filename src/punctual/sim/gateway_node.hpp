@@ -31,6 +31,8 @@ public:
     void give_keys(const PlantKeys& keys) {
         call([&](Instant /*now*/) { gateway_->follow({.keys = keys}); });
     }
+    /// Puts lists in this gateway's folder alone, for its next starts.
+    void provision(const Directory& lists) { own_lists_ = std::make_shared<const Directory>(lists); }
     [[nodiscard]] Network::Port& port() { return port_; }
     void step_time_of_day(Duration step) { time_of_day_error_ += step; }
 
@@ -46,6 +48,7 @@ private:
     Disk disk_;
     Processor processor_;
     Network::Port& port_;
+    std::shared_ptr<const Directory> own_lists_;
     wire::Folder folder_ = wire::Folder::own;
     bool is_replacement_ = false;
     std::uint64_t backed_up_boots_ = 0;

@@ -36,6 +36,8 @@ sim::Options CheckedRun::watched_options() {
 Scenario CheckedRun::scenario_to_judge() const {
     Scenario scenario = trial_.scenario;
     for (const Mishap& mishap : trial_.mishaps) scenario.events.push_back({mishap.at, mishap.lasts, event::Pause{}});
+    // Without any, a spare gateway is one that is added while the plant runs.
+    if (trial_.relistings.empty()) return scenario;
     for (const Event& outage : outages_of_unlisted(trial_)) scenario.events.push_back(outage);
     return scenario;
 }

@@ -23,14 +23,37 @@ struct Lists {
     }
 };
 
+/// What `apply` waits for between the stages of a change of gateways or channels.
+struct ChangeProgress {
+    /// Of the lists that the rest holds for. Absent until the gateway has saved them and told its clients.
+    std::optional<DirectoryStamp> lists;
+    bool serving = false;
+    bool whole = false;      ///< As in `PollAnswer`.
+    bool caught_up = false;  ///< As in its metrics.
+    /// Under a joint quorum: its disk has every checkpoint and revocation that was confirmed under earlier lists.
+    bool merged = false;
+    bool has_copies = false;             ///< Its disk has all that its peers have offered under these lists.
+    bool hears_controllers = false;      ///< Each one with valves that a peer hears.
+    std::vector<Address> cells;          ///< The gateways in the mesh's plan.
+    std::vector<Address> stranded;       ///< The devices that can't do without the gateway that is leaving.
+    std::vector<std::uint8_t> channels;  ///< All that the mesh still uses.
+
+    bool operator==(const ChangeProgress&) const = default;
+    static auto fields(auto& self) {
+        return std::tie(self.lists, self.serving, self.whole, self.caught_up, self.merged, self.has_copies,
+                        self.hears_controllers, self.cells, self.stranded, self.channels);
+    }
+};
+
 /// What the gateway's disk has. It opens the link, and is sent again whenever it changes.
 struct ListsSaved {
     DirectoryStamp directory;
     std::vector<std::string> revoked;
     bool disk_fails = false;  ///< So there is nothing to wait for.
+    ChangeProgress progress;
 
     bool operator==(const ListsSaved&) const = default;
-    static auto fields(auto& self) { return std::tie(self.directory, self.revoked, self.disk_fails); }
+    static auto fields(auto& self) { return std::tie(self.directory, self.revoked, self.disk_fails, self.progress); }
 };
 
 using FromAdministrator = std::variant<ListsRequest, Revoked, DirectoryUpdate, Renewal>;

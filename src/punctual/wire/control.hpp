@@ -208,11 +208,6 @@ struct CheckpointsWithheld {
     static auto fields(auto& /*self*/) { return std::tie(); }
 };
 
-/// A checkpoint counts as kept once so many of the listed gateways have it.
-constexpr std::size_t majority_of(std::size_t gateways) { return gateways / 2 + 1; }
-/// Any so many have a gateway in common with every majority.
-constexpr std::size_t meets_every_majority(std::size_t gateways) { return gateways + 1 - majority_of(gateways); }
-
 /// The last time that so many disks were lost together that checkpoints may have gone with them.
 struct CheckpointLoss {
     std::uint32_t count = 0;  ///< Of such times.

@@ -126,17 +126,56 @@ struct Fields<Past> {
     }
 };
 
+template <>
+inline constexpr GatewayChange::Stage last_value<GatewayChange::Stage> = GatewayChange::Stage::retiring;
+
+template <>
+struct Fields<GatewayChange> {
+    static auto of(auto& self) {
+        auto& [gateway, stage] = self;
+        return std::tie(gateway, stage);
+    }
+};
+
+template <>
+struct Fields<GatewayEndpoint> {
+    static auto of(auto& self) {
+        auto& [gateway, endpoint] = self;
+        return std::tie(gateway, endpoint);
+    }
+};
+
+template <>
+struct Fields<Membership> {
+    static auto of(auto& self) {
+        auto& [steps, change, endpoints] = self;
+        return std::tie(steps, change, endpoints);
+    }
+};
+
+template <>
+struct Fields<ChannelList> {
+    static auto of(auto& self) {
+        auto& [channels] = self;
+        return std::tie(channels);
+    }
+};
+
 /// So a directory must stay the last thing in a gateway's note and setup file.
 template <>
 inline constexpr bool absent_from_old_files<std::vector<FlowRange>> = true;
 template <>
 inline constexpr bool absent_from_old_files<Past> = true;
+template <>
+inline constexpr bool absent_from_old_files<Membership> = true;
+template <>
+inline constexpr bool absent_from_old_files<ChannelList> = true;
 
 template <>
 struct Fields<Directory> {
     static auto of(auto& self) {
-        auto& [version, devices, flows, ranges, past] = self;
-        return std::tie(version, devices, flows, ranges, past);
+        auto& [version, devices, flows, ranges, past, membership, band] = self;
+        return std::tie(version, devices, flows, ranges, past, membership, band);
     }
 };
 

@@ -128,10 +128,13 @@ struct PeerCustody {
     std::uint64_t asks = 0;     ///< Unless 0, the number of its request for the receiver's checkpoints.
     std::uint64_t answers = 0;  ///< Unless 0, all its checkpoints have just been sent for that request.
     bool damaged = false;       ///< This store has lacked some, though it has kept its id.
+    /// Under a joint quorum, the version of those lists, once the sender has saved them and told its clients.
+    std::uint64_t joint_lists = 0;
 
     bool operator==(const PeerCustody&) const = default;
     static auto fields(auto& self) {
-        return std::tie(self.store, self.whole, self.merged, self.loss, self.asks, self.answers, self.damaged);
+        return std::tie(self.store, self.whole, self.merged, self.loss, self.asks, self.answers, self.damaged,
+                        self.joint_lists);
     }
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "punctual/core/membership.hpp"
 #include "punctual/wire/history_rows.hpp"
 
 namespace punctual::control {
@@ -76,10 +77,17 @@ void HistoryReader::poll(Instant now) {
     }
 }
 
+bool HistoryReader::is_needed(Address gateway) const {
+    return directory_.devices.empty() || gateways_.quorum().has_vote(gateway) ||
+           (is_at_stage(directory_, GatewayChange::Stage::retiring) && changing_gateway(directory_) == gateway);
+}
+
 bool HistoryReader::awaits_reply(Instant now, const Job& job) const {
     const auto may_answer = [&](const auto& asked) {
         const GatewayLink* link = gateways_.find(asked.first);
-        return link != nullptr && (now < std::max(job.asked_at + first_word, deaf_until_) || !link->dead(now));
+        // One that has been removed and runs on keeps its clients waiting for ever.
+        return link != nullptr && is_needed(asked.first) &&
+               (now < std::max(job.asked_at + first_word, deaf_until_) || !link->dead(now));
     };
     return std::ranges::any_of(job.asked, may_answer) ||
            (now < std::max(job.redial_until, deaf_until_) && !doubt(job).empty());
@@ -161,7 +169,7 @@ std::string HistoryReader::doubt(const Job& job) const {
     }
     std::vector<std::string> unsure;
     for (const DeviceEntry& device : directory_.devices) {
-        if (device.role != Role::gateway) continue;
+        if (device.role != Role::gateway || !is_needed(device.address)) continue;
         const auto found = job.replies.find(device.address);
         const bool answered = found != job.replies.end();
         if (answered && !found->second.loss.empty()) return device.name + ": " + found->second.loss;

@@ -44,6 +44,8 @@ private:
     void follow_links(Instant now, Job& job);
     void end_page(Instant now, Job job);
     void finish(Job job);
+    /// Whether that gateway may hold one of a row's two copies.
+    [[nodiscard]] bool is_needed(Address gateway) const;
     [[nodiscard]] bool awaits_reply(Instant now, const Job& job) const;
     [[nodiscard]] std::string doubt(const Job& job) const;
 

@@ -53,17 +53,17 @@ std::vector<FlowId> Bids::on_claims(Instant now, const wire::Claims& claims) {
 }
 
 bool Bids::count_echoes(Instant now, const GatewayLinks& gateways) {
-    std::vector<std::uint64_t> echoes;
-    for (const GatewayLink& each : gateways.all()) {
-        if (!each.gave_checkpoints || !each.prompt(now)) continue;
-        echoes.push_back(std::min(echoes_[each.gateway], sent_));
-    }
+    const auto is_prompt =
+        gateways.with_link([&](const GatewayLink& link) { return link.gave_checkpoints && link.prompt(now); });
+    const auto echo_of = [&](Address gateway) { return is_prompt(gateway) ? std::min(echoes_[gateway], sent_) : 0; };
     // Valves have to be commanded even without a majority. Their fences then order the controllers.
-    const std::size_t needed = std::min(echoes.size(), gateways.majority());
-    if (needed == 0) return false;
-    std::ranges::sort(echoes, std::greater{});
-    if (echoes[needed - 1] <= echoed_) return false;
-    echoed_ = echoes[needed - 1];
+    std::optional<std::uint64_t> by_all;
+    for (const Address gateway : gateways.quorum().voters()) {
+        if (is_prompt(gateway)) by_all = std::min(by_all.value_or(sent_), echo_of(gateway));
+    }
+    const std::uint64_t echoed = std::max(by_all, gateways.quorum().reached_by_majority(echo_of)).value_or(0);
+    if (echoed <= echoed_) return false;
+    echoed_ = echoed;
     return true;
 }
 

@@ -12,12 +12,14 @@ constexpr Duration patience = 1s;
 
 /// A write may have to wait for the one that is under way, so it takes up to two syncs.
 Duration disk_wait_of(const GatewayLinks& gateways) {
-    std::vector<Duration> syncs;
-    for (const GatewayLink& each : gateways.all()) syncs.push_back(each.disk.sync);
-    if (syncs.size() < gateways.majority()) return 0us;
-    std::ranges::sort(syncs);
+    // Negated, so that the quickest majority counts.
+    const std::optional<Duration> negated = gateways.quorum().reached_by_majority([&](Address gateway) {
+        const GatewayLink* link = gateways.find(gateway);
+        return link != nullptr ? -link->disk.sync : Duration::min();
+    });
+    if (!negated || *negated == Duration::min()) return 0us;
     // Beyond this, no receipt comes in time.
-    return std::clamp<Duration>(2 * syncs[gateways.majority() - 1], 0us, receipt_wait);
+    return std::clamp<Duration>(-2 * *negated, 0us, receipt_wait);
 }
 
 }  // namespace
@@ -70,7 +72,7 @@ void CheckpointWriter::on_kept(Address gateway, const wire::CheckpointsKept& kep
     const auto batch = std::ranges::find(batches_, kept.batch, &Batch::number);
     if (batch == batches_.end()) return;
     batch->kept_by.insert(gateway);
-    if (batch->kept_by.size() < around_.gateways.majority()) return;
+    if (!around_.gateways.quorum().is_majority([&](Address each) { return batch->kept_by.contains(each); })) return;
     const std::vector<FlowId> flows = std::move(batch->flows);
     batches_.erase(batch);
     note_oldest();

@@ -31,7 +31,11 @@ void ClaimExchange::send(std::vector<wire::Claim> valves) {
     claims.written = around_.notes.statuses_on_their_way();
     // The first majority to echo will do, and a bid's end has to reach whoever has heard of it.
     const bool to_all = std::exchange(had_bids_, !claims.bids.empty()) || had_bids_;
-    const std::size_t copies = to_all ? around_.gateways.all().size() : around_.gateways.majority();
+    const std::vector<GatewayLink>& links = around_.gateways.all();
+    const Quorum& quorum = around_.gateways.quorum();
+    const bool all_vote =
+        std::ranges::all_of(links, [&](const GatewayLink& link) { return quorum.has_vote(link.gateway); });
+    const std::size_t copies = to_all || !all_vote ? links.size() : quorum.sure_majority();
     // Even with no valve, they show that this controller runs.
     around_.gateways.send_dated(around_.now, std::max(least_copies, copies), claims);
 }

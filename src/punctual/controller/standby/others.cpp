@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "punctual/wire/control.hpp"
-
 namespace punctual::control {
 namespace {
 
@@ -42,11 +40,13 @@ bool Others::review(Instant now, Instant listening_since) {
     return changed;
 }
 
-void Others::set_gateways(std::size_t listed) { witnesses_ = std::max<std::size_t>(2, wire::majority_of(listed)); }
+void Others::set_quorum(const Quorum& quorum) { version_ += std::exchange(quorum_, quorum) != quorum ? 1 : 0; }
 
 bool Others::stopped(std::uint64_t controller) const {
-    const auto lists_it = [&](const auto& word) { return std::ranges::count(word.second, controller) > 0; };
-    return std::cmp_greater_equal(std::ranges::count_if(stopped_, lists_it), witnesses_);
+    return quorum_.voters().size() > 1 && quorum_.is_majority([&](Address gateway) {
+        const auto word = stopped_.find(gateway);
+        return word != stopped_.end() && std::ranges::count(word->second, controller) > 0;
+    });
 }
 
 bool Others::ran_after(std::uint64_t controller, Instant since) const {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "punctual/controller/promise/terms.hpp"
-#include "punctual/core/ids.hpp"
+#include "punctual/core/quorum.hpp"
 
 namespace punctual::control {
 
@@ -19,10 +19,9 @@ public:
     /// Call it at each beat. Since `listening_since`, every running controller's claims have been getting through.
     /// Returns true if anything has changed.
     bool review(Instant now, Instant listening_since);
-    void set_gateways(std::size_t listed);
+    void set_quorum(const Quorum& quorum);
 
-    /// So many closed links leave a controller no majority, and are no accident of one link.
-    [[nodiscard]] std::size_t witnesses() const { return witnesses_; }
+    /// Its links have closed at a majority of the gateways, and at two at least, which is no accident of one link.
     /// All that such a one sent has arrived, whereas one that just falls silent may be cut off, and promising still.
     [[nodiscard]] bool stopped(std::uint64_t controller) const;
     /// It was still running after this controller had been watching for a moment from `since`.
@@ -43,7 +42,7 @@ private:
 
     std::map<Address, std::vector<std::uint64_t>> stopped_;
     std::map<std::uint64_t, Heard> heard_;
-    std::size_t witnesses_ = 2;
+    Quorum quorum_;
     bool listened_ = false;  ///< For long enough to call those gone that it has never heard.
     std::uint64_t version_ = 1;
 };

@@ -50,6 +50,16 @@ wire::LinkPage Coordinator::links(Instant now, const wire::LinksWanted& wanted) 
     return acting_ && now >= acting_->since + time_to_learn ? link_page(now, wanted, view_, log_) : wire::LinkPage{};
 }
 
+Coverage Coordinator::coverage(Instant now) const {
+    if (!acting_) return {};
+    Coverage coverage{.stranded = acting_->dispatcher.stranded()};
+    for (const Region& region : view_.deployment.layout().regions) {
+        if (view_.cycle_at(now) < region.notice.start_cycle) return {};
+        for (const PlannedGateway& gateway : region.members.gateways) coverage.cells.push_back(gateway.address);
+    }
+    return coverage;
+}
+
 template <class Result>
 void Coordinator::compute(std::function<Computed<Result>()> work, std::function<void(Instant, const Result&)> done) {
     const auto computed = std::make_shared<Computed<Result>>();
@@ -165,9 +175,16 @@ void Coordinator::follow_layout(Instant now) {
         keeper.start(own->version, std::max(notice.start_cycle, view_.cycle_at(now)));
         if (std::optional<Assignment> assignment = keeper.take_assignment()) runner_.adopt(now, std::move(*assignment));
     } else if (!place && (is_awaited || keeper.running())) {
+        // A gateway that gives up its cell serves it until the next plan starts, and tells it of that start.
+        const auto last =
+            std::ranges::max_element(layout.regions, {}, [](const Region& each) { return each.notice.start_cycle; });
+        const Notice next = last != layout.regions.end() ? last->notice : Notice{};
+        const bool hands_over = view_.self == view_.lists.changing && view_.cycle_at(now) <= next.start_cycle;
+        if (hands_over && keeper.running()) keeper.pass_on(next, layout.hop_key.key);
         // With the hop key and no links, it exchanges clocks with the neighbours that it is to have.
         keeper.stop();
-        runner_.adopt(now, {.plan = {.node = view_.self}, .hop_key = layout.hop_key.key});
+        const NetworkTime from{(hands_over ? next.start_cycle : 0) * Timing(view_.hardware).cycle()};
+        runner_.adopt(now, {{.node = view_.self}, from, layout.hop_key.key});
     }
     runner_.expect(keeper.expected_neighbours());
     while (keeper.has_parcel()) joining_.send(now, keeper.take_parcel());

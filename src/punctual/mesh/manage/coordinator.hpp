@@ -88,6 +88,7 @@ public:
     [[nodiscard]] const Lists& lists() const { return view_.lists; }
     [[nodiscard]] wire::LinkPage links(Instant now, const wire::LinksWanted& wanted) const;
     void on_stored_page(ByteView bytes) { stored_survey_.on_page(bytes); }
+    [[nodiscard]] Coverage coverage(Instant now) const;
     void go_on_air(RadioGroup group) { group_ = group; }
     void set_serving(bool serving) { serving_ = serving; }
     void on_parcel(Instant now, const Parcel& parcel);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "punctual/mesh/manage/standby.hpp"
+#include "punctual/mesh/manage/stranded.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -30,6 +31,12 @@ void Dispatcher::on_gateways(Instant now) {
     lists_changed_ = true;
     rounds_.clear();
     standbys_.forget_tries();
+    stranded_.clear();
+}
+
+void Dispatcher::on_lists() {
+    lists_changed_ = true;
+    stranded_.clear();
 }
 
 void Dispatcher::on_report(Instant now, Address node, const DeviceReport& report) {
@@ -53,6 +60,13 @@ bool Dispatcher::has_all_reports(Instant now, Instant reports_end) const {
                            reports_end + reports_journey * cycle);
 }
 
+std::vector<PlannedGateway> Dispatcher::gateways_to_plan() const {
+    std::vector<PlannedGateway> gateways = view_.ready;
+    if (stranded_.empty() && gateways.size() > 1)
+        std::erase_if(gateways, [&](const PlannedGateway& gateway) { return gateway.address == view_.lists.changing; });
+    return gateways;
+}
+
 bool Dispatcher::needs_new_regions(Instant now) const {
     const Layout& layout = view_.deployment.layout();
     std::vector<const Region*> regions;
@@ -62,12 +76,15 @@ bool Dispatcher::needs_new_regions(Instant now) const {
         std::erase_if(regions, [&](const Region* region) { return change.ends(region->name); });
         for (const Region& region : change.regions) regions.push_back(&region);
     }
+    const std::vector<PlannedGateway> wanted = gateways_to_plan();
+    const auto is_wanted = [&](const PlannedGateway& gateway) { return std::ranges::count(wanted, gateway) > 0; };
     std::size_t planned = 0;
     for (const Region* region : regions) {
         if (!view_.can_run(*region)) return now >= ready_since_ + patience_with_a_loss;
+        if (!std::ranges::all_of(region->members.gateways, is_wanted)) return true;
         planned += region->members.gateways.size();
     }
-    return planned < view_.ready.size() && now >= ready_since_ + (planned > 0 ? patience_with_a_return : 0s);
+    return planned < wanted.size() && now >= ready_since_ + (planned > 0 ? patience_with_a_return : 0s);
 }
 
 void Dispatcher::review(Instant now, Instant reports_end) {
@@ -85,7 +102,7 @@ void Dispatcher::review(Instant now, Instant reports_end) {
     }
     if (is_planning(std::nullopt) || now < rests_until_) return;
     if (layout.version == 0 ? has_all_reports(now, reports_end) : needs_new_regions(now))
-        return redraw(now, layout.regions, {view_.ready, view_.lists.devices}, std::nullopt);
+        return redraw(now, layout.regions, {gateways_to_plan(), view_.lists.devices}, std::nullopt);
     const auto can_run = [&](const Region& region) { return view_.can_run(region); };
     if (!std::ranges::all_of(layout.regions, can_run)) return;
     if (layout.regions.empty() || (!begin_jobs(now) && !view_.is_changing())) begin_standbys(now);
@@ -208,6 +225,10 @@ void Dispatcher::on_plans(Instant now, Ticket ticket, const std::vector<EncodedP
 void Dispatcher::issue_if_complete(Instant now, const Round& round) {
     if (!round.is_complete()) return;
     const std::optional<PlanUpdate> update = to_update(now, round, view_);
+    if (std::vector<Address> stranded = stranded_by(now, round, view_); !stranded.empty()) {
+        stranded_ = std::move(stranded);
+        return void(rounds_.erase(rounds_.find(round.id)));
+    }
     rounds_.erase(rounds_.find(round.id));
     if (update) ports_.issue(now, *update);
 }

@@ -41,7 +41,9 @@ public:
     void on_gateways(Instant now);
     void on_report(Instant now, Address node, const DeviceReport& report);
     [[nodiscard]] bool awaits_survey(Address device) const { return repairs_.awaits_survey(device); }
-    void on_lists() { lists_changed_ = true; }
+    void on_lists();
+    /// As in `Coverage`. While there are any, the gateway that is leaving keeps its cell.
+    [[nodiscard]] const std::vector<Address>& stranded() const { return stranded_; }
     void on_regions(Instant now, std::uint64_t id, const std::vector<Members>& regions);
     void on_plans(Instant now, Ticket ticket, const std::vector<EncodedPlan>& plans);
     /// Call it several times a second. A cold start's reports set out until `reports_end`.
@@ -52,6 +54,8 @@ private:
     using Work = Round::Work;
 
     [[nodiscard]] bool has_all_reports(Instant now, Instant reports_end) const;
+    /// Those that are to have cells.
+    [[nodiscard]] std::vector<PlannedGateway> gateways_to_plan() const;
     [[nodiscard]] bool needs_new_regions(Instant now) const;
     bool begin_jobs(Instant now);
     [[nodiscard]] bool is_planning(std::optional<Address> absent) const;
@@ -72,6 +76,7 @@ private:
     Instant last_survey_at_ = Instant::min();
     Repairs repairs_{view_};
     bool lists_changed_ = true;
+    std::vector<Address> stranded_;
     std::map<std::uint64_t, Round> rounds_;  ///< All but one at most make standby plans.
     std::uint64_t last_round_ = 0;
     Instant rests_until_ = Instant::min();

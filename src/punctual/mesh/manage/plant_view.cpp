@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "punctual/core/membership.hpp"
+
 namespace punctual::mesh {
 
-Lists::Lists(const Directory& directory) : version(directory.version) {
+Lists::Lists(const Directory& directory) : version(directory.version), changing(changing_gateway(directory)) {
     for (const DeviceEntry& entry : directory.devices) {
         (entry.role == Role::gateway ? gateways : devices).push_back(entry.address);
         nodes.push_back(entry.address);
@@ -15,7 +17,11 @@ Lists::Lists(const Directory& directory) : version(directory.version) {
     for (const RemovedFlow& removed : directory.past.flows) {
         if (removed.owner) devices_of_removed_flows[removed.id] = removed.owner->device;
     }
-    for (std::vector<Address>* list : {&gateways, &devices, &nodes}) std::ranges::sort(*list);
+    gateways_ever = gateways;
+    for (const Departure& left : directory.past.departures) {
+        if (std::ranges::count(gateways, left.address) == 0) gateways_ever.push_back(left.address);
+    }
+    for (std::vector<Address>* list : {&gateways, &gateways_ever, &devices, &nodes}) std::ranges::sort(*list);
     std::ranges::sort(flows, {}, &FlowSpec::id);
 }
 
@@ -96,11 +102,14 @@ bool PlantView::wants(const Change& change) const {
     const bool stands_by = is_ready(change.absent.value_or(self)) || deployment.layout().regions.empty();
     if (change.kind == Change::Kind::standby && stands_by) return false;
     // If another gateway has died meanwhile, its standby plan follows the comeback.
-    if (change.kind == Change::Kind::comeback) return stands_by && deployment.layout().allows(change);
+    if (change.kind == Change::Kind::comeback)
+        return stands_by && change.absent != lists.changing && deployment.layout().allows(change);
     // A plan that was made for a gateway's loss is of no use once that is back.
     std::ptrdiff_t left_out = 0;
     for (const Region& region : deployment.layout().regions) {
-        const auto is_back = [&](const PlannedGateway& gateway) { return is_ready(gateway.address); };
+        const auto is_back = [&](const PlannedGateway& gateway) {
+            return is_ready(gateway.address) && gateway.address != lists.changing;
+        };
         if (change.ends(region.name)) left_out += std::ranges::count_if(region.members.gateways, is_back);
     }
     for (const Region& region : change.regions) left_out -= std::ssize(region.members.gateways);

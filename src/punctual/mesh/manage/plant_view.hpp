@@ -17,7 +17,9 @@ struct Lists {
     std::uint64_t version = 0;
     std::vector<Address> gateways;
     std::vector<Address> devices;
-    std::vector<Address> nodes;  ///< Both.
+    std::vector<Address> nodes;          ///< Both.
+    std::vector<Address> gateways_ever;  ///< With those that have left, so that none ever changes its place.
+    std::optional<Address> changing;     ///< The gateway that is being added or removed. It is to have no cell.
     std::vector<FlowSpec> flows;
     std::map<FlowId, Address> devices_of_removed_flows;
     /// Changes whenever a device or gateway is removed or replaced.

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <set>
+
+#include "punctual/core/directory.hpp"
+
+namespace punctual {
+
+std::set<std::string> gateway_names(const Directory& directory);
+/// The one that is being added or removed.
+std::optional<Address> changing_gateway(const Directory& directory);
+bool is_at_stage(const Directory& directory, GatewayChange::Stage stage);
+/// Whether both have the same gateways, at the same stage of any change.
+bool same_gateways(const Directory& one, const Directory& other);
+
+}  // namespace punctual
