@@ -228,7 +228,9 @@ Instant EpochSearch::run(Instant now) {
     const Instant sweeps = run_sweeps(now);
     // A relay's windows would cut off the answers, and its plan carries nothing just now.
     const bool is_moving = candidate_ && candidate_->call_at;
-    const bool is_lost = keeper_.parent_is_silent() && (caller_.is_sweeping() || is_moving);
+    // A parent that takes every frame may just be too busy to hear calls.
+    const bool searches = caller_.is_sweeping() && state_.runner.wayless_since() != never;
+    const bool is_lost = keeper_.parent_is_silent() && (searches || is_moving);
     const bool is_outnumbered = is_moving && state_.synced && state_.synced->is_minority;
     state_.pause_plan(now, (is_lost || is_outnumbered) && state_.runner.active() != nullptr);
     // A stranded device has nothing to receive, and its windows would cut off most announcements of a new epoch.
