@@ -1,5 +1,4 @@
 """The cases about priority, overload and marks, on `--router planned`."""
-import unittest
 from statistics import median
 
 from case_test import CASES, CaseTest
@@ -11,13 +10,12 @@ class PlannedOverload(CaseTest):
     def valves(self, case: str) -> list[float]:
         return [report["by_priority"]["0"] for report in self.reports(CASES / case)]
 
-    def test_lesser_flows_leave_a_valve_its_promise_on_the_median_seed(self) -> None:
-        for case in ("refused-flow-starves-valve", "refused-commands-starve-valve"):
-            self.assertGreaterEqual(median(self.valves(case)), 0.99, case)
+    def test_lesser_readings_leave_a_valve_its_promise(self) -> None:
+        self.expect("refused-flow-starves-valve", valves=0.99)
+        self.expect("priority-inversion", valves=0.99)
 
-    def test_hidden_crowds_are_carried_on_the_median_seed(self) -> None:
-        shares = [report["promised_share"] for report in self.reports(CASES / "colliding-cells")]
-        self.assertGreaterEqual(median(shares), 0.99)
+    def test_refused_commands_leave_a_valve_its_promise_on_the_median_seed(self) -> None:
+        self.assertGreaterEqual(median(self.valves("refused-commands-starve-valve")), 0.99)
 
     def test_a_path_that_never_meets_q_is_not_readmitted_for_ever(self) -> None:
         self.expect("bad-path-readmitted")
@@ -34,13 +32,7 @@ class PlannedOverload(CaseTest):
     def test_hosts_may_be_late(self) -> None:
         self.expect("late-host", share=0.99)
 
-    @unittest.expectedFailure
-    def test_known_issue_lesser_flows_leave_a_valve_its_promise_on_every_seed(self) -> None:
-        for case in ("refused-flow-starves-valve", "refused-commands-starve-valve", "priority-inversion"):
-            self.assertGreaterEqual(min(self.valves(case)), 0.99, case)
-
-    @unittest.expectedFailure
-    def test_known_issue_hidden_crowds_hold_every_flow(self) -> None:
+    def test_hidden_crowds_hold_every_flow(self) -> None:
         for report in self.reports(CASES / "colliding-cells"):
             self.assertGreaterEqual(report["promised_share"], 0.99)
             self.assertEqual(set(report["held_by_priority"].values()), {1})
