@@ -240,7 +240,11 @@ Cause Flow::own_trouble(Lookout& lookout) {
     if (warnings_.at_bad_hop(lookout, silence_.accounted_until(), around_.config.lateness)) return Cause::weak_link;
     calm_only_ = calm_only_ && admitted && budget_left() < reserve(budget_);
     const bool needs_reserve = !admitted || (calm_only_ && pace_.declared() < spec_.period);
-    if (budget_left() < (needs_reserve ? reserve(budget_) : 1)) return Cause::budget_spent;
+    // A valve that keeps relapsing while a gateway is away saves some budget for the better path that it will bring.
+    const bool saves = spec_.direction == Direction::down && around_.gateways.unlinked() > 0 && ledger_.has_relapsed();
+    const int saved =
+        saves ? std::clamp(static_cast<int>(notice / spec_.min_period) - reserve(budget_), 0, budget_ / 4) : 0;
+    if (budget_left() < (needs_reserve ? reserve(budget_) : 1) + saved) return Cause::budget_spent;
     if (may_overdraw(lookout)) return overdraws_by_its_rate() ? Cause::over_rate : Cause::budget_spent;
     return admitted && misses_too_often(lookout) ? Cause::missing : Cause::none;
 }

@@ -69,6 +69,7 @@ public:
     [[nodiscard]] double debt() const { return debt_; }
     /// Whether it has a mark that it has not lived down, so that the next would be a relapse.
     [[nodiscard]] bool has_marks() const { return marks_ > 0; }
+    [[nodiscard]] bool has_relapsed() const { return marks_ > 1; }
     /// The last trial, if the next mark would be a relapse. Otherwise zero.
     [[nodiscard]] Duration standing_trial() const { return marks_ > 0 ? trial_ : 0s; }
 

@@ -25,6 +25,8 @@ constexpr Duration old_key_life = 2s;
 constexpr Duration expected_clock_doubt = 4ms;
 /// Without a way up for this long, parcels contend. Sooner, they would add to the crowd that may be the cause.
 constexpr Duration dead_end_patience = 2s;
+/// A sender that contends tries again within this time.
+constexpr int loud_cycles = 10;
 constexpr int checks_per_report = 4;
 /// What a hop costs a command, in ticks, when gateways are compared.
 constexpr int hop_ticks = 40;
@@ -71,6 +73,7 @@ public:
           sender(config, gateway != nullptr, radios, clock, guard, watch, drops),
           acknowledger(config.address, gateway != nullptr, radios, clock, guard,
                        [this](Instant at, std::size_t radio) { return word(at, radio); }),
+          full_power_dbm_(config.hardware.tx_power_dbm),
           schedule_(radios, clock),
           seen_(gateway ? seen_by_a_gateway : seen_by_a_device),
           parcels_(parcels),
@@ -121,6 +124,12 @@ public:
                 missing.push_back(link.neighbour);
         }
         return missing;
+    }
+
+    void acknowledge_loudly(Instant now) {
+        if (!active_ || active_->plan.ack_power_dbm >= full_power_dbm_) return;
+        if (std::exchange(loud_until_, now + loud_cycles * clock.timing.cycle()) == never)
+            acknowledger.set_power(static_cast<float>(full_power_dbm_));
     }
 
     void close_windows(bool closed) {
@@ -187,6 +196,10 @@ public:
     void run(Instant now) {
         if (now >= wakeup_) sender.on_wakeup(now, now - wakeup_);
         switch_if_due(now);
+        if (now >= loud_until_) {
+            loud_until_ = never;
+            if (active_) acknowledger.set_power(active_->plan.ack_power_dbm);
+        }
         if (now >= old_key_until_) {
             old_key_until_ = never;
             if (active_) guard.use_keys(active_->hop_key, std::nullopt);
@@ -291,6 +304,7 @@ private:
         sender.set_plan(now, plan);
         if (!windows_are_closed_) schedule_.set_plan(plan);
         acknowledger.set_power(plan.ack_power_dbm);
+        loud_until_ = never;
         if (gateway) gateway->check_at = std::min(gateway->check_at, now);
     }
 
@@ -345,6 +359,8 @@ private:
         return {sender.upward().news(now)};
     }
 
+    double full_power_dbm_;
+    Instant loud_until_ = never;
     ReceiveSchedule schedule_;
     SeenMessages seen_;
     ParcelHandler& parcels_;
@@ -441,6 +457,8 @@ std::vector<WantedClock> DataPlane::wanted_clocks(Instant now) const { return lo
 std::vector<Address> DataPlane::missing_clocks(Instant now) const { return logic_->missing_clocks(now); }
 
 Instant DataPlane::wayless_since() const { return logic_->wayless_since; }
+
+void DataPlane::acknowledge_loudly(Instant now) { logic_->acknowledge_loudly(now); }
 
 void DataPlane::close_windows(bool closed) { logic_->close_windows(closed); }
 

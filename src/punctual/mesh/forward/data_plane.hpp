@@ -27,6 +27,8 @@ public:
 
     /// For `FrameKind::data` and `FrameKind::clock`.
     void on_frame(Instant now, std::size_t radio, const Reception& reception);
+    /// For a while it uses full power. The planned power reaches only the planned senders, and not one that contends.
+    void acknowledge_loudly(Instant now);
     void run(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
 
