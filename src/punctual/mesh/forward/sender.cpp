@@ -32,6 +32,14 @@ constexpr double reserve_links = 3;
 constexpr int later_ask_cycles = 512;
 /// A broken appointment gives way to windows, but for one cycle in so many.
 constexpr Cycle broken_appointment_cycles = 4;
+/// A relay whose other ways bridge the loss of its parent puts off the report, while it has this many readings in a
+/// cycle. A patch finds no appointments for them, and its parts take air that the rescue needs
+/// (journal/mesh-retries.md).
+constexpr double least_bridged_load = 1;
+/// Meanwhile its subtree gets no grants. Few alarms last longer.
+constexpr Duration longest_bridge = 5min;
+/// Ways that all fail for so long are no bridge.
+constexpr int bridge_cycles = 30;
 
 std::size_t parcel_bits(const DataFrame& data) {
     std::size_t bits = 0;
@@ -107,7 +115,8 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
     errands_.set_own_windows(plan.windows);
     ways_up_.set_links(links_);
     downward_.set_plan(plan, links_);
-    list_broken_links();
+    planned_at_ = now;
+    list_broken_links(now);
 }
 
 void Sender::set_crowd(double nodes_per_channel) {
@@ -128,6 +137,7 @@ void Sender::stop() {
 }
 
 void Sender::submit(Instant now, const Message& message, Address from) {
+    if (message.is_reading()) readings_.add(now, 1);
     message.goes_down() ? downward_.on_queued(now, message.flow) : upward_.on_queued(now, message);
     if (from == broadcast && message.is_reading() && message.expires < now + clock_.timing.cycle())
         links_.front().needs_close_clock = true;
@@ -391,7 +401,7 @@ void Sender::learn(Instant now, const Try& ended, const TransmitResult& result, 
     } else {
         link.on_failure(now, ended.channel, success);
     }
-    if (link.bad_since() != was_bad_since || link.is_broken() != was_broken) list_broken_links();
+    if (link.bad_since() != was_bad_since || link.is_broken() || was_broken) list_broken_links(now);
     if (was_broken || link.is_broken()) errands_.reconsider();
     if (ended.asks_clock) clocks_.on_asked(now, slot, ended.channel, acknowledged);
     if (!slot.appointed && !link.goes_down() && ways_up_.appointed() == nullptr)
@@ -403,11 +413,21 @@ void Sender::learn(Instant now, const Try& ended, const TransmitResult& result, 
     link.goes_down() ? downward_.on_try(now, slot, delivered) : upward_.on_try(now, slot, delivered);
 }
 
-void Sender::list_broken_links() {
+bool Sender::is_bridged(Instant now, const LinkState& link) const {
+    const Duration cycle = clock_.timing.cycle();
+    // A link that has never worked under this plan may be to a node that has missed its start.
+    return link.plan.use == Link::Use::parent && link.bad_since() > planned_at_ + bridge_cycles * cycle &&
+           readings_.at(now) * to_ms(cycle) > least_bridged_load &&
+           ways_up_.cut_off_since() > now - bridge_cycles * cycle;
+}
+
+void Sender::list_broken_links(Instant now) {
     std::vector<BrokenLink> all;
     for (const LinkState& link : links_) {
-        if ((link.plan.use == Link::Use::parent || link.carries_commands) && link.bad_since() != never)
-            all.push_back({link.plan.neighbour, link.bad_since(), link.is_broken() ? link.failing_since() : never});
+        if ((link.plan.use != Link::Use::parent && !link.carries_commands) || link.bad_since() == never) continue;
+        const Duration delay = is_bridged(now, link) ? longest_bridge : 0s;
+        all.push_back(
+            {link.plan.neighbour, link.bad_since() + delay, link.is_broken() ? link.failing_since() + delay : never});
     }
     std::ranges::stable_sort(all, {}, &BrokenLink::since);
     all.resize(std::min(all.size(), broken_links_.capacity()));

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "punctual/core/fading_rate.hpp"
 #include "punctual/mesh/access/slot_runner.hpp"
 #include "punctual/mesh/forward/air_allowance.hpp"
 #include "punctual/mesh/forward/downward.hpp"
@@ -73,7 +74,8 @@ private:
     /// Whether the neighbour has taken the frame.
     bool read_acknowledgement(Instant now, LinkState& link, const AckBody& body);
     void learn(Instant now, const Try& ended, const TransmitResult& result, bool delivered);
-    void list_broken_links();
+    [[nodiscard]] bool is_bridged(Instant now, const LinkState& link) const;
+    void list_broken_links(Instant now);
     void tell_watch(Instant now, const Try& ended, bool delivered);
     void on_loss(Instant now, const Queued& item, DropReason reason);
 
@@ -98,6 +100,8 @@ private:
     AirAllowance allowance_;
     Errands errands_;
     BrokenLinks broken_links_;
+    FadingRate readings_{2s};  ///< That are submitted.
+    Instant planned_at_;
     Instant expiry_ = never;
     double crowd_ = 0;
     bool must_plan_ = true;

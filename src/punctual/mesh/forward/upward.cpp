@@ -13,6 +13,8 @@ constexpr double resting_fill = 0.4;
 constexpr Duration stale_news = 1s;
 /// The windows that a device with a working appointment takes in a cycle. More would crowd out the leaves.
 constexpr int most_spills = 2;
+/// A backlog of so many cycles' appointments does not drain by itself.
+constexpr int swamping_cycles = 3;
 /// A window with a worse chance is no way out of a queue.
 constexpr double least_spill_chance = 0.3;
 /// A device that has an appointment to wait for backs off from windows while fewer of its tries there succeed.
@@ -42,6 +44,8 @@ constexpr double cost_of_no_room = 3;     ///< Where it replaces an appointment,
 constexpr double cost_of_chance = 0.045;  ///< At random, so that senders that have collided part.
 constexpr double cost_of_harm = 2;        ///< For sending a message back, or to a relay that sheds its rank.
 constexpr double cost_of_no_bound = 100;  ///< Beyond all the others together.
+/// In place of `cost_of_a_detour` for a whole appointment's load, which fills each further hop too.
+constexpr double cost_of_a_loaded_detour = 0.3;
 
 /// The order in which messages take a frame's room.
 enum class Tier : std::uint8_t { pressed, fitting, unfit, spare, hopeless };
@@ -132,7 +136,8 @@ void Upward::list_windows(Instant now, Instant from) {
 }
 
 const WindowBackoff& Upward::backoff(Instant now) const {
-    return ways_.appointed() != nullptr && ways_.works(now, *ways_.appointed()) ? spill_backoff_ : backoff_;
+    return ways_.appointed() != nullptr && ways_.works(now, *ways_.appointed()) && !is_swamped_ ? spill_backoff_
+                                                                                                : backoff_;
 }
 
 bool Upward::a_window_fits(const Queued& item) const {
@@ -216,7 +221,8 @@ double Upward::cost(Instant now, const Option& window, const Queued& first, std:
     const double lacking_room = replaces_appointment ? 1 - static_cast<double>(slot.body_bytes) / max_body_bytes : 0;
     return haste * cycles(slot.first_bit - now) + cost_of_a_try / slot.link->window_chance(now, slot.index) +
            cost_of_queues * cycles(window.queues.wait) +
-           cost_of_haste * std::max(0.0, 1 + cycles(window.arrival(first) - first.turn)) + cost_of_a_detour * detours +
+           cost_of_haste * std::max(0.0, 1 + cycles(window.arrival(first) - first.turn)) +
+           (replaces_appointment ? cost_of_a_loaded_detour : cost_of_a_detour) * detours +
            (slot.holds(waiting_bits) ? 0 : cost_of_leaving + cost_of_no_room * lacking_room) +
            cost_of_chance * random_.uniform() + (harms ? cost_of_harm : 0) +
            (window.fits(first)         ? 0
@@ -367,14 +373,20 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
 void Upward::note_left_behind(Instant now, const Option& here) {
     const Duration cycle = clock_.timing.cycle();
     Backlog left;
+    double waiting = 0;
     for (Queued& item : queue_.items()) {
         if (!item.waits(Direction::up)) continue;
+        waiting += item.message.is_spare() ? 0 : item.bits;
         if (item.planned_arrival != never) measure(now, item, here.slot.arrival - item.planned_arrival);
         if (item.has_fitted() && !goes_last(now, item) && here.is_open_to(item) && !here.fits(item, cycle))
             left = left + Backlog{scaled(cycle, item.bits / bits_per_cycle()), class_of(item.rank)};
     }
     if (!here.slot.appointed) return;
     overflowed_ = left.wait > 0us;
+    is_swamped_ = ways_.has_ample_windows() && waiting > swamping_cycles * bits_per_cycle();
+    // Readings that can wait raise no bound, but a neighbour that has a choice should know of them.
+    if (!overflowed_ && ways_.has_ample_windows() && waiting > bits_per_cycle())
+        left = {scaled(cycle, waiting / bits_per_cycle()), last_class};
     if (left.wait < own_queue(now).wait) return;
     left_over_ = left;
     left_over_at_ = now;
@@ -396,7 +408,7 @@ void Upward::on_try(Instant now, const Slot& slot, bool delivered) {
         appointed_success_ += learning_rate * ((delivered ? 1 : 0) - appointed_success_);
     } else if (had_messages) {
         const double usual = !is_turn_of_all(slot) && ways_.has_ample_windows() ? appointed_success_ : 1;
-        (is_turn_of_all(slot) ? backoff_ : spill_backoff_).on_try(now, delivered, usual);
+        (is_turn_of_all(slot) || is_swamped_ ? backoff_ : spill_backoff_).on_try(now, delivered, usual);
         spills_ = std::exchange(spill_cycle_, slot.cycle) == slot.cycle ? spills_ + 1 : 1;
     }
     review_load(now);

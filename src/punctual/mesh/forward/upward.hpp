@@ -103,6 +103,8 @@ private:
     double appointed_success_ = 1;  ///< Of recent tries.
     bool missed_appointment_ = false;
     bool overflowed_ = false;
+    /// Its backlog is so long that it needs windows as much as a device without an appointment does.
+    bool is_swamped_ = false;
     Cycle spill_cycle_ = 0;
     int spills_ = 0;  ///< In that cycle.
 };

@@ -18,15 +18,17 @@ std::optional<BeaconWatch::Watched> BeaconWatch::next_of(Instant now, Address ne
     const Timing& timing = state_.timing;
     const JoinState::Synced& synced = *state_.synced;
     const bool is_parent = neighbour == state_.parent();
+    const Link* link = state_.planned_link(neighbour);
+    const bool leads_up = link != nullptr && link->use != Link::Use::down;
     NetworkTime from = state_.network(now + timing.turn);
     for (;;) {
         const Timetable::BeaconSlot slot = synced.timetable.next_beacon(neighbour, from);
         const Instant at = state_.local(slot.at);
         if (at > until) return std::nullopt;
         from = slot.at + timing.tick;
-        const bool is_hungry =
-            !state_.is_gateway && (at > synced.upstream_heard_at + hunger * Timetable::beacon_period(timing) ||
-                                   state_.runner.cut_off_since() != never);
+        const bool is_overdue =
+            !state_.is_gateway && at > synced.upstream_heard_at + hunger * Timetable::beacon_period(timing);
+        const bool is_hungry = is_overdue || state_.runner.cut_off_since() != never;
         if (!is_parent && wanted == nullptr && slot.number % (is_hungry ? 1 : others_share) != 0) continue;
 
         const Duration margin = std::min(timing.guard + synced.clock.doubt(at), Duration(2ms));
@@ -34,7 +36,7 @@ std::optional<BeaconWatch::Watched> BeaconWatch::next_of(Instant now, Address ne
         const Duration length = 2 * (timing.turn + margin) + timing.frame_time(most_beacon_bytes);
         for (std::size_t radio = 0; radio < state_.radios.count(); ++radio) {
             const bool insists = radio + 1 == state_.radios.count() && slot.is_firm() &&
-                                 (is_parent || (wanted != nullptr && wanted->is_unknown));
+                                 (is_parent || (is_overdue && leads_up) || (wanted != nullptr && wanted->is_unknown));
             if (insists || state_.next_gap(radio, turn, length) == turn)
                 return Watched{neighbour, radio, {slot.channel, at - margin, 2 * margin}};
         }
