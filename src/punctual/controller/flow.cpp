@@ -241,7 +241,9 @@ Cause Flow::own_trouble(Lookout& lookout) {
     calm_only_ = calm_only_ && admitted && budget_left() < reserve(budget_);
     const bool needs_reserve = !admitted || (calm_only_ && pace_.declared() < spec_.period);
     // A valve that keeps relapsing while a gateway is away saves some budget for the better path that it will bring.
-    const bool saves = spec_.direction == Direction::down && around_.gateways.unlinked() > 0 && ledger_.has_relapsed();
+    const bool saves = spec_.direction == Direction::down &&
+                       around_.gateways.all().size() < around_.gateways.quorum().voters().size() &&
+                       ledger_.has_relapsed();
     const int saved =
         saves ? std::clamp(static_cast<int>(notice / spec_.min_period) - reserve(budget_), 0, budget_ / 4) : 0;
     if (budget_left() < (needs_reserve ? reserve(budget_) : 1) + saved) return Cause::budget_spent;
