@@ -218,9 +218,10 @@ void Coordinator::learn(Instant now, const Report& report) {
         if (report.sent_at < latest) return;
         latest = report.sent_at;
     }
-    const bool is_remembered = contents->purpose == DeviceReport::Purpose::ask &&
-                               view_.survey.take_as_surveyed(report.device, contents->links);
-    contents->ends_survey |= is_remembered;
+    // A device with an old survey loses little by missing the new one.
+    const RadioReport* known = view_.survey.find({report.device, 0});
+    const bool is_remembered = contents->purpose == DeviceReport::Purpose::ask && known != nullptr && known->noise;
+    contents->ends_survey |= is_remembered && view_.survey.take_as_surveyed(report.device, contents->links);
     acting_->false_start.on_report(now, report.device,
                                    is_remembered ? DeviceReport::Purpose::survey : contents->purpose);
     acting_->dispatcher.on_report(now, report.device, *contents);

@@ -9,7 +9,9 @@ namespace punctual::mesh {
 namespace {
 
 /// A gateway that is gone for less is in a planned restart, or its link has had a hiccup.
-constexpr Duration patience_with_a_loss = 300ms;
+constexpr Duration patience_with_a_loss = 400ms;
+/// One that is nobody's parent has time to restart.
+constexpr Duration patience_with_an_idle_one = 3s;
 /// One that comes back may go again, and the plan works without it.
 constexpr Duration patience_with_a_return = 1s;
 /// After a gateway has come or gone, reports of the links that broke meanwhile keep arriving for this long.
@@ -80,10 +82,18 @@ bool Dispatcher::needs_new_regions(Instant now) const {
     const auto is_wanted = [&](const PlannedGateway& gateway) { return std::ranges::count(wanted, gateway) > 0; };
     std::size_t planned = 0;
     for (const Region* region : regions) {
-        if (!view_.can_run(*region)) return now >= ready_since_ + patience_with_a_loss;
+        if (!view_.can_run(*region)) {
+            const auto is_cut_off = [&](Address device) { return view_.way_in_force(now, device).empty(); };
+            return now >= ready_since_ + (std::ranges::any_of(region->members.devices, is_cut_off)
+                                              ? patience_with_a_loss
+                                              : patience_with_an_idle_one);
+        }
         if (!std::ranges::all_of(region->members.gateways, is_wanted)) return true;
         planned += region->members.gateways.size();
     }
+    // Borders that were drawn for a few devices would part the rest from their best neighbours.
+    if (regions.size() > 1 && 2 * joined_since_drawn_.size() > view_.lists.devices.size() && !view_.is_changing())
+        return true;
     return planned < wanted.size() && now >= ready_since_ + (planned > 0 ? patience_with_a_return : 0s);
 }
 
@@ -138,6 +148,7 @@ void Dispatcher::redraw(Instant now, std::vector<Region> regions, const Members&
     Round& round = begin_round(now);
     round.redrawn = std::move(regions);
     round.absent = absent;
+    if (!absent) joined_since_drawn_.clear();
     if (members.gateways.empty()) return issue_if_complete(now, round);
     ports_.divide(round.id, order_for(now, round, members));
 }
@@ -154,6 +165,7 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Ne
                               (std::erase_if(devices, std::not_fn(is_listed)) > 0 ||
                                digest(view_.lists.flows_of(devices)) != region.flows_digest);
         job.work = outdated || need.whole_plan ? Work::replace : need.patch ? Work::extend : Work::none;
+        joined_since_drawn_.insert(need.newcomers.begin(), need.newcomers.end());
         for (const Address newcomer : need.newcomers)
             devices.insert(std::ranges::lower_bound(devices, newcomer), newcomer);
     }

@@ -73,6 +73,7 @@ private:
     Standbys standbys_;
     Instant ready_since_;
     std::set<Address> surveyed_;
+    std::set<Address> joined_since_drawn_;
     Instant last_survey_at_ = Instant::min();
     Repairs repairs_{view_};
     bool lists_changed_ = true;
