@@ -41,5 +41,20 @@ TEST(CommandRouter, SizesALinksWindowsForItsBestValveAndOneForTheLongestCommand)
     EXPECT_GT(first.essential_bits, 64 * byte_bits);
 }
 
+TEST(MakePlan, AGatewayWhoseOneRadioIsHalfTakenByCommandsPreemptsNothing) {
+    PlanningTask task = grid_task(7, 7, {24}, 3);
+    task.gateways.front().radios = 1;
+    for (const Address device : task.devices) add_flow(task, number(device), Direction::down, 100ms, 60ms);
+    const Plan plan = make_plan(task).result;
+    const NodePlan& gateway = plan.at(24);
+    ASSERT_FALSE(gateway.incoming.empty());
+    for (const Link& link : gateway.links) {
+        for (const FarWindow& window : link.windows) {
+            for (const IncomingAppointment& slot : gateway.incoming)
+                ASSERT_LE(window.longest, scheduler::in_cycle(slot.start - window.start));
+        }
+    }
+}
+
 }  // namespace
 }  // namespace punctual::mesh

@@ -158,8 +158,8 @@ GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, doub
     const bool full = appointed <= most_radios_when_full && readings > full_share * static_cast<double>(appointed);
     // What full slots leave over would only be cut into short ones.
     const double slot_share = static_cast<double>(sizes.slot(SlotSizes::most_bits)) / cycle_ticks;
-    const double least_gap = least_gap_share + (full ? std::fmod(1 - least_gap_share, slot_share) : 0);
-    const double gap = std::clamp(commands / static_cast<double>(radios), least_gap, most_gap_share);
+    double gap = std::clamp(commands / static_cast<double>(radios), least_gap_share, most_gap_share);
+    if (full) gap += std::fmod(1 - gap, slot_share);
     return {node, appointed, full, spared == 0 ? 1 - gap : 1};
 }
 
