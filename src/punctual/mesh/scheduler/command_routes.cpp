@@ -19,10 +19,12 @@ constexpr double waiting_weight = 1.5;
 constexpr double other_command_cost = 1.35;
 /// A link that fails more than this does so for seconds at a time, which no retry mends. A busy relay is better.
 constexpr double weak_failure = 0.25;
-constexpr double weakness_cost = 1500;
+constexpr double weakness_cost = 3000;
 constexpr double air_cost = 1.4;
 /// A command waits for a busy relay, and pre-empts its children. The first ring can least afford that.
 constexpr double busy_relay_cost = 80;
+/// Of that cost. With more, a chain of busy relays would cost more than one link that fails most tries.
+constexpr double most_busy_share = 0.25;
 constexpr double busy_gateway_cost = 33;
 /// What a frame takes of a radio that is kept for commands, with its wait for a window. In a gap, frames follow each
 /// other.
@@ -98,8 +100,8 @@ CommandRouter::CommandRouter(Draft& draft)
 
 void CommandRouter::price_relays(std::span<const double> busy) {
     for (const RadioIndex radio : draft_.model.all())
-        busy_costs_[radio] =
-            busy_relay_cost * (busy[radio] * (busy[radio] + 0.3) + draft_.radios[radio].window_share / 2);
+        busy_costs_[radio] = busy_relay_cost * (std::min(busy[radio] * (busy[radio] + 0.3), most_busy_share) +
+                                                draft_.radios[radio].window_share / 2);
 }
 
 const std::bitset<cycle_ticks>& CommandRouter::clear_starts(RadioIndex node, int slot) {
