@@ -31,10 +31,13 @@ struct Load {
 /// What the most demanding messages on a link ask of it.
 struct Needs {
     Duration deadline = longest_life;
-    int largest_bits = 0;      ///< Alone in a frame.
-    double heaviest_flow = 0;  ///< The most bits in a cycle that one sensor sends in calm.
+    int largest_bits = 0;            ///< Alone in a frame.
+    double heaviest_flow = 0;        ///< The most bits in a cycle that one sensor sends in calm.
+    int urgent_bits = largest_bits;  ///< The largest of those that have that deadline.
 
     void include(const Needs& other) {
+        if (other.deadline < deadline) urgent_bits = 0;
+        if (other.deadline <= deadline) urgent_bits = std::max(urgent_bits, other.urgent_bits);
         deadline = std::min(deadline, other.deadline);
         largest_bits = std::max(largest_bits, other.largest_bits);
         heaviest_flow = std::max(heaviest_flow, other.heaviest_flow);

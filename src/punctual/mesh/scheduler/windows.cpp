@@ -73,7 +73,9 @@ public:
         if (link_.direction() == Direction::down && link_.messages > 0) follow_commands();
         if (!has_room(draft_, link_, link_.essential_bits) && !place(link_.essential_bits, any_cost)) return;
         const float most = link_.direction() == Direction::down ? most_command_cost : most_reading_cost;
-        const int bits = link_.needs.largest_bits > 0 ? link_.needs.largest_bits : link_.essential_bits;
+        // Windows only where a long, patient command fits would leave an urgent one long waits.
+        const int needed = link_.direction() == Direction::down ? link_.needs.urgent_bits : link_.needs.largest_bits;
+        const int bits = needed > 0 ? needed : link_.essential_bits;
         while (std::ssize(link_.windows) < link_.wanted_windows &&
                (place(bits, link_.windows.size() < 2 ? any_cost : most) || !places_.empty())) {
         }
