@@ -17,6 +17,7 @@ The `bug-*.md` files, one for each bug, are not listed here. The [known issues](
 - **Changing the lists:** [while the plant runs](live-changes.md); [telling them apart](telling-lists-apart.md); [lists and revocations by majority](lists-by-majority.md)
 - **Keys and counters:** [the state folder](keys-and-state.md); [boot counters that go back](lost-boot-counters.md); [serials and secrecy](serials-and-secrecy.md)
 - **Processes and links:** [clocks, sockets and threads](live-cluster.md); [silent and slow peers](silent-peers.md); [one controller behind many gateways](controller-speed.md)
+- **Without a stop:** [tagged fields](tagged-wire.md); [renewing certificates](renewing-certificates.md); [renewing keys](renewing-keys.md)
 
 ## The default mesh
 

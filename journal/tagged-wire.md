@@ -48,6 +48,8 @@ A reading costs a controller about 7,000 ns in all, so that adds under 1%. `gate
 | before (2a7c07fd) | 0.47, 0.34, 0.35 | 0.20, 0.21, 0.21 | 4.6, 21, 15 |
 | after (35cc4570) | 0.38, 0.38, 0.37 | 0.21, 0.22, 0.21 | 12, 18, missed |
 
+In the last run the controller's loop was 255 ms late once, and 3,559 readings missed. The delays say more of that machine than of the encoding.
+
 ## Testing against the next release
 
 A second whole build would add minutes to each check. `punctual-later` compiles seven files again with one more field in eight structs, and links

@@ -71,9 +71,19 @@ class Certificates(RenewalTest):
         self.copy("air")
         self.punctual("renew", "authority")
         self.assertEqual(self.warnings(), [])
-        self.assertIn("retired authority", self.punctual("watch", "--access", forgotten, status=3))
+        self.assertIn("retired authority", self.punctual("watch", "--for=1", "--access", forgotten, status=3))
         self.assert_no_gap(watch)
         self.assertEqual(self.changes_of_state(controller), set())
+
+    def test_a_stolen_authority_ends_at_once_and_a_stopped_plant_can_be_renewed(self) -> None:
+        run = self.run_plant()
+        stolen = self.copy("clients/operator")
+        self.punctual("renew", "authority", "--stolen")
+        self.assertIn("retired authority", self.punctual("watch", "--for=1", "--access", stolen, status=3))
+        self.finish(run, interrupt=True)
+        self.assertIn("while the plant runs", self.punctual("renew", "hop-key", status=3))
+        self.punctual("renew", "authority")
+        self.run_plant()
 
 
 class Keys(RenewalTest):
@@ -99,7 +109,8 @@ class Keys(RenewalTest):
     def test_it_waits_for_devices_elsewhere_and_reaches_what_was_off_or_restored(self) -> None:
         gateways = self.spread()
         backup = shutil.copytree(self.state, self.scratch / "backup")
-        self.assertIn("heard PT-1, PT-2, PT-3, PV-1 under", self.punctual("renew", "plant-key", "--watch", "4", status=1))
+        self.assertIn("heard PT-1, PT-2, PT-3, PV-1 under",
+                      self.punctual("renew", "plant-key", "--watch", "4", status=1))
         self.finish(gateways["GW-3"], interrupt=True)
         self.copy("devices")
         self.punctual("renew", "plant-key")
@@ -110,6 +121,6 @@ class Keys(RenewalTest):
         eventually(lambda: (returned / "renewed.keys").read_bytes() == keys)
         shutil.rmtree(self.state)
         shutil.copytree(backup, self.state)
-        self.punctual("provision", self.plant, "--addresses", "addresses.toml", "--state", "state", "--router", "planned")
+        self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state", "--router=planned")
         self.assertEqual((self.state / "devices/PT-1.device").read_bytes(), device)
         eventually(self.readings)

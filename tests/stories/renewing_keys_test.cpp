@@ -67,5 +67,84 @@ TEST_P(RenewingKeysThroughRestarts, BringsEveryFlowBack) {
 
 INSTANTIATE_TEST_SUITE_P(AtEachStage, RenewingKeysThroughRestarts, testing::Range(0, 4));
 
+/// Only the first gateway reaches the cell, which is four hops deep.
+class ChangingTheHopKey : public Story {
+protected:
+    ChangingTheHopKey() {
+        trial.options.router = "planned";
+        gateway(0, 0);
+        gateway(20, 0);
+        gateway(20, 0.5);
+        for (int i = 0; i < 8; ++i) cell.push_back(flow(0.5 + 0.5 * i, 0, reading));
+        flow(20.5, 0, reading);
+        repeater(20.5, 0.5);
+    }
+
+    /// When the last of the cell's readings was sent that did not arrive, before `until`.
+    [[nodiscard]] Duration last_loss(Duration until) const {
+        Duration last{};
+        for (const FlowId flow : cell) {
+            for (const swarm::Ledger::Message& message : messages(flow)) {
+                if (!message.arrived() && message.sent < TrueTime{until})
+                    last = std::max(last, message.sent.time_since_epoch());
+            }
+        }
+        return last;
+    }
+
+    std::vector<FlowId> cell;
+};
+
+TEST_F(ChangingTheHopKey, ReachesADeviceThatHasMissedIt) {
+    happens(29s, 20s, event::Obstruct{{device_of(cell.back())}, 100});
+    sim::Simulation& simulation = begin(75s);
+    run_until(30s);
+    simulation.gateway(1).give_keys(PlantKeys{}.with_new_hop_key());
+    run_until(49s);
+    ASSERT_EQ(simulation.gateway(0).gateway().key_progress().value().hop_renewals, 1);
+    end();
+    EXPECT_LT(last_loss(73s), 57s);
+}
+
+void remove_device(Directory& lists, Address device) {
+    std::erase_if(lists.devices, [&](const DeviceEntry& entry) { return entry.address == device; });
+    std::erase_if(lists.flows, [&](const FlowEntry& entry) { return entry.spec.device == device; });
+}
+
+Duration longest_silence(const std::vector<swarm::Ledger::Message>& messages, TrueTime from) {
+    Duration longest{};
+    std::optional<TrueTime> since;
+    for (const swarm::Ledger::Message& message : messages) {
+        since = message.arrived() || message.sent < from ? std::nullopt : std::optional(since.value_or(message.sent));
+        longest = std::max(longest, message.sent - since.value_or(message.sent));
+    }
+    return longest;
+}
+
+/// On half of the pilot, the other gateways can barely reach GW-1's cell. The parameter is the seed.
+class RevokingAsAGatewayBlinks : public testing::TestWithParam<int> {};
+
+TEST_P(RevokingAsAGatewayBlinks, StrandsNoCell) {
+    swarm::Trial trial;
+    trial.plant = load_plant(PUNCTUAL_SOURCE_DIR "/plants/pilot", {"radio.gateway_radios=2"});
+    Directory& lists = trial.plant.directory;
+    while (lists.devices.size() > 36) remove_device(lists, lists.devices.back().address);
+    trial.plant.positions.resize(lists.devices.size());
+    trial.options.router = "planned";
+    trial.scenario.seed = GetParam();
+    trial.scenario.duration = trial.scenario.score_until = 70s;
+    trial.scenario.events.push_back({40600ms, 4s, event::PowerOff{{0}}});
+    swarm::CheckedRun run(trial);
+    run.simulation().run_until(TrueTime{40s});
+    remove_device(lists, std::ranges::find(lists.devices, "TT-1033", &DeviceEntry::name)->address);
+    ++lists.version;
+    run.simulation().controller().act([&](ControlPort& port) { port.propose(lists); });
+    run.simulation().run_until(TrueTime{68s});
+    for (const FlowEntry& flow : lists.flows)
+        EXPECT_LT(to_seconds(longest_silence(run.ledger().messages(flow.spec.id), TrueTime{40s})), 9) << flow.name;
+}
+
+INSTANTIATE_TEST_SUITE_P(OnHalfThePilot, RevokingAsAGatewayBlinks, testing::Range(1, 4));
+
 }  // namespace
 }  // namespace punctual

@@ -37,7 +37,7 @@ public:
     /// Control messages pass between the two ends' transports, in order with the others, and no user of a link sees
     /// them.
     void send_control(ByteView message) { state_->send(message, control_bit); }
-    void on_control(std::function<void(ByteView)> handler) { state_->on_control = std::move(handler); }
+    void on_control(const std::function<void(ByteView)>& handler) { state_->on_control = handler; }
 
 private:
     /// Marks one in its length.

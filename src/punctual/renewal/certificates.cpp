@@ -4,6 +4,7 @@
 
 #include "punctual/gateway/revocations.hpp"
 #include "punctual/live/consult.hpp"
+#include "punctual/live/restart.hpp"
 #include "punctual/live/revoked_list.hpp"
 #include "punctual/plant/plant.hpp"
 
@@ -65,7 +66,8 @@ std::string Certificates::await_gateways(bool may_send, bool with_their_links) {
         for (const auto& [gateway, own] : wanted) {
             const auto answer = answers.find(gateway);
             // One that starts from the state folder finds it there.
-            if (answer == answers.end() && local.contains(gateway)) continue;
+            if (answer == answers.end() && local.contains(gateway) && !live::gateway_runs(state_.gateway(gateway)))
+                continue;
             const auto in_use =
                 answer != answers.end() ? answer->second.folder.certificates : std::vector<wire::Certificate>{};
             if (in_use.empty() || in_use.front().serial != own.serial) behind.insert(gateway);

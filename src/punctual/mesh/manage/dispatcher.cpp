@@ -21,6 +21,9 @@ constexpr int reports_quiet = 20;
 /// In cycles: the longest wait for a cold start's reports after the last has set out.
 constexpr int reports_journey = 150;
 constexpr Duration rest_after_unsound_plan = 2s;
+/// A whole plan or a hop key that is made without a gateway strands the devices that only it can reach, which then take
+/// 10 s to find again. So those wait this long for it. Gateways refuse a revoked device's messages meanwhile.
+constexpr Duration patience_with_an_outage = 15s;
 
 }  // namespace
 
@@ -119,11 +122,15 @@ void Dispatcher::review(Instant now, Instant reports_end) {
 }
 
 bool Dispatcher::begin_jobs(Instant now) {
-    const bool rekeys = view_.needs_new_hop_key() && !view_.is_changing();
+    const bool awaits_a_return =
+        now < ready_since_ + patience_with_an_outage &&
+        std::ranges::count(view_.deployment.layout().changes, Change::Kind::comeback, &Change::kind) > 0;
+    const bool may_replace = !view_.is_changing() && !awaits_a_return;
+    const bool rekeys = view_.needs_new_hop_key() && may_replace;
     const std::vector<Repairs::Need> needs = repairs_.take_needs(now, !view_.is_changing());
     const auto is_some = [](const Repairs::Need& need) { return need.patch || need.whole_plan; };
     if (!rekeys && !lists_changed_ && std::ranges::none_of(needs, is_some)) return false;
-    std::vector<Job> jobs = find_jobs(needs);
+    std::vector<Job> jobs = find_jobs(needs, may_replace);
     if (!rekeys && std::ranges::all_of(jobs, [](const Job& job) { return job.work == Work::none; })) return false;
     send_orders(now, begin_round(now), std::move(jobs));
     return true;
@@ -153,9 +160,8 @@ void Dispatcher::redraw(Instant now, std::vector<Region> regions, const Members&
     ports_.divide(round.id, order_for(now, round, members));
 }
 
-std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Need>& needs) {
+std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Need>& needs, bool may_replace) {
     const auto is_listed = [&](Address device) { return std::ranges::binary_search(view_.lists.devices, device); };
-    const bool may_replace = !view_.is_changing();
     std::vector<Job> jobs;
     for (const Region& region : view_.deployment.layout().regions) {
         const Repairs::Need& need = needs[jobs.size()];

@@ -61,7 +61,7 @@ private:
     [[nodiscard]] bool is_planning(std::optional<Address> absent) const;
     void begin_standbys(Instant now);
     void redraw(Instant now, std::vector<Region> regions, const Members& members, std::optional<Address> absent);
-    std::vector<Job> find_jobs(const std::vector<Repairs::Need>& needs);
+    std::vector<Job> find_jobs(const std::vector<Repairs::Need>& needs, bool may_replace);
     [[nodiscard]] PlanOrder order_for(Instant now, const Round& round, const Members& members) const;
     Round& begin_round(Instant now);
     void send_orders(Instant now, Round& round, std::vector<Job> jobs);

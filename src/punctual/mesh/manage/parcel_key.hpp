@@ -4,6 +4,7 @@
 
 #include "punctual/core/wide_cipher.hpp"
 #include "punctual/mesh/frame/parcel.hpp"
+#include "punctual/mesh/join/join_frames.hpp"
 #include "punctual/mesh/join/joining.hpp"
 
 namespace punctual::mesh {
@@ -12,11 +13,9 @@ namespace punctual::mesh {
 using PlanVersion = std::uint64_t;
 inline constexpr std::size_t plan_version_bits = 40;
 
-/// A device draws one whenever it begins with no plan, and tells it with its survey and its asks.
-enum class Challenge : std::uint32_t {};
-
 /// Seals the parcels between one device and the gateways. A seal holds only in its epoch and for about a minute. Going
 /// down it covers the device's challenge too, so a recording can't give a device that has restarted an old hop key.
+/// A device draws that whenever it begins with no plan, and tells it with its survey and its asks.
 class ParcelKey {
 public:
     struct Opened {
