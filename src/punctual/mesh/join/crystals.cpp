@@ -56,7 +56,9 @@ void Crystals::correct_rate(Address sender, const CrystalReading& reading, Clock
     if (known == followed_.end()) return;
     const ClockEstimate& crystal = known->servo.estimate();
     const double doubt = std::max(crystal.rate_doubt, std::ldexp(least_doubt, reading.doubt));
-    const bool is_due = sender == rate_from_ || clock.mapping.local >= rate_taken_at_ + rate_life;
+    // A gateway that has just restarted may be 20 ppm off, which parts its neighbours from theirs within 5 s.
+    const bool is_usual = sender == rate_from_ && doubt <= 2 * clock.rate_doubt;
+    const bool is_due = is_usual || clock.mapping.local >= rate_taken_at_ + rate_life;
     if (doubt >= most_drift(clock_ppm_) || (doubt > clock.rate_doubt && !is_due)) return;
     rate_from_ = sender;
     rate_taken_at_ = clock.mapping.local;
