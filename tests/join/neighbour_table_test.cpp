@@ -20,5 +20,19 @@ TEST(NeighbourTable, AFullTableTakesItsRankOnlyFromANewcomerThatItHasHeardSevera
     EXPECT_EQ(table.rank(), 3 * perfect_hop);
 }
 
+TEST(NeighbourTable, ReportsAShortCutThatWasHeardOnceInALongSurveyAsWeak) {
+    const Hardware hardware;
+    NeighbourTable table(hardware, false);
+    for (int round = 0; round < 20; ++round)
+        table.on_beacon({.frame = {.source = Address{1}}, .rssi_dbm = -80}, {.rank = 5 * perfect_hop}, true, false);
+    table.on_beacon({.frame = {.source = Address{2}}, .rssi_dbm = -80}, {.rank = perfect_hop}, true, false);
+    ByChannel<float> noise_dbm;
+    noise_dbm.values.fill(-98);
+    const std::vector<HeardLink> links = table.links(noise_dbm, true, 8s);
+    ASSERT_EQ(links.size(), 2);
+    for (const HeardLink& link : links)
+        EXPECT_EQ(link.signal_dbm[11] > hardware.sensitivity_dbm, link.from == Address{1});
+}
+
 }  // namespace
 }  // namespace punctual::mesh

@@ -233,11 +233,14 @@ std::vector<HeardLink> NeighbourTable::links(const ByChannel<float>& noise_dbm, 
     std::vector<HeardLink> links;
     for (const std::size_t place : by_worth()) {
         const Neighbour& neighbour = neighbours_[place];
-        const bool is_fluke = has_surveyed && neighbour.heard < least_heard && links.size() >= least_links;
-        if (is_fluke) continue;
+        const bool is_fluke = has_surveyed && neighbour.heard < least_heard;
+        if (is_fluke && links.size() >= least_links) continue;
         HeardLink& link = links.emplace_back(estimate_link(neighbour.address, samples_[place], conditions));
         link.is_two_way = neighbour.has_answered;
-        for (float& dbm : link.signal_dbm.values) dbm -= flattery_db / static_cast<float>(neighbour.heard);
+        // A fluke may be the only way up. But another beacon may have swelled its strength, so it is a last resort.
+        const float most_dbm = is_fluke ? static_cast<float>(hardware_.sensitivity_dbm) : INFINITY;
+        for (float& dbm : link.signal_dbm.values)
+            dbm = std::min(dbm - flattery_db / static_cast<float>(neighbour.heard), most_dbm);
     }
     return links;
 }
