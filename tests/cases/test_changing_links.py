@@ -50,8 +50,7 @@ class ChangingLinks(ProgramTest):
     def test_a_valve_that_keeps_freezing_breaks_no_promise(self) -> None:
         self.assertGreater(min(self.shares("clock-ppm-flicker")), 0)
 
-    @unittest.expectedFailure
-    def test_known_issue_every_seed_recovers_in_time(self) -> None:
+    def test_every_seed_recovers_in_time(self) -> None:
         self.assertGreaterEqual(min(self.shares("half-made-change") + self.shares("late-branch")), 0.99)
 
 
