@@ -46,6 +46,13 @@ class Certificates(RenewalTest):
         return [line["reason"] for line in self.attempt("watch", "--for", "1")
                 if line["event"] == "gateway" and line["state"] == "needs_renewal"]
 
+    def page_warns(self, port: int) -> bool:
+        try:
+            with urllib.request.urlopen(f"http://127.0.0.1:{port}/moment/newest.json") as moment:
+                return any(alarm["title"] == "certificate needs renewing" for alarm in json.load(moment)["alarms"])
+        except OSError:
+            return False
+
     def days_left(self, holder: str) -> int:
         with urllib.request.urlopen(f"http://127.0.0.1:{self.metrics}/metrics") as page:
             (line,) = [line for line in page.read().decode().splitlines() if f'holder="{holder}"' in line]
@@ -60,6 +67,9 @@ class Certificates(RenewalTest):
         controller = self.start_controller()
         watch = self.start_watch("--access", historian)
         self.assertEqual(self.days_left("GW-1"), 100)
+        port = self.free_port()
+        self.start("view", self.plant, "--port", str(port))
+        eventually(lambda: self.page_warns(port))
 
         self.punctual("renew", "certificates")
         eventually(lambda: any("certificate of historian expires" in warning for warning in self.warnings()))

@@ -97,7 +97,12 @@ private:
             if (is_open) fmt::print("`punctual renew {}` is unfinished: run it again.\n", what);
             is_due |= is_open;
         };
-        unfinished(net::trusts_former_authority(authority), "authority");
+        const auto trusts_former = [&](const auto& gateway) {
+            return net::trusts_former_authority(
+                {net::read_file(state.gateway(gateway.first) / client::credential_file)});
+        };
+        unfinished(net::trusts_former_authority(authority) || std::ranges::any_of(gateways.requests(), trusts_former),
+                   "authority");
         unfinished(live::StateKeys(state).renewed.next.has_value(), "plant-key");
         return is_due ? ExitStatus::broken : ExitStatus::ok;
     }
