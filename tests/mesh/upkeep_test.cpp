@@ -3,6 +3,7 @@
 #include "mesh/fakes.hpp"
 #include "punctual/mesh/ends/grant_issuer.hpp"
 #include "punctual/mesh/ends/reporter.hpp"
+#include "punctual/mesh/ends/source.hpp"
 #include "punctual/mesh/link/seen_messages.hpp"
 
 namespace punctual::mesh {
@@ -95,8 +96,8 @@ TEST_F(BusyGateway, MakesFewFlowsSpareAndReleasesThemAtOnce) {
 struct RecordingCarrier final : Carrier {
     void set_flow(Instant /*now*/, const FlowSpec& /*flow*/, bool /*open*/) override {}
     void submit(Instant /*now*/, const Message& message) override { last = message; }
-    std::optional<PathReport> assess(Instant /*now*/, const FlowSpec& /*flow*/, const Offered& /*offered*/) override {
-        return PathReport{};
+    std::optional<PathReport> assess(Instant /*now*/, const FlowSpec& /*flow*/, const Offered& offered) override {
+        return PathReport{.verdict = offered.rank > level ? Verdict::shed : Verdict::fits};
     }
     [[nodiscard]] bool warns_of_way_up(Instant /*now*/) const override { return false; }
     [[nodiscard]] bool is_shaky(Instant /*now*/) const override { return false; }
@@ -110,6 +111,7 @@ struct RecordingCarrier final : Carrier {
     [[nodiscard]] Instant next_wakeup() const override { return never; }
 
     Message last;
+    FlowRank level = last_rank;
 };
 
 class Proofs : public testing::Test {
@@ -133,6 +135,33 @@ protected:
     const MessageKey key{keys_of(device_address).device, "PT-1.PV"};
     Random random{1, 1};
 };
+
+struct IdleListener final : DeviceListener {
+    void on_command(Instant /*now*/, FlowId /*flow*/, const Payload& /*payload*/) override {}
+    void on_watchdog(Instant /*now*/, FlowId /*flow*/) override {}
+};
+
+using GivenUpSensor = Proofs;
+
+TEST_F(GivenUpSensor, GoesOnSendingBesideALowerPriorityIfItIsSlow) {
+    carrier.level = rank_of({.priority = 3}, Tenure::single, false);
+    const auto sends = [&](Duration period) {
+        Blocks own_blocks(flash);
+        BurstNote bursts(start, flash, own_blocks);
+        Drops drops;
+        IdleListener listener;
+        const FlowSpec flow{.period = period, .min_period = period, .deadline = 1s, .q = 0.9, .priority = 0};
+        Source source(start, flow, 0, {carrier, key, flash, own_blocks, bursts, random, drops, start}, listener);
+        source.on_grant(start, {flow.id, FlowState::degraded, true});
+        for (int reading = 0; reading < 10; ++reading) {
+            carrier.last = {};
+            source.send(start + reading * period, Payload(flow.payload_bytes));
+        }
+        return carrier.last.kind == Kind::spare_reading;
+    };
+    EXPECT_TRUE(sends(250ms));
+    EXPECT_FALSE(sends(20ms));
+}
 
 TEST_F(Proofs, TheFirstReportIsRepeatedOnceBeforeTheRoutineOnes) {
     EXPECT_EQ(report_times(start, start + 45s).size(), 2);

@@ -20,6 +20,9 @@ constexpr int readings_before_brief = 16;
 constexpr int brief_life_periods = most_overtakers - burst_messages - 1;
 /// A flow that has been given up books no appointments if it takes more, since they keep commands waiting.
 constexpr double most_booked_in_vain = 0.02;
+/// A light one whose readings are this far apart is shed only if its priority has no room. They still go last, and
+/// stopping them would free next to nothing.
+constexpr Duration trickling_gap = 90ms;
 /// Word of an admission may be slow to come. A flow that has not been given up by this time has passed its trial.
 constexpr Duration time_to_establish = 10s;
 
@@ -85,12 +88,14 @@ void Source::review_tenure(Instant now) {
 std::optional<PathReport> Source::assess(Instant now) {
     if (now < assess_at_ && path_) return path_;
     assess_at_ = now + assess_gap;
+    const bool trickles = gap_ >= trickling_gap && !takes_over(most_for_a_trial_in_rank);
     FlowSpec ranked = flow_;
     ranked.priority = priority();
-    path_ = context_.carrier.assess(now, ranked,
-                                    Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
-                                            is_given_up() && takes_over(most_booked_in_vain),
-                                            rank_of(ranked, tenure(), is_spare()), record_.is_proven(flow_.q)});
+    path_ = context_.carrier.assess(
+        now, ranked,
+        Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
+                is_given_up() && takes_over(most_booked_in_vain), rank_of(ranked, tenure(), is_spare() && !trickles),
+                record_.is_proven(flow_.q)});
     if (!path_) return path_;
     record_.on_path(now, *path_);
     // Without a radio no frame fails, so a way stays on the router's list.
