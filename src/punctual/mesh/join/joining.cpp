@@ -2,6 +2,7 @@
 
 #include "punctual/core/overloaded.hpp"
 #include "punctual/mesh/join/beacon_watch.hpp"
+#include "punctual/mesh/join/cell_watch.hpp"
 #include "punctual/mesh/join/clock_calls.hpp"
 #include "punctual/mesh/join/crowd_count.hpp"
 #include "punctual/mesh/join/epoch_search.hpp"
@@ -39,6 +40,7 @@ public:
           PlanRunner& runner, JoiningListener& listener)
         : state(config, is_gateway, join_key, radios, runner),
           noise(state),
+          cell(state),
           parcels(state, listener),
           wire_time(state, listener),
           beacons(state),
@@ -114,6 +116,7 @@ public:
         due = std::min(due, caller_.run(now));
         due = std::min(due, tune(now));
         due = std::min(due, watch_.run(now));
+        due = std::min(due, cell.run(now));
         // A parcel's frame would drown the answers to a call.
         const Instant radio_needed_at = caller_.is_free() && state.synced ? beacons.next_scheduled() : now;
         const Instant parcels_due = parcels.run(now, radio_needed_at);
@@ -139,6 +142,7 @@ public:
 
     JoinState state;
     NoiseMeter noise;
+    CellWatch cell;
     ParcelRelay parcels;
     WireTime wire_time;
     BeaconSender beacons;
@@ -185,6 +189,7 @@ private:
         state.tables[radio].on_beacon(reception, beacon, is_due || (heard.is_answer && caller_.is_probing()),
                                       heard.is_answer);
 
+        cell.on_beacon(reception);
         state.lost.on_beacon(now, reception, heard.is_answer);
         if (beacon.answers) beacons.on_answer(now, *beacon.answers);
     }
@@ -336,6 +341,9 @@ const ParcelDrops& Joining::drops() const { return logic_->parcels.drops(); }
 void Joining::set_plant(const std::vector<Address>& gateways, std::size_t devices) {
     logic_->wire_time.set_plant(gateways, devices);
 }
+
+void Joining::watch(std::vector<Address> devices) { logic_->cell.set_devices(std::move(devices)); }
+std::vector<Sighting> Joining::take_sightings() { return logic_->cell.take_sightings(); }
 
 void Joining::go_on_air(Instant now, RadioGroup group) {
     JoinState& state = logic_->state;

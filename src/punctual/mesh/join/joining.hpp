@@ -90,6 +90,10 @@ public:
 
     /// `gateways` are all that are listed, this one too. The number of devices sets the length of a cold start.
     void set_plant(const std::vector<Address>& gateways, std::size_t devices);
+    /// While a plan runs, it listens for the beacons of these sorted devices in its free time.
+    void watch(std::vector<Address> devices);
+    /// What has come of that since the last call, oldest first.
+    std::vector<Sighting> take_sightings();
     /// It joins each radio to its address in this group.
     void go_on_air(Instant now, RadioGroup group);
     /// One that does not serve still keeps time and sends parcels down, but draws no parcels up.

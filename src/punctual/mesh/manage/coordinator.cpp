@@ -115,7 +115,8 @@ void Coordinator::follow_epoch(Instant now) {
             }};
     acting_.emplace(Acting{Dispatcher(view_, std::move(ports)), Courier(view_, joining_, radios_, random_seed_),
                            PlanKeeper(view_.self, radios_, view_.hardware, time->epoch),
-                           Surveyor(view_.hardware, Random(random_seed_)), now});
+                           Surveyor(view_.hardware, Random(random_seed_)),
+                           SurveyCheck(view_.self, view_.hardware, view_.survey), now});
 }
 
 void Coordinator::send(Address gateway, decltype(InEpoch::body) body) {
@@ -144,6 +145,10 @@ void Coordinator::learn(Instant now, const Knowledge& knowledge) {
         knowledge.is_news ? view_.survey.add(report, true) : view_.survey.add_old(report);
     }
     if (knowledge.is_news) log_.on_survey(view_.time.mapping.to_network(now), knowledge.survey);
+    for (const RadioReport& report : knowledge.corrections) {
+        view_.survey.add(report, true);
+        acting_->dispatcher.on_correction(now, report);
+    }
     for (const NodeLog& other : knowledge.logs) log_.merge(other);
     for (const Holding& holding : knowledge.holdings) view_.holdings[holding.device].merge(holding);
     if (knowledge.plans.layout.version == 0) return;
@@ -343,6 +348,16 @@ void Coordinator::report_own_news(Instant now) {
     learn(now, report);
 }
 
+void Coordinator::check_survey(Instant now) {
+    for (const Sighting& sighting : joining_.take_sightings()) {
+        if (!acting_ || !acting_->surveyed) return;
+        const Knowledge news{.corrections = acting_->survey_check.on_sighting(sighting)};
+        if (news.corrections.empty()) continue;
+        send_to_all(news);
+        learn(now, news);
+    }
+}
+
 bool Coordinator::keeps_survey(Instant now) {
     const auto has_devices = [](const Region& region) { return !region.members.devices.empty(); };
     const bool is_first = !view_.ready.empty() && view_.ready.front().address == view_.self;
@@ -375,6 +390,7 @@ void Coordinator::run(Instant now) {
     }
     tell_status(now);
     if (acting_) report_own_news(now);
+    check_survey(now);
     if (!acting_ || now < acting_->since + time_to_learn) return;
     const bool knows_all = std::ranges::all_of(
         peers_, [&](const auto& peer) { return !is_with_us(now, peer.second) || peer.second.gave_its_knowledge; });

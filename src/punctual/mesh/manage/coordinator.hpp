@@ -9,6 +9,7 @@
 #include "punctual/mesh/manage/false_start.hpp"
 #include "punctual/mesh/manage/link_page.hpp"
 #include "punctual/mesh/manage/stored_survey.hpp"
+#include "punctual/mesh/manage/survey_check.hpp"
 #include "punctual/mesh/manage/surveyor.hpp"
 
 namespace punctual::mesh {
@@ -33,9 +34,11 @@ struct Knowledge {
     bool is_news = true;   ///< If not, its survey only fills gaps.
     bool is_last = false;  ///< The sender has now told all that it knows.
     std::vector<NodeLog> logs;
+    std::vector<RadioReport> corrections;  ///< From a `SurveyCheck`.
 
     static auto fields(auto& self) {
-        return std::tie(self.survey, self.holdings, self.plans, self.is_news, self.is_last, self.logs);
+        return std::tie(self.survey, self.holdings, self.plans, self.is_news, self.is_last, self.logs,
+                        self.corrections);
     }
 };
 
@@ -119,6 +122,7 @@ private:
         Courier courier;
         PlanKeeper keeper;
         Surveyor surveyor;
+        SurveyCheck survey_check;
         Instant since;
         std::optional<Notice> followed;
         bool surveyed = false;
@@ -134,6 +138,7 @@ private:
     bool keeps_survey(Instant now);
     void request_survey(Instant now, Address device);
     void report_own_news(Instant now);
+    void check_survey(Instant now);
     void send(Address gateway, decltype(between_gateways::InEpoch::body) body);
     void send_to_all(decltype(between_gateways::InEpoch::body) body);
     [[nodiscard]] std::vector<between_gateways::Knowledge> all_knowledge() const;

@@ -114,7 +114,7 @@ void Dispatcher::review(Instant now, Instant reports_end) {
         return ports_.issue(now, {std::move(*next)});
     }
     if (is_planning(std::nullopt) || now < rests_until_) return;
-    if (layout.version == 0 ? has_all_reports(now, reports_end) : needs_new_regions(now))
+    if (layout.version == 0 ? has_all_reports(now, reports_end) : needs_new_regions(now) || repairs_.take_redraw(now))
         return redraw(now, layout.regions, {gateways_to_plan(), view_.lists.devices}, std::nullopt);
     const auto can_run = [&](const Region& region) { return view_.can_run(region); };
     if (!std::ranges::all_of(layout.regions, can_run)) return;

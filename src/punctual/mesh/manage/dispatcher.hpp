@@ -40,6 +40,7 @@ public:
     /// The gateways that are ready have changed, or the links to them.
     void on_gateways(Instant now);
     void on_report(Instant now, Address node, const DeviceReport& report);
+    void on_correction(Instant now, const RadioReport& report) { repairs_.on_correction(now, report); }
     [[nodiscard]] bool awaits_survey(Address device) const { return repairs_.awaits_survey(device); }
     void on_lists();
     /// As in `Coverage`. While there are any, the gateway that is leaving keeps its cell.

@@ -61,6 +61,24 @@ void Repairs::on_report(Instant now, Address node, const DeviceReport& report) {
     lost_a_link_at_[node] = now;
 }
 
+void Repairs::on_correction(Instant now, const RadioReport& report) {
+    const std::optional<std::size_t> here = view_.deployment.region_of(report.node);
+    for (const LinkReport& link : report.links) {
+        const std::optional<std::size_t> there = view_.deployment.region_of(link.from);
+        if (here == there) {
+            corrected_at_.try_emplace(link.from, now);
+        } else if (here && there && is_small(*here) && is_small(*there)) {
+            redraw_at_ = std::min(redraw_at_, now + longest_settling);
+        }
+    }
+}
+
+bool Repairs::take_redraw(Instant now) {
+    if (now < redraw_at_ || view_.is_changing()) return false;
+    redraw_at_ = never;
+    return true;
+}
+
 /// Each goes to the region of the neighbour that it hears best, which may be another newcomer.
 void Repairs::place_newcomers(Instant now, std::vector<Need>& needs) {
     std::erase_if(newcomers_, [&](const auto& entry) {
@@ -139,7 +157,7 @@ bool Repairs::is_outdated(Instant now, std::size_t region, std::span<const std::
     for (const auto& [node, at] : changes) {
         if (view_.deployment.region_of(node) != region) continue;
         ++count;
-        matters |= !noise_changed_at_.contains(node);
+        matters |= !noise_changed_at_.contains(node) || corrected_at_.contains(node);
         first = std::min(first, at);
         last = std::max(last, at);
     }
@@ -163,7 +181,7 @@ std::vector<Repairs::Need> Repairs::take_needs(Instant now, bool may_plan_wholly
         const std::optional<std::size_t> region = view_.deployment.region_of(change.first);
         return !region || faults_.newly_lost(now, *region, is_small(*region) ? settling : trouble_memory) > 0;
     });
-    for (const auto* more : {&joined_at_, &noise_changed_at_})
+    for (const auto* more : {&joined_at_, &noise_changed_at_, &corrected_at_})
         changes.insert(changes.end(), more->begin(), more->end());
     const bool is_calm = now >= restart_at_ + restarts_end_after;
     std::erase_if(cut_off_, [&](Address node) { return !is_calm || now >= lost_a_link_at_[node] + survey_patience; });
@@ -187,6 +205,7 @@ void Repairs::on_whole_plan(Instant now, std::span<const Address> nodes) {
     for (const Address node : nodes) {
         if (noise_changed_at_.erase(node) > 0) faults_.excuse(now, node);
         joined_at_.erase(node);
+        corrected_at_.erase(node);
         cut_off_.erase(node);
         lost_a_link_at_.erase(node);
     }

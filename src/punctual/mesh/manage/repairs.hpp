@@ -20,6 +20,10 @@ public:
 
     /// Call it before the report is added to the survey.
     void on_report(Instant now, Address node, const DeviceReport& report);
+    /// These links are not as the survey had them.
+    void on_correction(Instant now, const RadioReport& report);
+    /// Whether the plant is to be divided anew, for such links between its regions. It takes that as done.
+    bool take_redraw(Instant now);
     /// One for each region in force. It takes them as met.
     std::vector<Need> take_needs(Instant now, bool may_plan_wholly);
     [[nodiscard]] bool awaits_survey(Address device) const;
@@ -54,6 +58,8 @@ private:
     std::set<Address> cut_off_;             ///< Their parts rely on lost links, and no patch has been made since.
     std::map<Address, Instant> joined_at_;  ///< By a patch, since the last whole plan.
     std::map<Address, Instant> noise_changed_at_;  ///< Since the last whole plan.
+    std::map<Address, Instant> corrected_at_;      ///< Likewise.
+    Instant redraw_at_ = never;
     std::map<Address, Instant> lost_a_link_at_;
     Instant restart_at_ = Instant::min();    ///< When a device that has a part last asked for it.
     Instant confirmed_at_ = Instant::min();  ///< When any device last confirmed a part.

@@ -48,6 +48,13 @@ using Survey = std::vector<RadioSurvey>;
 /// A change of noise that is worth a report: about twice a fade's deviation, which a usual link's margin can't spare.
 inline constexpr float notable_noise_db = 6;
 
+/// One beacon that was heard after the survey.
+struct Sighting {
+    Address from{};
+    Channel channel = 0;
+    float dbm = 0;
+};
+
 /// A planned link that has broken since the survey, and has not been seen to mend.
 struct LinkLoss {
     Address neighbour{};
