@@ -134,6 +134,17 @@ TEST_F(HopGuards, TheReceiverCountsFramesThatWereAcknowledgedAndNeverAccepted) {
     }
 }
 
+TEST_F(HopGuards, TwoSendersDoNotShareTwoSequencesInARow) {
+    const auto step_of = [&](Address sender) {
+        child = Node(sender, 1);
+        hear_clock(1s, 1s);
+        const Frame first = reading(1s);
+        child.guard.on_acknowledged(parent_address);
+        return static_cast<std::uint8_t>(reading(1s).sequence - first.sequence);
+    };
+    EXPECT_NE(step_of(Address{7}), step_of(Address{8}));
+}
+
 TEST_F(HopGuards, ASenderThatRestartsShowsNoLoss) {
     for (std::uint64_t life = 0; life < 20; ++life) {
         child = Node(child_address, 100 + life);

@@ -52,6 +52,18 @@ Covered cover_frame(const Frame& frame, ByteView body, Address receiver, std::in
     return Covered(Purpose::frame, frame.source, step, body).add(number(receiver), 2).add(frame.sequence, 1);
 }
 
+/// A frame's sequence is its number times this. Otherwise two senders with one pace and one slot, once their numbers
+/// had met, would take each other's bare acknowledgements frame after frame.
+std::uint8_t stride_of(Address sender) { return static_cast<std::uint8_t>(2 * number(sender) + 1); }
+
+std::uint8_t number_of(const Frame& frame) {
+    // An odd number is its own inverse in 3 bits, and each of Newton's steps doubles those.
+    const unsigned stride = stride_of(frame.source);
+    unsigned inverse = stride;
+    for (int step = 0; step < 2; ++step) inverse *= 2 - stride * inverse;
+    return static_cast<std::uint8_t>(frame.sequence * inverse);
+}
+
 }  // namespace
 
 HopGuard::Origin HopGuard::draw_origin(std::uint64_t random_seed) {
@@ -157,7 +169,7 @@ void HopGuard::seal(Instant now, Address neighbour, const DataFrame& data, Frame
     const Duration clock = receiver->numbered ? least_clock(*receiver, now) : Duration{};
     const std::int64_t step = clock / frame_clock_unit;
     frame.source = self_;
-    frame.sequence = receiver->number;
+    frame.sequence = static_cast<std::uint8_t>(receiver->number * stride_of(self_));
     frame.body.clear();
     encode({receiver->first, static_cast<std::uint8_t>(step % frame_clock_steps)}, data, now - clock % frame_clock_unit,
            frame.body);
@@ -190,7 +202,7 @@ std::optional<HopGuard::Opened> HopGuard::open(const Reception& reception, DataF
 }
 
 std::optional<int> HopGuard::follow(const Reception& reception, bool first) {
-    const Sender heard{reception.frame.source, reception.frame.sequence, reception.started_at};
+    const Sender heard{reception.frame.source, number_of(reception.frame), reception.started_at};
     const auto place = std::ranges::lower_bound(senders_, heard.address, {}, &Sender::address);
     if (place == senders_.end() || place->address != heard.address) {
         senders_.insert(place, heard);
