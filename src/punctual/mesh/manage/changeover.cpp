@@ -215,6 +215,28 @@ bool Changeover::awaits_standbys(Instant now, bool is_planning) {
            now < standbys_.rose_at + urgent_patience * Timing(view_.hardware).cycle();
 }
 
+std::optional<Layout> Changeover::start_with_standby(Instant now) const {
+    const Layout& layout = view_.deployment.layout();
+    const auto standby = std::ranges::find_if(layout.changes, [&](const Change& change) {
+        return change.absent && !view_.is_ready(*change.absent) && layout.allows(change) &&
+               change.hop_key == layout.hop_key;
+    });
+    const auto first = std::ranges::find(layout.changes, Change::Kind::next, &Change::kind);
+    if (!layout.regions.empty() || standby == layout.changes.end() || first == layout.changes.end())
+        return std::nullopt;
+    // With more to deliver, a new first plan is sooner.
+    const Progress progress = progress_of(*standby);
+    if (2 * progress.carried <= progress.devices) return std::nullopt;
+    Layout next = layout;
+    next.version = view_.next_version(now);
+    for (const Edition edition : {first->edition, standby->edition}) {
+        next.apply(std::ranges::find(next.changes, edition, &Change::edition) - next.changes.begin(),
+                   view_.cycle_at(now) + notice_lead(*standby, progress.devices, progress.depth));
+    }
+    const auto can_run = [&](const Region& region) { return view_.can_run(region); };
+    return std::ranges::all_of(next.regions, can_run) ? std::optional(next) : std::nullopt;
+}
+
 std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
     const Layout& layout = view_.deployment.layout();
     const auto begin_next = [&] {
@@ -222,6 +244,7 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
         next.version = view_.next_version(now);
         return next;
     };
+    if (std::optional<Layout> next = start_with_standby(now)) return next;
     if (view_.deployment.is_disputed()) {
         const Change all{.is_urgent = true, .regions = layout.regions};
         const Progress progress = progress_of(all);

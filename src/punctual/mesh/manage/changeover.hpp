@@ -36,6 +36,8 @@ private:
     [[nodiscard]] bool is_due(Instant now, const Change& change, const Progress& progress, const Watch& watch) const;
     [[nodiscard]] bool is_overtaken(const Change& change, std::size_t devices) const;
     [[nodiscard]] Duration settling_time(const Change& change, const Progress& progress) const;
+    /// If a gateway has died while the first plan waited, puts that in force and its standby plan with it.
+    [[nodiscard]] std::optional<Layout> start_with_standby(Instant now) const;
     [[nodiscard]] bool awaits_standbys(Instant now, bool is_planning);
 
     const PlantView& view_;

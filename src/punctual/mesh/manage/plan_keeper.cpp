@@ -126,6 +126,10 @@ void PlanKeeper::change_key(Edition edition) {
 Edition PlanKeeper::ran_when_made(Edition edition) const {
     const std::int64_t made_in = static_cast<std::int64_t>(edition) * 1ms / Timing(hardware_).cycle();
     Edition ran = running_;
+    // A gateway may die before the first plan has started.
+    for (const auto& [first, held] : held_) {
+        if (running_ == 0 && !held.sealed.absent && first < edition) ran = first;
+    }
     for (std::size_t step = 0; step < held_.size() && held_.contains(ran); ++step) {
         const Held& held = held_.at(ran);
         if (!held.sealed.absent || (ran != edition && held.start_cycle <= made_in)) break;
@@ -218,6 +222,7 @@ void PlanKeeper::pass_on(const Notice& notice, const Key& hop_key, std::int64_t 
     const bool is_orphan = is_late || (next != nullptr && next->sealed.is_orphan);
     if (held != nullptr && is_orphan) tell(held->above, cycles_for_stragglers);
     if (held != nullptr) tell(held->below, cycles_for_stragglers);
+    if (held == nullptr && next != nullptr && next->sealed.absent) tell(next->below, cycles_for_orphans);
 }
 
 Parcel PlanKeeper::take_parcel() {
