@@ -17,3 +17,18 @@ So most of the harm was done by the plan, before the lesser flows sent anything.
 **What is left.** The valve is under 0.99 on 1 seed of 20 in `refused-flow-starves-valve`, on 4 in `refused-commands-starve-valve` and on 10 in `priority-inversion`. In the three such seeds that were traced, the first plan has an appointment over a link that fails half the time. Priority 3 costs over 0.04 on 6 drawn plants of 51, and refused flows on 3. Holding given-up readings to a tenth of a hop for 30 s after any loss halved a refused sensor's cost on a narrow band, but ruined one more seed of the bulky sensor, and was not kept.
 
 **Taken back.** A relay with bulky children was held to sending for 40% of the cycle. That mended the test of many sensors on trial at one priority, but the valve of `refused-commands-starve-valve` then fell short on over half of 20 seeds, for 4.
+
+## Later: dead valves, and flows behind a hog
+
+[The plan's part](mesh-planning-for-overload.md) closed most of what was left. None of 50 drawn plants then had a cost over 0.04, with refused flows or with priority 3. That is tested, not proved: a lesser admitted command may still pre-empt a higher reading's slot.
+
+**Eight dead valves** cost a sound one up to 0.14 (mean of 40 seeds). Each new plan gave them a fresh link, the last relay retried in every window and was deaf, and so in turn was each relay before it.
+
+| | cost before, and after |
+|---|---|
+| valves that don't answer share one trickle (kept) | 0.054, 0.031 |
+| parcels pause after a failure | 0.14, 0.14 to 0.17 |
+| spare commands pause for one cycle, or two, as well | 0.14, 0.08 or 0.04 |
+| two cycles, in which they don't ride in probes either (kept) | 0.14, 0.003 |
+
+**A given-up flow ranks last,** so a light sensor of priority 0 carried nothing beside an admitted hog of priority 3. Ranking heavy flows that are not admitted after all light ones (61ac49ff) did not mend that, and took `priority0-overload` from 0.55 to 0.51. Kept: a slow, light sensor is shed only if its own priority is, and its readings still go last.
