@@ -4,19 +4,24 @@
 
 #include "punctual/bridge/mqtt_link.hpp"
 #include "punctual/bridge/mqtt_topics.hpp"
-#include "punctual/bridge/quality.hpp"
 #include "punctual/bridge/register_map.hpp"
 #include "punctual/bridge/valve_writes.hpp"
 #include "punctual/client/value.hpp"
 #include "punctual/plant/plant.hpp"
+#include "punctual/values/quality.hpp"
 
 namespace punctual::bridge {
 namespace {
 
 constexpr FlowSpec flow{.period = 250ms, .deadline = 120ms};
 
+Quality quality_of(const Payload& payload, bool fresh, const ValueRange& range, FlowState state) {
+    const PayloadFormat format({.payload_bytes = static_cast<std::uint8_t>(payload.size())}, {}, range);
+    return quality_of(format.unpack(payload), fresh, state);
+}
+
 TEST(Quality, IsGoodOnlyWhileFreshAndAdmitted) {
-    EXPECT_EQ(life_of(flow), 370ms);
+    EXPECT_EQ(stale_after(flow), 370ms);
     const Payload payload = client::value_payload(1, 5);
     for (const FlowState state :
          {FlowState::pending, FlowState::admitted, FlowState::degraded, FlowState::refused, FlowState::closed}) {
@@ -90,7 +95,16 @@ TEST(RegisterMap, KeepsANameInOneCell) {
     FlowSpec spec = flow;
     spec.id = FlowId{16385};
     const std::string map = register_map({.flows = {{"a,\"b\"", "", spec}}, .ranges = {{spec.id, {.max = 0.1F}}}});
-    EXPECT_EQ(map.substr(map.find('\n') + 1), "\"a,\"\"b\"\"\",up,2,4,6,7,370,,0.1\n");
+    EXPECT_EQ(map.substr(map.find('\n') + 1), "\"a,\"\"b\"\"\",up,2,4,6,7,370,,0.1,value,float,float,,\n");
+}
+
+TEST(RegisterMap, HasARowForEachValueAndKeepsTextFromBecomingAFormula) {
+    const Instrument meter{.variables = {{"ok", ValueType::boolean, "-"}, {"total", ValueType::uint32, "kg"}},
+                           .description = "=1+1, \"so\""};
+    const std::string map = register_map({.flows = {{"FT", "", flow}}, .instruments = {{meter}}});
+    EXPECT_EQ(map.substr(map.find('\n') + 1),
+              "FT,up,1,0,2,3,370,,,ok,bool,float,'-,\"'=1+1, \"\"so\"\"\"\n"
+              "FT,up,5,0,2,3,370,,,total,uint32,uint32,kg,\"'=1+1, \"\"so\"\"\"\n");
 }
 
 TEST(BrokerLag, IsAStallOnceAProbeIsOverdueByMoreThanTheRoundTrip) {

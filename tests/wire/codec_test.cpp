@@ -47,6 +47,8 @@ TEST(Codec, ADirectoryFromBeforeRangesIsRead) {
     encode(old, directory.flows);
     EXPECT_EQ(decode<Directory>(view(old)), directory);
     directory.ranges = {{FlowId{0}, {.max = 0.1F}}};
+    const std::vector<Variable> pump{{"speed", ValueType::float32, "rpm"}, {"run", ValueType::boolean}};
+    directory.instruments = {{{FlowId{0}, pump, "Feed pump", 2s, {0, 1}}}, {{FlowId{0}, UtcTime{1h}, 6, pump}}};
     EXPECT_EQ(decode<Directory>(view(encoded(directory))), directory);
 }
 

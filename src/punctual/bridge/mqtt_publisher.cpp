@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "punctual/bridge/mqtt_topics.hpp"
-#include "punctual/bridge/quality.hpp"
-#include "punctual/client/value.hpp"
+#include "punctual/values/json.hpp"
+#include "punctual/values/quality.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -42,12 +42,12 @@ MqttMessage MqttPublisher::will(const std::string& prefix) { return bridge_messa
 
 void MqttPublisher::on_directory(const Directory& directory) {
     std::vector<Tag> listed;
-    auto ranges = ranges_by_flow(directory);
+    const auto formats = formats_of(directory);
     for (const FlowEntry& entry : directory.flows) {
         const FlowId id = entry.spec.id;
         listed.resize(std::max<std::size_t>(listed.size(), number(id) + 1));
         const Tag* before = find(id);
-        listed[number(id)] = {entry.spec, entry.name, topic_level(entry.name), ranges[id],
+        listed[number(id)] = {formats.at(id), entry.name, topic_level(entry.name),
                               before != nullptr ? before->state : FlowState::pending};
     }
     tags_ = std::move(listed);
@@ -62,14 +62,16 @@ void MqttPublisher::on_reading(const Reading& reading) {
     const Tag* tag = find(reading.flow);
     if (tag == nullptr) return;
     const Duration age = reading.handed_over - reading.sent_after;
-    const Duration life = life_of(tag->flow);
-    const Json json{{"flow", tag->name},
-                    {"value", client::decimal_value_of(reading.payload)},
-                    {"quality", name(quality_of(reading.payload, age <= life, tag->range, tag->state))},
-                    {"sampled_ms", unix_ms(reading.sampled)},
-                    {"valid_until_ms", unix_ms(reading.sampled + life)},
-                    {"serial", reading.serial},
-                    {"payload", fmt::format("{:02x}", fmt::join(reading.payload, ""))}};
+    const Duration life = stale_after(tag->format.flow());
+    const Values values = tag->format.unpack(reading.payload);
+    Json json{{"flow", tag->name},
+              {"value", nullptr},
+              {"quality", name(quality_of(values, age <= life, tag->state))},
+              {"sampled_ms", unix_ms(reading.sampled)},
+              {"valid_until_ms", unix_ms(reading.sampled + life)},
+              {"serial", reading.serial},
+              {"payload", fmt::format("{:02x}", fmt::join(reading.payload, ""))}};
+    add_values(json, tag->format, values);
     // Brokers count whole seconds, and one might end the moment that the message comes.
     publish_({prefix_ + "/readings/" + tag->level, text_of(json), false,
               std::chrono::ceil<std::chrono::seconds>(life) + 1s});
@@ -86,9 +88,10 @@ void MqttPublisher::publish_status(const FlowStatus& status, bool is_change) {
     // The controller knows only that it hears no gateway, and would send an engineer to look at them.
     const std::string refusal = turned_away_();
     const std::string reason = refusal.empty() ? status.reason : "the gateways turn this bridge away: " + refusal;
-    const Json json{{"flow", tag->name}, {"state", name(status.state)},
-                    {"reason", reason},  {"deadline_ms", to_ms(status.deadline)},
-                    {"q", status.q},     {"valid_until_ms", unix_ms(time_of_day_() + status_life)}};
+    Json json{{"flow", tag->name}, {"state", name(status.state)},
+              {"reason", reason},  {"deadline_ms", to_ms(status.deadline)},
+              {"q", status.q},     {"valid_until_ms", unix_ms(time_of_day_() + status_life)}};
+    json.update(columns_of(tag->format));
     // A retained promise would outlive the bridge. It only takes the place of the mark before it, as briefly as a
     // broker allows: the other way to end that is an empty message, which subscribers could not parse.
     const bool promise = status.state == FlowState::admitted;
@@ -104,7 +107,7 @@ void MqttPublisher::renew() {
         publish_(online);
     }
     for (std::size_t i = turn_; i < tags_.size(); i += turns) {
-        if (!tags_[i].name.empty()) publish_status(port_.status(tags_[i].flow.id), false);
+        if (!tags_[i].name.empty()) publish_status(port_.status(tags_[i].format.flow().id), false);
     }
     turn_ = (turn_ + 1) % turns;
 }
@@ -112,11 +115,11 @@ void MqttPublisher::renew() {
 void MqttPublisher::withdraw() {
     for (const Tag& tag : tags_) {
         if (tag.name.empty()) continue;
-        publish_status({.flow = tag.flow.id,
+        publish_status({.flow = tag.format.flow().id,
                         .state = FlowState::closed,
                         .reason = "the bridge has stopped",
-                        .deadline = tag.flow.deadline,
-                        .q = tag.flow.q},
+                        .deadline = tag.format.flow().deadline,
+                        .q = tag.format.flow().q},
                        true);
     }
 }

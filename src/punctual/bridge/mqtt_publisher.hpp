@@ -4,6 +4,7 @@
 
 #include "punctual/bridge/mqtt_link.hpp"
 #include "punctual/controller/control_port.hpp"
+#include "punctual/values/payload_format.hpp"
 
 namespace punctual::bridge {
 
@@ -34,10 +35,9 @@ public:
 
 private:
     struct Tag {
-        FlowSpec flow;
+        PayloadFormat format;
         std::string name;  ///< Empty if there is no such flow.
         std::string level;
-        ValueRange range;
         FlowState state = FlowState::pending;
     };
 

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/endian/conversion.hpp>
 #include <cmath>
 
-#include "punctual/bridge/quality.hpp"
-#include "punctual/client/value.hpp"
+#include "punctual/values/quality.hpp"
 
 namespace punctual::bridge {
 namespace {
@@ -20,6 +20,18 @@ std::uint32_t in_word_order(std::uint32_t bits, const ModbusOptions& options) {
     return options.low_word_first ? std::rotl(bits, 16) : bits;
 }
 
+std::uint32_t bits_of(ValueType type, double value) {
+    std::array<std::uint8_t, 4> bytes{};
+    traits_of(register_type(type)).store(bytes.data(), value);
+    return boost::endian::load_big_u32(bytes.data());
+}
+
+double value_in(ValueType type, std::uint32_t bits) {
+    std::array<std::uint8_t, 4> bytes{};
+    boost::endian::store_big_u32(bytes.data(), bits);
+    return traits_of(register_type(type)).load(bytes.data());
+}
+
 }  // namespace
 
 RegisterBank::RegisterBank(ControlPort& port, const ModbusOptions& options) : port_(port), options_(options) {
@@ -29,7 +41,7 @@ RegisterBank::RegisterBank(ControlPort& port, const ModbusOptions& options) : po
 
 void RegisterBank::on_directory(const Directory& directory) {
     std::vector<Tag> before = std::exchange(tags_, {});
-    auto ranges = ranges_by_flow(directory);
+    const auto formats = formats_of(directory);
     for (const FlowEntry& entry : directory.flows) {
         const std::size_t place = number(entry.spec.id);
         tags_.resize(std::max(tags_.size(), place + 1));
@@ -37,7 +49,8 @@ void RegisterBank::on_directory(const Directory& directory) {
             tags_[place] = before[place];
         }
         tags_[place].flow = entry.spec;
-        tags_[place].range = ranges[entry.spec.id];
+        tags_[place].format = formats.at(entry.spec.id);
+        most_values_ = std::max(most_values_, tags_[place].format.variables().size());
     }
     for (const FlowEntry& entry : directory.flows) {
         if (entry.spec.direction == Direction::up) port_.open(entry.spec.id);
@@ -82,49 +95,67 @@ const RegisterBank::Tag* RegisterBank::find(FlowId flow) const {
     return number(flow) < tags_.size() && tags_[number(flow)].flow ? &tags_[number(flow)] : nullptr;
 }
 
-std::array<std::uint16_t, registers_per_flow> RegisterBank::registers_of(FlowId flow) const {
-    const Tag* tag = find(flow);
+std::array<std::uint16_t, registers_per_flow> RegisterBank::registers_of(RegisterPlace place) const {
+    const Tag* tag = find(flow_at(place).value());
+    const std::size_t variable = variable_at(place);
     const auto registers = [this](std::uint32_t value, Quality quality, std::int64_t age) {
         const std::uint32_t bits = in_word_order(value, options_);
         return std::array{static_cast<std::uint16_t>(bits >> 16), static_cast<std::uint16_t>(bits), number(quality),
                           static_cast<std::uint16_t>(std::clamp<std::int64_t>(age, 0, oldest_age))};
     };
-    if (tag == nullptr || tag->payload.empty()) return registers(not_a_number, Quality::none, oldest_age);
+    if (tag == nullptr || tag->payload.empty() || variable >= tag->format.variables().size())
+        return registers(not_a_number, Quality::none, oldest_age);
     const Instant now = port_.now();
     const Duration age = now - tag->sent_after;
     const bool fresh = tag->flow->direction == Direction::up
-                           ? age <= life_of(*tag->flow)
+                           ? age <= stale_after(*tag->flow)
                            : tag->writes.kept_up_since(tag->sent_after, *tag->flow, now);
-    return registers(std::bit_cast<std::uint32_t>(client::value_of(tag->payload)),
-                     quality_of(tag->payload, fresh, tag->range, tag->state), (age + age_unit - 1us) / age_unit);
+    const Values values = tag->format.unpack(tag->payload);
+    const ValueType type = tag->format.variables()[variable].type;
+    return registers(values.numbers.empty() ? not_a_number : bits_of(type, values.numbers[variable]),
+                     quality_of(values, fresh, tag->state), (age + age_unit - 1us) / age_unit);
 }
 
 Refusal RegisterBank::read(RegisterPlace first, std::span<std::uint16_t> words) const {
-    if (!flow_at(first)) return Refusal::path_unavailable;
+    if (variable_at(first) >= most_values_) return Refusal::path_unavailable;
     if (first.address + std::ssize(words) > registers_per_unit) return Refusal::illegal_address;
     std::array<std::uint16_t, registers_per_flow> registers{};
     for (RegisterPlace place = first; std::uint16_t & word : words) {
         const int offset = place.address % registers_per_flow;
-        if (offset == 0 || place.address == first.address) registers = registers_of(flow_at(place).value());
+        if (offset == 0 || place.address == first.address) registers = registers_of(place);
         word = registers.at(offset);
         ++place.address;
     }
     return Refusal::none;
 }
 
+std::optional<Payload> RegisterBank::command_in(std::span<const std::uint16_t> words,
+                                                const PayloadFormat& format) const {
+    std::vector<double> numbers;
+    for (const Variable& variable : format.variables()) {
+        numbers.push_back(value_in(variable.type, in_word_order(std::uint32_t{words[0]} << 16 | words[1], options_)));
+        words = words.subspan(value_registers);
+        // A round float in the wrong word order is subnormal. It would pass for 0, and shut the valve.
+        if (std::fpclassify(static_cast<float>(numbers.back())) == FP_SUBNORMAL) return std::nullopt;
+    }
+    try {
+        return format.command(numbers);
+    } catch (const std::invalid_argument&) {
+        return std::nullopt;
+    }
+}
+
 Refusal RegisterBank::write(RegisterPlace first, std::span<const std::uint16_t> words, const Reception& reception) {
     if (!options_.allow_writes) return Refusal::illegal_function;
-    const auto id = flow_at(first);
-    if (!id) return Refusal::path_unavailable;
-    const Tag* tag = find(*id);
+    if (variable_at(first) >= most_values_) return Refusal::path_unavailable;
+    const Tag* tag = find(flow_at(first).value());
     if (tag == nullptr || tag->flow->direction != Direction::down || first.address % registers_per_flow != 0 ||
-        words.size() != value_registers) {
+        variable_at(first) != 0 || words.size() != value_registers * tag->format.variables().size()) {
         return Refusal::illegal_address;
     }
     const FlowSpec flow = *tag->flow;
-    const auto value = std::bit_cast<float>(in_word_order(std::uint32_t{words[0]} << 16 | words[1], options_));
-    // A round value in the wrong word order is subnormal. It would pass for 0, and shut the valve.
-    if (!tag->range.contains(value) || std::fpclassify(value) == FP_SUBNORMAL) return Refusal::device_failure;
+    const std::optional<Payload> payload = command_in(words, tag->format);
+    if (!payload) return Refusal::device_failure;
     if (!tag->writes.may_send(reception, flow, port_.now())) return Refusal::path_unavailable;
 
     // An open valve would be taken as soon as its controller had gone, with nothing to send.
@@ -133,9 +164,9 @@ Refusal RegisterBank::write(RegisterPlace first, std::span<const std::uint16_t> 
 
     port_.open(flow.id);
     tags_[number(flow.id)].writes.on_sent(reception, flow);
-    const Instant until = port_.now() + 3 * flow.period + flow.deadline + release_delay;
+    const Instant until = port_.now() + tag->format.watchdog() + release_delay;
     const bool lone = std::exchange(tags_[number(flow.id)].written_until, until) <= port_.now();
-    const CommandId command = port_.send(flow.id, client::value_payload(value, flow.payload_bytes), reception.earliest);
+    const CommandId command = port_.send(flow.id, *payload, reception.earliest);
     holds_[flow.id] = {until, lone ? std::optional(command) : std::nullopt};
     return Refusal::none;
 }

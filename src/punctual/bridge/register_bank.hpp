@@ -7,6 +7,7 @@
 #include "punctual/bridge/register_map.hpp"
 #include "punctual/bridge/valve_writes.hpp"
 #include "punctual/controller/control_port.hpp"
+#include "punctual/values/payload_format.hpp"
 
 namespace punctual::bridge {
 
@@ -41,7 +42,7 @@ public:
 private:
     struct Tag {
         std::optional<FlowSpec> flow;
-        ValueRange range;
+        PayloadFormat format;
         FlowState state = FlowState::pending;
         Payload payload;  ///< The last reading, or the last command that the valve confirmed.
         Instant sent_after = Instant::min();
@@ -63,10 +64,14 @@ private:
 
     void keep(FlowId flow, const Payload& payload, Instant sent_after);
     [[nodiscard]] const Tag* find(FlowId flow) const;
-    [[nodiscard]] std::array<std::uint16_t, registers_per_flow> registers_of(FlowId flow) const;
+    [[nodiscard]] std::array<std::uint16_t, registers_per_flow> registers_of(RegisterPlace place) const;
+    /// Nothing if the flow can't take these values.
+    [[nodiscard]] std::optional<Payload> command_in(std::span<const std::uint16_t> words,
+                                                    const PayloadFormat& format) const;
 
     ControlPort& port_;
     ModbusOptions options_;
+    std::size_t most_values_ = 1;   ///< Of any flow. The units of further ones do not exist.
     std::vector<Tag> tags_;         ///< By flow number.
     std::map<FlowId, Hold> holds_;  ///< The valves that are open.
 };

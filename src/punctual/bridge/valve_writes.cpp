@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "punctual/bridge/quality.hpp"
+#include "punctual/values/quality.hpp"
 
 namespace punctual::bridge {
 
@@ -12,14 +12,14 @@ bool ValveWrites::may_send(const Reception& write, const FlowSpec& flow, Instant
 }
 
 void ValveWrites::on_sent(const Reception& write, const FlowSpec& flow) {
-    if (write.earliest > last_.earliest + life_of(flow)) broken_after_ = last_.earliest;
+    if (write.earliest > last_.earliest + stale_after(flow)) broken_after_ = last_.earliest;
     last_ = write;
 }
 
 void ValveWrites::on_unconfirmed(Instant issued) { broken_after_ = std::max(broken_after_, issued); }
 
 bool ValveWrites::kept_up_since(Instant confirmed, const FlowSpec& flow, Instant now) const {
-    return confirmed > broken_after_ && now <= last_.earliest + life_of(flow);
+    return confirmed > broken_after_ && now <= last_.earliest + stale_after(flow);
 }
 
 }  // namespace punctual::bridge

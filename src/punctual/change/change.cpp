@@ -208,7 +208,7 @@ void Change::try_out(std::vector<std::size_t> rows, Duration watch, Outcome& out
 }
 
 void Change::open_trial(const std::vector<std::size_t>& rows) const {
-    OpenTrial open{{.ranges = running_.ranges}};
+    OpenTrial open{{.ranges = running_.ranges, .instruments = running_.instruments}};
     for (const FlowId flow : ids_of(rows)) open.before.flows.push_back(before_.at(flow));
     net::write_private_file(state_.root / OpenTrial::file, host::setup_text(open));
 }

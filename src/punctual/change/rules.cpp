@@ -53,6 +53,10 @@ void put_back(Directory& loaded, std::size_t row, const Directory& before, const
     if (const auto range = std::ranges::find(before.ranges, old.spec.id, &FlowRange::flow);
         range != before.ranges.end())
         loaded.ranges.push_back({numbered.id, range->range});
+    std::erase_if(loaded.instruments.listed, [&](const Instrument& each) { return each.flow == numbered.id; });
+    Instrument instrument = before.instruments.of(old.spec.id);
+    instrument.flow = numbered.id;
+    loaded.instruments.add(std::move(instrument));
 }
 
 }  // namespace punctual::change

@@ -7,6 +7,7 @@
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/plant/limits.hpp"
 #include "punctual/plant/words.hpp"
+#include "punctual/values/json.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -34,11 +35,7 @@ nlohmann::ordered_json as_read(const Plant& plant) {
                                  {"payload_bytes", spec.payload_bytes},
                                  {"loop", loop}});
     }
-    for (const auto& [flow, range] : directory.ranges) {
-        for (const auto& [column, text] : {std::pair("min", range.min_text()), std::pair("max", range.max_text())}) {
-            if (!text.empty()) json["flows"][number(flow)][column] = nlohmann::ordered_json::parse(text);
-        }
-    }
+    for (const auto& [flow, format] : formats_of(directory)) json["flows"][number(flow)].update(columns_of(format));
     return json;
 }
 

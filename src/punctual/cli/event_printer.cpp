@@ -5,9 +5,10 @@
 #include <nlohmann/json.hpp>
 
 #include "punctual/cli/time_text.hpp"
-#include "punctual/client/value.hpp"
 #include "punctual/net/files.hpp"
 #include "punctual/net/machine_clock.hpp"
+#include "punctual/values/json.hpp"
+#include "punctual/values/quality.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -40,6 +41,7 @@ EventPrinter::EventPrinter(ControlPort& port, Style style) : style_(style) {
 
 void EventPrinter::on_directory(const Directory& directory) {
     for (const FlowEntry& flow : directory.flows) flows_[flow.spec.id].name = flow.name;
+    for (auto& [flow, format] : formats_of(directory)) flows_[flow].format = std::move(format);
     for (const DeviceEntry& device : directory.devices) {
         if (device.role == Role::gateway) gateways_[device.address] = device.name;
     }
@@ -48,23 +50,26 @@ void EventPrinter::on_directory(const Directory& directory) {
 void EventPrinter::on_reading(const Reading& reading) {
     if (!style_.readings) return;
     const std::string hex = fmt::format("{:02x}", fmt::join(reading.payload, ""));
-    const double value = client::decimal_value_of(reading.payload);
-    const double age_ms = to_ms(reading.handed_over - reading.sent_after);
-    const std::string_view state = name(flows_.at(reading.flow).state);
-    print(style_.json, reading.sampled, flows_.at(reading.flow).name,
-          fmt::format("{:>12.6g}  {}  {:6.1f} ms  {}", value, hex, age_ms, state),
-          {{"event", "reading"},
-           {"serial", reading.serial},
-           {"payload", hex},
-           {"value", value},
-           {"age_ms", age_ms},
-           {"state", state}});
+    const auto& [flow, format, state] = flows_.at(reading.flow);
+    const Values values = format.unpack(reading.payload);
+    const Duration age = reading.handed_over - reading.sent_after;
+    nlohmann::ordered_json fields{{"event", "reading"}, {"serial", reading.serial}, {"payload", hex}};
+    add_values(fields, format, values);
+    fields.update({{"age_ms", to_ms(age)},
+                   {"state", name(state)},
+                   {"quality", name(quality_of(values, age <= stale_after(format.flow()), state))}});
+    print(style_.json, reading.sampled, flow,
+          fmt::format("{:>12}  {}  {:6.1f} ms  {}{}", format.text(values.numbers), hex, to_ms(age), name(state),
+                      values.fault.empty() ? "" : "  fault: " + values.fault),
+          fields);
 }
 
 void EventPrinter::on_status(const FlowStatus& status) {
-    flows_.at(status.flow).state = status.state;
-    print(style_.json, net::utc_now(), flows_.at(status.flow).name, state_words(name(status.state), status.reason),
-          {{"event", "status"}, {"state", name(status.state)}, {"reason", status.reason}});
+    auto& [flow, format, state] = flows_.at(status.flow);
+    state = status.state;
+    nlohmann::ordered_json fields{{"event", "status"}, {"state", name(state)}, {"reason", status.reason}};
+    fields.update(columns_of(format));
+    print(style_.json, net::utc_now(), flow, state_words(name(state), status.reason), fields);
 }
 
 void EventPrinter::on_gateway(const GatewayStatus& status) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "punctual/controller/control_port.hpp"
+#include "punctual/values/payload_format.hpp"
 
 namespace punctual::cli {
 
@@ -26,6 +27,7 @@ private:
     /// A removed flow's last readings may still come, when the port no longer knows it.
     struct Known {
         std::string name;
+        PayloadFormat format;
         FlowState state = FlowState::pending;
     };
 

@@ -70,7 +70,8 @@ public:
         const std::vector<FlowEntry> flows = chosen_in(plant.directory());
         const auto commanded =
             std::ranges::find(flows, RowKind::command, std::bind_front(&HistoryCommand::kind_of, this));
-        const HistoryTable table(kind_of(commanded != flows.end() ? *commanded : flows.front()), json_);
+        const HistoryTable table(plant.directory(), kind_of(commanded != flows.end() ? *commanded : flows.front()),
+                                 json_);
 
         std::vector<std::pair<HistoryRow, const FlowEntry*>> changes;
         std::string incomplete;
@@ -78,7 +79,7 @@ public:
             query.flow = flow.spec.id;
             query.kind = kind_of(flow);
             const std::string doubt = read_all(loop, plant, query, [&](const HistoryRow& row) {
-                if (row.kind != RowKind::status && row.kind != RowKind::gateway) return table.print(flow.name, row);
+                if (row.kind != RowKind::status && row.kind != RowKind::gateway) return table.print(flow, row);
                 if (changes.size() == most_changes)
                     throw BadInput(fmt::format("there are over {} changes of status: ask for less", most_changes));
                 changes.emplace_back(row, &flow);
@@ -86,7 +87,7 @@ public:
             if (incomplete.empty()) incomplete = doubt;
         }
         std::ranges::stable_sort(changes, {}, [](const auto& change) { return change.first.at; });
-        for (const auto& [row, flow] : changes) table.print(flow->name, row);
+        for (const auto& [row, flow] : changes) table.print(*flow, row);
         if (incomplete.empty()) return ExitStatus::ok;
         fmt::print(stderr, "This may be incomplete: {}\n", incomplete);
         return ExitStatus::broken;

@@ -5,10 +5,11 @@
 #include <nlohmann/json.hpp>
 
 #include "punctual/cli/time_text.hpp"
-#include "punctual/client/value.hpp"
 #include "punctual/controller/gateway_status.hpp"
 #include "punctual/controller/status.hpp"
 #include "punctual/record/csv_file.hpp"
+#include "punctual/values/json.hpp"
+#include "punctual/values/quality.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -27,31 +28,40 @@ Json fields_of(const std::string& flow, const HistoryRow& row) {
         fields.update({{"state", name(static_cast<FlowState>(row.code))}, {"reason", row.text}});
         return fields;
     }
-    const bool has_value = row.payload.size() >= min_payload_bytes;
-    fields.update({{"serial", row.serial},
-                   {"payload", fmt::format("{:02x}", fmt::join(row.payload, ""))},
-                   {"value", has_value ? Json(client::decimal_value_of(row.payload)) : Json()}});
+    fields.update(
+        {{"serial", row.serial}, {"payload", fmt::format("{:02x}", fmt::join(row.payload, ""))}, {"value", nullptr}});
     if (row.kind == RowKind::command)
         fields.update({{"outcome", name(static_cast<CommandOutcome>(row.code))}, {"issuer", row.text}});
     return fields;
 }
 
+bool has_payload(RowKind kind) { return kind == RowKind::arrival || kind == RowKind::command; }
+
 std::string cell(const Json& field) {
     if (field.is_number_float()) return fmt::to_string(field.get<double>());
-    if (field.is_string()) return csv_field(field.get<std::string>());
+    if (field.is_string()) return csv_text(field.get<std::string>());
     return field.is_null() ? "" : field.dump();
 }
 
 }  // namespace
 
-HistoryTable::HistoryTable(RowKind widest, bool json) : json_(json) {
+HistoryTable::HistoryTable(const Directory& directory, RowKind widest, bool json) : json_(json) {
+    for (const auto& [flow, format] : formats_of(directory)) formats_.try_emplace(flow, format, directory.instruments);
     const Json example = fields_of("", {.kind = widest});
     for (const auto& field : example.items()) columns_.push_back(field.key());
+    if (has_payload(widest)) columns_.insert(columns_.end(), {"units", "quality", "fault", "values"});
     if (!json_) fmt::print("{}\n", fmt::join(columns_, ","));
 }
 
-void HistoryTable::print(const std::string& flow, const HistoryRow& row) const {
-    Json fields = fields_of(flow, row);
+void HistoryTable::print(const FlowEntry& flow, const HistoryRow& row) const {
+    Json fields = fields_of(flow.name, row);
+    if (has_payload(row.kind) && row.payload.size() >= min_payload_bytes) {
+        const PayloadFormat format = formats_.at(flow.spec.id).at(row.at, row.payload.size());
+        const Values values = format.unpack(row.payload);
+        add_values(fields, format, values);
+        fields["quality"] = name(values.fault.empty() ? Quality::good : Quality::fault);
+        if (!json_ && fields.contains("values")) fields["values"] = format.text(values.numbers);
+    }
     if (json_) return fmt::print("{}\n", fields.dump(-1, ' ', false, Json::error_handler_t::replace));
     std::vector<std::string> cells;
     cells.reserve(columns_.size());

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "punctual/controller/history.hpp"
+#include "punctual/values/revisions.hpp"
 
 namespace punctual::cli {
 
@@ -11,12 +12,13 @@ namespace punctual::cli {
 class HistoryTable {
 public:
     /// `widest` is the kind of row with the most columns. Others leave the rest empty.
-    HistoryTable(RowKind widest, bool json);
+    HistoryTable(const Directory& directory, RowKind widest, bool json);
 
-    void print(const std::string& flow, const HistoryRow& row) const;
+    void print(const FlowEntry& flow, const HistoryRow& row) const;
 
 private:
     bool json_;
+    std::map<FlowId, PastFormats> formats_;
     std::vector<std::string> columns_;
 };
 

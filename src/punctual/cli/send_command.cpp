@@ -2,16 +2,14 @@
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
-#include <charconv>
-#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/client/controller_client.hpp"
-#include "punctual/client/value.hpp"
 #include "punctual/plant/words.hpp"
+#include "punctual/values/payload_format.hpp"
 
 namespace punctual::cli {
 namespace {
@@ -26,29 +24,11 @@ Payload hex_payload(const std::string& text, std::size_t bytes) {
     return payload;
 }
 
-Payload number_payload(std::string_view text, std::size_t bytes) {
-    float value = 0;
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-    if (error != std::errc{} || end != text.end() || !std::isfinite(value)) {
-        throw BadInput(fmt::format("{} is not a number such as 42.5; give raw bytes with --hex", shown(text)));
-    }
-    return client::value_payload(value, bytes);
-}
-
-void require_within(const ValueRange& range, const Payload& payload, const std::string& flow) {
-    const float value = client::value_of(payload);
-    // A flow without a range may have raw bytes that are no number at all.
-    if (range == ValueRange{} || range.contains(value)) return;
-    const std::string why = value < range.min   ? fmt::format("is under its min of {}", range.min)
-                            : value > range.max ? fmt::format("is over its max of {}", range.max)
-                                                : "is not a number";
-    throw BadInput(fmt::format("{} was not sent to {}: it {}", value, flow, why));
-}
-
 class SendCommand final : public Command, private ControlListener {
 public:
     void declare(Arguments& arguments) override {
-        plant_.declare(arguments, "FLOW_AND_VALUE", "A valve's flow, then the number to send");
+        plant_.declare(arguments, "FLOW_AND_VALUE",
+                       "A valve's flow, then each of its values, such as 42.5, true or speed=3");
         plant_.declare_access(arguments);
         arguments.flag("--hex", hex_, "The value is the whole payload, in hexadecimal");
         arguments.flag("--take-over", take_over_, "Take the valve from the controller that has it");
@@ -64,7 +44,8 @@ public:
 
     ExitStatus run() override {
         const auto words = plant_.words();
-        if (words.size() != 2) throw BadInput("give a flow and a value: punctual send [PLANT] FLOW VALUE");
+        if (words.size() < 2 || (hex_ && words.size() > 2))
+            throw BadInput("give a flow and a value: punctual send [PLANT] FLOW VALUE...");
         const client::Access access = plant_.access(LivePlantOptions::Use::commanding);
         require_command_right(access);
         net::Loop loop;
@@ -72,7 +53,7 @@ public:
         plant.connect();
         const FlowSpec flow = plant.spec(words[0]);
         // So that a mistake takes the valve from nobody.
-        static_cast<void>(payload_for(plant, words[0], words[1]));
+        static_cast<void>(payload_for(plant, words[0], std::span(words).subspan(1)));
 
         plant.subscribe(*this);
         plant.open(flow.id);
@@ -90,7 +71,7 @@ public:
         loop.run_until([&] { return !listed() || can_send(plant.status(flow.id)); }, from_seconds(wait_s_));
         if (!listed()) throw BadInput(fmt::format("nothing was sent to {}: it was removed meanwhile", shown(words[0])));
         const FlowStatus status = plant.status(flow.id);
-        const Payload payload = payload_for(plant, words[0], words[1]);
+        const Payload payload = payload_for(plant, words[0], std::span(words).subspan(1));
         if (plant.spec(words[0]).id != flow.id) {
             result_ = {.outcome = CommandOutcome::not_sent, .why = "the plant's list changed meanwhile"};
         } else if (promised_ && !can_send(status)) {
@@ -112,13 +93,19 @@ private:
 
     /// Throws BadInput unless the list in force lets the flow have that value.
     [[nodiscard]] Payload payload_for(const client::ControllerClient& plant, const std::string& name,
-                                      const std::string& value) const {
+                                      std::span<const std::string> values) const {
         const FlowSpec flow = plant.spec(name);
         if (flow.direction != Direction::down)
             throw BadInput(fmt::format("{} carries readings, not commands", shown(name)));
-        Payload payload = hex_ ? hex_payload(value, flow.payload_bytes) : number_payload(value, flow.payload_bytes);
-        require_within(ranges_by_flow(plant.directory())[flow.id], payload, name);
-        return payload;
+        const PayloadFormat format = format_of(plant.directory(), flow.id);
+        try {
+            if (!hex_) return format.command(format.parse(values));
+            Payload payload = hex_payload(values.front(), flow.payload_bytes);
+            if (const std::string why = format.refusal(payload); !why.empty()) throw std::invalid_argument(why);
+            return payload;
+        } catch (const std::invalid_argument& error) {
+            throw BadInput(fmt::format("nothing was sent to {}: {}", shown(name), error.what()));
+        }
     }
 
     [[nodiscard]] bool can_send(const FlowStatus& status) const {

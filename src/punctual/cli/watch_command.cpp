@@ -37,11 +37,12 @@ protected:
         });
         const FlowChoice chosen(plant.directory(), plant_.words());
         open_flows_ = [&] {
-            std::vector<FlowSpec> commanded;
+            const auto formats = formats_of(plant.directory());
+            std::vector<PayloadFormat> commanded;
             for (const FlowEntry& flow : plant.directory().flows) {
                 if (!chosen.has(flow)) continue;
                 plant.open(flow.spec.id);
-                if (commands && flow.spec.direction == Direction::down) commanded.push_back(flow.spec);
+                if (commands && flow.spec.direction == Direction::down) commanded.push_back(formats.at(flow.spec.id));
             }
             valves.set(commanded);
         };

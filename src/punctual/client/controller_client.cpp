@@ -10,6 +10,7 @@
 #include "punctual/host/link_wire.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
+#include "punctual/values/revisions.hpp"
 
 namespace punctual::client {
 namespace {
@@ -181,7 +182,10 @@ void ControllerClient::history(const HistoryQuery& query, std::function<void(His
 }
 
 void ControllerClient::propose(const Directory& directory) {
-    parts_->call([&] { parts_->controller.propose(directory); });
+    Directory revised = directory;
+    const std::vector<std::string> mistakes = revise_formats(revised, this->directory(), net::utc_now());
+    if (!mistakes.empty()) throw std::invalid_argument(mistakes.front());
+    parts_->call([&] { parts_->controller.propose(revised); });
 }
 
 }  // namespace punctual::client

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "punctual/client/valve_guard.hpp"
 #include "punctual/core/names.hpp"
 #include "punctual/host/boot_counter_file.hpp"
 #include "punctual/host/entropy.hpp"
@@ -30,6 +31,10 @@ const FlowEntry& entry_of(const DeviceSetup& setup, FlowId flow) {
 
 const FlowSpec& spec_of(const DeviceSetup& setup, FlowId flow) { return entry_of(setup, flow).spec; }
 
+std::map<FlowId, PayloadFormat> formats_in(const DeviceSetup& setup) {
+    return formats_of({.flows = setup.flows, .instruments = setup.instruments});
+}
+
 }  // namespace
 
 DeviceSetup read_device_setup(const std::filesystem::path& file) { return host::read_setup<DeviceSetup>(file); }
@@ -38,6 +43,8 @@ struct DeviceClient::Parts {
     Parts(net::Loop& loop, const std::filesystem::path& setup_file, net::Connector radio, DeviceListener& listener,
           const DeviceOptions& options)
         : setup(read_device_setup(setup_file)),
+          formats(formats_in(setup)),
+          guard(formats, listener),
           boot_counter(options.boot_counter != nullptr ? *options.boot_counter
                                                        : boot_file.emplace(host::boot_counter_path(
                                                              setup_file.parent_path(), setup.device.address))),
@@ -50,7 +57,8 @@ struct DeviceClient::Parts {
                   options.clock->fresh(),
                   [this](FlowId flow) { return entry_of(setup, flow).name; },
                   setup.former.key},
-                 *radios.radios().front(), boot_counter, listener, host::or_ignored(options.drops)),
+                 *radios.radios().front(), boot_counter, options.opaque_commands ? listener : guard,
+                 host::or_ignored(options.drops)),
           key_check(loop, [this, file = absolute(setup_file)] { check_keys(file); }) {
         key_check.set_after(key_check_period * host::random_value<std::uint8_t>() / 256);
         radios.serve(device);
@@ -77,6 +85,8 @@ struct DeviceClient::Parts {
     }
 
     DeviceSetup setup;
+    std::map<FlowId, PayloadFormat> formats;
+    ValveGuard guard;
     std::optional<host::BootCounterFile> boot_file;
     BootCounter& boot_counter;
     host::Waker waker;
@@ -105,7 +115,15 @@ void DeviceClient::set_flows(std::vector<FlowEntry> flows) {
         if (std::ranges::none_of(flows, same)) close(old.spec.id);
     }
     parts_->setup.flows = std::move(flows);
+    parts_->formats = formats_in(setup());
 }
+
+void DeviceClient::set_setup(const DeviceSetup& newer) {
+    parts_->setup.instruments = newer.instruments;
+    set_flows(newer.flows);
+}
+
+const PayloadFormat& DeviceClient::format(FlowId flow) const { return parts_->formats.at(spec_of(setup(), flow).id); }
 
 void DeviceClient::open(FlowId flow) {
     at_once([&](Instant now, Device& device) { device.open(now, spec_of(setup(), flow)); });

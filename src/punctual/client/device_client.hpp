@@ -7,6 +7,7 @@
 #include "punctual/host/host_clock.hpp"
 #include "punctual/mesh/device.hpp"
 #include "punctual/net/link.hpp"
+#include "punctual/values/payload_format.hpp"
 
 namespace punctual::client {
 
@@ -14,6 +15,8 @@ struct DeviceOptions {
     const host::HostClock* clock = &host::machine_clock();
     DropSink* drops = nullptr;
     BootCounter* boot_counter = nullptr;  ///< Default: a file beside the setup file.
+    /// For a test bench whose commands are random bytes. Valves ignore `values`, `watchdog_ms` and `fail_safe_value`.
+    bool opaque_commands = false;
 };
 
 /// A live sensor, valve or repeater. It relays for others while `loop` runs. Use it from the loop's thread only.
@@ -34,10 +37,14 @@ public:
     [[nodiscard]] const DeviceSetup& setup() const;
     /// Throws std::invalid_argument for a flow that is not this device's, as `open`, `close` and `send` do.
     [[nodiscard]] FlowId flow(std::string_view name) const;
+    /// Packs its readings and unpacks its commands. It lasts until `set_flows` or `set_setup`.
+    [[nodiscard]] const PayloadFormat& format(FlowId flow) const;
 
     /// Takes the flows of a newer setup, and closes those that are gone, or whose number is now another's. `open` puts
     /// a new or changed one in force.
     void set_flows(std::vector<FlowEntry> flows);
+    /// As `set_flows`, and also takes their values, watchdog times and fail-safe values.
+    void set_setup(const DeviceSetup& newer);
     void open(FlowId flow);
     void close(FlowId flow);
     /// Offers a reading that is sampled now. It must have the flow's `payload_bytes`.

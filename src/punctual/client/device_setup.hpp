@@ -7,7 +7,7 @@
 
 #include "punctual/core/directory.hpp"
 #include "punctual/radio/radio.hpp"
-#include "punctual/wire/codec.hpp"
+#include "punctual/wire/core_fields.hpp"
 
 namespace punctual::client {
 
@@ -20,8 +20,8 @@ struct FormerKey {
 /// All that one device is told when it is provisioned. It holds no key of another device.
 struct DeviceSetup {
     static constexpr std::string_view heading = "punctual device 2\n";
-    /// It has no former key.
-    static constexpr std::string_view older_heading = "punctual device 1\n";
+    /// It has no former key and no instruments.
+    static constexpr std::array older_headings{"punctual device 1\n"};
 
     DeviceEntry device;
     DeviceKeys keys;
@@ -29,6 +29,7 @@ struct DeviceSetup {
     std::string router;
     std::vector<FlowEntry> flows;
     FormerKey former;
+    Instruments instruments;
 
     /// Whether both are for one transmitter of one plant, so that only a renewal can have changed its key.
     [[nodiscard]] bool is_same_transmitter(const DeviceSetup& other) const {
@@ -36,7 +37,7 @@ struct DeviceSetup {
                keys.frame == other.keys.frame;
     }
     static auto fields(auto& self) {
-        return std::tie(self.device, self.keys, self.hardware, self.router, self.flows, self.former);
+        return std::tie(self.device, self.keys, self.hardware, self.router, self.flows, self.former, self.instruments);
     }
 };
 

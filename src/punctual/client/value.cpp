@@ -1,39 +1,25 @@
 #include "punctual/client/value.hpp"
 
-#include <fmt/format.h>
-
-#include <boost/endian/conversion.hpp>
-#include <charconv>
-#include <cmath>
-
 #include "punctual/core/check.hpp"
 
 namespace punctual::client {
+namespace {
 
-using boost::endian::order;
-
-Payload value_payload(float value, std::size_t bytes) {
-    check(bytes >= sizeof value, "a payload is too short for a value");
-    Payload payload(bytes, 0);
-    boost::endian::endian_store<float, sizeof value, order::big>(payload.data(), value);
-    return payload;
+PayloadFormat one_float(std::size_t bytes) {
+    check(bytes >= sizeof(float) && bytes <= max_payload_bytes, "a payload is too short or too long for a value");
+    return {{.payload_bytes = static_cast<std::uint8_t>(bytes)}, {}};
 }
+
+}  // namespace
+
+Payload value_payload(float value, std::size_t bytes) { return one_float(bytes).pack({value}); }
 
 float value_of(const Payload& payload) {
-    check(payload.size() >= sizeof(float), "a payload is too short for a value");
-    return boost::endian::endian_load<float, sizeof(float), order::big>(payload.data());
+    return static_cast<float>(one_float(payload.size()).unpack(payload).numbers.front());
 }
 
-double decimal_value_of(const Payload& payload) {
-    const std::string text = fmt::to_string(value_of(payload));
-    double value = 0;
-    std::from_chars(text.data(), text.data() + text.size(), value);
-    return value;
-}
+double decimal_value_of(const Payload& payload) { return shortest_decimal(ValueType::float32, value_of(payload)); }
 
-bool is_sound(const Payload& payload) {
-    constexpr std::size_t status_byte = sizeof(float);
-    return std::isfinite(value_of(payload)) && (payload.size() <= status_byte || payload[status_byte] == 0);
-}
+bool is_sound(const Payload& payload) { return one_float(payload.size()).unpack(payload).fault.empty(); }
 
 }  // namespace punctual::client

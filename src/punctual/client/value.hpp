@@ -1,9 +1,8 @@
 #pragma once
 
-#include "punctual/core/bytes.hpp"
+#include "punctual/values/quality.hpp"
 
-// Payloads are opaque to Punctual. Its own tools, where they must show or make one, follow the fieldbus habit:
-// an IEEE 754 float with its high byte first, then a status byte that is 0 for good, then zeros.
+// Shorthand for a flow of one float, which is what a row without `values` has. `PayloadFormat` is for any flow.
 namespace punctual::client {
 
 /// `bytes` is the flow's `payload_bytes`.

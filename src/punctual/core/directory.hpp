@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "punctual/core/flow.hpp"
+#include "punctual/core/instrument.hpp"
 #include "punctual/core/value_range.hpp"
 
 namespace punctual {
@@ -153,6 +154,7 @@ struct Directory {
     Past past;
     Membership membership;
     ChannelList band;
+    Instruments instruments;
 
     bool operator==(const Directory&) const = default;
 };

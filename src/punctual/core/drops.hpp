@@ -24,6 +24,7 @@ enum class DropReason : std::uint8_t {
     not_replicated,
     no_gateway,
     late_at_handover,
+    bad_value,
     count
 };
 

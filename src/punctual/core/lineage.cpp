@@ -94,6 +94,8 @@ Directory lists_of(const Directory& directory) {
     Directory lists{0, directory.devices, directory.flows, directory.ranges, {.named_from = directory.past.named_from}};
     lists.membership = {directory.membership.steps, directory.membership.change};
     lists.band = directory.band;
+    lists.instruments.listed = directory.instruments.listed;
+    std::ranges::sort(lists.instruments.listed, {}, &Instrument::flow);
     std::ranges::sort(lists.devices, {}, &DeviceEntry::address);
     std::ranges::sort(lists.flows, {}, [](const FlowEntry& flow) { return flow.spec.id; });
     std::ranges::sort(lists.ranges, {}, &FlowRange::flow);
@@ -149,6 +151,7 @@ void inherit(Directory& next, const Directory& before) {
     if (!past.named_from) past.named_from = before.past.named_from;
     add_departures(past.departures, before.past.departures);
     next.past = std::move(past);
+    next.instruments.add_revisions(before.instruments.revisions);
 }
 
 std::string merge(Directory& all, Directory other) {

@@ -7,7 +7,7 @@
 #include "punctual/net/files.hpp"
 
 // A node's settings and keys in a file: a line that names the format and its version, then the encoded fields.
-// A `Setup` has that line as its `heading`, and may have an `older_heading` of the same length that it can read too.
+// A `Setup` has that line as its `heading`, and may have `older_headings` of the same length that it can read too.
 namespace punctual::host {
 
 template <class Setup>
@@ -20,7 +20,9 @@ template <class Setup>
 Setup read_setup(const std::filesystem::path& path) {
     const std::string text = net::read_file(path);
     bool known = text.starts_with(Setup::heading);
-    if constexpr (requires { Setup::older_heading; }) known = known || text.starts_with(Setup::older_heading);
+    if constexpr (requires { Setup::older_headings; }) {
+        for (const char* older : Setup::older_headings) known = known || text.starts_with(older);
+    }
     if (known) {
         const Buffer bytes(text.begin() + Setup::heading.size(), text.end());
         if (auto setup = decode<Setup>(view(bytes))) return *std::move(setup);

@@ -78,7 +78,7 @@ void run_supervised_devices(const StateFolder& state, const std::vector<std::str
     std::list<ScriptedDevice> scripted;
     for (std::size_t i = 0; i < names.size(); ++i) {
         const SimulatedCrystal& clock = clocks.emplace_back(start, names[i], setups[i].hardware.clock_ppm);
-        const client::DeviceOptions options{&clock, &supervisor, &boot_counters[i]};
+        const client::DeviceOptions options{&clock, &supervisor, &boot_counters[i], start.duration.has_value()};
         if (start.duration) {
             scripted.emplace_back(loop, start, setups[i], start.cues.at(i), air, clock.crystal(), journals.at(i),
                                   options);

@@ -1,6 +1,10 @@
 #include "punctual/live/plain_device.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+
+#include "punctual/host/log_line.hpp"
 
 namespace punctual::live {
 
@@ -21,13 +25,24 @@ void PlainDevice::start() {
     open_flows({});
 }
 
-void PlainDevice::open_flows(const std::vector<FlowEntry>& open_already) {
-    std::vector<FlowSpec> readings;
+void PlainDevice::open_flows(const client::DeviceSetup& before) {
+    std::vector<PayloadFormat> readings;
     for (const FlowEntry& flow : device_->setup().flows) {
-        if (std::ranges::find(open_already, flow) == open_already.end()) device_->open(flow.spec.id);
-        if (flow.spec.direction == Direction::up) readings.push_back(flow.spec);
+        const PayloadFormat& format = device_->format(flow.spec.id);
+        if (std::ranges::count(before.flows, flow) == 0 ||
+            before.instruments.of(flow.spec.id).watchdog != format.instrument().watchdog)
+            device_->open(flow.spec.id);
+        if (flow.spec.direction == Direction::up) readings.push_back(format);
     }
     sensors_.set(readings);
+}
+
+void PlainDevice::on_fail_safe(Instant /*now*/, FlowId flow, const Payload& payload) {
+    const auto entry =
+        std::ranges::find(device_->setup().flows, flow, [](const FlowEntry& each) { return each.spec.id; });
+    const PayloadFormat& format = device_->format(flow);
+    host::log_line(fmt::format("{} has had no command for {} ms, and goes to {}", entry->name, to_ms(format.watchdog()),
+                               format.text(format.unpack(payload).numbers)));
 }
 
 void PlainDevice::follow_setup() {
@@ -50,9 +65,9 @@ void PlainDevice::follow_setup() {
         return start();
     }
     if (!setup.is_same_transmitter(device_->setup())) return start();
-    const std::vector<FlowEntry> before = device_->setup().flows;
-    if (setup.flows == before) return;
-    device_->set_flows(setup.flows);
+    const client::DeviceSetup before = device_->setup();
+    if (setup.flows == before.flows && setup.instruments == before.instruments) return;
+    device_->set_setup(setup);
     open_flows(before);
 }
 

@@ -7,7 +7,8 @@
 
 namespace punctual::live {
 
-/// A device that sends stand-in readings, and whose valves move nothing.
+/// A device that sends stand-in readings, and whose valves move nothing. It logs when one would go to its fail-safe
+/// value.
 class PlainDevice final : private DeviceListener {
 public:
     PlainDevice(net::Loop& loop, Path setup_file, net::Connector air, const client::DeviceOptions& options,
@@ -21,9 +22,10 @@ public:
 
 private:
     void start();
-    void open_flows(const std::vector<FlowEntry>& open_already);
+    void open_flows(const client::DeviceSetup& before);
     void on_command(Instant /*now*/, FlowId /*flow*/, const Payload& /*payload*/) override {}
     void on_watchdog(Instant /*now*/, FlowId /*flow*/) override {}
+    void on_fail_safe(Instant now, FlowId flow, const Payload& payload) override;
 
     net::Loop& loop_;
     Path setup_file_;

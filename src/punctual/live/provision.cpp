@@ -18,6 +18,7 @@
 #include "punctual/live/sites.hpp"
 #include "punctual/plant/mistakes.hpp"
 #include "punctual/plant/words.hpp"
+#include "punctual/values/revisions.hpp"
 
 namespace punctual::live {
 namespace {
@@ -130,10 +131,17 @@ void follow_moves(const StateFolder& state, const Directory& directory) {
 void write_devices(const StateFolder& state, const Plant& plant, const std::string& router, const StateKeys& keys) {
     std::map<Address, std::vector<FlowEntry>> flows;
     for (const FlowEntry& flow : plant.directory.flows) flows[flow.spec.device].push_back(flow);
+    std::map<Address, Instruments> instruments;
+    for (const auto& [flow, format] : formats_of(plant.directory)) {
+        Instruments& own = instruments[format.flow().device];
+        own.add(format.instrument());
+        std::ranges::copy(revisions_of(plant.directory.instruments, flow), std::back_inserter(own.revisions));
+    }
     std::set<Path> stale{fs::directory_iterator(state.devices()), {}};
     for (const DeviceEntry& device : plant.directory.devices) {
         if (device.role == Role::gateway) continue;
         client::DeviceSetup setup{device, {}, plant.radio.hardware, router, flows[device.address]};
+        setup.instruments = instruments[device.address];
         keys.give_to(setup, plant.directory);
         refresh(state.device(device.name), host::setup_text(setup));
         stale.erase(state.device(device.name));

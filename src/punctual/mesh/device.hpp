@@ -8,13 +8,14 @@
 #include "punctual/core/flow.hpp"
 #include "punctual/core/fresh_clock.hpp"
 #include "punctual/core/grant.hpp"
+#include "punctual/core/instrument.hpp"
 #include "punctual/core/plant_keys.hpp"
 #include "punctual/core/prefetch.hpp"
 #include "punctual/mesh/station_config.hpp"
 
 namespace punctual {
 
-/// What a device tells its application. These may call back into the device.
+/// What a device tells its application. Those named `on_` may call back into the device.
 class DeviceListener {
 public:
     virtual ~DeviceListener() = default;
@@ -22,6 +23,12 @@ public:
     virtual void on_command(Instant now, FlowId flow, const Payload& payload) = 0;
     /// The flow's commands have stopped, whatever the cause. Fires once, and again only after another command.
     virtual void on_watchdog(Instant now, FlowId flow) = 0;
+    /// Follows `on_watchdog` in a live valve whose row has a `fail_safe_value`. By default it is taken as a command.
+    virtual void on_fail_safe(Instant now, FlowId flow, const Payload& payload) { on_command(now, flow, payload); }
+    /// Asked before each command. One that is refused gets no receipt and does not put off the watchdog.
+    [[nodiscard]] virtual bool accepts(FlowId /*flow*/, const Payload& /*payload*/) { return true; }
+    /// A `DeviceClient` answers this itself, from the flow's row.
+    [[nodiscard]] virtual Duration watchdog_time(const FlowSpec& flow) { return default_watchdog(flow); }
     /// What the controller now says of a flow of readings. It starts as `pending`, and goes back to that after 150 s
     /// without a way to a gateway.
     virtual void on_state(Instant /*now*/, FlowId /*flow*/, FlowState /*state*/) {}

@@ -8,6 +8,7 @@
 #include "punctual/page/loads.hpp"
 #include "punctual/page/loop_outages.hpp"
 #include "punctual/page/routes.hpp"
+#include "punctual/page/value_document.hpp"
 #include "punctual/report/cause_titles.hpp"
 #include "punctual/report/flow_case.hpp"
 #include "punctual/report/summary.hpp"
@@ -307,8 +308,10 @@ std::string flow_document(const Source& source, std::size_t flow) {
              {"budget", report::miss_budget(spec.q)},
              {"budget_left", path.budget_left}});
     }
-    return report::json_text(
-        {{"name", board.directory().flows[flow].name}, {"first", board.first_step()}, {"steps", steps}});
+    return report::json_text({{"name", board.directory().flows[flow].name},
+                              {"first", board.first_step()},
+                              {"steps", steps},
+                              {"instrument", instrument_json(source, flow, net::machine_now())}});
 }
 
 }  // namespace punctual::page

@@ -82,7 +82,8 @@ void LiveSource::on_reading(const Reading& reading) {
     // A gap in the serials is missed readings, unless it may be the jump of a restart.
     const bool same_run = watched && last && *last / serial_block == reading.serial / serial_block;
     waiting_.push_back({found->second.place, since_start(reading.handed_over), reading.handed_over - reading.sent_after,
-                        same_run ? static_cast<std::uint32_t>(reading.serial - *last - 1) : 0});
+                        same_run ? static_cast<std::uint32_t>(reading.serial - *last - 1) : 0,
+                        Sample{reading.payload, net::machine_now() - (port_.now() - reading.sent_after)}});
     // Waiting while a browser is answered would add to the very delays that it is shown.
     std::unique_lock lock(source_.mutex, std::try_to_lock);
     if (!lock && waiting_.size() < most_waiting) return;
@@ -95,6 +96,7 @@ void LiveSource::add_waiting() {
         source_.board.advance(seen.at);
         source_.board.add_on_time(seen.flow, seen.at, seen.delay);
         source_.board.add_misses(seen.flow, seen.at, seen.missed_before);
+        source_.newest[source_.board.directory().flows[seen.flow].spec.id] = seen.sample;
     }
     waiting_.clear();
     for (auto& [at, node] : waiting_links_) source_.board.add_links(at, std::move(node));

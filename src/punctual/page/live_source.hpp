@@ -40,6 +40,7 @@ private:
         TrueTime at;
         Duration delay{};
         std::uint32_t missed_before = 0;
+        Sample sample;
     };
 
     void on_reading(const Reading& reading) override;

@@ -7,11 +7,17 @@
 #include <string>
 #include <vector>
 
+#include "punctual/net/machine_clock.hpp"
 #include "punctual/page/board.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/report/run_figures.hpp"
 
 namespace punctual::page {
+
+struct Sample {
+    Payload payload;
+    net::MachineTime sampled;
+};
 
 /// All that the page is made from. A live plant's changes while it is served, so hold `mutex` to use any of it.
 struct Source {
@@ -25,6 +31,8 @@ struct Source {
     /// directory.
     std::size_t moves = 0;
     Board board;
+    /// A live plant's last readings.
+    std::map<FlowId, Sample> newest;
     /// A live plant's time 0.
     std::optional<UtcTime> started;
     /// A record's summary.json.

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "punctual/plant/plant.hpp"
+#include "punctual/values/payload_format.hpp"
 
 namespace punctual {
 namespace {
@@ -27,9 +28,11 @@ Rows device_rows(const Directory& directory) {
 
 Rows flow_rows(const Directory& directory, const Rows& devices) {
     Rows rows;
-    auto ranges = ranges_by_flow(directory);
+    const auto formats = formats_of(directory);
     const auto or_none = [](const std::string& text) { return text.empty() ? std::string(none) : text; };
     for (const auto& [name, loop, spec] : directory.flows) {
+        const PayloadFormat& format = formats.at(spec.id);
+        const auto& [flow, variables, description, watchdog, fail_safe] = format.instrument();
         rows[number(spec.id)] = {{"flow", name},
                                  {"device", devices.at(number(spec.device)).front().second},
                                  {"direction", std::string(direction_names.at(number(spec.direction)))},
@@ -40,8 +43,12 @@ Rows flow_rows(const Directory& directory, const Rows& devices) {
                                  {"priority", fmt::to_string(spec.priority)},
                                  {"payload_bytes", fmt::to_string(spec.payload_bytes)},
                                  {"loop", or_none(loop)},
-                                 {"min", or_none(ranges[spec.id].min_text())},
-                                 {"max", or_none(ranges[spec.id].max_text())}};
+                                 {"min", or_none(format.range().min_text())},
+                                 {"max", or_none(format.range().max_text())},
+                                 {"values", or_none(variables == Instrument{}.variables ? "" : to_text(variables))},
+                                 {"description", or_none(description.empty() ? "" : fmt::format("{:?}", description))},
+                                 {"watchdog_ms", or_none(watchdog == 0us ? "" : fmt::to_string(to_ms(watchdog)))},
+                                 {"fail_safe_value", or_none(format.text(fail_safe))}};
     }
     return rows;
 }

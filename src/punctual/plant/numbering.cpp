@@ -11,6 +11,7 @@
 #include "punctual/plant/limits.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
+#include "punctual/values/revisions.hpp"
 
 namespace punctual {
 namespace {
@@ -74,8 +75,12 @@ Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes 
                                  "and raise its hardware number",
                                  shown(name)));
     }
-    mistakes.throw_if_any();
     for (FlowRange& range : next.directory.ranges) range.flow = new_ids.at(range.flow);
+    for (Instrument& instrument : next.directory.instruments.listed) instrument.flow = new_ids.at(instrument.flow);
+    const UtcTime now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+    for (const std::string& cause : revise_formats(next.directory, previous.directory, now))
+        mistakes.add("flows.csv", 0, cause);
+    mistakes.throw_if_any();
     next.directory.version = previous.directory.version + (same_lists(previous.directory, next.directory) ? 0 : 1);
     inherit_departures(next.directory, previous.directory);
     write_past(next);

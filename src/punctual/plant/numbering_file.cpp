@@ -16,6 +16,14 @@ struct nlohmann::adl_serializer<punctual::Duration> {
     }
 };
 
+template <>
+struct nlohmann::adl_serializer<punctual::UtcTime> {
+    static void to_json(json& out, punctual::UtcTime time) { out = time.time_since_epoch(); }
+    static void from_json(const json& in, punctual::UtcTime& time) {
+        time = punctual::UtcTime(in.get<punctual::Duration>());
+    }
+};
+
 namespace punctual {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowSpec, id, device, direction, period, min_period, deadline, q, priority,
@@ -28,13 +36,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Directory, version, devices, flows, ranges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Departure, address, count, name, replaced)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayChange, gateway, stage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayEndpoint, gateway, endpoint)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Variable, name, type, units)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Instrument, flow, variables, description, watchdog, fail_safe)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormatRevision, flow, since, payload_bytes, variables)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Instruments, listed, revisions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HardwareCount, count, listed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowOwner, device, direction)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Numbering, directory, addresses, flows, loops, hardware, owners)
 
 namespace {
 
-/// 3 has no `membership` and no `channels`.
+/// 3 has no `membership`, `channels` or `instruments`.
 constexpr int format_version = 4;
 
 void upgrade_from_2(nlohmann::json& json) {
@@ -67,6 +79,7 @@ std::string to_text(const Numbering& numbering) {
         if (change) json["membership"]["change"] = *change;
     }
     if (const auto& channels = numbering.directory.band.channels; !channels.empty()) json["channels"] = channels;
+    if (numbering.directory.instruments != Instruments{}) json["instruments"] = numbering.directory.instruments;
     return json.dump();
 }
 
@@ -90,6 +103,7 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
             if (found->contains("change")) membership.change = found->at("change").get<GatewayChange>();
         }
         if (json.contains("channels")) json["channels"].get_to(numbering.directory.band.channels);
+        if (json.contains("instruments")) json["instruments"].get_to(numbering.directory.instruments);
     } catch (const nlohmann::json::exception& error) {
         throw BadInput(fmt::format("{}: the plant's numbering is damaged: {}", source, error.what()));
     }

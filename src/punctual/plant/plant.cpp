@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "punctual/plant/instrument_columns.hpp"
 #include "punctual/plant/settings.hpp"
 #include "punctual/plant/sheet.hpp"
 
@@ -138,6 +139,7 @@ Address read_flow_device(const Sheet::Row& row, const NameIndex& names, const Di
 void read_flows(const Sheet& sheet, const NameIndex* devices, Directory& directory) {
     UniqueNames names("flow");
     NameIndex loops;
+    check_instruments_size(sheet);
     for (const Sheet::Row& row : sheet.rows()) {
         FlowEntry flow{.name = std::string(row.text("flow")), .spec = read_spec(row)};
         flow.spec.id = static_cast<FlowId>(directory.flows.size());
@@ -149,7 +151,9 @@ void read_flows(const Sheet& sheet, const NameIndex* devices, Directory& directo
             flow.spec.loop = static_cast<std::uint16_t>(place + 1);
         }
         const ValueRange range = read_range(row);
+        Instrument instrument = read_instrument(row, flow.spec, range);
         if (!names.add(row)) continue;
+        directory.instruments.add(std::move(instrument));
         if (range != ValueRange{}) directory.ranges.push_back({flow.spec.id, range});
         directory.flows.push_back(std::move(flow));
     }
@@ -187,7 +191,9 @@ Plant load_plant(const std::filesystem::path& folder, const std::vector<std::str
                        .most_rows = limits::flows,
                        .short_optional = {"min", "max"},
                        .keyword_column = "direction",
-                       .keywords = direction_names},
+                       .keywords = direction_names,
+                       .newer = {"values", "watchdog_ms", "fail_safe_value"},
+                       .newer_labels = {"units", "description"}},
                       mistakes);
     read_flows(flows, devices.readable() ? &device_names.index() : nullptr, plant.directory);
     plant.load_limits = read_load_limits(folder, mistakes);

@@ -123,18 +123,26 @@ void Sheet::read_header(const CsvRow& header, const Layout& layout) {
     std::vector<std::string_view> absent = layout.required;
     absent.insert(absent.end(), layout.optional.begin(), layout.optional.end());
     absent.insert(absent.end(), layout.short_optional.begin(), layout.short_optional.end());
+    absent.insert(absent.end(), layout.newer.begin(), layout.newer.end());
+    absent.insert(absent.end(), layout.newer_labels.begin(), layout.newer_labels.end());
+    const bool is_older = std::ranges::none_of(
+        header.cells, [&](const std::string& cell) { return has(layout.newer, column_name(cell)); });
+    const auto may_be_own = [&](std::string_view name) {
+        return is_older && (has(layout.newer, name) || has(layout.newer_labels, name));
+    };
     std::vector<std::string> others;
     for (std::size_t i = 0; i < header.cells.size(); ++i) {
         const std::string name = column_name(header.cells[i]);
         if (std::erase(absent, name) > 0) {
             columns_.emplace(name, places_in_file_.size());
             places_in_file_.push_back(i);
-        } else if (columns_.contains(name)) {
+        } else if (columns_.contains(name) && !may_be_own(name)) {
             place.blame(fmt::format("the column {} is there twice", name));
         } else {
             others.push_back(header.cells[i]);
         }
     }
+    std::erase_if(absent, may_be_own);
     // Other columns are the user's own, unless one looks like a column that we would otherwise fill with defaults.
     for (const std::string& heading : others) {
         const std::string name = column_name(heading);
@@ -234,7 +242,10 @@ std::string_view Sheet::Row::text(std::string_view column) const {
 
 std::optional<double> Sheet::Row::number(std::string_view column) const {
     const std::string_view cell = text(column);
-    if (cell.empty()) return std::nullopt;
+    return cell.empty() ? std::nullopt : number_in(column, cell);
+}
+
+std::optional<double> Sheet::Row::number_in(std::string_view column, std::string_view cell) const {
     const auto with_point = parse_sheet_number(cell, '.');
     const auto with_comma = parse_sheet_number(cell, ',');
     if (!with_point && !with_comma) {

@@ -21,6 +21,10 @@ public:
         /// Every row has one of the keywords in this column, which helps to tell it from a title or a note.
         std::string_view keyword_column;
         std::span<const std::string_view> keywords;
+        /// Optional too, but newer than some lists, whose own columns may look like them, as `Valve` or `Unit` do. So
+        /// repeats and misspellings of these two kinds are mistakes only in a list that has one of `newer`.
+        std::vector<std::string_view> newer;
+        std::vector<std::string_view> newer_labels;  ///< Older lists are likely to have these very headings.
     };
 
     /// Each accessor gives nothing for an empty cell, and for a wrong one, which adds a mistake.
@@ -32,6 +36,8 @@ public:
         [[nodiscard]] std::string_view text(std::string_view column) const;
         [[nodiscard]] std::optional<double> number(std::string_view column) const;
         [[nodiscard]] std::optional<double> number(std::string_view column, limits::Range range) const;
+        /// For one of several numbers in the column's cell.
+        [[nodiscard]] std::optional<double> number_in(std::string_view column, std::string_view cell) const;
         [[nodiscard]] std::optional<double> whole(std::string_view column, limits::Range range) const;
         [[nodiscard]] std::optional<std::size_t> choice(std::string_view column,
                                                         std::span<const std::string_view> choices) const;

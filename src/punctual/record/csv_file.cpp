@@ -19,6 +19,10 @@ std::string csv_field(std::string_view text) {
     return quoted;
 }
 
+std::string csv_text(std::string_view text) {
+    return csv_field(fmt::format("{}{}", text.find_first_of("=+-@") == 0 ? "'" : "", text));
+}
+
 CsvWriter::CsvWriter(const std::filesystem::path& path, std::string_view header)
     : file_(path, O_WRONLY | O_CREAT | O_TRUNC) {
     fmt::format_to(fmt::appender(buffer_), "{}\n", header);

@@ -15,6 +15,8 @@ namespace punctual {
 
 /// `text` as one CSV field, in quotes only if it needs them.
 std::string csv_field(std::string_view text);
+/// Likewise for a user's free text. An apostrophe comes first if a spreadsheet would take it for a formula.
+std::string csv_text(std::string_view text);
 
 /// Writes a CSV file through a buffer.
 class CsvWriter {

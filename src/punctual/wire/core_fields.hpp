@@ -16,6 +16,8 @@ inline constexpr FlowState last_value<FlowState> = FlowState::closed;
 template <>
 inline constexpr Role last_value<Role> = Role::repeater;
 template <>
+inline constexpr ValueType last_value<ValueType> = ValueType::uint32;
+template <>
 inline constexpr Verdict last_value<Verdict> = Verdict::over_rate;
 template <>
 inline constexpr DropReason last_value<DropReason> = static_cast<DropReason>(number(DropReason::count) - 1);
@@ -170,12 +172,14 @@ template <>
 inline constexpr bool absent_from_old_files<Membership> = true;
 template <>
 inline constexpr bool absent_from_old_files<ChannelList> = true;
+template <>
+inline constexpr bool absent_from_old_files<Instruments> = true;
 
 template <>
 struct Fields<Directory> {
     static auto of(auto& self) {
-        auto& [version, devices, flows, ranges, past, membership, band] = self;
-        return std::tie(version, devices, flows, ranges, past, membership, band);
+        auto& [version, devices, flows, ranges, past, membership, band, instruments] = self;
+        return std::tie(version, devices, flows, ranges, past, membership, band, instruments);
     }
 };
 

@@ -5,7 +5,6 @@
 namespace punctual::mesh {
 namespace {
 
-constexpr int periods_to_watchdog = 3;
 constexpr std::size_t most_waiting = 8;
 /// Receipts between these ages are repeated for a controller that is in doubt. Younger ones may be on their way.
 constexpr Duration youngest_to_repeat = 600ms;
@@ -30,11 +29,10 @@ Valve::Valve(Instant now, const FlowSpec& flow, Instant device_started, const En
 }
 
 void Valve::change(Instant now, const FlowSpec& flow) {
-    const bool new_times = flow.period != flow_.period || flow.deadline != flow_.deadline;
     flow_ = flow;
     if (std::exchange(closed_, false)) {
         arm_watchdog(now);
-    } else if (new_times && watchdog_at_ != never) {
+    } else if (watchdog_at_ != never) {
         // A controller gets the time to take up a shorter period, but no more than the old one gave it.
         watchdog_at_ = std::max(armed_at_ + patience(), std::min(watchdog_at_, now + patience()));
     }
@@ -50,7 +48,7 @@ void Valve::close(Instant now) {
     closed_ = true;
 }
 
-Duration Valve::patience() const { return periods_to_watchdog * flow_.period + flow_.deadline; }
+Duration Valve::patience() const { return listener_.watchdog_time(flow_); }
 
 void Valve::arm_watchdog(Instant now) {
     armed_at_ = now;
@@ -117,9 +115,13 @@ void Valve::hand_over(Instant now, const Message& command) {
     if (!takes_over) skipped_.add(now, static_cast<double>(command.serial - next_serial_));
     const bool new_block = command.serial / serial_block != (std::max(fence_, next_serial_) - 1) / serial_block;
     next_serial_ = command.serial + 1;
-    arm_watchdog(now);
-    listener_.on_command(now, flow_.id, command.payload);
-    give_receipt(now, command);
+    if (listener_.accepts(flow_.id, command.payload)) {
+        arm_watchdog(now);
+        listener_.on_command(now, flow_.id, command.payload);
+        give_receipt(now, command);
+    } else {
+        context_.drops.on_drop(flow_.id, DropReason::bad_value);
+    }
     if (command.whole_serial) repeat_receipts(now);
     if (new_block) write_fence(next_serial_);
 }

@@ -5,6 +5,7 @@ import { STATES, scrollToRow, showAlarms, showFlows, showGateways, showStates, t
 import { PlantMap, wayUp } from "./map.js";
 import { showEvents, showLoads } from "./panels.js";
 import { scrubWith } from "./scrub.js";
+import { showValues } from "./values.js";
 /** @typedef {import("./types.js").Plant} Plant */
 /** @typedef {import("./types.js").Moment} Moment */
 /** @typedef {import("./types.js").Filter} Filter */
@@ -121,6 +122,7 @@ class Page {
     this.filter = null;
     /** @type {import("./types.js").FlowSeries} */
     this.series = { name: "", first: 0, steps: [] };
+    this.seriesAskedAt = 0;
     /** @type {number[]} */
     this.shown = [];
     this.fetching = false;
@@ -204,7 +206,8 @@ class Page {
         }
         this.take(lists, moment);
         if (this.flow < 0 && !this.unlisted) this.flow = this.flowsToShow().concat(-1)[0];
-        if (this.flow >= 0) this.series = await fetchJson(`flow/${this.flow}.json`);
+        if (this.flow >= 0)
+          [this.seriesAskedAt, this.series] = [performance.now(), await fetchJson(`flow/${this.flow}.json`)];
         if (!find("links", HTMLElement).hidden) await this.refreshLinks();
         showTrouble(null);
         this.draw();
@@ -330,6 +333,7 @@ class Page {
   drawChosenFlow() {
     const flow = this.plant.flows[this.flow];
     find("flow-chart", HTMLElement).hidden = !flow;
+    showValues(flow && this.series.name === flow.name ? this.series.instrument : undefined, this.seriesAskedAt);
     if (!flow) {
       setText("flow-name", this.unlisted ? `The plant has no flow ${this.unlisted}` : "No flow matches");
       setText("flow-note", "");

@@ -35,7 +35,9 @@
  *
  * @typedef {{state: string, missed: number, mean_ms: number | null, longest_ms: number | null,
  *            bound_ms: number | null, deadline_ms: number, budget: number, budget_left: number | null}} FlowStep
- * @typedef {{name: string, first: number, steps: FlowStep[]}} FlowSeries
+ * @typedef {{description: string, valve?: {watchdog_ms: number, fail_safe: string},
+ *            newest?: {text: string, quality: string, fault: string, fresh_for_ms: number}}} Instrument
+ * @typedef {{name: string, first: number, steps: FlowStep[], instrument?: Instrument}} FlowSeries
  *
  * These go by names, as in `punctual links --json`. `totals` is null if no survey is known.
  * @typedef {{channel: number, signal_dbm: number | null, far_signal_dbm: number | null, loss: number}} LinkChannel

@@ -1,0 +1,34 @@
+import { element, find } from "./dom.js";
+
+/** The page asks once a second, so a fast flow's value is always older than its period. This allows for that alone. */
+const NEXT_ANSWER_MS = 1500;
+
+/** @type {number | undefined} */
+let expiry;
+
+/**
+ * A flow's description, and its newest values or what its valve does without commands.
+ * @param {import("./types.js").Instrument | undefined} instrument
+ * @param {number} askedAt When the server was asked for it, by `performance.now`.
+ */
+export function showValues(instrument, askedAt) {
+  clearTimeout(expiry);
+  const line = find("flow-values", HTMLElement);
+  line.replaceChildren();
+  if (!instrument) return;
+  const { description, valve, newest } = instrument;
+  if (description) line.append(element("span", description));
+  if (valve) {
+    const action = valve.fail_safe ? `it goes to ${valve.fail_safe}` : "its watchdog fires";
+    line.append(element("span", `After ${valve.watchdog_ms} ms without a command, ${action}.`, "note"));
+  }
+  if (!newest) return;
+  // The server may stop answering, and the value must not stay good.
+  const left = askedAt + Math.max(newest.fresh_for_ms, NEXT_ANSWER_MS) - performance.now();
+  if (left > 0) expiry = setTimeout(() => showValues(instrument, askedAt), left);
+  const quality = left > 0 ? newest.quality : "stale";
+  line.append(
+    element("b", `Newest: ${newest.text}`),
+    element("span", quality + (newest.fault ? `: ${newest.fault}` : ""), quality === "good" ? "note" : "not-good"),
+  );
+}

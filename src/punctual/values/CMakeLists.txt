@@ -1,0 +1,1 @@
+punctual_part(values punctual_core)

@@ -1,0 +1,24 @@
+"""A live plant's values on the page."""
+import shutil
+import signal
+
+from browser import PageTest
+from program import SOURCE
+from selenium.webdriver.common.by import By
+
+
+class Values(PageTest):
+    def test_text_stays_text_and_a_frozen_server_leaves_no_value_good(self) -> None:
+        plant = shutil.copytree(SOURCE / "examples/instrument/plant", self.folder / "plant")
+        flows = plant / "flows.csv"
+        flows.write_text(flows.read_text().replace("Feed meter", "<i>Feed</i>").replace("[kg]", "[<b>kg]"))
+        self.start("run", plant, "--state", self.folder / "state")
+        self.browser.get(self.live_view(plant, self.folder / "state") + "#flow=XV.OUT")
+        self.wait_for_text("#flow-values", "After 3000 ms without a command, it goes to false.")
+
+        self.browser.find_element(By.ID, "search").send_keys("FT.PV")
+        self.wait_for_text("#flow-values", "good")
+        self.assertRegex(self.texts("#flow-values")[0], r"<i>Feed</i>\s*Newest: flow=\S+ kg/s, total=\d+ <b>kg, empty=")
+        self.server.send_signal(signal.SIGSTOP)
+        self.addCleanup(self.server.send_signal, signal.SIGCONT)
+        self.wait_for_text("#flow-values .not-good", "stale")

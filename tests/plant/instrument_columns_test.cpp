@@ -1,0 +1,98 @@
+#include "plant_folder.hpp"
+#include "punctual/plant/difference.hpp"
+#include "punctual/plant/numbering.hpp"
+#include "punctual/values/payload_format.hpp"
+
+namespace punctual {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class InstrumentColumns : public PlantFolder {
+protected:
+    void valve(const std::string& headings, const std::string& cells, const std::string& direction = "down") {
+        write("flows.csv", "flow,device,direction,period_ms,deadline_ms,q," + headings + "\nXV,PV-1," + direction +
+                               ",250,100,0.9," + cells + "\n");
+    }
+    PayloadFormat format() { return format_of(load_plant(folder).directory, {}); }
+};
+
+TEST_F(InstrumentColumns, GiveAFlowItsValuesAndRoomForThem) {
+    valve("values,units,description,watchdog_ms,fail_safe_value", "speed:float run:bool,rpm,Feed pump,2000,1500.5 off");
+    const PayloadFormat clean = format();
+    EXPECT_EQ(
+        clean.instrument(),
+        (Instrument{
+            {}, {{"speed", ValueType::float32, "rpm"}, {"run", ValueType::boolean}}, "Feed pump", 2s, {1500.5, 0}}));
+    EXPECT_EQ(clean.flow().payload_bytes, 6);
+    write("flows.csv",
+          "\xef\xbb\xbfPumps\r\nFlow;Device;Direction;Period (ms);Deadline (ms);Q;Values;Description;Watchdog (ms);"
+          "Fail-safe value\r\n"
+          "XV;PV-1;Down;250;100;0,9;\"speed : Float [ rpm ];\nrun:BOOLEAN\";\"Feed\npump\";2.000;1.500,5 FALSE\r\n");
+    EXPECT_EQ(format(), clean);
+}
+
+TEST_F(InstrumentColumns, AnOlderListsOwnColumnsAreNoMistake) {
+    valve("Valve,Value,Unit,Watchdog,Fail safe,Units,Description,Description",
+          "globe,3,21,yes,FC,\xb0"
+          "C," +
+              std::string(300, 'x') + ",more");
+    EXPECT_EQ(to_text(format().variables()), "float[\uFFFDC]");
+    EXPECT_EQ(format().instrument().description, std::string(200, 'x') + "...");
+    EXPECT_EQ(format().flow().payload_bytes, 5);
+    EXPECT_EQ(format().watchdog(), 850ms);
+    EXPECT_FALSE(format().fail_safe());
+}
+
+TEST_F(InstrumentColumns, AMisspeltHeadingIsAMistakeInAListThatUsesThem) {
+    valve("values,Fail safe,watchdg_ms", "bool,0,900");
+    EXPECT_THAT(mistakes(), ElementsAre(HasSubstr("mean \"fail_safe_value\""), HasSubstr("mean \"watchdog_ms\"")));
+}
+
+TEST_F(InstrumentColumns, EachMistakeHasItsLineAndCause) {
+    const std::vector<std::array<std::string, 3>> cases{
+        {"values", "flaot", "did you mean \"float\""},
+        {"values", "a:float[bar", "values has \"a:float[bar\", which is not"},
+        {"values", "float bool", "needs a name"},
+        {"values", "a:float A:bool", "has \"A\" twice"},
+        {"values", "@a:float", "formula"},
+        {"values", std::string(5000, 'a'), "over the limit"},
+        {"values,units", "float[bar],psi", "units is \"psi\", but"},
+        {"values,units", "float,\xb0", "is not UTF-8"},
+        {"values,description", "float," + std::string(201, 'x'), "longer than 200 bytes"},
+        {"values,payload_bytes,fail_safe_value", "double,5,0", "take 8 bytes, but the payload has only 5"},
+        {"values,max", "uint32,16777217", "must fit a 32-bit float"},
+        {"values,fail_safe_value", "bool,0.5", "0.5 is not true, false, 1 or 0"},
+        {"values,fail_safe_value", "a:bool b:bool,on", "takes 2 values"},
+        {"max,fail_safe_value", "100,101", "101 is over its max of 100"},
+        {"max,fail_safe_value", "100,100%", "could be 1 or 100"},
+        {"fail_safe_value", "FC", "\"FC\", which is not a number"},
+        {"watchdog_ms", "349", "which is 350"}};
+    for (const auto& [headings, cells, cause] : cases) {
+        valve(headings, cells);
+        EXPECT_THAT(mistakes(), ElementsAre(AllOf(StartsWith("flows.csv:2: "), HasSubstr(cause))));
+    }
+    valve("watchdog_ms", "900", "up");
+    EXPECT_THAT(mistakes(), ElementsAre("flows.csv:2: watchdog_ms is only for a flow that goes down"));
+}
+
+TEST_F(InstrumentColumns, KeepToTheirFlowWhenItIsNumberedSavedAndChanged) {
+    const Numbering others = renumber(load_plant(folder).directory, {});
+    valve("units", "%");
+    const Numbering first = renumber(load_plant(folder).directory, others);
+    valve("values,fail_safe_value", "bool,off");
+    const Numbering second = renumber(load_plant(folder).directory, first);
+    EXPECT_EQ(second.directory.version, first.directory.version + 1);
+    EXPECT_EQ(to_text(differences(first.directory, second.directory).at(0)),
+              "~ flow XV: payload_bytes 5 -> 4, values float[%] -> bool, fail_safe_value (none) -> false");
+    EXPECT_EQ(parse_numbering(to_text(second), "").directory, second.directory);
+    valve("values", "int32");
+    EXPECT_THAT(mistakes_of([&] { renumber(load_plant(folder).directory, second); }),
+                ElementsAre(StartsWith("flows.csv: flow \"XV\" has run with the values \"float[%]\" in 5 bytes")));
+}
+
+}  // namespace
+}  // namespace punctual

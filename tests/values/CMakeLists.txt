@@ -1,0 +1,1 @@
+punctual_tests(values punctual_values)
