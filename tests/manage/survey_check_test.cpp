@@ -61,7 +61,7 @@ TEST_F(SurveyCheckTest, OnlyALastingObstacleCounts) {
 }
 
 TEST_F(SurveyCheckTest, AnUnknownLinkIsAddedUnlessItsBeaconsMayBeLucky) {
-    EXPECT_FALSE(hear(30, static_cast<float>(hardware.sensitivity_dbm) + 4));
+    EXPECT_FALSE(hear(30, static_cast<float>(hardware.sensitivity_dbm) + 8));
     EXPECT_TRUE(hear(3, -80));
 }
 

@@ -43,9 +43,11 @@ std::optional<float> SurveyCheck::surveyed_dbm(Address hearer, Address sender) c
 }
 
 SurveyCheck::Samples SurveyCheck::proof_of_gain(Samples samples, float known_dbm) const {
-    const auto audible_dbm = static_cast<float>(hardware_.sensitivity_dbm) + fading_margin_db;
+    // The beacons that are heard of a link that hardly works have this mean, however weak it is.
+    const auto lucky_dbm = static_cast<float>(hardware_.sensitivity_dbm) + fading_margin_db;
+    known_dbm = std::max(known_dbm, lucky_dbm - least_change_db);
     for (; samples.size() >= least_samples; samples.erase(samples.begin())) {
-        if (mean_dbm(samples) >= std::max(audible_dbm, known_dbm + notable_db(samples.size()))) return samples;
+        if (mean_dbm(samples) >= known_dbm + notable_db(samples.size())) return samples;
     }
     return {};
 }
