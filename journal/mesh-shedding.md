@@ -62,3 +62,17 @@ The other two break the promise as it is stated. A tighter bound is the way to t
 **The first two seconds of `hall`'s overload,** in which loops' sensors are 0.81 on time. From 8 s on they are about 0.98.
 
 **`priority0-overload`** has 0.2 to 0.3 for an aim of 0.5. The plan gives most sensors two slots where each needs three, and no shedding can move a slot.
+
+## Marrowind's peak
+
+At c1b36d29, with 8 radios: `full-alarm` for 20 s, with `min_period_ms` lowered to the alarm's period. One run each, and no promise broke.
+
+| offered a second | 34,600 | 45,100 | 65,600 | 88,600 |
+|---|---|---|---|---|
+| promised and on time | 32,000 | 39,700 | 29,800 | 25,000 |
+| on time | 33,500 | 42,200 | 38,800 | 41,800 |
+| loops of 40 | 40 | 36 | 24 | 15 |
+
+The aim is 45,000, and 90% of the peak at twice the load. It keeps 63%. The mesh goes on carrying as much, but for flows that are marked: at 65,600, 341 were out with their budgets spent.
+
+No constant mends that. At 65,600 and a share of 0.466, shedding at 1.15 times the capacity with half the memory gave 0.478, filling hops to 82% gave 0.458, and a fifth of the price on busy relays 0.465. None was kept.
