@@ -66,6 +66,7 @@ class Instruments(ServingTest):
 
     def test_apply_changes_the_columns_and_old_rows_keep_their_meaning(self) -> None:
         self.run_plant()
+        first = eventually(lambda: self.readings("PT.PV"))[0]
         self.edit(",bar,", ",=psi,")
         self.edit("Feed pump,,0 off", "Feed pump,2000,900 on")
         self.assertIn("values float[bar] -> float[=psi]", self.punctual("apply", self.plant))
@@ -79,7 +80,9 @@ class Instruments(ServingTest):
         eventually(lambda: self.confirms("PUMP.OUT", "run=on", "speed=1200"))
         self.assertEqual(self.history("PUMP.OUT")[-1]["values"], "speed=1200 rpm, run=true")
 
-        kinds = [(row["units"], row["values"][:5], float(row["value"]) >= 25) for row in self.history("PT.PV")]
+        rows = self.history("PT.PV")
+        self.assertEqual([row["units"] for row in rows if int(row["serial"]) == first["serial"]], ["bar"])
+        kinds = [(row["units"], row["values"][:5], float(row["value"]) >= 25) for row in rows]
         self.assertEqual([kind for kind, _ in groupby(kinds)],
                          [("bar", "", True), ("'=psi", "", True), ("", "high=", False)])
 
