@@ -14,4 +14,4 @@ The same trial tells a partition from a controller that died with two gateways, 
 
 **Cost, and what is left.** A cell with no other way loses the readings of the trial, which f5a17a5 stored. Where most of a cell moves, the rest have no gateway until the link is back. A primary without a majority no longer draws devices. Of two controllers that both have valves and a majority, either keeps a gateway serving: otherwise a `punctual send` that is slow to reach one gateway would empty its cell.
 
-**Test.** `CutLink.*` with the mesh, and `Serving.*` without. `CutLink.KnownIssue*` and `Serving.KnownIssue*` show what is left.
+**Test.** `CutLink.*` with the mesh, and `Serving.*` without. `Serving.KnownIssue*` shows what is left. On the planned mesh, the two `CutLink` stories that showed it pass.

@@ -28,4 +28,4 @@ A later seed had 0.985. A sensor's only good parent had moved to a channel on wh
 
 The appointment alone did nothing, because it has to be asked for on the bad channel. Listening out was not run by itself.
 
-Gateways do not move their radios, so one with a single radio on a jammed channel stays there, as `JammedGateways.KnownIssue*` shows.
+Gateways do not move their radios, so one with a single radio on a jammed channel stays there. The planned mesh moves them, as `JammedGateways.*` shows.
