@@ -8,6 +8,8 @@ namespace {
 // A failing path often wavers between causes, so the longer a mark has lasted, the less often its cause changes.
 constexpr Duration longest_cause_refresh = 10s;
 
+bool is_of_path(Cause cause) { return is_forecast(cause) || cause == Cause::weak_link; }
+
 }  // namespace
 
 void Admission::hold_mark(Instant marked) {
@@ -30,6 +32,7 @@ void Admission::enter(Instant at, FlowState state, Cause cause) {
 
 bool Admission::judge(Lookout& lookout, Cause trouble, Instant lapsed) {
     const Instant now = lookout.now();
+    path_troubled_since_ = is_of_path(trouble) ? std::min(path_troubled_since_, now) : never;
     if (admitted()) {
         if (trouble == Cause::none) return false;
         hold_mark(now);
@@ -40,7 +43,10 @@ bool Admission::judge(Lookout& lookout, Cause trouble, Instant lapsed) {
         if (!lookout.passed(decide_by_)) return false;
         enter(now, FlowState::refused, trouble != Cause::none ? trouble : Cause::on_trial);
     } else {
-        next_cause_ = is_outdated_by(trouble) ? std::optional(trouble) : std::nullopt;
+        // A spent budget keeps the flow out whatever its path does, so a passing trouble must not hide that reason.
+        const bool may_pass = cause_ == Cause::budget_spent && is_of_path(trouble) &&
+                              !lookout.passed(path_troubled_since_ + longest_cause_refresh);
+        next_cause_ = is_outdated_by(trouble) && !may_pass ? std::optional(trouble) : std::nullopt;
         if (!next_cause_ || !lookout.passed(refresh_due(trouble))) return false;
         enter(now, state_, trouble);
     }
@@ -50,7 +56,7 @@ bool Admission::judge(Lookout& lookout, Cause trouble, Instant lapsed) {
 bool Admission::is_outdated_by(Cause trouble) const {
     if (trouble == Cause::none || trouble == cause_) return false;
     // The router's word of why a flow misses tells an engineer more than that it does, and either more than a trial.
-    const bool explained = is_forecast(cause_) || cause_ == Cause::weak_link;
+    const bool explained = is_of_path(cause_);
     if (trouble == Cause::missing && explained) return false;
     const bool of_record = cause_ == Cause::missing || cause_ == Cause::budget_spent;
     return trouble != Cause::on_trial || (!explained && !of_record);

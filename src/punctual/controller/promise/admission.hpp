@@ -42,6 +42,7 @@ private:
     FlowState state_ = FlowState::pending;
     Cause cause_ = Cause::none;
     std::optional<Cause> next_cause_;  ///< What holds now, while it waits for its turn.
+    Instant path_troubled_since_ = never;
     Instant since_;
     Instant decide_by_ = never;
     Instant admitted_from_ = long_ago;
