@@ -32,6 +32,7 @@ Of 40 drawn faults, 14 lost over 100 messages later than 2 s after their end. Th
 - Its clock's rate was 20 ppm off for some seconds. Devices took that over, since it was their usual source, and the whole chain parted 4 s later on 1 seed of 60.
 - A switch waited up to 8.4 s for clocks from beacons. Small regions now call for them while the notice spreads.
 - A late gateway knew each neighbour from one or two channels. It now probes for a second. With 3 s of probing it missed its limit of 2 s.
+- Answers to calls come in runs on one channel. The check of the survey counted each, and took a weak link to a valve for a good one. It now ignores answers.
 
 ## A late gateway's valves
 

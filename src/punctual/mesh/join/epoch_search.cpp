@@ -74,7 +74,7 @@ bool EpochSearch::may_leave_for(Instant now, Address sender, const Beacon& beaco
     const Rank own = state_.rank(now);
     // At the end of a long chain, stamps can stay away from a device whose plan works.
     const bool plan_works = state_.runner.active() != nullptr && state_.runner.wayless_since() == never;
-    if (own == no_rank) return !plan_works || beacon.rank < unserved_rank;
+    if (own == no_rank) return !plan_works || (beacon.rank < unserved_rank && !beacon.is_minority);
     const bool is_stale = now >= stale_at();
     // Gateways that serve come first, and then those that have a majority.
     const std::pair own_standing{own >= unserved_rank, state_.synced->is_minority};

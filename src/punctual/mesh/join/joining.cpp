@@ -189,7 +189,8 @@ private:
         state.tables[radio].on_beacon(reception, beacon, is_due || (heard.is_answer && caller_.is_probing()),
                                       heard.is_answer);
 
-        cell.on_beacon(reception);
+        // Answers come in runs on one channel, and to all radios at once, so one lucky channel would count many times.
+        if (!beacon.answers) cell.on_beacon(reception);
         state.lost.on_beacon(now, reception, heard.is_answer);
         if (beacon.answers) beacons.on_answer(now, *beacon.answers);
     }

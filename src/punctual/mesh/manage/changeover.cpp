@@ -279,7 +279,15 @@ std::optional<Layout> Changeover::review(Instant now, bool is_planning) {
             // As if its flows had changed, so that it is planned again at once.
             if (is_dropped && !is_forgotten && change.ends(region.name)) region.flows_digest = 0;
         }
-        const std::int64_t lead = notice_lead(change, progress.devices, progress.depth);
+        // Patches have often mended what made a change urgent, and haste would then only cost the flows that are back.
+        const auto is_served = [&](const Region& region) {
+            return view_.can_run(region) && std::ranges::all_of(region.members.devices, [&](Address device) {
+                       return view_.has_a_plan(device);
+                   });
+        };
+        const bool has_time = change.is_urgent && !change.absent && !layout.regions.empty() &&
+                              std::ranges::all_of(layout.regions, is_served);
+        const std::int64_t lead = notice_lead(change, progress.devices, progress.depth) * (has_time ? 2 : 1);
         is_dropped ? void(next.changes.erase(next.changes.begin() + static_cast<std::ptrdiff_t>(place)))
                    : next.apply(place, view_.cycle_at(now) + lead);
         return next;

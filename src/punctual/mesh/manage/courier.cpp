@@ -68,7 +68,7 @@ std::vector<Address> Courier::way_to(Instant now, Address device, Edition editio
         return part != nullptr ? part->parent : std::nullopt;
     };
     // A cell that has done without its gateway often hangs on one weak link. If it is small, its own gateway delivers.
-    if (const std::vector<Address> way = ancestors(device, planned_parent);
+    if (std::vector<Address> way = ancestors(device, planned_parent);
         !way.empty() && view_.is_ready(way.back()) && !view_.deployment.region_of(way.back()) &&
         view_.lists.devices.size() <= most_devices_to_contend && way.size() < view_.way_in_force(now, device).size())
         return way;
