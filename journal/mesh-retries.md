@@ -39,7 +39,10 @@ On the pilot, slow flows were on time and still held out, since a bound at q = 0
 | after changes to the tree that put the whole cell on one trunk | 77% |
 | announced notices, no samples in a new way's first second, and a flow's clean record outlasts the change of path | 98% |
 
-The last three were made together. The record is of the old path, so this is a judgement: such a flow is held out if its bound fails at 0.75, and otherwise its own messages decide. `herd` ended at 96%, with no flow to spare.
+The last three were made together. The record is of the old path, so this is a judgement: such a flow is held out if its bound fails at 0.75, and otherwise its own messages decide. `herd` ended at 96% on the test's five seeds, **and has about 85% over 24.**
+
+Its cell's one way out works on about one channel, and the sender keeps leaving that for others that the survey has overrated. The link then warns.
+Weighing a channel's first tries more raised `herd`'s share from 0.852 to 0.862 over 32 seeds, but cost eight small sites 0.012. Probes that prefer good windows gained nothing in share. Neither was kept.
 
 ## A relay's death under load
 
