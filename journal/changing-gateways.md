@@ -79,10 +79,24 @@ the table of stores treats it like any store that is gone.
 - I guessed that a device which needs the leaver would be missing from the next plan. But the scheduler takes any link that
   there is. On one with a planned success of 0.75 the flow was marked in one run of six, so a way counts from 0.8. That
   figure rests on this one case.
+- Sound links are not enough. Without one of its gateways, Marrowind-1000 had 959 flows admitted in place of 993, since
+  paths grew to as many as 11 hops. So `apply` now watches all flows on the plan without the leaver, and turns round if one
+  that was admitted is no longer.
+
+## Measured
+
+In the simulator, with the planned mesh.
+
+| run | result |
+|---|---|
+| 12 devices; 2 to 10 crashes, pauses, splits, full disks and dead controllers; the wanted set redrawn at random; 240 seeds | no promise broken, no gap in history, two copies of every acknowledged row, and every change finished |
+| Pilot, a fourth gateway, 3 seeds | 8 s, and no flow of 69 marked |
+| Pilot, each gateway removed | GW-3 in 3 s with no mark. The others stay, for 10 and 14 devices |
+| Marrowind-1000, a further gateway, 1 seed | 21 s. 3 flows were marked in the 130 s from its start, as many as with no change |
 
 ## Left open
 
 - Two dead gateways need a stop. With five or more, majorities would allow it, but rows may be on those two alone.
-- Whether the others have the room for a leaver's flows is left to `punctual plan`.
+- `apply` finds that the others lack the room for a leaver's flows only by trying, which marks those flows meanwhile.
 - A client does not write the addresses that it learns to its folder. One that sleeps through the replacement of every
   gateway needs a new `addresses.toml`.

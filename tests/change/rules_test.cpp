@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "punctual/core/membership.hpp"
+
 namespace punctual::change {
 namespace {
 
@@ -11,6 +13,19 @@ TEST(Rules, APlantOfOneGatewayTakesNoChangeWhileItRuns) {
     EXPECT_EQ(impossible_changes(lists, lists).count(), 1);
     lists.devices.push_back({.name = "GW-2", .address = Address{1}, .role = Role::gateway});
     EXPECT_EQ(impossible_changes(lists, lists).count(), 0);
+}
+
+TEST(Rules, NewChannelsMustHaveOneOfEveryListThatADeviceMayHave) {
+    const auto mistakes_in = [](const ChannelList& list) {
+        Mistakes mistakes;
+        check_channels(list, mistakes);
+        return mistakes.count();
+    };
+    EXPECT_EQ(with_channels({}, {11, 12}, {12, 11}), ChannelList{});
+    EXPECT_EQ(mistakes_in(with_channels({}, {11, 12}, {13, 14})), 1);
+    const ChannelList between = with_channels({}, {11, 12}, {12, 13});
+    EXPECT_EQ(mistakes_in(between), 0);
+    EXPECT_EQ(mistakes_in(with_channels(between, {}, {13, 14})), 1);
 }
 
 }  // namespace

@@ -37,7 +37,7 @@ JoinFrame random_frame(Random& random) {
         return frame;
     }
     Beacon beacon{static_cast<Epoch>(random_number(random, 32)),
-                  static_cast<PlantSize>(random.below(1 << plant_size_bits)),
+                  static_cast<PlantSize>(random.below(number(largest_plant_size) + 1)),
                   NetworkTime(random_number(random, 44) * timing.tick)};
     beacon.stamp = stamp_at(beacon.sent_at, timing) - random_number(random, 10);
     beacon.rank = rank;

@@ -143,10 +143,10 @@ class Apply(ServingTest):
 
     def test_what_needs_a_restart_is_refused_whole(self) -> None:
         self.run_plant()
-        (self.plant / "devices.csv").write_text(DEVICES + "GW-4,gateway,9,9\n")
+        (self.plant / "devices.csv").write_text(DEVICES.replace("GW-3", "gw-3"))
         (self.plant / "flows.csv").write_text(without("PT-2", FLOWS).replace("PT-1.PV,PT-1", "PT-1.PV,PT-2"))
         refusal = self.punctual("apply", self.plant, status=2)
-        self.assertIn('gateway "GW-4"', refusal)
+        self.assertIn('gateway "gw-3"', refusal)
         self.assertIn('flow "PT-1.PV"', refusal)
         self.assertEqual(self.apply()["differences"], [])
 
@@ -154,10 +154,11 @@ class Apply(ServingTest):
         self.run_plant("--set", "radio.gateway_radios=4")
         self.assertIn("Nothing has changed", self.punctual("apply", self.plant))
         (self.plant / "plant.toml").write_text(
-            'name = "small"\n[radio]\nchannels = [15, 20]\nnoise_dbm = -90\nclock_ppm = 40\n')
+            'name = "small"\n[radio]\nneighbours = 20\nnoise_dbm = -90\nclock_ppm = 40\n')
         done = self.apply(flows=without("PT-1", FLOWS))
         self.assertEqual(done["differences"], ["- flow PT-1.PV"])
-        self.assertEqual([line.split(":")[0] for line in done["needs_restart"]], ["radio.channels", "radio.noise_dbm"])
+        self.assertEqual([line.split(":")[0] for line in done["needs_restart"]],
+                         ["radio.neighbours", "radio.noise_dbm"])
         self.punctual("apply", self.plant, status=1)
         said = self.start("apply", self.plant).communicate()[0]
         self.assertIn("radio.noise_dbm: -98 -> -90", said)

@@ -32,12 +32,12 @@ class ChangingGateways(ServingTest):
 
         self.list_gateways(without="GW-1")
         for last_words in "gets its vote", "hands over its devices":
-            apply = self.start("apply", self.plant)
+            apply = self.start("apply", self.plant, "--watch", "6")
             assert apply.stdout
             self.assertTrue(any(last_words in line for line in apply.stdout))
             apply.kill()
             apply.wait()
-        self.assertRegex(self.punctual("apply", self.plant), "in force on GW-2, GW-3, GW-4")
+        self.assertRegex(self.punctual("apply", self.plant, "--watch", "6"), "in force on GW-2, GW-3, GW-4")
         self.assertEqual({name for name in children_of(run) if name.startswith("GW")}, {"GW-2", "GW-3", "GW-4"})
         self.assertTrue((self.state / "removed/GW-1.1/disk").exists())
         self.assertIn("Nothing has changed", self.punctual("apply", self.plant))
@@ -51,6 +51,17 @@ class ChangingGateways(ServingTest):
         self.assertLessEqual(acknowledged, {json.loads(line)["serial"] for line in history.splitlines()})
         self.assertNotIn('"in_charge":true', self.finish(standby, interrupt=True))
         self.assertEqual(self.changes_of_state(controller), set())
+
+    def test_one_stays_if_a_flow_loses_its_promise_without_it(self) -> None:
+        run = self.run_plant("--router", "planned")
+        (self.plant / "devices.csv").write_text(DEVICES.replace("GW-1,gateway,0,0\n", ""))
+        apply = self.start("apply", self.plant, "--watch", "6")
+        assert apply.stdout
+        self.assertTrue(any("hands over its devices" in line for line in apply.stdout))
+        os.kill(children_of(run)["PT-2"], signal.SIGSTOP)
+        self.assertRegex(apply.stdout.read(), "(?s)GW-1 is a full member.*GW-1 stays, since 1 of the flows.*PT-2.PV")
+        self.assertEqual(apply.wait(), 1)
+        self.finish(run, interrupt=True)
 
     def test_a_dead_one_is_replaced_on_machines_of_their_own(self) -> None:
         addresses = self.scratch / "addresses.toml"

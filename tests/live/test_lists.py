@@ -102,7 +102,7 @@ class Lists(ServingTest):
         eventually(self.listed)
         self.go_ahead_of_the_state()
         behind = (self.state / "numbering.json").read_bytes()
-        self.edit(FLOWS, DEVICES + "GW-4,gateway,9,9\n")
+        self.edit(FLOWS, DEVICES.replace("GW-3", "gw-3"))
         self.punctual("apply", self.plant, "--dry-run", status=2)
         self.assertEqual(version(), 1)
         self.punctual("apply", self.plant, status=2)
@@ -157,7 +157,7 @@ class Lists(ServingTest):
 
         limits = self.state / "gateways/GW-1/headroom.toml"
         limits.touch()
-        self.edit(flows, DEVICES + "GW-4,gateway,9,9\n")
+        self.edit(flows, DEVICES.replace("GW-3", "gw-3"))
         self.punctual("apply", self.plant, status=2)
         self.assertTrue(limits.exists())
 

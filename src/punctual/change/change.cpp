@@ -10,6 +10,7 @@
 #include "punctual/live/plant_numbers.hpp"
 #include "punctual/live/provision.hpp"
 #include "punctual/live/sites.hpp"
+#include "punctual/live/started_settings.hpp"
 #include "punctual/mesh/station_config.hpp"
 
 namespace punctual::change {
@@ -79,6 +80,7 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
         }
     }
     if (impossible.count() > 0 && !dry_run && written.version < running_.version) live::save_numbering(state_, known_);
+    take_channels(impossible);
     wanted_ = renumber(loaded_.directory, known_, std::move(impossible)).directory;
     discount_open_trial();
     differences_ = punctual::differences(running_, wanted_);
@@ -99,6 +101,20 @@ void Change::discount_open_trial() {
         left_on_trial_[old.spec.id] = now->spec;
         put_back(running_, static_cast<std::size_t>(now - running_.flows.begin()), before, old);
     }
+}
+
+void Change::take_channels(Mistakes& impossible) {
+    if (options_.channels.empty()) return;
+    const std::vector<Channel> first = provisioned_setup(state_).hardware.channels;
+    ChannelList present = known_.directory.band;
+    if (options_.files_copied) present.earlier.clear();
+    const ChannelList next = with_channels(present, first, options_.channels);
+    if (next.changes > present.changes) check_channels(next, impossible);
+    loaded_.directory.band = next;
+    if (next.changes == running_.band.changes) return;
+    changed_channels_ = fmt::format("~ channels [{}] -> [{}]",
+                                    fmt::join(running_.band.changes > 0 ? running_.band.channels : first, ", "),
+                                    fmt::join(next.channels, ", "));
 }
 
 void Change::add_moves() {
@@ -138,7 +154,8 @@ Outcome Change::apply(Duration watch) {
     put_in_force(outcome);
     resumed.empty() ? close_trial() : open_trial(resumed);
     outcome.limits_replaced = live::write_load_limits(state_, loaded_);
-    change_gateways(outcome);
+    await_channels(outcome);
+    change_gateways(watch, outcome);
     trial_.await_admission(ids_of(resumed), watch);
     std::vector<std::size_t> on_trial = screen(watch, outcome);
     on_trial.insert(on_trial.end(), resumed.begin(), resumed.end());
@@ -223,16 +240,49 @@ void Change::keep(std::size_t row, std::string reason, Outcome& outcome) {
     outcome.kept.push_back({wanted_.flows[row].name, "kept", std::move(reason)});
 }
 
-void Change::change_gateways(Outcome& outcome) {
+void Change::await_channels(Outcome& outcome) {
+    if (changed_channels_.empty()) return;
+    const auto has_changed = [&](const auto& report) { return report.second.channels == wanted_.band.channels; };
+    const net::MachineTime began = net::machine_now();
+    for (bool has_said = false; std::ranges::none_of(administrator_.progress(), has_changed); trial_.pause()) {
+        const Duration waited = net::machine_now() - began;
+        if (waited > worth_saying && !std::exchange(has_said, true))
+            options_.say("Waiting for the mesh to change channels");
+        if (waited < options_.wait && !trial_.interrupted()) continue;
+        outcome.unfinished = "The mesh has not changed its channels yet. It goes on by itself";
+        return;
+    }
+}
+
+void Change::change_gateways(Duration watch, Outcome& outcome) {
     std::set<std::string> wanted = gateway_names(wanted_);
     if (wanted == gateway_names(known_.directory) && !known_.directory.membership.change) return;
     net::MachineTime stepped_at = net::machine_now();
     std::set<std::string> said;
+    // If an earlier run has moved the leaver's devices, any flow may have been sound before that.
+    std::vector<FlowId> sound;
+    for (const FlowEntry& flow : wanted_.flows) sound.push_back(flow.spec.id);
+    std::string proven;
+    const auto keep_gateway = [&](const std::string& gateway, const std::string& why) {
+        wanted.insert(gateway);
+        outcome.unfinished =
+            fmt::format("{} stays, since {}. To remove it all the same, switch it off first", gateway, why);
+    };
     for (;; trial_.pause()) {
         if (trial_.directory().version > known_.directory.version) put_in_force(outcome);
         const NextStep next = next_step(known_.directory, wanted, administrator_.progress());
         if (std::holds_alternative<Finished>(next)) return set_aside_departed(state_, known_.directory);
         if (const auto* step = std::get_if<GatewayStep>(&next)) {
+            const bool runs = administrator_.progress().contains(step->gateway);
+            if (runs && step->stage == GatewayChange::Stage::leaving) sound = trial_.await_sound_flows(watch);
+            if (runs && step->stage == GatewayChange::Stage::retiring &&
+                std::exchange(proven, step->gateway) != step->gateway) {
+                const std::string lost = trial_.find_lost(sound, watch);
+                if (!lost.empty() || trial_.interrupted())
+                    keep_gateway(step->gateway, trial_.interrupted() ? stopped_text : lost);
+                stepped_at = net::machine_now();
+                continue;
+            }
             put_in_force(outcome, *step);
             options_.say(in_words(*step));
             if (step->stage == GatewayChange::Stage::catching_up) {
@@ -242,11 +292,8 @@ void Change::change_gateways(Outcome& outcome) {
             stepped_at = net::machine_now();
             said.clear();
         } else if (const auto* stranded = std::get_if<Stranded>(&next)) {
-            wanted.insert(stranded->gateway);
-            outcome.unfinished = fmt::format(
-                "{} stays, since no other gateway can serve {}. Add a repeater, or switch it off to remove it all the "
-                "same",
-                stranded->gateway, fmt::join(stranded->devices, ", "));
+            keep_gateway(stranded->gateway,
+                         fmt::format("no other gateway can serve {}", fmt::join(stranded->devices, ", ")));
         } else {
             const std::string& reason = std::get<Waiting>(next).reason;
             const Duration waited = net::machine_now() - stepped_at;

@@ -21,13 +21,15 @@ struct Outcome {
     std::vector<Verdict> kept;
     std::vector<Verdict> added;
     bool limits_replaced = false;  ///< What `plan --save` found.
-    std::string unfinished;        ///< Why the gateways are not yet those of the files.
+    std::string unfinished;        ///< Why the gateways or channels are not yet those of the files.
 };
 
 struct Options {
     bool dry_run = false;
-    client::Addresses addresses;  ///< Of the gateways that are added.
-    Duration wait{};              ///< The longest that it waits for one stage of a change of gateways.
+    client::Addresses addresses;    ///< Of the gateways that are added.
+    std::vector<Channel> channels;  ///< Those that the plant is to use. None leaves them as they are.
+    bool files_copied = false;      ///< Every device's file has the channels that are in force.
+    Duration wait{};                ///< The longest that it waits for one stage of a change of gateways or channels.
     /// Is told of each such stage, and of what takes long.
     std::function<void(const std::string&)> say;
 };
@@ -42,6 +44,8 @@ public:
     Change(net::Loop& loop, live::StateFolder state, net::Credential commander, Plant loaded, Options options);
 
     [[nodiscard]] const std::vector<Difference>& differences() const { return differences_; }
+    /// As a line beside the `differences`. Empty if they stay.
+    [[nodiscard]] const std::string& changed_channels() const { return changed_channels_; }
     /// Watches the flows that ask for more for `watch` before the change and again after it.
     Outcome apply(Duration watch);
 
@@ -49,13 +53,15 @@ private:
     /// Takes a row that an earlier change left on trial for one that was never granted.
     void discount_open_trial();
     void add_moves();
+    void take_channels(Mistakes& impossible);
     /// Lets go of the rows that what the flows do now does not speak against, and returns them.
     std::vector<std::size_t> screen(Duration watch, Outcome& outcome);
     void try_out(std::vector<std::size_t> rows, Duration watch, Outcome& outcome);
     void open_trial(const std::vector<std::size_t>& rows) const;
     void close_trial() const;
     void keep(std::size_t row, std::string reason, Outcome& outcome);
-    void change_gateways(Outcome& outcome);
+    void change_gateways(Duration watch, Outcome& outcome);
+    void await_channels(Outcome& outcome);
     /// The gateways stay as they are, but for the step.
     void put_in_force(Outcome& outcome, const std::optional<GatewayStep>& step = {});
     [[nodiscard]] std::vector<FlowId> ids_of(const std::vector<std::size_t>& rows) const;
@@ -73,6 +79,7 @@ private:
     std::map<FlowId, FlowSpec> left_on_trial_;  ///< As they are in force.
     std::set<std::size_t> held_;                ///< The rows that are put in force as they were before.
     std::vector<Difference> differences_;
+    std::string changed_channels_;
     std::optional<NewAddresses> new_addresses_;
     bool files_outdated_ = false;  ///< The parts' folders need writing even if the gateways' lists stay.
 };

@@ -3,19 +3,10 @@
 #include <fmt/format.h>
 
 #include "punctual/core/membership.hpp"
-#include "punctual/host/setup_file.hpp"
 #include "punctual/live/provision.hpp"
+#include "punctual/live/started_settings.hpp"
 
 namespace punctual::change {
-
-live::GatewaySetup provisioned_setup(const live::StateFolder& state) {
-    // A change that was cut short may have left a new gateway without one.
-    for (const auto& [name, endpoint] : client::read_addresses(state.root / client::addresses_file).gateways) {
-        const live::Path file = state.gateway(name) / live::gateway_setup_file;
-        if (exists(file)) return host::read_setup<live::GatewaySetup>(file);
-    }
-    throw BadInput(fmt::format("{} has no gateway's folder: provision the plant again", state.root.string()));
-}
 
 Rollout roll_out(live::Administrator& administrator, const live::StateFolder& state, Plant loaded) {
     client::Addresses addresses = client::read_addresses(state.root / client::addresses_file);
@@ -26,6 +17,7 @@ Rollout roll_out(live::Administrator& administrator, const live::StateFolder& st
     std::erase_if(addresses.gateways, [&](const auto& each) { return !listed.contains(each.first); });
     const live::GatewaySetup started = provisioned_setup(state);
     loaded.radio.hardware = started.hardware;
+    if (loaded.directory.band.changes > 0) loaded.radio.hardware.channels = loaded.directory.band.channels;
     loaded.radio.gateway_radios = started.radios;
 
     live::provision(state, loaded, started.router, addresses);

@@ -34,6 +34,18 @@ Mistakes impossible_changes(const Directory& before, const Directory& after, boo
     return mistakes;
 }
 
+void check_channels(const ChannelList& next, Mistakes& mistakes) {
+    for (const std::vector<std::uint8_t>& earlier : next.earlier) {
+        if (std::ranges::find_first_of(earlier, next.channels) != earlier.end()) continue;
+        return mistakes.add(
+            "plant.toml", 0,
+            fmt::format(
+                "a device whose file has the channels [{}] would not find the plant. Keep one of those for now. "
+                "Then give every device its new file, and drop that channel with `apply --files-copied`",
+                fmt::join(earlier, ", ")));
+    }
+}
+
 bool is_tighter(const FlowSpec& before, const FlowSpec& after) {
     return after.deadline < before.deadline || after.q > before.q;
 }

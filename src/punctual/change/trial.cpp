@@ -69,6 +69,26 @@ std::string Trial::lack(FlowId flow) const {
     return fmt::format("{}{}{}", name(now.state), now.reason.empty() ? "" : ": ", now.reason);
 }
 
+std::vector<FlowId> Trial::await_sound_flows(Duration longest) {
+    std::vector<FlowId> flows;
+    for (const FlowEntry& flow : directory().flows) plant_.open(flows.emplace_back(flow.spec.id));
+    const auto lacks = [this](FlowId flow) { return !lack(flow).empty(); };
+    run_until([&] { return std::ranges::none_of(flows, lacks); }, longest);
+    std::erase_if(flows, lacks);
+    return flows;
+}
+
+std::string Trial::find_lost(const std::vector<FlowId>& flows, Duration span) {
+    watch(flows, span);
+    const auto lacks = [this](FlowId flow) { return !lack(flow).empty(); };
+    run_until([&] { return std::ranges::none_of(flows, lacks); }, span);
+    const auto first = std::ranges::find_if(flows, lacks);
+    if (first == flows.end()) return {};
+    const auto row = std::ranges::find(directory().flows, *first, [](const FlowEntry& each) { return each.spec.id; });
+    return fmt::format("{} of the flows had no promise without it. {} was {}", std::ranges::count_if(flows, lacks),
+                       row != directory().flows.end() ? row->name : "One", lack(*first));
+}
+
 std::string Trial::obstacle(const FlowSpec& before, const FlowSpec& after) const {
     if (const std::string state = lack(before.id); !state.empty()) return "even as it is, it is " + state;
     const FlowStatus now = status(before.id);

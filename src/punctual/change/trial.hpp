@@ -25,6 +25,10 @@ public:
     [[nodiscard]] bool is_uncommanded(FlowId flow) const;
     /// Why the flow has no promise now. Empty if it has one, or is a valve that nobody commands.
     [[nodiscard]] std::string lack(FlowId flow) const;
+    /// Those of all flows that `lack` nothing, once that is all of them or `longest` has passed.
+    std::vector<FlowId> await_sound_flows(Duration longest);
+    /// Watches for `span`, and gives those that lack their promise as long again. Tells of any that still do.
+    std::string find_lost(const std::vector<FlowId>& flows, Duration span);
     /// Until one of the flows has been marked, and at most for `longest`.
     void await_mark(const std::vector<FlowId>& flows, Duration longest);
     /// The reason of each flow's first mark since `forget_marks`.

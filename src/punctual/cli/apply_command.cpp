@@ -22,11 +22,10 @@ Json to_json(const std::vector<change::Verdict>& verdicts) {
     return list;
 }
 
-using Settings = std::vector<std::string>;
+using Lines = std::vector<std::string>;
 
-void print_json(const std::vector<Difference>& differences, const change::Outcome& outcome, const Settings& edited) {
-    Json json{{"differences", Json::array()}, {"kept", to_json(outcome.kept)}, {"added", to_json(outcome.added)}};
-    for (const Difference& difference : differences) json["differences"].push_back(to_text(difference));
+void print_json(const Lines& differences, const change::Outcome& outcome, const Lines& edited) {
+    Json json{{"differences", differences}, {"kept", to_json(outcome.kept)}, {"added", to_json(outcome.added)}};
     if (const auto& rollout = outcome.rollout) {
         json.update({{"version", rollout->version},
                      {"told", rollout->gateways.confirmed},
@@ -37,7 +36,7 @@ void print_json(const std::vector<Difference>& differences, const change::Outcom
     fmt::print("{}\n", json.dump());
 }
 
-void print_text(const std::vector<Difference>& differences, const change::Outcome& outcome, const Settings& edited) {
+void print_text(const Lines& differences, const change::Outcome& outcome, const Lines& edited) {
     if (const auto& rollout = outcome.rollout) {
         fmt::print("Version {} is in force on {}.\n", rollout->version, fmt::join(rollout->gateways.confirmed, ", "));
         for (const std::string& name : rollout->gateways.silent) {
@@ -73,13 +72,15 @@ public:
             .between(6, 3600)
             .called("SECONDS");
         arguments.add("--addresses", addresses_, "A TOML file that says where each new gateway listens").called("FILE");
-        arguments.add("--wait", wait_s_, "How long to wait for each stage of a change of gateways")
+        arguments.flag("--files-copied", files_copied_,
+                       "Every device has its file with the channels that are in force");
+        arguments.add("--wait", wait_s_, "How long to wait for each stage of a change of gateways or channels")
             .between(1, 86400)
             .called("SECONDS");
         declare_json(arguments, json_);
         arguments.footer(
             "To replace a transmitter, raise its number in the hardware column. To revoke one, delete its rows.\n"
-            "plant.toml is read only when the plant starts.\n"
+            "Of plant.toml it takes the channels. The rest is read only when the plant starts.\n"
             "Exit status 1 means that a flow, a gateway or a setting stays as it was, or that a new one is not "
             "admitted yet.");
     }
@@ -90,21 +91,25 @@ public:
         running_.choose_plant(folder_);
         const client::Access access = running_.access(LivePlantOptions::Use::commanding);
         require_command_right(access);
-        const Settings edited = live::edited_settings(running_.state(), folder_, plant);
+        const Lines edited = live::edited_settings(running_.state(), folder_, plant);
         net::Loop loop;
         const auto say = [this](const std::string& text) {
             fmt::print(json_ ? stderr : stdout, "{}\n", text);
             std::fflush(stdout);
         };
-        change::Change change(loop, running_.state(), access.credential, std::move(plant),
-                              {dry_run_, addresses_ ? client::read_addresses(*addresses_) : client::Addresses{},
-                               from_seconds(wait_s_), say});
+        change::Change change(
+            loop, running_.state(), access.credential, std::move(plant),
+            {dry_run_, addresses_ ? client::read_addresses(*addresses_) : client::Addresses{},
+             live::channels_to_apply(running_.state(), folder_), files_copied_, from_seconds(wait_s_), say});
+        Lines differences;
+        for (const Difference& difference : change.differences()) differences.push_back(to_text(difference));
+        if (!change.changed_channels().empty()) differences.push_back(change.changed_channels());
         if (!json_) {
-            for (const Difference& difference : change.differences()) fmt::print("{}\n", to_text(difference));
+            for (const std::string& line : differences) fmt::print("{}\n", line);
             std::fflush(stdout);
         }
         const change::Outcome outcome = dry_run_ ? change::Outcome{} : change.apply(from_seconds(watch_s_));
-        json_ ? print_json(change.differences(), outcome, edited) : print_text(change.differences(), outcome, edited);
+        json_ ? print_json(differences, outcome, edited) : print_text(differences, outcome, edited);
         const auto admitted = [](const change::Verdict& flow) { return flow.state == name(FlowState::admitted); };
         const bool all_done = edited.empty() && outcome.unfinished.empty() && outcome.kept.empty() &&
                               std::ranges::all_of(outcome.added, admitted);
@@ -115,6 +120,7 @@ private:
     std::filesystem::path folder_;
     LivePlantOptions running_;
     bool dry_run_ = false;
+    bool files_copied_ = false;
     bool json_ = false;
     double watch_s_ = 20;
     double wait_s_ = 600;

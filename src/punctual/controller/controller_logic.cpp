@@ -213,7 +213,9 @@ void Controller::Logic::put_in_force(Directory next) {
     around.gateways.on_directory(directory);
     if (proposed_ && proposed_->directory.version <= directory.version) proposed_.reset();
     // The gateways would not take it any more.
-    if (proposed_ && proposed_->directory.membership.steps != directory.membership.steps) proposed_.reset();
+    if (proposed_ && (proposed_->directory.membership.steps != directory.membership.steps ||
+                      proposed_->directory.band != directory.band))
+        proposed_.reset();
     flows.set_directory(directory);
     if (mirror_) {
         for (const RemovedFlow& removed : directory.past.flows) mirror_->forget(removed.id);

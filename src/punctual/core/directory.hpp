@@ -140,6 +140,8 @@ struct Membership {
 /// The channels of a plant whose list has been changed, so that some devices' files may have an earlier one.
 struct ChannelList {
     std::vector<std::uint8_t> channels;  ///< Empty if it never has.
+    std::uint32_t changes = 0;
+    std::vector<std::vector<std::uint8_t>> earlier;  ///< The lists that such files may have.
 
     bool operator==(const ChannelList&) const = default;
 };

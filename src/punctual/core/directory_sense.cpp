@@ -20,6 +20,9 @@ bool makes_sense(const Directory& directory) {
                spec.payload_bytes >= min_payload_bytes && spec.payload_bytes <= max_payload_bytes;
     };
     const auto is_gateway = [](const DeviceEntry& device) { return device.role == Role::gateway; };
+    const auto& [channels, changes, earlier] = directory.band;
+    const auto is_channel = [](std::uint8_t channel) { return channel >= 11 && channel <= 26; };
+    if (channels.empty() != (changes == 0) || !std::ranges::all_of(channels, is_channel)) return false;
     return std::count_if(directory.devices.begin(), directory.devices.end(), is_gateway) >= 2 &&
            std::all_of(directory.devices.begin(), directory.devices.end(), new_device) &&
            std::all_of(directory.flows.begin(), directory.flows.end(), sound_flow);

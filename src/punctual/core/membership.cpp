@@ -1,5 +1,7 @@
 #include "punctual/core/membership.hpp"
 
+#include <algorithm>
+
 namespace punctual {
 namespace {
 
@@ -33,6 +35,17 @@ bool is_at_stage(const Directory& directory, GatewayChange::Stage stage) {
 bool same_gateways(const Directory& one, const Directory& other) {
     return one.membership.steps == other.membership.steps && one.membership.change == other.membership.change &&
            gateways_by_name(one) == gateways_by_name(other);
+}
+
+ChannelList with_channels(const ChannelList& list, std::vector<std::uint8_t> first,
+                          std::vector<std::uint8_t> channels) {
+    std::ranges::sort(first);
+    std::ranges::sort(channels);
+    const std::vector<std::uint8_t>& present = list.changes > 0 ? list.channels : first;
+    if (channels == present) return list;
+    ChannelList next{channels, list.changes + 1, list.earlier};
+    if (std::ranges::count(next.earlier, present) == 0) next.earlier.push_back(present);
+    return next;
 }
 
 }  // namespace punctual

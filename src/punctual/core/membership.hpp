@@ -13,4 +13,7 @@ bool is_at_stage(const Directory& directory, GatewayChange::Stage stage);
 /// Whether both have the same gateways, at the same stage of any change.
 bool same_gateways(const Directory& one, const Directory& other);
 
+/// The list after it has become these channels, in rising order. `first` are those of a list that has never changed.
+ChannelList with_channels(const ChannelList& list, std::vector<std::uint8_t> first, std::vector<std::uint8_t> channels);
+
 }  // namespace punctual

@@ -81,9 +81,10 @@ void ListsExchange::advance(Instant now) {
     if (gateway_.directory.follow_folder(current_to)) gateway_.on_change(now);
     if (!proposal_ || current_to < proposal_->since || !gateway_.quorum.majority_answered(proposal_->since)) return;
     const Directory proposed = std::exchange(proposal_, std::nullopt)->directory;
-    // One that was made before the last stage of a change of gateways would undo that stage.
+    // One that was made before the last change of gateways or channels would undo that.
     const Directory& in_force = gateway_.directory.directory();
-    if (proposed.version > in_force.version && proposed.membership.steps == in_force.membership.steps)
+    if (proposed.version > in_force.version && proposed.membership.steps == in_force.membership.steps &&
+        proposed.band == in_force.band)
         adopt(now, proposed);
 }
 

@@ -59,6 +59,8 @@ void run_air(const Path& folder, Plant plant, const Scenario& scenario, std::opt
     }
     plant.directory.devices = std::move(sites.devices);
     plant.positions = std::move(sites.positions);
+    // `apply` may move the plant to any channel.
+    if (scenario.events.empty()) plant.radio.hardware.channels = Hardware{}.channels;
 
     net::Loop loop;
     const std::size_t thread_count = socket_threads.value_or(usual_socket_threads(plant.directory.devices.size()));

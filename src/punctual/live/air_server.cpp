@@ -197,7 +197,7 @@ void AirServer::obey(Host& host, const host::RadioCommand& command) {
                           [&](const WindowTable& table) { radio.load_windows(table); }},
                command.what);
     if (!std::holds_alternative<host::Cancel>(command.what) && !std::holds_alternative<ReceiveWindow>(command.what)) {
-        host.standing.insert_or_assign({command.radio, command.what.index()}, command);
+        host.standing[{command.radio, command.what.index()}] = command;
     }
 }
 

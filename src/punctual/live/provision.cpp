@@ -187,6 +187,9 @@ std::optional<Path> find_client(const StateFolder& state, const std::string& nam
 void provision(const StateFolder& state, Plant& plant, const std::string& router, const client::Addresses& addresses) {
     check_addresses(plant.directory, addresses);
     const Numbering known = known_numbering(state);
+    // Once the lists name channels, those count for more than any setup's.
+    if (const ChannelList& band = known.directory.band; band.changes > 0)
+        plant.directory.band = with_channels(band, {}, plant.radio.hardware.channels);
     const Numbering numbering = renumber(plant.directory, known);
     for (const Path& folder : {state.gateways(), state.devices(), state.clients()}) net::make_private_folder(folder);
     check_departures(state, known, numbering.directory);

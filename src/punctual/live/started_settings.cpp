@@ -4,7 +4,7 @@
 
 #include "punctual/client/access.hpp"
 #include "punctual/host/setup_file.hpp"
-#include "punctual/live/gateway_setup.hpp"
+#include "punctual/mesh/station_config.hpp"
 #include "punctual/plant/settings.hpp"
 
 namespace punctual::live {
@@ -26,18 +26,35 @@ struct StartedSettings {
 
 /// Releases up to 0.2.0 recorded only what the gateways were told.
 bool has_other_radios(const StateFolder& state, const RadioSettings& radio) {
-    const client::Addresses addresses = client::read_addresses(state.root / client::addresses_file);
-    const auto setup =
-        host::read_setup<GatewaySetup>(state.gateway(addresses.gateways.begin()->first) / gateway_setup_file);
+    const GatewaySetup setup = provisioned_setup(state);
     return encoded(setup.hardware) != encoded(radio.hardware) || setup.radios != radio.gateway_radios;
 }
 
 }  // namespace
 
+GatewaySetup provisioned_setup(const StateFolder& state) {
+    // A change that was cut short may have left a new gateway without one.
+    for (const auto& [name, endpoint] : client::read_addresses(state.root / client::addresses_file).gateways) {
+        const Path file = state.gateway(name) / gateway_setup_file;
+        if (exists(file)) return host::read_setup<GatewaySetup>(file);
+    }
+    throw BadInput(fmt::format("{} has no gateway's folder: provision the plant again", state.root.string()));
+}
+
 void note_settings(const StateFolder& state, const Path& plant_folder, const std::vector<std::string>& overrides) {
     StartedSettings started{overrides};
     for (const auto& [key, value] : setting_values(plant_folder, overrides)) started.settings.push_back({key, value});
     net::write_private_file(state.root / StartedSettings::file, host::setup_text(started));
+}
+
+std::vector<Channel> channels_to_apply(const StateFolder& state, const Path& plant_folder) {
+    if (!exists(state.root / StartedSettings::file) || !is_planned(provisioned_setup(state).router)) return {};
+    Plant plant;
+    Mistakes mistakes;
+    read_settings(plant_folder, host::read_setup<StartedSettings>(state.root / StartedSettings::file).overrides, plant,
+                  mistakes);
+    mistakes.throw_if_any();
+    return plant.radio.hardware.channels;
 }
 
 std::vector<std::string> edited_settings(const StateFolder& state, const Path& plant_folder, const Plant& loaded) {
@@ -49,6 +66,7 @@ std::vector<std::string> edited_settings(const StateFolder& state, const Path& p
     const auto started = host::read_setup<StartedSettings>(state.root / StartedSettings::file);
     const auto now = setting_values(plant_folder, started.overrides);
     for (const auto& [key, value] : started.settings) {
+        if (key == "radio.channels" && !channels_to_apply(state, plant_folder).empty()) continue;
         if (const auto found = now.find(key); found != now.end() && found->second != value)
             lines.push_back(fmt::format("{}: {} -> {}", key, value, found->second));
     }

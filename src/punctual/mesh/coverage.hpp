@@ -10,7 +10,7 @@ namespace punctual {
 struct Coverage {
     std::vector<Address> cells;     ///< The gateways in the plan that runs. None while it is giving way to another.
     std::vector<Address> stranded;  ///< The devices that no plan reaches without the gateway that is leaving.
-    std::vector<Channel> channels;  ///< All that are in use.
+    std::vector<Channel> channels;  ///< Those of the beacons and of every plan. None while they differ.
 };
 
 }  // namespace punctual

@@ -35,6 +35,7 @@ public:
         coordinator_.set_directory(directory);
         joining().set_plant(coordinator_.lists().gateways, coordinator_.lists().devices.size());
         joining().watch(coordinator_.lists().devices);
+        joining().set_band(directory.band);
     }
     [[nodiscard]] std::optional<std::uint32_t> hop_renewals() const override { return coordinator_.hop_key().renewals; }
     void on_stored_page(ByteView bytes) override { coordinator_.on_stored_page(bytes); }

@@ -112,6 +112,7 @@ Numbering catch_up(const Numbering& own, const Directory& running, std::uint32_t
         clash(own.directory, running).empty()) {
         // Devices may have their files of this change already, and keep the keys in them.
         next.directory = own.directory;
+        if (running.band.changes > own.directory.band.changes) next.directory.band = running.band;
         inherit(next.directory, running);
         replace_revoked_keys(next.directory, running);
         for (const DeviceEntry& device : next.directory.devices)

@@ -43,7 +43,7 @@ Numbering renumber(const Directory& loaded, const Numbering& previous, Mistakes 
     Numbering next = previous;
     next.directory = loaded;
     carry_membership(next.directory, previous.directory);
-    if (loaded.band.channels.empty()) next.directory.band = previous.directory.band;
+    if (loaded.band.changes <= previous.directory.band.changes) next.directory.band = previous.directory.band;
     std::optional<Address>& named_from = next.directory.past.named_from;
     named_from = previous.directory.past.named_from;
 

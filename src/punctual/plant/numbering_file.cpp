@@ -40,13 +40,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Variable, name, type, units)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Instrument, flow, variables, description, watchdog, fail_safe)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormatRevision, flow, since, payload_bytes, variables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Instruments, listed, revisions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChannelList, channels, changes, earlier)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HardwareCount, count, listed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowOwner, device, direction)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Numbering, directory, addresses, flows, loops, hardware, owners)
 
 namespace {
 
-/// 3 has no `membership`, `channels` or `instruments`.
+/// 3 has no `membership`, `band` or `instruments`.
 constexpr int format_version = 4;
 
 void upgrade_from_2(nlohmann::json& json) {
@@ -78,8 +79,8 @@ std::string to_text(const Numbering& numbering) {
         json["membership"] = {{"steps", steps}, {"endpoints", endpoints}};
         if (change) json["membership"]["change"] = *change;
     }
-    if (const auto& channels = numbering.directory.band.channels; !channels.empty()) json["channels"] = channels;
     if (numbering.directory.instruments != Instruments{}) json["instruments"] = numbering.directory.instruments;
+    if (const ChannelList& band = numbering.directory.band; band.changes > 0) json["band"] = band;
     return json.dump();
 }
 
@@ -102,8 +103,8 @@ Numbering parse_numbering(std::string_view text, const std::string& source) {
             found->at("endpoints").get_to(membership.endpoints);
             if (found->contains("change")) membership.change = found->at("change").get<GatewayChange>();
         }
-        if (json.contains("channels")) json["channels"].get_to(numbering.directory.band.channels);
         if (json.contains("instruments")) json["instruments"].get_to(numbering.directory.instruments);
+        if (json.contains("band")) json["band"].get_to(numbering.directory.band);
     } catch (const nlohmann::json::exception& error) {
         throw BadInput(fmt::format("{}: the plant's numbering is damaged: {}", source, error.what()));
     }

@@ -28,6 +28,8 @@ struct Options {
     /// Gateways that the first lists leave out, until `Simulation::list_gateways`. They are the plant's last
     /// devices, and the scenario must keep them off.
     DeviceIndexes spare_gateways;
+    /// If there are any, the nodes' setups have just these of the plant's channels. The lists may bring others.
+    std::vector<Channel> first_channels;
 
     std::vector<Tap*> taps;
     /// These get the applications' rows and the nodes' drops as they happen, besides the report.

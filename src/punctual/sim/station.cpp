@@ -90,7 +90,9 @@ std::vector<Radio*> Station::start_radios() {
 }
 
 StationConfig Station::next_config() {
-    return {entry().address, world_.plant.radio.hardware, world_.options.router, random_.bits()};
+    Hardware hardware = world_.plant.radio.hardware;
+    if (!world_.options.first_channels.empty()) hardware.channels = world_.options.first_channels;
+    return {entry().address, hardware, world_.options.router, random_.bits()};
 }
 
 }  // namespace punctual::sim

@@ -36,7 +36,7 @@ struct ChangeProgress {
     bool hears_controllers = false;      ///< Each one with valves that a peer hears.
     std::vector<Address> cells;          ///< The gateways in the mesh's plan.
     std::vector<Address> stranded;       ///< The devices that can't do without the gateway that is leaving.
-    std::vector<std::uint8_t> channels;  ///< All that the mesh still uses.
+    std::vector<std::uint8_t> channels;  ///< Those that the whole mesh uses. None while it changes over.
 
     bool operator==(const ChangeProgress&) const = default;
     static auto fields(auto& self) {

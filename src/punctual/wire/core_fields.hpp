@@ -158,8 +158,8 @@ struct Fields<Membership> {
 template <>
 struct Fields<ChannelList> {
     static auto of(auto& self) {
-        auto& [channels] = self;
-        return std::tie(channels);
+        auto& [channels, changes, earlier] = self;
+        return std::tie(channels, changes, earlier);
     }
 };
 

@@ -81,6 +81,7 @@ void BeaconSender::send(Instant now, std::size_t radio, Channel channel, Network
                   read_crystal(first_bit, synced.clock),
                   state_.gateway,
                   answers};
+    beacon.tuning = synced.timetable.tuning();
     // A new epoch's time starts again at 0, and a beacon with a notice would overrun its slot of the survey.
     if (!answers && synced.epoch == notice_epoch_ && at < notice_until_) beacon.notice = notice_;
 
@@ -181,7 +182,7 @@ Instant BeaconSender::run_announcement(Instant now) {
 
     announcement_->place += wide_stride(band.size());
     announcement_->at = rested_at_ - state_.lead() + state_.random.between(0us, state_.timing.interframe);
-    if (++announcement_->sent == band.size()) {
+    if (++announcement_->sent >= band.size()) {
         announcement_->sent = 0;
         const Duration gap = (pass_gap << announcement_->passes++) * state_.timing.cycle();
         announcement_->at += state_.random.between(gap / 2, gap);

@@ -116,7 +116,7 @@ bool EpochSearch::on_beacon(Instant now, const HeardBeacon& heard) {
     }
     // The parent's own word counts for most.
     if (candidate_ && (!is_parent || heard.sender() == candidate_->sender)) return false;
-    candidate_ = {heard.sender(), beacon, Timetable(state_.hardware, beacon.size),
+    candidate_ = {heard.sender(), beacon, Timetable(state_.hardware, beacon.size, beacon.tuning),
                   heard.first_estimate(state_.hardware)};
     if (may_leave && beacon.sent_at < candidate_->timetable.survey_end()) caller_.stop();
     state_.wakeup = now;

@@ -33,6 +33,31 @@ static_assert(bytes_for(rank_bits + queued_bits + 1) + ack_tag_bytes == relay_st
 constexpr Channel lowest_channel = 11;
 constexpr std::size_t channel_bits = 4;
 
+constexpr auto tuned_mark = static_cast<PlantSize>(number(largest_plant_size) + 1);
+/// In beacon periods. It also bounds how long a forged start can keep a true one out.
+constexpr std::size_t tuning_lead_bits = 5;
+static_assert(bytes_for(plant_size_bits + byte_bits + channel_set_bits + 1) == tuning_bytes);
+
+void put_tuning(BitWriter& out, const Tuning& tuning, NetworkTime sent_at, Duration period) {
+    out.put(tuning.changes, byte_bits);
+    out.put(number(tuning.after), channel_set_bits);
+    out.put_flag(sent_at < tuning.from);
+    if (sent_at >= tuning.from) return;
+    out.put(number(tuning.before), channel_set_bits);
+    out.put(std::min<std::int64_t>((tuning.from - sent_at - 1us) / period, (1 << tuning_lead_bits) - 1),
+            tuning_lead_bits);
+}
+
+Tuning take_tuning(BitReader& in, NetworkTime sent_at, Duration period) {
+    Tuning tuning{.changes = in.take_byte()};
+    tuning.before = tuning.after = in.take<ChannelSet>(channel_set_bits);
+    if (!in.take_flag()) return tuning;
+    tuning.before = in.take<ChannelSet>(channel_set_bits);
+    tuning.from =
+        NetworkTime((sent_at.time_since_epoch() / period + 1 + in.take<std::int64_t>(tuning_lead_bits)) * period);
+    return tuning;
+}
+
 Call take_call(BitReader& in) {
     Call call{in.take<Challenge>(challenge_bits), in.take_flag()};
     if (in.take_flag()) call.answer_on = lowest_channel + in.take<Channel>(channel_bits);
@@ -71,12 +96,14 @@ FrameBody JoinCodec::before_statement(const Beacon& beacon) const {
     BitWriter out(body);
     out.put(number(FrameKind::beacon), frame_kind_bits);
     out.put(number(beacon.epoch), epoch_bits);
+    if (beacon.tuning) out.put(number(tuned_mark), plant_size_bits);
     out.put(number(beacon.size), plant_size_bits);
     const auto ticks = static_cast<std::uint64_t>(beacon.sent_at.time_since_epoch() / timing_.tick);
     const bool is_long = ticks >> short_time_bits != 0 || !beacon.notice.empty();
     out.put_flag(is_long);
     out.put(ticks, is_long ? long_time_bits : short_time_bits);
     out.put(std::clamp<Stamp>(stamp_at(beacon.sent_at, timing_) - beacon.stamp, 0, most_age), age_bits);
+    if (beacon.tuning) put_tuning(out, *beacon.tuning, beacon.sent_at, Timetable::beacon_period(timing_));
     out.put(beacon.rank, rank_bits);
     out.put_flag(beacon.is_minority);
     out.put(beacon.crystal.phase, CrystalReading::phase_bits);
@@ -97,9 +124,13 @@ FrameBody JoinCodec::before_statement(const Beacon& beacon) const {
 
 std::optional<Beacon> JoinCodec::take_beacon(BitReader& in) const {
     Beacon beacon{.epoch = in.take<Epoch>(epoch_bits), .size = in.take<PlantSize>(plant_size_bits)};
+    const bool is_tuned = beacon.size == tuned_mark;
+    if (is_tuned) beacon.size = in.take<PlantSize>(plant_size_bits);
     const bool is_long = in.take_flag();
     beacon.sent_at = NetworkTime(in.take<std::int64_t>(is_long ? long_time_bits : short_time_bits) * timing_.tick);
     beacon.stamp = stamp_at(beacon.sent_at, timing_) - in.take<Stamp>(age_bits);
+    if (is_tuned) beacon.tuning = take_tuning(in, beacon.sent_at, Timetable::beacon_period(timing_));
+    if (beacon.size > largest_plant_size || (beacon.tuning && !beacon.tuning->is_sound())) return std::nullopt;
     beacon.rank = in.take<Rank>(rank_bits);
     beacon.is_minority = in.take_flag();
     beacon.crystal = {in.take<std::uint16_t>(CrystalReading::phase_bits),

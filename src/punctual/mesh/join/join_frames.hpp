@@ -44,12 +44,15 @@ struct Beacon {
     std::optional<Challenge> answers;
     ClockStatement statement;  ///< Covers all the rest.
     SealedNotice notice;       ///< For a while after a change of plan, for neighbours that have missed it.
+    std::optional<Tuning> tuning;
 
     bool operator==(const Beacon&) const = default;
 };
 /// The longest body of a survey's scheduled beacons.
 inline constexpr std::size_t survey_beacon_bytes = 20;
 inline constexpr std::size_t most_beacon_bytes = 38;
+/// What a tuning adds to those once it has started. Until then it is twice as long.
+inline constexpr std::size_t tuning_bytes = 4;
 
 /// Asks for a beacon at once, on the same channel.
 struct Call {

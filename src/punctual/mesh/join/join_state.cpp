@@ -27,13 +27,30 @@ JoinState::JoinState(const StationConfig& config, bool at_gateway, const Key& jo
       sequence_(static_cast<std::uint8_t>(random.bits())),
       windows_end_(radios.count(), Instant::min()) {}
 
-void JoinState::start_time(Instant now, Epoch epoch, PlantSize size, const ClockEstimate& clock) {
+void JoinState::start_time(Instant now, Epoch epoch, Timetable timetable, const ClockEstimate& clock) {
     if (last_epoch && last_epoch != epoch) runner.abandon(now);
     last_epoch = epoch;
     for (NeighbourTable& table : tables) table.begin_epoch();
-    synced = {epoch, Timetable(hardware, size), clock, now, 0, now, now};
+    synced = {epoch, std::move(timetable), clock, now, 0, now, now};
     wakeup = now;
     publish_time(now);
+    follow_band(now);
+}
+
+bool JoinState::retune(Instant now, const std::optional<Tuning>& tuning) {
+    if (!tuning || !tuning->replaces(synced->timetable.tuning())) return false;
+    synced->timetable = Timetable(hardware, synced->timetable.size(), tuning);
+    time->tuning = tuning;
+    wakeup = now;
+    return true;
+}
+
+bool JoinState::follow_band(Instant now) {
+    const std::vector<Channel>& band = synced->timetable.band(network(now));
+    if (band == hardware.channels) return false;
+    hardware.channels = band;
+    for (NeighbourTable& table : tables) table.set_channels(band);
+    return true;
 }
 
 void JoinState::drop_time(Instant now) {
@@ -42,7 +59,8 @@ void JoinState::drop_time(Instant now) {
 }
 
 void JoinState::publish_time(Instant now) {
-    time = synced ? std::optional(SharedTime{synced->epoch, synced->clock.mapping}) : std::nullopt;
+    time = synced ? std::optional(SharedTime{synced->epoch, synced->clock.mapping, synced->timetable.tuning()})
+                  : std::nullopt;
     runner.set_time(now, time && !plan_is_paused_ ? std::optional(time->mapping) : std::nullopt);
 }
 

@@ -29,7 +29,11 @@ struct JoinState {
               PlanRunner& its_runner);
 
     /// Begins to keep this time, in place of any other. The plan goes if it is of another epoch.
-    void start_time(Instant now, Epoch epoch, PlantSize size, const ClockEstimate& clock);
+    void start_time(Instant now, Epoch epoch, Timetable timetable, const ClockEstimate& clock);
+    /// Takes it, unless it has a later one. Returns whether it has.
+    bool retune(Instant now, const std::optional<Tuning>& tuning);
+    /// Gives `hardware` the timetable's present channels. Returns whether they have changed.
+    bool follow_band(Instant now);
     void drop_time(Instant now);
     /// Tells the runner and the owner of a change to `synced`.
     void publish_time(Instant now);
@@ -67,7 +71,7 @@ struct JoinState {
 
     const Address self;
     const bool is_gateway;
-    const Hardware hardware;
+    Hardware hardware;  ///< Its channels are those that the plant was last known to use.
     const Timing timing;
     const JoinCodec codec;
     SharedRadios& radios;

@@ -105,6 +105,7 @@ public:
         if (timer_ != never) state.lateness.forget(now - ran_at_);
         ran_at_ = now;
         caller_.expire(now);
+        if (state.synced && state.follow_band(now)) noise.scan(now);
         Instant due = state.is_gateway ? wire_time.run(now) : search_.run(now);
         if (!state.is_gateway) due = std::min(due, keeper_.run(now));
         follow_epoch(now);
@@ -176,6 +177,8 @@ private:
             state.runner.set_crowd(state.crowd);
         }
         if (!is_present) return;
+        // A revoked device still has the join key.
+        if (!state.is_gateway && (heard.is_vouched || !state.has_hop_key(now))) state.retune(now, beacon.tuning);
         state.synced->hears_a_plan |= !beacon.statement.empty();
         if (!beacon.notice.empty())
             parcels.on_parcel(now, {.direction = Direction::down,
@@ -345,6 +348,7 @@ void Joining::set_plant(const std::vector<Address>& gateways, std::size_t device
 
 void Joining::watch(std::vector<Address> devices) { logic_->cell.set_devices(std::move(devices)); }
 std::vector<Sighting> Joining::take_sightings() { return logic_->cell.take_sightings(); }
+void Joining::set_band(const ChannelList& band) { logic_->wire_time.set_band(band); }
 
 void Joining::go_on_air(Instant now, RadioGroup group) {
     JoinState& state = logic_->state;

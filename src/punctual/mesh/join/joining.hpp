@@ -4,9 +4,11 @@
 #include <optional>
 #include <vector>
 
+#include "punctual/core/directory.hpp"
 #include "punctual/mesh/access/shared_radios.hpp"
 #include "punctual/mesh/plan/plan_runner.hpp"
 #include "punctual/mesh/plan/survey.hpp"
+#include "punctual/mesh/plan/tuning.hpp"
 #include "punctual/mesh/station_config.hpp"
 
 namespace punctual::mesh {
@@ -17,6 +19,7 @@ enum class Epoch : std::uint32_t {};
 struct SharedTime {
     Epoch epoch{};
     ClockMapping mapping;
+    std::optional<Tuning> tuning;
 };
 
 /// How many parcels a node has dropped, by reason.
@@ -94,6 +97,8 @@ public:
     void watch(std::vector<Address> devices);
     /// What has come of that since the last call, oldest first.
     std::vector<Sighting> take_sightings();
+    /// The mesh changes to these channels at a time that its beacons announce.
+    void set_band(const ChannelList& band);
     /// It joins each radio to its address in this group.
     void go_on_air(Instant now, RadioGroup group);
     /// One that does not serve still keeps time and sends parcels down, but draws no parcels up.

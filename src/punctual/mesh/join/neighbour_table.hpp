@@ -36,6 +36,8 @@ class NeighbourTable {
 public:
     NeighbourTable(const Hardware& hardware, bool at_gateway);
 
+    void set_channels(const std::vector<Channel>& channels) { hardware_.channels = channels; }
+
     /// `is_due` marks the beacon of the round that was last begun, or one that was expected.
     void on_beacon(const Reception& reception, const Beacon& beacon, bool is_due, bool is_answer);
     /// The neighbour is about to send a beacon, for which the radio listens.

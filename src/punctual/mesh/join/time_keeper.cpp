@@ -19,7 +19,8 @@ TimeKeeper::TimeKeeper(JoinState& state, Caller& caller, BeaconSender& beacons)
 
 void TimeKeeper::start(Instant now, const HeardBeacon& heard) {
     const Beacon& beacon = heard.beacon;
-    state_.start_time(now, beacon.epoch, beacon.size, heard.first_estimate(state_.hardware));
+    state_.start_time(now, beacon.epoch, Timetable(state_.hardware, beacon.size, beacon.tuning),
+                      heard.first_estimate(state_.hardware));
     state_.synced->stamp = beacon.stamp;
     state_.synced->is_minority = beacon.is_minority;
     crystals_.on_beacon(heard.sender(), heard.reception.started_at, beacon.crystal, true);

@@ -51,16 +51,19 @@ std::size_t coprime_from(std::size_t first, std::size_t count) {
 
 PlantSize plant_size(std::size_t nodes) {
     const double size = std::ceil(sizes_per_octave * std::log2(std::max<double>(nodes, 1)));
-    return static_cast<PlantSize>(std::min<double>(size, (1 << plant_size_bits) - 1));
+    return static_cast<PlantSize>(std::min<double>(size, number(largest_plant_size)));
 }
 
 std::size_t wide_stride(std::size_t count) { return coprime_from(count * 2 / 5, count); }
 
-Timetable::Timetable(const Hardware& hardware, PlantSize size)
-    : band_(hardware.channels),
+Timetable::Timetable(const Hardware& hardware, PlantSize size, const std::optional<Tuning>& tuning)
+    : tuning_(tuning),
+      band_(channels_in(tuning ? tuning->before : channel_set(hardware.channels))),
+      next_band_(channels_in(tuning ? tuning->after : ChannelSet{})),
       timing_(hardware),
       size_(size),
-      slot_(timing_.ticks_for(timing_.frame_time(survey_beacon_bytes) + timing_.turn + timing_.guard / 10) *
+      slot_(timing_.ticks_for(timing_.frame_time(survey_beacon_bytes + (tuning ? tuning_bytes : 0)) + timing_.turn +
+                              timing_.guard / 10) *
             timing_.tick),
       slots_(std::clamp<std::int64_t>(std::lround(nodes_in(size)), least_slots, most_slots)),
       has_slot_for_each_(nodes_in(size) <= most_slots),
@@ -90,8 +93,9 @@ Timetable::Stay Timetable::home(RadioId radio, std::size_t radios, NetworkTime t
     const std::int64_t count = time.time_since_epoch() / length;
     const NetworkTime from(count * length);
     if (time < survey_end()) return {survey_channel(count), from, from + length};
-    const std::size_t first = draws(Draw::home, number(radio.node), count).below(band_.size());
-    return {band_[(first + radio.radio * band_.size() / radios) % band_.size()], from, from + length};
+    const std::vector<Channel>& channels = band(time);
+    const std::size_t first = draws(Draw::home, number(radio.node), count).below(channels.size());
+    return {channels[(first + radio.radio * channels.size() / radios) % channels.size()], from, from + length};
 }
 
 /// Addresses are given out from 0 up, and those of one block of `slots_` never share a slot.
@@ -113,7 +117,7 @@ Timetable::BeaconSlot Timetable::next_beacon(Address node, NetworkTime from) con
         const std::int64_t count = from.time_since_epoch() / period;
         Random random = draws(Draw::beacon, number(node), count);
         const NetworkTime at(count * period + random.below(period / timing_.tick) * timing_.tick);
-        if (at >= from) return {at, band_[random.below(band_.size())], count + number(node)};
+        if (at >= from) return {at, band(at)[random.below(band(at).size())], count + number(node)};
         from = NetworkTime((count + 1) * period);
     }
 }

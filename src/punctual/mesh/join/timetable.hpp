@@ -4,12 +4,15 @@
 
 #include "punctual/mesh/plan/radio_id.hpp"
 #include "punctual/mesh/plan/timing.hpp"
+#include "punctual/mesh/plan/tuning.hpp"
 
 namespace punctual::mesh {
 
 /// How many nodes a plant has, rounded up to a quarter of an octave. It is fixed for an epoch.
 enum class PlantSize : std::uint8_t {};
 inline constexpr std::size_t plant_size_bits = 6;
+/// The one code above it marks a beacon that has a `Tuning`.
+inline constexpr PlantSize largest_plant_size{(1 << plant_size_bits) - 2};
 PlantSize plant_size(std::size_t nodes);
 
 /// Who sends a beacon when, and who listens where. It follows from addresses, the hardware, the plant's size and
@@ -35,9 +38,14 @@ public:
         [[nodiscard]] bool is_firm() const { return number % 2 == 0; }
     };
 
-    Timetable(const Hardware& hardware, PlantSize size);
+    /// Without a tuning, the channels are those of the hardware.
+    Timetable(const Hardware& hardware, PlantSize size, const std::optional<Tuning>& tuning = {});
 
     [[nodiscard]] PlantSize size() const { return size_; }
+    [[nodiscard]] const std::optional<Tuning>& tuning() const { return tuning_; }
+    [[nodiscard]] const std::vector<Channel>& band(NetworkTime time) const {
+        return tuning_ && time >= tuning_->from ? next_band_ : band_;
+    }
     [[nodiscard]] NetworkTime survey_end() const { return NetworkTime(rounds_ * round_); }
     [[nodiscard]] NetworkTime setup_end() const { return setup_end_; }
     [[nodiscard]] Duration report_spread() const { return report_spread_; }
@@ -59,7 +67,9 @@ private:
     [[nodiscard]] Channel survey_channel(std::int64_t round) const;
     [[nodiscard]] BeaconSlot survey_beacon(Address node, std::int64_t round) const;
 
+    std::optional<Tuning> tuning_;
     std::vector<Channel> band_;
+    std::vector<Channel> next_band_;
     Timing timing_;
     PlantSize size_;
     Duration slot_;

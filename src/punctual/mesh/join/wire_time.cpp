@@ -29,17 +29,47 @@ struct Saved {
     NetworkTime since;
     ClockServo::Sample base;
     ClockServo::Sample last;
+    std::optional<Tuning> tuning;
 
-    static auto fields(auto& self) { return std::tie(self.epoch, self.size, self.since, self.base, self.last); }
+    static auto fields(auto& self) {
+        return std::tie(self.epoch, self.size, self.since, self.base, self.last, self.tuning);
+    }
 };
 /// What a quiet wire adds to a round trip at random.
 constexpr Duration wire_jitter = 200us;
+
+bool is_sound(const auto& told) { return told.size <= largest_plant_size && (!told.tuning || told.tuning->is_sound()); }
+
+/// In beacon periods, each of which takes the news a hop or more: 3 for ten nodes, 5 for 200, and 7 for 2,580. A device
+/// that it has not reached by then keeps its slots, and learns of it when it calls its parent.
+int tuning_lead(PlantSize size) { return 2 + number(size) / 8; }
 
 }  // namespace
 
 void WireTime::set_plant(const std::vector<Address>& gateways, std::size_t devices) {
     listed_ = gateways;
     size_ = plant_size(devices + gateways.size());
+}
+
+void WireTime::set_band(const ChannelList& band) {
+    const ChannelSet channels = channel_set(band.channels);
+    if (band.changes > 0) wanted_ = {static_cast<std::uint8_t>(band.changes), channels, channels};
+}
+
+void WireTime::retune(Instant now) {
+    for (const auto& [address, peer] : peers_) {
+        if (peer.status && peer.status->standing && peer.status->standing->epoch == state_.synced->epoch)
+            state_.retune(now, peer.status->standing->tuning);
+    }
+    const Timetable& timetable = state_.synced->timetable;
+    const NetworkTime time = state_.network(now);
+    if (!wanted_ || !wanted_->replaces(timetable.tuning()) || time < timetable.tuning().value_or(Tuning{}).from) return;
+    // The first phases' lengths depend on the channels, so they must be over by any reckoning.
+    const Duration period = Timetable::beacon_period(state_.timing);
+    const Timetable longest(state_.hardware, timetable.size(), Tuning{0, ChannelSet::all, ChannelSet::all});
+    if (time < std::max(longest.setup_end(), timetable.setup_end())) return;
+    const NetworkTime from((time.time_since_epoch() / period + tuning_lead(timetable.size())) * period);
+    state_.retune(now, Tuning{wanted_->changes, channel_set(timetable.band(time)), wanted_->after, from});
 }
 
 void WireTime::on_link(Address gateway, bool up) { up ? void(peers_[gateway] = {}) : void(peers_.erase(gateway)); }
@@ -54,7 +84,7 @@ void WireTime::on_message(Instant now, Address gateway, ByteView bytes) {
     if (!message || peer == peers_.end()) return;
     peer->second.ping_again_at.reset();
     std::visit(Overloaded{[&](const Status& status) {
-                              if (status.standing && number(status.standing->size) >> plant_size_bits != 0) return;
+                              if (status.standing && !is_sound(*status.standing)) return;
                               peer->second.status = status;
                               peer->second.status_at = state_.wakeup = now;
                           },
@@ -95,6 +125,7 @@ void WireTime::end_epoch(Instant now, Epoch epoch) {
 std::optional<WireTime::Standing> WireTime::standing() const {
     if (!state_.synced) return std::nullopt;
     Standing own{state_.synced->epoch, state_.synced->timetable.size(), since_};
+    own.tuning = state_.synced->timetable.tuning();
     for (const auto& [address, peer] : peers_)
         own.members += peer.status && peer.status->standing && peer.status->standing->epoch == own.epoch ? 1 : 0;
     return own;
@@ -131,9 +162,10 @@ std::optional<Address> WireTime::choose_source(Instant now) const {
     return best == state_.self ? std::nullopt : std::optional(best);
 }
 
-void WireTime::start_time(Instant now, Epoch epoch, PlantSize size, const ClockServo& servo) {
+void WireTime::start_time(Instant now, Epoch epoch, PlantSize size, const std::optional<Tuning>& tuning,
+                          const ClockServo& servo) {
     servo_ = servo;
-    state_.start_time(now, epoch, size, servo.estimate());
+    state_.start_time(now, epoch, Timetable(state_.hardware, size, tuning), servo.estimate());
 }
 
 Instant WireTime::run_draw(Instant now) {
@@ -149,7 +181,7 @@ Instant WireTime::run_draw(Instant now) {
                                                                     : wait_for_peers;
     if (now < on_air_since_ + wait) return on_air_since_ + wait;
     since_ = {};
-    start_time(now, static_cast<Epoch>(state_.random.bits()), size_,
+    start_time(now, static_cast<Epoch>(state_.random.bits()), size_, wanted_,
                ClockServo(state_.hardware.clock_ppm, {now, since_}));
     return never;
 }
@@ -164,7 +196,8 @@ void WireTime::end_batch(Instant now, const Batch& batch) {
     if (!state_.synced || state_.synced->epoch != batch.standing.epoch) {
         since_ = std::max(sample.network, batch.standing.since + 1us);
         usual_round_trip_ = round_trip;
-        return start_time(now, batch.standing.epoch, batch.standing.size, ClockServo(ppm, sample));
+        return start_time(now, batch.standing.epoch, batch.standing.size, batch.standing.tuning,
+                          ClockServo(ppm, sample));
     }
     // A wire that is congested for a whole batch may be so in one direction only.
     const bool is_congested = round_trip > usual_round_trip_ + wire_jitter / 2;
@@ -215,6 +248,7 @@ Instant WireTime::run(Instant now) {
         send(address, Ping{now});
     }
     if (state_.synced) {
+        retune(now);
         // A peer that has no time yet is about to take this one.
         const auto together =
             1 + std::ranges::count_if(peers_, [&](const auto& peer) {
@@ -236,17 +270,18 @@ Buffer WireTime::save() const {
                                  state_.synced->timetable.size(),
                                  since_,
                                  {base, mapping.to_network(base)},
-                                 {mapping.local, mapping.network}});
+                                 {mapping.local, mapping.network},
+                                 state_.synced->timetable.tuning()});
 }
 
 bool WireTime::resume(Instant now, ByteView bytes) {
     const std::optional<Saved> saved = tagged::decode<Saved>(bytes);
-    if (!saved || number(saved->size) >> plant_size_bits != 0 || saved->last.local > now) return false;
+    if (!saved || !is_sound(*saved) || saved->last.local > now) return false;
     ClockServo servo(state_.hardware.clock_ppm, saved->base);
     servo.take(saved->last);
     if (!is_in_range(servo.estimate().mapping.to_network(now), state_.timing)) return false;
     since_ = saved->since;
-    start_time(now, saved->epoch, saved->size, servo);
+    start_time(now, saved->epoch, saved->size, saved->tuning, servo);
     return true;
 }
 

@@ -18,6 +18,7 @@ public:
     WireTime(JoinState& state, JoiningListener& listener) : state_(state), listener_(listener) {}
 
     void set_plant(const std::vector<Address>& gateways, std::size_t devices);
+    void set_band(const ChannelList& band);
     void go_on_air(Instant now) { on_air_since_ = now; }
     void on_link(Address gateway, bool up);
     void on_message(Instant now, Address gateway, ByteView bytes);
@@ -35,8 +36,11 @@ public:
         PlantSize size{};
         NetworkTime since;          ///< When the gateway took this epoch.
         std::uint32_t members = 1;  ///< It and its linked peers of this epoch.
+        std::optional<Tuning> tuning;
 
-        static auto fields(auto& self) { return std::tie(self.epoch, self.size, self.since, self.members); }
+        static auto fields(auto& self) {
+            return std::tie(self.epoch, self.size, self.since, self.members, self.tuning);
+        }
         bool operator==(const Standing&) const = default;
     };
     struct Status {
@@ -90,7 +94,10 @@ private:
     void tell_status(Instant now);
     Instant run_draw(Instant now);
     Instant run_batch(Instant now);
-    void start_time(Instant now, Epoch epoch, PlantSize size, const ClockServo& servo);
+    void start_time(Instant now, Epoch epoch, PlantSize size, const std::optional<Tuning>& tuning,
+                    const ClockServo& servo);
+    /// Takes the latest tuning of any peer, and names a start for the channels that are wanted.
+    void retune(Instant now);
     void end_epoch(Instant now, Epoch epoch);
     void end_batch(Instant now, const Batch& batch);
 
@@ -98,6 +105,7 @@ private:
     JoiningListener& listener_;
     std::vector<Address> listed_;
     PlantSize size_{};
+    std::optional<Tuning> wanted_;  ///< As a new epoch would begin with it.
     Instant on_air_since_ = never;
     std::map<Address, Peer> peers_;
     NetworkTime since_;

@@ -20,6 +20,8 @@ constexpr Duration longest_silence = 4 * status_gap;
 constexpr Duration time_to_learn = 1s;
 /// In a very deep plant, the far devices miss every survey.
 constexpr int most_false_starts = 2;
+/// Nodes measure and report the noise on new channels in this time, before a plan uses them.
+constexpr Duration time_to_scan = 3s;
 
 struct Saved {
     Epoch epoch{};
@@ -33,6 +35,7 @@ struct Saved {
 Coordinator::Coordinator(Instant now, const RootCarrierPorts& ports, Joining& joining, PlanRunner& runner,
                          SendToPeer send_to_peer)
     : view_{.self = ports.config.address, .hardware = ports.config.hardware, .host = ports.host},
+      setup_(ports.config.hardware),
       radios_(ports.radios.size()),
       random_seed_(ports.config.random_seed),
       joining_(joining),
@@ -52,10 +55,11 @@ wire::LinkPage Coordinator::links(Instant now, const wire::LinksWanted& wanted) 
 
 Coverage Coordinator::coverage(Instant now) const {
     if (!acting_) return {};
-    Coverage coverage{.stranded = acting_->dispatcher.stranded()};
+    Coverage coverage{.stranded = acting_->dispatcher.stranded(), .channels = view_.hardware.channels};
     for (const Region& region : view_.deployment.layout().regions) {
         if (view_.cycle_at(now) < region.notice.start_cycle) return {};
         for (const PlannedGateway& gateway : region.members.gateways) coverage.cells.push_back(gateway.address);
+        if (region.channels != view_.hardware.channels) coverage.channels.clear();
     }
     return coverage;
 }
@@ -211,7 +215,7 @@ void Coordinator::learn_holding(Instant now, const Report& report, const DeviceR
 }
 
 void Coordinator::learn(Instant now, const Report& report) {
-    std::optional<DeviceReport> contents = decode_report(report.contents, view_.hardware);
+    std::optional<DeviceReport> contents = decode_report(report.contents, setup_);
     if (!contents || !std::ranges::binary_search(view_.lists.nodes, report.device)) return;
     if (contents->has_challenge()) {
         view_.holdings[report.device].merge(
@@ -316,6 +320,15 @@ bool Coordinator::is_planned_for() const {
     return view_.deployment.region_of(view_.self) || std::ranges::count(changes, view_.self, &Change::absent) > 0;
 }
 
+void Coordinator::follow_tuning(Instant now) {
+    if (!acting_ || !view_.time.tuning) return;
+    acting_->surveyor.follow(now, view_.time);
+    const ChannelSet channels = view_.time.tuning->at(view_.time.mapping.to_network(now - time_to_scan));
+    if (channels == channel_set(view_.hardware.channels)) return;
+    view_.hardware.channels = channels_in(channels);
+    acting_->dispatcher.on_lists();
+}
+
 void Coordinator::tell_status(Instant now) {
     Status own;
     if (acting_) own.epoch = view_.time.epoch;
@@ -378,6 +391,7 @@ void Coordinator::run(Instant now) {
     if (acting_) acting_->courier.run(now);
     if (now < review_at_) return;
     review_at_ = now + review_gap;
+    follow_tuning(now);
     if (acting_ && now >= joining_.surveyed_at() && !std::exchange(acting_->surveyed, true)) {
         // One that has restarted has heard too little to replace what its peers have kept for it.
         const bool is_needed = joining_.report_spread() > 0s || !is_planned_for();

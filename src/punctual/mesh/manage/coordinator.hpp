@@ -133,6 +133,7 @@ private:
     void follow_epoch(Instant now);
     [[nodiscard]] bool is_with_us(Instant now, const Peer& peer) const;
     [[nodiscard]] bool is_planned_for() const;
+    void follow_tuning(Instant now);
     void tell_status(Instant now);
     /// False if the survey is to be taken again.
     bool keeps_survey(Instant now);
@@ -153,6 +154,7 @@ private:
     PlantView view_;
     StoredSurvey stored_survey_{view_};
     ReportLog log_{view_};
+    Hardware setup_;  ///< Reports that name no channels have its.
     std::size_t radios_;
     std::uint64_t random_seed_;
     Joining& joining_;

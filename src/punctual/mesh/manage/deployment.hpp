@@ -23,11 +23,12 @@ struct Region {
     Members members;  ///< Only those that its plan has.
     RegionName name;
     Edition planned = 0;
-    Tag flows_digest = 0;  ///< Of the flows that it was planned for.
-    Notice notice;         ///< The one that put it in force.
+    Tag flows_digest = 0;           ///< Of the flows that it was planned for.
+    Notice notice;                  ///< The one that put it in force.
+    std::vector<Channel> channels;  ///< Those that it was planned for.
 
     static auto fields(auto& self) {
-        return std::tie(self.members, self.name, self.planned, self.flows_digest, self.notice);
+        return std::tie(self.members, self.name, self.planned, self.flows_digest, self.notice, self.channels);
     }
 };
 

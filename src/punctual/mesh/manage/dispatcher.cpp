@@ -169,7 +169,8 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Ne
         std::vector<Address>& devices = job.region.members.devices;
         const bool outdated = may_replace && lists_changed_ &&
                               (std::erase_if(devices, std::not_fn(is_listed)) > 0 ||
-                               digest(view_.lists.flows_of(devices)) != region.flows_digest);
+                               digest(view_.lists.flows_of(devices)) != region.flows_digest ||
+                               region.channels != view_.hardware.channels);
         job.work = outdated || need.whole_plan ? Work::replace : need.patch ? Work::extend : Work::none;
         joined_since_drawn_.insert(need.newcomers.begin(), need.newcomers.end());
         for (const Address newcomer : need.newcomers)
@@ -182,6 +183,7 @@ std::vector<Dispatcher::Job> Dispatcher::find_jobs(const std::vector<Repairs::Ne
 PlanOrder Dispatcher::order_for(Instant now, const Round& round, const Members& members) const {
     const auto has_reported = [&](Address node) { return view_.is_ready(node) || view_.holdings.contains(node); };
     PlanOrder order{members, round.lists.flows_of(members.devices), view_.survey.among(members.nodes(), has_reported)};
+    order.channels = view_.hardware.channels;
     repairs_.faults().discount(now, order.survey);
     return order;
 }
@@ -214,10 +216,12 @@ void Dispatcher::on_regions(Instant now, std::uint64_t id, const std::vector<Mem
 void Dispatcher::send_orders(Instant now, Round& round, std::vector<Job> jobs) {
     round.jobs = std::move(jobs);
     for (std::uint32_t place = 0; place < round.jobs.size(); ++place) {
-        const Job& job = round.jobs[place];
+        Job& job = round.jobs[place];
         if (job.work == Work::none) continue;
         if (job.work == Work::replace && !round.absent) repairs_.on_whole_plan(now, job.region.members.nodes());
         PlanOrder order = order_for(now, round, job.region.members);
+        if (job.work == Work::replace) job.region.channels = order.channels;
+        order.channels = job.region.channels;
         for (const Address node : job.work == Work::extend ? job.region.members.nodes() : std::vector<Address>()) {
             if (const Part* part = view_.deployment.find(node))
                 order.running.push_back({node, part->parent, part->assignment.plan});

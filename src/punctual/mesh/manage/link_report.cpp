@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "punctual/core/few.hpp"
 #include "punctual/mesh/frame/bits.hpp"
+#include "punctual/mesh/plan/tuning.hpp"
 
 namespace punctual::mesh {
 namespace {
@@ -20,20 +22,22 @@ float from_level(std::uint8_t level) { return least_dbm + static_cast<float>(lev
 
 std::uint64_t to_gaps(const ByChannel<float>& dbm, float reference, const Hardware& hardware) {
     std::uint64_t codes = 0;
-    for (auto channel = hardware.channels.rbegin(); channel != hardware.channels.rend(); ++channel) {
-        const float gap = std::abs(dbm[*channel] - reference);
+    for (const Channel channel : hardware.channels) {
+        const float gap = std::abs(dbm[channel] - reference);
         const auto* nearest = std::ranges::min_element(gaps_db, {}, [&](float step) { return std::abs(step - gap); });
-        codes = codes << LinkReport::bits_per_channel | static_cast<std::uint64_t>(nearest - gaps_db.begin());
+        codes |= static_cast<std::uint64_t>(nearest - gaps_db.begin()) << gap_place(channel);
     }
     return codes;
 }
 
+std::uint64_t code_of(Channel channel, std::uint64_t codes) {
+    return low_bits(codes >> gap_place(channel), LinkReport::bits_per_channel);
+}
+
 ByChannel<float> from_gaps(std::uint64_t codes, float reference, float sign, const Hardware& hardware) {
     ByChannel<float> dbm;
-    for (const Channel channel : hardware.channels) {
-        dbm[channel] = reference + sign * gaps_db.at(low_bits(codes, LinkReport::bits_per_channel));
-        codes >>= LinkReport::bits_per_channel;
-    }
+    for (const Channel channel : hardware.channels)
+        dbm[channel] = reference + sign * gaps_db.at(code_of(channel, codes));
     return dbm;
 }
 
@@ -41,12 +45,27 @@ ByChannel<float> from_gaps(std::uint64_t codes, float reference, float sign, con
 
 float LinkReport::best_dbm() const { return from_level(best); }
 
+std::size_t gap_place(Channel channel) { return (channel - 11U) * LinkReport::bits_per_channel; }
+
+void guess_unmeasured(LinkReport& report, const std::vector<Channel>& measured) {
+    if (measured.empty() || measured.size() == channel_set_bits) return;
+    Few<std::uint64_t, channel_set_bits> gaps;
+    for (const Channel channel : measured) gaps.push_back(code_of(channel, report.below));
+    std::ranges::sort(gaps);
+    // A more cautious guess makes paths longer, which marks more flows than it saves: journal/changing-channels.md.
+    const std::uint64_t guess = gaps[gaps.size() / 2];
+    for (const Channel channel : channels_in(static_cast<ChannelSet>(~number(channel_set(measured)))))
+        report.below |= guess << gap_place(channel);
+}
+
 LinkReport to_report(const HeardLink& link, const Hardware& hardware) {
     const float best =
         link.signal_dbm[std::ranges::max(hardware.channels, {}, [&](Channel one) { return link.signal_dbm[one]; })];
-    return {link.from, to_level(best),
-            static_cast<std::uint8_t>(std::lround(std::clamp(link.delivery, 0.F, 1.F) * most_delivery)),
-            to_gaps(link.signal_dbm, best, hardware), link.is_two_way};
+    LinkReport report{link.from, to_level(best),
+                      static_cast<std::uint8_t>(std::lround(std::clamp(link.delivery, 0.F, 1.F) * most_delivery)),
+                      to_gaps(link.signal_dbm, best, hardware), link.is_two_way};
+    guess_unmeasured(report, hardware.channels);
+    return report;
 }
 
 HeardLink from_report(const LinkReport& report, const Hardware& hardware) {

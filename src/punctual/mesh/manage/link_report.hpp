@@ -14,7 +14,7 @@ struct LinkReport {
     Address from{};
     std::uint8_t best = 0;      ///< The signal on the best channel.
     std::uint8_t delivery = 0;  ///< 0 for none.
-    std::uint64_t below = 0;    ///< How far below the best each channel is, with the band's first in the lowest bits.
+    std::uint64_t below = 0;    ///< How far below the best each channel is, at `gap_place`.
     bool is_two_way = false;
 
     [[nodiscard]] float best_dbm() const;
@@ -33,6 +33,11 @@ struct NoiseReport {
     static auto fields(auto& self) { return std::tie(self.quietest, self.above); }
     bool operator==(const NoiseReport&) const = default;
 };
+
+/// Where a channel's bits are in `below` and `above`.
+std::size_t gap_place(Channel channel);
+/// Only the `measured` channels travel. This guesses the others, which the plant may come to use.
+void guess_unmeasured(LinkReport& report, const std::vector<Channel>& measured);
 
 LinkReport to_report(const HeardLink& link, const Hardware& hardware);
 HeardLink from_report(const LinkReport& report, const Hardware& hardware);

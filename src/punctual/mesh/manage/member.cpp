@@ -174,6 +174,7 @@ std::optional<Parcel> Member::poll(Instant now, const Situation& situation, cons
         report = {
             .purpose = DeviceReport::Purpose::news, .held = keeper_.running(), .losses = situation.findings.losses};
     } else {
+        surveyor_.follow(now, situation.time);
         report = now >= ask_due(situation) ? ask(now, measure()) : surveyor_.poll(now, situation.findings, measure);
         if (!report) return std::nullopt;
         if (report->ends_survey) ask_at_ = std::max(ask_at_, now + ask_gap * Timing(hardware_).cycle());

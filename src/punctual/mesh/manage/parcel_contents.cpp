@@ -11,15 +11,28 @@ constexpr std::size_t piece_length_bits = 7;
 constexpr std::size_t piece_header_bits =
     1 + plan_version_bits + 2 * PlanPiece::size_bits + piece_length_bits + 1 + byte_bits;
 
+void code_gaps(FieldWriter& out, std::uint64_t codes, const std::vector<Channel>& channels) {
+    constexpr std::size_t bits = LinkReport::bits_per_channel;
+    for (const Channel channel : channels) out.field(low_bits(codes >> gap_place(channel), bits), bits);
+}
+
+void code_gaps(FieldReader& in, std::uint64_t& codes, const std::vector<Channel>& channels) {
+    for (const Channel channel : channels) {
+        std::uint64_t code = 0;
+        in.field(code, LinkReport::bits_per_channel);
+        codes |= code << gap_place(channel);
+    }
+}
+
 void code_report(auto& io, auto& report, const Hardware& hardware) {
-    const std::size_t channels = hardware.channels.size();
+    const std::vector<Channel> channels = channels_in(report.channels.value_or(channel_set(hardware.channels)));
     io.field(report.purpose, 2);
     if (report.has_challenge()) io.field(report.challenge, byte_bits * sizeof(Challenge));
     io.field(report.ends_survey, 1);
     io.maybe(report.held, [&](auto& version) { io.field(version, plan_version_bits); });
     io.maybe(report.noise, [&](auto& noise) {
         io.field(noise.quietest, byte_bits);
-        io.field(noise.above, channels * NoiseReport::bits_per_channel);
+        code_gaps(io, noise.above, channels);
     });
     io.list(report.losses, std::bit_width(LinkLosses::static_capacity), [&](auto& loss) {
         io.field(loss.neighbour, 16);
@@ -30,9 +43,13 @@ void code_report(auto& io, auto& report, const Hardware& hardware) {
         io.field(link.best, byte_bits);
         io.field(link.delivery, LinkReport::delivery_bits);
         io.field(link.is_two_way, 1);
-        io.field(link.below, channels * LinkReport::bits_per_channel);
+        code_gaps(io, link.below, channels);
+        if constexpr (std::is_same_v<decltype(link), LinkReport&>) guess_unmeasured(link, channels);
     });
 }
+
+/// No confirmation ends a survey. So this can go before the channels, and costs a report without them no bit.
+DeviceReport channels_follow() { return {.purpose = DeviceReport::Purpose::confirm, .ends_survey = true}; }
 
 void code_piece(auto& io, auto& piece) {
     io.field(piece.version, plan_version_bits);
@@ -72,6 +89,11 @@ std::size_t PlanPiece::room(std::size_t content_bytes) {
 Buffer encode_contents(const DeviceReport& report, const Hardware& hardware) {
     Buffer bytes;
     FieldWriter out(bytes);
+    if (report.channels) {
+        const DeviceReport mark = channels_follow();
+        code_report(out, mark, hardware);
+        out.field(*report.channels, channel_set_bits);
+    }
     code_report(out, report, hardware);
     out.finish();
     return bytes;
@@ -81,6 +103,10 @@ std::optional<DeviceReport> decode_report(ByteView contents, const Hardware& har
     FieldReader in(contents);
     DeviceReport report;
     code_report(in, report, hardware);
+    if (report == channels_follow()) {
+        in.field(report.channels.emplace(), channel_set_bits);
+        code_report(in, report, hardware);
+    }
     return in.finished() ? std::optional(report) : std::nullopt;
 }
 

@@ -8,6 +8,7 @@
 #include "punctual/mesh/manage/link_report.hpp"
 #include "punctual/mesh/manage/parcel_key.hpp"
 #include "punctual/mesh/plan/plan_runner.hpp"
+#include "punctual/mesh/plan/tuning.hpp"
 #include "punctual/wire/codec.hpp"
 
 // What parcels hold once they are opened.
@@ -33,6 +34,7 @@ struct DeviceReport {
     LinkLosses losses;
     std::vector<LinkReport> links;
     Challenge challenge{};
+    std::optional<ChannelSet> channels;  ///< Those of its noise and links, if the plant has a `Tuning`.
 
     [[nodiscard]] bool has_challenge() const { return purpose == Purpose::survey || purpose == Purpose::ask; }
     bool operator==(const DeviceReport&) const = default;

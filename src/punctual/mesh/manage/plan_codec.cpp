@@ -91,16 +91,14 @@ void code_plan(auto& io, auto& plan, Widths own, const Timing& timing) {
     });
 }
 
-/// The scheduler's checker has passed the plan, but with a gateway's idea of this node's hardware.
-bool can_follow(const NodePlan& plan, std::size_t radios, const Hardware& hardware) {
+/// The scheduler's checker has passed the plan, but with a gateway's idea of this node's radios. Any channel will do,
+/// since the plant's may have changed.
+bool can_follow(const NodePlan& plan, std::size_t radios) {
     using std::ranges::all_of;
-    const auto in_band = [&](Channel channel) { return std::ranges::count(hardware.channels, channel) > 0; };
     const auto has_place = [&](const auto& slot) { return slot.start < cycle_ticks && slot.radio < radios; };
     const auto is_sound = [&](const Link& link) {
-        return all_of(link.windows, [&](const auto& far) { return has_place(far) && in_band(far.channel.channel); }) &&
-               all_of(link.appointments, [&](const Appointment& slot) {
-                   return slot.start < cycle_ticks && !slot.channels.empty() &&
-                          all_of(slot.channels, in_band, &LinkChannel::channel);
+        return all_of(link.windows, has_place) && all_of(link.appointments, [&](const Appointment& slot) {
+                   return slot.start < cycle_ticks && !slot.channels.empty();
                });
     };
     for (std::size_t radio = 0; radio < radios; ++radio) {
@@ -108,9 +106,8 @@ bool can_follow(const NodePlan& plan, std::size_t radios, const Hardware& hardwa
             return false;
     }
     return all_of(plan.links, is_sound) && std::ranges::is_sorted(plan.windows, {}, &Window::start) &&
-           all_of(plan.windows, [&](const Window& window) { return has_place(window) && in_band(window.channel); }) &&
-           all_of(plan.incoming, [&](const IncomingAppointment& slot) {
-               return has_place(slot) && !slot.channels.empty() && all_of(slot.channels, in_band);
+           all_of(plan.windows, has_place) && all_of(plan.incoming, [&](const IncomingAppointment& slot) {
+               return has_place(slot) && !slot.channels.empty();
            });
 }
 
@@ -132,7 +129,7 @@ std::optional<NodePlan> decode_plan(ByteView bytes, Address node, std::size_t ra
     in.field(is_gateway, 1);
     NodePlan plan{.node = node};
     code_plan(in, plan, Widths(is_gateway), Timing(hardware));
-    if (!in.finished() || !can_follow(plan, radios, hardware)) return std::nullopt;
+    if (!in.finished() || !can_follow(plan, radios)) return std::nullopt;
     return plan;
 }
 

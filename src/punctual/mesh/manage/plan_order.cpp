@@ -11,7 +11,8 @@ namespace {
 /// For unpacking a node's survey, and checking and packing its plan.
 constexpr Duration work_for_a_node = 50us;
 
-PlanningTask to_task(const PlanOrder& order, const Hardware& hardware) {
+PlanningTask to_task(const PlanOrder& order, Hardware hardware) {
+    if (!order.channels.empty()) hardware.channels = order.channels;
     return {hardware, order.members.gateways, order.members.devices, order.flows, from_reports(order.survey, hardware)};
 }
 

@@ -44,8 +44,11 @@ struct PlanOrder {
     std::vector<RadioReport> survey;
     /// If there is one, it is patched.
     std::vector<EncodedPlan> running;
+    std::vector<Channel> channels;  ///< If there are any, they take the place of the hardware's.
 
-    static auto fields(auto& self) { return std::tie(self.members, self.flows, self.survey, self.running); }
+    static auto fields(auto& self) {
+        return std::tie(self.members, self.flows, self.survey, self.running, self.channels);
+    }
 };
 
 /// The regions of a whole plant.

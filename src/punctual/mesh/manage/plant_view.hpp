@@ -53,7 +53,7 @@ struct Holding {
 /// All that a gateway knows of the mesh.
 struct PlantView {
     Address self{};
-    Hardware hardware;
+    Hardware hardware;  ///< With the channels that new plans are to use.
     RootCarrierHost& host;
     Lists lists;
     SurveyPool survey;

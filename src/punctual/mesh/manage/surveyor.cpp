@@ -24,8 +24,15 @@ Surveyor::Findings findings_of(const Joining& joining) {
             joining.losses_changed_at(), joining.losses(),        joining.hears_a_plan()};
 }
 
+void Surveyor::follow(Instant now, const SharedTime& time) {
+    if (!time.tuning) return;
+    const ChannelSet channels = time.tuning->at(time.mapping.to_network(now));
+    if (std::exchange(channels_, channels) != channels) hardware_.channels = channels_in(channels);
+}
+
 std::size_t Surveyor::fill(DeviceReport& report, const RadioSurvey& survey, std::size_t next,
                            std::size_t parcel_bytes) const {
+    report.channels = channels_;
     for (; next < survey.heard.size(); ++next) {
         report.links.push_back(to_report(survey.heard[next], hardware_));
         if (encode_contents(report, hardware_).size() > ParcelKey::room(0, parcel_bytes)) {
@@ -71,7 +78,7 @@ std::optional<DeviceReport> Surveyor::poll(Instant now, const Findings& findings
     if (std::exchange(told_change_, changed_at(findings)) != changed_at(findings)) times_told_ = 0;
     const Duration gap = news_gap * Timing(hardware_).cycle() * (1 << std::min(times_told_++, most_news_doublings));
     repeat_at_ = now + random_.between(gap, gap * 3 / 2);
-    DeviceReport news{.purpose = DeviceReport::Purpose::news, .losses = findings.losses};
+    DeviceReport news{.purpose = DeviceReport::Purpose::news, .losses = findings.losses, .channels = channels_};
     if (findings.noise_changed_at != Instant::min()) news.noise = to_report(measure().noise_dbm, hardware_);
     return news;
 }

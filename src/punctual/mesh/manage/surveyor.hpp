@@ -31,12 +31,15 @@ public:
 
     /// Adds links from `next` on for as long as the report fits. Returns the first that it left out.
     std::size_t fill(DeviceReport& report, const RadioSurvey& survey, std::size_t next, std::size_t parcel_bytes) const;
+    /// Call it before each report. They tell of the channels that are in use then.
+    void follow(Instant now, const SharedTime& time);
 
 private:
     void split_survey(Instant now, Duration spread, const RadioSurvey& survey);
     [[nodiscard]] Instant news_due(const Findings& findings) const;
 
     Hardware hardware_;
+    std::optional<ChannelSet> channels_;  ///< As in `DeviceReport`.
     Random random_;
     bool owes_survey_ = false;
     std::vector<std::pair<Instant, DeviceReport>> survey_parts_;  ///< With the next last.
