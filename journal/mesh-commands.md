@@ -78,6 +78,8 @@ The last column is of all their commands together, where 1% is allowed. Chernoff
 
 ## What is left
 
+[Later work](mesh-unseen-sites.md) changed the bound and most of these figures.
+
 Priority 0 was last 0.993 on `skid`, 0.976 on `any` 3 and 0.77 on `any` 6, where it had been 0.84.
 
 - With two radios, a gateway has few idle neighbours with good links, and those are half deaf from passing commands on.
