@@ -53,6 +53,9 @@ become too slow. Two seeds don't tell the median from the upper quartile.
 On the pilot, with the worst as the guess, the same change marked 0, 0 and 2 flows of 69, and dropping every other channel
 of 16 marked none. Both took 26 s or less. On Marrowind-1000 the latter took 48 s and marked 21, beside those 15.
 
+The tests' plant of 30 devices passed on ten seeds. On a build shortly before, one seed of six had two flows marked for weak
+links in each of the two tests that replace most channels.
+
 ## Left open
 
 - Links should be measured on added channels. The late survey that newcomers take could do that, a few devices at a time.

@@ -90,6 +90,7 @@ In the simulator, with the planned mesh.
 | run | result |
 |---|---|
 | 12 devices; 2 to 10 crashes, pauses, splits, full disks and dead controllers; the wanted set redrawn at random; 240 seeds | no promise broken, no gap in history, two copies of every acknowledged row, and every change finished |
+| Checkpoints on A and C alone, and C removed | B has all 12. With the merge taken out it has none |
 | Pilot, a fourth gateway, 3 seeds | 8 s, and no flow of 69 marked |
 | Pilot, each gateway removed | GW-3 in 3 s with no mark. The others stay, for 10 and 14 devices |
 | Marrowind-1000, a further gateway, 1 seed | 21 s. 3 flows were marked in the 130 s from its start, as many as with no change |
@@ -98,5 +99,6 @@ In the simulator, with the planned mesh.
 
 - Two dead gateways need a stop. With five or more, majorities would allow it, but rows may be on those two alone.
 - `apply` finds that the others lack the room for a leaver's flows only by trying, which marks those flows meanwhile.
+- The runs with faults lose no disk during a change, and the watch before a leaver goes has run only on a plant of four devices.
 - A client does not write the addresses that it learns to its folder. One that sleeps through the replacement of every
   gateway needs a new `addresses.toml`.
