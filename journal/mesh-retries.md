@@ -26,6 +26,8 @@ A window reserves nothing, so a small region can afford six on every link to a p
 The controller counts on a bad hop warning within 0.9 s of a loss. It took up to 1.7 s. The test's odds were those of contention, where a healthy hop fails 60% of its tries, and each probe waited for the best window.
 With odds for 40% against 75%, and probes in the next window, no flow was marked late in 320 futures. Before, 17 of 160 were. The two changes were not measured apart.
 
+One heartbeat that is damaged and acknowledged ends a lease, so 2% of damage left a 4 s sensor promised for 94% of its readings. A quiet receiver now asks for repeats after a single damaged frame, and not after two in 64. That gives 97%: the first one still costs a mark.
+
 Forgetting a warning at a change of plan let a flow return between two equally bad gateways. The warning now stands until a few probes succeed.
 
 ## Flows that return after a gateway's death

@@ -1,5 +1,7 @@
 #include "punctual/mesh/link/acknowledger.hpp"
 
+#include "punctual/core/status_timing.hpp"
+
 namespace punctual::mesh {
 namespace {
 
@@ -11,6 +13,11 @@ constexpr int bare_cycles = 15;
 /// By chance, far fewer than one frame in a thousand is lost unseen. Two among about this many are no chance.
 constexpr double damage_memory = 64;
 constexpr double damaging_share = 1.5 / damage_memory;
+/// A quiet node can afford repeats, and asks for them over so many frames after a single damaged one. Its frames are
+/// mostly heartbeats, of which one that is lost ends a lease.
+constexpr int wary_frames = 250;
+constexpr double quiet_frames_per_cycle = 0.25;
+constexpr int quiet_memory_cycles = 128;
 /// A tag must not run out while a late host renews it.
 constexpr Duration renewal_gap = HopGuard::ack_life * 9 / 10;
 /// Long enough for a sender that has an appointment, or retries, to come again.
@@ -26,11 +33,16 @@ Acknowledger::Acknowledger(Address self, bool is_gateway, SharedRadios& radios, 
       clock_(clock),
       guard_(guard),
       ask_(std::move(ask)),
-      states_(radios.count(), {FadingRate(busy_memory_cycles * clock.timing.cycle())}) {}
+      states_(radios.count(), {FadingRate(busy_memory_cycles * clock.timing.cycle())}),
+      accepted_(quiet_memory_cycles * clock.timing.cycle()) {}
 
 void Acknowledger::on_accepted(Instant now, std::size_t radio, bool after_a_gap) {
     damaged_share_ += ((after_a_gap ? 1 : 0) - damaged_share_) / damage_memory;
-    if (after_a_gap) on_refused(now, radio);
+    accepted_.add(now, 1);
+    // The gap shows that the refused frame was a neighbour's.
+    const bool was_damaged = after_a_gap && now < refused_at_ + timing::notice;
+    wary_frames_left_ = was_damaged ? wary_frames : std::max(wary_frames_left_ - 1, 0);
+    if (after_a_gap) lengthen(now, radio);
 }
 
 void Acknowledger::set_power(float dbm) {
@@ -69,6 +81,11 @@ void Acknowledger::on_messages(Instant now, std::size_t radio, Room room) {
 }
 
 void Acknowledger::on_refused(Instant now, std::size_t radio) {
+    refused_at_ = now;
+    lengthen(now, radio);
+}
+
+void Acknowledger::lengthen(Instant now, std::size_t radio) {
     states_.at(radio).refused_until = now + cycles_after_refusal * clock_.timing.cycle();
     refresh(radio);
 }
@@ -102,7 +119,8 @@ void Acknowledger::load(Instant now, std::size_t radio) {
     const Word word = ask_(now, radio);
     const bool was_long = std::exchange(state.is_long, has_room || word.urgent);
     if (state.is_long) {
-        const bool damaging = damaged_share_ > damaging_share;
+        const bool is_quiet = accepted_.at(now) * to_ms(clock_.timing.cycle()) < quiet_frames_per_cycle;
+        const bool damaging = damaged_share_ > damaging_share || (is_quiet && wary_frames_left_ > 0);
         radios_[radio].load_ack(guard_.seal_ack(now, encode(News{word.topic, damaging})), power_dbm_);
     } else if (was_long) {
         radios_[radio].load_ack({}, power_dbm_);

@@ -60,6 +60,7 @@ private:
     };
 
     [[nodiscard]] bool is_busy(Instant now, const State& state) const;
+    void lengthen(Instant now, std::size_t radio);
     void load(Instant now, std::size_t radio);
 
     Address self_;
@@ -72,6 +73,9 @@ private:
     FlowRank level_ = last_rank;
     Instant tells_level_until_ = Instant::min();
     double damaged_share_ = 0;
+    FadingRate accepted_;  ///< Frames, on all radios.
+    Instant refused_at_ = Instant::min();
+    int wary_frames_left_ = 0;
     float power_dbm_ = 0;
     Instant due_ = Instant::min();
 };
