@@ -61,6 +61,26 @@ TEST(Commands, ThatWaitAtALaterHopLengthenTheGatewaysBound) {
     }
 }
 
+TEST(Commands, ThatLoseTheirFitAtAGatewayAndExpireCostTheValveItsVerdict) {
+    Rig rig(3);
+    rig.valves[valve] = {
+        .id = valve, .direction = Direction::down, .period = 1s, .deadline = 30ms, .q = 0.6, .priority = 1};
+    Sketch sketch(3);
+    for (int window = 0; window < 10; ++window)
+        sketch.window(0, 1 + window % 2, Use::down, static_cast<Tick>(33 * window), 0, 51);
+    sketch.route(valve, {0, 1});
+    sketch.route(other_valve, {0, 2});
+    rig.start(sketch.plan);
+    int count = 0;
+    rig.repeat(400us, 4s, [&] {
+        // These have little time beyond their bound, and so soon go last.
+        if (count++ % 250 == 0) rig.send(0, valve, {30ms, 2, 1, Kind::command});
+        rig.send(0, other_valve, {200ms, 0, 0, Kind::command});
+    });
+    EXPECT_LT(rig.on_time(valve), 0.5);
+    EXPECT_NE(rig.ways_down[valve].value().verdict, Verdict::fits);
+}
+
 TEST(Commands, ForADeadValveAreSeldomTried) {
     Rig rig(2);
     rig.start(one_hop(10).plan);

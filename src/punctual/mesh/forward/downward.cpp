@@ -330,7 +330,11 @@ void Downward::measure(Instant now, LinkState& link, const Queued& item, std::op
     const Duration gap = retry_gap(link.plan, clock_.timing, bytes_for(data_overhead_bits + item.bits));
     // One that has expired would have needed another try at least.
     const Duration tries = (last_try ? now - *last_try : gap) + std::max(item.tries - 1, 0) * gap;
-    link.meter_for(priority).add(now, std::min(item.planned_arrival, now) - item.arrived + tries);
+    const Duration served = std::min(item.planned_arrival, now) - item.arrived + tries;
+    // A gateway's meter gives the verdict, which must allow for commands that have had to go last. A relay's is news,
+    // where such waits would make the next commands go last too.
+    const bool went_last = item.unfit && item.from == broadcast;
+    link.meter_for(priority).add(now, went_last ? now - item.arrived + (last_try ? 0us : gap) : served);
     if (item.tries > 0) link.hurried.add(now, tries);
 }
 
