@@ -1,7 +1,6 @@
 """Small plants that each once broke a promise, or lost one needlessly. Every run must keep every promise."""
 import json
 import shutil
-import unittest
 from pathlib import Path
 
 from case_test import CASES, CaseTest
@@ -51,6 +50,5 @@ class Cases(CaseTest):
         plan = json.loads(self.punctual("plan", plant, plant / "scenarios/s.toml", "--json"))
         self.assertEqual(plan["scenario"]["loops_held"], self.report(plant, 1)["loops_held"])
 
-    @unittest.expectedFailure
-    def test_known_issue_an_overload_of_priority_0_alone_keeps_half(self) -> None:
+    def test_an_overload_of_priority_0_alone_keeps_half(self) -> None:
         self.assertGreaterEqual(self.report(CASES / "priority0-overload", 1)["promised_share"], 0.5)

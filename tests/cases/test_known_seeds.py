@@ -18,6 +18,8 @@ GATEWAYS = ["GW-1,gateway,0,0", "GW-2,gateway,0,0.1"]
 
 
 class OneSeed(ProgramTest):
+    router = "punctual"
+
     def write(self, radio: str, devices: list[str], flows: list[str], columns: str = COLUMNS) -> Path:
         plant = self.scratch / "plant"
         plant.mkdir()
@@ -32,7 +34,7 @@ class OneSeed(ProgramTest):
         return file
 
     def sim(self, *arguments: str | Path) -> dict[str, Any]:
-        report: dict[str, Any] = json.loads(self.punctual("sim", *arguments, "--json"))
+        report: dict[str, Any] = json.loads(self.punctual("sim", *arguments, f"--router={self.router}", "--json"))
         self.assertEqual(report["broken"], {})
         return report
 
@@ -42,6 +44,7 @@ class OneSeed(ProgramTest):
 
 
 class ValveInALowerAlarm(OneSeed):
+    router = "unplanned"
     arguments: list[str] = []
 
     def setUp(self) -> None:
@@ -62,6 +65,7 @@ class ValveInALowerAlarm(OneSeed):
 
 
 class ValveInALowerAlarmOnANarrowBand(ValveInALowerAlarm):
+    router = "punctual"
     arguments = ["--set=radio.channels=[11, 15]"]
 
 
@@ -77,6 +81,8 @@ class DeadValves(OneSeed):
 
 
 class RationInAQuietPlant(OneSeed):
+    router = "unplanned"
+
     def setUp(self) -> None:
         """Two valves are the only flows, and there is room for both: at one priority, neither misses."""
         super().setUp()
@@ -98,6 +104,8 @@ class RationInAQuietPlant(OneSeed):
 
 
 class CrashOfALoadedRelay(OneSeed):
+    router = "unplanned"
+
     def setUp(self) -> None:
         """The chain of backbone/test_chain.py."""
         super().setUp()
@@ -137,12 +145,14 @@ class SlowFlowsAndPoorClocks(OneSeed):
 
 
 class FixedPlant(OneSeed):
+    router = "unplanned"
+
     def setUp(self) -> None:
         super().setUp()
         devices = ["GW-1,gateway,0,0", "GW-2,gateway,8,0", *(f"S{i},sensor,130,{4 * i}" for i in range(4))]
         plant = self.write("", devices, [f"S{i}.PV,S{i},up,500,500,0.9,L-{i}" for i in range(4)],
                            "flow,device,direction,period_ms,deadline_ms,q,loop")
-        fix = json.loads(self.punctual("plan", plant, "--fix", "fixed", "--json", "--jobs=1"))
+        fix = json.loads(self.punctual("plan", plant, "--fix=fixed", f"--router={self.router}", "--json", "--jobs=1"))
         self.assertTrue(fix["added"] and fix["enough"] and fix["enough_under_other_site_seeds"], fix)
         self.assertEqual(self.sim("fixed")["loops_held"], 4)
         self.loops_held = self.sim("fixed", "--set=radio.site_seed=61")["loops_held"]

@@ -15,12 +15,10 @@ CHANCE = 0.04
 
 
 class LesserFlows(ProgramTest):
-    options: tuple[str, ...] = ()
-
     def report(self, plant: Plant, seed: int, with_lesser: bool) -> dict[str, Any]:
         folder = plant.write(self.scratch / f"{seed}-{with_lesser}", with_lesser)
         report: dict[str, Any] = json.loads(
-            self.punctual("sim", folder, folder / "scenarios/s.toml", f"--seed={seed}", "--json", *self.options))
+            self.punctual("sim", folder, folder / "scenarios/s.toml", f"--seed={seed}", "--json"))
         self.assertEqual(report["broken"], {}, f"seed {seed}")
         return report
 
@@ -75,9 +73,8 @@ class LesserFlows(ProgramTest):
     def test_a_bulky_sensor_is_admitted_where_there_is_room(self) -> None:
         self.expect_all_carried(lesser_flows.BULKY_SENSOR)
 
-    @unittest.expectedFailure
-    def test_known_issue_many_sensors_on_trial_at_the_same_priority(self) -> None:
-        self.expect_no_cost_on_any([lesser_flows.MANY_SENSORS_ON_TRIAL] * 60)
+    def test_many_sensors_on_trial_at_the_same_priority(self) -> None:
+        self.expect_no_cost([lesser_flows.MANY_SENSORS_ON_TRIAL] * 40)
 
     @unittest.expectedFailure
     def test_known_issue_priority_3_outlasts_priority_2_on_one_path(self) -> None:

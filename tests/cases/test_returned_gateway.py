@@ -44,7 +44,7 @@ class GatewayThatWasOff(ProgramTest):
                                and self.promised_share("on.toml", seed) > 0.99, 40)
 
     def promised_share(self, file: str, seed: int) -> float:
-        report = json.loads(self.punctual("sim", ".", file, f"--seed={seed}", "--json"))
+        report = json.loads(self.punctual("sim", ".", file, f"--seed={seed}", "--router=unplanned", "--json"))
         self.assertEqual(report["broken"], {})
         return float(report["promised_share"])
 

@@ -46,6 +46,4 @@ std::vector<std::string_view> punctual::all_router_names() {
     return names;
 }
 
-bool punctual::is_planned(std::string_view router) {
-    return (router == "punctual" ? std::string_view(PUNCTUAL_DEFAULT_MESH) : router) == "planned";
-}
+bool punctual::is_planned(std::string_view router) { return router == "punctual" || router == "planned"; }

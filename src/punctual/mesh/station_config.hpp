@@ -65,7 +65,7 @@ struct StationConfig {
 
 /// The routers that keep every promise, which the swarm draws from. The first is the default.
 std::vector<std::string_view> router_names();
-/// Those, and the two meshes that the default can stand for.
+/// Those, `planned` as another name for the default, and `unplanned` for the best of the others.
 std::vector<std::string_view> all_router_names();
 /// Whether the gateways plan the mesh of this one of `all_router_names()`.
 bool is_planned(std::string_view router);

@@ -25,7 +25,7 @@ struct Entry {
     std::unique_ptr<Router> (*make)();
 };
 
-/// The default is whichever of the first two suits the band.
+/// Whichever of the first two suits the band.
 constexpr std::string_view default_name = "unplanned";
 
 #define LIST(name) Entry{#name, make_##name##_router},
@@ -34,7 +34,7 @@ constexpr std::array routers{PUNCTUAL_ROUTERS(LIST)};
 }  // namespace
 
 std::unique_ptr<Router> make_router(std::string_view name, const Hardware& hardware) {
-    if (name == default_name || name == "punctual") name = can_be_halved(hardware.channels) ? "backbone" : "contention";
+    if (name == default_name) name = can_be_halved(hardware.channels) ? "backbone" : "contention";
     const auto* entry = std::ranges::find(routers, name, &Entry::name);
     check(entry != routers.end(), "the router's name is one of router_names()");
     return entry->make();
