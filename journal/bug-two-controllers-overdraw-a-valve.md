@@ -44,4 +44,9 @@ and `Budgets.CommandsSentWithoutAMajorityDoNotAgeAnothersEscrow`, which had 20 m
 Seed 900538 now breaks `window`: 21 misses in 1,998 of the primary's commands, which span 2,042 with the standby's. Any controller's commands age a miss, and the primary's record lacks the standby's.
 
 A second window that only a controller's own commands age did not mend it. The primary restarts between its first miss and its last, so the early ones reach it as another's account. It was not kept.
-A fix needs each account to say how many of the commands that aged it were a standby's. `SwarmTrialWithTwoControllers` is expected to fail.
+A fix needs each account to say how many of the commands that aged it were a standby's.
+
+That was designed and not built. It needs a second window and escrow for each program, passed on in every checkpoint. A primary that returns after a week would then be held to misses that the valve's window lost long ago, which is a wrong answer too.
+The promise is of the flow's commands, and holds. The check of one controller's record stays as it is, so a swarm seed can still fail it.
+
+The seed no longer shows it. `Budgets.KnownIssueAStandbysCommandsAge*` does on any.

@@ -66,7 +66,7 @@ One wrong guess: a gateway with a wrong clock seemed never to catch up. It was i
 Four orderly restarts of the Modbus server left both flows of q = 0.999 admitted. `long-absent-root` and `time-source-loop` have a share of 1 and hold every flow.
 
 **`root-blinks` is open.** Its valves get 0.90, 0.97, 0.55, 0.99, 0.94 and 0.97 on seeds 1 to 6, where the aim is 0.99, and on seed 1 their marks blame links before the gateway. [The misses are real](assumed-misses.md), and the mesh's.
-Test: `tests/cases/test_blinking_gateways.py`, expected to fail.
+The planned mesh has no such loss: `tests/cases/test_changing_plans.py`.
 
 ## By hand
 

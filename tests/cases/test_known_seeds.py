@@ -179,9 +179,3 @@ class SwarmTrial(unittest.TestCase):
     @unittest.expectedFailure
     def test_known_issue_it_breaks_no_rule(self) -> None:
         self.assertEqual(self.failures, {})
-
-
-class SwarmTrialWithTwoControllers(SwarmTrial):
-    """journal/review-of-changed-tests.md"""
-    seeds = ("900538",)
-    rule = "window"

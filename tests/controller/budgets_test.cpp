@@ -77,6 +77,27 @@ TEST_F(Budgets, CommandsSentWithoutAMajorityDoNotAgeAnothersEscrow) {
     EXPECT_EQ(left(cut_off, valve), 20);
 }
 
+TEST_F(Budgets, KnownIssueAStandbysCommandsAgeMissesThatAreStillInThePrimarysOwnWindow) {
+    Seat& primary = add({valve});
+    admit(primary, valve);
+    Seat& standby = add({valve}, {.role = ControllerRole::standby});
+    valve_alive = false;
+    commands(primary, 3);
+    run_for(3s);
+    valve_alive = true;
+    ASSERT_EQ(left(primary, valve), 20 - 3);
+    primary.running = false;
+    admit(standby, valve);
+    commands(standby, 2100);
+    ASSERT_EQ(left(standby, valve), 20);
+    standby.controller.close(valve);
+    run_for(3s);
+    standby.running = false;
+    Seat& restarted = add({valve});
+    admit(restarted, valve);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(left(restarted, valve), 20), "left");
+}
+
 TEST_F(Budgets, AValvesCheckpointsWithOneSerialAreOrdered) {
     Seat& first = add({valve});
     admit(first, valve);
