@@ -1,6 +1,7 @@
 #include "punctual/cli/arguments.hpp"
 
 #include <CLI/CLI.hpp>
+#include <cmath>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -13,7 +14,11 @@ Argument Argument::one_of(const std::vector<std::string>& choices) {
     return Argument(*option_->check(CLI::IsMember(choices)));
 }
 Argument Argument::between(double least, double most) {
-    return Argument(*option_->check(CLI::Range(least, most).description("")));
+    // CLI::Range lets "nan" pass.
+    const auto refuse_nan = [](const std::string& text) {
+        return std::isnan(std::strtod(text.c_str(), nullptr)) ? text + " is not a number" : std::string();
+    };
+    return Argument(*option_->check(refuse_nan)->check(CLI::Range(least, most).description("")));
 }
 Argument Argument::called(const std::string& value_name) { return Argument(*option_->type_name(value_name)); }
 

@@ -402,7 +402,8 @@ bool ValveFlow::up_to_date() const {
 
 int ValveFlow::reserve(int budget) const {
     // Its budget went on a path that has changed since. With so little left, it asks for each receipt at once.
-    if (pardoned()) return 2;
+    // In an alarm it would be marked again as soon as it was admitted.
+    if (pardoned() && pace().declared() >= spec().period) return 2;
     const auto in_flight = static_cast<int>(bundled_receipt / pace().declared() + 1);
     return std::clamp(budget, 2, std::clamp(in_flight, least_reserve, most_reserve));
 }
