@@ -18,6 +18,7 @@ class CommandLine(ProgramTest):
         (self.scratch / "sent.csv").touch()
         self.assertIn("view PLANT RECORD", self.punctual("view", ".", status=2))
         self.assertIn("not the state folder", self.punctual("watch", "--state", ".", status=2))
+        self.assertIn("not a number", self.punctual("swarm", "--count=1", "--linger=nan", status=2))
         self.assertIn("PLANT is required", self.punctual("check", status=2))
         self.assertIn("nowhere: not a folder", self.punctual("check", "nowhere", status=2))
         self.assertIn("from 1 to 16", self.punctual("check", "--set", "radio.gateway_radios=0", SOURCE / "plants/pilot",
