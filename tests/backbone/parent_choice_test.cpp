@@ -37,7 +37,7 @@ protected:
 
     Instant now = start;
     Random random{1};
-    Topology topology{now, {.address = device_address, .router = "punctual"}, 0, true, random, {}};
+    Topology topology{now, {.address = device_address, .router = "unplanned"}, 0, true, random, {}};
     Demands demands{32ms, 8};
     ParentChoice choice{now, topology, demands, random};
     Neighbour* parent = nullptr;

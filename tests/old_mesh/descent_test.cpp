@@ -62,7 +62,7 @@ protected:
 
     Instant now = start;
     std::uint32_t counter = 0;
-    StationConfig config{.address = device_address, .router = "punctual"};
+    StationConfig config{.address = device_address, .router = "unplanned"};
     Random random{1};
     Flash flash;
     Drops drops;
