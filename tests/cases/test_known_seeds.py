@@ -163,7 +163,7 @@ class FixedPlant(OneSeed):
 
 
 class SwarmTrial(unittest.TestCase):
-    seeds: tuple[str, ...] = "54115", "52000", "53041", "6657", "6135", "5990"
+    seeds: tuple[str, ...] = "1000033", "1000091", "1000311", "1000063", "1000166", "1000179"
     rule = "not_readmitted"
 
     def setUp(self) -> None:

@@ -8,7 +8,6 @@ from typing import Any
 import lesser_flows
 from lesser_flows import Plant, draw, own_share
 from program import ProgramTest
-from seed_search import first_seed
 
 JOBS = 5  # CMakeLists.txt tells ctest so.
 # Any added frame draws a run anew, and one fade can cost a flow a tenth of its share. So runs are compared in sums.
@@ -75,15 +74,7 @@ class LesserFlows(ProgramTest):
         self.expect_all_carried(lesser_flows.BULKY_SENSOR)
 
     def test_many_sensors_on_trial_at_the_same_priority(self) -> None:
-        self.expect_no_cost([lesser_flows.MANY_SENSORS_ON_TRIAL] * 40)
-
-    @unittest.expectedFailure
-    def test_known_issue_many_sensors_on_trial_cost_a_promise_on_some_seeds(self) -> None:
-        def shows(seed: int) -> bool:
-            share = self.share(lesser_flows.MANY_SENSORS_ON_TRIAL, seed, True)
-            return share < 1 - CHANCE and self.share(lesser_flows.MANY_SENSORS_ON_TRIAL, seed, False) - share >= CHANCE
-
-        self.assertIsNone(first_seed(shows, 300))
+        self.expect_no_cost_on_any([lesser_flows.MANY_SENSORS_ON_TRIAL] * 60)
 
     @unittest.expectedFailure
     def test_known_issue_priority_3_outlasts_priority_2_on_one_path(self) -> None:

@@ -32,8 +32,8 @@ class LongCommands(ProgramTest):
         (self.scratch / "flows.csv").write_text("\n".join([COLUMNS, *FLOWS, ""]))
         (self.scratch / "s.toml").write_text(SCENARIO)
 
-    def valves_share(self, seed: int) -> float:
-        report = json.loads(self.punctual("sim", self.scratch, self.scratch / "s.toml", f"--seed={seed}", "--json"))
+    def valves_share(self, seed: int, router: str = "punctual") -> float:
+        report = json.loads(self.punctual("sim", ".", "s.toml", f"--seed={seed}", f"--router={router}", "--json"))
         self.assertEqual(report["broken"], {}, f"seed {seed}")
         return next(float(row["promised_share"]) for row in report["classes"] if row["priority"] == 0)
 
@@ -44,4 +44,4 @@ class LongCommands(ProgramTest):
 
     @unittest.expectedFailure
     def test_known_issue_the_valve_keeps_its_share_on_every_line(self) -> None:
-        self.assertIsNone(first_seed(lambda seed: self.valves_share(seed) < Q, 500))
+        self.assertIsNone(first_seed(lambda seed: self.valves_share(seed, "unplanned") < Q, 500))

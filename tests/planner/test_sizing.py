@@ -75,7 +75,7 @@ class SizingTest(ProgramTest):
         self.assertRegex(self.punctual("plan", plant, "--any-one-loss"), r"Without repeater RP.*\n.*lost.*: L-FAR\n")
 
     def test_a_relay_does_not_carry_a_load_that_loses_a_loop(self) -> None:
-        sensors = range(24)
+        sensors = range(48)
         plant = self.plant(["G1,gateway,0,0", "G2,gateway,0,4", "G3,gateway,0,-4", "R,repeater,32,0", "V,actuator,62,0",
                             *(f"S{i},sensor,{60 + i % 4},{i // 4 - 2}" for i in sensors)], [], "shadowing_db = 0")
         (plant / "flows.csv").write_text(
