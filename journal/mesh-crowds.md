@@ -40,4 +40,18 @@ Seeds 1 to 3 then promise 0.974, 0.951 and 0.966. `hall` had 0.959 where it had 
 | Theta of 1.3, 1.6 or 3 for each cycle, in place of 2 | 0.08 to 0.2 lower |
 | Inferring pairs down to the noise, in place of 6 dB over it | 0.78 to 0.79: steadier, no higher, and more work |
 
-**Left.** The margin over 0.95 is thin. A flow that sends every 2 s and misses once in the start's first seconds waits 20 s or more for its admission.
+## Later
+
+Announcing a plan's notice on every channel when a link breaks made all 300 do so, and took seeds 1 to 3 down to 0.90, 0.97 and 0.94. A large crowd now leaves that out.
+
+Other changes then drew the runs anew, and the test's seed had 0.948. Over eight nodes a channel, the first questions are now spread twice as far, over 5 s.
+
+| seed | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| before | 0.948 | 0.961 | 0.976 | 0.932 | 0.358 |
+| relays exempt from the bucket (not kept) | 0.949 | 0.962 | 0.971 | 0.938 | 0.451 |
+| the wider spread | 0.969 | 0.956 | 0.978 | 0.934 | 0.508 |
+
+That gain is within the noise, so the test passes partly by luck.
+
+**Left.** On seed 5 the reports crowd at one repeater, the plan starts at 30 s, and a standby plan follows it. A flow that sends every 2 s and misses once in the start's first seconds waits 20 s or more for its admission.

@@ -23,6 +23,8 @@ constexpr int first_ask_cycles = 30;
 /// A leaf's first question, and the reports that follow it, need a channel for about so many cycles. A crowd's leaves
 /// spread theirs out: all at once, they spoil each other's for five seconds (journal/mesh-crowds.md).
 constexpr double cycles_for_a_start = 4;
+/// From so many for each channel on, collisions make each start take more tries.
+constexpr double dense_crowd = 2 * harmless_crowd;
 constexpr double most_crowd_cycles = 150;
 /// On each channel, for a whole crowd. With less it is slower to recover from an outage, and with more from a fade.
 constexpr double cycles_for_a_wasted_try = 1.5;
@@ -92,7 +94,8 @@ void Sender::set_plan(Instant now, const NodePlan& plan) {
     }
     const bool is_first_plan_of_a_leaf =
         before.empty() && std::ranges::count(plan.links, Link::Use::down, &Link::use) == 0;
-    const double crowd_cycles = std::min(cycles_for_a_start * crowd_, most_crowd_cycles);
+    const double crowd_cycles =
+        std::min(cycles_for_a_start * crowd_ * std::max(1.0, crowd_ / dense_crowd), most_crowd_cycles);
     links_.reserve(plan.links.size());
     for (const Link& link : plan.links) {
         const auto old = std::ranges::find_if(before, [&](const LinkState& was) {
