@@ -17,9 +17,9 @@ The `bug-*.md` files, one for each bug, are not listed here. The [known issues](
 - **Changing the lists:** [while the plant runs](live-changes.md); [telling them apart](telling-lists-apart.md); [lists and revocations by majority](lists-by-majority.md)
 - **Keys and counters:** [the state folder](keys-and-state.md); [boot counters that go back](lost-boot-counters.md); [serials and secrecy](serials-and-secrecy.md)
 - **Processes and links:** [clocks, sockets and threads](live-cluster.md); [silent and slow peers](silent-peers.md); [one controller behind many gateways](controller-speed.md)
-- **Without a stop:** [tagged fields](tagged-wire.md); [renewing certificates](renewing-certificates.md); [renewing keys](renewing-keys.md)
+- **Without a stop:** [tagged fields](tagged-wire.md); [renewing certificates](renewing-certificates.md); [renewing keys](renewing-keys.md); [adding and removing gateways](changing-gateways.md); [changing the channels](changing-channels.md)
 
-## The default mesh
+## The unplanned mesh
 
 - **Sharing the air:** [the backbone](backbone.md); [the earlier choice of contention](contention-or-schedule.md); [the two compared](contention-as-a-rival.md); [a gateway's time](gateway-time.md); [uneven sites](necks.md); [what limits capacity](capacity.md)
 - **Forwarding:** [which bound](bounds.md); [commands](commands.md); [commands beside the backbone](commands-beside-a-backbone.md)
@@ -29,7 +29,8 @@ The `bug-*.md` files, one for each bug, are not listed here. The [known issues](
 
 ## The planned mesh
 
-- **Its place in the program:** [two meshes side by side](mesh-seam.md); [in real processes](mesh-live.md); [its scores](mesh-scoreboard.md)
+- **Its place in the program:** [two meshes side by side](mesh-seam.md); [in real processes](mesh-live.md); [its scores](mesh-scoreboard.md); [its check from outside](check-planned-mesh.md)
+- **Hard starts:** [a distant crowd](mesh-crowds.md); [devices that get power late](mesh-false-starts.md)
 - **Time and links:** [network time](mesh-network-time.md); [the survey](mesh-survey-and-parcels.md); [links that change](mesh-following-links.md)
 - **Plans:** [the scheduler](mesh-scheduler.md); [who plans](mesh-managing-plans.md); [changing plans](mesh-changing-plans.md); [standby plans](mesh-standby-plans.md); [gateways that return](mesh-gateways-that-return.md); [reaching relays](mesh-reaching-relays.md); [the survey on disk](mesh-stored-survey.md)
 - **Carrying messages:** [forwarding by a bound](mesh-forwarding.md); [retries and rescues](mesh-retries.md); [deadlines across a hop](mesh-deadlines-across-a-hop.md); [running slots](mesh-slots-and-news.md); [bits on the last hop](mesh-last-hop-bits.md); [a full gateway's cycle](mesh-first-ring.md); [upkeep](mesh-upkeep.md); [one radio a gateway](mesh-one-radio.md)
@@ -41,6 +42,7 @@ The `bug-*.md` files, one for each bug, are not listed here. The [known issues](
 - **The simulator:** [clock, disks and memory](simulator.md); [a fast air](air-speed.md); [the closing report](closing-report.md)
 - **For users:** [reading their files](reading-users-files.md); [`plan`](planning.md); [the page](page.md); [what the page may claim](page-keeps-to-what-it-knows.md); [Modbus and MQTT](bridges.md)
 - **What it is measured against:** [the baselines](baselines.md); [the first version](first-version.md)
+- **For users:** [showing links](showing-links.md); [notices](notices.md); [offering a rate](rate-offers.md); [typed instruments](instruments.md)
 
 ## Testing
 
