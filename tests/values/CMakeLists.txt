@@ -1,1 +1,1 @@
-punctual_tests(values punctual_values)
+punctual_tests(values punctual_plant)

@@ -1,3 +1,3 @@
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET GLOBAL tomlplusplus)
-punctual_part(plant punctual_core punctual_values)
+punctual_part(plant punctual_core)
 target_link_libraries(punctual_plant PRIVATE PkgConfig::tomlplusplus csv)
