@@ -35,6 +35,9 @@ constexpr double command_radio_share = 0.4;
 /// A gateway's radio that also sends commands keeps a gap for them, within these shares of a cycle.
 constexpr double least_gap_share = 0.18;
 constexpr double most_gap_share = 0.6;
+/// Commands come in bunches, and those that a lone radio's gap can't hold spoil its appointments. On Marrowind they
+/// spoilt one in five (journal/mesh-one-radio.md).
+constexpr double lone_gap_slack = 1.35;
 
 Message message_of(Kind kind, std::size_t payload_bytes) {
     Message message{.kind = kind};
@@ -158,7 +161,9 @@ GatewayRoles roles_of(RadioIndex node, std::size_t radios, double readings, doub
     const bool full = appointed <= most_radios_when_full && readings > full_share * static_cast<double>(appointed);
     // What full slots leave over would only be cut into short ones.
     const double slot_share = static_cast<double>(sizes.slot(SlotSizes::most_bits)) / cycle_ticks;
-    double gap = std::clamp(commands / static_cast<double>(radios), least_gap_share, most_gap_share);
+    const double for_commands =
+        full && radios == 1 ? lone_gap_slack * commands : commands / static_cast<double>(radios);
+    double gap = std::clamp(for_commands, least_gap_share, most_gap_share);
     if (full) gap += std::fmod(1 - gap, slot_share);
     return {node, appointed, full, spared == 0 ? 1 - gap : 1};
 }

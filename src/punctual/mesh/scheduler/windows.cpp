@@ -54,7 +54,8 @@ int usable(const DraftLink& link, int clear, int longest) {
 
 class WindowPlacer {
 public:
-    WindowPlacer(Draft& draft, DraftLink& link) : draft_(draft), link_(link), sizes_(draft.sizes) {
+    WindowPlacer(Draft& draft, DraftLink& link, bool at_any_price = false)
+        : draft_(draft), link_(link), sizes_(draft.sizes), at_any_price_(at_any_price) {
         pairs_.reserve(std::size_t{draft.model[link.from].node_radios} * draft.model[link.to].node_radios);
         for (const RadioIndex from : draft.model.radios_of(link.from)) {
             for (const RadioIndex to : draft.model.radios_of(link.to)) add_pair(from, to);
@@ -100,7 +101,7 @@ private:
             down ? receiver.ticks_until({Booking::sending}) : sender.ticks_until({Booking::receiving});
         const int full = sizes_.window_slot(SlotSizes::most_bits, link_.direction());
         const bool keeps_to_gaps =
-            draft_.is_gateway(from) && draft_.roles(from).appointed_share < least_share_to_pre_empt;
+            !at_any_price_ && draft_.is_gateway(from) && draft_.roles(from).appointed_share < least_share_to_pre_empt;
         const int pause = sizes_.pause();
         const int window = sizes_.window();
         for (int start = 0; start < cycle_ticks; ++start) {
@@ -240,6 +241,7 @@ private:
     Draft& draft_;
     DraftLink& link_;
     const SlotSizes& sizes_;
+    bool at_any_price_;  ///< A gateway may pre-empt, though it otherwise keeps to its gaps.
     std::vector<RadioPair> pairs_;
     PerTick<float> waiting_{};
     std::vector<int> places_;  ///< Where the windows for commands that are still to be placed belong.
@@ -259,6 +261,9 @@ bool has_room(const Draft& draft, const DraftLink& link, int bits) {
 void place_windows(Draft& draft, DraftLink& link) {
     if (std::ssize(link.windows) < link.wanted_windows || !has_room(draft, link, link.essential_bits))
         WindowPlacer(draft, link).run();
+    // One link without room for a parcel would make the whole plan unsound.
+    if (link.use == Link::Use::down && draft.is_gateway(link.from) && !has_room(draft, link, link.essential_bits))
+        WindowPlacer(draft, link, true).run();
 }
 
 }  // namespace punctual::mesh::scheduler
