@@ -46,3 +46,19 @@ The gains so far come from changes that serve any number of radios, such as fewe
 1. Five whole slots and two gaps, with one relay that takes all the commands of a gap. Then no command need pre-empt.
 2. Polls. The prototype's gateway receives 167 frames a second with 10.4 readings each, which is about what five full slots hold. It
    wins because 99.9% of them succeed, and because commands ride in the polls. They would be a second medium access, and the bounds rest on planned slots.
+
+## A gap with slack
+
+On Marrowind, commands still spoilt one frame in five to the gateways. Whole alarms, share / priority 0:
+
+| | Marrowind | `any` 4, 5 and 9, for 12 s |
+|---|---|---|
+| before | 0.10 / 0.997 | 0.85 / 1.00, 0.77 / 1.00, 0.85 / 0.98 |
+| a full lone radio never pre-empts | 0.40 / 0.905 | 0.86 / 0.98, 0.82 / 0.93, 0.89 / 0.72 |
+| gaps under 0.3 of a cycle get one more slot | 0.16 / 0.997 | 0.63 / 1.00, 0.74 / 1.00, 0.76 / 1.00 |
+| both | 0.37 / 0.937 | 0.66 / 1.00, 0.75 / 1.00, 0.81 / 0.95 |
+| **chosen:** the gap is 1.35 times the commands' time | 0.24 / 0.994 | about as before |
+
+Never pre-empting has the best share, but pays for it with priority 0. The chosen gap takes `any` 7 from 0.78 / 0.68 to 0.56 / 0.83.
+
+The first try showed a worse fault. A gateway that kept to its gaps could leave a link no room for a parcel. The checker then refused every plan, and the plant never started. Such a link may now pre-empt. No ordinary input is known to show it, so it has no test.
