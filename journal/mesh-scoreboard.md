@@ -155,3 +155,5 @@ Two earlier runs had means of 0.843, 0.957, 0.750 and 0.874, 0.978, 0.803. The f
 - `priority0-overload` passed on its one seed for a while, and then had 0.4996. It is an expected failure as before, now over 20 seeds.
 
 Any change of behaviour draws all seeded tests anew. These pass narrowly, or fail on other seeds: the swarm's 40, `failover.herd`, `test_chain`, the crowd of `test_regression`, `priority-inversion` and `root-blinks`.
+
+On draw 13, which nothing was tuned on, the same program has means of 0.877, 0.985 and 0.793, and breaks no promise. The mean of `any` is 0.905, 0.992 and 0.875, with a worst share of 0.53. `hall` has 0.959.

@@ -59,7 +59,8 @@ void HistoryTable::print(const FlowEntry& flow, const HistoryRow& row) const {
         const PayloadFormat format = formats_.at(flow.spec.id).at(row.at, row.payload.size());
         const Values values = format.unpack(row.payload);
         add_values(fields, format, values);
-        fields["quality"] = name(values.fault.empty() ? Quality::good : Quality::fault);
+        // In JSON, `fault` says as much, and a sound float's line stays as earlier releases wrote it.
+        if (!json_) fields["quality"] = name(values.fault.empty() ? Quality::good : Quality::fault);
         if (!json_ && fields.contains("values")) fields["values"] = format.text(values.numbers);
     }
     if (json_) return fmt::print("{}\n", fields.dump(-1, ' ', false, Json::error_handler_t::replace));
