@@ -224,7 +224,8 @@ class CheckTest(Doctoring):
         self.assert_caught("backdated")
 
     def test_a_status_that_is_told_late(self) -> None:
-        self.doctor(FIRST, "status", READINGS, lambda lines: [[*lines[0][:-1], "300000"], *lines[1:]])
+        flow = next(line[2] for line in self.lines(FIRST) if line[0] == "status")
+        self.doctor(FIRST, "status", flow, lambda lines: [[*lines[0][:-1], "300000"], *lines[1:]])
         self.assert_caught("backdated")
 
     def test_a_reading_that_is_older_than_it_says(self) -> None:
