@@ -1,7 +1,20 @@
 # The journal
 
-One file for each design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, and [the manual](../docs/README.md) today's.
-The `bug-*.md` files, one for each bug, are not listed here. The [known issues](../README.md#known-issues) link to those that are open.
+Each file here records one design decision: the problem, the options with their numbers, and what failed.
+An entry describes the code of its time. [The manual](../docs/README.md) describes today's.
+The folder [bugs](bugs/) has one file for each bug that was worked on, whether it is fixed or open.
+
+To see why the system has its shape, read these five first: [a schedule instead of contention](mesh-scheduler.md), [forwarding by a bound](mesh-forwarding.md),
+[the rules that admit and mark](status-core.md), [two disks for each reading](two-disks.md) and [the fault swarm](fault-swarm.md).
+
+## The mesh
+
+- **Its place in the program:** [two meshes side by side](mesh-seam.md); [in real processes](mesh-live.md); [its scores](mesh-scoreboard.md); its check from outside, [first](check-planned-mesh.md) and [again](check-planned-mesh-again.md); [what faults leave behind](mesh-after-faults.md)
+- **Hard starts:** [a distant crowd](mesh-crowds.md); [devices that get power late](mesh-false-starts.md)
+- **Time and links:** [network time](mesh-network-time.md); [the survey](mesh-survey-and-parcels.md); [links that change](mesh-following-links.md)
+- **Plans:** [the scheduler](mesh-scheduler.md); [who plans](mesh-managing-plans.md); [changing plans](mesh-changing-plans.md); [standby plans](mesh-standby-plans.md); [gateways that return](mesh-gateways-that-return.md); [reaching relays](mesh-reaching-relays.md); [the survey on disk](mesh-stored-survey.md)
+- **Carrying messages:** [forwarding by a bound](mesh-forwarding.md); [retries and rescues](mesh-retries.md); [deadlines across a hop](mesh-deadlines-across-a-hop.md); [running slots](mesh-slots-and-news.md); [bits on the last hop](mesh-last-hop-bits.md); [a full gateway's cycle](mesh-first-ring.md); [upkeep](mesh-upkeep.md); [one radio a gateway](mesh-one-radio.md)
+- **Commands and overload:** [commands](mesh-commands.md); [unseen sites](mesh-unseen-sites.md); [planning for overload](mesh-planning-for-overload.md); [shedding](mesh-shedding.md); [lesser flows](mesh-lesser-commands.md); [backing off](mesh-window-backoff.md); [which rules mark](mesh-marks.md)
 
 ## Promises and marks
 
@@ -19,33 +32,23 @@ The `bug-*.md` files, one for each bug, are not listed here. The [known issues](
 - **Processes and links:** [clocks, sockets and threads](live-cluster.md); [silent and slow peers](silent-peers.md); [one controller behind many gateways](controller-speed.md)
 - **Without a stop:** [tagged fields](tagged-wire.md); [renewing certificates](renewing-certificates.md); [renewing keys](renewing-keys.md); [adding and removing gateways](changing-gateways.md); [changing the channels](changing-channels.md)
 
-## The unplanned mesh
-
-- **Sharing the air:** [the backbone](backbone.md); [the earlier choice of contention](contention-or-schedule.md); [the two compared](contention-as-a-rival.md); [a gateway's time](gateway-time.md); [uneven sites](necks.md); [what limits capacity](capacity.md)
-- **Forwarding:** [which bound](bounds.md); [commands](commands.md); [commands beside the backbone](commands-beside-a-backbone.md)
-- **Frames and overhead:** [filling frames](filling-frames.md); [merged tags](merged-tags.md); [control air](overhead.md); [proofs of life, reports and receipts](upkeep.md)
-- **Overload:** [admission by capacity](admission.md); [the earlier shedding by price](shedding.md); [prices or credits](prices-or-credits.md); [when a shed flow returns](shed-flows.md); [grants](grants.md)
-- **Failures:** [finding a new gateway](rerooting.md); [planned ways out](ways-out.md); [meshes that did not heal](collapse.md); [noise that begins later](late-noise.md)
-
-## The planned mesh
-
-- **Its place in the program:** [two meshes side by side](mesh-seam.md); [in real processes](mesh-live.md); [its scores](mesh-scoreboard.md); its check from outside, [first](check-planned-mesh.md) and [again](check-planned-mesh-again.md); [what faults leave behind](mesh-after-faults.md)
-- **Hard starts:** [a distant crowd](mesh-crowds.md); [devices that get power late](mesh-false-starts.md)
-- **Time and links:** [network time](mesh-network-time.md); [the survey](mesh-survey-and-parcels.md); [links that change](mesh-following-links.md)
-- **Plans:** [the scheduler](mesh-scheduler.md); [who plans](mesh-managing-plans.md); [changing plans](mesh-changing-plans.md); [standby plans](mesh-standby-plans.md); [gateways that return](mesh-gateways-that-return.md); [reaching relays](mesh-reaching-relays.md); [the survey on disk](mesh-stored-survey.md)
-- **Carrying messages:** [forwarding by a bound](mesh-forwarding.md); [retries and rescues](mesh-retries.md); [deadlines across a hop](mesh-deadlines-across-a-hop.md); [running slots](mesh-slots-and-news.md); [bits on the last hop](mesh-last-hop-bits.md); [a full gateway's cycle](mesh-first-ring.md); [upkeep](mesh-upkeep.md); [one radio a gateway](mesh-one-radio.md)
-- **Commands and overload:** [commands](mesh-commands.md); [unseen sites](mesh-unseen-sites.md); [planning for overload](mesh-planning-for-overload.md); [shedding](mesh-shedding.md); [lesser flows](mesh-lesser-commands.md); [backing off](mesh-window-backoff.md); [which rules mark](mesh-marks.md)
-
 ## The radio model and the tools
 
 - **The radio:** [receive windows and RSSI](receive-windows.md); [repeating windows](repeating-windows.md); [links from a trace](measured-links.md); [two kinds of k7 row](k7-traces.md)
 - **The simulator:** [clock, disks and memory](simulator.md); [a fast air](air-speed.md); [the closing report](closing-report.md)
-- **For users:** [reading their files](reading-users-files.md); [`plan`](planning.md); [the page](page.md); [what the page may claim](page-keeps-to-what-it-knows.md); [Modbus and MQTT](bridges.md)
+- **For users:** [reading their files](reading-users-files.md); [`plan`](planning.md); [the page](page.md); [what the page may claim](page-keeps-to-what-it-knows.md); [Modbus and MQTT](bridges.md); [showing links](showing-links.md); [notices](notices.md); [offering a rate](rate-offers.md); [typed instruments](instruments.md)
 - **What it is measured against:** [the baselines](baselines.md); [the first version](first-version.md)
-- **For users:** [showing links](showing-links.md); [notices](notices.md); [offering a rate](rate-offers.md); [typed instruments](instruments.md)
 
 ## Testing
 
 - **Methods:** [the fault swarm](fault-swarm.md); [judging history's warnings](warning-oracle.md); [the check from outside](outside-check.md)
 - **Checks:** [after store ids](check-after-store-ids.md); [after bids and refunds](check-after-last-fixes.md); [each fault of 0.2.0 and its test](faults-by-cause.md); [earlier leads](old-leads.md)
 - **Reviews:** [changed fault tests](review-of-changed-tests.md); [the planned link layer](review-of-the-planned-link-layer.md)
+
+## The mesh of 0.2.0, since removed
+
+- **Sharing the air:** [the backbone](backbone.md); [the earlier choice of contention](contention-or-schedule.md); [the two compared](contention-as-a-rival.md); [a gateway's time](gateway-time.md); [uneven sites](necks.md); [what limits capacity](capacity.md)
+- **Forwarding:** [which bound](bounds.md); [commands](commands.md); [commands beside the backbone](commands-beside-a-backbone.md)
+- **Frames and overhead:** [filling frames](filling-frames.md); [merged tags](merged-tags.md); [control air](overhead.md); [proofs of life, reports and receipts](upkeep.md)
+- **Overload:** [admission by capacity](admission.md); [the earlier shedding by price](shedding.md); [prices or credits](prices-or-credits.md); [when a shed flow returns](shed-flows.md); [grants](grants.md)
+- **Failures:** [finding a new gateway](rerooting.md); [planned ways out](ways-out.md); [meshes that did not heal](collapse.md); [noise that begins later](late-noise.md)

@@ -2,7 +2,7 @@
 
 ## The problem
 A controller took a vacant valve, told its application, and only then claimed it. Timed turns kept most rivals apart, but not
-[two standbys beside a third controller](bug-two-standbys-both-take-the-valve.md), nor [two that open a valve together](bug-both-controllers-take-a-newly-opened-valve.md). Both then got `on_charge`.
+[two standbys beside a third controller](bugs/two-standbys-both-take-the-valve.md), nor [two that open a valve together](bugs/both-controllers-take-a-newly-opened-valve.md). Both then got `on_charge`.
 
 ## Options
 Only the last was built.

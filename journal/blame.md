@@ -28,7 +28,7 @@ back. With slow disks, 949 of 986 blame the disks, and 12 say to look for interf
 - **A gateway's state would do for blame.** It takes a second to be sure of, and fast flows are marked 0.3 s after the
   crash. So outages count from the first missed pulses, and are forgotten if the gateway was only stalled.
 - **Only the lost gateway's own devices suffer.** Its neighbours' flows are shed to make room. Marks that begin in the
-  10 s after a loss were put down to it in any cell, and now only where its devices went (`bug-K18-blame-on-another-cells-gateway.md`).
+  10 s after a loss were put down to it in any cell, and now only where its devices went (`bugs/K18-blame-on-another-cells-gateway.md`).
 - **A device that is heard 5 s after the crash has found its way.** In a crowded mesh it falls silent again: 193 such
   marks said to check its power. A silence within the same mark now keeps the gateway as its cause.
 - **The blame ends with the fault.** After slow disks recovered, their misses still failed the flow's trial, and the

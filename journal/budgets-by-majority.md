@@ -30,9 +30,9 @@ Only the first column was built. The others were ruled out by the arguments give
 - Checkpoints have format 5. Formats 3 and 4 open (`OldCheckpoints.OfFormat3StillOpen`, `Budgets.OfFormat4StillOpen`).
 
 ## Holes that testers found in the argument
-Each took something for known that was not: [that a controller which is heard is saving](bug-cut-off-controller-seen-to-stop.md), [that a past once read stays read](bug-absent-standby-trusts-stale-budgets.md), and
-[that a first start means a new plant](bug-first-start-vouches-for-budgets.md).
+Each took something for known that was not: [that a controller which is heard is saving](bugs/cut-off-controller-seen-to-stop.md), [that a past once read stays read](bugs/absent-standby-trusts-stale-budgets.md), and
+[that a first start means a new plant](bugs/first-start-vouches-for-budgets.md).
 
 ## Left open
 - Disks that all go back in time can't be told from a power cut. To doubt them would cost 2,000 messages after every blackout (`Budgets.KnownIssueDisksThatAllGoBackInTimeRefillABudget`).
-- A sensor's escrow was left at its present pace. That is now fixed ([bug-alarm-unheard-as-controller-dies.md](bug-alarm-unheard-as-controller-dies.md)).
+- A sensor's escrow was left at its present pace. That is now fixed ([bugs/alarm-unheard-as-controller-dies.md](bugs/alarm-unheard-as-controller-dies.md)).

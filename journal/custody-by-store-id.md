@@ -2,7 +2,7 @@
 
 ## The problem
 The custodian decided for itself whether a disk was new, replaced, renamed or merely restarted, from boot counts, names and four notes. Each of its rules came from one bug, and
-[a majority of new machines still passed for a new plant](bug-new-machine-vouches-for-budgets.md), which refilled every budget. The swarm showed that as broken windows once it drew such faults.
+[a majority of new machines still passed for a new plant](bugs/new-machine-vouches-for-budgets.md), which refilled every budget. The swarm showed that as broken windows once it drew such faults.
 
 ## The design
 The table of stores now answers that question for history, so the custodian asks it. A disk is whole if its id is from the founding, or if it has copied its peers' checkpoints under its present id.
@@ -32,6 +32,6 @@ A newcomer is not whole yet but has lost nothing, so it does not count towards a
 ## Limits
 Two renames of three gateways, with no run in between, spend the budgets though the third may have had every checkpoint. Only the disks that left could show that.
 
-A majority of new machines with founders' folders, with no witness left, is byte for byte a new plant. So is [a rollback with no witness](bug-restored-gateway-vouches-for-budgets.md).
+A majority of new machines with founders' folders, with no witness left, is byte for byte a new plant. So is [a rollback with no witness](bugs/restored-gateway-vouches-for-budgets.md).
 
 **Tests:** `HastyChanges.*`, `RenamingOneOfThree.*` and `Custody.*`, above all `AMajorityOfNewMachinesIsNoNewPlant`, `AnOlderDiskInAGatewaysOwnFolderIsNotWholeIfAWitnessIsLeft` and `ARestartIsSentNoCheckpointsByPeers`.

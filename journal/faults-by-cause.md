@@ -24,7 +24,7 @@ Mending by cause makes it easy to lose sight of a case, so each was looked up ag
 | Overcharged budgets (three cases) | fixed | `Bursts.ACalmFlowIsVouchedFor*`, `GridSensor.NorIfItsSecondReading*`, `CalmAcrossRestarts.PlannedExitsBetweenReadings*` |
 | Wrong blame | fixed; a limit behind a repeater | `Blame.AGatewayIsTheCauseOnlyWhile*`, `Observers.TheRepeaterOf*`, `Observers.Limit*` |
 | Two controllers take one valve | fixed | `Bids.*` |
-| A backup turns a returned gateway away | [fixed](bug-restored-gateway-does-not-link.md) | `test_a_gateways_backup_links_to_one_that_has_come_back` |
+| A backup turns a returned gateway away | [fixed](bugs/restored-gateway-does-not-link.md) | `test_a_gateways_backup_links_to_one_that_has_come_back` |
 | A revoked client is served | fixed | `MissedRevocation.*` |
 | Held frames; unseen loss of a fast flow; a revoked device relays | **open** with the default router | for the planned mesh, `HopGuards.*` and `PlannedMesh.ARevokedRelay*` |
 
@@ -51,7 +51,7 @@ Mending by cause makes it easy to lose sight of a case, so each was looked up ag
 | The page: choices lost at `apply`, and its header's counts | fixed | `test_a_change_of_the_lists_keeps_the_choices_and_the_past` |
 | The page: Headroom's order | fixed | `test_the_page_and_the_metrics_show_the_plans_headroom*` |
 | The page: links | fixed | `test_a_link_taken_at_now*`, `test_a_link_scrolls_to_its_flow` |
-| A silent first address hides the second | fixed; **open** for [a broker that accepts and is mute](bug-mqtt-mute-address-hides-broker.md) | `Tcp.OneAttemptGetsPastASilentAddress`, `test_a_silent_first_address*` |
+| A silent first address hides the second | fixed; **open** for [a broker that accepts and is mute](bugs/mqtt-mute-address-hides-broker.md) | `Tcp.OneAttemptGetsPastASilentAddress`, `test_a_silent_first_address*` |
 | A slow reader is cut off | fixed | `Tcp.APeerThatStopsReadingKeepsItsLinkAndLosesNothing` |
 | The first MQTT connection blocks | fixed | `test_it_soon_says_that_a_host_is_silent` |
 | History warns after the only gateway that ran is replaced | a limit | `Stores.LimitReplacingTheOnlyGatewayThatHasRunIsALoss` |

@@ -34,7 +34,7 @@ The first four were measured only together: on one cell, full frames went from 0
 The first of those runs had pre-empting switched off.
 
 **The share did not move:** 0.59 before and 0.62 after, on eight cells, which is within the noise. The shorter slot had brought
-a fault into the scheduler that hid any gain: bug-adjacent-slots-seem-to-collide.md.
+a fault into the scheduler that hid any gain: bugs/adjacent-slots-seem-to-collide.md.
 
 The old mesh keeps the old code and the old rule for merging, in copies that go when it does.
 

@@ -242,7 +242,7 @@ Each gateway's share was played by a process of its own once, on loopback. `marr
 
 A tester who wrote none of the code, a model, ran each seed once at 1874d22, half of them with two radios, on a machine with a load of 80 to 220.
 
-- **This check,** seeds 8201 to 8210: nine kept every promise, and 8202 [broke `wrong_cause`](bug-silent-device-blamed-on-a-later-gateway-loss.md).
+- **This check,** seeds 8201 to 8210: nine kept every promise, and 8202 [broke `wrong_cause`](bugs/silent-device-blamed-on-a-later-gateway-loss.md).
 - **A second check that shares no code with it,** ten seeds and 2,513,931 hand-overs: its judge, written for 0.1.0, called all ten broken. The tester traced each violation to the judge: a repeated `admitted`, which the manual now allows (143),
   two controllers' words within a handover's second (14), and a grant of the Modbus server's (1). In five seeds the last history query came too late for 27 flows; their 27,134 acknowledged messages were each on two disks.
 - **Not traced:** in that second check few valves were promised at the end, and some flows read `slow_disk`. The load is the likely cause.

@@ -46,4 +46,4 @@ stronger, which may offset estimates that were too gloomy. The uncorrected RSSI 
 
 A usual device holds a quarter of its 128 KiB, so we expected the test to pass at once. A relay with full tables and sixteen valves
 held 150 KiB. Dropping receipts too old to repeat, and not doubling a full queue, gave 139. Not doubling the table of routes past its limit gave 105.
-A device with some dozens of valves still does not fit, and [only the worst are refused](bug-device-has-too-many-flows.md).
+A device with some dozens of valves still does not fit, and [only the worst are refused](bugs/device-has-too-many-flows.md).

@@ -37,7 +37,7 @@ lost two disks.
 A peer could vouch that a disk ends where it last heard from it. But it can't tell a death from a partition: a partition
 followed 30 s later by two old disks looks just like a clean power cut. And when all gateways lose power, no witness is
 left. A wrong "complete" is worse than a needless warning, so the warning stays, and it names the span and both causes.
-A controller that remembered the last batch it was given could settle most cases; that was not built. `PowerCut.KnownIssue*` show the needless warning, for that time and for [earlier commands](bug-late-rows-lost-without-warning.md).
+A controller that remembered the last batch it was given could settle most cases; that was not built. `PowerCut.KnownIssue*` show the needless warning, for that time and for [earlier commands](bugs/late-rows-lost-without-warning.md).
 
 A clean stop needs no witness. A mark on the disk alone would not do, because a backup taken then carries the mark too. So the
 mark holds the boot count, which is never put back, and counts only if no start has raised it since.

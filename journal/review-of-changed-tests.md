@@ -35,7 +35,7 @@ A fault test may change its limit, timing, workload or seed only for one that is
 ## Looser, and left so
 
 `failover.herd` has gained an allowance of three late flows for seed 2, as `crash-in-alarm` lost one of eight. Longer reports drew the old mesh's luck anew, and the
-open bug (bug-herd-way-out-unknown.md) moved. The five seeds together reach 93.8%, against an aim of 95%. Only a fix of that bug would tighten it.
+open bug (bugs/herd-way-out-unknown.md) moved. The five seeds together reach 93.8%, against an aim of 95%. Only a fix of that bug would tighten it.
 
 ## The swarm's own changes
 

@@ -24,7 +24,7 @@ libmosquitto's blocking connect waits for each address as long as TCP does. Neit
 | Its non-blocking connect | not built: it never tries a second address |
 | **Interrupt the call with a signal every 2 s** | `connect()` fails with EINTR, and the library goes on. It needs no probe. It rests on the library not retrying after EINTR, which the test would show |
 
-A first address that accepts connections and then says nothing still hides a broker's second ([open](bug-mqtt-mute-address-hides-broker.md)).
+A first address that accepts connections and then says nothing still hides a broker's second ([open](bugs/mqtt-mute-address-hides-broker.md)).
 
 ## A peer that does not read
 

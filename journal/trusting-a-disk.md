@@ -26,7 +26,7 @@ So Y takes X's list as its own. It is rid of it when Z supplies the batches, and
 1. **The boot ledger.** It knows earlier lives, but keeps only the highest count, and a restored counter overtakes that within a second.
 2. **Every peer, at every start.** Sound, but with one gateway dead, each planned restart of another would leave history in doubt until it is back.
 3. **Every peer, or one that is whole if the folder shows no sign of being a copy.** Chosen. It is wrong only if a folder is rolled back in place, the witness was away for all of the
-   lost life, and the gateway that knows is down. It is put right when that one returns, if the gateway has not restarted since. A tester [showed that](bug-absent-witness-confirms-a-rollback.md), so one witness now does only for a planned restart.
+   lost life, and the gateway that knows is down. It is put right when that one returns, if the gateway has not restarted since. A tester [showed that](bugs/absent-witness-confirms-a-rollback.md), so one witness now does only for a planned restart.
 
 A folder that is known to be a copy is in doubt without asking.
 Lives are random numbers. A disk lists its last 64, and a peer keeps one for each gateway until that gateway lists it.
@@ -49,4 +49,4 @@ A wrong clock that wipes rows needs a step and a trim in one trial, and no such 
 
 ## Still open
 
-If every gateway that knew of a life is replaced at once, only [a controller that runs on](bug-every-gateway-replaced-at-once.md) can tell.
+If every gateway that knew of a life is replaced at once, only [a controller that runs on](bugs/every-gateway-replaced-at-once.md) can tell.

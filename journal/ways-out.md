@@ -80,7 +80,7 @@ Dropping one kind of frame at a time (repeats, visits, sweeps, further hellos) s
 
 ## What binds
 
-This was before the [later fixes](bug-herd-way-out-unknown.md).
+This was before the [later fixes](bugs/herd-way-out-unknown.md).
 
 The gate judges five seeds together, and one seed in which the cluster is not back fails it. That still happens to about one seed in twenty, so **about a quarter of all batches of `herd` would fail.**
 The causes left are a way out that was never heard or was misjudged by its survey, and a first appointment that takes seconds to agree over a link that loses most tries.

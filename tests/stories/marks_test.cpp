@@ -185,7 +185,7 @@ protected:
     }
 };
 
-// In about one future of 70, a slow flow returns in a lull (journal/bug-slow-valve-readmitted-behind-weak-link.md).
+// In about one future of 70, a slow flow returns in a lull (journal/bugs/slow-valve-readmitted-behind-weak-link.md).
 TEST_P(FarFlows, AreMarkedWithinTwoSecondsWhenARelayHardlyHears) {
     constexpr std::size_t futures = 20;
     const std::vector flows = behind_bad_relay({.drop = 0.88});

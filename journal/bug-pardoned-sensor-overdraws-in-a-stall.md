@@ -1,11 +1,0 @@
-# A sensor that returned at an alarm's end overdrew its window in a short stall
-
-- **Found by** the tester of the record, a model. It came with [the smaller reserve](bug-calm-flow-waits-for-an-alarms-budget.md).
-- **Showed as** 112 promised misses of 100. Two outages in an alarm left 18, the alarm's end readmitted the flow, and in the next alarm the controller stalled for 1.7 s.
-- **Cause.** An alarm's end counted as a change, after which a sensor needs only the budget for its calm pace. But it mends no path. We had argued that `window` does not rest on the reserve, and forgot that a stalled controller marks nothing.
-- **Fix.** An alarm's start or end wipes out relapses as before, and leaves the reserve alone.
-- **Second fix.** The same tester showed that a controller's own stall counted as a gateway's return, since its count of answers rose as it woke. Only a gateway that comes while the controller listens now lowers the reserve.
-  And a sensor that has returned with the smaller reserve is marked as soon as an alarm is seen, unless it has the larger by then. So it promises no alarm that 0.1.0 would not have.
-- **Cost.** Such a sensor is out for its alarm. After a restart of all gateways, flows need the full reserve.
-- **Left open.** An alarm that begins within [a stall](bug-K11c-late-controller-window.md), or three readings before it, is not seen in time.
-- **Tests.** `SpentInAnAlarm.*`, of which `LimitAfterAGatewaysReturn*` shows what is left.

@@ -1,7 +1,0 @@
-# Restarts of a standby that only reads overdrew a sensor's window
-
-- **Found by** the library's tester, a model.
-- **Showed as** 28 promised misses of 20.
-- **Cause.** That of [bug-standby-forgets-sensor-budget.md](bug-standby-forgets-sensor-budget.md).
-- **Fix.** The same.
-- **Test.** `Budgets.AStandbyWithoutAValveSavesItsSensorsBudgets`.
