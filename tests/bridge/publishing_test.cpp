@@ -19,7 +19,7 @@ public:
         return {.flow = flow, .state = state_, .in_charge = opened && !rival_, .vacant = !opened && !rival_};
     }
     [[nodiscard]] std::vector<GatewayStatus> gateways() const override { return {}; }
-    void subscribe(ControlListener& listener) override { listener_ = &listener; }
+    void subscribe(ControlListener& listener) override { listeners_.push_back(&listener); }
     void open(FlowId /*flow*/) override { opened = true; }
     void close(FlowId /*flow*/) override { opened = false; }
     void take_over(FlowId /*flow*/) override {}
@@ -30,18 +30,21 @@ public:
     void history(const HistoryQuery& /*query*/, std::function<void(History)> /*done*/) override {}
     void propose(const Directory& /*directory*/) override {}
 
-    void confirm(std::size_t command) { listener_->on_command_result(sent_.at(command)); }
+    void confirm(std::size_t command) {
+        for (ControlListener* listener : listeners_) listener->on_command_result(sent_.at(command));
+    }
     void fail_to_send(std::size_t command) {
         sent_.at(command).outcome = CommandOutcome::not_sent;
-        listener_->on_command_result(sent_.at(command));
+        for (ControlListener* listener : listeners_) listener->on_command_result(sent_.at(command));
     }
     void lose_to_rival() {
         rival_ = true;
-        if (opened) listener_->on_charge(valve, false);
+        if (!opened) return;
+        for (ControlListener* listener : listeners_) listener->on_charge(valve, false);
     }
     void enter(FlowState state) {
         state_ = state;
-        listener_->on_status(status(valve));
+        for (ControlListener* listener : listeners_) listener->on_status(status(valve));
     }
 
     bool opened = false;
@@ -50,7 +53,7 @@ private:
     bool rival_ = false;
     Directory listed_{.flows = {{"PV-1.OUT", "", {valve, Address{1}, Direction::down, 250ms, 100ms, 60ms, 0.99}}}};
     FlowState state_ = FlowState::pending;
-    ControlListener* listener_ = nullptr;
+    std::vector<ControlListener*> listeners_;
     std::vector<CommandResult> sent_;
 };
 

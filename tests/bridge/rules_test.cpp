@@ -84,7 +84,7 @@ TEST(ValveWrites, KeepAValueFreshUntilOneIsLateOrUnconfirmed) {
 
 TEST(RegisterMap, GivesEveryPossibleFlowRegistersOfItsOwn) {
     for (int id = 0; id <= 0xffff; ++id) {
-        const auto [unit, address] = place_of(static_cast<FlowId>(id));
+        const auto [unit, address, table] = place_of(static_cast<FlowId>(id));
         ASSERT_LE(address + registers_per_flow, registers_per_unit);
         ASSERT_EQ(flow_at({unit, address}), static_cast<FlowId>(id));
         ASSERT_EQ(flow_at({unit, address + registers_per_flow - 1}), static_cast<FlowId>(id));

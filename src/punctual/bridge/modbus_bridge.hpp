@@ -1,5 +1,8 @@
 #pragma once
 
+#include <filesystem>
+
+#include "punctual/bridge/last_values.hpp"
 #include "punctual/bridge/modbus_server.hpp"
 #include "punctual/client/controller_client.hpp"
 
@@ -8,9 +11,9 @@ namespace punctual::bridge {
 /// Serves a live plant's registers while `loop` runs.
 class ModbusBridge final : private ControlListener {
 public:
-    /// Returns once the gateways have answered and it listens. Throws as `connect` and ModbusServer do.
+    /// Returns once the gateways have answered and it listens. Throws as `connect`, `read_map` and ModbusServer do.
     ModbusBridge(net::Loop& loop, const client::Access& access, const net::Endpoint& endpoint,
-                 const ModbusOptions& options);
+                 const ModbusOptions& options, const std::optional<std::filesystem::path>& map_file);
     /// For a planned exit.
     void finish();
 
@@ -25,7 +28,8 @@ private:
     /// With writes it is the plant's controller, so the history gets its marks of the sensors too.
     client::ControllerClient plant_;
     std::optional<RegisterBank> bank_;
-    std::optional<net::Ticker> releases_;
+    std::optional<LastValues> last_values_;
+    std::optional<net::Ticker> upkeep_;
     bool unsent_ = false;
     std::optional<ModbusServer> server_;
 };

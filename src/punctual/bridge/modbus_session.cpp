@@ -5,6 +5,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 
 namespace punctual::bridge {
@@ -16,7 +17,7 @@ constexpr std::size_t length_at = 4;
 constexpr std::size_t unit_at = 6;  ///< The header's length counts from here.
 constexpr std::size_t function_at = 7;
 constexpr std::size_t address_at = 8;
-constexpr std::size_t count_at = 10;
+constexpr std::size_t count_at = 10;  ///< A single write has its value here.
 constexpr std::size_t byte_count_at = 12;
 constexpr std::size_t values_at = 13;
 
@@ -36,30 +37,67 @@ int receive(TimedInput& input, Adu& adu) {
     return length > function_at && length <= adu.size() && take(unit_at, length) ? static_cast<int>(length) : 0;
 }
 
+struct Function {
+    enum class Kind : std::uint8_t { block_read, single_write, block_write };
+
+    int code;
+    Table table;
+    Kind kind;
+    std::size_t most;
+};
+using enum Function::Kind;
+
+constexpr std::array<Function, 8> functions{{
+    {MODBUS_FC_READ_COILS, Table::coil, block_read, MODBUS_MAX_READ_BITS},
+    {MODBUS_FC_READ_DISCRETE_INPUTS, Table::discrete, block_read, MODBUS_MAX_READ_BITS},
+    {MODBUS_FC_READ_HOLDING_REGISTERS, Table::holding, block_read, MODBUS_MAX_READ_REGISTERS},
+    {MODBUS_FC_READ_INPUT_REGISTERS, Table::input, block_read, MODBUS_MAX_READ_REGISTERS},
+    {MODBUS_FC_WRITE_SINGLE_COIL, Table::coil, single_write, 1},
+    {MODBUS_FC_WRITE_SINGLE_REGISTER, Table::holding, single_write, 1},
+    {MODBUS_FC_WRITE_MULTIPLE_COILS, Table::coil, block_write, MODBUS_MAX_WRITE_BITS},
+    {MODBUS_FC_WRITE_MULTIPLE_REGISTERS, Table::holding, block_write, MODBUS_MAX_WRITE_REGISTERS},
+}};
+
 /// libmodbus would refuse a bad count too, but only after a sleep, and it would discard the requests behind it.
 Refusal parse(const Adu& adu, std::size_t length, ModbusRequest& request) {
-    const int function = adu[function_at];
-    request.writes = function == MODBUS_FC_WRITE_MULTIPLE_REGISTERS;
-    if (!request.writes && function != MODBUS_FC_READ_HOLDING_REGISTERS && function != MODBUS_FC_READ_INPUT_REGISTERS) {
-        return Refusal::illegal_function;
-    }
-    const std::size_t count = word_at(adu, count_at);
-    const std::size_t most = request.writes ? MODBUS_MAX_WRITE_REGISTERS : MODBUS_MAX_READ_REGISTERS;
-    const bool fits =
-        request.writes ? length == values_at + 2 * count && adu[byte_count_at] == 2 * count : length == byte_count_at;
-    if (count == 0 || count > most || !fits) return Refusal::illegal_value;
-    request.first = {adu[unit_at], word_at(adu, address_at)};
+    request.function = adu[function_at];
+    const auto* function = std::ranges::find(functions, request.function, &Function::code);
+    if (function == functions.end()) return Refusal::illegal_function;
+    const bool bits = has_bits(function->table);
+    const std::size_t count = function->kind == single_write ? 1 : word_at(adu, count_at);
+    const std::size_t bytes = bits ? (count + 7) / 8 : 2 * count;
+    const bool fits = function->kind == block_write ? length == values_at + bytes && adu[byte_count_at] == bytes
+                                                    : length == byte_count_at;
+    if (count == 0 || count > function->most || !fits) return Refusal::illegal_value;
+    request.writes = function->kind != block_read;
+    request.first = {adu[unit_at], word_at(adu, address_at), function->table};
     request.words.resize(count);
-    for (std::size_t i = 0; request.writes && i < count; ++i) request.words[i] = word_at(adu, values_at + 2 * i);
+    if (function->kind == single_write) {
+        constexpr std::uint16_t coil_on = 0xff00;
+        const std::uint16_t value = word_at(adu, count_at);
+        if (bits && value != 0 && value != coil_on) return Refusal::illegal_value;
+        request.words[0] = bits ? value / coil_on : value;
+    }
+    for (std::size_t i = 0; function->kind == block_write && i < count; ++i)
+        request.words[i] = bits ? (adu.at(values_at + i / 8) >> (i % 8)) & 1 : word_at(adu, values_at + 2 * i);
     return Refusal::none;
 }
 
+/// libmodbus picks the table by the function, so each of the four is a window on just the request's addresses.
 int reply(modbus_t* context, const Adu& adu, int length, ModbusRequest& request) {
     const int count = static_cast<int>(request.words.size());
-    modbus_mapping_t window{.nb_input_registers = count,
-                            .start_input_registers = request.first.address,
+    const int first = request.first.address;
+    std::vector<std::uint8_t> bits(request.words.begin(), request.words.end());
+    modbus_mapping_t window{.nb_bits = count,
+                            .start_bits = first,
+                            .nb_input_bits = count,
+                            .start_input_bits = first,
+                            .nb_input_registers = count,
+                            .start_input_registers = first,
                             .nb_registers = count,
-                            .start_registers = request.first.address,
+                            .start_registers = first,
+                            .tab_bits = bits.data(),
+                            .tab_input_bits = bits.data(),
                             .tab_input_registers = request.words.data(),
                             .tab_registers = request.words.data()};
     return modbus_reply(context, adu.data(), length, &window);

@@ -13,9 +13,10 @@
 namespace punctual::bridge {
 
 struct ModbusRequest {
+    int function = 0;
     bool writes = false;
     RegisterPlace first;
-    std::vector<std::uint16_t> words;  ///< To write, or to be filled in.
+    std::vector<std::uint16_t> words;  ///< To write, or to be filled in. A bit takes a word.
     Reception reception;
 };
 

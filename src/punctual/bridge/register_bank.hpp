@@ -1,13 +1,9 @@
 #pragma once
 
-#include <array>
-#include <map>
-#include <span>
+#include <memory>
 
+#include "punctual/bridge/process_image.hpp"
 #include "punctual/bridge/register_map.hpp"
-#include "punctual/bridge/valve_writes.hpp"
-#include "punctual/controller/control_port.hpp"
-#include "punctual/values/payload_format.hpp"
 
 namespace punctual::bridge {
 
@@ -26,54 +22,36 @@ struct ModbusOptions {
     bool low_word_first = false;
 };
 
-/// What a plant's registers hold, and what a write to them does. It does no I/O.
+/// What a plant's registers and bits hold, and what a write to them does. It does no I/O.
 class RegisterBank final : private ControlListener {
 public:
-    /// Opens every flow of readings on `port`, now and as they are added. The port must stop before this does.
-    RegisterBank(ControlPort& port, const ModbusOptions& options);
+    /// Without a layout it has the default one. The port must stop before this does.
+    RegisterBank(ControlPort& port, const ModbusOptions& options, std::unique_ptr<RegisterLayout> layout = nullptr);
 
-    /// Qualities and ages are worked out at the port's `now`. The registers must all be within one unit.
+    /// Qualities and ages are worked out at the port's `now`. A bit takes one word.
     Refusal read(RegisterPlace first, std::span<std::uint16_t> words) const;
-    /// Sends one command, whose deadline counts from its reception. The first write to a valve takes charge of it.
+    /// Sends one command to each valve that is written. A wrong address or value stops them all. A valve that can't be
+    /// commanded stops no other, whose watchdog would fire.
     Refusal write(RegisterPlace first, std::span<const std::uint16_t> words, const Reception& reception);
-    /// Gives up the valves that are no longer written to, so that other controllers may have them.
-    void release_idle_valves();
+    void release_idle_valves() { image_.release_idle_valves(); }
+
+    [[nodiscard]] const RegisterLayout& layout() const { return *layout_; }
+    [[nodiscard]] ProcessImage& image() { return image_; }
 
 private:
-    struct Tag {
-        std::optional<FlowSpec> flow;
-        PayloadFormat format;
-        FlowState state = FlowState::pending;
-        Payload payload;  ///< The last reading, or the last command that the valve confirmed.
-        Instant sent_after = Instant::min();
-        CommandId confirmed{};
-        ValveWrites writes;
-        Instant written_until = Instant::min();  ///< How long the last write would hold the valve.
-    };
+    /// For each valve, its numbers by their place in a command.
+    using Written = std::map<FlowId, std::map<std::size_t, double>>;
 
-    struct Hold {
-        Instant until = Instant::min();
-        std::optional<CommandId> lone;  ///< The one command that it rests on, if no write came shortly before.
-    };
+    void on_directory(const Directory& directory) override { layout_->follow(directory); }
 
-    void on_reading(const Reading& reading) override;
-    void on_status(const FlowStatus& status) override;
-    void on_command_result(const CommandResult& result) override;
-    void on_charge(FlowId flow, bool in_charge) override;
-    void on_directory(const Directory& directory) override;
-
-    void keep(FlowId flow, const Payload& payload, Instant sent_after);
-    [[nodiscard]] const Tag* find(FlowId flow) const;
-    [[nodiscard]] std::array<std::uint16_t, registers_per_flow> registers_of(RegisterPlace place) const;
-    /// Nothing if the flow can't take these values.
-    [[nodiscard]] std::optional<Payload> command_in(std::span<const std::uint16_t> words,
-                                                    const PayloadFormat& format) const;
+    [[nodiscard]] double raw_number(const Point& point, const Sample& sample) const;
+    /// Nothing unless the words are all of some valves' values, once each.
+    [[nodiscard]] std::optional<Written> decode(RegisterPlace first, std::span<const std::uint16_t> words) const;
 
     ControlPort& port_;
-    ModbusOptions options_;
-    std::size_t most_values_ = 1;   ///< Of any flow. The units of further ones do not exist.
-    std::vector<Tag> tags_;         ///< By flow number.
-    std::map<FlowId, Hold> holds_;  ///< The valves that are open.
+    bool allow_writes_;
+    std::unique_ptr<RegisterLayout> layout_;
+    ProcessImage image_;
 };
 
 }  // namespace punctual::bridge

@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include "punctual/bridge/map_columns.hpp"
+#include "punctual/bridge/map_file.hpp"
 #include "punctual/bridge/modbus_bridge.hpp"
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
@@ -20,6 +22,8 @@ public:
         arguments.flag("--allow-writes", options_.allow_writes, "Let every client command valves");
         arguments.flag("--low-word-first", options_.low_word_first,
                        "A value's first register is its low word, as mbpoll without -B has it");
+        arguments.add("--map-file", map_file_, "A register map of your own, as CSV, in place of the default one")
+            .called("FILE");
         arguments.flag("--map", map_, "Print the register map as CSV, and serve nothing");
         arguments.footer("Example: mbpoll -p 1502 -0 -r 36 -t 3:float -B 127.0.0.1");
     }
@@ -32,15 +36,18 @@ public:
         if (map_) {
             client::ControllerClient plant(loop, access, {.role = ControllerRole::observer});
             plant.connect();
-            fmt::print("{}", bridge::register_map(plant.directory()));
+            fmt::print("{}", map_file_ ? bridge::map_text(bridge::read_map(*map_file_, plant.directory(), options_))
+                                       : bridge::register_map(plant.directory()));
             return ExitStatus::ok;
         }
         if (options_.allow_writes) require_command_right(access);
-        bridge::ModbusBridge server(loop, access, endpoint, options_);
+        bridge::ModbusBridge server(loop, access, endpoint, options_, map_file_);
         const RefusalNews refusals(loop, server.plant());
         loop.stop_on_signals();
-        host::log_line(fmt::format("serving {} flows on {}, {}; Ctrl-C stops", server.plant().directory().flows.size(),
-                                   to_string(endpoint), options_.allow_writes ? "with writes to valves" : "read-only"));
+        const std::string served =
+            map_file_ ? map_file_->string() : fmt::format("{} flows", server.plant().directory().flows.size());
+        host::log_line(fmt::format("serving {} on {}, {}; Ctrl-C stops", served, to_string(endpoint),
+                                   options_.allow_writes ? "with writes to valves" : "read-only"));
         loop.run();
         server.finish();
         return ExitStatus::ok;
@@ -50,6 +57,7 @@ private:
     LivePlantOptions plant_;
     std::string listen_ = "1502";
     bridge::ModbusOptions options_;
+    std::optional<std::filesystem::path> map_file_;
     bool map_ = false;
 };
 

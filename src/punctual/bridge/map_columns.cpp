@@ -1,0 +1,198 @@
+#include "punctual/bridge/map_columns.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "punctual/record/csv_file.hpp"
+
+namespace punctual::bridge {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr std::size_t most_rows = 1'000'000;
+constexpr std::array table_names{"coil"sv, "discrete"sv, "input"sv, "holding"sv};
+/// The first digit of each table's reference numbers.
+constexpr std::string_view table_digits = "0134";
+constexpr std::array shows_names{"value"sv, "quality"sv, "good"sv, "usable"sv, "age_ms"sv};
+constexpr std::array order_names{"high_first"sv, "low_first"sv};
+constexpr std::array range_columns{"raw_low"sv, "raw_high"sv, "eu_low"sv, "eu_high"sv};
+
+/// Headings of other products' maps. To pass over one as the user's own would give wrong numbers.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 10> foreign_columns{{
+    {"gain", "use scale"},
+    {"factor", "use scale"},
+    {"scale_factor", "use scale"},
+    {"scaling", "use scale"},
+    {"multiplier", "use scale"},
+    {"raw_max", "use raw_low, raw_high, eu_low and eu_high"},
+    {"byte_order", "use word_order"},
+    {"swap", "use word_order"},
+    {"slave_id", "use unit_id"},
+    {"bit", "use a coil, a discrete input or a whole register"},
+}};
+
+/// Such as 40001 or 400001, which are both the first holding register.
+std::optional<RegisterPlace> reference_number(std::string_view text) {
+    if ((text.size() != 5 && text.size() != 6) || text.find_first_not_of("0123456789") != std::string_view::npos)
+        return std::nullopt;
+    const std::size_t table = table_digits.find(text[0]);
+    const int address = std::stoi(std::string(text.substr(1))) - 1;
+    if (table == std::string_view::npos || address < 0 || address >= registers_per_unit) return std::nullopt;
+    return RegisterPlace{.address = address, .table = static_cast<Table>(table)};
+}
+
+std::optional<RegisterPlace> read_place(const Sheet::Row& row) {
+    const std::string_view text = row.text("address");
+    const std::optional<RegisterPlace> reference = reference_number(text);
+    if (row.text("table").empty()) {
+        if (!reference && !text.empty()) {
+            row.place().blame(fmt::format(
+                "address {} is no reference number, such as 00001, 10001, 30001 or 40001; for an address that counts "
+                "from 0, give the table: {}",
+                shown(text), fmt::join(table_names, ", ")));
+        }
+        return reference;
+    }
+    const auto table = row.choice("table", table_names);
+    if (!table) return std::nullopt;
+    // A reference number of six digits, or with a zero in front, can't be meant as anything else.
+    if (reference && number(reference->table) == *table) {
+        if (text.size() == 6 || text[0] == '0') return reference;
+        row.place().blame(fmt::format(
+            "with a table, address {0} could be a reference number or count from 0; leave the table empty for the "
+            "first, or write {1}{2} for the second",
+            text, text[0], std::stoi(std::string(text)) + 1));
+        return std::nullopt;
+    }
+    const auto address = row.whole("address", {0, registers_per_unit - 1});
+    if (!address) return std::nullopt;
+    return RegisterPlace{.address = static_cast<int>(*address), .table = static_cast<Table>(*table)};
+}
+
+ValueType read_type(const Sheet::Row& row, const Point& point) {
+    using enum ValueType;
+    const bool bit = has_bits(point.place.table);
+    std::vector types = bit ? std::vector{boolean} : std::vector{uint16, int16, uint32, int32};
+    if (!bit && point.shows == Shows::value) types = {uint16, int16, uint32, int32, float32, float64};
+    std::vector<std::string_view> names(types.size());
+    std::ranges::transform(types, names.begin(), [](ValueType type) { return traits_of(type).name; });
+
+    if (bit && (point.shows == Shows::quality || point.shows == Shows::age_ms)) {
+        row.place().blame(fmt::format("a bit can't hold {}; give it a register, or show good or usable",
+                                      shows_names.at(number(point.shows))));
+    }
+    const std::string_view text = row.text("type");
+    if (const auto found = std::ranges::find(names, folded(text)); found != names.end())
+        return types[found - names.begin()];
+    // A default that followed the flow's type could change its width when the plant changes.
+    if (!text.empty() || (!bit && point.shows == Shows::value)) {
+        row.place().blame(fmt::format("type is {}, but this {} takes one of: {}", text.empty() ? "empty" : shown(text),
+                                      bit ? "bit" : "register", fmt::join(names, ", ")));
+    }
+    return types.front();
+}
+
+void read_scaling(const Sheet::Row& row, Encoding& encoding) {
+    encoding.scale = row.number("scale").value_or(1);
+    encoding.offset = row.number("offset").value_or(0);
+    if (encoding.scale == 0) row.place().blame("scale is 0; leave it empty for no scaling");
+
+    const auto given = [&](std::string_view column) { return !row.text(column).empty(); };
+    if (std::ranges::none_of(range_columns, given)) return;
+    if (!std::ranges::all_of(range_columns, given) || given("scale") || given("offset")) {
+        return row.place().blame(
+            fmt::format("give either scale and offset, or all of {}", fmt::join(range_columns, ", ")));
+    }
+    const limits::Range held{traits_of(encoding.type).least, traits_of(encoding.type).most};
+    const auto raw_low = row.number("raw_low", held);
+    const auto raw_high = row.number("raw_high", held);
+    const auto low = row.number("eu_low");
+    const auto high = row.number("eu_high");
+    if (!raw_low || !raw_high || !low || !high) return;
+    encoding.scale = (*high - *low) / (*raw_high - *raw_low);
+    encoding.offset = *low - *raw_low * encoding.scale;
+    if (!std::isnormal(encoding.scale)) row.place().blame("the low and high ends of a range must differ");
+}
+
+std::optional<double> read_substitute(const Sheet::Row& row, ValueType type) {
+    const std::string word = folded(row.text("substitute"));
+    if (word == "last") return std::nullopt;
+    if (word == "nan" && !traits_of(type).whole) return std::nan("");
+    const std::optional<double> raw = boolean_word(word) ? boolean_word(word) : row.number("substitute");
+    if (raw && !misfit(type, *raw).empty())
+        row.place().blame(fmt::format("substitute {} {}", *raw, misfit(type, *raw)));
+    return raw;
+}
+
+void check_unused_columns(const Sheet::Row& row, const Point& point) {
+    const auto refuse = [&](std::string_view column, std::string_view why) {
+        if (!row.text(column).empty()) row.place().blame(fmt::format("{} would have no effect; {}", column, why));
+    };
+    for (const auto& [column, instead] : foreign_columns) refuse(column, instead);
+    if (point.shows != Shows::value) {
+        for (const auto column : {"value"sv, "substitute"sv})
+            refuse(column, "leave it empty in a row that shows the whole flow's quality or age");
+    }
+    const Encoding& encoding = point.encoding;
+    if (point.shows == Shows::age_ms) {
+        if (encoding.scale < 0 || encoding.offset != 0) row.place().blame("an age takes a scale over 0, and no offset");
+    } else if ((point.shows != Shows::value || has_bits(point.place.table)) &&
+               (encoding.scale != 1 || encoding.offset != 0)) {
+        row.place().blame("a bit or a quality can't be scaled");
+    }
+}
+
+}  // namespace
+
+Sheet::Layout map_columns() {
+    Sheet::Layout layout{
+        .required = {"flow", "address"},
+        .optional = {"table", "value", "shows", "type", "scale", "offset", "raw_low", "raw_high", "word_order",
+                     "substitute"},
+        .numeric = {"address", "scale", "offset", "raw_low", "raw_high", "eu_low", "eu_high", "substitute"},
+        .most_rows = most_rows,
+        .short_optional = {"unit_id", "eu_low", "eu_high"},
+        .keyword_column = "type",
+        .keywords = type_names()};
+    for (const auto& [column, instead] : foreign_columns) layout.short_optional.push_back(column);
+    return layout;
+}
+
+Point read_point(const Sheet::Row& row, bool low_word_first) {
+    const std::optional<RegisterPlace> place = read_place(row);
+    const std::optional<std::size_t> shows = row.text("shows").empty() ? 0 : row.choice("shows", shows_names);
+    Point point{.shows = shows ? static_cast<Shows>(*shows) : Shows::quality};
+    if (!place || !shows) return point;
+    point.place = *place;
+    point.place.unit = static_cast<int>(row.whole("unit_id", {1, 247}).value_or(1));
+    point.encoding.type = read_type(row, point);
+    point.encoding.low_word_first = row.choice("word_order", order_names).value_or(low_word_first ? 1 : 0) == 1;
+    read_scaling(row, point.encoding);
+    point.substitute = read_substitute(row, point.encoding.type);
+    check_unused_columns(row, point);
+    if (place->address + point.encoding.width() > registers_per_unit)
+        row.place().blame(fmt::format("its {} registers go past the last address", point.encoding.width()));
+    return point;
+}
+
+std::string map_text(std::span<const MapRow> rows) {
+    std::string text = "unit_id,table,address,flow,value,shows,type,scale,offset,word_order,substitute\n";
+    for (const MapRow& row : rows) {
+        const auto& [place, flow, variable, shows, encoding, substitute] = row.point;
+        std::string address = fmt::to_string(place.address);
+        if (const auto mistaken = reference_number(address); mistaken && mistaken->table == place.table)
+            address = fmt::format("{}{}", address[0], place.address + 1);
+        text += fmt::format("{},{},{},{},{},{},{},{},{},{},", place.unit, table_names.at(number(place.table)), address,
+                            csv_field(row.flow), csv_text(row.value), shows_names.at(number(shows)),
+                            traits_of(encoding.type).name, encoding.scale, encoding.offset,
+                            order_names.at(encoding.low_word_first ? 1 : 0));
+        if (shows == Shows::value) text += substitute ? fmt::to_string(*substitute) : "last";
+        text += '\n';
+    }
+    return text;
+}
+
+}  // namespace punctual::bridge

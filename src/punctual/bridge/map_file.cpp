@@ -1,0 +1,127 @@
+#include "punctual/bridge/map_file.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "punctual/bridge/map_columns.hpp"
+
+namespace punctual::bridge {
+namespace {
+
+class MapReader {
+public:
+    MapReader(const std::filesystem::path& file, const Directory& directory)
+        : file_(file.string()), directory_(directory), formats_(formats_of(directory)) {
+        for (const FlowEntry& entry : directory.flows) names_.add(entry.name);
+    }
+
+    std::vector<MapRow> read(const ModbusOptions& options) {
+        const Sheet sheet(file_, map_columns(), mistakes_);
+        for (const Sheet::Row& row : sheet.rows()) add(row, options.low_word_first);
+        // A row that is missing for its own mistake would have the others blamed too.
+        mistakes_.throw_if_any();
+        if (rows_.empty()) sheet.whole_file().blame("has no rows");
+        for (const auto& [flow, row] : unguarded_) {
+            if (with_quality_.contains(flow)) continue;
+            blame(row, fmt::format("a stale value of {} would pass for a good one; add a row that shows its quality, "
+                                   "good or usable, or give a substitute (\"last\" keeps the stale value)",
+                                   shown(row.flow)));
+        }
+        std::ranges::stable_sort(rows_, {}, [](const MapRow& row) { return sort_key(row.point.place); });
+        check_overlaps();
+        if (options.allow_writes) check_commands();
+        mistakes_.throw_if_any();
+        return std::move(rows_);
+    }
+
+private:
+    void blame(const MapRow& row, const std::string& cause) { mistakes_.add(file_, row.line, cause); }
+
+    void add(const Sheet::Row& cells, bool low_word_first) {
+        MapRow row{.line = cells.place().line, .point = read_point(cells, low_word_first)};
+        if (cells.text("flow").empty()) return;
+        const auto listed = cells.place().look_up("flow", cells.text("flow"), names_);
+        if (!listed) return;
+        const FlowId flow = directory_.flows[*listed].spec.id;
+        row.flow = directory_.flows[*listed].name;
+        row.point.flow = flow;
+        if (row.point.shows == Shows::value) {
+            row.value = cells.text("value");
+            find_variable(row, formats_.at(flow).variables());
+            if (cells.text("substitute").empty()) unguarded_.emplace(flow, row);
+        } else if (row.point.shows != Shows::age_ms) {
+            with_quality_.insert(flow);
+        }
+        rows_.push_back(std::move(row));
+    }
+
+    void find_variable(MapRow& row, std::span<const Variable> variables) {
+        const auto place = find_value(variables, row.value);
+        if (!place) {
+            return blame(
+                row, fmt::format("value is {}, but must name one that {} has: {}",
+                                 row.value.empty() ? "empty" : shown(row.value), shown(row.flow), to_text(variables)));
+        }
+        row.point.variable = *place;
+        if (!row.value.empty()) row.value = variables[*place].name;
+        const ValueType type = variables[*place].type;
+        if (has_bits(row.point.place.table) && type != ValueType::boolean)
+            blame(row, fmt::format("a bit can't hold this value, whose type is {}", traits_of(type).name));
+    }
+
+    void check_overlaps() {
+        const MapRow* furthest = nullptr;
+        for (const MapRow& row : rows_) {
+            if (furthest != nullptr && sort_key(row.point.place) < end_key(furthest->point)) {
+                const int width = furthest->point.encoding.width();
+                blame(row, fmt::format("its address is taken by line {}{}", furthest->line,
+                                       width > 1 ? fmt::format(", which has {} registers", width) : ""));
+            }
+            if (furthest == nullptr || end_key(row.point) > end_key(furthest->point)) furthest = &row;
+        }
+    }
+
+    /// A command has all of its flow's values. To fill some in from an earlier write would carry that write out again.
+    void check_commands() {
+        for (std::size_t first = 0; first < rows_.size();) {
+            const MapRow& row = rows_[first];
+            std::set<std::size_t> given{row.point.variable};
+            ++first;
+            if (!row.point.flow || row.point.shows != Shows::value || !is_writable(row.point.place.table)) continue;
+            const PayloadFormat& format = formats_.at(*row.point.flow);
+            if (format.flow().direction != Direction::down) continue;
+            while (first < rows_.size() && continues(first) && given.insert(rows_[first].point.variable).second)
+                ++first;
+            if (given.size() == format.variables().size()) continue;
+            blame(row, fmt::format("one write must give all the values of {} ({}); put them side by side in one table, "
+                                   "or make this row an input, which is only read",
+                                   shown(row.flow), to_text(format.variables())));
+        }
+    }
+
+    /// Whether this row is a value of the same flow as the row before, and directly behind it.
+    [[nodiscard]] bool continues(std::size_t place) const {
+        const Point& before = rows_[place - 1].point;
+        const Point& point = rows_[place].point;
+        return point.shows == Shows::value && point.flow == before.flow && sort_key(point.place) == end_key(before);
+    }
+
+    std::string file_;
+    const Directory& directory_;
+    std::map<FlowId, PayloadFormat> formats_;
+    NameIndex names_;
+    Mistakes mistakes_;
+    std::vector<MapRow> rows_;
+    std::map<FlowId, MapRow> unguarded_;  ///< Each flow's first value that has no substitute.
+    std::set<FlowId> with_quality_;
+};
+
+}  // namespace
+
+std::vector<MapRow> read_map(const std::filesystem::path& file, const Directory& directory,
+                             const ModbusOptions& options) {
+    return MapReader(file, directory).read(options);
+}
+
+}  // namespace punctual::bridge
