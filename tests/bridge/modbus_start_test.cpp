@@ -75,6 +75,18 @@ TEST_F(Start, WaitsUntilHistoryIsWhole) {
     EXPECT_THAT(sample().numbers, ElementsAre(2));
 }
 
+TEST_F(Start, LetsTheGatewaysRestAfterLongSearches) {
+    plant.store(pressure, {2}, 30min);
+    last_values = std::make_unique<LastValues>(plant, image, true, plant.date());
+    plant.time += 3s;
+    plant.answer_queries();
+    EXPECT_EQ(sample().quality, Quality::none);
+    plant.time += 1001ms;
+    last_values->poll();
+    plant.answer_queries();
+    EXPECT_THAT(sample().numbers, ElementsAre(2));
+}
+
 TEST_F(Start, NeverGoesBackToAnEarlierValue) {
     const Reading on_its_way = plant.store(pressure, {1}, 200ms);
     plant.store(pressure, {2}, 100ms);

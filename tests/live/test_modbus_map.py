@@ -21,7 +21,7 @@ SLOW.PV,,,input,3,int16,0.01
 SLOW.PV,,quality,input,4
 SLOW.PV,,age_ms,input,5,,100
 """
-COIL, DISCRETE, INPUT, HOLDING = "0134"
+COIL, DISCRETE, INPUT, HOLDING = "0", "1", "3", "4"
 
 
 class ModbusMap(ServingTest):
@@ -86,7 +86,12 @@ class ModbusMap(ServingTest):
         self.addCleanup(os.kill, sensor, signal.SIGCONT)
         time.sleep(1)
         self.serve()
-        asked, words = eventually(lambda: seen if (seen := (time.time(), self.read(INPUT, 0, 6)))[1] else None)
+
+        def first_answer() -> tuple[float, list[float]] | None:
+            now, found = time.time(), self.read(INPUT, 0, 6)
+            return (now, found) if found else None
+
+        asked, words = eventually(first_answer)
         answered = time.time()
         for flow, life_s, (value, quality, age) in ("PT.PV", 0.7, words[:3]), ("SLOW.PV", 6.5, words[3:]):
             last = self.attempt("history", flow)[-1]

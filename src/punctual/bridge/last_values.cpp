@@ -11,6 +11,10 @@ namespace {
 /// A gateway searches for one query of a client at a time, so more than a few would only wait there.
 constexpr std::size_t most_running = 4;
 constexpr std::size_t page_rows = 1000;
+/// Searches take the gateways' time from the plant. They may run flat out for about 2.7 s, and then a quarter of the
+/// time.
+constexpr int time_factor = 4;
+constexpr Duration most_credit = 8s;
 
 }  // namespace
 
@@ -38,20 +42,23 @@ void LastValues::search_all() {
 }
 
 void LastValues::poll() {
-    while (running_ < most_running && !waiting_.empty() && waiting_.begin()->first <= port_.now()) {
+    while (running_ < most_running && !waiting_.empty() && waiting_.begin()->first <= port_.now() &&
+           paid_until_ < port_.now() + most_credit) {
         const Search search = std::move(waiting_.extract(waiting_.begin()).mapped());
         if (image_.lacks_value(search.flow.id)) ask(search);
     }
 }
 
 void LastValues::ask(const Search& search) {
-    ++running_;
+    if (running_++ == 0) charged_to_ = port_.now();
     const HistoryQuery query{.flow = search.flow.id,
                              .from = search.newest ? search.newest->at : date_.value_or(own_date_) - search.span,
                              .from_serial = search.newest ? search.newest->serial + 1 : 0,
                              .limit = page_rows};
     port_.history(query, [this, search](const History& answer) {
         --running_;
+        const Instant since = std::exchange(charged_to_, port_.now());
+        paid_until_ = std::max(paid_until_, since) + time_factor * (charged_to_ - since);
         on_answer(search, answer);
         poll();
     });

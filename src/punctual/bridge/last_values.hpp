@@ -45,6 +45,8 @@ private:
     Duration dating_span_ = 2s;
     std::multimap<Instant, Search> waiting_;  ///< By when each is due.
     std::size_t running_ = 0;
+    Instant charged_to_;                   ///< The searches' time up to here is in `paid_until_`.
+    Instant paid_until_ = Instant::min();  ///< When they will have had no more than their share of the time.
     std::vector<HistoryRow> undated_;
 };
 
