@@ -20,6 +20,9 @@ function(punctual_install_part target)
         return()
     endif()
     set_target_properties(${target} PROPERTIES EXPORT_NAME ${CMAKE_MATCH_1})
+    # So that it links into a shared library, such as the Python module. Its functions may still be inlined.
+    set_target_properties(${target} PROPERTIES POSITION_INDEPENDENT_CODE ON)
+    target_compile_options(${target} PRIVATE -fno-semantic-interposition)
     install(TARGETS ${target} EXPORT Punctual INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
     install(DIRECTORY src/punctual/${CMAKE_MATCH_1} DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/punctual
         FILES_MATCHING PATTERN *.hpp)

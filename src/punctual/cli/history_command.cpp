@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "punctual/cli/command.hpp"
-#include "punctual/cli/flow_choice.hpp"
 #include "punctual/cli/history_table.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/time_text.hpp"
 #include "punctual/client/controller_client.hpp"
+#include "punctual/client/flow_choice.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
 
@@ -97,7 +97,7 @@ private:
     /// Those that have rows of the kind that was asked for: at least one.
     [[nodiscard]] std::vector<FlowEntry> chosen_in(const Directory& directory) const {
         if (kind_ == "gateways") return gateways_in(directory);
-        const FlowChoice choice(directory, plant_.words());
+        const client::FlowChoice choice(directory, plant_.words());
         std::vector<FlowEntry> flows;
         std::ranges::copy_if(directory.flows, std::back_inserter(flows), [&](const FlowEntry& flow) {
             const bool sensor = flow.spec.direction == Direction::up;
@@ -117,7 +117,7 @@ private:
                 listed->role = Role::gateway;
             }
         }
-        const FlowChoice choice(directory, plant_.words());
+        const client::FlowChoice choice(directory, plant_.words());
         std::vector<FlowEntry> gateways;
         for (const DeviceEntry& device : directory.devices) {
             if (device.role == Role::gateway && choice.has(device))

@@ -4,10 +4,10 @@
 
 #include "punctual/air/survey.hpp"
 #include "punctual/cli/command.hpp"
-#include "punctual/cli/flow_choice.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/shared_options.hpp"
 #include "punctual/cli/survey_sources.hpp"
+#include "punctual/client/flow_choice.hpp"
 #include "punctual/links/json.hpp"
 #include "punctual/links/text.hpp"
 #include "punctual/record/csv_file.hpp"
@@ -102,7 +102,7 @@ private:
     }
 
     static std::vector<links::Device> chosen(const SurveyedPlant& plant, const std::vector<std::string>& wanted) {
-        const FlowChoice choice(plant.directory, wanted);
+        const client::FlowChoice choice(plant.directory, wanted);
         std::set<Address> with_flows;
         for (const FlowEntry& flow : plant.directory.flows) {
             if (choice.has(flow)) with_flows.insert(flow.spec.device);

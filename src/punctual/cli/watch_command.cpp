@@ -3,11 +3,11 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/event_printer.hpp"
-#include "punctual/cli/flow_choice.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/notice_printer.hpp"
 #include "punctual/cli/refusal_news.hpp"
 #include "punctual/client/controller_client.hpp"
+#include "punctual/client/flow_choice.hpp"
 #include "punctual/live/stand_in.hpp"
 #include "punctual/plant/plant.hpp"
 
@@ -35,7 +35,7 @@ protected:
         live::StandIn valves(loop, [&](FlowId flow, const Payload& payload) {
             if (plant.status(flow).in_charge) plant.send(flow, payload);
         });
-        const FlowChoice chosen(plant.directory(), plant_.words());
+        const client::FlowChoice chosen(plant.directory(), plant_.words());
         open_flows_ = [&] {
             const auto formats = formats_of(plant.directory());
             std::vector<PayloadFormat> commanded;

@@ -129,6 +129,10 @@ FlowSpec ControllerClient::spec(std::string_view name) const {
 
 std::string ControllerClient::obstacle(const FlowSpec& wanted) const { return parts_->controller.obstacle(wanted); }
 
+void ControllerClient::missed(const Reading& reading) {
+    parts_->call([&] { parts_->controller.missed(reading); });
+}
+
 bool ControllerClient::ask_links(Address gateway, const wire::LinksWanted& wanted, wire::OnLinkPage answer) {
     bool asked = false;
     parts_->call([&] { asked = parts_->controller.ask_links(gateway, wanted, std::move(answer)); });

@@ -53,6 +53,8 @@ public:
     CommandId send(FlowId flow, const Payload& payload) { return send(flow, payload, now()); }
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
+    /// As in `Controller`.
+    void missed(const Reading& reading);
     /// As in `Controller`. Use it through a `LinkWatch`.
     bool ask_links(Address gateway, const wire::LinksWanted& wanted, wire::OnLinkPage answer);
     /// Makes the calls in `work` take place at one fresh reading of the clock, which it is given. Listeners may be

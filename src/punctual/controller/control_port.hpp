@@ -23,7 +23,10 @@ struct Reading {
     Instant handed_over;  ///< The clock reading that its deadline was checked against.
     Instant sent_after;   ///< It was sampled no sooner, and at most `uncertainty` later.
     Duration uncertainty{};
-    UtcTime sampled;  ///< `sent_after` by the controller's time of day.
+    UtcTime sampled;        ///< `sent_after` by the controller's time of day.
+    Instant expires;        ///< Its deadline, by this clock.
+    Instant sent_by;        ///< The latest that it is taken to have been sent, in judging the flow.
+    bool promised = false;  ///< Its flow was admitted when it was sent.
 };
 
 struct CommandResult {

@@ -66,6 +66,13 @@ bool Controller::ask_links(Address gateway, const wire::LinksWanted& wanted, wir
 
 std::string Controller::refusal() const { return logic_->around.refusal(); }
 
+void Controller::missed(const Reading& reading) {
+    auto* flow = dynamic_cast<control::ReadingFlow*>(logic_->flows.find(reading.flow));
+    if (flow == nullptr) return;
+    flow->on_withheld(reading);
+    logic_->flows.review(*flow);
+}
+
 void Controller::wind_up(Instant last_receipt) {
     logic_->around.last_receipt = std::min(logic_->around.last_receipt, last_receipt);
     // A promise that stayed open would count each command that is turned down from now on as a miss.

@@ -54,6 +54,9 @@ public:
     [[nodiscard]] Instant next_wakeup() const;
     /// Call it now and then, to follow corrections of the time of day. It only labels readings and history.
     void set_time_of_day(Instant now, UtcTime time_of_day);
+    /// Counts a reading that was handed over as a miss after all. For a listener that only queues readings: call it
+    /// once for each that `expires` in the queue, and soon, so that the flow's status is true of the whole way.
+    void missed(const Reading& reading);
     /// Begins a planned exit. It closes the valves that it is in charge of, and sends no command ever again.
     /// Commands that have no receipt by `last_receipt` end as `unknown`.
     void wind_up(Instant last_receipt);

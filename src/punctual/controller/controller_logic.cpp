@@ -456,9 +456,9 @@ void Controller::Logic::finish_round() {
 
 control::ReadingFlow* Controller::Logic::withhold(control::Notice& notice, Instant now) {
     auto* due = std::get_if<control::DueReading>(&notice);
-    if (due == nullptr || now <= due->expires || std::exchange(due->withheld, true)) return nullptr;
+    if (due == nullptr || now <= due->reading.expires || std::exchange(due->withheld, true)) return nullptr;
     auto* found = dynamic_cast<control::ReadingFlow*>(flows.find(due->reading.flow));
-    if (found != nullptr) found->on_withheld(*due);
+    if (found != nullptr) found->on_withheld(due->reading);
     return found;
 }
 

@@ -30,9 +30,6 @@ struct DirectoryChange {};
 /// A reading that is counted as on time. If a listener before it blocks past `expires`, it is a miss after all.
 struct DueReading {
     Reading reading;
-    Instant expires;
-    Between sent;
-    bool promised = false;
     bool withheld = false;
 };
 

@@ -297,19 +297,17 @@ void ReadingFlow::hand_over(const Arrival& arrival) {
     count_on_time(arrival.sent_after, delay);
     if (admission().admitted()) silence().add_on_time(sent, spec());
     const bool promised = sent.latest >= admission().admitted_from() && sent.earliest <= admission().admitted_until();
-    around().notices.emplace_back(DueReading{{arrival.flow, arrival.serial, arrival.payload, now, arrival.sent_after,
-                                              arrival.uncertainty, around().time_of_day(arrival.sent_after)},
-                                             expires,
-                                             sent,
-                                             promised});
+    around().notices.emplace_back(
+        DueReading{{arrival.flow, arrival.serial, arrival.payload, now, arrival.sent_after, arrival.uncertainty,
+                    around().time_of_day(arrival.sent_after), expires, sent.latest, promised}});
 }
 
-void ReadingFlow::on_withheld(const DueReading& due) {
+void ReadingFlow::on_withheld(const Reading& reading) {
     around().drops.on_drop(spec().id, DropReason::late_at_handover);
     around().withholding.insert(spec().id);
-    take_back(due.sent.earliest, due.promised);
-    if (due.promised) succession_.on_missed({.from = due.reading.serial, .count = 1}, next_.value_or(0));
-    if (admission().admitted() && due.promised) silence().take_back(due.sent);
+    take_back(reading.sent_after, reading.promised);
+    if (reading.promised) succession_.on_missed({.from = reading.serial, .count = 1}, next_.value_or(0));
+    if (admission().admitted() && reading.promised) silence().take_back({reading.sent_after, reading.sent_by});
 }
 
 void ReadingFlow::skip_to(Serial serial, Between witness, Witness kind) {

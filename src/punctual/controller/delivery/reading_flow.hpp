@@ -16,8 +16,8 @@ public:
     void on_proof(const Proof& proof) override;
     void on_checkpoint(const wire::Checkpoint& checkpoint) override;
     void on_replaced() override;
-    /// It expired on its way to a listener.
-    void on_withheld(const DueReading& due);
+    /// It expired on its way to the application.
+    void on_withheld(const Reading& reading);
     /// The stored readings that could show that an assumed miss did not happen. Its exposures take turns.
     std::optional<HistoryQuery> rows_wanted();
     void on_rows(const std::vector<HistoryRow>& rows);

@@ -1,11 +1,11 @@
-#include "punctual/cli/flow_choice.hpp"
+#include "punctual/client/flow_choice.hpp"
 
 #include <fmt/format.h>
 
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"
 
-namespace punctual::cli {
+namespace punctual::client {
 
 FlowChoice::FlowChoice(const Directory& directory, const std::vector<std::string>& names) {
     NameIndex flows;
@@ -36,4 +36,4 @@ bool FlowChoice::has(const FlowEntry& flow) const {
            loops_.contains(folded(flow.loop));
 }
 
-}  // namespace punctual::cli
+}  // namespace punctual::client

@@ -6,9 +6,9 @@
 
 #include "punctual/core/directory.hpp"
 
-namespace punctual::cli {
+namespace punctual::client {
 
-/// The flows that a command line names: by their own names, or else by their loops' or their devices'.
+/// The flows that a user names: by their own names, or else by their loops' or their devices'.
 class FlowChoice {
 public:
     /// No name chooses all. Throws BadInput for a name that the plant lacks.
@@ -26,4 +26,4 @@ private:
     std::set<Address> devices_;
 };
 
-}  // namespace punctual::cli
+}  // namespace punctual::client
