@@ -104,14 +104,6 @@ client::Access LivePlantOptions::access(Use use) const {
                     usual->string(), named.root.string()));
 }
 
-void require_command_right(const client::Access& access) {
-    const net::Identity identity = net::identity_of(access.credential);
-    if (identity.rights == net::Rights::commander) return;
-    throw BadInput(
-        fmt::format("{} may not command valves: `punctual credential NAME --command` makes a client that may",
-                    shown(identity.name)));
-}
-
 std::optional<net::Endpoint> endpoint_option(const std::string& option, const std::optional<std::string>& text) {
     if (!text) return std::nullopt;
     if (auto endpoint = net::parse_endpoint(*text)) return endpoint;

@@ -38,9 +38,6 @@ private:
     std::optional<std::filesystem::path> access_;
 };
 
-/// Throws BadInput for a credential that may only read.
-void require_command_right(const client::Access& access);
-
 /// Throws BadInput, which names `option`.
 std::optional<net::Endpoint> endpoint_option(const std::string& option, const std::optional<std::string>& text);
 

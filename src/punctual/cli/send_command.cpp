@@ -109,7 +109,7 @@ private:
     }
 
     [[nodiscard]] bool can_send(const FlowStatus& status) const {
-        return status.in_charge && (status.state == FlowState::admitted || (!promised_ && status.hops > 0));
+        return status.can_command() && (status.state == FlowState::admitted || !promised_);
     }
 
     void print(const std::string& flow, const FlowStatus& status, const CommandResult& result) const {

@@ -74,6 +74,14 @@ Access read_access(const std::filesystem::path& folder) {
     }
 }
 
+void require_command_right(const Access& access) {
+    const net::Identity identity = net::identity_of(access.credential);
+    if (identity.rights == net::Rights::commander) return;
+    throw BadInput(
+        fmt::format("{} may not command valves: `punctual credential NAME --command` makes a client that may",
+                    shown(identity.name)));
+}
+
 net::Connector gateway_connector(net::Loop& loop, const Access& access, const std::string& gateway) {
     return net::tls_connector(loop, access.credential, access.addresses.gateways.at(gateway),
                               {gateway, net::Rights::gateway});

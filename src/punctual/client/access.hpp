@@ -34,6 +34,8 @@ struct Access {
 
 /// Throws BadInput, also if others may read the credential. Links that use it follow its file as that is renewed.
 Access read_access(const std::filesystem::path& folder);
+/// Throws BadInput unless the credential may command valves.
+void require_command_right(const Access& access);
 
 net::Connector gateway_connector(net::Loop& loop, const Access& access, const std::string& gateway);
 /// Throws BadInput if the addresses have none for the air.

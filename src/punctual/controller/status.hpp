@@ -64,6 +64,9 @@ struct FlowStatus {
     int budget_left = 0;
     bool in_charge = false;  ///< This controller may command the valve.
     bool vacant = false;     ///< It would bid for the valve if it opened it: at once, if it is a primary.
+
+    /// This controller is in charge of the valve, and knows a way to it.
+    [[nodiscard]] bool can_command() const { return in_charge && (state == FlowState::admitted || hops > 0); }
 };
 
 /// Why a valve that another controller has admitted can't have this <D, q>. Empty if it can.
