@@ -1,4 +1,5 @@
 # What `cmake --install` and the Debian package hold: the programs, the client library, the plants and the manual.
+# The Python package installs itself, in src/punctual/python.
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 

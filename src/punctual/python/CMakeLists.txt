@@ -1,0 +1,26 @@
+# The Python package, which is left in python/ of the build folder.
+if(NOT PROJECT_IS_TOP_LEVEL)
+    return()
+endif()
+
+# Debian's own Python, unless -DPython_EXECUTABLE names another.
+find_program(Python_EXECUTABLE python3 HINTS /usr/bin REQUIRED)
+find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
+find_package(pybind11 CONFIG REQUIRED)
+
+set(package ${PROJECT_BINARY_DIR}/python/punctual)
+pybind11_add_module(python_module NO_EXTRAS connection.cpp inbox.cpp module.cpp records.cpp session.cpp)
+target_link_libraries(python_module PRIVATE punctual_client)
+target_link_options(python_module PRIVATE LINKER:--exclude-libs,ALL)
+set_target_properties(python_module PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
+# Bindings only pass calls on, and compile far sooner so.
+set_source_files_properties(module.cpp records.cpp PROPERTIES COMPILE_OPTIONS -O1)
+
+file(GLOB sources CONFIGURE_DEPENDS punctual/*.py punctual/*.pyi punctual/py.typed)
+foreach(source IN LISTS sources)
+    cmake_path(GET source FILENAME name)
+    configure_file(${source} ${package}/${name} COPYONLY)
+endforeach()
+
+install(TARGETS python_module DESTINATION lib/python3/dist-packages/punctual)
+install(FILES ${sources} DESTINATION lib/python3/dist-packages/punctual)

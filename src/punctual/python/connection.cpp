@@ -1,0 +1,102 @@
+#include "punctual/python/connection.hpp"
+
+#include "punctual/client/flow_choice.hpp"
+#include "punctual/plant/words.hpp"
+#include "punctual/values/quality.hpp"
+
+namespace punctual::python {
+
+Connection::Connection(net::Loop& loop, const client::Access& access, ControllerRole role, Inbox& inbox)
+    : plant(loop, access, {.role = role}), loop_(loop), inbox_(inbox), observer_(role == ControllerRole::observer) {
+    plant.subscribe(*this);
+}
+
+const std::shared_ptr<const ListedFlow>& Connection::listed(FlowId flow) const {
+    const Known& known = flows_.at(flow);
+    if (known.version != version_) throw std::invalid_argument(shown(known.listed->name) + " has been removed");
+    return known.listed;
+}
+
+NamedGateway Connection::named(const GatewayStatus& status) const {
+    const auto& devices = plant.directory().devices;
+    const auto listed = std::ranges::find(devices, status.gateway, &DeviceEntry::address);
+    return {listed != devices.end() ? listed->name : devices_.at(status.gateway), status};
+}
+
+void Connection::subscribe(const std::vector<std::string>& names, bool wanted) {
+    const client::FlowChoice choice(plant.directory(), names);
+    std::set<FlowId> chosen;
+    for (const FlowEntry& flow : plant.directory().flows) {
+        if (choice.has(flow) && (observer_ || flow.spec.direction == Direction::up)) chosen.insert(flow.spec.id);
+    }
+    if (chosen.empty()) throw std::invalid_argument("nothing that is named has readings");
+    for (const FlowId flow : chosen) wanted ? plant.open(flow) : plant.close(flow);
+    if (!wanted) inbox_.forget(chosen);
+}
+
+void Connection::open_valve(FlowId flow) {
+    const ListedFlow& valve = *listed(flow);
+    if (valve.format.flow().direction != Direction::down)
+        throw std::invalid_argument(shown(valve.name) + " carries readings, not commands");
+    if (!valves_.insert(flow).second) throw std::invalid_argument(shown(valve.name) + " is open already");
+    plant.open(flow);
+}
+
+void Connection::close_valve(FlowId flow) {
+    if (valves_.erase(flow) > 0) plant.close(flow);
+}
+
+std::shared_future<CommandResult> Connection::send(FlowId flow, std::span<const std::string> words, Instant issued) {
+    const PayloadFormat& format = listed(flow)->format;
+    return commands_[plant.send(flow, format.command(format.parse(words)), issued)].get_future();
+}
+
+std::optional<Duration> Connection::commands_overdue_after() const {
+    std::optional<Duration> soonest;
+    for (const FlowId valve : valves_)
+        soonest = std::min(soonest.value_or(Duration::max()), stale_after(flows_.at(valve).listed->format.flow()));
+    return soonest;
+}
+
+void Connection::on_reading(const Reading& reading) {
+    const Known& known = flows_.at(reading.flow);
+    put(FlowReading{known.listed, reading, known.state});
+}
+
+void Connection::on_status(const FlowStatus& status) {
+    Known& known = flows_.at(status.flow);
+    known.state = status.state;
+    put(NamedStatus{known.listed->name, status});
+}
+
+void Connection::on_gateway(const GatewayStatus& status) { put(named(status)); }
+
+void Connection::on_command_result(const CommandResult& result) {
+    commands_.extract(result.id).mapped().set_value(result);
+}
+
+void Connection::on_charge(FlowId flow, bool in_charge) { put(ChargeChange{flows_.at(flow).listed->name, in_charge}); }
+
+void Connection::on_directory(const Directory& directory) {
+    if (version_ > 0) put(PlantChange{directory.version});
+    version_ = directory.version;
+    for (const DeviceEntry& device : directory.devices) devices_[device.address] = device.name;
+    auto formats = formats_of(directory);
+    for (const auto& [name, loop, spec] : directory.flows) {
+        Known& known = flows_[spec.id];
+        known.listed =
+            std::make_shared<ListedFlow>(ListedFlow{name, loop, devices_[spec.device], std::move(formats.at(spec.id))});
+        known.version = version_;
+    }
+}
+
+void Connection::put(Event event) {
+    inbox_.put(std::move(event));
+    if (std::exchange(announcing_, true)) return;
+    loop_.post([this] {
+        announcing_ = false;
+        inbox_.announce();
+    });
+}
+
+}  // namespace punctual::python

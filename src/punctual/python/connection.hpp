@@ -1,0 +1,57 @@
+#pragma once
+
+#include <future>
+#include <map>
+
+#include "punctual/client/controller_client.hpp"
+#include "punctual/python/inbox.hpp"
+
+namespace punctual::python {
+
+/// The client, and what is kept beside it on its own thread.
+class Connection final : private ControlListener {
+public:
+    Connection(net::Loop& loop, const client::Access& access, ControllerRole role, Inbox& inbox);
+
+    /// Throws std::invalid_argument for a flow that has been removed.
+    [[nodiscard]] const std::shared_ptr<const ListedFlow>& listed(FlowId flow) const;
+    [[nodiscard]] NamedGateway named(const GatewayStatus& status) const;
+    /// Opens or closes the flows of a `FlowChoice`. Only an observer's include valves, since opening one bids for it.
+    void subscribe(const std::vector<std::string>& names, bool wanted);
+    void take_over(FlowId flow) { plant.take_over(flow); }
+    void open_valve(FlowId flow);
+    void close_valve(FlowId flow);
+    /// `words` are as `PayloadFormat::parse` takes them.
+    std::shared_future<CommandResult> send(FlowId flow, std::span<const std::string> words, Instant issued);
+    /// After how long without a word from the program a command to some open valve is overdue.
+    [[nodiscard]] std::optional<Duration> commands_overdue_after() const;
+
+    client::ControllerClient plant;
+
+private:
+    void on_reading(const Reading& reading) override;
+    void on_status(const FlowStatus& status) override;
+    void on_gateway(const GatewayStatus& status) override;
+    void on_command_result(const CommandResult& result) override;
+    void on_charge(FlowId flow, bool in_charge) override;
+    void on_directory(const Directory& directory) override;
+    void put(Event event);
+
+    struct Known {
+        std::shared_ptr<const ListedFlow> listed;
+        FlowState state = FlowState::pending;
+        std::uint64_t version = 0;  ///< Of the last lists that had it.
+    };
+
+    net::Loop& loop_;
+    Inbox& inbox_;
+    bool observer_;
+    bool announcing_ = false;
+    std::map<FlowId, Known> flows_;
+    std::map<Address, std::string> devices_;
+    std::uint64_t version_ = 0;
+    std::set<FlowId> valves_;
+    std::map<CommandId, std::promise<CommandResult>> commands_;
+};
+
+}  // namespace punctual::python

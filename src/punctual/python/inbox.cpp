@@ -1,0 +1,72 @@
+#include "punctual/python/inbox.hpp"
+
+#include <utility>
+
+#include "punctual/host/host_clock.hpp"
+
+namespace punctual::python {
+namespace {
+
+/// Several for each flow of the largest plant, in some 30 MB. Past it, the oldest is dropped and counted.
+constexpr std::size_t most_changes = 100'000;
+
+}  // namespace
+
+void Inbox::put(Event event) {
+    const std::lock_guard lock(mutex_);
+    if (auto* reading = std::get_if<FlowReading>(&event)) return readings_.push_back(std::move(*reading));
+    if (changes_.size() == most_changes) {
+        changes_.pop_front();
+        ++losses_.lost_changes;
+    }
+    changes_.push_back(std::move(event));
+}
+
+std::vector<Reading> Inbox::take_expired() {
+    const std::lock_guard lock(mutex_);
+    const Instant now = host::machine_clock().now();
+    std::erase_if(readings_, [&](const FlowReading& waiting) {
+        if (now > waiting.reading.expires) expire(waiting.reading);
+        return now > waiting.reading.expires;
+    });
+    return std::exchange(expired_, {});
+}
+
+void Inbox::forget(const std::set<FlowId>& flows) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(readings_, [&](const FlowReading& waiting) { return flows.contains(waiting.reading.flow); });
+}
+
+std::optional<Event> Inbox::take(bool with_changes) {
+    const std::lock_guard lock(mutex_);
+    std::optional<Event> next;
+    if (with_changes && !changes_.empty()) {
+        next = std::move(changes_.front());
+        changes_.pop_front();
+    }
+    for (; !next && !readings_.empty(); readings_.pop_front()) {
+        if (host::machine_clock().now() > readings_.front().reading.expires) {
+            expire(readings_.front().reading);
+        } else {
+            next = std::move(readings_.front());
+        }
+    }
+    return next;
+}
+
+void Inbox::wait(bool with_changes, Duration patience) {
+    std::unique_lock lock(mutex_);
+    filled_.wait_for(lock, patience, [&] { return !readings_.empty() || (with_changes && !changes_.empty()); });
+}
+
+Inbox::Losses Inbox::losses() {
+    const std::lock_guard lock(mutex_);
+    return losses_;
+}
+
+void Inbox::expire(const Reading& reading) {
+    expired_.push_back(reading);
+    ++losses_.late_readings;
+}
+
+}  // namespace punctual::python

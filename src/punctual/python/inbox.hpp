@@ -1,0 +1,81 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <variant>
+
+#include "punctual/controller/control_port.hpp"
+#include "punctual/values/payload_format.hpp"
+
+namespace punctual::python {
+
+/// A flow as one version of the plant's lists has it. It never changes, so any thread may read it.
+struct ListedFlow {
+    std::string name;
+    std::string loop;
+    std::string device;
+    PayloadFormat format;
+};
+
+struct FlowReading {
+    std::shared_ptr<const ListedFlow> flow;
+    Reading reading;
+    FlowState state = FlowState::pending;
+};
+
+struct NamedStatus {
+    std::string flow;
+    FlowStatus status;
+};
+
+struct NamedGateway {
+    std::string name;
+    GatewayStatus status;
+};
+
+struct ChargeChange {
+    std::string flow;
+    bool in_charge = false;
+};
+
+struct PlantChange {
+    std::uint64_t version = 0;
+};
+
+using Event = std::variant<FlowReading, NamedStatus, NamedGateway, ChargeChange, PlantChange>;
+
+/// What the client's thread has for the program's. A reading leaves it within its deadline, or never.
+class Inbox {
+public:
+    void put(Event event);
+    /// Wakes those who wait. Once for all that came together is far cheaper than once for each.
+    void announce() { filled_.notify_all(); }
+    /// Takes out the readings that have expired since the last call. That is all that bounds their number.
+    std::vector<Reading> take_expired();
+    void forget(const std::set<FlowId>& flows);
+
+    /// Never waits. Changes come before readings, and are left where they are unless `with_changes`.
+    std::optional<Event> take(bool with_changes);
+    void wait(bool with_changes, Duration patience);
+
+    struct Losses {
+        std::uint64_t late_readings = 0;
+        std::uint64_t lost_changes = 0;
+    };
+    Losses losses();
+
+private:
+    void expire(const Reading& reading);
+
+    std::mutex mutex_;
+    std::condition_variable filled_;
+    std::deque<FlowReading> readings_;
+    std::deque<Event> changes_;
+    std::vector<Reading> expired_;
+    Losses losses_;
+};
+
+}  // namespace punctual::python

@@ -1,0 +1,235 @@
+// punctual._native, which punctual/_native.pyi describes.
+#include <pybind11/stl.h>
+
+#include "punctual/net/credential_file.hpp"
+#include "punctual/plant/plant.hpp"
+#include "punctual/plant/words.hpp"
+#include "punctual/python/records.hpp"
+#include "punctual/python/session.hpp"
+
+namespace punctual::python {
+namespace {
+
+/// A page of history is turned into objects with the GIL held, so it is kept to a few milliseconds' work.
+constexpr std::size_t rows_at_a_time = 2000;
+
+/// Python ends a daemon thread by unwinding it as it takes the GIL back. In `gil_scoped_release`'s destructor, that
+/// would abort the process.
+void without_gil(const std::function<void()>& waiting) {
+    PyThreadState* thread = PyEval_SaveThread();
+    waiting();
+    PyEval_RestoreThread(thread);
+}
+
+void raise_signals() {
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+}
+
+template <class Future>
+bool is_ready(const Future& future) {
+    return future.wait_for(0s) == std::future_status::ready;
+}
+
+/// For what takes the plant some time.
+template <class Future>
+auto await(Session& session, Future future) {
+    while (!is_ready(future)) {
+        session.touch();
+        without_gil([&] { future.wait_for(tick); });
+        raise_signals();
+    }
+    return future.get();
+}
+
+/// Has the client's thread do `work`, which is brief and must not touch Python.
+void perform(Session& session, const std::function<void(Connection&)>& work) {
+    std::future<void> done = session.call(work);
+    without_gil([&] { done.wait(); });
+    done.get();
+}
+
+template <class Work>
+auto ask(Session& session, const Work& work) {
+    std::invoke_result_t<Work, Connection&> answer{};
+    perform(session, [&](Connection& to) { answer = work(to); });
+    return answer;
+}
+
+struct EndSession {
+    void operator()(Session* session) const {
+        if (!session->inherited()) std::default_delete<Session>()(session);
+    }
+};
+using SessionHolder = std::unique_ptr<Session, EndSession>;
+
+ControllerRole role_named(const std::string& word) {
+    if (word == "observer") return ControllerRole::observer;
+    if (word == "primary") return ControllerRole::primary;
+    if (word == "standby") return ControllerRole::standby;
+    throw std::invalid_argument(shown(word) + " is not observer, primary or standby");
+}
+
+SessionHolder connect(const std::string& folder, const std::string& role_name, double timeout) {
+    const ControllerRole role = role_named(role_name);
+    const client::Access access = client::read_access(folder);
+    if (role != ControllerRole::observer) client::require_command_right(access);
+    if (const std::string warning = access.credential.file->warning(); !warning.empty())
+        py::module_::import("warnings").attr("warn")(warning);
+    SessionHolder session(new Session(access, role, from_seconds(timeout)));
+    try {
+        await(*session, session->connected());
+    } catch (const std::runtime_error& error) {
+        PyErr_SetString(PyExc_ConnectionError, error.what());
+        throw py::error_already_set();
+    }
+    return session;
+}
+
+/// An iterator in C++, so that no Python code runs between the check of a reading's deadline and the loop's body.
+struct Events {
+    Session* session;
+    bool with_changes;
+    net::MachineTime end;
+
+    [[nodiscard]] py::object next() const {
+        for (;;) {
+            raise_signals();
+            session->touch();
+            const net::MachineTime now = net::machine_now();
+            if (now >= end) throw py::stop_iteration();
+            // The GIL may have been long in coming back, so the deadline is checked only with it.
+            if (std::optional<Event> event = session->inbox.take(with_changes))
+                return std::visit([](auto& each) { return to_python(std::move(each)); }, *event);
+            without_gil([&] { session->inbox.wait(with_changes, std::min(tick, end - now)); });
+        }
+    }
+};
+
+Events events(Session& session, bool with_changes, std::optional<double> seconds) {
+    return {&session, with_changes, seconds ? net::machine_now() + from_seconds(*seconds) : net::MachineTime::max()};
+}
+
+py::list flows(Session& session) {
+    std::vector<std::shared_ptr<const ListedFlow>> listed;
+    perform(session, [&](Connection& to) {
+        for (const FlowEntry& flow : to.plant.directory().flows) listed.push_back(to.listed(flow.spec.id));
+    });
+    py::list made;
+    for (const auto& flow : listed) made.append(to_python(*flow));
+    return made;
+}
+
+py::tuple flow(Session& session, const std::string& name) {
+    const auto listed = ask(session, [&](Connection& to) { return to.listed(to.plant.flow(name)); });
+    return py::make_tuple(number(listed->format.flow().id), to_python(*listed));
+}
+
+py::object status(Session& session, const std::string& name) {
+    return to_python(ask(session, [&](Connection& to) {
+        const FlowId id = to.plant.flow(name);
+        return NamedStatus{to.listed(id)->name, to.plant.status(id)};
+    }));
+}
+
+py::list gateways(Session& session) {
+    std::vector<NamedGateway> all;
+    perform(session, [&](Connection& to) {
+        for (const GatewayStatus& gateway : to.plant.gateways()) all.push_back(to.named(gateway));
+    });
+    py::list made;
+    for (const NamedGateway& gateway : all) made.append(to_python(gateway));
+    return made;
+}
+
+void subscribe(Session& session, const std::vector<std::string>& names, bool wanted) {
+    perform(session, [&](Connection& to) { to.subscribe(names, wanted); });
+}
+
+using FlowNumber = std::underlying_type_t<FlowId>;
+
+template <void (Connection::*Action)(FlowId)>
+void on_valve(Session& session, FlowNumber flow) {
+    perform(session, [&](Connection& to) { (to.*Action)(FlowId{flow}); });
+}
+
+struct Sent {
+    Session* session;
+    std::shared_future<CommandResult> result;
+
+    [[nodiscard]] bool done() const { return is_ready(result); }
+    [[nodiscard]] py::tuple wait() const {
+        const CommandResult ended = await(*session, result);
+        return py::make_tuple(name(ended.outcome), ended.why, to_ms(ended.ended - ended.issued) / 1000);
+    }
+};
+
+Sent send(Session& session, FlowNumber flow, const std::vector<std::string>& words) {
+    const Instant issued = host::machine_clock().now();
+    return {&session, ask(session, [&](Connection& to) { return to.send(FlowId{flow}, words, issued); })};
+}
+
+py::tuple history(Session& session, const std::string& name, RowKind kind, std::optional<std::int64_t> from_us,
+                  std::optional<std::int64_t> to_us, Serial from_serial) {
+    HistoryQuery query{.kind = kind, .from_serial = from_serial, .limit = rows_at_a_time};
+    if (from_us) query.from = UtcTime{Duration{*from_us}};
+    if (to_us) query.to = UtcTime{Duration{*to_us}};
+    std::shared_ptr<const ListedFlow> listed;
+    std::optional<PastFormats> formats;
+    std::future<History> coming = ask(session, [&](Connection& to) {
+        query.flow = to.plant.flow(name);
+        listed = to.listed(query.flow);
+        formats.emplace(listed->format, to.plant.directory().instruments);
+        const auto answer = std::make_shared<std::promise<History>>();
+        to.plant.history(query, [answer](History found) { answer->set_value(std::move(found)); });
+        return answer->get_future();
+    });
+    const History page = await(session, std::move(coming));
+    const bool more = page.more && !page.rows.empty();
+    return py::make_tuple(to_python(page.rows, listed->name, formats.value()),
+                          more ? std::optional(page.rows.back().serial + 1) : std::nullopt, page.incomplete);
+}
+
+void translate(std::exception_ptr thrown) {
+    try {
+        std::rethrow_exception(std::move(thrown));
+    } catch (const BadInput& error) {
+        PyErr_SetString(PyExc_ValueError, error.what());
+    } catch (const Closed& error) {
+        PyErr_SetString(PyExc_ConnectionError, error.what());
+    } catch (const std::future_error&) {
+        PyErr_SetString(PyExc_ConnectionError, Closed().what());
+    }
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+    py::register_local_exception_translator(translate);
+    bind_reading(module);
+    py::enum_<RowKind>(module, "RowKind")
+        .value("arrival", RowKind::arrival)
+        .value("status", RowKind::status)
+        .value("command", RowKind::command);
+    py::class_<Events>(module, "Events")
+        .def("__iter__", [](const py::object& self) { return self; })
+        .def("__next__", &Events::next);
+    py::class_<Sent>(module, "Sent").def("done", &Sent::done).def("wait", &Sent::wait);
+    py::class_<Session, SessionHolder>(module, "Session")
+        .def(py::init(&connect))
+        .def("close", [](Session& session) { without_gil([&] { session.close(); }); })
+        .def("flows", flows)
+        .def("flow", flow)
+        .def("status", status)
+        .def("gateways", gateways)
+        .def("subscribe", subscribe)
+        .def("events", events, py::keep_alive<0, 1>())
+        .def("late_readings", [](Session& session) { return session.inbox.losses().late_readings; })
+        .def("lost_changes", [](Session& session) { return session.inbox.losses().lost_changes; })
+        .def("open_valve", &on_valve<&Connection::open_valve>)
+        .def("close_valve", &on_valve<&Connection::close_valve>)
+        .def("take_over", &on_valve<&Connection::take_over>)
+        .def("send", send, py::keep_alive<0, 1>())
+        .def("history", history);
+}
+
+}  // namespace punctual::python

@@ -1,0 +1,20 @@
+"""Readings, valve commands and history of a running Punctual plant.
+
+    with punctual.connect("state/clients/operator") as plant:
+        plant.subscribe("PT-101.PV")
+        for reading in plant.readings():
+            print(reading.time, reading.value, reading.quality)
+
+Durations are in seconds, and times are datetimes with a time zone.
+"""
+from ._native import Reading
+from .plant import Event, IncompleteHistory, Plant, Role, connect
+from .records import (ChargeChange, Flow, FlowState, FlowStatus, GatewayStatus, Outcome, PlantChange, Quality,
+                      StoredCommand, StoredStatus, StoredValue, Variable)
+from .valve import Command, CommandError, NotSent, Unconfirmed, Valve
+
+__all__ = [
+    "ChargeChange", "Command", "CommandError", "Event", "Flow", "FlowState", "FlowStatus", "GatewayStatus",
+    "IncompleteHistory", "NotSent", "Outcome", "Plant", "PlantChange", "Quality", "Reading", "Role", "StoredCommand",
+    "StoredStatus", "StoredValue", "Unconfirmed", "Valve", "Variable", "connect",
+]

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include "punctual/python/inbox.hpp"
+#include "punctual/values/revisions.hpp"
+
+// Makes the classes of punctual/records.py from the client's own. All of it needs the GIL.
+namespace punctual::python {
+
+namespace py = pybind11;
+
+/// Adds `Reading`, which stays in C++ because its age and quality are worked out when they are asked for.
+void bind_reading(py::module_& module);
+
+py::object to_python(FlowReading reading);
+py::object to_python(const ListedFlow& flow);
+py::object to_python(const NamedStatus& named);
+py::object to_python(const NamedGateway& named);
+py::object to_python(const ChargeChange& change);
+py::object to_python(const PlantChange& change);
+py::list to_python(const std::vector<HistoryRow>& rows, const std::string& flow, const PastFormats& formats);
+
+}  // namespace punctual::python

@@ -1,0 +1,164 @@
+"""The Python module on a running plant."""
+import ctypes
+import os
+import shutil
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from pathlib import Path
+from unittest import mock
+
+from live_plant import FLOWS, ServingTest, eventually
+from program import SOURCE
+
+PACKAGES = str(Path(os.environ["PUNCTUAL_BUILD"]) / "python")
+sys.path.insert(0, PACKAGES)
+import punctual  # noqa: E402
+
+DEADLINE_S = 0.5
+WAITER = """
+import punctual, threading
+with punctual.connect(role="primary") as plant:
+    threading.Thread(target=list, args=[punctual.connect().events()], daemon=True).start()
+    try:
+        print("waiting", flush=True)
+        next(plant.readings())
+    except KeyboardInterrupt:
+        print("interrupted")
+"""
+
+
+def hold_the_gil(seconds: float) -> None:
+    ctypes.PyDLL("libc.so.6").usleep(int(seconds * 1e6))
+
+
+class PythonTest(ServingTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.access = self.state / "clients/operator"
+        self.enterContext(mock.patch.dict(os.environ, PYTHONPATH=PACKAGES))
+
+    def python(self, *arguments: str | Path) -> subprocess.Popen[str]:
+        return self.start(*arguments, program=Path(sys.executable))
+
+
+class Readings(PythonTest):
+    def test_a_late_reading_never_looks_on_time(self) -> None:
+        self.run_plant()
+        plant = self.enterContext(punctual.connect(self.access))
+        plant.subscribe("pt-1")
+        kept = next(each for each in plant.readings(60) if each.quality == "good")
+        self.assertEqual((kept.flow, kept.on_time), ("PT-1.PV", True))
+
+        def take(seconds: float, pause: float) -> list[int]:
+            serials = []
+            for reading in plant.readings(seconds):
+                self.assertLess(time.time() - reading.time.timestamp(), DEADLINE_S + 0.1)
+                serials.append(reading.serial)
+                time.sleep(pause)
+            return serials
+
+        with self.subTest("another thread holds the GIL while this one waits"), ThreadPoolExecutor() as threads:
+            taking = threads.submit(take, 3, 0)
+            time.sleep(0.5)
+            hold_the_gil(1.5)
+            serials = taking.result()
+            self.assertEqual(serials, sorted(set(serials)))
+            self.assertGreaterEqual(plant.late_readings, 3)
+        self.assertEqual((kept.on_time, kept.quality), (False, "stale"))
+        self.assertGreater(kept.age, 3)
+
+        with self.subTest("the loop's body is slow, and the flow is marked for it"):
+            before = plant.late_readings
+            self.assertGreaterEqual(len(take(3, 1)), 2)
+            self.assertGreater(plant.late_readings, before + 5)
+            self.assertEqual(plant.status("PT-1.PV").state, "degraded")
+            states = [event.state for event in plant.events(0.1) if isinstance(event, punctual.FlowStatus)]
+            self.assertIn("degraded", states[states.index("admitted"):])
+
+        plant.unsubscribe("PT-1.PV")
+        self.assertEqual(list(plant.readings(0.5)), [])
+
+    def test_waits_end_and_mistakes_are_named(self) -> None:
+        run = self.run_plant()
+        with mock.patch.dict(os.environ, PUNCTUAL_ACCESS=str(self.access)):
+            waiter = self.python("-c", WAITER)
+        assert waiter.stdout
+        self.assertEqual(waiter.stdout.readline(), "waiting\n")
+        self.assertEqual(self.finish(waiter, interrupt=True), "interrupted\n")
+
+        reader = self.punctual("credential", "hmi").strip()
+        self.assertRaisesRegex(ValueError, "may not command", punctual.connect, reader, role="primary")
+        self.assertRaisesRegex(ValueError, "nowhere", punctual.connect, self.scratch / "nowhere")
+        plant = self.enterContext(punctual.connect(reader))
+        self.assertRaises(PermissionError, plant.valve, "PV-1.OUT")
+        self.assertRaisesRegex(ValueError, 'did you mean "PT-1.PV"', plant.subscribe, "PT-1.PW")
+        self.assertRaisesRegex(ValueError, "no time zone", list, plant.history("PT-1.PV", datetime.now()))
+        self.assertRaises(ValueError, plant.readings, float("nan"))
+        self.assertEqual([each.gateway for each in plant.gateways()], ["GW-1", "GW-2", "GW-3"])
+
+        (self.plant / "flows.csv").write_text(FLOWS.replace("PT-3.PV,PT-3,up,200,500,0.9\n", ""))
+        plant.subscribe("PT-3.PV")
+        self.punctual("apply", self.plant)
+        self.assertTrue(any(isinstance(event, punctual.PlantChange) for event in plant.events(10)))
+        self.assertEqual([flow.name for flow in plant.flows()], ["PT-1.PV", "PT-2.PV", "PV-1.OUT"])
+
+        self.finish(run, interrupt=True)
+        self.assertRaises(punctual.IncompleteHistory, list, plant.history("PT-1.PV"))
+        self.assertRaisesRegex(ConnectionError, "no gateway answers", punctual.connect, reader, timeout=0.2)
+        with ThreadPoolExecutor() as threads:
+            waiting = threads.submit(lambda: list(plant.readings()))
+            plant.close()
+            self.assertRaises(ConnectionError, waiting.result)
+        self.assertRaises(ConnectionError, plant.flows)
+
+
+class Commands(PythonTest):
+    def test_the_example_meters_a_batch_and_history_has_it(self) -> None:
+        shutil.copytree(SOURCE / "examples/instrument/plant", self.plant, dirs_exist_ok=True)
+        self.run_plant("--without", "SKID")
+        skid = self.start(self.state / "devices", program=Path(os.environ["PUNCTUAL"]).with_name("instrument_skid"))
+        assert skid.stdout
+        self.assertRegex(self.finish(self.python(SOURCE / "examples/python/batch.py", self.access)),
+                         r"\{'flow': 5.0, 'total': 1\d, 'empty': False\}\n$")
+        self.assertEqual([skid.stdout.readline(), skid.stdout.readline()], ["open\n", "shut\n"])
+
+        with punctual.connect(self.access, role="primary") as plant, plant.valve("PUMP.OUT") as pump:
+            self.assertEqual(plant.flow("pump.out").variables[0], punctual.Variable("speed", "int32", "rpm"))
+            self.assertEqual((plant.flow("XV.OUT").watchdog, plant.flow("XV.OUT").fail_safe), (3, {"value": False}))
+            self.assertRaisesRegex(ValueError, "carries readings", plant.valve, "PT.PV")
+            self.assertRaisesRegex(ValueError, "0.5 is not true, false, 1 or 0", pump.send, 900, run=0.5)
+            self.assertRaises(ValueError, pump.send, float("nan"), True)
+            pump.wait_until_ready(60)
+            pump.send(run=True, speed=900).wait()
+
+        end = datetime.now(UTC)
+        time.sleep(DEADLINE_S)
+        with punctual.connect(self.access) as plant:
+            self.assertEqual([(row.values, row.outcome, row.issuer) for row in plant.command_history("PUMP.OUT")],
+                             [({"speed": 900, "run": True}, "confirmed", "operator")])
+            self.assertIs(list(plant.history("XV.OUT"))[-1].value, False)
+            self.assertEqual([(row.serial, row.payload.hex(), row.fault) for row in plant.history("FT.PV", end=end)],
+                             [(row["serial"], row["payload"], row.get("fault", ""))
+                              for row in self.attempt("history", "FT.PV", "--to", end.isoformat())])
+            self.assertEqual([row.state for row in plant.status_history("XV.OUT")],
+                             [row["state"] for row in self.attempt("history", "XV.OUT", "--kind", "status")])
+
+    def test_a_standby_takes_the_valve_of_a_program_that_hangs(self) -> None:
+        self.run_plant()
+        with (punctual.connect(self.access, role="primary") as plant, plant.valve("PV-1.OUT") as valve,
+              punctual.connect(self.access, role="standby") as standby):
+            valve.wait_until_ready(60)
+            spare = standby.valve("PV-1.OUT")
+            for _ in range(8):
+                valve.send(1)
+                self.assertRaisesRegex(TimeoutError, "PV-1.OUT is ", spare.wait_until_ready, 0.25)
+            self.assertRaises(punctual.NotSent, spare.send(2).wait)
+
+            spare.wait_until_ready()
+            spare.send(2).wait()
+            self.assertRaises(punctual.CommandError, valve.send(3).wait)
+            valve.wait_until_ready(take_over=True)
+            eventually(lambda: plant.status("PV-1.OUT").in_charge and not standby.status("PV-1.OUT").in_charge)
