@@ -8,9 +8,8 @@ install(DIRECTORY plants examples DESTINATION ${CMAKE_INSTALL_DATADIR}/punctual)
 install(PROGRAMS tools/audit.py tools/make_plant.py tools/needless_marks.py
     DESTINATION ${CMAKE_INSTALL_DATADIR}/punctual/tools)
 install(DIRECTORY tools/plantgen DESTINATION ${CMAKE_INSTALL_DATADIR}/punctual/tools PATTERN __pycache__ EXCLUDE)
-# The pages that are left out are of no use without the source.
-install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/punctual
-    REGEX "/(benchmarks|checking|figures|install|loops|source|testing)(\\.md|\\.png)?$" EXCLUDE)
+# The page for developers is of no use without the source.
+install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/punctual PATTERN developing.md EXCLUDE)
 install(FILES packaging/punctual-gateway@.service DESTINATION lib/systemd/system)
 install(FILES CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/punctual)
 

@@ -18,7 +18,7 @@ To see why the system has its shape, read these five first: [a schedule instead 
 
 ## Promises and marks
 
-- **The rules that admit and mark:** [a lease and three rules](status-core.md); [the allowance for `relapsing`](allowance.md); [marking within 2 s](warnings.md); [the rules of 0.1.0](status-rules.md)
+- **The rules that admit and mark:** [a lease and three rules](status-core.md); [the rules in full, with proofs](status-proofs.md); [the allowance for `relapsing`](allowance.md); [marking within 2 s](warnings.md); [the rules of 0.1.0](status-rules.md)
 - **Budgets across restarts:** [by majority](budgets-by-majority.md); [confirmed once synced](checkpoints-synced.md); [fetched once](checkpoints-once.md); [judged by store id](custody-by-store-id.md); [assumed misses given back](assumed-misses.md)
 - **Who has a valve:** [fencing](fencing.md); [bids](bids.md); [where a fence is kept](fences-with-the-boot-count.md)
 - **A mark's reason:** [cause and blame](blame.md)
@@ -28,7 +28,7 @@ To see why the system has its shape, read these five first: [a schedule instead 
 - **Storing a reading:** [two disks](two-disks.md); [repair](repair-and-doubt.md); [damaged and full disks](bad-and-full-disks.md); [what may be deleted or claimed](trusting-a-disk.md)
 - **History:** [store ids](store-ids.md); [its speed for many flows](history-of-many-flows.md)
 - **Changing the lists:** [while the plant runs](live-changes.md); [telling them apart](telling-lists-apart.md); [lists and revocations by majority](lists-by-majority.md)
-- **Keys and counters:** [the state folder](keys-and-state.md); [boot counters that go back](lost-boot-counters.md); [serials and secrecy](serials-and-secrecy.md)
+- **Keys and counters:** [the state folder](keys-and-state.md); [boot counters that go back](lost-boot-counters.md); [serials and secrecy](serials-and-secrecy.md); [end-to-end tags in full](end-to-end-tags.md)
 - **Processes and links:** [clocks, sockets and threads](live-cluster.md); [silent and slow peers](silent-peers.md); [one controller behind many gateways](controller-speed.md)
 - **Without a stop:** [tagged fields](tagged-wire.md); [renewing certificates](renewing-certificates.md); [renewing keys](renewing-keys.md); [adding and removing gateways](changing-gateways.md); [changing the channels](changing-channels.md)
 
@@ -36,12 +36,13 @@ To see why the system has its shape, read these five first: [a schedule instead 
 
 - **The radio:** [receive windows and RSSI](receive-windows.md); [repeating windows](repeating-windows.md); [links from a trace](measured-links.md); [two kinds of k7 row](k7-traces.md)
 - **The simulator:** [clock, disks and memory](simulator.md); [a fast air](air-speed.md); [the closing report](closing-report.md)
-- **For users:** [reading their files](reading-users-files.md); [`plan`](planning.md); [the page](page.md); [what the page may claim](page-keeps-to-what-it-knows.md); [Modbus and MQTT](bridges.md); [showing links](showing-links.md); [notices](notices.md); [offering a rate](rate-offers.md); [typed instruments](instruments.md)
-- **What it is measured against:** [the baselines](baselines.md); [the first version](first-version.md)
+- **For users:** [reading their files](reading-users-files.md); [`plan`](planning.md); [the page](page.md); [what the page may claim](page-keeps-to-what-it-knows.md); [Modbus and MQTT](bridges.md); [Modbus maps](modbus-maps.md); [showing links](showing-links.md); [notices](notices.md); [offering a rate](rate-offers.md); [typed instruments](instruments.md)
+- **What it is measured against:** [the baselines](baselines.md); [the first version](first-version.md); [the standards](conformance.md)
+- **Figures of earlier releases:** [routers and sites](figures.md); [time and memory](benchmarks.md); [closed loops](closed-loops.md)
 
 ## Testing
 
-- **Methods:** [the fault swarm](fault-swarm.md); [judging history's warnings](warning-oracle.md); [the check from outside](outside-check.md)
+- **Methods:** [the fault swarm](fault-swarm.md) and [its rules](swarm-rules.md); [judging history's warnings](warning-oracle.md); [the check from outside](outside-check.md) and [its rules](outside-check-rules.md)
 - **Checks:** [after store ids](check-after-store-ids.md); [after bids and refunds](check-after-last-fixes.md); [each fault of 0.2.0 and its test](faults-by-cause.md); [earlier leads](old-leads.md)
 - **Reviews:** [changed fault tests](review-of-changed-tests.md); [the planned link layer](review-of-the-planned-link-layer.md)
 

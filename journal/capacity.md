@@ -149,7 +149,7 @@ Both parts are kept. Two more seeds gave short counters the same 0.016.
 The first search took 3 bits of the serial and looked both ways from the latest. At the peak 1.3% of readings needed a wrong try, and each such try fits once in 2^32.
 A serial that is too high would have been handed over out of order and shut out the next readings. So the search now only rises, from 12 back, and a reading
 that more could overtake is not brief. That took a fourth bit, and cost nothing that I could measure (0.862 against 0.860 on seeds 3 and 4).
-A reading can still get a wrong serial, about once in 16 months of a heavy alarm: [formats-radio.md](../docs/formats-radio.md) has the two ways.
+A reading can still get a wrong serial, about once in 16 months of a heavy alarm: [formats.md](../docs/formats.md#on-the-air) has the two ways.
 
 ## After that, the second ring is the limit
 

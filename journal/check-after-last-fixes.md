@@ -16,7 +16,7 @@ A tester who is a model, and wrote none of that code, repeated [the last check](
 | | Lists and revocations need a majority, and then hold | `not_applied`, `revoked`, and by hand |
 | the changelog | What 0.2.0 stored opens whole | by hand |
 
-[checking.md](../docs/checking.md) lists the smaller promises with their rules.
+[outside-check-rules.md](outside-check-rules.md) lists the smaller promises with their rules.
 
 ## Drawn faults
 

@@ -1,6 +1,6 @@
 # The planned mesh's first check from outside
 
-A tester who is a model, and wrote none of the code, checked 2a7c07f with the planned mesh as the default. [checking.md](../docs/checking.md) lists the promises and their rules.
+A tester who is a model, and wrote none of the code, checked 2a7c07f with the planned mesh as the default. [outside-check-rules.md](outside-check-rules.md) lists the promises and their rules.
 Mends that came later were not checked.
 
 Nothing acknowledged was lost, nothing was handed over late, twice or altered, no window was overdrawn, and no flow missed silently. What broke was recovery.

@@ -87,7 +87,7 @@ These were read, not run.
 |---|---|
 | An old disk catches up before it answers, or answers with a warning | Still differs. The manual says "with a warning", and only the team's first list of promises says otherwise |
 | No stated rate of repair | Fixed earlier: [gateways.md](../docs/gateways.md#repair) has the 8 MiB/s and the 10 s |
-| Whether `restart` upgrades a gateway | Fixed earlier: the README and [deployment.md](../docs/deployment.md) say which releases need a stop |
+| Whether `restart` upgrades a gateway | Fixed earlier: the README and [operations.md](../docs/operations.md#deploying-across-machines) say which releases need a stop |
 | How long a reading waits behind a lost one | Fixed earlier: [library.md](../docs/library.md) says 1 s usually, and never past the deadline |
 | Whether a running store may be copied | Fixed earlier: both pages allow only SQLite's backup |
-| `sim`'s exit status 3 | Fixed earlier: [records.md](../docs/records.md) has it |
+| `sim`'s exit status 3 | Fixed earlier: [files.md](../docs/files.md#records) has it |

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Runs a plant live with clients of its own, fails its nodes under load, and checks every promise.
 
-Exit status: 0 if all were kept, 1 if one was broken, 2 if the check could not be made. See docs/checking.md.
+Exit status: 0 if all were kept, 1 if one was broken, 2 if the check could not be made. See docs/developing.md.
 """
 import argparse
 import gc

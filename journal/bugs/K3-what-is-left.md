@@ -51,7 +51,7 @@ At ce98cc1, seeds 1 to 40 pass, and 2 of the 24 crowded seeds from 56 to 424 fai
 At 9788d30, 7 of about 510 seeds from 41 on failed, and two were traced. As `not_readmitted`: 213, 216, 547, and 532, where a 60 ms flow keeps missing on its direct link.
 As `stuck`: 136, 451 with a flow of q = 0.999 that is refused as `budget_spent`, and 440 with valves that say `other_controller`.
 
-In both, the cause that the controller gives is true, and is not why nothing arrives. A [ration](../../docs/routing.md#rations) starves the flow. A model traced them with a build that printed each drop and each payment from a ration.
+In both, the cause that the controller gives is true, and is not why nothing arrives. A [ration](../admission.md) starves the flow. A model traced them with a build that printed each drop and each payment from a ration.
 
 **Seed 451: fast refused flows starve a slow one of their device.**
 

@@ -1,6 +1,6 @@
 # A stolen device keeps the hop keys, and bare acknowledgements have none (open)
 
-Known since the design, and shown by a model. [The manual](../../docs/attacks.md) has the effects.
+Known since the design, and shown by a model. [The manual](../../docs/security.md#attacks-on-the-air) has the effects.
 
 **Cause.** All nodes share the hop keys, and a message's age is vouched for only by its hop. A bare acknowledgement has 5 bytes and no tag.
 

@@ -24,7 +24,8 @@ def broken_links(pages: list[Path]) -> list[str]:
 
 class Manual(ProgramTest):
     def test_every_link_leads_to_a_page_and_a_heading(self) -> None:
-        self.assertEqual(broken_links([*SOURCE.glob("*.md"), *SOURCE.glob("docs/*.md")]), [])
+        self.assertEqual(broken_links([*SOURCE.glob("*.md"), *SOURCE.glob("docs/*.md"),
+                                       *SOURCE.glob("journal/**/*.md")]), [])
 
     def test_the_installed_pages_cite_only_what_is_installed(self) -> None:
         self.call("cmake", "--install", os.environ["PUNCTUAL_BUILD"], "--prefix", "prefix")

@@ -1,1 +1,1 @@
-"""Checks a live plant's promises from outside. See docs/checking.md."""
+"""Checks a live plant's promises from outside. See docs/developing.md."""

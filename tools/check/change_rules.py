@@ -1,4 +1,4 @@
-"""What docs/changes.md promises of `punctual apply`."""
+"""What docs/operations.md promises of `punctual apply`."""
 import json
 from typing import Any
 

@@ -1,4 +1,4 @@
-"""The processes of a plant that run on this machine, each started by itself as docs/deployment.md says."""
+"""The processes of a plant that run on this machine, each started by itself as docs/operations.md says."""
 import os
 import resource
 import signal

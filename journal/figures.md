@@ -2,7 +2,7 @@
 
 **In these tables, `punctual` is the mesh of 0.2.0, which `--router unplanned` selects.** The README has the planned mesh's figures.
 
-Each router against the project's targets. All of it is simulated ([radio.md](radio.md)), with 8 radios a gateway
+Each router against the project's targets. All of it is simulated ([radio.md](../docs/radio.md)), with 8 radios a gateway
 unless a table says otherwise, which is our assumption. A run repeats to the byte, so no figure here depends on the machine.
 
 ```sh
@@ -29,7 +29,7 @@ goes on where it was. Its exit status is 1 if `punctual` broke a promise, and 2 
 | cold, settled | the scenario as written, whose alarm comes 60 s after the first power, or with `--settle 240`. Cold unless a table says otherwise |
 | verdict | a figure is met only if every run behind it kept every promise |
 
-[records.md](records.md) defines the figures.
+[files.md](../docs/files.md#records) defines the figures.
 
 <!-- figures: overview -->
 ### Targets
@@ -53,7 +53,7 @@ goes on where it was. Its exit status is 1 if `punctual` broke a promise, and 2 
 
 ## Sites
 
-Marrowind is even, and the uneven sites are not ([files.md](files.md) describes them). Each is given 8 radios a gateway and 2, whatever it has of its own.
+Marrowind is even, and the uneven sites are not ([files.md](../docs/files.md) describes them). Each is given 8 radios a gateway and 2, whatever it has of its own.
 
 <!-- figures: sites -->
 ### `alarm` on each kind of site. The worst of 3 seeds on marrowind, and of layouts 100, 101, 102 of the uneven sites
@@ -283,7 +283,7 @@ Measured at commit a1f9aaf, program ec5183af.
 ## Bounds and overhead
 
 The stated bound is the one that the controller gives for a flow, whatever the router, and Chebyshev's stands beside it
-([promises.md](promises.md)). Piggybacked bytes are all of a frame's body that is not a reading or command: the hop's
+([promises.md](../docs/promises.md)). Piggybacked bytes are all of a frame's body that is not a reading or command: the hop's
 header and tag, routing state, receipts and proofs of life, and the acknowledgement's body. The plot is of Marrowind's
 `alarm`, seed 1.
 

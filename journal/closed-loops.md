@@ -40,7 +40,7 @@ commanding, and the watchdogs make the loop safe. All other flows send what the 
 
 | file | job |
 |---|---|
-| `loop_controller.cpp`, `pid.hpp` | the controller. It uses only the [library's](library.md) `ControlPort` |
+| `loop_controller.cpp`, `pid.hpp` | the controller. It uses only the [library's](../docs/library.md) `ControlPort` |
 | `field.cpp` | vessels and valves |
 | `closed_loops.cpp` | joins both to the simulator |
 | `simulate.cpp` | `build/bin/loops-sim PLANT SCENARIO ROUTER`, which prints the error as CSV |

@@ -1,29 +1,6 @@
-# Testing
+# What the fault swarm draws and checks
 
-`make test` runs the linters, the sanitizers and every test ([install.md](install.md)). `ctest --test-dir build -L NAME`
-runs those of `tests/NAME`. Most folders there test the part of the same name. These test the whole:
-
-| folder | what it does |
-|---|---|
-| `sim` | runs each of the pilot's scenarios, has `tools/audit.py` judge the record, and compares the report with the audit |
-| `cases` | runs small plants that each once broke a promise, on 20 seeds, and single seeds that show open bugs |
-| `stories` | plays one known fault at a time on a small plant |
-| `swarm` | runs the first seeds of the fault swarm, and shows that it catches planted bugs |
-| `failover` | measures what one gateway's death costs |
-| `live` | runs real processes, sockets and disks |
-| `isolation` | proves that protocol logic can't reach the simulator, a socket or a clock |
-
-## The audit on every site
-
-```
-tools/audit_sites.py                                        # plants/, and seeds 1 to 3 of the five uneven kinds
-tools/audit_sites.py --sites hall rack --scenarios alarm --site-seeds 4 5 6 --radios 8 --settle 300 --quick
-tools/time_to_mark.py build/bin/punctual --hops 5           # how soon a path that gets worse is marked
-```
-
-`audit_sites.py` simulates each scenario and has `tools/audit.py` judge its record. It prints the promised share, the valves' share,
-the loops held and the broken rules, and exits with 1 if any rule broke. `--quick` writes no record and takes the closing report's
-word, which the tests hold equal to the audit's. [files.md](files.md#generated-plants) describes the kinds.
+The exact rules of the swarm and of the failover measure in 0.3.0. [The fault swarm](fault-swarm.md) says how they were chosen.
 
 ## The fault swarm
 
@@ -73,7 +50,7 @@ allows. A baseline sheds nothing, so its runs keep the heavy flows, and its flow
 outage. If the primary may have taken over a standby's account, each of a sensor's outages is charged as for whichever of the two it cost more, or with all that either missed. For a valve, the primary is then believed when it says `budget_spent`. A flow that is `shed` is only
 counted, as `flows_still_shed`, up to as many as a run without faults sheds of its priority or a higher one.
 
-The swarm excuses four of the promises' [limits](promises.md#limits). Which trials they apply to depends on the faults drawn
+The swarm excuses four of the promises' [limits](../docs/promises.md#limits). Which trials they apply to depends on the faults drawn
 (`swarm/limits_of_promises.cpp`, `lost_stores.cpp`) and on who has heard whom (`rollback_witnesses.cpp`):
 
 - When two gateways lose their disks without 10 calm seconds between, both copies of a row may be lost. Damage counts as a lost disk, and so does leaving the lists for good. A return undoes that, unless the plant was left with no store of its own. An answer for just the time of such a row must then warn, as for one that was trimmed.
@@ -102,7 +79,7 @@ The swarm prints how many trials put each rule on warnings to the test:
 **On the planned mesh, 12 of 336 seeds fail so** (those from 1,000,000 to 1,000,429 that drew it, at 715cac7a): ten as `not_readmitted` and two as `stuck`. None breaks another rule.
 None of the 40 seeds among the tests is one, but any change of behaviour draws new luck.
 
-Losing most gateways' disks and the controller together [spends every budget](promises.md#across-restarts-takeovers-and-splits), so no return is owed there until 2,000 messages have followed the last fault of a gateway or controller.
+Losing most gateways' disks and the controller together [spends every budget](../docs/promises.md#across-restarts-takeovers-and-splits), so no return is owed there until 2,000 messages have followed the last fault of a gateway or controller.
 
 ### Planted bugs
 
@@ -118,34 +95,6 @@ switch for them. When such a line is reworded, its test fails until `CMakeLists.
 | overlook a rollback that a witness shows; keep quiet about a loss on record | `history_gap` |
 | take a restart for a lost disk | `history_needless_warning` |
 | warn of a loss at every date | `history_endless_warning` |
-
-## Stories
-
-A story builds a plant on a grid where one step is a good link and two are none, plays a fault, and says what must
-follow. All the swarm's checkers run on it too. `PUNCTUAL_STORY_SEED=N build/bin/test_stories` plays them with another seed.
-`PUNCTUAL_STORY_ROUTER=NAME` plays them with another router.
-
-```cpp
-TEST_F(Restarts, ARelayRestarts) {
-    two_gateways();
-    const std::size_t relay = repeater(1, 0);
-    const FlowId sensor = flow(2, 0, reading);
-    happens(30s, 1s, event::PowerOff{{relay}});
-    begin(63s);
-    end();
-    EXPECT_TRUE(held(sensor, 45s, 60s));
-}
-```
-
-| file | faults |
-|---|---|
-| `restarts_test.cpp` | five restarts in 10 s; all gateways off for 10 minutes; half the devices at once; clocks and counters that wrap |
-| `cut_off_test.cpp` | a flow loses exactly as many messages as a sequence field holds |
-| `links_test.cpp` | half the acknowledgements lost; two gateways hear one reading; an only uplink fails; one-way links; three times as many neighbours as a table holds |
-| `marks_test.cpp` | a sensor at 50 times its rate; a path that gets worse without breaking |
-| `replays_test.cpp` | replayed, altered, and jammed and delayed frames, across restarts too |
-| `controllers_test.cpp` | takeover by a standby; restarts and pauses; the valve's watchdog |
-| `disks_test.cpp` | empty, old, torn and full disks; wrong clocks; a clean stop; history with a gateway down |
 
 ## When one gateway dies
 
@@ -167,67 +116,3 @@ message that another gateway heard misses in replication.
 
 Both rows are tests. **Over 24 seeds of `herd`, only about 85% are back in time,** where the unplanned mesh has 98%. The only way out of that cell is one link of about 0 dB.
 A run that breaks a rule of the swarm's ledger always fails.
-
-## Driving the simulator from C++
-
-`punctual_sim` is the library behind `sim`, `plan`, the swarm and the stories.
-
-```cpp
-#include "punctual/sim/plant_builder.hpp"
-#include "punctual/sim/simulation.hpp"
-using namespace punctual;
-
-sim::PlantBuilder builder;
-builder.add_device(Role::gateway, {0, 0});
-builder.add_device(Role::gateway, {10, 0});
-const std::size_t sensor = builder.add_device(Role::sensor, {5, 0});
-builder.add_flow(sensor, {.period = 100ms, .deadline = 200ms, .q = 0.9});
-
-sim::Simulation simulation(builder.plant, {.events = {{30s, 5s, event::PowerOff{{sensor}}}}});
-simulation.at(TrueTime{50s}, [&] { simulation.gateway(0).disk().fill(); });
-simulation.run_until(TrueTime{40s});
-const FlowStatus status = simulation.controller().controller().status(FlowId{0});
-const Report report = simulation.finish();
-```
-
-| to | use |
-|---|---|
-| run your own applications | `Options::device_program` and `control_program` (`sim/programs.hpp`) |
-| add a standby or an observer | `Simulation::add_controller`, and `ControllerNode::act` for its calls |
-| stop or pause any node, controllers too | `power_off`, `power_on`, `pause` and `resume` on the node |
-| see or change frames, wire messages and syncs | a `Tap` in `Options::taps` |
-| replay or forge a frame | `Station::on_frame` |
-| try many futures of one run | `run_branches` (`sim/branches.hpp`) |
-| see rows and drops as they happen | `Options::row_sinks` and `drop_sinks` |
-
-Protocol logic gets only its own ports: radios, a wire, a store and a boot counter. Positions, the scenario and the true
-clock stay with the driver.
-
-## Isolation
-
-`tests/isolation` shows that `core`, `radio`, `mesh`, `wire`, `gateway` and `controller` cannot reach the simulator, the
-air, a plant's files, a socket, a file, a thread, entropy or a clock. It checks what they link, what they include, the
-symbols that they leave undefined, and their machine instructions, and it plants a violation for each check to catch.
-Undefined symbols must be on a list of pure computation, so a new function from libm has to be added there.
-
-## Fuzzing the wire and the store
-
-The target feeds a running gateway's links and disk, and the controller's decoder. A seeded version is among the tests.
-
-```sh
-CXX=clang++ CXXFLAGS=-fsanitize=fuzzer-no-link,address,undefined cmake -G Ninja -B build/fuzz
-ninja -C build/fuzz fuzz_wire && build/fuzz/bin/fuzz_wire -max_len=600 -max_total_time=300
-```
-
-## Fuzzing the mesh
-
-The target drives a device and a gateway, with each router and many sizes of radio, table and queue. Its neighbours hold
-every key and send arbitrary packets, while flows open, close and change. It fails on a broken invariant, a reused nonce, a
-wake-up that stays in the past, or a call that breaks the radio's contract. A seeded version is among the tests, and can
-write a first corpus.
-
-```sh
-mkdir -p build/corpus && PUNCTUAL_FUZZ_CORPUS=build/corpus build/bin/test_old_mesh --gtest_filter='Fuzz.*'
-CXX=clang++ CXXFLAGS=-fsanitize=fuzzer-no-link,address,undefined cmake -G Ninja -B build/fuzz
-ninja -C build/fuzz fuzz_old_mesh && build/fuzz/bin/fuzz_old_mesh -max_len=4000 -max_total_time=300 build/corpus
-```

@@ -19,7 +19,7 @@ The standard itself was not at hand. The sources are ns-3's `lr-wpan-constants.h
 | wait for an acknowledgement | 54 symbols, until a 5-byte one has arrived | 864 µs, until one has begun, so that a longer one counts too |
 | interframe space | a short one may follow a frame of up to 18 bytes | always 640 µs. The mesh's frames have at least 22 bytes |
 
-Departures: a frame has [its own seal and nonce](formats-radio.md#keys-tags-and-nonces) in place of the MAC's security
+Departures: a frame has [its own seal and nonce](../docs/formats.md#on-the-air) in place of the MAC's security
 header, so other stacks can't check it. On a channel that stays busy, the busy threshold rises without limit until a frame
 goes. Check that against the site's radio rules before a port to hardware.
 
@@ -40,7 +40,7 @@ about one chance in 2^31, for each earlier round of the counter, to repeat a non
 hop tags differ, and gives away neither a payload nor the key.
 
 Four more bytes would make a usual reading 27% longer. A guess can only be tried over the air, and one at an end-to-end tag
-needs the hop key first: [Attacks](attacks.md#with-the-hop-key) has the odds.
+needs the hop key first: [Attacks](../docs/security.md#attacks-on-the-air) has the odds.
 
 ## SQLite
 
@@ -52,7 +52,7 @@ Read against the documentation of 3.40.1, in Debian's `sqlite3-doc`, and Linux's
 | `wal.html` | a request for a write-ahead log may leave the old mode in place, with no error. The log does not work on a network file system | so `EXTRA`. The store needs a local disk |
 | `lang_transaction.html` | after a full disk or an I/O error the transaction may or may not be open: ask `sqlite3_get_autocommit`, and roll back | so, and the write is reported as failed |
 | `howtocorrupt.html` | a journal must stay with its database | they are set aside or erased together, the log first |
-| `backup.html` | A backup in steps starts again when another connection writes | the [backup command](formats-wire.md#the-store) copies within one read transaction |
+| `backup.html` | A backup in steps starts again when another connection writes | the [backup command](../docs/formats.md#the-store) copies within one read transaction |
 | `fsync(2)` | a new name is durable only once its folder is synced | a gateway syncs the folder that holds its store's before it serves, and so does a new boot counter |
 
 ## Modbus TCP

@@ -73,7 +73,7 @@ TLS and SQLite but no radio. The busiest is killed, and is back with an empty di
 **The aim of no wait over 20 ms is missed.** The worst second is taken from the fourth on, when every valve has been heard.
 
 Method: one run each of `build/bin/complex_load --areas 5 --rooms 1 --historian 0 --seconds 12` and of `build/bin/complex_load --seconds 12`, on a busy machine. It runs real gateways and controllers in virtual time, each on a
-core of its own, and charges each call what it really takes. The mesh is a model, and there is no TLS or SQLite. Thirty real gateways that share two cores miss 6 to 46% of the readings during admission ([journal](../journal/checkpoints-once.md)).
+core of its own, and charges each call what it really takes. The mesh is a model, and there is no TLS or SQLite. Thirty real gateways that share two cores miss 6 to 46% of the readings during admission ([journal](checkpoints-once.md)).
 
 ## Restarts and changes
 
@@ -103,7 +103,7 @@ Method: 0.1.0, medians from `tools/time_bridges.py` beside a quiet plant.
 
 | trace | plant | promised share |
 |---|---|---|
-| [Grenoble's links](radio.md#measured-links) | made from it | 0.79 to 1.00 in `quiet` and 0.87 to 0.99 in `alarm`, for every router. The low runs refuse the flows that hang on one link, which delivers 29 to 42% |
-| [heavy Wi-Fi noise](radio.md#measured-noise), 57% of it over -90 dBm | the pilot, whose links are laid out for -98 dBm | 0.53 to 0.64 in `quiet` |
+| [Grenoble's links](../docs/radio.md) | made from it | 0.79 to 1.00 in `quiet` and 0.87 to 0.99 in `alarm`, for every router. The low runs refuse the flows that hang on one link, which delivers 29 to 42% |
+| [heavy Wi-Fi noise](../docs/radio.md), 57% of it over -90 dBm | the pilot, whose links are laid out for -98 dBm | 0.53 to 0.64 in `quiet` |
 
 No run broke a promise. Method: 0.1.0, `punctual sim` with seeds 1 to 5.

@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-`tools/check_promises.py` starts a live plant part by part, as [deployment.md](deployment.md#across-machines) says, and fails its nodes during an alarm.
+`tools/check_promises.py` starts a live plant part by part, as [operations.md](../docs/operations.md#deploying-across-machines) says, and fails its nodes during an alarm.
 Its sensors, valves, two controllers and historians (`tests/outside`) use only the client library, and the bridges' clients are libmodbus and `mosquitto_sub`.
 Each writes down what it sent and got, and that record is then held against every rule below.
 
@@ -45,7 +45,7 @@ sync, or a lost disk whose copies were not made again in 10 s, shows as a readin
 
 A run in which a main rule was never put to the test fails as `untried`, and one in which a process ends by itself as `crashed`.
 
-| [promises.md](promises.md) | rule, by `tools/audit.py`'s own functions where it has them |
+| [promises.md](../docs/promises.md) | rule, by `tools/audit.py`'s own functions where it has them |
 |---|---|
 | The stated probability holds, across a controller's restart and a takeover too | `window`, `overpromised`, `relapsing` |
 | Delivery is clean, and a receipt means that the valve had the command in time | `late`, `duplicate`, `altered`, `reordered`, `false_receipt` |
@@ -57,7 +57,7 @@ A run in which a main rule was never put to the test fails as `untried`, and one
 | 60 s after the faults a flow carries messages. If they are on time it is admitted, or has missed enough to wait for its budget | `stuck`, `not_returned`, `false_budget` |
 | What a controller or a bridge's client got is on two disks, at the power cut and at the end | `unreplicated` |
 
-| [library.md](library.md) and [gateways.md](gateways.md) | rule |
+| [library.md](../docs/library.md) and [gateways.md](../docs/gateways.md) | rule |
 |---|---|
 | A command has one result: `confirmed` by D + 1 s, any other by 250 ms after that. One that was `not_sent` never arrives | `one_result`, `not_sent_arrived` |
 | A valve gets a controller's commands in order, and none of an earlier controller's after a later one's | `unfenced` |
@@ -70,7 +70,7 @@ A run in which a main rule was never put to the test fails as `untried`, and one
 | It invents nothing, gives rows once and in order, keeps to a span, and has each sample time right | `history_wrong`, `history_span`, `history_time` |
 | It has each command with its issuer and outcome, and each change of status with its reason, but for a killed controller's last 350 ms | `history_command`, `history_status` |
 
-| [changes.md](changes.md), [security.md](security.md) and [integration.md](integration.md) | rule |
+| [operations.md](../docs/operations.md), [security.md](../docs/security.md) and [integration.md](../docs/integration.md) | rule |
 |---|---|
 | `apply` puts a change in force, and turns an impossible deadline down. A longer deadline holds only while it is in force | `not_applied`, `late` |
 | Each controller hears of a change within 3 s of reaching the gateways, which still have it at the end | `not_told` |
@@ -83,17 +83,17 @@ A run in which a main rule was never put to the test fails as `untried`, and one
 
 ## Results
 
-**The planned mesh breaks `stalled` on four seeds of six:** after all gateways have lost power, no reading comes for 2 to 3 s. No run lost data or handed anything over uncleanly ([journal](../journal/check-planned-mesh-again.md)).
+**The planned mesh breaks `stalled` on four seeds of six:** after all gateways have lost power, no reading comes for 2 to 3 s. No run lost data or handed anything over uncleanly ([journal](check-planned-mesh-again.md)).
 
 On the unplanned mesh, seeds 9301 to 9310 ran once each on the pilot, half with two radios a gateway, on four cores, at commits from 11ce0cc to 1fd6aa4. Eight kept every promise.
-One broke `history_status`, which is mended, and one raised a false alarm of `history_wrong`, which is too ([journal](../journal/check-after-last-fixes.md)).
+One broke `history_status`, which is mended, and one raised a false alarm of `history_wrong`, which is too ([journal](check-after-last-fixes.md)).
 
-A slow flow that misses a few readings after the faults can still fail `not_returned`, since [a return can be slow](../README.md#late-or-wrong-states).
+A slow flow that misses a few readings after the faults can still fail `not_returned`, since [a return can be slow](../docs/known-issues.md#late-or-wrong-states).
 
 ## What it does not check
 
-- **A controller that is dead or paused** is taken to promise nothing meanwhile, as [promises.md](promises.md#limits) says. Nor can a program help being paused between its check of a deadline and its callback.
-- **A disk at the instant of each hand-over,** torn writes, and the loss of both disks of a pair. A kill drops no unsynced write. The [swarm](testing.md) checks these.
+- **A controller that is dead or paused** is taken to promise nothing meanwhile, as [promises.md](../docs/promises.md#limits) says. Nor can a program help being paused between its check of a deadline and its callback.
+- **A disk at the instant of each hand-over,** torn writes, and the loss of both disks of a pair. A kill drops no unsynced write. The [swarm](../docs/developing.md) checks these.
 - **`window`** sees a full 2,000 messages only in the alarm's flows.
 - **The return of a flow that misses more than half of its 1 - q** in the last 30 s, or that was not admitted before the first fault. Whether it has a path can't be told from outside.
 - **A mark's cause in its first 2 s,** or that of a flow that was marked before the outage.
@@ -101,7 +101,7 @@ A slow flow that misses a few readings after the faults can still fail `not_retu
 - **Needless doubt about a span, once clocks have stepped** and two gateways have been off together.
 - **The figures:** the promised share, the stated bound, how soon a dead gateway's flows return, and that `apply` and `restart` cost no loop. See [figures.md](figures.md) and [benchmarks.md](benchmarks.md#restarts-and-changes).
 - A sensor over its rate, priorities in an overload, a path that gets worse without breaking, forged frames, retention, repair of old rows, retained MQTT status,
-  and rights other than a revocation. They have [tests](testing.md) of their own, without these faults.
+  and rights other than a revocation. They have [tests](../docs/developing.md) of their own, without these faults.
 
 ## With gateways on other machines
 
@@ -122,3 +122,17 @@ To play faults of your own, such as real power loss, start the gateways yourself
 |---|---|
 | `elsewhere.json` | your faults, as a list of a scenario's events, in seconds from `zero_unix_s` in `run.json`: `[{"type": "power_off", "at_s": 39.6, "for_s": 7.2, "devices": ["GW-2"]}]`. A `clock_step` needs no times |
 | `disks/SECONDS/GATEWAY.csv` | what `punctual stored` prints for each gateway's disk as it was at that time, when none ran. At least the end is needed |
+
+## A scenario with gateways elsewhere
+
+A record needs one true clock, so the air, the devices and the controller stay on one machine. Start the gateways as
+for a deployment, then:
+
+```
+punctual run PLANT SCENARIO --state state --addresses FILE --without gateways --record out
+punctual stored GW-1 > GW-1.csv            # on each gateway's machine; copy over the empty files in out/stored/
+punctual report PLANT SCENARIO out
+```
+
+`run` can't play a fault on another machine's gateway. It prints each when it is due, for you to play; `--start-at` lets a
+script know the times beforehand.
