@@ -1,4 +1,4 @@
-"""Open bugs that only some seeds show. Each `setUp` finds one, and is an error if anything else goes wrong."""
+"""Bugs that only some seeds show. Each `setUp` looks for one, and is an error if anything else goes wrong."""
 import json
 import os
 import subprocess
@@ -18,8 +18,6 @@ GATEWAYS = ["GW-1,gateway,0,0", "GW-2,gateway,0,0.1"]
 
 
 class OneSeed(ProgramTest):
-    router = "punctual"
-
     def write(self, radio: str, devices: list[str], flows: list[str], columns: str = COLUMNS) -> Path:
         plant = self.scratch / "plant"
         plant.mkdir()
@@ -34,7 +32,7 @@ class OneSeed(ProgramTest):
         return file
 
     def sim(self, *arguments: str | Path) -> dict[str, Any]:
-        report: dict[str, Any] = json.loads(self.punctual("sim", *arguments, f"--router={self.router}", "--json"))
+        report: dict[str, Any] = json.loads(self.punctual("sim", *arguments, "--json"))
         self.assertEqual(report["broken"], {})
         return report
 
@@ -44,7 +42,6 @@ class OneSeed(ProgramTest):
 
 
 class ValveInALowerAlarm(OneSeed):
-    router = "unplanned"
     arguments: list[str] = []
 
     def setUp(self) -> None:
@@ -65,7 +62,6 @@ class ValveInALowerAlarm(OneSeed):
 
 
 class ValveInALowerAlarmOnANarrowBand(ValveInALowerAlarm):
-    router = "punctual"
     arguments = ["--set=radio.channels=[11, 15]"]
 
 
@@ -81,8 +77,6 @@ class DeadValves(OneSeed):
 
 
 class RationInAQuietPlant(OneSeed):
-    router = "unplanned"
-
     def setUp(self) -> None:
         """Two valves are the only flows, and there is room for both: at one priority, neither misses."""
         super().setUp()
@@ -98,14 +92,11 @@ class RationInAQuietPlant(OneSeed):
 
         self.seed = first_seed(shows, 300)
 
-    @unittest.expectedFailure
-    def test_known_issue_the_lesser_valve_is_not_marked(self) -> None:
+    def test_the_lesser_valve_is_not_marked(self) -> None:
         self.assertIsNone(self.seed)
 
 
 class CrashOfALoadedRelay(OneSeed):
-    router = "unplanned"
-
     def setUp(self) -> None:
         """The chain of backbone/test_chain.py."""
         super().setUp()
@@ -145,20 +136,17 @@ class SlowFlowsAndPoorClocks(OneSeed):
 
 
 class FixedPlant(OneSeed):
-    router = "unplanned"
-
     def setUp(self) -> None:
         super().setUp()
         devices = ["GW-1,gateway,0,0", "GW-2,gateway,8,0", *(f"S{i},sensor,130,{4 * i}" for i in range(4))]
         plant = self.write("", devices, [f"S{i}.PV,S{i},up,500,500,0.9,L-{i}" for i in range(4)],
                            "flow,device,direction,period_ms,deadline_ms,q,loop")
-        fix = json.loads(self.punctual("plan", plant, "--fix=fixed", f"--router={self.router}", "--json", "--jobs=1"))
+        fix = json.loads(self.punctual("plan", plant, "--fix=fixed", "--json", "--jobs=1"))
         self.assertTrue(fix["added"] and fix["enough"] and fix["enough_under_other_site_seeds"], fix)
         self.assertEqual(self.sim("fixed")["loops_held"], 4)
         self.loops_held = self.sim("fixed", "--set=radio.site_seed=61")["loops_held"]
 
-    @unittest.expectedFailure
-    def test_known_issue_it_holds_its_loops_under_another_site_seed(self) -> None:
+    def test_it_holds_its_loops_under_another_site_seed(self) -> None:
         self.assertEqual(self.loops_held, 4)
 
 

@@ -1,11 +1,10 @@
 """Busy relays' appointments leave no time at both ends of a link that is long enough for a command of 64 bytes."""
 import json
-import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from lesser_flows import COLUMNS
 from program import ProgramTest
-from seed_search import JOBS, first_seed
+from seed_search import JOBS
 
 SEEDS = range(1, 21)
 Q = 0.9
@@ -32,8 +31,8 @@ class LongCommands(ProgramTest):
         (self.scratch / "flows.csv").write_text("\n".join([COLUMNS, *FLOWS, ""]))
         (self.scratch / "s.toml").write_text(SCENARIO)
 
-    def valves_share(self, seed: int, router: str = "punctual") -> float:
-        report = json.loads(self.punctual("sim", ".", "s.toml", f"--seed={seed}", f"--router={router}", "--json"))
+    def valves_share(self, seed: int) -> float:
+        report = json.loads(self.punctual("sim", ".", "s.toml", f"--seed={seed}", "--json"))
         self.assertEqual(report["broken"], {}, f"seed {seed}")
         return next(float(row["promised_share"]) for row in report["classes"] if row["priority"] == 0)
 
@@ -41,7 +40,3 @@ class LongCommands(ProgramTest):
         with ThreadPoolExecutor(JOBS) as pool:
             shares = list(pool.map(self.valves_share, SEEDS))
         self.assertGreaterEqual(min(shares), Q, [round(share, 2) for share in shares])
-
-    @unittest.expectedFailure
-    def test_known_issue_the_valve_keeps_its_share_on_every_line(self) -> None:
-        self.assertIsNone(first_seed(lambda seed: self.valves_share(seed, "unplanned") < Q, 500))

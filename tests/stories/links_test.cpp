@@ -120,8 +120,6 @@ INSTANTIATE_TEST_SUITE_P(EitherWay, OneWayLink, testing::Combine(testing::Bool()
 /// The gateways' frames reach a relay only faintly, and from 30 s not at all on the channels that commands have taken.
 class DeafChannel : public Links {
 protected:
-    DeafChannel() { trial.options.router = "planned"; }
-
     void on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) override {
         if (now >= TrueTime{30s} || place.device > 1 || transmission.message_bytes == 0) return;
         if (only_the_last) deaf_on_.clear();
