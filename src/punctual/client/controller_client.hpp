@@ -15,7 +15,7 @@ struct ControllerOptions {
     Directory directory{.version = 0};
     const host::HostClock* clock = &host::machine_clock();
     DropSink* drops = nullptr;
-    bool mirror = false;  ///< As in `ControllerConfig`.
+    bool mirror = false;  ///< An observer shows the controller's states of sensors, instead of judging them itself.
 };
 
 /// A controller of a live plant. It keeps a link to every gateway, and works while `loop` runs.
@@ -32,17 +32,17 @@ public:
     ControllerClient(net::Loop& loop, const Access& access, const ControllerOptions& options = {});
     ~ControllerClient() override;
 
-    /// Runs the loop until a gateway has sent the plant's directory. It gives the others up to 1 s more, since theirs
-    /// may be newer: a majority, or for an observer all. Throws std::runtime_error, with each gateway's reason, if none
-    /// does within `patience`.
+    /// Runs the loop until a gateway has sent the plant's directory. Others may have a newer one, so it then waits up
+    /// to 1 s for a majority, or for all if this is an observer. Throws std::runtime_error, with each gateway's reason,
+    /// if no directory comes within `patience`.
     void connect(Duration patience = 5s);
-    /// Whether its last try at every gateway has failed. It goes on trying.
+    /// Whether the last attempt to reach each gateway has failed. The client goes on trying.
     [[nodiscard]] bool unreachable() const;
-    /// Why the gateways turn it away: it has been revoked, they have no place for it, or they speak another version.
-    /// Empty while any serves it.
+    /// Why the gateways refuse this client: it is revoked, they have too many clients, or they speak another version.
+    /// Empty while any gateway serves it.
     [[nodiscard]] std::string refusal() const;
-    /// For a planned exit: it closes its valves, and later commands are `not_sent`. Runs the loop until the gateways
-    /// have kept this controller's history, or `patience` is over. Commands in flight get half of that for a receipt.
+    /// Call this before a planned exit. Valves close, and later commands are `not_sent`. Runs the loop until gateways
+    /// have stored this controller's history, or `patience` is over. Commands in flight get half of that for a receipt.
     /// Neither a stop of the loop nor a listener that throws cuts it short. From a listener or a timer it returns at
     /// once, and the loop does the waiting before it stops.
     void finish(Duration patience = 2s);
@@ -53,9 +53,9 @@ public:
     CommandId send(FlowId flow, const Payload& payload) { return send(flow, payload, now()); }
     /// Why `propose` would leave this flow's <D, q> as it is. Empty if it would not.
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
-    /// As in `Controller`.
+    /// For a listener that queues readings: counts one that has expired in the queue as a miss.
     void missed(const Reading& reading);
-    /// As in `Controller`. Use it through a `LinkWatch`.
+    /// Asks a gateway for a page of its survey. False if that gateway does not answer. Use it through a `LinkWatch`.
     bool ask_links(Address gateway, const wire::LinksWanted& wanted, wire::OnLinkPage answer);
     /// Makes the calls in `work` take place at one fresh reading of the clock, which it is given. Listeners may be
     /// called before and after `work`.

@@ -29,7 +29,7 @@ struct DeviceOptions {
 ///     loop.run();
 class DeviceClient {
 public:
-    /// The device's boot counter must never be lost or put back. It takes renewed keys from `setup_file` within 4 s.
+    /// Never lose or restore the device's boot counter. The client takes renewed keys from `setup_file` within 4 s.
     DeviceClient(net::Loop& loop, const std::filesystem::path& setup_file, net::Connector radio,
                  DeviceListener& listener, const DeviceOptions& options = {});
     ~DeviceClient();
@@ -37,11 +37,11 @@ public:
     [[nodiscard]] const DeviceSetup& setup() const;
     /// Throws std::invalid_argument for a flow that is not this device's, as `open`, `close` and `send` do.
     [[nodiscard]] FlowId flow(std::string_view name) const;
-    /// Packs its readings and unpacks its commands. It lasts until `set_flows` or `set_setup`.
+    /// The format that packs the flow's readings or unpacks its commands. Valid until `set_flows` or `set_setup`.
     [[nodiscard]] const PayloadFormat& format(FlowId flow) const;
 
-    /// Takes the flows of a newer setup, and closes those that are gone, or whose number is now another's. `open` puts
-    /// a new or changed one in force.
+    /// Takes the flows of a newer setup, and closes those that were removed or whose number names another flow now.
+    /// Call `open` to put a new or changed flow in force.
     void set_flows(std::vector<FlowEntry> flows);
     /// As `set_flows`, and also takes their values, watchdog times and fail-safe values.
     void set_setup(const DeviceSetup& newer);
@@ -54,7 +54,7 @@ public:
 
     /// Why the radio can't be used now; empty if it can.
     [[nodiscard]] std::string trouble() const;
-    /// From each radio event until this host was told, since the last call.
+    /// How long each radio event since the last call took to reach this host.
     host::Delays take_radio_delays();
 
 private:

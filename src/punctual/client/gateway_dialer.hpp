@@ -9,25 +9,25 @@
 
 namespace punctual::client {
 
-/// Keeps a wire dialling the plant's gateways as they come and go: at first those of a folder, then those of the lists.
+/// Keeps a link to each gateway: at first those in the access folder, and then those that the directory adds.
 class GatewayDialer {
 public:
-    /// A gateway gives its `own_name`, and is paired with the others.
+    /// A gateway passes its `own_name`, so that it and each peer keep only one link between them.
     GatewayDialer(net::Loop& loop, Access access, host::LinkWire& wire, std::string own_name = {})
         : loop_(loop), access_(std::move(access)), wire_(wire), own_name_(std::move(own_name)) {}
 
-    /// Those in `at_once` are as in `LinkWire::pair`.
+    /// A gateway usually waits for peers with earlier names to call it. It dials those in `at_once` without waiting.
     void start(const std::set<std::string>& at_once = {});
-    /// Cheap unless the lists have changed.
+    /// Dials gateways that were added, and stops dialling those that have left. Cheap if there are none.
     void follow(const Directory& directory);
     [[nodiscard]] const Access& access() const { return access_; }
 
 private:
     struct Target {
-        /// The folder's address may be this machine's only way there, or be outdated. So they take turns while they
-        /// fail.
+        /// The gateway's known addresses, which are tried in turn. The one in the access folder may be outdated, or it
+        /// may be the only one that works from this machine.
         std::list<std::pair<net::Endpoint, net::Connector>> ways;
-        std::optional<net::MachineTime> failing_since;  ///< Of the first way.
+        std::optional<net::MachineTime> failing_since;  ///< Since when the first of `ways` has been failing.
         bool has_left = false;
     };
 

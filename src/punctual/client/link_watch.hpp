@@ -5,13 +5,13 @@
 
 namespace punctual::client {
 
-/// Follows the gateways' survey and plan while `loop` runs. It is told of every node at first, and then of each change
-/// within about a second. A client can have only one, and must outlive it.
+/// Follows the gateways' survey and plan while `loop` runs. It calls `on_node` for every node at first, and then
+/// within about a second of each change. A client can have only one LinkWatch, and must outlive it.
 class LinkWatch {
 public:
     LinkWatch(net::Loop& loop, ControllerClient& plant, wire::LinkSweep::OnNode on_node);
 
-    /// Whether it has been told of every node.
+    /// Whether `on_node` has been called for every node.
     [[nodiscard]] bool has_all() const { return has_all_; }
 
 private:
@@ -22,7 +22,7 @@ private:
     wire::LinkSweep sweep_;
     bool has_all_ = false;
     std::size_t gateways_ = 0;
-    /// An answer counts only while this is the one that its request was made with.
+    /// Identifies the request in flight. Answers to earlier requests are ignored.
     std::shared_ptr<LinkWatch*> awaiting_;
     net::Timer timer_;
 };

@@ -25,7 +25,7 @@ struct Reading {
     Duration uncertainty{};
     UtcTime sampled;        ///< `sent_after` by the controller's time of day.
     Instant expires;        ///< Its deadline, by this clock.
-    Instant sent_by;        ///< The latest that it is taken to have been sent, in judging the flow.
+    Instant sent_by;        ///< The latest sending time that is assumed when the flow's status is decided.
     bool promised = false;  ///< Its flow was admitted when it was sent.
 };
 
@@ -34,19 +34,19 @@ struct CommandResult {
     FlowId flow{};
     Payload payload;
     CommandOutcome outcome = CommandOutcome::unknown;
-    std::string_view why;  ///< Unless confirmed. A string literal.
+    std::string_view why;  ///< Why it was not confirmed. A string literal, so it never dangles.
     Instant issued;
     Instant ended;
 };
 
-/// Is told about open flows, one call at a time. These may call back into the port.
+/// An application's callbacks, which come one at a time and only for open flows. They may call back into the port.
 class ControlListener {
 public:
     virtual ~ControlListener() = default;
     /// In order, once, and within its deadline, whatever the flow's state.
     virtual void on_reading(const Reading& /*reading*/) {}
     /// The flow's state, or the cause of its mark, changed at `status.since`.
-    /// It may also repeat a state, as that is written into the history again behind another controller's row.
+    /// A state may be repeated, when this controller writes it to the history again after another controller's row.
     virtual void on_status(const FlowStatus& /*status*/) {}
     /// A gateway's state changed at `status.since`.
     virtual void on_gateway(const GatewayStatus& /*status*/) {}
@@ -70,12 +70,12 @@ public:
     /// The listener must outlive the port. There may be several.
     virtual void subscribe(ControlListener& listener) = 0;
 
-    /// Asks for admission. A flow is pending, and nothing is said of it, until it is opened.
+    /// Asks for admission. Until a flow is opened, it is pending and causes no callbacks.
     /// Opening a valve's flow takes charge of it as soon as no other controller is.
     virtual void open(FlowId flow) = 0;
     virtual void close(FlowId flow) = 0;
     /// Takes charge of an open valve's flow at once, and fences the controller that has it.
-    /// If no gateway serves within 2 s, it lapses.
+    /// The request is dropped if no gateway serves within 2 s.
     virtual void take_over(FlowId flow) = 0;
     /// The deadline counts from `issued`, which is `now()` or a little earlier.
     virtual CommandId send(FlowId flow, const Payload& payload, Instant issued) = 0;

@@ -49,7 +49,7 @@ public:
     void on_link_message(Instant now, LinkId link, ByteView message) override;
     void on_link_down(Instant now, LinkId link) override;
     void on_wakeup(Instant now);
-    /// As `on_wakeup`, but calls no listener: what there is to tell makes a wake-up due.
+    /// As `on_wakeup`, but calls no listener. If callbacks are waiting, `next_wakeup` is then due at once.
     void advance(Instant now);
     [[nodiscard]] Instant next_wakeup() const;
     /// Call it now and then, to follow corrections of the time of day. It only labels readings and history.
@@ -62,7 +62,7 @@ public:
     void wind_up(Instant last_receipt);
     /// Whether every command has ended, and the gateways have confirmed all history. Wait for it after `wind_up`.
     [[nodiscard]] bool history_kept() const;
-    /// Whose directories it has had. Any one may be behind, if it is cut off from the others.
+    /// The gateways that have sent their directories. One that is cut off from the others may send an old one.
     struct ListsHeard {
         bool from_majority = false;
         bool from_all_links = false;

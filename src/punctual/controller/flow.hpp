@@ -19,8 +19,8 @@
 namespace punctual::control {
 
 /// Decides a flow's status from its lease and the budget, test, ledger and allowance (docs/promises.md).
-/// They are the same for readings and commands and for every router. A subclass finds out which messages were on time,
-/// and how many more might be missing unseen.
+/// The rules are the same for readings and commands. A subclass finds out which messages were on time,
+/// and how many more might be missing unseen. journal/status-proofs.md defines escrow, account, relapse and stretch.
 class Flow {
 public:
     Flow(Surroundings& around, const FlowSpec& spec);
@@ -36,9 +36,9 @@ public:
     [[nodiscard]] std::string obstacle(const FlowSpec& wanted) const;
     /// Why the last change that this controller proposed was left out.
     void set_change_refused(std::string why) { change_refused_ = std::move(why); }
-    /// The plant has changed, so the flow's relapses are not held against it.
+    /// Call this when a change of the plant may have mended the path. Earlier relapses no longer delay readmission.
     void pardon();
-    /// The same for a change that mends no path, and so leaves the budget that a return needs as it is.
+    /// As `pardon`, for a change that mends no path. It does not lower the budget that readmission needs.
     void forget_relapses();
 
     virtual void on_arrival(Address gateway, const Arrival& arrival) = 0;
@@ -48,7 +48,7 @@ public:
     virtual void on_replaced() { lease_.forget(); }
     /// Call it after every event. It acts on all that is due, and returns when to call it again.
     Instant review();
-    /// Call it now and then. A mark is stated again if what lies behind it has changed.
+    /// Call this now and then. It announces a mark again if its blame or reason has changed.
     void review_culprit();
     /// Writes its present state into the history again, behind another controller's row with that serial.
     void restate(Serial after);
@@ -61,14 +61,14 @@ public:
     [[nodiscard]] bool on_trial() const;
     /// Asks for a checkpoint to be written, if there is anything to keep.
     void save();
-    /// Nothing if there is nothing to keep. It goes in this batch.
+    /// The checkpoint to send in this batch, or nothing if the flow has no state to save.
     std::optional<wire::Checkpoint> take_checkpoint(std::uint64_t batch);
-    /// A majority of the gateways has that batch.
+    /// A majority of the gateways has synced this batch of checkpoints.
     void on_kept(std::uint64_t batch) { escrow_.on_kept(batch); }
     /// The gateways may have lost its checkpoints, which this controller may or may not have read before.
     void on_loss(std::uint32_t loss, bool had_read) { past_.on_loss(loss, had_read); }
     void on_return() { past_.on_return(); }
-    /// Whether more may have missed than a successor would charge, so that a checkpoint can't wait for the next beat.
+    /// Whether more may have missed than the last checkpoint covers, so that the next must be saved at once.
     [[nodiscard]] bool outran_checkpoint() const {
         return at_risk() + escrow_.missed_since_saving() > escrow_.saved().if_stopped;
     }
@@ -76,26 +76,26 @@ public:
 protected:
     /// Messages in a row that missed.
     struct MissRun {
-        /// No estimate: an alarm may have begun among them, and a mark leaves aside only what is sure to be recent.
+        /// A safe lower bound, not an estimate, since a mark excuses only the misses that are certainly recent.
         Instant sent_after;
         std::int64_t at_least = 1;
         std::int64_t promised_at_most = 0;
         Instant last_sent = sent_after;
     };
 
-    /// Settles the messages whose time is up.
+    /// Counts each message whose time is up as on time or missed.
     virtual void settle(Lookout& lookout) = 0;
     /// Returns true if the state is not this controller's to decide.
     virtual bool follow_other(Lookout& /*lookout*/) { return false; }
     virtual void on_admitted() {}
-    /// Trouble that comes before all other, but for that of the gateways.
+    /// A cause that takes precedence over all others, except faults of the gateways.
     virtual Cause first_trouble() { return Cause::none; }
 
     /// How many promised messages may have missed, beyond those that are counted.
     [[nodiscard]] virtual int at_risk() const = 0;
-    /// Whether what can't be seen yet could overdraw the budget.
+    /// Whether the messages whose fate is still unknown could overdraw the budget.
     virtual bool may_overdraw(Lookout& lookout) const = 0;
-    /// Whether that is so only because it has sent faster than it may.
+    /// Whether `may_overdraw` holds only because the flow has sent faster than its `min_period`.
     [[nodiscard]] virtual bool overdraws_by_its_rate() const { return false; }
     /// Whether more than so many may have missed unseen, at the flow's present pace.
     virtual bool may_miss_over(Lookout& lookout, int misses) const = 0;
@@ -105,19 +105,19 @@ protected:
     [[nodiscard]] virtual bool overdue() const = 0;
     /// Whether so many messages in a row, not yet counted, are as good as lost.
     virtual bool presumed_lost(Lookout& lookout, std::int64_t messages) const = 0;
-    /// How many promised messages are long overdue, but for a long deadline that keeps them from being counted.
+    /// How many promised messages are probably lost, but can't be counted yet because their deadline is long.
     virtual std::int64_t doubted(Lookout& lookout) const = 0;
     /// Whether all that was promised is counted, and no miss is waiting to be.
     [[nodiscard]] virtual bool up_to_date() const = 0;
 
     /// The promised misses that the next message could share a window with, of this controller and those before it.
     [[nodiscard]] virtual int charged() const = 0;
-    /// Of those, the ones that nothing has shown to have happened.
+    /// How many of the `charged` misses are only assumed.
     [[nodiscard]] virtual int assumed() const = 0;
     [[nodiscard]] virtual Unsaved unsaved() const = 0;
-    /// Until when a mark for want of room in the escrow can wait for the gateways to keep a later checkpoint.
+    /// How long a flow that has used up its escrow may wait for a newer checkpoint to be synced, before it is marked.
     [[nodiscard]] virtual Instant may_await_escrow_until() const;
-    /// Adds what it keeps for other controllers, and returns where the budget stands. Nothing if that is not known.
+    /// Adds other controllers' accounts to a checkpoint. Returns the serial that the budget is counted to, if known.
     virtual std::optional<Serial> complete(SavedBudget& saving) = 0;
     [[nodiscard]] virtual std::string_view rival() const { return {}; }
 
@@ -125,7 +125,7 @@ protected:
     void heard(const Proof& proof);
     /// The last of this many further messages was sent at about `sent`.
     void follow_pace(Instant sent, std::int64_t messages, std::optional<Serial> serial = std::nullopt);
-    /// These three leave the window to the subclass.
+    /// These three update every rule but the budget's window, which the subclass keeps.
     void count_on_time(Instant sent, Duration delay);
     void count_missed(const MissRun& run);
     /// A message that was counted as on time has missed after all.
@@ -149,7 +149,7 @@ protected:
     [[nodiscard]] std::optional<Duration> bound() const;
     [[nodiscard]] int budget() const { return budget_; }
     [[nodiscard]] int budget_left() const { return budget_ - spent(); }
-    /// Whether it has been pardoned during its present mark.
+    /// Whether the plant has changed during the flow's present mark, or just before it.
     [[nodiscard]] bool pardoned() const { return pardoned_; }
     [[nodiscard]] std::uint64_t stamp() const { return stamp_; }
 
@@ -166,14 +166,14 @@ private:
     void judge(Lookout& lookout);
     Cause find_trouble(Lookout& lookout);
     Cause own_trouble(Lookout& lookout);
-    /// The last thing that stands between a flow and its admission.
+    /// Holds admission back until a majority has synced a checkpoint with this flow's escrow.
     Cause await_escrow(Lookout& lookout);
     /// Whether more could miss than a successor would charge.
     bool outruns_escrow(Lookout& lookout) const;
-    /// A majority answers, and too few of those gateways are sure of their checkpoints.
+    /// Whether a majority answers, but too few of those gateways are sure that they have lost no checkpoint.
     [[nodiscard]] bool past_is_unread() const;
     [[nodiscard]] bool past_is_unknown() const { return past_.since_loss().to_come > 0 || past_is_unread(); }
-    /// A router's bound is a forecast. Messages on time outweigh it if they are frequent, or have done so for long.
+    /// Whether the flow's messages have been on time often or long enough to overrule the mesh's verdict.
     [[nodiscard]] bool refutes(Cause verdict) const;
     bool misses_too_often(Lookout& lookout);
     /// What keeps a flow that is not promised from being admitted, given its other trouble.
@@ -200,10 +200,10 @@ private:
     bool open_ = false;
     Instant opened_;
     bool forced_ = false;
-    bool marked_ = false;  ///< Its last promise ended in a mark, which leaves aside the misses that are found later.
+    bool marked_ = false;  ///< The last admission ended in a mark, which excuses misses that are found later.
     bool pardoned_ = false;
     Instant pardoned_at_ = long_ago;  ///< When the plant last changed while it was admitted.
-    bool calm_only_ = false;  ///< A pardon let it back, and it has not had the budget for an alarm's outage since.
+    bool calm_only_ = false;          ///< Readmitted after `pardon`, with too little budget for an outage in an alarm.
     Admission admission_;
     Lease lease_;
     MissTest test_;

@@ -18,7 +18,7 @@ enum class Cause : std::uint8_t {
     never_heard,    ///< The device has not been heard since the flow opened.
     device_silent,  ///< It was heard, and is no longer.
     no_route,       ///< No gateway has a way down to the valve.
-    path_too_slow,  ///< This and the next four are the router's `Verdict`.
+    path_too_slow,  ///< This and the next four come from the mesh, as a `Verdict`.
     weak_link,
     busy_relay,
     shed,
@@ -63,7 +63,7 @@ struct FlowStatus {
     int budget = 0;  ///< The promised misses that a window of 2,000 messages may hold.
     int budget_left = 0;
     bool in_charge = false;  ///< This controller may command the valve.
-    bool vacant = false;     ///< It would bid for the valve if it opened it: at once, if it is a primary.
+    bool vacant = false;     ///< No controller has the valve, so opening it would take charge of it.
 
     /// This controller is in charge of the valve, and knows a way to it.
     [[nodiscard]] bool can_command() const { return in_charge && (state == FlowState::admitted || hops > 0); }

@@ -42,7 +42,7 @@ struct ExitBound {
     auto operator<=>(const ExitBound&) const = default;
 };
 
-/// Waits until the controller's state is whole again, since a listener may call back.
+/// A callback that is put off until the controller's state is consistent, since a listener may call back.
 using Notice = std::variant<DueReading, FlowStatus, GatewayStatus, CommandResult, ChargeChange, DirectoryChange>;
 
 /// What all the flows of one controller share.
@@ -56,7 +56,7 @@ struct Surroundings {
     Instant cold_start = started;
     /// The time of day less the clock's reading.
     Duration day_offset{};
-    /// While it catches up with a time in which it did not run, and every lease ran out.
+    /// Set while the controller catches up after a pause that outlasted every lease.
     bool thawing = false;
     /// The same for every flow, so it is worked out once.
     Cause gateway_trouble = Cause::no_gateway;
@@ -65,7 +65,7 @@ struct Surroundings {
     /// When it last took a valve, or came back to the gateways without one. Until then, another may have been in
     /// charge.
     Instant took_over = long_ago;
-    /// It has no valve to show who is in charge, and is a standby or has been away. So it succeeds whoever goes.
+    /// Set in a standby, or a primary that was away, that has no valve. It takes on the account of any that stops.
     bool stands_by = config.role == ControllerRole::standby;
     Roster roster;
     GatewayWatch gateway_states;

@@ -4,7 +4,7 @@
 #include "punctual/wire/core_fields.hpp"
 #include "punctual/wire/peer_clock.hpp"
 
-// What a host and its radios say to each other: radio.hpp, as messages on one link. See docs/radio-protocol.md.
+// What a host and its radios say to each other: radio.hpp, as messages on one link. See docs/formats.md.
 // Every instant but a clock beat's is on the receiver's clock, and is the earliest that it can be there.
 namespace punctual::host {
 

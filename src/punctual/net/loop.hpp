@@ -24,9 +24,9 @@ public:
     void run();
     /// Runs until `done` holds, which it returns, or `patience` is over, or `stop`.
     bool run_until(const std::function<bool()>& done, Duration patience);
-    /// The same, but for a last duty: a `stop`, earlier or meanwhile, waits until it returns, and so does the first
-    /// exception from a handler. Called from a handler, it returns at once, and `run` or `run_until` sees the duty
-    /// through.
+    /// As `run_until`, for work that must finish before an exit. A `stop`, and the first exception from a handler, take
+    /// effect only afterwards. Called from a handler, it returns at once, and the enclosing `run` or `run_until` does
+    /// the waiting.
     void see_through(const std::function<bool()>& done, Duration patience);
     /// Runs what is ready, without waiting.
     void poll();
@@ -44,7 +44,7 @@ public:
     asio::io_context& context();
 
 private:
-    /// Sees through what handlers have begun meanwhile, even if one throws.
+    /// Finishes the work that handlers have asked for meanwhile, even if one throws.
     void then_duties(const std::function<void()>& running);
 
     struct Parts;

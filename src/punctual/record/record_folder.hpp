@@ -11,7 +11,7 @@
 
 namespace punctual {
 
-/// Writes rows as the CSV files of a record (docs/records.md).
+/// Writes rows as the CSV files of a record (docs/files.md).
 class RecordWriter final : public RowSink {
 public:
     /// Replaces a record that is in `folder`, and leaves other files alone. Throws BadInput for a plant's folder.

@@ -7,7 +7,7 @@
 #include "punctual/record/names.hpp"
 #include "punctual/wire/links.hpp"
 
-// The files in which a record keeps the gateways' survey and plan (docs/records.md).
+// The files in which a record keeps the gateways' survey and plan (docs/files.md).
 namespace punctual {
 
 inline constexpr std::string_view nodes_file = "nodes.csv";

@@ -11,7 +11,7 @@ namespace punctual::report {
 
 using Json = nlohmann::ordered_json;
 
-/// What summary.json holds (docs/records.md).
+/// What summary.json holds (docs/files.md).
 Json summarise(const Plant& plant, const Scenario& scenario, const Findings& findings, const RunFigures& run);
 
 /// The same for people, in about a screen.

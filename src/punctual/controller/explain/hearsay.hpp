@@ -7,20 +7,20 @@
 #include "punctual/controller/promise/admission.hpp"
 #include "punctual/wire/control.hpp"
 
-// What an observer may believe of the words that gateways pass on from controllers.
+// How far an observer may trust the controllers' status messages that gateways pass on to it.
 namespace punctual::control {
 
-/// A word that is older than this says nothing of the present. It has lain in a socket.
+/// A status message that is older than this was held up on its way, and may no longer be true.
 inline constexpr Duration hearsay_life = 1s;
 
-/// Whether a mark keeps this cause while the next controller has yet to decide. What ailed the gateways or the last
-/// controller may well be over, since the next is heard.
+/// Whether a mark keeps this cause until a new controller has judged the flow. Faults of the gateways or of the old
+/// controller don't last: that the new one is heard suggests that they are over.
 bool outlasts_its_controller(Cause cause);
 
-/// Claims come by several gateways, any of which may hold them up.
+/// Filters out old claims. Each comes through several gateways, any of which may delay it.
 class ClaimOrder {
 public:
-    /// Whether they are recent, and later than all that their controller was heard to say before.
+    /// Whether these claims are recent, and newer than any other from the same controller.
     bool is_news(Instant now, const wire::Claims& claims);
 
 private:

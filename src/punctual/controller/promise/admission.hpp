@@ -8,7 +8,7 @@
 
 namespace punctual::control {
 
-/// A flow's state. It is `admitted` exactly while there is no trouble, but that a mark lasts 2 s.
+/// A flow's state. It is `admitted` exactly while nothing is wrong, except that a mark lasts at least 2 s.
 class Admission {
 public:
     /// A flow that is still pending then is refused.
@@ -36,12 +36,12 @@ public:
 private:
     /// Whether a flow that stays marked should give this as its cause.
     [[nodiscard]] bool is_outdated_by(Cause trouble) const;
-    /// From when it may.
+    /// The earliest time at which the mark may change to this cause.
     [[nodiscard]] Instant refresh_due(Cause trouble) const;
 
     FlowState state_ = FlowState::pending;
     Cause cause_ = Cause::none;
-    std::optional<Cause> next_cause_;  ///< What holds now, while it waits for its turn.
+    std::optional<Cause> next_cause_;  ///< The present cause, while it is too early to announce it.
     Instant path_troubled_since_ = never;
     Instant since_;
     Instant decide_by_ = never;

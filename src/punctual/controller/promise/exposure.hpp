@@ -8,8 +8,8 @@
 
 namespace punctual::control {
 
-/// A time for which a sensor was promised, and in which nobody saw what it sent. Misses are assumed for it, and this
-/// says which readings they stand for, so that evidence can give them back. It holds no reading of a controller's
+/// A time in which a sensor was admitted, but no controller saw what it sent. Misses are assumed for it, and this
+/// says which readings they stand for, so that evidence can give them back. It holds no instant of a controller's
 /// clock, so any controller can judge it.
 struct Exposure {
     /// A reading from before the exposure.

@@ -24,7 +24,7 @@ public:
     Ledger(const Ledger&) = delete;
     Ledger& operator=(const Ledger&) = delete;
 
-    /// Until this is called, nobody lends to it.
+    /// Joins the pool of flows with the same terms. Until then, the flow can borrow no misses.
     void join(Pool& pool);
     /// The flow has plainly been in an alarm.
     void on_alarm();
@@ -34,7 +34,7 @@ public:
     void restore(Tally tally, double debt, Duration trial);
 
     void on_time(Instant now);
-    /// Undoes what a message earned by that.
+    /// Takes back what a message earned by being counted as on time.
     void take_back();
     /// This many promised messages missed, none of them sent before `sent`.
     void missed(Instant sent, std::int64_t misses);
@@ -63,22 +63,22 @@ public:
     [[nodiscard]] Duration trial() const { return trial_; }
     /// When a trial is over that `began` then, and that misses last made start again at `since`.
     [[nodiscard]] Instant trial_ends(Instant began, Instant since) const;
-    /// Or what it must earn meanwhile, which lets a fast flow that is well above q go sooner.
+    /// What the flow must earn to end its trial early, as a fast flow that is well above q does.
     [[nodiscard]] double stake() const { return std::max(debt_, least_stake); }
     [[nodiscard]] Tally tally() const { return tally_; }
     [[nodiscard]] double debt() const { return debt_; }
-    /// Whether it has a mark that it has not lived down, so that the next would be a relapse.
+    /// Whether the flow's last mark is recent or not yet paid for, so that the next would be a relapse.
     [[nodiscard]] bool has_marks() const { return marks_ > 0; }
     [[nodiscard]] bool has_relapsed() const { return marks_ > 1; }
     /// The last trial, if the next mark would be a relapse. Otherwise zero.
     [[nodiscard]] Duration standing_trial() const { return marks_ > 0 ? trial_ : 0s; }
 
 private:
-    /// After a mark that is no relapse. With the time to find a new route, it fits the 2 s that a mark lasts.
+    /// The trial after a mark that is no relapse. With the time to find a new route, it fits the 2 s of a mark.
     static constexpr Duration short_trial = 1s;
-    /// Before the first admission, while routes settle.
+    /// The trial before the first admission, while routes settle.
     static constexpr Duration full_trial = 4s;
-    /// After a failed test: a path that loses a quarter is often clean for a second.
+    /// The trial after a failed test, since a path that loses a quarter is often clean for a second.
     static constexpr Duration retest = 3s;
     /// A path that loses a quarter earns this much at q = 0.95 once in 10^10 tries.
     static constexpr double least_stake = 4;
@@ -89,7 +89,7 @@ private:
     };
 
     [[nodiscard]] Holding own(std::int64_t more_misses) const;
-    /// What stands for it in its pool: its own, or that of all the flows that were in an alarm.
+    /// The balance that the pool judges this flow by: its own, or the shared one of all flows that were in an alarm.
     [[nodiscard]] Holding member(std::int64_t more_misses) const;
     /// By how much that is short of its share of the pool.
     [[nodiscard]] double shortfall(const Holding& holding) const;

@@ -11,10 +11,10 @@ namespace punctual::control {
 
 Cause cause_of(Verdict verdict);
 
-/// Whether the trouble is only a router's word that the flow should be missing.
+/// Whether this cause is only the mesh's forecast that the flow will miss.
 inline bool is_forecast(Cause cause) { return cause == Cause::path_too_slow || cause == Cause::busy_relay; }
 
-/// What the router last said of a flow's path.
+/// The mesh's latest verdict and bound for a flow's path.
 class PathNews {
 public:
     /// News may come out of order; `at` is when it held.
@@ -30,13 +30,13 @@ public:
     void missed(std::int64_t count);
     /// Whether 1 / (1 - q) messages have been on time in spite of forecasts, in whatever spells those held.
     [[nodiscard]] bool refuted() const { return credit_ >= 1; }
-    /// Whether the bound is now much higher than those under which they were.
+    /// Whether the bound is now much higher than when the flow's messages refuted it.
     [[nodiscard]] bool has_leapt() const;
     /// The forecast has to be refuted anew.
     void believe() { credit_ = 0; }
 
     /// An admitted flow is given a moment for the verdict to change back, as it often does when a load begins.
-    /// While a gateway is `failing_over`, the word on links is of ways that have not been in use.
+    /// While a gateway is `failing_over`, verdicts on links concern paths that have not been in use.
     Cause trouble(Lookout& lookout, Direction direction, bool admitted, bool failing_over) const;
     [[nodiscard]] bool weak() const { return cause_ == Cause::weak_link; }
     [[nodiscard]] bool shed() const { return cause_ == Cause::shed; }
@@ -49,7 +49,7 @@ private:
     Instant verdict_at_ = long_ago;
     Instant unfit_since_;
     double credit_ = 0;
-    Duration refuted_bound_{};  ///< The highest under which that was earned.
+    Duration refuted_bound_{};  ///< The highest bound that the flow's messages have refuted.
 };
 
 }  // namespace punctual::control

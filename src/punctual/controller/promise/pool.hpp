@@ -21,11 +21,11 @@ struct Holding {
 
 /// What a class of flows lends to those of them that miss before they have earned it.
 ///
-/// The class is judged only once it has a window's worth of messages, but an alarm may cut it in any way. So each flow
+/// A class is judged once it has a window's worth of messages, but an alarm may split it in any way. So each flow
 /// has a share of the `limit` to hold in its balance, such that any flows with a window's worth hold all of it. While
 /// the shares are short by no more than the limit, every such part of the class reaches q. So it does if nobody owes.
 ///
-/// No cut parts the flows that have been seen in an alarm. So those are one member of the pool, with one balance.
+/// Flows that have been seen in an alarm are always judged together. So they share one balance in the pool.
 struct Pool {
     struct Part {
         double shortfall = 0;

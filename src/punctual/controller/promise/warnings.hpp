@@ -8,10 +8,10 @@
 
 namespace punctual::control {
 
-/// A miss must be explained as chance. It was none if a hop on the flow's path warns at about that time, and nobody can
-/// say that it was until news has come that such a hop would have warned on.
+/// Combines a flow's misses with the warnings of relays whose hops lose frames. A miss counts as chance only once later
+/// news of the flow has arrived without a warning. If a hop warned at about the time of the miss, the flow is marked.
 ///
-/// Neither half would do alone: a flow that sends once a second takes half a minute to show a loss of a quarter, and a
+/// Neither would do alone: a flow that sends once a second takes half a minute to show a loss of a quarter, and a
 /// hop does not know what the flow can bear. A fast flow has many samples in 2 s, so it takes more than one miss.
 class Warnings {
 public:

@@ -3,7 +3,7 @@
 #include "punctual/mesh/frame/message_list.hpp"
 #include "punctual/mesh/frame/parcel.hpp"
 
-// The body of a frame that goes in a planned slot. docs/formats-radio.md has the layout.
+// The body of a frame that goes in a planned slot. docs/formats.md has the layout.
 namespace punctual::mesh {
 
 inline constexpr std::size_t most_parcels = 6;
