@@ -46,7 +46,7 @@ def verdict_of(*command: str | Path) -> Figures:
 
 
 def judge(arguments: argparse.Namespace, program: Path, plant: Path, scenario: Path) -> Figures:
-    simulate: list[str | Path] = [program, "sim", plant, scenario, "--json", "--router", arguments.router,
+    simulate: list[str | Path] = [program, "sim", plant, scenario, "--json",
                                   *(["--seed", str(arguments.seed)] if arguments.seed is not None else [])]
     if arguments.quick:
         return verdict_of(*simulate)
@@ -96,7 +96,6 @@ def main() -> int:
     parser.add_argument("--site-seeds", type=int, nargs="+", default=[1, 2, 3], metavar="N", help="default: 1 2 3")
     parser.add_argument("--radios", type=int, metavar="N", help="for each gateway; default: the site's own")
     parser.add_argument("--settle", type=int, default=0, metavar="SECONDS", help="more time before the first event")
-    parser.add_argument("--router", default="punctual")
     parser.add_argument("--seed", type=int, help="of the runs; default: each scenario's own")
     parser.add_argument("--quick", action="store_true",
                         help="write no records, and take the closing report's word, which has the same rules")

@@ -21,7 +21,8 @@ def simulate(args: argparse.Namespace, forced: list[str]) -> dict[str, audit.Flo
     with tempfile.TemporaryDirectory() as folder:
         record = Path(folder) / "record"
         command = [args.punctual.resolve(), "sim", args.plant, args.scenario, "--record", record,
-                   "--router", args.router, "--seed", str(args.seed), *(f"--force={name}" for name in forced)]
+                   *(["--router", args.router] if args.router else []),
+                   "--seed", str(args.seed), *(f"--force={name}" for name in forced)]
         status = subprocess.run(command, stdout=subprocess.DEVNULL, check=False).returncode
         if status not in (0, 1):
             raise SystemExit(status)
@@ -41,7 +42,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("plant", type=Path)
     parser.add_argument("scenario", type=Path)
-    parser.add_argument("--router", default="punctual")
+    parser.add_argument("--router", help="for a baseline's program, which has several")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--sample", type=int, default=50, help="the most flows to force at once")
     parser.add_argument("--punctual", type=Path, default="punctual", help="the program, if it is not on the PATH")

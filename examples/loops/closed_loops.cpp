@@ -97,9 +97,8 @@ private:
     Instant loops_due_ = loops_.next_wakeup();  ///< Kept here because it is asked for after every message.
 };
 
-sim::Options options_for(const std::string& router, Field& field) {
-    return {.router = router,
-            .device_program =
+sim::Options options_for(Field& field) {
+    return {.device_program =
                 [&field](Instant now, const ApplicationSetting& setting, Address device) {
                     return std::make_unique<FieldDevice>(now, setting, device, field);
                 },
@@ -109,8 +108,8 @@ sim::Options options_for(const std::string& router, Field& field) {
 
 }  // namespace
 
-ClosedLoops::ClosedLoops(const Plant& plant, const Scenario& scenario, const std::string& router)
-    : field_(plant.directory), simulation_(plant, scenario, options_for(router, field_)) {
+ClosedLoops::ClosedLoops(const Plant& plant, const Scenario& scenario)
+    : field_(plant.directory), simulation_(plant, scenario, options_for(field_)) {
     if (field_.size() == 0) throw BadInput("flows.csv has no loop with both a sensor and a valve");
 }
 

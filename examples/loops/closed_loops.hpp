@@ -10,7 +10,7 @@ namespace loops {
 class ClosedLoops {
 public:
     /// Throws BadInput if the plant has no loop with both sensors and valves.
-    ClosedLoops(const punctual::Plant& plant, const punctual::Scenario& scenario, const std::string& router);
+    ClosedLoops(const punctual::Plant& plant, const punctual::Scenario& scenario);
 
     /// Every vessel is upset while any alarm of the scenario holds.
     void run_for(punctual::Duration span);

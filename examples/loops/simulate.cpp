@@ -10,14 +10,10 @@ using namespace punctual;
 
 constexpr Duration row_gap = 100ms;
 
-void simulate(const char* plant_folder, const char* scenario_file, const std::string& router) {
-    const auto routers = router_names();
-    if (std::ranges::find(routers, router) == routers.end()) {
-        throw BadInput(fmt::format("the routers are {}", fmt::join(routers, ", ")));
-    }
+void simulate(const char* plant_folder, const char* scenario_file) {
     const Plant plant = load_plant(plant_folder);
     const Scenario scenario = load_scenario(scenario_file, plant);
-    loops::ClosedLoops run(plant, scenario, router);
+    loops::ClosedLoops run(plant, scenario);
     fmt::print("t_s,upset,rms_error,worst_error,wired_rms_error,safe_valves\n");
     while (run.simulation().now() + row_gap <= end_of_sending(scenario)) {
         run.run_for(row_gap);
@@ -30,12 +26,12 @@ void simulate(const char* plant_folder, const char* scenario_file, const std::st
 }  // namespace
 
 int main(int count, char** arguments) {
-    if (count != 4) {
-        fmt::print(stderr, "usage: loops-sim PLANT SCENARIO ROUTER\n");
+    if (count != 3) {
+        fmt::print(stderr, "usage: loops-sim PLANT SCENARIO\n");
         return 2;
     }
     try {
-        simulate(arguments[1], arguments[2], arguments[3]);
+        simulate(arguments[1], arguments[2]);
         return 0;
     } catch (const BadInput& error) {
         fmt::print(stderr, "{}\n", error.what());

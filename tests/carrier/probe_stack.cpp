@@ -1,7 +1,6 @@
 #include "carrier/probe_stack.hpp"
 
 #include "punctual/mesh/carrier.hpp"
-#include "punctual/mesh/carriers.hpp"
 
 namespace punctual::mesh {
 
@@ -61,8 +60,6 @@ struct ProbeRoot final : Silent<RootCarrier> {
     RootProbe& probe;
 };
 
-bool read_nothing(const Frame& /*frame*/, MessageList& /*list*/) { return false; }
-
 }  // namespace
 
 std::unique_ptr<Carrier> make_carrier(Instant /*now*/, const CarrierPorts& ports) {
@@ -74,8 +71,4 @@ std::unique_ptr<RootCarrier> make_root_carrier(Instant /*now*/, const RootCarrie
     return std::make_unique<ProbeRoot>(ports);
 }
 
-ReadMessages& message_reader(std::string_view /*router*/) { return read_nothing; }
-
 }  // namespace punctual::mesh
-
-std::vector<std::string_view> punctual::router_names() { return {"probe"}; }

@@ -6,7 +6,7 @@
 
 #include "punctual/mesh/root_carrier.hpp"
 
-// This program is linked with a stack of its own in the place of mesh/carriers.cpp. Its carriers send nothing on the
+// This program is linked with carriers of its own in the place of the planned mesh. They send nothing on the
 // air, write down what they are told, and let a test use their ports.
 namespace punctual::mesh {
 

@@ -21,7 +21,7 @@ class ChangingLinks(ProgramTest):
         """A run that breaks a promise fails the test."""
         def play(seed: int) -> dict[str, Any]:
             report: dict[str, Any] = json.loads(self.punctual(
-                "sim", CASES / case, CASES / case / "scenarios/s.toml", f"--seed={seed}", "--router=planned", "--json"))
+                "sim", CASES / case, CASES / case / "scenarios/s.toml", f"--seed={seed}", "--json"))
             self.assertEqual(report["broken"], {})
             return report
 
@@ -65,7 +65,7 @@ class HalfAHallRestarts(ProgramTest):
         scenario = self.scratch / "s.toml"
         scenario.write_text('duration_s = 53\nscore = [45, 50]\n'
                             f'[[event]]\ntype = "power_off"\nat_s = 35\nfor_s = 0.5\ndevices = {json.dumps(half)}\n')
-        self.result = json.loads(self.punctual("sim", self.scratch / "hall", scenario, "--router=planned", "--json"))
+        self.result = json.loads(self.punctual("sim", self.scratch / "hall", scenario, "--json"))
         self.assertEqual(self.result["broken"], {})
 
     @unittest.expectedFailure

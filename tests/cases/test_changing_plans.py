@@ -1,11 +1,10 @@
-"""Gateways that blink, come late, stay away or are cut off, on `--router planned`."""
+"""Gateways that blink, come late, stay away or are cut off."""
 import unittest
 
 from case_test import CASES, CaseTest
 
 
 class GatewaysThatComeAndGo(CaseTest):
-    options = ("--router=planned",)
 
     def test_blinks_cost_valves_under_a_hundredth(self) -> None:
         self.expect("root-blinks", share=0.99, valves=0.99)

@@ -17,7 +17,7 @@ class FalseStarts(ProgramTest):
                   if row["role"] != "gateway"]
         (self.scratch / "s.toml").write_text("\n[[event]]\n".join(["duration_s = 48\nscore = [40, 45]", *events]))
         record = self.scratch / f"from {first_s}"
-        self.punctual("sim", PILOT, "s.toml", "--router=planned", "--record", record)
+        self.punctual("sim", PILOT, "s.toml", "--record", record)
         return list(csv.DictReader((record / "flows.csv").read_text().splitlines()))
 
     def test_their_paths_are_as_short_as_if_all_had_started_together(self) -> None:

@@ -18,7 +18,7 @@ class GatewayFaults(CaseTest):
         scenario = self.scratch / "s.toml"
         scenario.write_text("duration_s = 37\nscore = [24, 34]\n" + "".join(events))
         for seed in (1, 2, 3):
-            report = json.loads(self.punctual("sim", PILOT, scenario, f"--seed={seed}", "--router=planned", "--json"))
+            report = json.loads(self.punctual("sim", PILOT, scenario, f"--seed={seed}", "--json"))
             self.assertEqual(report["broken"], {})
             self.assertGreaterEqual(report["on_time_share"], 0.99, seed)
 

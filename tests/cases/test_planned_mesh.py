@@ -1,4 +1,4 @@
-"""Whole plants on `--router planned`, from a cold start."""
+"""Whole plants, from a cold start."""
 import json
 import sys
 import unittest
@@ -11,7 +11,7 @@ from program import SOURCE, ProgramTest
 class PlannedMesh(ProgramTest):
     def report(self, plant: Path, scenario: Path, *options: str) -> dict[str, Any]:
         report: dict[str, Any] = json.loads(
-            self.punctual("sim", plant, scenario, "--router", "planned", "--json", *options))
+            self.punctual("sim", plant, scenario, "--json", *options))
         return report
 
 

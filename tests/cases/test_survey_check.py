@@ -21,7 +21,7 @@ class PassingObstacle(ProgramTest):
         (self.scratch / "s.toml").write_text(SCENARIO.format(end_s=end_s, end_s_less_5=end_s - 5,
                                                              end_s_less_3=end_s - 3))
         record = self.scratch / f"until {end_s}"
-        self.punctual("sim", "plant", "s.toml", "--router=planned", "--record", record)
+        self.punctual("sim", "plant", "s.toml", "--record", record)
         return int(next(csv.DictReader((record / "flows.csv").read_text().splitlines()))["hops"])
 
     def test_the_sensor_gets_its_direct_link_once_the_obstacle_has_gone(self) -> None:

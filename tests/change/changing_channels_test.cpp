@@ -13,7 +13,6 @@ constexpr Duration done = 75s;
 class ChangingChannels : public Story {
 protected:
     ChangingChannels() {
-        trial.options.router = "planned";
         trial.options.first_channels = {11, 12, 13, 14, 15, 16, 17, 18};
         radio().channel_spread_db = RadioSettings{}.channel_spread_db;
         gateway(0, 0);

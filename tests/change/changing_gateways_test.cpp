@@ -16,7 +16,6 @@ constexpr Duration start = 25s;
 class ChangingGateways : public Story {
 protected:
     ChangingGateways() {
-        trial.options.router = "planned";
         trial.standby = true;
         gateway(0, 0);
         gateway(1.5, 0);

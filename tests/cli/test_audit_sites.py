@@ -30,6 +30,6 @@ class AuditSites(ProgramTest):
         self.assertEqual(json.loads((self.scratch / "all.json").read_text()), {"pilot/quiet": verdict})
 
     def test_a_run_that_cannot_be_made_is_no_pass(self) -> None:
-        self.audit("--scenarios", "quiet", "--router", "unheard-of", status=2)
-        self.assertIn("unheard-of", json.loads((self.scratch / "all.json").read_text())["pilot/quiet"]["failed"])
+        self.audit("--scenarios", "quiet", "--seed=-7", status=2)
+        self.assertIn("seed", json.loads((self.scratch / "all.json").read_text())["pilot/quiet"]["failed"])
         self.assertIn("none of these", self.audit("--scenarios", "absent", status=2))

@@ -82,7 +82,7 @@ class Rig::Node final : public ParcelHandler,
                         public DropSink {
 public:
     Node(Rig& rig, std::size_t index) : radios(radios_of(rig, index)), rig_(rig), index_(index) {
-        const StationConfig config{node(index), rig.plant.radio.hardware, "planned", rig.random_.bits()};
+        const StationConfig config{node(index), rig.plant.radio.hardware, rig.random_.bits()};
         const Instant now = rig.now(index);
         if (index == 0) {
             plane = std::make_unique<DataPlane>(now, config, radios, *this, *this, *this, *this);

@@ -5,5 +5,5 @@ set(pilot ${PROJECT_SOURCE_DIR}/plants/pilot)
 foreach(scenario herd crash-in-alarm)
     add_test(NAME failover.${scenario}
              COMMAND measure_failover ${pilot} ${pilot}/scenarios/${scenario}.toml 1 2 3 4 5)
-    set_tests_properties(failover.${scenario} PROPERTIES LABELS failover ENVIRONMENT PUNCTUAL_STORY_ROUTER=planned)
+    set_tests_properties(failover.${scenario} PROPERTIES LABELS failover)
 endforeach()

@@ -37,7 +37,6 @@ struct Run {
         std::optional<sim::Simulation> simulation;
         swarm::Witness witness(ledger, [&] { return simulation->now(); });
         const sim::Options options{
-            .router = trial.options.router,
             .device_program = witness.watch(trial.options.device_program),
             .control_program = witness.watch(swarm::Party::primary, trial.options.control_program),
             .taps = {&ledger, &watch},
@@ -160,7 +159,6 @@ int main(int argc, char** argv) try {
     swarm::Trial trial{load_plant(argv[1])};
     trial.scenario = load_scenario(argv[2], trial.plant);
     // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread runs yet.
-    if (const char* router = std::getenv("PUNCTUAL_STORY_ROUTER")) trial.options.router = router;
     const Event death = *failover::death_in(trial.scenario);
     const TrueTime died{death.at};
     const std::size_t victim = std::get<event::PowerOff>(death.what).devices.at(0);

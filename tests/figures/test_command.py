@@ -1,4 +1,4 @@
-"""tools/make_figures.py on a tiny site, in a checkout without the first version's commit."""
+"""tools/make_figures.py on a tiny site, in a checkout without the earlier commits."""
 import csv
 import json
 import os
@@ -7,7 +7,7 @@ from pathlib import Path
 from unittest import mock
 
 from figures.first_version import KeptFigures
-from figures.jobs import FIRST_VERSION, Job, Run
+from figures.jobs import BASELINES_COMMIT, FIRST_VERSION, Job, Run
 from figures.tables import PROMISED_SHARE
 from program import SOURCE, ProgramTest
 
@@ -54,14 +54,18 @@ class CommandTest(ProgramTest):
     def test_the_headline_gives_each_sites_worst_layout_and_its_better_baseline(self) -> None:
         (self.scratch / "summary.json").write_text(self.punctual("sim", self.plant, "--json"))
         program = self.program(f"""case "$*" in
-            *skid-2*"router punctual"*radios=2*--settle=1*) share=0.2;;
-            *skid*"router punctual"*radios=2*--settle=1*) share=0.3;;
-            *skid*"router punctual"*radios=2*) share=0.1;;
-            *skid*"router etx"*radios=2*) share=0.6;;
+            *skid*radios=2*"router etx"*) share=0.6;;
+            *router*) share=0.5;;
+            *skid-2*radios=2*--settle=1*) share=0.2;;
+            *skid*radios=2*--settle=1*) share=0.3;;
+            *skid*radios=2*) share=0.1;;
             *) share=0.5;;
             esac
             sed 's/"promised_share": [0-9.]*/"promised_share": '$share/ '{self.scratch}/summary.json'""")
         self.page.parent.mkdir()
+        baselines = self.scratch / "cache" / BASELINES_COMMIT
+        baselines.mkdir(parents=True)
+        (baselines / "punctual").symlink_to(program)
         readme = self.page.with_name("README.md")
         readme.write_text("Before.\n<!-- figures: sites -->\nOld.\n<!-- end: sites -->\nAfter.\n")
         self.figures("stale", "--headline", "--kinds=skid", "--site-seeds", "1", "2", program=program)

@@ -1,4 +1,4 @@
-"""The short form of docs/figures.md: a third of Marrowind, with an alarm of 15 s.
+"""The short form of the figures: a third of Marrowind, with an alarm of 15 s.
 
 A run repeats to the byte, but any change to the protocol draws it afresh, so each limit leaves room for chance.
 """
@@ -8,21 +8,22 @@ import unittest
 from pathlib import Path
 
 from figures.first_version import KeptFigures
-from figures.jobs import ETX, MTA, PUNCTUAL, Job, Summary
+from figures.jobs import PUNCTUAL, Job, Summary
 from figures.lab import Lab
 from figures.study import Study
 from plantgen import scenarios
 from plantgen.files import read_plant
 
+# Promised messages a second of the better of `mta` and `etx`, from bb34710's program on these same inputs.
+BASELINE_WITH_TWO_RADIOS = 201
+BASELINE_IN_THE_OVERLOAD = 4212
+
 
 class RegressionTest(unittest.TestCase):
     alarm: Summary
     overload: Summary
-    etx: Summary
-    mta: Summary
     herd: Summary
-    two_radios: list[Summary]
-    overloaded_baselines: list[Summary]
+    two_radios: Summary
 
     @classmethod
     def setUpClass(cls) -> None:
@@ -36,18 +37,14 @@ class RegressionTest(unittest.TestCase):
             for name, flows in (("half", sensors[::2]), ("everyone", sensors)))
         herd = study.make_plant("herd", "herd", "--period-ms=2000")
         cold_start = study.make_scenario(herd, "start", scenarios.scenario("A cold start.", [], 60, 40, tail_s=3))
-        jobs = [Job(PUNCTUAL, plant, half), Job(PUNCTUAL, plant, everyone), Job(ETX, plant, half),
-                Job(MTA, plant, half), Job(PUNCTUAL, herd, cold_start)]
-        few = [Job(router, plant, half, arguments=("--set=radio.gateway_radios=2",)) for router in (PUNCTUAL, ETX, MTA)]
-        overloads = [Job(router, plant, everyone) for router in (ETX, MTA)]
-        lab.run(jobs + few + overloads)
+        jobs = [Job(PUNCTUAL, plant, half), Job(PUNCTUAL, plant, everyone), Job(PUNCTUAL, herd, cold_start),
+                Job(PUNCTUAL, plant, half, arguments=("--set=radio.gateway_radios=2",))]
+        lab.run(jobs)
         assert not lab.failures, lab.failures
-        cls.alarm, cls.overload, cls.etx, cls.mta, cls.herd = (run.summary for run in lab.runs(jobs))
-        cls.two_radios = [run.summary for run in lab.runs(few)]
-        cls.overloaded_baselines = [run.summary for run in lab.runs(overloads)]
+        cls.alarm, cls.overload, cls.herd, cls.two_radios = (run.summary for run in lab.runs(jobs))
 
     def test_no_promise_breaks(self) -> None:
-        self.assertEqual([run["broken"] for run in (self.alarm, self.overload, self.etx, self.mta)], [{}] * 4)
+        self.assertEqual([run["broken"] for run in (self.alarm, self.overload)], [{}] * 2)
 
     def test_the_alarm_is_held(self) -> None:
         self.assertGreater(self.alarm["promised_share"], 0.93)
@@ -56,24 +53,15 @@ class RegressionTest(unittest.TestCase):
 
     def test_overload_is_a_plateau_and_valves_come_first(self) -> None:
         self.assertGreater(self.overload["offered_per_s"], 1.7 * self.alarm["offered_per_s"])
-        for baseline in self.overloaded_baselines:
-            self.assertLess(baseline["promised_share"], 0.95, "this is no longer an overload")
         self.assertGreater(self.overload["promised_per_s"], 0.75 * self.alarm["promised_per_s"])
         self.assertGreater(self.overload["by_priority"]["0"], self.overload["by_priority"]["2"])
 
-    def test_the_baselines_hold_the_alarm_too(self) -> None:
-        for baseline in (self.etx, self.mta):
-            self.assertGreater(baseline["promised_share"], 0.93, "without holding, a baseline falls short of this")
+    def test_with_two_radios_it_carries_twice_as_much_as_the_baselines(self) -> None:
+        self.assertEqual(self.two_radios["broken"], {})
+        self.assertGreater(self.two_radios["promised_per_s"], 2 * BASELINE_WITH_TWO_RADIOS)
 
-    def test_with_two_radios_the_default_router_carries_twice_as_much_as_they_do(self) -> None:
-        ours, *baselines = self.two_radios
-        self.assertEqual(ours["broken"], {})
-        self.assertGreater(ours["promised_per_s"], 2 * max(baseline["promised_per_s"] for baseline in baselines))
-
-    def test_with_eight_radios_the_default_router_carries_about_as_much_as_they_do(self) -> None:
-        """In the overload. The aim of a tenth more than `etx` is met on some seeds and missed on others."""
-        for baseline in self.overloaded_baselines:
-            self.assertGreater(self.overload["promised_per_s"], 0.9 * baseline["promised_per_s"])
+    def test_in_the_overload_it_carries_more_than_the_baselines(self) -> None:
+        self.assertGreater(self.overload["promised_per_s"], BASELINE_IN_THE_OVERLOAD)
 
     def test_three_hundred_sensors_in_earshot_of_each_other_settle(self) -> None:
         self.assertEqual(self.herd["broken"], {})

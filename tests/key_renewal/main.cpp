@@ -12,7 +12,6 @@ int main(int count, char** arguments) {
     }
     const Plant plant = load_plant(words[0]);
     sim::Options options;
-    options.router = "planned";
     sim::Simulation simulation(plant, load_scenario(words[1], plant), options);
     simulation.run_for(simulation.scenario().score_from);
     KeyRenewer renewer(simulation);

@@ -35,9 +35,8 @@ protected:
         return node.running() ? node.gateway().links(node.now(), wanted) : wire::LinkPage{};
     }
 
-    sim::Simulation simulation{two_pages(),
-                               {.events = {{25s, 1s, event::PowerOff{{last}}}, {40s, 2s, event::PowerOff{{0}}}}},
-                               {.router = "planned"}};
+    sim::Simulation simulation{
+        two_pages(), {.events = {{25s, 1s, event::PowerOff{{last}}}, {40s, 2s, event::PowerOff{{0}}}}}, {}};
     std::map<std::size_t, wire::NodeLinks> told;
     wire::LinkSweep sweep{[this](const wire::NodeLinks& node) { told[number(node.node)] = node; }};
 };

@@ -12,7 +12,7 @@ PILOT = SOURCE / "plants/pilot"
 class RecordedLinks(ProgramTest):
     def record(self, events: str = "") -> None:
         (self.scratch / "scenario.toml").write_text("duration_s = 60\nscore = [20, 50]\n" + events)
-        self.punctual("sim", PILOT, "scenario.toml", "--router", "planned", "--record", "record")
+        self.punctual("sim", PILOT, "scenario.toml", "--record", "record")
 
     def links(self, *arguments: str) -> list[Any]:
         return [json.loads(line) for line in self.punctual("links", "record", *arguments, "--json").splitlines()]
@@ -54,7 +54,7 @@ class RecordedLinks(ProgramTest):
         self.assertLess(device["noise_age_s"], 40)
 
     def test_recording_changes_nothing(self) -> None:
-        plain, recorded = (json.loads(self.punctual("sim", PILOT, "--router", "planned", "--json", *options))
+        plain, recorded = (json.loads(self.punctual("sim", PILOT, "--json", *options))
                            for options in ((), ("--record", "record")))
         self.assertEqual(plain | {"wall_s": 0}, recorded | {"wall_s": 0})
 

@@ -20,7 +20,7 @@ protected:
 
     void again() {
         Plant copy = plant;
-        provision(state, copy, "mta", addresses);
+        provision(state, copy, addresses);
     }
     [[nodiscard]] client::DeviceSetup setup_of(const std::string& name) const {
         return client::read_device_setup(state.device(name));

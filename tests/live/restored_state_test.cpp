@@ -38,13 +38,13 @@ protected:
 
     void again() {
         Plant copy = plant;
-        provision(state, copy, "mta", addresses);
+        provision(state, copy, addresses);
     }
     client::DeviceSetup add_valve(const std::string& name) {
         Plant copy = plant;
         copy.directory.devices.push_back({name, Address{9999}, Role::actuator});
         copy.positions.emplace_back();
-        provision(state, copy, "mta", addresses);
+        provision(state, copy, addresses);
         return client::read_device_setup(state.device(name));
     }
     void restore() const {

@@ -11,7 +11,7 @@ class ChangingChannels(ServingTest):
 
     def test_no_flow_is_marked_and_a_device_with_its_old_file_finds_the_plant(self) -> None:
         self.list_channels(11, 12, 13, 14)
-        run = self.run_plant("--router", "planned")
+        run = self.run_plant()
         controller = self.start_controller()
         file = self.state / "devices/PT-1.device"
         old_file = file.read_bytes()

@@ -21,7 +21,7 @@ class ChangingGateways(ServingTest):
         return self.start("gateway", shutil.copytree(self.state / "gateways" / name, self.scratch / name))
 
     def test_one_takes_anothers_place_though_apply_is_killed(self) -> None:
-        run = self.run_plant("--router", "planned")
+        run = self.run_plant()
         controller = self.start_controller()
         old_folder = Path(shutil.copytree(self.state / "clients/operator", self.scratch / "operator"))
         standby = self.start("controller", "--standby", "--json")
@@ -53,7 +53,7 @@ class ChangingGateways(ServingTest):
         self.assertEqual(self.changes_of_state(controller), set())
 
     def test_one_stays_if_a_flow_loses_its_promise_without_it(self) -> None:
-        run = self.run_plant("--router", "planned")
+        run = self.run_plant()
         (self.plant / "devices.csv").write_text(DEVICES.replace("GW-1,gateway,0,0\n", ""))
         apply = self.start("apply", self.plant, "--watch", "6")
         assert apply.stdout
@@ -67,7 +67,7 @@ class ChangingGateways(ServingTest):
         addresses = self.scratch / "addresses.toml"
         lines = [f'{name} = "127.0.0.1:{self.free_port()}"' for name in ("air", *GATEWAYS, "GW-4")]
         addresses.write_text("\n".join([lines[0], "[gateways]", *lines[1:4]]))
-        self.punctual("provision", self.plant, "--addresses", addresses, "--state", self.state, "--router", "planned")
+        self.punctual("provision", self.plant, "--addresses", addresses, "--state", self.state)
         self.start("air", self.plant, "--folder", self.state / "air")
         self.start("devices", self.state / "devices")
         gateways = {name: self.start_gateway(name) for name in GATEWAYS}

@@ -26,7 +26,7 @@ class Links(LiveTest):
             (self.plant / name).write_text(text)
         self.scenario.write_text(SCENARIO)
         port, state = free_ports(3), self.scratch / "state"
-        run = self.start("run", self.plant, self.scenario, "--router", "planned", "--state", state,
+        run = self.start("run", self.plant, self.scenario, "--state", state,
                          "--record", self.record, "--metrics", str(port))
         devices = eventually(self.planned)
         self.assertEqual([devices[name]["only_way"] for name in ("A", "RP", "S3")], [None, "A", "RP"])

@@ -174,8 +174,7 @@ class Modbus(LiveTest):
 
     def test_a_valve_that_is_written_at_its_period_is_never_stale_and_the_sensors_marks_are_kept(self) -> None:
         (self.plant / "flows.csv").write_text(FLOWS.replace("down,250,500", "down,250,150"))
-        # Its valves always keep their receipts for company, as the default router's do in a crowded mesh.
-        self.start("run", self.plant, "--router", "etx")
+        self.start("run", self.plant)
         server = self.serve("--allow-writes")
         valve = self.register_map()["PV-1.OUT"]
         client = self.connect()

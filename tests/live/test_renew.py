@@ -30,7 +30,7 @@ class RenewalTest(ServingTest):
         return Path(shutil.copytree(self.state / part, self.scratch / "machines" / part, dirs_exist_ok=True))
 
     def spread(self) -> dict[str, subprocess.Popen[str]]:
-        self.provision("--router", "planned")
+        self.provision()
         self.metrics = self.free_port()
         self.start("air", self.plant, "--folder", self.copy("air"))
         self.start("devices", self.copy("devices"))
@@ -100,7 +100,7 @@ class Keys(RenewalTest):
     def test_the_plant_key_is_renewed_though_the_command_is_killed(self) -> None:
         with open(self.plant / "devices.csv", "a") as devices:
             devices.write("RP-1,repeater,6,6\n")
-        self.run_plant("--router", "planned")
+        self.run_plant()
         controller = self.start_controller()
         watch = self.start_watch()
         device = self.state / "devices/PV-1.device"
@@ -131,6 +131,6 @@ class Keys(RenewalTest):
         eventually(lambda: (returned / "renewed.keys").read_bytes() == keys)
         shutil.rmtree(self.state)
         shutil.copytree(backup, self.state)
-        self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state", "--router=planned")
+        self.punctual("provision", self.plant, "--addresses=addresses.toml", "--state=state")
         self.assertEqual((self.state / "devices/PT-1.device").read_bytes(), device)
         eventually(self.readings)

@@ -21,7 +21,7 @@ class Upgrade(ServingTest):
         this = Path(os.environ["PUNCTUAL"])
         later = this.with_name("punctual-later")
         self.install(this)
-        run = self.start("run", self.plant, "--state", self.state, "--router", "planned",
+        run = self.start("run", self.plant, "--state", self.state,
                          program=self.scratch / "punctual")
         eventually(self.readings)
         controller = self.start_controller()

@@ -10,7 +10,7 @@ using namespace punctual;
 class Loops : public testing::Test {
 protected:
     void begin(std::vector<Event> events) {
-        run.emplace(plant, Scenario{.events = std::move(events)}, std::string(router_names().front()));
+        run.emplace(plant, Scenario{.events = std::move(events)});
         run->run_for(40s);
         ASSERT_LT(figures().worst_error, 1);
     }

@@ -14,7 +14,7 @@ constexpr std::size_t device_memory = 128 << 10;
 
 /// The most that any device holds at `time`: what its logic and application give back when it loses power.
 std::size_t largest_state(const Plant& plant, const Scenario& scenario, Duration time) {
-    Simulation simulation(plant, scenario, {.router = "planned"});
+    Simulation simulation(plant, scenario, {});
     simulation.run_until(TrueTime{time});
     std::size_t largest = 0;
     for (std::size_t index = 0; index < plant.directory.devices.size(); ++index) {

@@ -186,7 +186,7 @@ class Page(PageTest):
     def test_the_links_lead_from_the_worst_device_to_its_channels_and_follow_the_moment(self) -> None:
         self.browser.get_log("browser")
         record = self.record_of("surveyed", self.plant_of("surveyed plant", ISLAND_PLANT),
-                                SCENARIO.replace("PT-1040", "C"), "--router", "planned")
+                                SCENARIO.replace("PT-1040", "C"))
         self.browser.get(self.view(record) + "#t=75&flow=PV-1.OUT")
         self.wait_for_text("#flow-note", "way up: PV-1 → GW-1; down: GW-1 → PV-1")
         self.browser.find_element(By.ID, "links-tab").click()
@@ -384,7 +384,7 @@ class Page(PageTest):
                  *(f"{name}.PV,{name},up,250,50,2000,0.9" for name in "ABC")]
         (plant / "flows.csv").write_text("\n".join(flows))
         subprocess.run([PUNCTUAL, "plan", plant, "--save", "--jobs", "2"], capture_output=True, check=True)
-        self.start("run", plant, "--state", state, "--router", "planned")
+        self.start("run", plant, "--state", state)
         self.browser.get(self.live_view(plant, state))
         self.wait_for_text("#subtitle", "Live")
         self.browser.find_element(By.ID, "loads-tab").click()

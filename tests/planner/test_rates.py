@@ -30,7 +30,7 @@ class Rates(ProgramTest):
         flows: list[dict[str, Any]] = [{"flow": f"S{n}.PV", "device": f"S{n}", "direction": "up", **terms}
                                        for n in range(count)]
         self.save(flows)
-        command = "plan", "plant", "alarm.toml", "--router", "planned", "--no-headroom", "--jobs", "2"
+        command = "plan", "plant", "alarm.toml", "--no-headroom", "--jobs", "2"
         plan = json.loads(self.punctual(*command, "--json"))
         refused = [each for each in plan["flows"] if not each["scenario"]["admitted"]]
         self.assertTrue(refused)
@@ -40,7 +40,7 @@ class Rates(ProgramTest):
                       self.punctual(*command))
 
         self.save([flow | (planned["rate"] or {}) for flow, planned in zip(flows, plan["flows"])])
-        run = json.loads(self.punctual("sim", "plant", "alarm.toml", "--router", "planned", "--seed", "7", "--json"))
+        run = json.loads(self.punctual("sim", "plant", "alarm.toml", "--seed", "7", "--json"))
         self.assertEqual(run["held"], count)
 
     def test_flows_that_an_alarm_sheds_are_admitted_at_the_rates_offered(self) -> None:
@@ -52,7 +52,7 @@ class Rates(ProgramTest):
     def test_the_controller_itself_names_a_pace_that_the_budget_allows(self) -> None:
         for direction in "up", "down":
             flow = {"flow": "F", "device": "S", "direction": direction, "deadline_ms": 500, "q": 0.997}
-            command = "sim", "plant", "alarm.toml", "--router", "planned", "--json"
+            command = "sim", "plant", "alarm.toml", "--json"
             self.save([flow | {"period_ms": 1000, "min_period_ms": 5}])
             self.assertEqual(json.loads(self.punctual(*command, "--record", "record"))["held"], 0)
             pace = re.findall(r"for which (\d+) is enough", (self.scratch / "record/status.csv").read_text())[0]

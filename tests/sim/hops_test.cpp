@@ -8,7 +8,7 @@
 namespace punctual::sim {
 namespace {
 
-struct Hops : testing::TestWithParam<std::string_view>, Tap {
+struct Hops : testing::Test, Tap {
     void on_hop(TrueTime /*now*/, RadioPlace place, Address to, const mesh::Message& message) override {
         if (message.goes_down()) commands.emplace(place.device, number(to));
         if (message.is_reading()) readings.emplace(place.device, number(to));
@@ -19,7 +19,7 @@ struct Hops : testing::TestWithParam<std::string_view>, Tap {
 };
 
 // `plan` finds the relays that a flow depends on in this way.
-TEST_P(Hops, ShowTheRepeaterThatReadingsAndCommandsPass) {
+TEST_F(Hops, ShowTheRepeaterThatReadingsAndCommandsPass) {
     PlantBuilder builder;
     // One step is a good link, and two are none.
     constexpr double step_m = 3.6;
@@ -32,14 +32,12 @@ TEST_P(Hops, ShowTheRepeaterThatReadingsAndCommandsPass) {
     const std::size_t device = builder.add_device(Role::actuator, {2 * step_m, 0});
     builder.add_flow(device, {.period = 250ms, .deadline = 250ms, .q = 0.9});
     builder.add_flow(device, {.direction = Direction::down, .period = 250ms, .deadline = 250ms, .q = 0.9});
-    Simulation(builder.plant, {}, {.router = std::string(GetParam()), .taps = {this}}).run_for(30s);
+    Simulation(builder.plant, {}, {.taps = {this}}).run_for(30s);
 
     EXPECT_THAT(readings, testing::IsSupersetOf({std::pair(device, repeater), std::pair(repeater, gateway)}));
     EXPECT_THAT(commands, testing::IsSupersetOf({std::pair(gateway, repeater), std::pair(repeater, device)}));
     EXPECT_FALSE(readings.contains({device, other_gateway}));
 }
-
-INSTANTIATE_TEST_SUITE_P(Routers, Hops, testing::ValuesIn(router_names()));
 
 }  // namespace
 }  // namespace punctual::sim

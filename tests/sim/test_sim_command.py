@@ -42,12 +42,6 @@ class SimCommand(unittest.TestCase):
             with self.subTest(name):
                 self.expect_the_audit_to_pass(name)
 
-    def test_the_audit_passes_the_baselines(self) -> None:
-        for router in ("mta", "etx"):
-            for name in ("quiet", "alarm"):
-                with self.subTest(router=router, scenario=name):
-                    self.expect_the_audit_to_pass(name, "--router", router)
-
     def test_settle_gives_the_run_of_a_scenario_that_was_put_off(self) -> None:
         variants.vary(PILOT, self.scratch / "later", settle_s=20)
         for name in ("faults", "interference"):

@@ -6,8 +6,6 @@ namespace {
 /// How plans follow links and noise that change after the survey.
 class ChangingLinks : public Story {
 protected:
-    ChangingLinks() { trial.options.router = "planned"; }
-
     void on_transmit(TrueTime /*now*/, RadioPlace /*place*/, const Transmission& transmission) override {
         if (transmission.message_bytes > 0) channels.insert(transmission.channel);
     }

@@ -8,7 +8,6 @@ namespace {
 class PlannedMeshChanges : public Story {
 protected:
     PlannedMeshChanges() {
-        trial.options.router = "planned";
         gateway(1, 1);
         gateway(4, 1);
         gateway(2.5, 4);

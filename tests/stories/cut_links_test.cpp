@@ -25,7 +25,7 @@ protected:
         builder.add_flow(builder.add_device(Role::actuator, {-5, -8}),
                          {.direction = Direction::down, .period = 250ms, .deadline = 200ms, .q = 0.9});
         for (const Position& place : movers) builder.add_device(Role::repeater, place);
-        sim::Simulation simulation(builder.plant, Scenario{.duration = 200s}, {.router = "planned"});
+        sim::Simulation simulation(builder.plant, Scenario{.duration = 200s}, {});
         sim::ControllerNode& standby = simulation.add_controller({.name = "standby", .role = ControllerRole::standby});
         simulation.run_for(50s);
         standby.act([](ControlPort& port) { port.open(FlowId{0}); });

@@ -38,8 +38,6 @@ TEST_F(ShortFade, KnownIssueCostsReadingsIfBareAcknowledgementsAreForged) {
 
 class JammedGateways : public Story {
 protected:
-    JammedGateways() { trial.options.router = "planned"; }
-
     void on_transmit(TrueTime /*now*/, RadioPlace /*place*/, const Transmission& transmission) override {
         if (transmission.message_bytes > 0) in_use.insert(transmission.channel);
     }

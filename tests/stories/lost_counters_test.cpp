@@ -1,21 +1,13 @@
 #include <gmock/gmock.h>
 
-#include <set>
-
 #include "stories/story.hpp"
 
 namespace punctual {
 namespace {
 
-/// Nodes whose boot counter goes back. Every story also checks that no nonce comes twice.
+/// Nodes whose boot counter goes back.
 class LostCounters : public Story {
 protected:
-    void on_transmit(TrueTime /*now*/, RadioPlace /*place*/, const Transmission& transmission) override {
-        // The story's own checker fails a frame that should have had a seal.
-        if (!transmission.seal) return;
-        EXPECT_TRUE(nonces_.insert(transmission.seal->nonce).second);
-    }
-
     /// They restart at 20 and 30 s. At 60 s they are off for a second, and come back with this count.
     void lose_counters(const DeviceIndexes& nodes, std::uint64_t count) {
         for (const Duration at : {20s, 30s}) happens(at, 100ms, event::PowerOff{nodes});
@@ -24,9 +16,6 @@ protected:
         run_until(60500ms);
         for (const std::size_t node : nodes) simulation.station(node).boot_counter().write(count);
     }
-
-private:
-    std::set<Nonce> nonces_;
 };
 
 /// The parameter is the count in the folder that it starts from: a new one, or a backup.

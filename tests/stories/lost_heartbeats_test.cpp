@@ -6,8 +6,6 @@ namespace {
 /// From 30 s on, a relay gets each twentieth frame from its sensor damaged, and acknowledges it.
 class LostHeartbeats : public Story {
 protected:
-    LostHeartbeats() { trial.options.router = "planned"; }
-
     bool on_frame(TrueTime now, RadioPlace place, Reception& reception) override {
         const bool counts = now >= TrueTime{30s} && place.device == relay &&
                             number(reception.frame.source) == relay + 1 && reception.frame.destination != broadcast;

@@ -83,7 +83,6 @@ protected:
     static constexpr int futures = 100;
 
     TheOnlyRelayLosesThirtyInAHundredUnseen() {
-        trial.options.router = "planned";
         forgotten_share = std::cbrt(0.3);
         two_gateways();
         const std::size_t relay = repeater(1, 0);

@@ -11,7 +11,6 @@ constexpr std::uint64_t seeds = 4;
 
 swarm::Trial pilot(std::uint64_t seed, Duration duration) {
     swarm::Trial trial{.plant = load_plant(PUNCTUAL_SOURCE_DIR "/plants/pilot")};
-    trial.options.router = "planned";
     trial.scenario.seed = seed;
     trial.scenario.duration = duration;
     trial.scenario.score_until = duration;

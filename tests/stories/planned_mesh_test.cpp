@@ -7,8 +7,6 @@ namespace {
 /// How plans are made, delivered and replaced while a plant runs.
 class PlannedMesh : public Story {
 protected:
-    PlannedMesh() { trial.options.router = "planned"; }
-
     void on_transmit(TrueTime now, RadioPlace place, const Transmission& transmission) override {
         const bool is_gateway = trial.plant.directory.devices[place.device].role == Role::gateway;
         const bool is_parcel = mesh::kind_of(transmission.frame) == mesh::FrameKind::joining && transmission.wants_ack;

@@ -7,7 +7,6 @@ namespace {
 class RenewingKeys : public Story {
 protected:
     RenewingKeys() {
-        trial.options.router = "planned";
         gateway(0, 0);
         gateway(0.5, 0);
         gateway(0, 0.5);
@@ -71,7 +70,6 @@ INSTANTIATE_TEST_SUITE_P(AtEachStage, RenewingKeysThroughRestarts, testing::Rang
 class ChangingTheHopKey : public Story {
 protected:
     ChangingTheHopKey() {
-        trial.options.router = "planned";
         gateway(0, 0);
         gateway(20, 0);
         gateway(20, 0.5);
@@ -130,7 +128,6 @@ TEST_P(RevokingAsAGatewayBlinks, StrandsNoCell) {
     Directory& lists = trial.plant.directory;
     while (lists.devices.size() > 36) remove_device(lists, lists.devices.back().address);
     trial.plant.positions.resize(lists.devices.size());
-    trial.options.router = "planned";
     trial.scenario.seed = GetParam();
     trial.scenario.duration = trial.scenario.score_until = 70s;
     trial.scenario.events.push_back({40600ms, 4s, event::PowerOff{{0}}});

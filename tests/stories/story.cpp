@@ -12,7 +12,6 @@ Story::Story() {
     // NOLINTNEXTLINE(concurrency-mt-unsafe): the stories run on one thread.
     if (const char* seed = std::getenv("PUNCTUAL_STORY_SEED")) trial.scenario.seed = std::stoull(seed);
     // NOLINTNEXTLINE(concurrency-mt-unsafe): likewise.
-    if (const char* router = std::getenv("PUNCTUAL_STORY_ROUTER")) trial.options.router = router;
     random = Random(trial.scenario.seed);
     trial.options.taps.push_back(this);
     trial.options.row_sinks.push_back(this);

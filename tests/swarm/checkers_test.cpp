@@ -353,16 +353,13 @@ TEST_F(Recovery, ARestartBesideAStandbyThatMissedNothingIsNoExcuse) {
     EXPECT_THAT(failures_if(), HasSubstr("not_readmitted"));
 }
 
-TEST_F(Recovery, OnlyABaselineIsJudgedWithItsHeavyFlowsAndThenAtEveryPriority) {
+TEST_F(Recovery, HeavyFlowsAreLeftOutOfTheCalmRun) {
     sim::PlantBuilder builder{trial.plant};
     builder.plant.directory.flows[0].spec.priority = lowest_priority;
     trial.heavy_flows = {builder.add_flow(2, {.period = 1s, .deadline = 2s, .q = 0.95, .priority = lowest_priority})};
     trial.plant = builder.plant;
     const auto is_in_calm_run = [&] { return CalmRun(trial, 0, Party::primary).carries_in_last(FlowId{1}, 10s); };
     EXPECT_FALSE(is_in_calm_run());
-    trial.options.router = "etx";
-    EXPECT_TRUE(is_in_calm_run());
-    EXPECT_THAT(failures_if(), HasSubstr(trial.plant.directory.flows[0].name));
 }
 
 TEST_F(Recovery, NoReturnIsOwedWithoutAPath) {

@@ -9,6 +9,8 @@ from typing import Any
 
 TOOLS = Path(__file__).resolve().parents[1]
 NEEDLESS_MARKS = [TOOLS / "needless_marks.py", TOOLS / "audit.py"]
+FIRST_COMMIT = "e4936cc"
+BASELINES_COMMIT = "bb34710"
 
 # Parsed JSON: a run's summary.json, or what needless_marks.py prints.
 Summary = dict[str, Any]
@@ -17,15 +19,19 @@ Summary = dict[str, Any]
 @dataclass(frozen=True)
 class Contender:
     router: str
-    first_version: bool = False
+    commit: str = ""  # The one that its program is built from. Empty for today's, which has only one router.
+
+    @property
+    def first_version(self) -> bool:
+        return self.commit == FIRST_COMMIT
 
     def __str__(self) -> str:
         return f"first version's {self.router}" if self.first_version else self.router
 
 
-PUNCTUAL, MTA, ETX = ROUTERS = [Contender(router) for router in ("punctual", "mta", "etx")]
+PUNCTUAL, MTA, ETX = ROUTERS = [Contender("punctual"), *(Contender(name, BASELINES_COMMIT) for name in ("mta", "etx"))]
 # Its default router comes first.
-FIRST_VERSION = [Contender("mta", first_version=True), Contender("etx", first_version=True)]
+FIRST_VERSION = [Contender("mta", FIRST_COMMIT), Contender("etx", FIRST_COMMIT)]
 
 
 @functools.cache
@@ -56,8 +62,8 @@ class Job:
         return hashlib.sha256(repr(settings).encode()).hexdigest()[:16]
 
     def command(self, program: Path, record: Path) -> list[str | Path]:
-        shared: list[str | Path] = [self.plant, self.scenario, "--router", self.contender.router,
-                                    "--seed", str(self.seed), *self.arguments]
+        shared: list[str | Path] = [self.plant, self.scenario, "--seed", str(self.seed), *self.arguments,
+                                    *(["--router", self.contender.router] if self.contender.commit else [])]
         if self.forces_flows:
             return [sys.executable, NEEDLESS_MARKS[0], *shared, "--punctual", program]
         return [program, "sim", *shared, "--json", *(f"--trace={relay}" for relay in self.traced),

@@ -13,7 +13,7 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
-from figures import first_version
+from figures import first_version, old_programs
 from figures.jobs import PUNCTUAL, Job, Run, digest
 from plantgen.files import read_plant
 
@@ -46,7 +46,6 @@ class Lab:
         self.program_hash = digest.__wrapped__(copy)
         (cache / self.program_hash).mkdir(exist_ok=True)
         self.program = copy.replace(cache / self.program_hash / "punctual")
-        self.first_program = cache / first_version.COMMIT
         self._lock = threading.Lock()
         self._children: set[int] = set()
         self._stopping = False
@@ -66,10 +65,10 @@ class Lab:
     def run(self, jobs: Iterable[Job]) -> None:
         """Longest first. A job that fails goes into `failures`, and the others go on."""
         waiting = [job for job in dict.fromkeys(jobs) if not self.find(job) and job not in self.failures]
-        first = [job for job in waiting if job.contender.first_version]
-        if first and not first_version.build(self.first_program, self.cores):
-            print(f"There is no commit {first_version.COMMIT}, so {len(first)} of its runs are left out.")
-            waiting = [job for job in waiting if job not in first]
+        for commit in sorted({job.contender.commit for job in waiting} - {""}):
+            if not old_programs.build(commit, self._program(commit), self.cores):
+                print(f"There is no commit {commit}, so its runs are left out.")
+                waiting = [job for job in waiting if job.contender.commit != commit]
         began = time.monotonic()
         with ThreadPoolExecutor(self.cores) as pool:
             futures = {pool.submit(self._run_one, job): job for job in sorted(waiting, key=rough_cost, reverse=True)}
@@ -82,8 +81,11 @@ class Lab:
                 self._stop()
                 raise
 
+    def _program(self, commit: str) -> Path:
+        return self.cache / commit / "punctual" if commit else self.program
+
     def _folder(self, job: Job) -> Path:
-        return self.program.parent / job.key()
+        return self._program(job.contender.commit).parent / job.key()
 
     def _stop(self) -> None:
         with self._lock:
@@ -95,7 +97,7 @@ class Lab:
         """Gives what there is to remark on."""
         with tempfile.TemporaryDirectory(dir=self.cache) as scratch:
             record, result = Path(scratch, "record"), Path(scratch, "result")
-            command = job.command(self.first_program if job.contender.first_version else self.program, record)
+            command = job.command(self._program(job.contender.commit), record)
             with self._lock:
                 if self._stopping:
                     return ""

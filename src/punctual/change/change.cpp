@@ -68,7 +68,7 @@ Change::Change(net::Loop& loop, live::StateFolder state, net::Credential command
     trial_.await_version(running_.version);
     const Directory written = load_numbering(state_.root / live::numbering_file).directory;
     files_outdated_ = written.version != known_.directory.version || !same_lists(written, known_.directory);
-    Mistakes impossible = impossible_changes(running_, loaded_.directory, is_planned(provisioned_setup(state_).router));
+    Mistakes impossible = impossible_changes(running_, loaded_.directory);
     // `provision` may have changed them in the folders alone. Those must not reach the running plant in one leap.
     if (const std::set<std::string> in_force = gateway_names(running_);
         known_.directory.membership.steps == running_.membership.steps && gateway_names(known_.directory) != in_force) {

@@ -20,7 +20,7 @@ Rollout roll_out(live::Administrator& administrator, const live::StateFolder& st
     if (loaded.directory.band.changes > 0) loaded.radio.hardware.channels = loaded.directory.band.channels;
     loaded.radio.gateway_radios = started.radios;
 
-    live::provision(state, loaded, started.router, addresses);
+    live::provision(state, loaded, addresses);
     administrator.follow(loaded.directory);
     Rollout rollout{loaded.directory.version, administrator.put_in_force(loaded.directory)};
     if (rollout.gateways.by_majority) return rollout;

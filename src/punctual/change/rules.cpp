@@ -10,7 +10,7 @@
 
 namespace punctual::change {
 
-Mistakes impossible_changes(const Directory& before, const Directory& after, bool is_planned) {
+Mistakes impossible_changes(const Directory& before, const Directory& after) {
     Mistakes mistakes;
     const std::set<std::string> listed = gateway_names(before);
     std::vector<std::string> changed;
@@ -22,10 +22,7 @@ Mistakes impossible_changes(const Directory& before, const Directory& after, boo
         const auto refuse = [&](std::string_view why) {
             mistakes.add("devices.csv", 0, fmt::format("gateway {} {}", shown(name), why));
         };
-        if (!is_planned) {
-            refuse("is added, removed or renamed, which needs a restart of the plant");
-        } else if (was_a_device ||
-                   (std::ranges::any_of(before.devices, is_it) && std::ranges::any_of(after.devices, is_it))) {
+        if (was_a_device || (std::ranges::any_of(before.devices, is_it) && std::ranges::any_of(after.devices, is_it))) {
             refuse("changes its role or its letter case, which needs a restart of the plant: take a new name instead");
         }
     }

@@ -7,7 +7,7 @@
 namespace punctual::change {
 
 /// One for each change that needs a restart. Only the planned mesh can change its gateways.
-Mistakes impossible_changes(const Directory& before, const Directory& after, bool is_planned = true);
+Mistakes impossible_changes(const Directory& before, const Directory& after);
 /// Adds one if a device whose file has an earlier list would not find the plant on these channels.
 void check_channels(const ChannelList& next, Mistakes& mistakes);
 

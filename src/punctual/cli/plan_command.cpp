@@ -45,11 +45,8 @@ public:
         const Plant plant = options_.plant.load();
         const Scenario loaded = options_.load_scenario(plant);
         const auto scenario = options_.scenario_file ? std::optional{loaded} : std::nullopt;
-        planner::PlanOptions options{.router = options_.router,
-                                     .seed = loaded.seed,
-                                     .headroom = !no_headroom_,
-                                     .jobs = jobs_,
-                                     .progress = show_progress};
+        planner::PlanOptions options{
+            .seed = loaded.seed, .headroom = !no_headroom_, .jobs = jobs_, .progress = show_progress};
         if (watch_s_) options.watch = from_seconds(*watch_s_);
         const auto print = [&](const auto& answer, auto as_json, auto as_text) {
             fmt::print("{}", (options_.json ? as_json : as_text)(plant, answer, options));

@@ -20,7 +20,6 @@ public:
             .called("FILE");
         arguments.add("--state", state_, "The folder to write").called("DIR");
         arguments.flag("--recover", recover_, "Go on though too few of a plant's gateways are left to ask");
-        declare_router(arguments, options_.router);
         arguments.footer("Run it again after editing the plant or the addresses: keys, numbers and disks are kept.");
     }
 
@@ -31,7 +30,7 @@ public:
                                             : live::usual_state_folder(options_.plant.folder));
         live::consult_gateways(lease.folder(),
                                {.loaded = plant.directory, .addresses = addresses, .recover = recover_});
-        live::provision(lease.folder(), plant, options_.router, addresses);
+        live::provision(lease.folder(), plant, addresses);
         live::note_origin(lease.folder(), options_.plant.folder);
         live::note_settings(lease.folder(), options_.plant.folder, options_.plant.overrides);
         live::keep_revoked_copy(lease.folder());

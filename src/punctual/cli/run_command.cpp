@@ -42,7 +42,6 @@ public:
         settings_.scenario_file = options_.scenario_file;
         settings_.settle_s = options_.settle_s;
         settings_.record = options_.record;
-        settings_.router = options_.router;
         settings_.metrics = endpoint_option("--metrics", metrics_);
         const Report report = live::run_plant(settings_, plant, scenario);
         fmt::print("{}", options_.json ? report.json : report.text);

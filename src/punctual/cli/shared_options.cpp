@@ -25,7 +25,6 @@ void RunOptions::declare(Arguments& arguments, Record with_record) {
             .called("DIR");
         declare_settle(arguments, settle_s);
     }
-    declare_router(arguments, router);
     arguments.add("--seed", seed, "Use this seed in place of the scenario's").called("N");
     declare_json(arguments, json);
 }
@@ -35,12 +34,6 @@ Scenario RunOptions::load_scenario(const Plant& loaded) const {
     scenario.seed = seed.value_or(scenario.seed);
     put_off(scenario, from_seconds(settle_s));
     return scenario;
-}
-
-void declare_router(Arguments& arguments, std::string& router) {
-    const std::vector<std::string_view> routers = all_router_names();
-    router = routers.front();
-    arguments.add("--router", router, "The router").one_of({routers.begin(), routers.end()}).called("NAME");
 }
 
 void declare_settle(Arguments& arguments, double& settle_s) {

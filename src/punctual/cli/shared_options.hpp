@@ -19,12 +19,11 @@ struct PlantOptions {
     [[nodiscard]] Plant load() const;
 };
 
-/// PLANT [SCENARIO] [--record DIR] [--settle SECONDS] [--router NAME] [--seed N] [--json] [--set radio.KEY=VALUE]...
+/// PLANT [SCENARIO] [--record DIR] [--settle SECONDS] [--seed N] [--json] [--set radio.KEY=VALUE]...
 struct RunOptions {
     PlantOptions plant;
     std::optional<std::filesystem::path> scenario_file;
     std::optional<std::filesystem::path> record;
-    std::string router;
     std::optional<std::uint64_t> seed;
     double settle_s = 0;
     bool json = false;
@@ -35,7 +34,6 @@ struct RunOptions {
     [[nodiscard]] Scenario load_scenario(const Plant& loaded) const;
 };
 
-void declare_router(Arguments& arguments, std::string& router);
 void declare_settle(Arguments& arguments, double& settle_s);
 void declare_json(Arguments& arguments, bool& json);
 

@@ -26,7 +26,7 @@ public:
     ExitStatus run() override {
         const Plant plant = options_.plant.load();
         sim::prefer_huge_pages(plant.directory.devices.size() * heap_bytes_per_device);
-        sim::Options options{.router = options_.router, .record = options_.record};
+        sim::Options options{.record = options_.record};
         for (const std::string& name : forced_) {
             const std::optional<FlowId> flow = find_flow(plant.directory, name);
             if (!flow) throw BadInput(fmt::format("--force: the plant has no flow {}", name));

@@ -25,10 +25,6 @@ public:
         arguments.add("--linger", linger_s_, "Go on for this much longer, to see whether late flows ever return")
             .between(0, 86400)
             .called("SECONDS");
-        const std::vector<std::string_view> routers = all_router_names();
-        arguments.add("--router", router_, "Use this router in place of the one that each seed draws")
-            .one_of({routers.begin(), routers.end()})
-            .called("NAME");
         declare_json(arguments, json_);
     }
 
@@ -57,7 +53,6 @@ private:
             const std::uint64_t seed = from_ + turn;
             swarm::Trial trial = swarm::draw_trial(seed);
             trial.options.record = record_;
-            trial.options.router = router_.value_or(trial.options.router);
             trial.linger = std::chrono::seconds(linger_s_);
             trial.scenario.duration += trial.linger;
             if (seed_ && !json_) fmt::print("{}\n", swarm::describe(trial));
@@ -73,9 +68,7 @@ private:
         if (seed_) fmt::print("{}\n", outcome.report.text);
         if (outcome.failures.kinds.empty()) return;
         const std::string linger = linger_s_ > 0 ? fmt::format(" --linger {}", linger_s_) : "";
-        const std::string router = router_ ? " --router " + *router_ : "";
-        fmt::print("FAILED, replay with: punctual swarm --seed {}{}{}\n{}", seed, linger, router,
-                   outcome.failures.text());
+        fmt::print("FAILED, replay with: punctual swarm --seed {}{}\n{}", seed, linger, outcome.failures.text());
         std::fflush(stdout);
     }
 
@@ -84,7 +77,6 @@ private:
     std::uint64_t jobs_ = std::max(1U, std::thread::hardware_concurrency());
     std::optional<std::uint64_t> seed_;
     std::optional<std::filesystem::path> record_;
-    std::optional<std::string> router_;
     std::uint64_t linger_s_ = 0;
     bool json_ = false;
 

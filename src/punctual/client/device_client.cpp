@@ -52,7 +52,7 @@ struct DeviceClient::Parts {
                 {[this] { return device.next_wakeup(); }, [this](Instant now) { device.on_wakeup(now); }}),
           radios(waker, std::move(radio), setup.device.address, 1, setup.hardware),
           device(options.clock->now(),
-                 {{setup.device.address, setup.hardware, setup.router, host::random_value<std::uint64_t>()},
+                 {{setup.device.address, setup.hardware, host::random_value<std::uint64_t>()},
                   setup.keys,
                   options.clock->fresh(),
                   [this](FlowId flow) { return entry_of(setup, flow).name; },

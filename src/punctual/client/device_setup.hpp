@@ -26,7 +26,7 @@ struct DeviceSetup {
     DeviceEntry device;
     DeviceKeys keys;
     Hardware hardware;
-    std::string router;
+    std::string unused;  ///< Files of 0.2.0 have the name of a router here.
     std::vector<FlowEntry> flows;
     FormerKey former;
     Instruments instruments;
@@ -37,7 +37,7 @@ struct DeviceSetup {
                keys.frame == other.keys.frame;
     }
     static auto fields(auto& self) {
-        return std::tie(self.device, self.keys, self.hardware, self.router, self.flows, self.former, self.instruments);
+        return std::tie(self.device, self.keys, self.hardware, self.unused, self.flows, self.former, self.instruments);
     }
 };
 

@@ -163,7 +163,7 @@ Gateway::Resumption Gateway::resume(Instant now, ByteView place, bool takes_over
         return {.obstacle = "its clock has been set or started anew"};
     }
     if (away > place_life) return {.obstacle = "it was away for too long"};
-    if (!logic_->root.resume(now, saved->mesh)) return {.obstacle = "what it left is of another router or release"};
+    if (!logic_->root.resume(now, saved->mesh)) return {.obstacle = "what it left is of another release"};
     logic_->wired.resume(now, saved->serving, saved->plant_time);
     if (takes_over) logic_->wired.take_over();
     return {.away = away};

@@ -71,16 +71,15 @@ GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const
       boot_file_(Succession::patiently(
           [&] { return host::BootCounterFile(host::boot_counter_path(folder_, setup.gateway.address)); })),
       marked_(read_folder_mark(folder_, boot_counter_.read() > 0)),
-      gateway_(
-          clock.now(),
-          {.directory = std::make_shared<const Directory>(setup.directory),
-           .life = host::random_value<std::uint64_t>(),
-           .plant_has_run = fs::exists(folder_ / founded_file),
-           .folder = marked_.folder,
-           .clock_ppm = host::drift_allowance_ppm(setup.hardware.clock_ppm),
-           .retention = settings.retention},
-          {{setup.gateway.address, setup.hardware, setup.router, host::random_value<std::uint64_t>()}, setup.plant_key},
-          {radios_.radios(), boot_counter_, wire_, store_, jobs_, *this, *this}) {
+      gateway_(clock.now(),
+               {.directory = std::make_shared<const Directory>(setup.directory),
+                .life = host::random_value<std::uint64_t>(),
+                .plant_has_run = fs::exists(folder_ / founded_file),
+                .folder = marked_.folder,
+                .clock_ppm = host::drift_allowance_ppm(setup.hardware.clock_ppm),
+                .retention = settings.retention},
+               {{setup.gateway.address, setup.hardware, host::random_value<std::uint64_t>()}, setup.plant_key},
+               {radios_.radios(), boot_counter_, wire_, store_, jobs_, *this, *this}) {
     gateway_.revoke(clock.now(), marked_.names);
     gateway_.follow(secrets_.read());
     keep_mark();

@@ -15,11 +15,11 @@ struct GatewaySetup {
     Key plant_key{};
     Hardware hardware;
     std::size_t radios = 0;
-    std::string router;
+    std::string unused;  ///< Files of 0.2.0 have the name of a router here.
     Directory directory;
 
     static auto fields(auto& self) {
-        return std::tie(self.gateway, self.plant_key, self.hardware, self.radios, self.router, self.directory);
+        return std::tie(self.gateway, self.plant_key, self.hardware, self.radios, self.unused, self.directory);
     }
 };
 

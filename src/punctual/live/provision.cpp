@@ -128,7 +128,7 @@ void follow_moves(const StateFolder& state, const Directory& directory) {
     }
 }
 
-void write_devices(const StateFolder& state, const Plant& plant, const std::string& router, const StateKeys& keys) {
+void write_devices(const StateFolder& state, const Plant& plant, const StateKeys& keys) {
     std::map<Address, std::vector<FlowEntry>> flows;
     for (const FlowEntry& flow : plant.directory.flows) flows[flow.spec.device].push_back(flow);
     std::map<Address, Instruments> instruments;
@@ -140,7 +140,7 @@ void write_devices(const StateFolder& state, const Plant& plant, const std::stri
     std::set<Path> stale{fs::directory_iterator(state.devices()), {}};
     for (const DeviceEntry& device : plant.directory.devices) {
         if (device.role == Role::gateway) continue;
-        client::DeviceSetup setup{device, {}, plant.radio.hardware, router, flows[device.address]};
+        client::DeviceSetup setup{device, {}, plant.radio.hardware, {}, flows[device.address]};
         setup.instruments = instruments[device.address];
         keys.give_to(setup, plant.directory);
         refresh(state.device(device.name), host::setup_text(setup));
@@ -184,7 +184,7 @@ std::optional<Path> find_client(const StateFolder& state, const std::string& nam
 
 }  // namespace
 
-void provision(const StateFolder& state, Plant& plant, const std::string& router, const client::Addresses& addresses) {
+void provision(const StateFolder& state, Plant& plant, const client::Addresses& addresses) {
     check_addresses(plant.directory, addresses);
     const Numbering known = known_numbering(state);
     // Once the lists name channels, those count for more than any setup's.
@@ -209,7 +209,7 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
 
     net::write_private_file(state.root / client::addresses_file, to_toml(addresses));
     write_access(state, state.air(), {std::string(client::air_name), net::Rights::air});
-    write_devices(state, plant, router, keys);
+    write_devices(state, plant, keys);
     for (const DeviceEntry& gateway : plant.directory.devices) {
         if (gateway.role != Role::gateway) continue;
         write_access(
@@ -218,7 +218,7 @@ void provision(const StateFolder& state, Plant& plant, const std::string& router
         if (founded) refresh(folder_of(state, gateway) / founded_file, "");
         write_keys(folder_of(state, gateway), keys.founding, keys.renewed);
         const GatewaySetup setup{gateway, keys.founding,  plant.radio.hardware, plant.radio.gateway_radios,
-                                 router,  plant.directory};
+                                 {},      plant.directory};
         net::write_private_file(folder_of(state, gateway) / gateway_setup_file, host::setup_text(setup));
     }
     write_load_limits(state, plant);

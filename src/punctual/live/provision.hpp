@@ -10,7 +10,7 @@ namespace punctual::live {
 /// now. Gives `plant` the numbers that its names have had since the first time. Boot counters and disks are kept.
 /// Throws BadInput unless `addresses` has the air and exactly the plant's gateways, if keys or numbers have been lost,
 /// and if history would be.
-void provision(const StateFolder& state, Plant& plant, const std::string& router, const client::Addresses& addresses);
+void provision(const StateFolder& state, Plant& plant, const client::Addresses& addresses);
 /// A part of that. Gateways that run from this folder take it up within a second. Returns whether any had others.
 bool write_load_limits(const StateFolder& state, const Plant& plant);
 

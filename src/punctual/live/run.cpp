@@ -128,7 +128,7 @@ Report run_plant(const RunSettings& settings, Plant plant, const Scenario& scena
     const client::Addresses addresses = settings.addresses ? client::read_addresses(*settings.addresses)
                                                            : free_addresses(state, plant.directory, ports);
     consult_gateways(state, {plant.directory, addresses, gateways_started_here(settings, plant.directory), true});
-    provision(state, plant, settings.router, addresses);
+    provision(state, plant, addresses);
     note_origin(state, settings.plant_folder);
     note_settings(state, settings.plant_folder, settings.overrides);
     keep_revoked_copy(state);

@@ -15,7 +15,6 @@ struct RunSettings {
     std::optional<Path> scenario_file;  ///< Without one, the plant serves until it is stopped.
     double settle_s = 0;                ///< By which the scenario has been put off.
     std::optional<Path> record;
-    std::string router;
     std::optional<Path> state;
     std::optional<Path> addresses;       ///< Default: free ports on loopback.
     std::vector<std::string> elsewhere;  ///< Nodes that someone else starts; "gateways" names them all.

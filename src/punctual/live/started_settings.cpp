@@ -48,7 +48,7 @@ void note_settings(const StateFolder& state, const Path& plant_folder, const std
 }
 
 std::vector<Channel> channels_to_apply(const StateFolder& state, const Path& plant_folder) {
-    if (!exists(state.root / StartedSettings::file) || !is_planned(provisioned_setup(state).router)) return {};
+    if (!exists(state.root / StartedSettings::file)) return {};
     Plant plant;
     Mistakes mistakes;
     read_settings(plant_folder, host::read_setup<StartedSettings>(state.root / StartedSettings::file).overrides, plant,

@@ -48,7 +48,6 @@ public:
         finish(played);
 
         RunFigures figures = log_.figures();
-        figures.router = settings_.router;
         figures.seed = scenario_.seed;
         figures.wall_s = to_seconds(net::machine_now() - began);
         figures.processes = cluster_.parts().size();

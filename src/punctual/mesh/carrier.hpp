@@ -68,7 +68,7 @@ public:
     /// Whether the way up may well fail for a second, and has room for more proofs of life. Heartbeats then come
     /// sooner.
     [[nodiscard]] virtual bool is_shaky(Instant now) const = 0;
-    /// Whether air is short. A valve then bundles its receipts, if the way up is slow too. Routine reports wait.
+    /// Whether air is short. A valve then bundles its receipts. Routine reports wait.
     [[nodiscard]] virtual bool is_crowded() const = 0;
     /// Whether a message of this flow has been waiting here since before then. A valve then repeats no receipts.
     [[nodiscard]] virtual bool has_waiting(FlowId flow, Instant since) const = 0;
@@ -81,19 +81,6 @@ public:
     [[nodiscard]] virtual std::span<const std::byte> own_memory() const { return {}; }
     /// Starts to load what the next event will need from behind its pointers.
     virtual void prefetch_tables() {}
-
-    // Only mesh/old needs these, and they go with it.
-
-    /// Whether a reading of a flow that has been given up is within its ration. If not, this has dropped it.
-    virtual bool admits_own(Instant /*now*/, const Message& /*reading*/) { return true; }
-    /// One of this device's own flows is failing.
-    virtual void on_trouble() {}
-    /// Whether every receipt would contend for a frame of its own, so that bundles pay even on a quick way up.
-    [[nodiscard]] virtual bool receipts_contend() const { return false; }
-    /// Whether a heavy newcomer must be sent with a lower priority, since `Message::tenure` is not carried.
-    [[nodiscard]] virtual bool ignores_tenure() const { return false; }
-    /// Whether a flow's first reports are repeated within seconds even while air is short.
-    [[nodiscard]] virtual bool always_repeats_reports() const { return false; }
 };
 
 /// What a device gives its carrier. It must copy what it needs of `config` and `keys`; the rest outlives it.
@@ -107,7 +94,7 @@ struct CarrierPorts {
     DropSink& drops;
 };
 
-/// The carrier that `ports.config.router` names. It is on the air from `now`.
+/// The planned mesh's carrier, which is on the air from `now`. A test program may link one of its own.
 std::unique_ptr<Carrier> make_carrier(Instant now, const CarrierPorts& ports);
 
 }  // namespace punctual::mesh

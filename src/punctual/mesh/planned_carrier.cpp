@@ -1,6 +1,5 @@
-#include "punctual/mesh/frame/data_frame.hpp"
+#include "punctual/mesh/carrier.hpp"
 #include "punctual/mesh/manage/member.hpp"
-#include "punctual/mesh/planned_carriers.hpp"
 #include "punctual/mesh/planned_node.hpp"
 
 namespace punctual::mesh {
@@ -33,7 +32,6 @@ public:
         return data().has_waiting(flow, since);
     }
     /// A receipt takes as much room as a reading, so bundles pay wherever air is short.
-    [[nodiscard]] bool receipts_contend() const override { return true; }
     [[nodiscard]] std::size_t queued() const override { return data().queued(); }
 
     void on_wakeup(Instant now) override {
@@ -92,18 +90,8 @@ private:
 
 }  // namespace
 
-std::unique_ptr<Carrier> make_planned_carrier(Instant now, const CarrierPorts& ports) {
+std::unique_ptr<Carrier> make_carrier(Instant now, const CarrierPorts& ports) {
     return std::make_unique<PlannedCarrier>(now, ports);
-}
-
-bool read_planned_messages(const Frame& frame, MessageList& list) {
-    HopHeader header;
-    DataFrame data;
-    if (frame.body.size() <= tag_bytes ||
-        !decode(view(frame.body).first(frame.body.size() - tag_bytes), {}, header, data))
-        return false;
-    list = data.list;
-    return true;
 }
 
 }  // namespace punctual::mesh

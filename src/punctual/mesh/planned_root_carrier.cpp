@@ -1,7 +1,7 @@
 #include "punctual/core/status_timing.hpp"
 #include "punctual/mesh/manage/coordinator.hpp"
-#include "punctual/mesh/planned_carriers.hpp"
 #include "punctual/mesh/planned_node.hpp"
+#include "punctual/mesh/root_carrier.hpp"
 #include "punctual/wire/tagged.hpp"
 
 namespace punctual::mesh {
@@ -130,7 +130,7 @@ private:
 
 }  // namespace
 
-std::unique_ptr<RootCarrier> make_planned_root_carrier(Instant now, const RootCarrierPorts& ports) {
+std::unique_ptr<RootCarrier> make_root_carrier(Instant now, const RootCarrierPorts& ports) {
     return std::make_unique<PlannedRootCarrier>(now, ports);
 }
 

@@ -13,6 +13,11 @@ using namespace mesh;
 
 namespace {
 
+/// What a grant and the one that undoes it cost, in readings. Each may spoil a full frame at the gateway.
+constexpr int readings_for_two_grants = 16;
+/// From this share of the messages that a gateway's radios could take, grants cost promises and are rationed.
+constexpr double busy_share = 0.15;
+
 /// What a gateway's radios can receive at best, in full frames of short readings.
 double messages_per_second(const RootConfig& config, std::size_t radios) {
     constexpr double bits_with_framing = 100;
@@ -33,8 +38,7 @@ public:
           clock_ppm_(config.station.hardware.clock_ppm),
           carrier_(make_root_carrier(now, {config.station, derive_keys(config.plant_key, config.station.address, 0),
                                            radios, blocks_, *this, sink_, drops})),
-          grants_(carrier_->readings_for_two_grants(),
-                  carrier_->busy_share() * messages_per_second(config, radios.size())) {}
+          grants_(readings_for_two_grants, busy_share * messages_per_second(config, radios.size())) {}
 
     void go_on_air(Instant now, std::uint64_t first_count) {
         const bool new_life = first_count > blocks_.first();
@@ -53,7 +57,7 @@ public:
         // The clocks that count its life down may all run slow.
         const Duration life = scaled(std::min(expires - now, longest_life), 1 - 2e-6 * clock_ppm_);
         const Grant grant = grants_.grant(id);
-        const bool spare = (grant.spare && !handling.promised) || carrier_->is_too_heavy_for_a_trial(now, flow->spec);
+        const bool spare = grant.spare && !handling.promised;
         Message command = make_message(spare ? Kind::spare_command : Kind::command, flow->spec, serial, payload,
                                        now + life, flow->key);
         command.whole_serial = handling.in_doubt;

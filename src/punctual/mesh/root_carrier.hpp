@@ -80,10 +80,6 @@ public:
     /// Takes a grant to the device from which a message of its flow has just come, which may not be listed. It should
     /// be there within a second. It may be lost, since the root repeats it until the device has confirmed it.
     virtual void carry(Instant now, const Grant& grant) = 0;
-    /// What a grant and the one that undoes it cost, in readings. Each may spoil a full frame at the gateway.
-    [[nodiscard]] virtual int readings_for_two_grants() const { return 16; }
-    /// From this share of the messages that its radios could take, grants cost promises and are rationed.
-    [[nodiscard]] virtual double busy_share() const { return 0.15; }
     /// Whether it holds no command.
     [[nodiscard]] virtual bool idle() const = 0;
     /// Calls `on_route_down` for each valve for which that is due. `next_wakeup` must allow for it.
@@ -93,19 +89,14 @@ public:
     /// go on from `Blocks`, as after any start.
     [[nodiscard]] virtual std::vector<std::uint8_t> save() const = 0;
     /// Comes before any event, within seconds of `save` and on the same clock. The bytes may be those of another
-    /// carrier or release, so begin them with a name and version. False if they are of no use: nothing has changed.
+    /// release, so begin them with a name and version. False if they are of no use: nothing has changed.
     virtual bool resume(Instant now, ByteView saved) = 0;
 
     /// The link to another gateway is up, or down. The two alternate, and every link starts down. A peer may have
     /// restarted in between, and need not be on the air.
     virtual void on_peer_link(Instant /*now*/, Address /*gateway*/, bool /*up*/) {}
-    /// What that gateway's carrier gave `send_to_peer`. It may be another carrier or release.
+    /// What that gateway's carrier gave `send_to_peer`. It may be of another release.
     virtual void on_peer(Instant /*now*/, Address /*gateway*/, ByteView /*bytes*/) {}
-
-    // Only mesh/old needs this, and it goes with it.
-
-    /// Whether a valve that is not admitted would cost others their promises, so that its commands go as spare ones.
-    [[nodiscard]] virtual bool is_too_heavy_for_a_trial(Instant /*now*/, const FlowSpec& /*valve*/) { return false; }
 };
 
 /// What a root gives its carrier. It must copy what it needs of `config`, `keys` and the list of `radios`; the rest
@@ -120,7 +111,7 @@ struct RootCarrierPorts {
     DropSink& drops;
 };
 
-/// The carrier that `ports.config.router` names.
+/// As `make_carrier`.
 std::unique_ptr<RootCarrier> make_root_carrier(Instant now, const RootCarrierPorts& ports);
 
 }  // namespace punctual::mesh

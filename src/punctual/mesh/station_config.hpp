@@ -3,8 +3,6 @@
 #include <cstdint>
 #include <stdexcept>
 #include <string>
-#include <string_view>
-#include <vector>
 
 #include "punctual/radio/radio.hpp"
 
@@ -59,15 +57,7 @@ private:
 struct StationConfig {
     Address address{};
     Hardware hardware;
-    std::string router;             ///< One of `all_router_names()`.
     std::uint64_t random_seed = 0;  ///< Differs between stations, and between starts of one.
 };
-
-/// The routers that keep every promise, which the swarm draws from. The first is the default.
-std::vector<std::string_view> router_names();
-/// Those, `planned` as another name for the default, and `unplanned` for the best of the others.
-std::vector<std::string_view> all_router_names();
-/// Whether the gateways plan the mesh of this one of `all_router_names()`.
-bool is_planned(std::string_view router);
 
 }  // namespace punctual

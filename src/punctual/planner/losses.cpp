@@ -40,7 +40,7 @@ std::map<std::size_t, std::set<std::string>> loops_by_device(const Plant& plant,
 class Trunk {
 public:
     Trunk(const Plant& plant, const Scenario& scenario, const PlanOptions& options)
-        : plant_(plant), options_(options), simulation_(plant, scenario, {.router = options.router}) {}
+        : plant_(plant), options_(options), simulation_(plant, scenario, {}) {}
 
     /// Gives the run without a loss, which is made meanwhile.
     Trial grow() {

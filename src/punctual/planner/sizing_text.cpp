@@ -125,11 +125,11 @@ std::string first_few(const std::vector<std::string>& names) {
 }
 
 Json heading_json(const Plant& plant, const PlanOptions& options) {
-    return {{"version", plan_version}, {"plant", plant.name}, {"router", options.router}, {"seed", options.seed}};
+    return {{"version", plan_version}, {"plant", plant.name}, {"router", "punctual"}, {"seed", options.seed}};
 }
 
 std::string heading_text(const Plant& plant, const PlanOptions& options) {
-    return fmt::format("{}: router {}, seed {}\n", plant.name, options.router, options.seed);
+    return fmt::format("{}: seed {}\n", plant.name, options.seed);
 }
 
 Json headroom_json(const Plant& plant, const Headroom& headroom) {

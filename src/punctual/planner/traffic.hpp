@@ -21,7 +21,7 @@ struct Traffic {
     std::vector<double> on_air;
 };
 
-/// Sees only frames, hops and findings, so it serves for any router.
+/// Sees only frames, hops and findings.
 class TrafficMeter final : public sim::Tap {
 public:
     /// The plant must outlive it.

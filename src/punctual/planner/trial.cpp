@@ -22,9 +22,9 @@ Trial trial_of(const sim::Simulation& simulation, report::Findings findings) {
 }
 
 /// Adds to `simulated_us` as it goes.
-Trial run_trial(const Run& run, const std::string& router, std::atomic<std::int64_t>& simulated_us) {
+Trial run_trial(const Run& run, std::atomic<std::int64_t>& simulated_us) {
     TrafficMeter meter(run.plant, run.scenario);
-    sim::Simulation simulation(run.plant, run.scenario, {.router = router, .taps = {&meter}});
+    sim::Simulation simulation(run.plant, run.scenario, {.taps = {&meter}});
     for (const TrueTime end{run.scenario.duration}; simulation.now() < end;) {
         const Duration step = std::min<Duration>(1s, end - simulation.now());
         simulation.run_for(step);
@@ -51,7 +51,7 @@ std::vector<Trial> run_trials(std::string_view batch, const std::vector<Run>& ru
     std::atomic<std::int64_t> simulated_us = 0;
     const auto work = [&] {
         for (std::size_t i = next++; i < runs.size(); i = next++) {
-            trials[i] = run_trial(runs[i], options.router, simulated_us);
+            trials[i] = run_trial(runs[i], simulated_us);
         }
     };
     const auto tell = [&] {

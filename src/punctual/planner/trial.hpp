@@ -25,7 +25,6 @@ inline constexpr double enough_share = 0.97;
 inline constexpr double share_scatter = 0.01;
 
 struct PlanOptions {
-    std::string router{router_names().front()};
     std::uint64_t seed = 1;
     /// How long a flow must stay admitted. Without it, `quiet_watch` when quiet, and all of a scenario's scored
     /// seconds.

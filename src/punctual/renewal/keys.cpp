@@ -19,8 +19,6 @@ Keys::Keys(live::StateFolder state, GatewayPoll& gateways)
         throw std::runtime_error("keys are renewed while the plant runs, and no majority of its gateways answers");
     PlantKeys newest = keys_.renewed;
     for (const auto& [gateway, answer] : answers) {
-        if (!answer.mesh)
-            throw BadInput(fmt::format("the router of {} can't change keys: only `planned` can", gateway));
         newest = std::max(newest, answer.keys);
     }
     put_in_force(newest);

@@ -8,7 +8,7 @@ namespace punctual::renewal {
 /// Takes a running plant through the stages of `PlantKeys`. The calls throw `Unfinished`.
 class Keys {
 public:
-    /// Learns how far the gateways have come. Throws BadInput if their router can't change keys.
+    /// Learns how far the gateways have come.
     Keys(live::StateFolder state, GatewayPoll& gateways);
 
     void renew_hop_key();

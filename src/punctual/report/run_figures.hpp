@@ -20,7 +20,6 @@ struct LinkLoad {
 /// What only the driver of a run knows.
 struct RunFigures {
     std::string driver;  ///< "sim" or "run".
-    std::string router;
     std::uint64_t seed = 0;
     double wall_s = 0;
     std::uint64_t processes = 1;

@@ -50,9 +50,9 @@ public:
     explicit Text(const Json& summary) : summary_(summary) {}
 
     std::string compose() && {
-        line("{}: {} with router {}, seed {}; {:g} s, scored from {:g} to {:g} s; took {:.1f} s", words(at("plant")),
-             words(at("driver")), words(at("router")), whole(at("seed")), real(at("duration_s")),
-             real(at("score_s")[0]), real(at("score_s")[1]), real(at("wall_s")));
+        line("{}: {}, seed {}; {:g} s, scored from {:g} to {:g} s; took {:.1f} s", words(at("plant")),
+             words(at("driver")), whole(at("seed")), real(at("duration_s")), real(at("score_s")[0]),
+             real(at("score_s")[1]), real(at("wall_s")));
         line("");
         classes();
         line("");

@@ -14,7 +14,6 @@ namespace punctual::sim {
 
 /// What a simulation needs besides its plant and scenario. What the pointers name must outlive it.
 struct Options {
-    std::string router{router_names().front()};
     std::optional<std::filesystem::path> record;
 
     /// The simulator fills in what names one start of one node: addresses, lives, instances and the time of day.

@@ -171,7 +171,6 @@ Report Simulation::finish() {
     const double run_s = in_seconds(now());
     return parts_->recorder.finish({
         .driver = "sim",
-        .router = parts_->options.router,
         .seed = scenario().seed,
         .wall_s = wall_s,
         .frames = air().counters().frames,

@@ -1,7 +1,7 @@
 #include "punctual/sim/station.hpp"
 
 #include "punctual/air/mixing.hpp"
-#include "punctual/mesh/carriers.hpp"
+#include "punctual/mesh/frame/data_frame.hpp"
 #include "punctual/sim/addressees.hpp"
 
 namespace punctual::sim {
@@ -9,11 +9,7 @@ namespace {
 
 class TappedRadio final : public Radio {
 public:
-    TappedRadio(World& world, RadioPlace place)
-        : world_(world),
-          place_(place),
-          radio_(world.air.radio(place)),
-          read_messages_(mesh::message_reader(world.options.router)) {}
+    TappedRadio(World& world, RadioPlace place) : world_(world), place_(place), radio_(world.air.radio(place)) {}
 
     void listen(Channel channel) override { radio_.listen(channel); }
     void open_window(const ReceiveWindow& window) override { radio_.open_window(window); }
@@ -32,10 +28,12 @@ public:
 
 private:
     void tell_hops(const Frame& frame) {
-        mesh::MessageList list;
-        if (frame.destination == broadcast || !read_messages_(frame, list)) return;
+        if (frame.destination == broadcast || frame.body.size() <= tag_bytes) return;
+        mesh::HopHeader header;
+        mesh::DataFrame data;
+        if (!decode(view(frame.body).first(frame.body.size() - tag_bytes), {}, header, data)) return;
         const Address to = addressees_.node_of(frame.destination);
-        for (const mesh::Message& message : list.messages) {
+        for (const mesh::Message& message : data.list.messages) {
             for (Tap* tap : world_.options.taps) tap->on_hop(world_.agenda.now(), place_, to, message);
         }
     }
@@ -43,7 +41,6 @@ private:
     World& world_;
     RadioPlace place_;
     Radio& radio_;
-    mesh::ReadMessages& read_messages_;
     Addressees addressees_{world_.plant.directory};
 };
 
@@ -92,7 +89,7 @@ std::vector<Radio*> Station::start_radios() {
 StationConfig Station::next_config() {
     Hardware hardware = world_.plant.radio.hardware;
     if (!world_.options.first_channels.empty()) hardware.channels = world_.options.first_channels;
-    return {entry().address, hardware, world_.options.router, random_.bits()};
+    return {entry().address, hardware, random_.bits()};
 }
 
 }  // namespace punctual::sim

@@ -15,7 +15,7 @@ public:
     virtual ~Tap() = default;
     /// A host asks its radio to send. The seal is not on the frame yet.
     virtual void on_transmit(TrueTime /*now*/, RadioPlace /*place*/, const Transmission& /*transmission*/) {}
-    /// After that, for each message in the frame, whatever the router: one try of its hop to that node.
+    /// After that, for each message in the frame: one try of its hop to that node.
     virtual void on_hop(TrueTime /*now*/, RadioPlace /*place*/, Address /*to*/, const mesh::Message& /*message*/) {}
     virtual void on_transmit_done(TrueTime /*now*/, RadioPlace /*place*/, TransmitResult& /*result*/) {}
     /// False keeps the frame from the host.

@@ -18,12 +18,9 @@ CalmRun::CalmRun(const Trial& trial, std::uint64_t variant, Party commander)
     : end_(end_of_sending(trial.scenario) - trial.linger) {
     for (const FlowEntry& flow : trial.plant.directory.flows) flows_.push_back({flow.spec});
     Scenario calm = trial.scenario;
-    std::erase_if(calm.events, [&](const Event& event) {
-        const auto* open = std::get_if<event::Open>(&event.what);
-        return open == nullptr || open->flows != trial.heavy_flows || trial.must_shed_heavy_flows();
-    });
+    calm.events.clear();
     calm.duration -= trial.linger;
-    if (trial.must_shed_heavy_flows())
+    if (!trial.heavy_flows.empty())
         calm.events.push_back({calm.duration, std::nullopt, event::Open{trial.heavy_flows}});
     calm.seed += variant << 32;
     sim::Options options = trial.options;

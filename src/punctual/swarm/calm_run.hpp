@@ -8,7 +8,7 @@
 
 namespace punctual::swarm {
 
-/// A trial played without its faults and what its router must shed, which shows what its plant can carry at best.
+/// A trial played without its faults and what the mesh must shed, which shows what its plant can carry at best.
 class CalmRun final : private RowSink {
 public:
     /// Each `variant` has other luck on the same plant. 0 has the trial's own.

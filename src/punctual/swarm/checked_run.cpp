@@ -25,7 +25,7 @@ CheckedRun::CheckedRun(Trial trial) : trial_(std::move(trial)) {
 
 sim::Options CheckedRun::watched_options() {
     sim::Options options = trial_.options;
-    options.taps.insert(options.taps.end(), {&ledger_, &nonces_, &replayer_, &rollback_witnesses_});
+    options.taps.insert(options.taps.end(), {&ledger_, &tags_, &replayer_, &rollback_witnesses_});
     options.row_sinks.push_back(&states_);
     options.device_program = witness_.watch(options.device_program);
     options.control_program = witness_.watch(Party::primary, primarys_lives_.watch(options.control_program));
@@ -212,7 +212,7 @@ Outcome CheckedRun::finish() {
                           {"messages_on_time", findings.all.counts.on_time},
                           {"messages_promised", findings.all.counts.promised},
                           {"flows_still_shed", recovery.still_shed()},
-                          {"frames", nonces_.nonces()},
+                          {"frames", tags_.frames()},
                           {"frames_replayed", replayer_.played()},
                           {"folder_faults", trial_.folder_faults.size()},
                           {"torn_writes", ledger_.torn_entries()}});

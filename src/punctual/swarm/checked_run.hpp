@@ -2,11 +2,11 @@
 
 #include "punctual/swarm/history_checker.hpp"
 #include "punctual/swarm/installer.hpp"
-#include "punctual/swarm/nonce_checker.hpp"
 #include "punctual/swarm/replayer.hpp"
 #include "punctual/swarm/shared_budget.hpp"
 #include "punctual/swarm/state_checker.hpp"
 #include "punctual/swarm/state_log.hpp"
+#include "punctual/swarm/tag_checker.hpp"
 #include "punctual/swarm/trial.hpp"
 #include "punctual/swarm/witness.hpp"
 
@@ -49,7 +49,7 @@ private:
     StateLog states_;
     StateChecker primarys_lives_{"primary", failures_};
     StateChecker standbys_lives_{"standby", failures_};
-    NonceChecker nonces_{failures_, !is_planned(trial_.options.router)};
+    TagChecker tags_{failures_};
     RollbackWitnesses rollback_witnesses_;
     Replayer replayer_{trial_.scenario.seed};
     Witness witness_{ledger_, [this] { return simulation_.now(); }};

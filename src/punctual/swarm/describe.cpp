@@ -56,10 +56,9 @@ std::string describe(const Trial& trial) {
     const auto& [name, radio, directory, positions] =
         std::tie(trial.plant.name, trial.plant.radio, trial.plant.directory, trial.plant.positions);
     std::string lines = fmt::format(
-        "{} plant, {:g} s, router {}, {} radios a gateway, {} channels, {} neighbours, queues of {}, boot count {}{}\n",
-        name, to_seconds(trial.scenario.duration), trial.options.router, radio.gateway_radios,
-        radio.hardware.channels.size(), radio.hardware.neighbours, radio.hardware.queue_messages,
-        trial.options.boot_count,
+        "{} plant, {:g} s, {} radios a gateway, {} channels, {} neighbours, queues of {}, boot count {}{}\n", name,
+        to_seconds(trial.scenario.duration), radio.gateway_radios, radio.hardware.channels.size(),
+        radio.hardware.neighbours, radio.hardware.queue_messages, trial.options.boot_count,
         !trial.standby             ? ""
         : trial.standby_only_reads ? ", a standby that only reads"
                                    : ", a standby");

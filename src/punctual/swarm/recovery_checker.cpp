@@ -55,7 +55,7 @@ void RecoveryChecker::check() {
         if (states_.pending(flow.spec.id, due) && std::ranges::any_of(lives, open_for_long))
             failures_.add("undecided", fmt::format("{} is still pending {}", flow.name, at_time(due)));
         // A heavy flow that does fit is its equal.
-        if (trial_.must_shed_heavy_flows() && flow.spec.priority == lowest_priority) continue;
+        if (!trial_.heavy_flows.empty() && flow.spec.priority == lowest_priority) continue;
         const FlowId id = flow.spec.id;
         const auto has_a_path = [&](const CalmRun& calm) { return calm.holds_with_ease(id); };
         const auto carries = [&](const CalmRun& calm) { return calm.carries_in_last(id, watched); };

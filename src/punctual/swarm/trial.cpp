@@ -250,7 +250,8 @@ Trial draw_trial(std::uint64_t seed) {
 
     trial.scenario.score_from = 25s;
     trial.scenario.score_until = trial.scenario.duration - 3s;
-    if (dice.chance(0.3)) trial.options.router = dice.one_of(router_names());
+    // These draws decide nothing. Without them, the seeds that tests and the journal name would give other trials.
+    if (dice.chance(0.3)) dice.count(0, 4);
     if (dice.chance(0.2)) trial.options.clock_start = ClockStart::before_wrap;
     // The next block of these is the first whose number needs another byte.
     if (dice.chance(0.3)) trial.options.boot_count = dice.one_of({0xffU, 0xffffU, 0xff'ffffU}) - dice.below(3);

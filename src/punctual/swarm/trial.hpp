@@ -83,12 +83,6 @@ struct Trial {
     [[nodiscard]] DeviceIndexes gateways() const;
     [[nodiscard]] DeviceIndexes first_gateways() const;
     [[nodiscard]] bool steps_a_clock() const;
-
-    /// Whether the other flows must fare as if the heavy ones were not there. To a baseline, which sheds nothing, they
-    /// are part of the plant's load.
-    [[nodiscard]] bool must_shed_heavy_flows() const {
-        return !heavy_flows.empty() && options.router != "mta" && options.router != "etx";
-    }
 };
 
 /// The same seed gives the same trial.

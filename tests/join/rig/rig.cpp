@@ -19,7 +19,7 @@ Rig::Node::Node(Rig& owner, std::size_t node)
     : rig(owner),
       place(node),
       radios(radios_of(rig.air, place)),
-      joining(rig.local(place), {address_of(place), rig.plant.radio.hardware, "planned", rig.random_.bits()},
+      joining(rig.local(place), {address_of(place), rig.plant.radio.hardware, rig.random_.bits()},
               rig.is_gateway(place), rig_join_key, radios, runner, *this) {}
 
 void Rig::Node::on_parcel_arrived(Instant /*now*/, const Parcel& parcel) {

@@ -22,9 +22,8 @@ plant_bug(skipping_the_deadline_check controller/delivery/reading_flow.cpp
     "expires = arrival.sent_after + " "expires = arrival.sent_after + 1h + " late)
 plant_bug(reusing_serials_after_a_restart mesh/device.cpp
     "blocks_.first() * serial_block" "serial_block" serial_reused)
-# The clock is in the nonce too, and a random start keeps that apart by itself.
-plant_bug(reusing_nonces_after_a_restart mesh/old/link/frame_guard.cpp
-    "blocks_.first()|1s * Random" "std::uint64_t{1}|0s * Random" nonce_reused)
+plant_bug(tagging_all_frames_alike mesh/link/hop_guard.cpp
+    "tag(cover_frame(frame, view(frame.body), neighbour, step).bytes())" "tag(cover_frame(frame, view(frame.body), neighbour, step).bytes()) * 0" unsealed)
 plant_bug(overlooking_a_rollback gateway/store_tracker.cpp
     "!marks_.accounts_for(mark)" "false" history_gap)
 plant_bug(hiding_a_loss gateway/store_tracker.cpp

@@ -41,8 +41,7 @@ Reporter::Reporter(Instant now, const FlowSpec& flow, Carrier& carrier, const Me
       proved_at_(now),
       sent_at_(now),
       reported_at_(now - shortest_report_gap),
-      report_at_(now),
-      report_gap_(first_report_gap) {
+      report_at_(now) {
     change(flow);
     silence_ = longest_silence_;
 }
@@ -119,7 +118,7 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     if (!path) {
         routine_ = false;
         report_at_ = now + shortest_report_gap;
-        if (first_reported_at_ == never && !carrier_.always_repeats_reports())
+        if (first_reported_at_ == never)
             report_at_ += random_.between({}, std::min((now - opened_at_) / 4, first_report_spread));
         return;
     }
@@ -127,21 +126,18 @@ void Reporter::send(Instant now, Serial next_serial, const std::optional<PathRep
     reported_at_ = now;
     routine_ = path->verdict != Verdict::over_rate;
     report_at_ = now + (routine_ ? draw_report_gap() : first_report_gap);
-    report_gap_ = std::min(2 * report_gap_, longest_report_gap);
     const ProofBody::Report report{*path,           next_serial,    word.sending, blocks_.report(),
                                    word.held.state, word.held.spare};
     submit(now, next_serial, {.report = report}, haste(path->verdict));
 }
 
 Duration Reporter::draw_report_gap() {
-    if (carrier_.always_repeats_reports()) return random_.between(report_gap_ * 3 / 4, report_gap_);
     return reported_at_ == first_reported_at_ ? random_.between(first_report_spread, second_report_spread)
                                               : random_.between(longest_report_gap * 3 / 4, longest_report_gap);
 }
 
 std::uint8_t Reporter::take_beat(Instant now, bool is_heartbeat) {
     constexpr int bare_beats = ProofBody::bare_beats;
-    if (carrier_.always_repeats_reports()) return ++beat_;
     if (is_heartbeat && now - time_before_bare >= first_reported_at_ && now >= bare_at_ + copy_memory / bare_beats) {
         bare_at_ = now;
         return ++bare_beat_ % bare_beats;

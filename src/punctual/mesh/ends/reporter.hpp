@@ -92,7 +92,6 @@ private:
     Instant first_reported_at_ = never;
     Instant reported_at_;
     Instant report_at_;
-    Duration report_gap_;
     Instant gap_told_at_ = Instant::min();
     bool urgent_ = false;
     bool routine_ = false;

@@ -62,12 +62,6 @@ bool Source::is_spare() const {
     return is_given_up() || (grant_.state != FlowState::admitted && takes_over(most_for_a_trial));
 }
 
-std::uint8_t Source::priority() const {
-    const bool lower = context_.carrier.ignores_tenure() && grant_.state != FlowState::admitted && !is_spare() &&
-                       takes_over(most_for_a_trial_in_rank);
-    return std::min<std::uint8_t>(flow_.priority + (lower ? 1 : 0), lowest_priority);
-}
-
 Tenure Source::tenure() const {
     if (is_spare()) return Tenure::newcomer;
     if (established_) return tenure_of(flow_);
@@ -89,19 +83,16 @@ std::optional<PathReport> Source::assess(Instant now) {
     if (now < assess_at_ && path_) return path_;
     assess_at_ = now + assess_gap;
     const bool trickles = gap_ >= trickling_gap && !takes_over(most_for_a_trial_in_rank);
-    FlowSpec ranked = flow_;
-    ranked.priority = priority();
-    path_ = context_.carrier.assess(
-        now, ranked,
-        Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
-                is_given_up() && takes_over(most_booked_in_vain), rank_of(ranked, tenure(), is_spare() && !trickles),
-                record_.is_proven(flow_.q)});
+    path_ =
+        context_.carrier.assess(now, flow_,
+                                Offered{std::max(gap_, now - offered_at_), is_spare(), takes_over(most_for_a_trial),
+                                        is_given_up() && takes_over(most_booked_in_vain),
+                                        rank_of(flow_, tenure(), is_spare() && !trickles), record_.is_proven(flow_.q)});
     if (!path_) return path_;
     record_.on_path(now, *path_);
     // Without a radio no frame fails, so a way stays on the router's list.
     if (now < context_.last_heard + grant_life) grant_expires_ = context_.last_heard + grant_life;
     const Verdict before = std::exchange(verdict_, forecast_.follow(now, path_->verdict));
-    if (verdict_ != Verdict::fits) context_.carrier.on_trouble();
     if (now < over_rate_until_) verdict_ = Verdict::over_rate;
     path_->verdict = verdict_;
     review_tenure(now);
@@ -149,12 +140,11 @@ void Source::send(Instant now, const Payload& payload) {
     // The clocks that count its life down may all run slow.
     const Duration life = scaled(life_of(kind, flow_), 1 - 2e-6 * context_.clock_ppm);
     Message reading = make_message(kind, flow_, serial, payload, now + life, context_.key);
-    reading.priority = priority();
     reading.tenure = tenure();
     reading.urgent = reporter_.urgent() && !reading.is_spare();
     reading.brief = kind == Kind::reading && steady_readings_ == readings_before_brief &&
                     life <= brief_life_periods * flow_.min_period;
-    if (!is_given_up() || context_.carrier.admits_own(now, reading)) context_.carrier.submit(now, reading);
+    context_.carrier.submit(now, reading);
     if (reporter_.wants_company(now)) report(now, path_);
 }
 

@@ -47,7 +47,6 @@ private:
     [[nodiscard]] bool is_given_up() const;
     [[nodiscard]] bool is_spare() const;
     [[nodiscard]] bool takes_over(double share) const;  ///< Of a radio's time.
-    [[nodiscard]] std::uint8_t priority() const;        ///< That its readings have in the mesh.
     [[nodiscard]] Tenure tenure() const;
     void review_tenure(Instant now);
     std::optional<PathReport> assess(Instant now);

@@ -110,7 +110,6 @@ void Valve::hand_over(Instant now, const Message& command) {
         context_.drops.on_drop(flow_.id, DropReason::late_at_handover);
         return;
     }
-    if (command.serial > next_serial_ && next_serial_ > 0) context_.carrier.on_trouble();
     taken_.add(now, 1);
     if (!takes_over) skipped_.add(now, static_cast<double>(command.serial - next_serial_));
     const bool new_block = command.serial / serial_block != (std::max(fence_, next_serial_) - 1) / serial_block;
@@ -134,9 +133,8 @@ void Valve::give_receipt(Instant now, const Message& command) {
     receipts_priority_ = command.is_spare() ? lowest_priority : command.priority;
     receipts_tenure_ = command.is_spare() ? Tenure::heavy_newcomer : command.tenure;
     const Duration pace = command.expires - std::exchange(last_expiry_, command.expires);
-    const std::optional<PathReport> path = way_up(now);
-    const bool dear = context_.carrier.receipts_contend() || (path && path->bound > slow_way_up);
-    const bool may_wait = !closed_ && !command.urgent && context_.carrier.is_crowded() && dear;
+    way_up(now);  // The carrier learns the receipts' pace from being asked.
+    const bool may_wait = !closed_ && !command.urgent && context_.carrier.is_crowded();
     if (!may_wait || !can_join(receipts_, {command.serial + 1, command.payload, now + pace}))
         send_receipts(now, command.urgent);
 }
@@ -205,7 +203,6 @@ std::optional<PathReport> Valve::way_up(Instant now) {
 
 void Valve::report(Instant now) {
     const std::optional<PathReport> path = way_up(now);
-    if (watchdog_at_ == never) context_.carrier.on_trouble();
     if (!path || reporter_.wants_company(now)) return reporter_.send(now, next_serial_, path);
     reporter_.send_heartbeat(now, next_serial_, {});
 }

@@ -16,7 +16,13 @@ bool Packer::add(const Message& message) {
     if (messages.size() == most_messages) return false;
     // A flow's own messages keep their order, or the later would make the earlier one stale.
     const auto order = [](const Message& held) { return std::pair(held.flow, held.expires); };
+    // The tags of two copies would cancel, so the gateway refuses a merged tag that has both.
+    const auto is_copy = [&](const Message& held) {
+        return held.merged && held.flow == message.flow && held.tag == message.tag;
+    };
+    const bool merged = message.merged && std::ranges::none_of(messages, is_copy);
     const auto place = messages.insert(std::ranges::upper_bound(messages, order(message), {}, order), message);
+    place->merged = merged;
     if (encoded_bits(data_) <= room_) return true;
     messages.erase(place);
     ++refusals_;

@@ -41,7 +41,7 @@ function showHeading({ name, summary, links }, moment) {
   document.title = `${name} · Punctual`;
   setText("plant-name", name);
   const kind = summary
-    ? `${summary.driver === "sim" ? "Simulated" : "Recorded"} run · router ${summary.router} · seed ${summary.seed}`
+    ? `${summary.driver === "sim" ? "Simulated" : "Recorded"} run · seed ${summary.seed}`
     : "Live";
   const devices = moment.devices.filter((device) => !device.unlisted).length;
   const flows = moment.flows.filter((flow) => !flow.unlisted).length;

@@ -4,7 +4,7 @@
  * @typedef {{name: string, role: string, at: [number, number] | null}} Device
  * @typedef {{name: string, device: number, down: boolean, deadline_ms: number, q: number, priority: number,
  *            loop: string, budget: number}} Flow
- * @typedef {{driver: string, router: string, seed: number, score_s: [number, number], broken: object,
+ * @typedef {{driver: string, seed: number, score_s: [number, number], broken: object,
  *            promised_share: number, held: number, flows: number, loops_held: number, loops: number}} Summary
  * @typedef {{name: string, carried: number, or_more: boolean}} Limit
  * @typedef {{gateways: Limit[], relay: Limit, largest_alarm: number, loops_beyond: string[],

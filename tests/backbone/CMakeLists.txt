@@ -1,2 +1,0 @@
-punctual_tests(backbone punctual_mesh)
-punctual_python_tests(backbone)

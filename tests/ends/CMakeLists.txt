@@ -1,0 +1,1 @@
+punctual_tests(ends punctual_mesh)

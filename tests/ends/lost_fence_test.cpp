@@ -1,0 +1,73 @@
+// Valves whose flash or whose file is not all that it should be.
+#include <gmock/gmock.h>
+
+#include "ends/rig.hpp"
+#include "punctual/mesh/frame/message_key.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+/// As an application may write it, with only the calls that it must have.
+struct BareCounter final : BootCounter {
+    [[nodiscard]] std::uint64_t read() const override { return value; }
+    void write(std::uint64_t written) override {
+        EXPECT_GT(written, value);
+        value = written;
+    }
+    std::uint64_t value = 100;
+};
+
+constexpr Serial of_term(Serial term, Serial count) { return term << term_shift | count; }
+
+class LostFence : public testing::Test, protected Rig {
+protected:
+    /// Returns whether the valve obeys.
+    bool issue(Serial serial, std::string_view flow_name = {}) {
+        commands.clear();
+        relay(make_message(Kind::command, valve_flow, serial, numbered(serial), now + valve_flow.deadline,
+                           MessageKey(keys_of(device_address).device, flow_name)));
+        run_for(1s);
+        return !commands.empty();
+    }
+    void restart() {
+        restart_device();
+        run_for(5s);
+    }
+
+    BareCounter bare;
+};
+
+TEST_F(LostFence, AValveWhoseBootCounterKeepsNoneOfItsOwnRefusesAReplacedControllerAfterARestart) {
+    constexpr Serial replaced = 0xf'ffff'0000;
+    device_counter = &bare;
+    open(valve_flow);
+    restart();
+    EXPECT_TRUE(issue(of_term(replaced, 0)));
+    EXPECT_TRUE(issue(of_term(replaced + 1, 0)));
+    restart();
+    EXPECT_FALSE(issue(of_term(replaced, 1)));
+    EXPECT_TRUE(issue(of_term(replaced + 1, 1)));
+    EXPECT_EQ(bare.count(), 102);
+}
+
+TEST_F(LostFence, ACountThatLeavesNoRoomForATermKeepsEveryNewControllerOut) {
+    bare.value = std::uint64_t{1} << 30;
+    device_counter = &bare;
+    open(valve_flow);
+    restart();
+    EXPECT_FALSE(issue(of_term(1, 0)));
+    EXPECT_EQ(bare.count(), (1 << 30) + 1);
+}
+
+using SwappedFlows = LostFence;
+
+TEST_F(SwappedFlows, AValveTakesNoCommandOfAnotherFlowThatHasItsNumber) {
+    flow_name_at_device = "PV-1.A";
+    open(valve_flow);
+    restart();
+    EXPECT_FALSE(issue(1, "PV-1.B"));
+    EXPECT_TRUE(issue(2, "PV-1.A"));
+}
+
+}  // namespace
+}  // namespace punctual::mesh

@@ -1,0 +1,400 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "ends/rig.hpp"
+#include "punctual/mesh/frame/message_key.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Commands : public testing::Test, protected Rig {
+protected:
+    void join() {
+        open(flow);
+        run_for(5s);
+        watchdogs.clear();
+    }
+
+    [[nodiscard]] Message issued(Serial serial) const {
+        return make_message(Kind::command, flow, serial, numbered(serial), now + flow.deadline,
+                            MessageKey(keys_of(device_address).device));
+    }
+
+    FlowSpec flow = valve_flow;
+};
+
+TEST_F(Commands, AreHandedOverAndGetAReceiptWithTheirWholeSerial) {
+    join();
+    const Serial serial = Serial{1} << 60 | 77;
+    command(flow, serial);
+    run_for(flow.deadline);
+    EXPECT_THAT(commands, ElementsAre(numbered(serial)));
+    ASSERT_EQ(gateway.arrivals.size(), 1);
+    EXPECT_EQ(gateway.arrivals[0].serial, serial);
+}
+
+TEST_F(Commands, OneThatOvertakesWaitsForTheOneBefore) {
+    join();
+    for (const Serial serial : {100, 102, 101}) relay(issued(serial));
+    EXPECT_THAT(commands, ElementsAre(numbered(100), numbered(101), numbered(102)));
+}
+
+TEST_F(Commands, OneThatExpiresWhileTheApplicationBlocksIsRefusedWithoutAReceipt) {
+    join();
+    for (const Serial serial : {100, 102}) relay(issued(serial));
+    after_command = [&] { now += flow.deadline + 1ms; };
+    relay(issued(101));
+    run_for(1s);
+    EXPECT_THAT(commands, ElementsAre(numbered(100), numbered(101)));
+    EXPECT_EQ(drops.count(DropReason::late_at_handover), 1);
+    EXPECT_TRUE(std::ranges::none_of(gateway.arrivals, [](const Arrival& a) { return a.serial == 102; }));
+}
+
+TEST_F(Commands, OneBehindALossIsStillOnTimeAndTheStragglerIsRefused) {
+    join();
+    for (const Serial serial : {100, 102}) relay(issued(serial));
+    run_for(flow.deadline - 1ms);
+    relay(issued(101));
+    EXPECT_THAT(commands, ElementsAre(numbered(100), numbered(102)));
+    EXPECT_EQ(drops.count(DropReason::out_of_order), 1);
+}
+
+TEST_F(Commands, InAnyOrderWithCopiesComeOutRisingAndOnce) {
+    join();
+    Random random(1);
+    for (Serial newest = 100; newest < 2100; ++newest) {
+        relay(issued(newest - random.below(12)));
+        run_for(random.between(0ms, 40ms));
+    }
+    const auto serial_of = [](const Payload& payload) { return ByteReader(view(payload)).take_uint(5); };
+    EXPECT_GT(commands.size(), 500);
+    EXPECT_EQ(std::ranges::adjacent_find(commands, std::greater_equal(), serial_of), commands.end());
+}
+
+TEST_F(Commands, ThatAreAlteredExpiredOrFencedAreRefusedWithoutAReceipt) {
+    join();
+    Message altered = issued(100);
+    altered.payload[0] ^= 1;
+    relay(altered);
+    Message expired = issued(101);
+    expired.expires = now;
+    relay(expired);
+    const Serial successor = 5 * serial_block;
+    relay(issued(successor));
+    relay(issued(102));
+    run_for(1s);
+    EXPECT_THAT(commands, ElementsAre(numbered(successor)));
+    EXPECT_THAT(drops.reasons, ElementsAre(DropReason::bad_tag, DropReason::late_at_handover, DropReason::fenced));
+    EXPECT_TRUE(std::ranges::all_of(gateway.arrivals, [&](const Arrival& a) { return a.serial == successor; }));
+}
+
+TEST_F(Commands, OfAFencedControllerAreRefusedAfterARestartToo) {
+    join();
+    const Serial successor = 5 * serial_block;
+    relay(issued(100));
+    relay(issued(successor));
+    const int writes = device_flash.writes;
+    relay(issued(successor + 1));
+    EXPECT_EQ(device_flash.writes, writes);
+    restart_device();
+    run_for(5s);
+    relay(issued(101));
+    relay(issued(successor + 2));
+    run_for(1s);
+    EXPECT_THAT(commands,
+                ElementsAre(numbered(100), numbered(successor), numbered(successor + 1), numbered(successor + 2)));
+    EXPECT_EQ(drops.count(DropReason::fenced), 1);
+}
+
+TEST_F(Commands, OfANewControllerAreObeyedOnlyOnceTheFlashFencesTheOldOne) {
+    join();
+    const Serial successor = 5 * serial_block;
+    relay(issued(100));
+    Serial fence_when_obeyed = 0;
+    after_command = [&] { fence_when_obeyed = device_flash.read_fence(flow.id); };
+    relay(issued(successor));
+    EXPECT_GT(fence_when_obeyed, successor);
+}
+
+TEST_F(Commands, OfANewControllerAreDroppedWhileTheFlashFails) {
+    join();
+    const Serial successor = 5 * serial_block;
+    relay(issued(serial_block - 1));
+    device_flash.before_fence = [] { throw std::runtime_error("worn out"); };
+    relay(issued(serial_block));
+    relay(issued(successor));
+    device_flash.before_fence = {};
+    relay(issued(successor + 1));
+    EXPECT_THAT(commands, ElementsAre(numbered(serial_block - 1), numbered(serial_block), numbered(successor + 1)));
+}
+
+TEST_F(Commands, ASlowFlashCostsANewControllerOneCommandAndMakesNoneLate) {
+    join();
+    const Serial successor = 5 * serial_block;
+    device_flash.before_fence = [&] { now += flow.deadline + 1ms; };
+    relay(issued(successor));
+    relay(issued(successor + 1));
+    EXPECT_THAT(commands, ElementsAre(numbered(successor + 1)));
+    EXPECT_THAT(drops.reasons, ElementsAre(DropReason::late_at_handover));
+}
+
+TEST_F(Commands, OfTheOldControllerDoNotUndoAFenceWhoseCommandASlowFlashHasCost) {
+    join();
+    relay(issued(100));
+    const Serial successor = 5 * serial_block;
+    device_flash.before_fence = [&] { now += flow.deadline + 1ms; };
+    relay(issued(successor));
+    relay(issued(101));
+    relay(issued(successor + 1));
+    EXPECT_THAT(commands, ElementsAre(numbered(100), numbered(successor + 1)));
+}
+
+TEST_F(Commands, KnownIssueTheOnlyCommandOfANewControllerIsLostOnASlowFlash) {
+    join();
+    device_flash.before_fence = [&] { now += flow.deadline + 1ms; };
+    relay(issued(5 * serial_block));
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(commands.size(), 1), "");
+}
+
+TEST_F(Commands, AreNotHandedOverAgainAfterARestart) {
+    join();
+    const Message message = issued(100);
+    relay(message);
+    run_for(10ms);
+    restart_device();
+    relay(message);
+    EXPECT_EQ(commands.size(), 1);
+    EXPECT_EQ(drops.count(DropReason::sent_before_start), 1);
+}
+
+TEST_F(Commands, WithAMinutesDeadlineAreTakenInTheDevicesFirstMinute) {
+    flow.deadline = 60s;
+    join();
+    command(flow, 100);
+    run_for(1s);
+    EXPECT_EQ(commands.size(), 1);
+}
+
+TEST_F(Commands, WithAMinutesDeadlineAreNotRepeatedByAGatewayThatWasHeldUp) {
+    flow.deadline = 60s;
+    join();
+    run_for(60s);
+    const Instant expires = now + longest_life;
+    command(flow, 100);
+    run_for(500ms);
+    restart_device();
+    run_for(2500ms);
+    root->send_command(now, flow.id, 100, numbered(100), expires, {.promised = true});
+    run_for(1s);
+    EXPECT_EQ(commands.size(), 1);
+    EXPECT_EQ(drops.count(DropReason::sent_before_start), 1);
+    command(flow, 101);
+    run_for(1s);
+    EXPECT_EQ(commands.size(), 2);
+}
+
+TEST_F(Commands, StopWhenTheApplicationClosesTheFlowFromAHandOver) {
+    join();
+    for (const Serial serial : {100, 102}) relay(issued(serial));
+    after_command = [&] { device->close(now, flow.id); };
+    relay(issued(101));
+    run_for(5s);
+    EXPECT_THAT(commands, ElementsAre(numbered(100), numbered(101)));
+    EXPECT_THAT(watchdogs, IsEmpty());
+}
+
+TEST_F(Commands, MayBeAnsweredWithAReadingFromTheHandOver) {
+    open(sensor_flow);
+    join();
+    after_command = [&] { device->send(now, sensor_flow.id, numbered(7)); };
+    command(flow, 100);
+    run_for(1s);
+    EXPECT_EQ(std::ranges::count(gateway.arrivals, sensor_flow.id, &Arrival::flow), 1);
+}
+
+TEST_F(Commands, GoOnAfterTheApplicationHasThrown) {
+    join();
+    after_command = [] { throw std::runtime_error("the actuator is stuck"); };
+    EXPECT_THROW(relay(issued(100)), std::runtime_error);
+    after_command = nullptr;
+    relay(issued(101));
+    EXPECT_EQ(commands.size(), 2);
+}
+
+TEST_F(Commands, LeaveOutTheirBlockUnlessTheControllerIsInDoubt) {
+    join();
+    const Serial serial = 9 * serial_block;
+    command(flow, serial);
+    run_for(250ms);
+    const std::size_t whole = std::exchange(message_bytes, 0);
+    command(flow, serial + 1, false);
+    run_for(250ms);
+    EXPECT_EQ(std::pair(whole, message_bytes), std::pair(22UL, 16UL));
+    EXPECT_THAT(commands, ElementsAre(numbered(serial), numbered(serial + 1)));
+}
+
+TEST_F(Commands, WithoutTheirBlockAreRefusedByAValveThatIsInAnother) {
+    join();
+    command(flow, 9 * serial_block);
+    run_for(250ms);
+    command(flow, 8 * serial_block + 1, false);
+    run_for(250ms);
+    EXPECT_EQ(commands.size(), 1);
+}
+
+TEST_F(Commands, HaveTheirReceiptsBackAtOnceInAnAlarm) {
+    FlowSpec bursting = sensor_flow;
+    bursting.min_period = 50ms;
+    open(bursting);
+    join();
+    for (Serial serial = 0; serial < 50; ++serial) {
+        device->send(now, bursting.id, numbered(serial));
+        command(flow, serial, serial == 0);
+        run_for(100ms);
+        ASSERT_EQ(std::ranges::count(gateway.arrivals, flow.id, &Arrival::flow), serial + 1);
+    }
+}
+
+class CrowdedReceipts : public testing::Test, protected Rig {
+protected:
+    CrowdedReceipts() { crowded = true; }
+
+    /// How many receipts the gateway has had after each of these commands.
+    std::vector<std::size_t> receipts_after(std::initializer_list<Serial> serials, Duration period = 250ms) {
+        open(flow);
+        run_for(5s);
+        std::vector<std::size_t> counts;
+        for (const Serial serial : serials) {
+            issued.push_back(now);
+            command(flow, serial, serial == 0, urgent);
+            run_for(period);
+            counts.push_back(gateway.arrivals.size());
+        }
+        return counts;
+    }
+
+    FlowSpec flow = valve_flow;
+    bool urgent = false;
+    std::vector<Instant> issued;
+};
+
+TEST_F(CrowdedReceipts, GoInThreesAndEachKeepsItsSerialPayloadAndTime) {
+    ASSERT_THAT(receipts_after({0, 1, 2, 3, 4, 5, 6}), ElementsAre(1, 1, 1, 4, 4, 4, 7));
+    for (Serial serial = 0; serial < issued.size(); ++serial) {
+        const Arrival& receipt = gateway.arrivals[serial];
+        EXPECT_EQ(receipt.serial, serial);
+        EXPECT_EQ(receipt.payload, numbered(serial));
+        EXPECT_LE(receipt.sent_after, issued[serial] + 5ms);
+        EXPECT_GE(receipt.sent_after + receipt.uncertainty, issued[serial]);
+    }
+}
+
+TEST_F(CrowdedReceipts, DoNotWaitForCommandsThatHaveStopped) {
+    ASSERT_THAT(receipts_after({0, 1}), ElementsAre(1, 1));
+    run_for(longest_receipt_hold);
+    EXPECT_EQ(gateway.arrivals.size(), 2);
+}
+
+TEST_F(CrowdedReceipts, LeaveWhenTheFlowCloses) {
+    ASSERT_THAT(receipts_after({0, 1}), ElementsAre(1, 1));
+    device->close(now, flow.id);
+    run_for(20ms);
+    EXPECT_EQ(gateway.arrivals.size(), 2);
+}
+
+TEST_F(CrowdedReceipts, VouchForNoCommandThatWasLost) {
+    receipts_after({0, 1, 3, 4, 5});
+    run_for(1s);
+    std::vector<Serial> serials;
+    std::ranges::transform(gateway.arrivals, std::back_inserter(serials), &Arrival::serial);
+    EXPECT_THAT(serials, ElementsAre(0, 1, 3, 4, 5));
+}
+
+TEST_F(CrowdedReceipts, ThatWereLostAreRepeatedForAControllerInDoubt) {
+    ASSERT_THAT(receipts_after({0, 1, 2}), ElementsAre(1, 1, 1));
+    command(flow, 3, false);
+    swallows = true;
+    run_for(250ms);
+    swallows = false;
+    ASSERT_EQ(gateway.arrivals.size(), 1);
+    command(flow, 4, true);
+    run_for(20ms);
+    EXPECT_EQ(gateway.arrivals.size(), 4);
+    EXPECT_LT(now, issued[1] + 1s);
+}
+
+TEST_F(CrowdedReceipts, OfASlowValveGoAtOnce) { EXPECT_THAT(receipts_after({0, 1, 2}, 600ms), ElementsAre(1, 2, 3)); }
+
+TEST_F(CrowdedReceipts, OfUrgentCommandsGoAtOnce) {
+    urgent = true;
+    EXPECT_THAT(receipts_after({0, 1, 2}), ElementsAre(1, 2, 3));
+}
+
+class Watchdog : public Commands {
+protected:
+    [[nodiscard]] Duration patience() const { return 3 * flow.period + flow.deadline; }
+};
+
+TEST_F(Watchdog, FiresOnceForEachSilence) {
+    join();
+    std::vector<Instant> due;
+    for (const Serial serial : {100, 101}) {
+        relay(issued(serial));
+        due.push_back(now + patience());
+        run_for(10s);
+    }
+    EXPECT_EQ(watchdogs, due);
+}
+
+TEST_F(Watchdog, StartsAfreshWhenTheFlowOpensAgain) {
+    join();
+    relay(issued(100));
+    device->close(now, flow.id);
+    run_for(10s);
+    open(flow);
+    const Instant due = now + patience();
+    run_for(10s);
+    EXPECT_THAT(watchdogs, ElementsAre(due));
+}
+
+TEST_F(Watchdog, FollowsAChangeOfPeriod) {
+    flow.period = 1h;
+    join();
+    relay(issued(100));
+    flow.period = 250ms;
+    open(flow);
+    const Instant due = now + patience();
+    run_for(500ms);
+    open(flow);
+    run_for(10s);
+    EXPECT_THAT(watchdogs, ElementsAre(due));
+}
+
+TEST_F(Watchdog, IsNotPutOffByAChangeAfterTheLastCommand) {
+    flow.period = 5s;
+    join();
+    relay(issued(100));
+    const Instant last = now;
+    run_for(12s);
+    flow.deadline += 100ms;
+    open(flow);
+    run_for(30s);
+    EXPECT_THAT(watchdogs, ElementsAre(last + patience()));
+}
+
+// A revoked relay can do this to a device that the new hop key has not reached.
+TEST_F(Commands, KnownIssueAreHandedOverLateIfARevokedRelayLiesAboutTheirAge) {
+    join();
+    Message held = issued(100);
+    run_for(4 * flow.deadline);
+    held.expires = now + flow.deadline / 2;
+    relay(held);
+    run_for(flow.deadline);
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(commands, ElementsAre()), "commands");
+}
+
+}  // namespace
+}  // namespace punctual::mesh

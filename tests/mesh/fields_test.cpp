@@ -1,0 +1,89 @@
+#include <gmock/gmock.h>
+
+#include "mesh/fakes.hpp"
+#include "punctual/mesh/frame/message_key.hpp"
+#include "punctual/mesh/frame/proof_body.hpp"
+#include "punctual/mesh/frame/short_time.hpp"
+
+namespace punctual::mesh {
+namespace {
+
+template <class Time>
+class ShortTimes : public testing::Test {};
+using Widths = testing::Types<TimeLeft, ByteTime>;
+TYPED_TEST_SUITE(ShortTimes, Widths, );
+
+TYPED_TEST(ShortTimes, EveryCodeIsLongerThanTheLastAndComesBackAsItself) {
+    for (std::uint32_t code = 1; code <= TypeParam::largest; ++code) {
+        ASSERT_GT(TypeParam::decode(code), TypeParam::decode(code - 1));
+        ASSERT_EQ(TypeParam::floor(TypeParam::decode(code)), code);
+        ASSERT_EQ(TypeParam::ceil(TypeParam::decode(code)), code);
+    }
+}
+
+TYPED_TEST(ShortTimes, RoundTheWayTheySayAndByNoMoreThanAStep) {
+    for (Duration time{}; time <= TypeParam::decode(TypeParam::largest); time += 37us) {
+        const Duration below = TypeParam::decode(TypeParam::floor(time));
+        ASSERT_LE(below, time);
+        ASSERT_LE(time - below, TypeParam::step_at(time));
+        ASSERT_GE(TypeParam::decode(TypeParam::ceil(time)), time);
+    }
+}
+
+TYPED_TEST(ShortTimes, StopAtTheirEnds) {
+    EXPECT_EQ(TypeParam::floor(Duration::min()), 0);
+    EXPECT_EQ(TypeParam::ceil(Duration::max()), TypeParam::largest);
+}
+
+TEST(Messages, QIsRoundedUpToAClass) {
+    FlowSpec flow = sensor_flow;
+    for (const double q : {0.5, 0.9, 0.91, 0.95, 0.99, 0.999, 0.9999}) {
+        flow.q = q;
+        const Message message = make_message(Kind::reading, flow, 1, numbered(1), start, MessageKey(Key{}));
+        EXPECT_GE(q_classes.at(message.q_class), std::min(q, q_classes.back()));
+        EXPECT_TRUE(message.q_class == 0 || q_classes.at(message.q_class - 1) < q);
+    }
+}
+
+TEST(ProofBodies, AReportComesBackWithBoundsNoSmaller) {
+    const PathReport sent{.verdict = Verdict::shed, .bound = 33'333us, .hops = 7, .via = Address{513}};
+    const ProofBody got =
+        decode_proof(encode(ProofBody{9, ProofBody::Report{sent, Serial{1} << 63, {}, {300, 7}}})).value();
+    EXPECT_EQ(got.beat, 9);
+    const auto& [path, next_serial, sending, boot, state, spare] = got.report.value();
+    EXPECT_EQ(std::tie(boot.count, boot.life), std::tuple(300, 7));
+    EXPECT_FALSE(sending);
+    EXPECT_EQ(next_serial, Serial{1} << 63);
+    EXPECT_EQ(std::tie(path.verdict, path.hops, path.via), std::tie(sent.verdict, sent.hops, sent.via));
+    EXPECT_GE(path.bound, sent.bound);
+    EXPECT_LT(path.bound, 35ms);
+    EXPECT_FALSE(path.chebyshev_bound);
+}
+
+TEST(ProofBodies, OfAnyOtherLengthOrWithAnUnknownVerdictAreRefused) {
+    const auto sizes_taken = [](Payload payload) {
+        payload.resize(1);
+        std::vector<std::size_t> sizes;
+        for (std::size_t size = 1; size <= max_payload_bytes; ++size) {
+            payload.resize(size);
+            if (decode_proof(payload)) sizes.push_back(size);
+        }
+        return sizes;
+    };
+    Payload report = encode(ProofBody{.report = ProofBody::Report{}});
+    EXPECT_FALSE(decode_proof({}));
+    EXPECT_EQ(sizes_taken(encode(ProofBody{})), (std::vector<std::size_t>{1, 5, 9, 13, 17}));
+    EXPECT_EQ(sizes_taken(encode(ProofBody{.short_gap = 0us})), std::vector<std::size_t>{2});
+    EXPECT_EQ(sizes_taken(report), (std::vector{report.size(), report.size() + 1}));
+    // An unknown verdict, and an unknown state.
+    for (const std::uint8_t standing : {0x07, 0x28, 0xff}) {
+        report[1] = standing;
+        EXPECT_FALSE(decode_proof(report));
+    }
+    Payload heartbeat = encode(ProofBody{.siblings = {{.verdict = Verdict::shed}}});
+    heartbeat.back() = 0xff;
+    EXPECT_FALSE(decode_proof(heartbeat));
+}
+
+}  // namespace
+}  // namespace punctual::mesh
