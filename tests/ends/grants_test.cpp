@@ -59,9 +59,9 @@ TEST_F(Grants, ASensorAnswersOneWithAReportThatSaysForHowLongItHasKeptItsPeriod)
 }
 
 TEST_F(Grants, ARefusedFlowSendsSpareReadingsUntilItIsOnTrial) {
-    // A gateway sends each grant in answer to a reading that contradicts it.
+    // A grant answers a reading that contradicts it, and one that gives a flow up first waits for 16 of them.
     grant(refused, true);
-    next_reading_is_spare();
+    for (int i = 0; i < 16; ++i) next_reading_is_spare();
     EXPECT_TRUE(next_reading_is_spare());
     grant(refused, false);
     next_reading_is_spare();
