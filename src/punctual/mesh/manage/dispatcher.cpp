@@ -184,6 +184,7 @@ PlanOrder Dispatcher::order_for(Instant now, const Round& round, const Members& 
     const auto has_reported = [&](Address node) { return view_.is_ready(node) || view_.holdings.contains(node); };
     PlanOrder order{members, round.lists.flows_of(members.devices), view_.survey.among(members.nodes(), has_reported)};
     order.channels = view_.hardware.channels;
+    order.is_first = !round.absent && view_.deployment.layout().regions.empty();
     repairs_.faults().discount(now, order.survey);
     return order;
 }

@@ -45,6 +45,12 @@ void add_vanished_links(const Plan& running, Survey& survey) {
     }
 }
 
+Computed<Plan> plan_all_or_none(const PlanningTask& task, const Plan& running) {
+    Computed<Plan> plan = running.empty() ? make_plan(task) : mend_plan(task, running);
+    if (!check_plan(task, plan.result).empty()) plan.result.clear();
+    return plan;
+}
+
 }  // namespace
 
 std::vector<Address> Members::nodes() const {
@@ -65,9 +71,8 @@ Computed<std::vector<EncodedPlan>> fulfil(const PlanOrder& order, const Hardware
     PlanningTask task = to_task(order, hardware);
     const Plan running = decode_all(order.running, hardware);
     if (!running.empty()) add_vanished_links(running, task.survey);
-    const auto [plan, work] = running.empty() ? make_plan(task) : mend_plan(task, running);
+    const auto [plan, work] = order.is_first ? plan_sound_part(task, make_plan) : plan_all_or_none(task, running);
     Computed<std::vector<EncodedPlan>> parts{.work = work + work_for_a_node * std::ssize(order.survey)};
-    if (!check_plan(task, plan).empty()) return parts;
     for (const NodePlan& node : plan) {
         const auto old = std::ranges::lower_bound(running, node.node, {}, &NodePlan::node);
         if (old != running.end() && has_same_slots(*old, node)) {

@@ -45,9 +45,11 @@ struct PlanOrder {
     /// If there is one, it is patched.
     std::vector<EncodedPlan> running;
     std::vector<Channel> channels;  ///< If there are any, they take the place of the hardware's.
+    /// No plan runs yet, so one for some of the devices is better than none.
+    bool is_first = false;
 
     static auto fields(auto& self) {
-        return std::tie(self.members, self.flows, self.survey, self.running, self.channels);
+        return std::tie(self.members, self.flows, self.survey, self.running, self.channels, self.is_first);
     }
 };
 

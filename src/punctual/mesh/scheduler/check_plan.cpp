@@ -95,10 +95,12 @@ public:
         }
         return faults_;
     }
+    [[nodiscard]] const std::set<Address>& unsound_nodes() const { return unsound_nodes_; }
 
 private:
     bool require(bool holds, Address node, std::string_view otherwise) {
         if (holds) return true;
+        unsound_nodes_.insert(node);
         std::string fault = "node " + std::to_string(number(node)) + " " + std::string(otherwise);
         if (faults_.empty() || faults_.back() != fault) faults_.push_back(std::move(fault));
         return false;
@@ -375,12 +377,19 @@ private:
     std::map<Address, const PlannedGateway*> gateways_;
     std::set<std::pair<Address, Address>> surveyed_;
     std::vector<std::string> faults_;
+    std::set<Address> unsound_nodes_;
 };
 
 }  // namespace
 
 std::vector<std::string> check_plan(const PlanningTask& region, const Plan& plan) {
     return Checker(region, plan).run();
+}
+
+std::set<Address> unsound_nodes(const PlanningTask& region, const Plan& plan) {
+    Checker checker(region, plan);
+    checker.run();
+    return checker.unsound_nodes();
 }
 
 }  // namespace punctual::mesh

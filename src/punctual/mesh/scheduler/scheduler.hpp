@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -49,5 +51,11 @@ bool has_same_slots(NodePlan one, NodePlan other);
 
 /// What is unsound in a plan, such as a slot that only one end knows. It shares no logic with the functions above.
 std::vector<std::string> check_plan(const PlanningTask& region, const Plan& plan);
+/// The nodes that `check_plan` names.
+std::set<Address> unsound_nodes(const PlanningTask& region, const Plan& plan);
+
+/// Plans again with fewer devices until the checker passes the plan, so that one faulty part does not stop them all.
+/// Empty if even the gateways alone fail.
+Computed<Plan> plan_sound_part(PlanningTask region, const std::function<Computed<Plan>(const PlanningTask&)>& planner);
 
 }  // namespace punctual::mesh
