@@ -28,7 +28,7 @@ class Apply(ServingTest):
         reader, commander = (self.punctual("credential", *words).strip() for words in (["hmi"], ["ann", "--command"]))
         self.punctual("credential", "operator", "--revoke")
         eventually(lambda: not self.readings())
-        self.assertIn("may not command", self.punctual("apply", self.plant, "--access", reader, status=2))
+        self.assertIn("may not change", self.punctual("apply", self.plant, "--access", reader, status=2))
         done = self.apply("--access", commander, flows=without("PT-1", FLOWS))
         self.assertEqual(done["told"], ["GW-1", "GW-2", "GW-3"])
 

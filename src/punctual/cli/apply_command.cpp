@@ -90,7 +90,7 @@ public:
         check_traces(plant);
         running_.choose_plant(folder_);
         const client::Access access = running_.access(LivePlantOptions::Use::commanding);
-        require_command_right(access);
+        client::require_change_right(net::identity_of(access.credential));
         const Lines edited = live::edited_settings(running_.state(), folder_, plant);
         net::Loop loop;
         const auto say = [this](const std::string& text) {

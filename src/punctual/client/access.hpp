@@ -36,6 +36,8 @@ struct Access {
 Access read_access(const std::filesystem::path& folder);
 /// Throws BadInput unless the credential may command valves.
 void require_command_right(const Access& access);
+/// Throws BadInput unless the client may change the plant.
+void require_change_right(const net::Identity& identity);
 
 net::Connector gateway_connector(net::Loop& loop, const Access& access, const std::string& gateway);
 /// Throws BadInput if the addresses have none for the air.

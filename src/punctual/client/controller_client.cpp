@@ -20,8 +20,7 @@ constexpr Duration scheduling_delay = 20ms;
 constexpr Duration wait_for_others = 1s;
 
 ControllerRole role_of(const Access& access, const ControllerOptions& options) {
-    return net::identity_of(access.credential).rights == net::Rights::commander ? options.role
-                                                                                : ControllerRole::observer;
+    return net::identity_of(access.credential).may_command() ? options.role : ControllerRole::observer;
 }
 
 ControllerConfig config_for(const Access& access, const ControllerOptions& options) {
@@ -38,7 +37,8 @@ ControllerConfig config_for(const Access& access, const ControllerOptions& optio
 
 struct ControllerClient::Parts final : ControlListener {
     Parts(net::Loop& loop, const Access& access, const ControllerOptions& options)
-        : observer(role_of(access, options) == ControllerRole::observer),
+        : identity(net::identity_of(access.credential)),
+          observer(role_of(access, options) == ControllerRole::observer),
           waker(loop, *options.clock,
                 {[this] { return next_wakeup(); }, [this](Instant now) { controller.on_wakeup(now); }}),
           wire(waker),
@@ -74,6 +74,7 @@ struct ControllerClient::Parts final : ControlListener {
         });
     }
 
+    net::Identity identity;
     bool observer;
     host::Waker waker;
     host::LinkWire wire;
@@ -124,7 +125,11 @@ FlowSpec ControllerClient::spec(std::string_view name) const {
     NameIndex names;
     for (const FlowEntry& entry : flows) names.add(entry.name);
     if (const auto found = names.find(name)) return flows[*found].spec;
-    throw BadInput(fmt::format("the plant has no flow {}{}", shown(name), advice(name, names.names())));
+    const std::vector<std::string>& only = parts_->identity.only;
+    throw BadInput(
+        fmt::format("the plant has no flow {}{}{}", shown(name),
+                    only.empty() ? "" : fmt::format(" for a client that is limited to {}", fmt::join(only, ", ")),
+                    advice(name, names.names())));
 }
 
 std::string ControllerClient::obstacle(const FlowSpec& wanted) const { return parts_->controller.obstacle(wanted); }
@@ -186,6 +191,7 @@ void ControllerClient::history(const HistoryQuery& query, std::function<void(His
 }
 
 void ControllerClient::propose(const Directory& directory) {
+    require_change_right(parts_->identity);
     Directory revised = directory;
     const std::vector<std::string> mistakes = revise_formats(revised, this->directory(), net::utc_now());
     if (!mistakes.empty()) throw std::invalid_argument(mistakes.front());

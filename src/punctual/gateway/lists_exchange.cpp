@@ -111,10 +111,7 @@ void ListsExchange::confirm() {
     };
     if (!gateway_.ring.quorum().is_majority(has_saved)) return;
     directory.confirm();
-    const wire::DirectoryUpdate update = directory.for_clients();
-    for (const Clients::Client& client : gateway_.clients.all()) {
-        if (client.hello) gateway_.to_clients.send(client.link, update);
-    }
+    gateway_.clients.tell_all(directory.for_clients());
 }
 
 }  // namespace punctual

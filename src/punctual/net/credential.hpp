@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "punctual/core/ids.hpp"
 #include "punctual/core/time.hpp"
@@ -12,21 +13,24 @@ struct x509_st;
 
 namespace punctual::net {
 
-/// What a certificate lets its holder be. `commander` includes `reader`.
-enum class Rights : std::uint8_t { authority, gateway, air, device_host, reader, commander };
+/// What a certificate lets its holder be. A `controller` is a `reader` that may command valves too, and a `commander`
+/// may also change the plant.
+enum class Rights : std::uint8_t { authority, gateway, air, device_host, reader, commander, controller };
 
 std::string_view name(Rights rights);
 
-/// A certificate's subject: the name is its CN, the rights are its OU, the address is its serialNumber, and the returns
-/// are its generationQualifier, unless there are none.
+/// A certificate's subject: the name is its CN, the rights are its OU, the address is its serialNumber, the returns are
+/// its generationQualifier, unless there are none, and each name in `only` is a description.
 struct Identity {
     std::string name;
     Rights rights = Rights::reader;
-    Address address{};          ///< Of a gateway.
-    std::uint32_t returns = 0;  ///< How often a gateway has been put back on the lists, or the authority renewed.
+    Address address{};              ///< Of a gateway.
+    std::uint32_t returns = 0;      ///< How often a gateway has been put back on the lists, or the authority renewed.
+    std::vector<std::string> only;  ///< The loops and flows that a client is limited to. Empty for no limit.
 
+    [[nodiscard]] bool may_command() const { return rights == Rights::commander || rights == Rights::controller; }
     [[nodiscard]] bool is_same_holder(const Identity& other) const {
-        return name == other.name && rights == other.rights;
+        return name == other.name && rights == other.rights && only == other.only;
     }
     bool operator==(const Identity&) const = default;
 };

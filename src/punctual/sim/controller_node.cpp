@@ -11,7 +11,8 @@ DriftingClock clock_of(const World& world, const std::string& name) {
 }
 
 Peer identity_of(const ControllerConfig& config) {
-    return {.name = config.name, .may_read = true, .may_command = config.role != ControllerRole::observer};
+    const bool commands = config.role != ControllerRole::observer;
+    return {.name = config.name, .may_read = true, .may_command = commands, .may_change = commands};
 }
 
 }  // namespace
