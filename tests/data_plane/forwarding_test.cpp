@@ -40,6 +40,23 @@ TEST_P(AtEveryHop, AReadingThatNoBoundFitsGoesLast) {
     EXPECT_EQ(rig.on_time(pressure), 1);
 }
 
+TEST_P(AtEveryHop, AReadingsRetryAsksItsBoundAgain) {
+    /// Whether a reading arrived although its first hop counted it as one that no bound fits.
+    const auto goes_unfit = [](Duration deadline, Duration outage) {
+        Rig rig(4);
+        rig.start(chain().plan);
+        run_to_tick(rig, 150);
+        rig.schedule({.lasts = outage, .what = event::Loss{.drop = 1, .devices = {GetParam() - 1}}});
+        rig.send(GetParam(), level, {.deadline = deadline, .q_class = 1});
+        rig.run_for(300ms);
+        return rig.sent.back().copies > 0 && rig.drops(GetParam(), DropReason::no_bound_fits) > 0;
+    };
+    int only_at_retry = 0;
+    for (Duration deadline = 40ms; deadline < 100ms; deadline += 2ms)
+        only_at_retry += !goes_unfit(deadline, 1us) && goes_unfit(deadline, 17ms) ? 1 : 0;
+    EXPECT_GT(only_at_retry, 1);
+}
+
 TEST_P(AtEveryHop, OnlyACommandWhoseBoundFitsMayPreempt) {
     const std::size_t from = GetParam() - 1;
     for (const bool fits : {true, false}) {

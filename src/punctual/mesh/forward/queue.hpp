@@ -21,10 +21,8 @@ struct Queued {
     Address from = broadcast;      ///< That, for one that starts here.
     std::uint8_t radio = waiting;  ///< The one that is sending it.
     std::uint8_t tries = 0;
-    /// The neighbour whose bound last fitted it. That bound allowed for retries and for the queue here, so the message
-    /// keeps its claim on that hop through them.
-    Address fitted = broadcast;
-    bool unfit = false;  ///< It has been counted as one that no bound fits.
+    Address fitted = broadcast;  ///< The neighbour whose bound last fitted it.
+    bool unfit = false;          ///< It has been counted as one that no bound fits.
     bool measured = false;
     std::uint8_t deliveries = 0;  ///< If any, it is only waiting to go again.
     Message message;

@@ -67,11 +67,6 @@ bool Upward::Option::fits(const Queued& item, Duration wait) const {
     return slot.holds(item.bits) && arrival(item) + wait + bound <= message.expires;
 }
 
-bool Upward::Option::is_open_to(const Queued& item) const {
-    return fits(item) || (item.fitted == slot.link->plan.neighbour && !bounds.is_none() && slot.holds(item.bits) &&
-                          slot.arrival < item.message.expires);
-}
-
 bool Upward::Option::is_hopeless(const Queued& item) const {
     // Windows on the way may beat the plan's time, though hardly by half.
     return item.message.expires < slot.first_bit + (slot.arrival - slot.first_bit) / 2;
@@ -192,7 +187,7 @@ const Queued* Upward::first_to_go(Instant now, Instant from) {
         if (!item.waits(Direction::up) || backoff(now).open_at(item.rank) > from) continue;
         const bool has_hope = std::ranges::any_of(
             windows_, [&](const Option& window) { return window.slot.holds(item.bits) && !window.is_hopeless(item); });
-        const bool fits = std::ranges::any_of(windows_, [&](const Option& window) { return window.is_open_to(item); });
+        const bool fits = a_window_fits(item);
         if (!fits && item.message.has_deadline() && !windows_.empty()) queue_.count_unfit(item);
         const Tier tier = !has_hope                 ? Tier::hopeless
                           : item.message.is_spare() ? Tier::spare
@@ -225,9 +220,7 @@ double Upward::cost(Instant now, const Option& window, const Queued& first, std:
            (replaces_appointment ? cost_of_a_loaded_detour : cost_of_a_detour) * detours +
            (slot.holds(waiting_bits) ? 0 : cost_of_leaving + cost_of_no_room * lacking_room) +
            cost_of_chance * random_.uniform() + (harms ? cost_of_harm : 0) +
-           (window.fits(first)         ? 0
-            : window.is_open_to(first) ? cost_of_no_bound
-                                       : 2 * cost_of_no_bound);
+           (window.fits(first) ? 0 : cost_of_no_bound);
 }
 
 std::optional<Slot> Upward::choose_window(Instant now, Instant from) {
@@ -328,7 +321,7 @@ void Upward::pack(Instant now, const Slot& slot, Packer& packer, ParcelQueue& pa
         if (!item.waits(Direction::up)) continue;
         const Message& message = item.message;
         Tier tier = Tier::spare;
-        if (!message.is_spare() && here.is_open_to(item)) {
+        if (!message.is_spare() && here.fits(item)) {
             if (message.has_deadline()) item.fitted = slot.link->plan.neighbour;
             const bool pressed = message.has_deadline() ? !here.fits(item, spare_cycles * cycle)
                                                         : now > item.turn + overdue_cycles * cycle;
@@ -378,7 +371,7 @@ void Upward::note_left_behind(Instant now, const Option& here) {
         if (!item.waits(Direction::up)) continue;
         waiting += item.message.is_spare() ? 0 : item.bits;
         if (item.planned_arrival != never) measure(now, item, here.slot.arrival - item.planned_arrival);
-        if (item.has_fitted() && !goes_last(now, item) && here.is_open_to(item) && !here.fits(item, cycle))
+        if (item.has_fitted() && !goes_last(now, item) && here.fits(item) && !here.fits(item, cycle))
             left = left + Backlog{scaled(cycle, item.bits / bits_per_cycle()), class_of(item.rank)};
     }
     if (!here.slot.appointed) return;

@@ -53,8 +53,6 @@ private:
         /// By the plan, and behind the present queues.
         [[nodiscard]] Instant arrival(const Queued& item) const { return slot.arrival + queues.for_rank(item.rank); }
         [[nodiscard]] bool fits(const Queued& item, Duration wait = {}) const;
-        /// It fits, or has fitted this neighbour and could still be on time.
-        [[nodiscard]] bool is_open_to(const Queued& item) const;
         [[nodiscard]] bool is_hopeless(const Queued& item) const;
     };
 
