@@ -54,3 +54,51 @@ Sharing by expected load had given light relays 30 ticks, or three readings. The
 
 **Not built: lending slots from cycle to cycle.** Ten relays fill a gateway's ten slots, so there is none to lend, and a frame can't grow past its slot.
 A first-ring relay is also busy for 60 to 70% of the cycle, so few lent times would suit it.
+
+## Where the share goes on `works`
+
+A temporary trace followed every try, and each message was set against its flow's state. Alarms lasted 20 s, and **each figure is one run.**
+
+| 2 radios, at e03fee12 | layout 1 | layout 2 |
+|---|---|---|
+| promised and on time | 0.786 | 0.744 |
+| promised and missed | 0.015 | 0.012 |
+| out since before the alarm, by the router's verdict | 0.084 | 0.113 |
+| shed, or out by a verdict, in the alarm | 0.069 | 0.101 |
+| marked for misses | 0.039 | 0.024 |
+
+On layout 1 the prototype has 0.985, and 0.99 of its frames to gateways succeed. Ours had 0.935 on layout 2, where commands pre-empt about 3 of the 55 slots of a cycle.
+A last hop that fails more than 1 - q adds a cycle to every bound behind it (worked out). The prototype's gateways send 2.1 commands a frame, and ours 1.2.
+
+The next table has means over three plants of two cells each, cut from these layouts, with 25 s of alarm. They do worse than the whole sites.
+
+| | share | priority 0 |
+|---|---|---|
+| as kept | 0.66 | 0.90 |
+| a ceiling: no shedding | 0.61 | 0.87 |
+| a ceiling: readings ignore their bound | 0.72 | 0.90 |
+| a ceiling: a gateway's commands never pre-empt | 0.82 | 0.71 |
+| all three | 0.84 | 0.72 |
+| a link that would wait for a clear window does not pre-empt to go ahead of another | 0.67 | 0.94 |
+| that, with one gap a radio | 0.64 | 0.88 |
+| that, with nine slots and six gaps a gateway | 0.66 | 0.97 |
+| that, with pre-empting six times as dear, and 4.5 ms in hand for 8 | 0.77 | 0.88 |
+| the last, with nine slots | 0.73 | 0.89 |
+| the last but one, with busy relays costing a command 25 for 80 | 0.81 | 0.88 |
+
+**Pre-empting is the largest cause, and is not cured.** Commands reach a gateway with about 20 ms of slack, so waiting for gaps costs priority 0.
+None of these rows was kept. The lower cost of busy relays, by itself on seven whole sites, gave 0.824 for 0.832, and 0.78 of the loops for 0.85.
+
+## Slots are shared out while the tree grows
+
+A child took its rounded number of slots, so the search could not trade one relay's second slot for another relay. Slots were planned for 5 to 12 messages a cycle.
+Each child now has one, and the price of overfilling is that of the best sharing of the rest, at a weight of 20 for 3. Layout 2 has 42 nodes in its first ring, for 39.
+**The guess that uneven slots were the main loss was wrong.** The share hardly moved, and `any` 4 lost for a reason that was not traced.
+
+| share | before | this change | with readings' retries asking their bound |
+|---|---|---|---|
+| `works` 1 and 2 | 0.786, 0.744 | not run alone | 0.769, 0.779 |
+| `skid` | 0.958 | | 0.977 |
+| `any` 4, three seeds | 0.85, 0.82, 0.86 | | 0.70, 0.77, 0.80 |
+| `any` 5, three seeds | 0.78, 0.84, 0.72 | | 0.75, 0.85, 0.75 |
+| `any` 9 | 0.831 | | 0.858 |

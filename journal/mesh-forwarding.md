@@ -30,3 +30,6 @@
 Moments are loose for deep paths. With 0.6% of tries failing, eight hops get a bound near 125 ms, where the true 95% quantile is near 85 (worked out, not measured).
 
 **Not built.** Commands are not shed by rank. A full gateway sends them by priority, and the controller's marks choose the victims.
+
+**Retries ask again.** Keeping a claim on a hop through retries broke the rule as stated, so a reading that no longer fits now goes last, as a command does.
+Its cost was measured only together with a change to the tree: see [the first ring](mesh-first-ring.md).
