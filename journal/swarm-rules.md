@@ -21,7 +21,7 @@ Seeds 1 to 40 are among the tests, and one that fails as a known issue.
 | Successions | in one trial of five, outages of one device around one of these: a paused standby, a standby that only reads, restarts of the controller across blackouts, or many short lives of it |
 | Lost pasts | in one trial of five, up to three folders that are restored, machines that are replaced or stores that are damaged, of any gateway but one. In one of ten, rows are kept for only 10 to 100 s |
 | Upheavals | in two trials of five, one to five of these, far apart or overlapping: a blackout of all gateways, with or without the controllers; folders restored as copies, rolled back in place or replaced, up to all of them; both holders of some rows lost; gateways renamed, removed, added or brought back. No gateway is spared. A restored folder has the newest lists, which a real one may lack |
-| Also | planned restarts of gateways, some cut short; a standby controller; clocks and counters just before they wrap; a baseline router |
+| Also | planned restarts of gateways, some cut short; a standby controller; clocks and counters just before they wrap |
 
 A trial lasts 125 to 165 s, and upheavals may add a minute or two. The smallest plants run for 10 to 20 minutes under up to 48 faults, so that windows fill and misses age out, and half of them have steady loss.
 The last 73 s have no fault, but loss and noise may last to the end, and then no return is judged. Besides the audit's rules, these are checked as they happen, by code
@@ -34,7 +34,7 @@ that shares no logic with the protocol or the report:
 | `backdated` | a hand-over was checked against an old clock reading |
 | `unfenced` | a valve took a command from a controller that another had replaced there |
 | `shared_window` | `window`, over the commands of both controllers to one valve |
-| `serial_reused`, `nonce_reused`, `unsealed` | two messages of a flow share a serial, two frames share a nonce, or a frame has no tag |
+| `serial_reused`, `unsealed` | two messages of a flow share a serial, or a frame has no tag |
 | `history_gap` | an answer lacks an acknowledged row, and does not say that it may be incomplete |
 | `history_needless_warning` | an answer says so after 10 calm seconds, though no two disks were lost before repair and it is within the retention |
 | `history_endless_warning` | two were lost, and an answer says so about rows from after the repair |
@@ -46,7 +46,7 @@ that shares no logic with the protocol or the report:
 | `crash` | an invariant broke in a node, or a node kept asking to be woken at once |
 
 A flow **has a path** if three runs of the trial without its faults and heavy flows all hold it from 25 s on, with at most half the misses that its q
-allows. A baseline sheds nothing, so its runs keep the heavy flows, and its flows of priority 3 are judged too. If a standby ends with most of the valves, it has them in those runs too, since it commands them all at one instant. It **has budget left** if the most that a careful controller could charge it (`swarm/owed_budget.cpp`) leaves enough for another
+allows. If a standby ends with most of the valves, it has them in those runs too, since it commands them all at one instant. It **has budget left** if the most that a careful controller could charge it (`swarm/owed_budget.cpp`) leaves enough for another
 outage. If the primary may have taken over a standby's account, each of a sensor's outages is charged as for whichever of the two it cost more, or with all that either missed. For a valve, the primary is then believed when it says `budget_spent`. A flow that is `shed` is only
 counted, as `flows_still_shed`, up to as many as a run without faults sheds of its priority or a higher one.
 
@@ -91,7 +91,6 @@ switch for them. When such a line is reworded, its test fails until `CMakeLists.
 | acknowledge after one disk | `unsynced` |
 | skip the deadline check | `late` |
 | use a flow's serials again after a restart | `serial_reused` |
-| use frame counters and uptimes again after a restart | `nonce_reused` |
 | overlook a rollback that a witness shows; keep quiet about a loss on record | `history_gap` |
 | take a restart for a lost disk | `history_needless_warning` |
 | warn of a loss at every date | `history_endless_warning` |

@@ -1,4 +1,4 @@
 punctual_tests(gateway punctual_gateway)
 
-# docs/testing.md says how to run it.
+# docs/developing.md says how to run a fuzz target.
 punctual_fuzzer(wire punctual_gateway fuzz_input.cpp cluster.cpp)
