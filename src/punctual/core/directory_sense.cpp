@@ -1,21 +1,25 @@
 #include "punctual/core/directory_sense.hpp"
 
 #include <algorithm>
-#include <set>
+#include <bitset>
 
 #include "punctual/core/bytes.hpp"
 
 namespace punctual {
 
 bool makes_sense(const Directory& directory) {
-    std::set<Address> addresses;
-    std::set<FlowId> flows;
+    using Numbers = std::bitset<std::size_t{1} << 16>;
+    Numbers addresses;
+    Numbers flows;
+    const auto is_new = [](Numbers& seen, auto id) {
+        return !seen.test(number(id)) && seen.set(number(id)).test(number(id));
+    };
     const auto new_device = [&](const DeviceEntry& device) {
-        return device.address != broadcast && addresses.insert(device.address).second;
+        return device.address != broadcast && is_new(addresses, device.address);
     };
     const auto sound_flow = [&](const FlowEntry& flow) {
         const FlowSpec& spec = flow.spec;
-        return flows.insert(spec.id).second && addresses.contains(spec.device) && spec.min_period > 0us &&
+        return is_new(flows, spec.id) && addresses.test(number(spec.device)) && spec.min_period > 0us &&
                spec.period >= spec.min_period && spec.deadline > 0us && spec.q > 0 && spec.q < 1 &&
                spec.payload_bytes >= min_payload_bytes && spec.payload_bytes <= max_payload_bytes;
     };

@@ -16,7 +16,18 @@ namespace {
 // A gateway tries each on a reading that fails, so each adds to the chance that a forgery passes.
 constexpr std::size_t most_former_deadlines = 3;
 
-using Names = std::unordered_map<std::uint16_t, std::string_view>;
+/// By number, in a vector: a gateway builds several at each change, between two readings.
+struct Names {
+    std::vector<const std::string*> by_number;
+
+    void emplace(std::size_t given, const std::string& name) {
+        if (given >= by_number.size()) by_number.resize(2 * given + 1);
+        if (by_number[given] == nullptr) by_number[given] = &name;
+    }
+    [[nodiscard]] bool contains(std::size_t given) const {
+        return given < by_number.size() && by_number[given] != nullptr;
+    }
+};
 
 Names device_names(const Directory& directory) {
     Names names;
@@ -33,19 +44,24 @@ Names flow_names(const Directory& directory) {
 }
 
 std::string clash(std::string_view kind, const Names& ours, const Names& theirs) {
-    for (const auto& [given, name] : theirs) {
-        const auto own = ours.find(given);
-        if (own == ours.end() || own->second == name || folded(own->second) == folded(name)) continue;
-        return fmt::format("{} {:?} has the number of {:?}", kind, name, own->second);
+    for (std::size_t given = 0; given < theirs.by_number.size(); ++given) {
+        if (!theirs.contains(given) || !ours.contains(given)) continue;
+        const std::string& own = *ours.by_number[given];
+        const std::string& name = *theirs.by_number[given];
+        if (own != name && folded(own) != folded(name))
+            return fmt::format("{} {:?} has the number of {:?}", kind, name, own);
     }
     return {};
 }
 
 std::string renumbered(const Names& next, const Names& before) {
     std::unordered_set<std::string> taken;
-    for (const auto& [given, name] : before) taken.insert(folded(name));
-    for (const auto& [given, name] : next) {
-        if (!before.contains(given) && !taken.insert(folded(name)).second) return std::string(name);
+    for (const std::string* name : before.by_number) {
+        if (name != nullptr) taken.insert(folded(*name));
+    }
+    for (std::size_t given = 0; given < next.by_number.size(); ++given) {
+        const std::string* name = next.by_number[given];
+        if (name != nullptr && !before.contains(given) && !taken.insert(folded(*name)).second) return *name;
     }
     return {};
 }
@@ -62,6 +78,7 @@ void keep_removed(std::vector<Entry>& entries, const Names& listed, auto Entry::
 /// The latest of the candidates, for each sensor's flow of `next` and each that may come back.
 std::vector<FormerDeadline> former_deadlines(const Directory& next, const std::vector<RemovedFlow>& removed,
                                              std::vector<FormerDeadline> candidates) {
+    if (candidates.empty()) return {};
     std::ranges::sort(candidates, std::greater{}, [](const FormerDeadline& one) { return std::pair(one.until, one); });
     std::unordered_map<FlowId, std::vector<Duration>> known;
     for (const RemovedFlow& flow : removed) {
@@ -96,8 +113,12 @@ Directory lists_of(const Directory& directory) {
     lists.band = directory.band;
     lists.instruments.listed = directory.instruments.listed;
     std::ranges::sort(lists.instruments.listed, {}, &Instrument::flow);
-    std::ranges::sort(lists.devices, {}, &DeviceEntry::address);
-    std::ranges::sort(lists.flows, {}, [](const FlowEntry& flow) { return flow.spec.id; });
+    // They are mostly in order already, and sorting would move each name many times.
+    const auto sort = [](auto& list, auto key) {
+        if (!std::ranges::is_sorted(list, {}, key)) std::ranges::sort(list, {}, key);
+    };
+    sort(lists.devices, &DeviceEntry::address);
+    sort(lists.flows, [](const FlowEntry& flow) { return flow.spec.id; });
     std::ranges::sort(lists.ranges, {}, &FlowRange::flow);
     return lists;
 }
@@ -132,19 +153,29 @@ const FlowEntry* moved_flow(const Directory& next, const Directory& before) {
 
 void inherit(Directory& next, const Directory& before) {
     Past past = std::exchange(next.past, {});
-    for (const DeviceEntry& device : before.devices)
-        past.devices.push_back({device.address, device.name, device.hardware});
+    const Names devices = device_names(next);
+    for (const DeviceEntry& device : before.devices) {
+        if (!devices.contains(number(device.address)))
+            past.devices.push_back({device.address, device.name, device.hardware});
+    }
     past.devices.insert(past.devices.end(), before.past.devices.begin(), before.past.devices.end());
     std::ranges::stable_sort(past.devices, std::greater{}, &RemovedDevice::hardware);
-    keep_removed(past.devices, device_names(next), &RemovedDevice::address);
+    keep_removed(past.devices, devices, &RemovedDevice::address);
 
-    for (const auto& [name, loop, spec] : before.flows)
-        past.flows.push_back({spec.id, name, FlowOwner{spec.device, spec.direction}});
+    const Names flows = flow_names(next);
+    for (const auto& [name, loop, spec] : before.flows) {
+        if (!flows.contains(number(spec.id)))
+            past.flows.push_back({spec.id, name, FlowOwner{spec.device, spec.direction}});
+    }
     past.flows.insert(past.flows.end(), before.past.flows.begin(), before.past.flows.end());
-    keep_removed(past.flows, flow_names(next), &RemovedFlow::id);
+    keep_removed(past.flows, flows, &RemovedFlow::id);
 
-    for (const FlowEntry& flow : before.flows)
-        past.deadlines.push_back({flow.spec.id, flow.spec.deadline, before.version});
+    std::vector<Duration> deadlines(flows.by_number.size());
+    for (const FlowEntry& flow : next.flows) deadlines[number(flow.spec.id)] = flow.spec.deadline;
+    for (const auto& [name, loop, spec] : before.flows) {
+        if (!flows.contains(number(spec.id)) || deadlines[number(spec.id)] != spec.deadline)
+            past.deadlines.push_back({spec.id, spec.deadline, before.version});
+    }
     past.deadlines.insert(past.deadlines.end(), before.past.deadlines.begin(), before.past.deadlines.end());
     past.deadlines = former_deadlines(next, past.flows, std::move(past.deadlines));
 
@@ -196,16 +227,16 @@ bool may_be_a_gateway(const Directory& directory, Address address, std::uint32_t
 }
 
 std::vector<std::string> replace_revoked_keys(Directory& next, const Directory& before) {
-    std::unordered_map<Address, std::uint32_t> least;
-    for (const DeviceEntry& device : before.devices) least.emplace(device.address, device.hardware);
-    for (const RemovedDevice& device : before.past.devices) least.emplace(device.address, device.hardware + 1);
+    std::vector<std::uint32_t> least(std::size_t{number(broadcast)} + 1);
+    for (const RemovedDevice& device : before.past.devices) least[number(device.address)] = device.hardware + 1;
+    for (const DeviceEntry& device : before.devices) least[number(device.address)] = device.hardware;
     std::vector<std::string> names;
     for (DeviceEntry& device : next.devices) {
-        if (device.hardware >= least[device.address]) continue;
+        if (device.hardware >= least[number(device.address)]) continue;
         auto& columns = next.past.columns;
         if (std::ranges::find(columns, device.address, &HardwareColumn::address) == columns.end())
             columns.push_back({device.address, device.hardware});
-        device.hardware = least[device.address];
+        device.hardware = least[number(device.address)];
         names.push_back(device.name);
     }
     return names;
