@@ -2,6 +2,8 @@
 
 #include <stdexcept>
 
+#include "punctual/wire/tagged.hpp"
+
 namespace punctual::complex_load {
 namespace {
 
@@ -35,12 +37,25 @@ void Machine::send(LinkId link, ByteView message) {
 
 void Machine::close(LinkId /*link*/) { throw std::runtime_error(identity_.name + " has closed a link"); }
 
+std::chrono::nanoseconds Machine::thread_time() {
+    // The thread's own clock takes a system call, so it is read only after a gap in which another program may have run.
+    static auto last = std::chrono::steady_clock::now().time_since_epoch();
+    static std::chrono::nanoseconds away = last;
+    const auto now = std::chrono::steady_clock::now().time_since_epoch();
+    if (now - std::exchange(last, now) > 200us) {
+        timespec used{};
+        clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+        away = now - (std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec));
+    }
+    return now - away;
+}
+
 Instant Machine::clock() const { return world_.now() + std::chrono::round<Duration>(taken()); }
 
 void Machine::receive(Instant now, LinkId link, const Buffer& message) {
     host().on_link_message(now, link, message);
     if (!links_[number(link)].other->identity_.gateway) return;
-    Received& kind = received_[message.at(1)];
+    Received& kind = received_[static_cast<int>(tagged::first_tag(ByteView(message).subspan(1)))];
     kind = {kind.messages + 1, kind.bytes + message.size(), kind.took + taken()};
 }
 
@@ -51,7 +66,7 @@ void Machine::make_next_call() {
         call = std::move(inbox_.front());
         inbox_.pop_front();
     }
-    call_began_ = std::chrono::steady_clock::now();
+    call_began_ = thread_time();
     call.action(now);
     busy_until_ = std::max(clock(), now + 1us);
     Duration& longest = identity_.gateway ? world_.second(now).gateway_wait : world_.second(now).client_wait;

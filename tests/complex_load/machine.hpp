@@ -30,7 +30,7 @@ public:
     void close(LinkId link) override;
     void on_drop(FlowId /*flow*/, DropReason /*reason*/) override {}
 
-    /// From gateways, by the message's number in docs/formats-wire.md.
+    /// From gateways, by the message's tag.
     [[nodiscard]] const std::map<int, Received>& received() const { return received_; }
 
 protected:
@@ -52,7 +52,10 @@ private:
         LinkId there{};
     };
 
-    [[nodiscard]] std::chrono::nanoseconds taken() const { return std::chrono::steady_clock::now() - call_began_; }
+    static std::chrono::nanoseconds thread_time();
+    [[nodiscard]] std::chrono::nanoseconds taken() const {
+        return std::max(thread_time() - call_began_, std::chrono::nanoseconds{});
+    }
     void receive(Instant now, LinkId link, const Buffer& message);
     void make_next_call();
 
@@ -62,7 +65,7 @@ private:
     sim::Timer timer_{world_.agenda, [this] { make_next_call(); }};
     Instant busy_until_ = World::start;
     Instant wakeup_ = never;
-    std::chrono::steady_clock::time_point call_began_;
+    std::chrono::nanoseconds call_began_{};
     std::map<int, Received> received_;
 };
 
