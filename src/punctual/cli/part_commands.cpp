@@ -76,8 +76,12 @@ public:
             .called("HOST:PORT");
         arguments.add("--metrics", metrics_, "Serve Prometheus metrics; on loopback unless a host is given")
             .called("[HOST:]PORT");
-        arguments.add("--keep-days", keep_days_, "Drop history older than this").between(0.01, 36500);
-        arguments.add("--keep-gib", keep_gib_, "Drop the oldest history beyond this size").between(0.001, 1e6);
+        arguments
+            .add("--keep-days", keep_days_, "Drop history older than this, unless --keep-gib has dropped it sooner")
+            .between(0.01, 36500);
+        arguments
+            .add("--keep-gib", keep_gib_, "Drop the oldest history beyond this size. A GiB holds about 37 million rows")
+            .between(0.001, 1e6);
         arguments.flag(std::string(live::adopt_option), settings_.adopt_disk,
                        "Take a store of 0.1.0, which names no plant, for this plant's");
         arguments.flag(std::string(live::check_option), settings_.only_check,
