@@ -68,7 +68,7 @@ def plot_air(axes: Axes, runs: dict[Contender, Run]) -> None:
 
 
 def plot_bounds(axes: Axes, runs: dict[Contender, Run]) -> None:
-    for router, (column, name, dashes) in itertools.product((PUNCTUAL, MTA), BOUND_COLUMNS):
+    for router, (column, name, dashes) in itertools.product(filter(runs.get, (PUNCTUAL, MTA)), BOUND_COLUMNS):
         style = line_style(router) | {"label": f"{router}, {name}", "linestyle": dashes}
         ratios = sorted(float(flow[column]) / float(flow["quantile_ms"]) for flow in runs[router].table("flows")
                         if flow[column] and flow["quantile_ms"])
@@ -90,12 +90,13 @@ def overhead(study: Study) -> Steps:
            for job in study.standard_jobs(router, plant, scenario)]
     tables = [measures_table(study, "Bounds", SCENARIOS, BOUNDS),
               measures_table(study, "Overhead", ("alarm",), OVERHEAD)]
-    runs = study.lab.runs(study.standard_jobs(router, study.sites[0], "alarm")[0] for router in ROUTERS)
+    runs = {router: run for router in ROUTERS
+            if (run := study.lab.find(study.standard_jobs(router, study.sites[0], "alarm")[0]))}
     if runs:
         tables[-1].plot = "overhead.png"
         with panels(study.plots / tables[-1].plot, 1, 3) as [row]:
             for draw, axes in zip((plot_air, plot_bounds, plot_unpromised), row):
-                draw(axes, dict(zip(ROUTERS, runs)))
+                draw(axes, runs)
     return tables
 
 
