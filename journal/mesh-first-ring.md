@@ -102,3 +102,9 @@ Each child now has one, and the price of overfilling is that of the best sharing
 | `any` 4, three seeds | 0.85, 0.82, 0.86 | | 0.70, 0.77, 0.80 |
 | `any` 5, three seeds | 0.78, 0.84, 0.72 | | 0.75, 0.85, 0.75 |
 | `any` 9 | 0.831 | | 0.858 |
+
+## Sharing slots out in the tree search was taken back
+
+Commit 5e4ab0fb showed no gain on `works`, and cost `any` 4 about 0.08 on each of three seeds. The strict retries stay.
+
+Swarm seed 24 leaves a flow out both before the strict retries and with this commit, and passes with the strict retries alone. Its cause was not traced, so that pass is a new draw and no fix.

@@ -1,7 +1,6 @@
 #include "punctual/mesh/scheduler/tree.hpp"
 
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <limits>
 #include <queue>
@@ -42,9 +41,8 @@ constexpr double full_gateway_cost = 2.5;
 /// For more slots than fit at their full length, which would all be shortened and hold less together. At a
 /// tenth of this, `hall` got slots that took one bulky reading each, and lost 0.04 of its share.
 constexpr double extra_slot_cost = 300;
-/// For a full gateway's slot that is planned to be fuller than `easy_fill`. With less, one relay sheds flows
-/// while its siblings' frames are half empty. More sends readings on longer ways.
-constexpr double overfilling_cost = 20;
+/// For a full gateway's slot that is planned to be fuller than `easy_fill`. It gained 0.1 of the flows on `works`.
+constexpr double overfilling_cost = 3;
 constexpr double easy_fill = 0.7;
 /// A relay that passes commands on needs this much of its time free for their windows, and more for each command.
 constexpr double command_relay_share = 0.35;
@@ -100,15 +98,13 @@ private:
         double kept_for_commands = 0;
         double most_busy_for_bursts = unreachable;
         std::size_t children = 0;
-        std::vector<RadioIndex> first_ring;  ///< The children, if it is a radio of a full gateway.
-        double headroom = 1;                 ///< The share of its planned bursts that has not been cut.
+        double headroom = 1;  ///< The share of its planned bursts that has not been cut.
         /// Each with the chance that it drowns a usual frame here.
         std::vector<std::pair<RadioIndex, float>> rivals;
     };
 
     [[nodiscard]] Price price(const Uplink& link, const Load& load) const;
     [[nodiscard]] double strain(RadioIndex radio, double more_busy) const;
-    [[nodiscard]] double overfilling(RadioIndex radio, RadioIndex child, double child_bits) const;
     [[nodiscard]] bool has_room(RadioIndex parent) const;
     double cost_of_joining(RadioIndex device, const Uplink& link);
     const Uplink* best_uplink(RadioIndex device, const Uplink* present, double temperature);
@@ -190,8 +186,11 @@ TreeSearch::Price TreeSearch::price(const Uplink& link, const Load& load) const 
         share * (1 + air_price_ * quality.footprint) + hop + load.messages * quality.appointment_failure * failure_cost,
         std::max(bits, 1.0)};
     if (parent.full != nullptr) {
-        // It has room for a few full frames and nothing else, so a few children must gather the load.
-        appointed.receiving = full_slot_share_;
+        // It has room for a few full frames and nothing else, so a few children must gather the load, in even parts.
+        const double frames = bits / SlotSizes::most_bits;
+        const double slots = std::max(std::round(frames + 0.1), 1.0);
+        appointed.receiving = slots * full_slot_share_;
+        appointed.cost += overfilling_cost * slots * square(std::max(frames / slots - easy_fill, 0.0));
         return appointed;
     }
     if (load.messages >= most_window_messages) return appointed;
@@ -219,34 +218,6 @@ double TreeSearch::strain(RadioIndex radio, double more_busy) const {
     return cost(vertex.busy + more_busy) - cost(vertex.busy);
 }
 
-/// What the fill of a full gateway's slots costs, if one child has `child_bits` to send. Each child has one of the
-/// radio's slots, and the rest go where they gain most.
-double TreeSearch::overfilling(RadioIndex radio, RadioIndex child, double child_bits) const {
-    struct Part {
-        double frames = 0;
-        int slots = 1;
-
-        [[nodiscard]] double cost() const {
-            return overfilling_cost * slots * square(std::max(frames / slots - easy_fill, 0.0));
-        }
-        [[nodiscard]] double gain() const { return cost() - Part{frames, slots + 1}.cost(); }
-    };
-    const Vertex& gateway = vertices_[radio];
-    boost::container::small_vector<Part, 8> parts;
-    if (child_bits > 0) parts.push_back({child_bits / SlotSizes::most_bits});
-    for (const RadioIndex other : gateway.first_ring) {
-        if (other != child) parts.push_back({vertices_[other].price.appointed_bits / SlotSizes::most_bits});
-    }
-    if (parts.empty()) return 0;
-    const auto slots =
-        std::lround(gateway.full->appointed_share * cycle_ticks) / draft_.sizes.slot(SlotSizes::most_bits);
-    for (auto given = std::ssize(parts); given < slots; ++given)
-        ++std::ranges::max_element(parts, {}, &Part::gain)->slots;
-    double cost = 0;
-    for (const Part& part : parts) cost += part.cost();
-    return cost;
-}
-
 bool TreeSearch::has_room(RadioIndex parent) const {
     return vertices_[parent].gateway || vertices_[parent].children < most_children_;
 }
@@ -259,18 +230,11 @@ double TreeSearch::cost_of_joining(RadioIndex device, const Uplink& link) {
     double more_receiving = first.receiving;
     RadioIndex relay = link.to;
     std::size_t hops = 1;
-    std::pair last_hop(device, first.appointed_bits);
     for (; vertices_[relay].up != nullptr; relay = vertices_[relay].up->to, ++hops) {
         const Vertex& vertex = vertices_[relay];
         const Price next = price(*vertex.up, vertex.load + load);
         cost += next.cost - vertex.price.cost + strain(relay, more_receiving + next.sending - vertex.price.sending);
         more_receiving = next.receiving - vertex.price.receiving;
-        last_hop = {relay, next.appointed_bits};
-    }
-    if (vertices_[relay].full != nullptr) {
-        const auto [child, bits] = last_hop;
-        cost += overfilling(relay, child, bits) - overfilling(relay, child, vertices_[child].price.appointed_bits);
-        draft_.work.add(1, 150ns);
     }
     draft_.work.add(hops, 60ns);
     return vertices_[relay].gateway && hops <= most_route_hops ? cost + strain(relay, more_receiving) : unreachable;
@@ -302,7 +266,6 @@ void TreeSearch::reprice(RadioIndex device, const Price& price) {
 void TreeSearch::attach(RadioIndex device, const Uplink& link) {
     vertices_[device].up = &link;
     ++vertices_[link.to].children;
-    if (vertices_[link.to].full != nullptr) vertices_[link.to].first_ring.push_back(device);
     const Load load = vertices_[device].load;
     for (RadioIndex relay = device; vertices_[relay].up != nullptr; relay = vertices_[relay].up->to) {
         const Vertex& vertex = vertices_[relay];
@@ -319,7 +282,6 @@ void TreeSearch::detach(RadioIndex device) {
         vertices_[vertex.up->to].load = vertices_[vertex.up->to].load - load;
     }
     --vertices_[vertices_[device].up->to].children;
-    std::erase(vertices_[vertices_[device].up->to].first_ring, device);
     vertices_[device].up = nullptr;
 }
 
@@ -405,8 +367,7 @@ void TreeSearch::fit_full_gateways() {
     for (const Vertex& vertex : vertices_) {
         if (vertex.full == nullptr) continue;
         room += vertex.full->appointed_share;
-        for (const RadioIndex child : vertex.first_ring)
-            busy += full_slot_share_ * vertices_[child].price.appointed_bits / SlotSizes::most_bits;
+        busy += vertex.busy;
     }
     if (busy < slot_share_) return;
     // A little over what fits, so that every frame is full. The root damps the step.
