@@ -3,13 +3,14 @@ import json
 import os
 import subprocess
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 from lesser_flows import COLUMNS, DEAD_VALVES, LESSER_Q, Plant, flow, own_share
 from program import ProgramTest
-from seed_search import first_seed
+from seed_search import JOBS, first_seed
 
 PRIORITY_INVERSION = Path(__file__).resolve().parent / "priority-inversion"
 STEP_M = 3.6  # With this path loss, one step is a good link and two are none.
@@ -150,6 +151,22 @@ class FixedPlant(OneSeed):
         self.assertEqual(self.loops_held, 4)
 
 
+def swarm_failures(seed: str) -> dict[str, str]:
+    done = subprocess.run([os.environ["PUNCTUAL"], "swarm", f"--from={seed}", "--count=1", "--json"],
+                          capture_output=True, text=True)
+    failures: dict[str, str] = json.loads(done.stdout)["failed"].get(seed, {})
+    return failures
+
+
+class SwarmTrialsThatOnceFailed(unittest.TestCase):
+    def test_they_break_no_rule(self) -> None:
+        seeds = "54115", "52000", "53041", "6135", "5990"
+        with ThreadPoolExecutor(JOBS) as pool:
+            for seed, failures in zip(seeds, pool.map(swarm_failures, seeds), strict=True):
+                with self.subTest(seed=seed):
+                    self.assertEqual(failures, {})
+
+
 class SwarmTrial(unittest.TestCase):
     seeds: tuple[str, ...] = "1000033", "1000091", "1000311", "1000063", "1000166", "1000179"
     rule = "not_readmitted"
@@ -157,9 +174,7 @@ class SwarmTrial(unittest.TestCase):
     def setUp(self) -> None:
         """Any change may draw a trial anew, so this takes the first of several that shows the fault."""
         for seed in self.seeds:
-            done = subprocess.run([os.environ["PUNCTUAL"], "swarm", f"--from={seed}", "--count=1", "--json"],
-                                  capture_output=True, text=True)
-            self.failures = json.loads(done.stdout)["failed"].get(seed, {})
+            self.failures = swarm_failures(seed)
             if self.failures:
                 break
         self.assertLessEqual(self.failures.keys(), {self.rule}, self.failures)
@@ -167,3 +182,7 @@ class SwarmTrial(unittest.TestCase):
     @unittest.expectedFailure
     def test_known_issue_it_breaks_no_rule(self) -> None:
         self.assertEqual(self.failures, {})
+
+
+class SwarmTrialWithASlowPath(SwarmTrial):
+    seeds = ("6657",)

@@ -1,4 +1,4 @@
-"""Busy relays' appointments leave no time at both ends of a link that is long enough for a command of 64 bytes."""
+"""Busy relays must leave enough time at both ends of a link for a command of 64 bytes."""
 import json
 from concurrent.futures import ThreadPoolExecutor
 
@@ -6,7 +6,7 @@ from lesser_flows import COLUMNS
 from program import ProgramTest
 from seed_search import JOBS
 
-SEEDS = range(1, 21)
+SEEDS = range(1, 71)  # About 40 s of one core.
 Q = 0.9
 RADIO = "shadowing_db = 0\npath_loss_exponent = 6.5\nchannel_spread_db = 1\nfading_db = 1\ngateway_radios = 2"
 DEVICES = ["G1,gateway,0,0", "G2,gateway,0,0.5", "G3,gateway,0,-0.5",

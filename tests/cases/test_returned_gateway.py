@@ -10,11 +10,13 @@ from seed_search import first_seed
 MARROWIND = SOURCE / "plants/marrowind"
 GATEWAYS = ("GW-1", "GW-2", "GW-3")
 RETURNS_S = 50
+CELL_IS_BACK = 0.7  # Below this share, the cell is not back at all.
 
 
 class GatewayThatWasOff(ProgramTest):
     """`setUp` finds a seed that shows it, and is an error if anything else goes wrong."""
     off_from_s = 20
+    shares: dict[tuple[str, int], float] = {}  # By scenario and seed. A run takes 20 s, so the tests share them.
 
     def write_strip(self) -> list[str]:
         """The 436 devices along the way from GW-1 to GW-2, with no loops. Gives their flows that burst in `herd`."""
@@ -39,13 +41,21 @@ class GatewayThatWasOff(ProgramTest):
                   'devices = ["GW-1"]\n')
         (self.scratch / "on.toml").write_text(alarm)
         (self.scratch / "off.toml").write_text(alarm + outage)
-        self.seed = first_seed(lambda seed: self.promised_share("off.toml", seed) <= 0.98
+        self.seed_without_cell = first_seed(lambda seed: self.promised_share("off.toml", seed) <= CELL_IS_BACK, 40)
+        self.seed = first_seed(lambda seed: CELL_IS_BACK < self.promised_share("off.toml", seed) <= 0.98
                                and self.promised_share("on.toml", seed) > 0.99, 40)
 
     def promised_share(self, file: str, seed: int) -> float:
-        report = json.loads(self.punctual("sim", ".", file, f"--seed={seed}", "--json"))
-        self.assertEqual(report["broken"], {})
-        return float(report["promised_share"])
+        run = (self.scratch / file).read_text(), seed
+        if run not in self.shares:
+            report = json.loads(self.punctual("sim", ".", file, f"--seed={seed}", "--json"))
+            self.assertEqual(report["broken"], {})
+            self.shares[run] = report["promised_share"]
+        return self.shares[run]
+
+    @unittest.expectedFailure
+    def test_known_issue_its_cell_is_back_for_the_alarm(self) -> None:
+        self.assertIsNone(self.seed_without_cell)
 
     @unittest.expectedFailure
     def test_known_issue_an_alarm_after_its_return_keeps_its_share(self) -> None:

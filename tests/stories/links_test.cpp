@@ -161,8 +161,10 @@ TEST_F(DeafChannel, TheOnlyRelayToAValveMovesToAnother) {
 // No noise shows the fault, and a link's strength is not measured again, so each new plan takes the same channels.
 TEST_F(DeafChannel, KnownIssueOnEveryPlannedChannelCutsTheValveOff) {
     only_the_last = false;
-    const double share = arrived(play(), 50s, 90s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.99), "share");
+    const FlowId valve = play();
+    EXPECT_EQ(arrived(valve, 31s, 35s), 0);
+    EXPECT_NONFATAL_FAILURE(EXPECT_GE(arrived(valve, 50s, 90s), 0.99), "arrived");
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(held(valve, 90s, 90s)), "held");
 }
 
 TEST_F(Links, AValveJoinsLastAmongThreeTimesAsManyNeighboursAsATableHolds) {
