@@ -66,6 +66,11 @@ std::string GatewayLinks::refusal(Instant now, Address gateway) const {
     return now < found->second.second + refusal_life ? found->second.first : "";
 }
 
+Instant GatewayLinks::refused_at(Address gateway) const {
+    const auto found = refusals_.find(gateway);
+    return found != refusals_.end() ? found->second.second : long_ago;
+}
+
 std::optional<Address> GatewayLinks::refuser(Instant now) const {
     if (std::ranges::any_of(links_, &GatewayLink::gave_checkpoints)) return {};
     for (const auto& [gateway, last] : refusals_) {

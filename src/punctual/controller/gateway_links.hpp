@@ -101,6 +101,8 @@ public:
     /// Why this gateway has lately turned the controller away, if it has. It sends only pulses, which say why, and then
     /// closes the link.
     [[nodiscard]] std::string refusal(Instant now, Address gateway) const;
+    /// When it last did.
+    [[nodiscard]] Instant refused_at(Address gateway) const;
     /// A gateway that has, while none serves the controller.
     [[nodiscard]] std::optional<Address> refuser(Instant now) const;
     /// The lists that the plant has gone back to: for some time, no gateway that answers has had the controller's.

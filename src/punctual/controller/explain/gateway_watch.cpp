@@ -15,6 +15,9 @@ std::string_view name(GatewayState state) {
 namespace control {
 namespace {
 
+// Longer than a planned restart takes.
+constexpr int beats_of_trouble = 8;
+
 bool offers_disk(Instant now, const GatewayLink* link) {
     return link != nullptr && link->prompt(now) && link->disk.error.empty();
 }
@@ -35,8 +38,7 @@ int beats_to_believe(GatewayState before, GatewayState seen) {
     if (before == GatewayState::slow_disk && works) return 50;
     // The parts take up a renewal within seconds of each other.
     if (before == GatewayState::working && works) return 50;
-    // Longer than a planned restart takes.
-    return seen == GatewayState::working ? 3 : 8;
+    return seen == GatewayState::working ? 3 : beats_of_trouble;
 }
 
 std::string reason_for(GatewayState state, const std::string& name, const GatewayLink* link) {
@@ -79,12 +81,18 @@ std::vector<GatewayStatus> GatewayWatch::beat(Instant now, const GatewayLinks& l
     for (Watched& each : watched_) {
         GatewayStatus& status = each.status;
         const GatewayLink* link = links.find(status.gateway);
-        const std::string refusal = links.refusal(now, status.gateway);
+        const Instant refused_at = links.refused_at(status.gateway);
+        const bool refused_again = std::exchange(each.refused_at, refused_at) != refused_at;
+        const bool heard = refused_again || (link != nullptr && link->prompt(now));
+        each.silent_beats = heard ? 0 : std::min(each.silent_beats + 1, beats_of_trouble);
+        // A refusal bridges the time until the controller has dialled again, but does not outlive its gateway.
+        const std::string refusal = each.silent_beats < beats_of_trouble ? links.refusal(now, status.gateway) : "";
         const GatewayState seen = refusal.empty() ? state_of(now, link, disks) : GatewayState::not_ready;
         if (link != nullptr) status.sync = link->disk.sync;
         status.load = seen != GatewayState::lost && link != nullptr ? link->load : 0;
-        if (std::exchange(each.seen, seen) != seen) each.beats = 0;
+        if (std::exchange(each.seen, seen) != seen) each.beats = seen == GatewayState::lost ? each.silent_beats - 1 : 0;
         if (seen == status.state || ++each.beats < beats_to_believe(status.state, seen)) continue;
+        if (!heard && seen != GatewayState::lost) continue;
         status.state = seen;
         status.since = now;
         status.reason =

@@ -35,6 +35,8 @@ private:
         GatewayStatus status;
         GatewayState seen = GatewayState::unknown;
         int beats = 0;  ///< For which it has been seen.
+        Instant refused_at = long_ago;
+        int silent_beats = 0;  ///< Since it last had a prompt link, or turned the controller away.
     };
 
     std::vector<Watched> watched_;
