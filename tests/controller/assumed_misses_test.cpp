@@ -333,7 +333,7 @@ TEST(AssumedMisses, KnownIssueStayForASensorsFirstReadingThatIsLostAfterAMark) {
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plant.charged(), 0), "charged");
 }
 
-TEST(SmallBudget, KnownIssueIsTheStatedCauseThoughEveryCommandIsLost) {
+TEST(SmallBudget, IsNotTheStatedCauseIfEveryCommandIsLost) {
     Bench bench;
     bench.directory.flows[number(valve)].spec.q = 0.999;
     Seat& seat = bench.add({valve});
@@ -342,7 +342,8 @@ TEST(SmallBudget, KnownIssueIsTheStatedCauseThoughEveryCommandIsLost) {
     const FlowStatus status = seat.controller.status(valve);
     ASSERT_EQ(status.state, FlowState::refused);
     ASSERT_EQ(status.budget_left, 2);
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(status.cause, Cause::budget_spent), "cause");
+    EXPECT_EQ(status.cause, Cause::missing);
+    EXPECT_THAT(status.reason, Not(HasSubstr("lower q")));
 }
 
 TEST(AssumedMisses, AgeAcrossControllersThatNeverAdmitTheFlow) {
@@ -365,6 +366,23 @@ TEST(AssumedMisses, OfAnOlderPeriodAreNotRefundedIfTheSensorRestartsWithTheLists
     plant.run_until_due_in(10ms);
     plant.pace = 50ms;
     plant.heard = false;
+    plant.run(3s);
+    plant.own_period.reset();
+    plant.pace = 1s;
+    plant.power_up(0s);
+    plant.heard = true;
+    plant.run(20s);
+    ASSERT_GT(plant.missed, 30);
+    EXPECT_GE(plant.charged(), plant.missed);
+}
+
+TEST(AssumedMisses, AreNotRefundedForALifeWhosePeriodNoReportNamed) {
+    Plant plant(1s, 50ms, 0.95);
+    plant.run(20s);
+    plant.run_until_due_in(900ms);
+    plant.heard = false;
+    plant.own_period = plant.pace = 50ms;
+    plant.power_up(0s);
     plant.run(3s);
     plant.own_period.reset();
     plant.pace = 1s;

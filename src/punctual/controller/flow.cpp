@@ -285,6 +285,9 @@ Cause Flow::run_trial(Lookout& lookout, Cause trouble) {
         if (trouble == Cause::weak_link) trial_.on_weak_link(around_.now, seldom_tried);
     }
     spare_ = is_spare(lookout, only_warned ? Cause::none : trouble);
+    // A small budget is the first rule that lost messages trip, but a larger one would not help.
+    if (trouble == Cause::budget_spent && budget_left() >= reserve(budget_) && trial_.loses_most())
+        return Cause::missing;
     if (trouble != Cause::none) return trouble;
     if (!trial_.passed(lookout, ledger_, risk())) return trial_.failing() ? Cause::missing : Cause::on_trial;
     // Misses are counted only when news comes, so a lull in them may just be a lull in news.

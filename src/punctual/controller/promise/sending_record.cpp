@@ -86,8 +86,11 @@ SendingRecord::Stretch SendingRecord::stretch_from(Serial serial, const Exposure
     const bool vouched = log_.start && earlier_ && earlier_->spell != 0 && earlier_->spell == log_.start->spell &&
                          earlier_->from <= serial && serial < log_.start->serial;
     if (!vouched) return {until, exposure.least_gap};
-    // Each life is judged by its own period, and the file may have changed with any start.
-    return {log_.start->serial, at_least(scaled(std::min(earlier_->period, log_.period), untold_gap))};
+    // Each life is calm by its own period, which may change with any start. So a spell says nothing of the pace of a
+    // life that sent no report.
+    const Serial reported_until = std::min(log_.start->serial, (earlier_->block + 1) * serial_block);
+    if (serial >= reported_until) return {until, exposure.least_gap};
+    return {reported_until, at_least(scaled(std::min(earlier_->period, log_.period), untold_gap))};
 }
 
 Duration SendingRecord::least_gap_in(const Exposure& exposure) const {

@@ -33,10 +33,12 @@ void Trial::run(Instant now) {
 void Trial::on_time(double q, const Ledger& ledger) {
     turn_.earned = std::min(turn_.earned + 1 - q, ledger.stake());
     last_on_time_ = true;
+    excess_misses_ = std::max<std::int64_t>(excess_misses_ - 1, 0);
 }
 
 void Trial::missed(double q, Instant sent, std::int64_t misses, Duration pace, const Ledger& ledger) {
     lost_ += pace * std::min(misses, window_messages);
+    excess_misses_ = std::min(excess_misses_ + misses, most_excess_misses);
     // Other trouble may have kept the trial from running, and so hidden how long the lull was.
     if (std::exchange(last_on_time_, false)) longest_lull_ = std::max(longest_lull_, least_lull);
     turn_.earned -= q * static_cast<double>(misses);
@@ -51,6 +53,7 @@ void Trial::missed(double q, Instant sent, std::int64_t misses, Duration pace, c
 
 void Trial::on_first_mark(Instant now) {
     last_on_time_ = false;
+    excess_misses_ = 0;
     // A promise that was short beside the trouble before it was just another lull.
     if (turn_.since && now - *turn_.since < lost_) return;
     forget();

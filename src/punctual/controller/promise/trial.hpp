@@ -48,8 +48,13 @@ public:
     [[nodiscard]] bool running() const { return turn_.since.has_value(); }
     /// Whether it was misses that last made it start again.
     [[nodiscard]] bool failing() const { return turn_.since == turn_.failed_at; }
+    /// Whether clearly more than half of its latest messages have missed.
+    [[nodiscard]] bool loses_most() const { return excess_misses_ > most_excess_misses / 2; }
 
 private:
+    /// So that a mended path is believed after a few messages.
+    static constexpr std::int64_t most_excess_misses = 8;
+
     struct Turn {
         std::optional<Instant> since;
         Instant began;
@@ -62,6 +67,7 @@ private:
 
     Turn turn_;
     bool last_on_time_ = false;
+    std::int64_t excess_misses_ = 0;  ///< Over its messages on time, lately.
     Duration longest_lull_{};
     Duration lost_{};       ///< The time that its misses fill.
     Duration link_wait_{};  ///< After the last word of a weak link. It grows with the time for which there was one.
