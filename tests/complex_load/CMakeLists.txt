@@ -1,4 +1,4 @@
-# A benchmark, not a test: docs/benchmarks.md has its commands.
+# A benchmark, not a test: journal/benchmarks.md has its commands.
 add_executable(complex_load main.cpp machine.cpp modelled_gateway.cpp plant.cpp room.cpp)
 target_include_directories(complex_load PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(complex_load PRIVATE punctual_sim)

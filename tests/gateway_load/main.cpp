@@ -17,7 +17,7 @@
 #include "gateway_load/stall_watch.hpp"
 #include "gateway_load/tally.hpp"
 #include "punctual/client/controller_client.hpp"
-#include "punctual/live/process_settings.hpp"
+#include "punctual/live/process/process_settings.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace punctual::load {

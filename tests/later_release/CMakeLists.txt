@@ -1,7 +1,7 @@
 # punctual-later stands for the next release. It is the product's objects, but for a few that are compiled again with
 # one more field in their messages. The linker takes those first, and then has no need of the libraries' own.
 set(changed gateway/checkpoint_feed gateway/client_messages gateway/clients gateway/gateway gateway/peer_messages
-    live/rehearsal live/supervisor_link)
+    live/gateway/rehearsal live/process/supervisor_link)
 list(TRANSFORM changed REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/punctual/\\0.cpp")
 add_executable(punctual-later ${changed} $<TARGET_OBJECTS:punctual>)
 target_link_libraries(punctual-later PRIVATE punctual_all_parts)

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "punctual/gateway/saved_place.hpp"
-#include "punctual/live/orders.hpp"
+#include "punctual/live/process/orders.hpp"
 #include "punctual/wire/replication.hpp"
 
 // One more field in what a gateway sends to its clients, its peers, its supervisor and its own next start.

@@ -1,4 +1,4 @@
-#include "punctual/live/air_server.hpp"
+#include "punctual/live/bench/air_server.hpp"
 
 #include "air/bench.hpp"
 #include "live/delayed_link.hpp"

@@ -1,4 +1,4 @@
-#include "punctual/live/disk_owner.hpp"
+#include "punctual/live/provisioning/disk_owner.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>

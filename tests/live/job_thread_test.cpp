@@ -1,4 +1,4 @@
-#include "punctual/live/job_thread.hpp"
+#include "punctual/live/gateway/job_thread.hpp"
 
 #include <gmock/gmock.h>
 

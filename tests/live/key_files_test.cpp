@@ -1,4 +1,4 @@
-#include "punctual/live/key_files.hpp"
+#include "punctual/live/provisioning/key_files.hpp"
 
 #include <gtest/gtest.h>
 

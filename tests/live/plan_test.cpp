@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "punctual/live/device_cues.hpp"
-#include "punctual/live/parts.hpp"
+#include "punctual/live/bench/device_cues.hpp"
+#include "punctual/live/bench/parts.hpp"
 #include "punctual/scenario/timetable.hpp"
 
 namespace punctual::live {

@@ -1,10 +1,10 @@
-#include "punctual/live/provision.hpp"
+#include "punctual/live/provisioning/provision.hpp"
 
 #include <gmock/gmock.h>
 
 #include "punctual/client/device_setup.hpp"
 #include "punctual/host/boot_counter_file.hpp"
-#include "punctual/live/revoked_list.hpp"
+#include "punctual/live/provisioning/revoked_list.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace punctual::live {

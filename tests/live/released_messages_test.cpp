@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "punctual/gateway/saved_place.hpp"
-#include "punctual/live/orders.hpp"
+#include "punctual/live/process/orders.hpp"
 #include "punctual/mesh/join/wire_time.hpp"
 #include "punctual/mesh/manage/coordinator.hpp"
 #include "punctual/wire/administration.hpp"

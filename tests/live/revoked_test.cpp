@@ -2,8 +2,8 @@
 
 #include <future>
 
-#include "punctual/live/folder_mark.hpp"
-#include "punctual/live/revoked_list.hpp"
+#include "punctual/live/provisioning/folder_mark.hpp"
+#include "punctual/live/provisioning/revoked_list.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace punctual::live {

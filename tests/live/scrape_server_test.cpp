@@ -1,4 +1,4 @@
-#include "punctual/live/scrape_server.hpp"
+#include "punctual/live/gateway/scrape_server.hpp"
 
 #include <gmock/gmock.h>
 

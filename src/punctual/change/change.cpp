@@ -6,11 +6,11 @@
 #include "punctual/core/lineage.hpp"
 #include "punctual/core/membership.hpp"
 #include "punctual/host/setup_file.hpp"
-#include "punctual/live/consult.hpp"
-#include "punctual/live/plant_numbers.hpp"
-#include "punctual/live/provision.hpp"
-#include "punctual/live/sites.hpp"
-#include "punctual/live/started_settings.hpp"
+#include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/plant_numbers.hpp"
+#include "punctual/live/provisioning/provision.hpp"
+#include "punctual/live/provisioning/sites.hpp"
+#include "punctual/live/provisioning/started_settings.hpp"
 #include "punctual/mesh/station_config.hpp"
 
 namespace punctual::change {

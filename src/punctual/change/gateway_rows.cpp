@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "punctual/core/membership.hpp"
-#include "punctual/live/sites.hpp"
+#include "punctual/live/provisioning/sites.hpp"
 #include "punctual/plant/words.hpp"
 
 namespace punctual::change {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "punctual/client/access.hpp"
-#include "punctual/live/state_folder.hpp"
+#include "punctual/live/provisioning/state_folder.hpp"
 #include "punctual/plant/numbering.hpp"
 #include "punctual/plant/plant.hpp"
 

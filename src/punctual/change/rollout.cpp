@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "punctual/core/membership.hpp"
-#include "punctual/live/provision.hpp"
-#include "punctual/live/started_settings.hpp"
+#include "punctual/live/provisioning/provision.hpp"
+#include "punctual/live/provisioning/started_settings.hpp"
 
 namespace punctual::change {
 

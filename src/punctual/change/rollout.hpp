@@ -1,6 +1,6 @@
 #pragma once
 
-#include "punctual/live/administrator.hpp"
+#include "punctual/live/provisioning/administrator.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::change {

@@ -8,7 +8,7 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/shared_options.hpp"
-#include "punctual/live/started_settings.hpp"
+#include "punctual/live/provisioning/started_settings.hpp"
 
 namespace punctual::cli {
 namespace {

@@ -2,9 +2,9 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
-#include "punctual/live/consult.hpp"
-#include "punctual/live/provision.hpp"
-#include "punctual/live/revoked_list.hpp"
+#include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/provision.hpp"
+#include "punctual/live/provisioning/revoked_list.hpp"
 
 namespace punctual::cli {
 namespace {

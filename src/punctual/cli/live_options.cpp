@@ -4,7 +4,7 @@
 
 #include <cstdlib>
 
-#include "punctual/live/origin.hpp"
+#include "punctual/live/provisioning/origin.hpp"
 #include "punctual/net/credential_file.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/plant/words.hpp"

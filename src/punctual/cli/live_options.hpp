@@ -2,7 +2,7 @@
 
 #include "punctual/cli/arguments.hpp"
 #include "punctual/client/access.hpp"
-#include "punctual/live/state_folder.hpp"
+#include "punctual/live/provisioning/state_folder.hpp"
 
 namespace punctual::cli {
 

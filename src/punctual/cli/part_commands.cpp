@@ -6,11 +6,11 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/shared_options.hpp"
-#include "punctual/live/air_process.hpp"
-#include "punctual/live/controller_process.hpp"
-#include "punctual/live/device_process.hpp"
-#include "punctual/live/gateway_process.hpp"
-#include "punctual/live/running_radio.hpp"
+#include "punctual/live/bench/air_process.hpp"
+#include "punctual/live/bench/controller_process.hpp"
+#include "punctual/live/bench/device_process.hpp"
+#include "punctual/live/bench/running_radio.hpp"
+#include "punctual/live/gateway/gateway_process.hpp"
 
 namespace punctual::cli {
 namespace {

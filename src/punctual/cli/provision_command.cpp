@@ -2,11 +2,11 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/shared_options.hpp"
-#include "punctual/live/consult.hpp"
-#include "punctual/live/origin.hpp"
-#include "punctual/live/provision.hpp"
-#include "punctual/live/revoked_list.hpp"
-#include "punctual/live/started_settings.hpp"
+#include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/origin.hpp"
+#include "punctual/live/provisioning/provision.hpp"
+#include "punctual/live/provisioning/revoked_list.hpp"
+#include "punctual/live/provisioning/started_settings.hpp"
 
 namespace punctual::cli {
 namespace {

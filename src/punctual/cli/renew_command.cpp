@@ -2,7 +2,7 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
-#include "punctual/live/provision.hpp"
+#include "punctual/live/provisioning/provision.hpp"
 #include "punctual/renewal/certificates.hpp"
 #include "punctual/renewal/keys.hpp"
 

@@ -6,7 +6,7 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/shared_options.hpp"
-#include "punctual/live/restart.hpp"
+#include "punctual/live/gateway/restart.hpp"
 #include "punctual/plant/words.hpp"
 
 namespace punctual::cli {

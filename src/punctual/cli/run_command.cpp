@@ -3,7 +3,7 @@
 #include "punctual/cli/command.hpp"
 #include "punctual/cli/live_options.hpp"
 #include "punctual/cli/shared_options.hpp"
-#include "punctual/live/run.hpp"
+#include "punctual/live/bench/run.hpp"
 
 namespace punctual::cli {
 namespace {

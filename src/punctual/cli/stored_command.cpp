@@ -2,8 +2,8 @@
 
 #include "punctual/cli/command.hpp"
 #include "punctual/host/setup_file.hpp"
-#include "punctual/live/gateway_setup.hpp"
-#include "punctual/live/state_folder.hpp"
+#include "punctual/live/provisioning/gateway_setup.hpp"
+#include "punctual/live/provisioning/state_folder.hpp"
 #include "punctual/plant/plant.hpp"
 #include "punctual/record/csv_file.hpp"
 #include "punctual/store/sqlite_disk.hpp"

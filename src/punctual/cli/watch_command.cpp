@@ -8,7 +8,7 @@
 #include "punctual/cli/refusal_news.hpp"
 #include "punctual/client/controller_client.hpp"
 #include "punctual/client/flow_choice.hpp"
-#include "punctual/live/stand_in.hpp"
+#include "punctual/live/bench/stand_in.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::cli {

@@ -1,7 +1,7 @@
 // The process of one simulated device, or of several, under `punctual run`. It is apart from `punctual` to stay small.
 #include <fmt/core.h>
 
-#include "punctual/live/device_process.hpp"
+#include "punctual/live/bench/device_process.hpp"
 
 int main(int count, char** arguments) {
     if (count < 3) {

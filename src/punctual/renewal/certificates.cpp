@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "punctual/gateway/revocations.hpp"
-#include "punctual/live/consult.hpp"
-#include "punctual/live/restart.hpp"
-#include "punctual/live/revoked_list.hpp"
+#include "punctual/live/gateway/restart.hpp"
+#include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/revoked_list.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::renewal {

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "punctual/live/consult.hpp"
-#include "punctual/live/plant_numbers.hpp"
+#include "punctual/live/provisioning/consult.hpp"
+#include "punctual/live/provisioning/plant_numbers.hpp"
 
 namespace punctual::renewal {
 

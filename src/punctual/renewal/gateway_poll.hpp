@@ -1,6 +1,6 @@
 #pragma once
 
-#include "punctual/live/administrator.hpp"
+#include "punctual/live/provisioning/administrator.hpp"
 
 namespace punctual::renewal {
 

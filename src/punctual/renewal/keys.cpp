@@ -5,7 +5,7 @@
 #include "punctual/core/quorum.hpp"
 #include "punctual/host/entropy.hpp"
 #include "punctual/host/setup_file.hpp"
-#include "punctual/live/restart.hpp"
+#include "punctual/live/gateway/restart.hpp"
 #include "punctual/plant/plant.hpp"
 
 namespace punctual::renewal {

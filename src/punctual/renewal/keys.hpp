@@ -1,6 +1,6 @@
 #pragma once
 
-#include "punctual/live/key_files.hpp"
+#include "punctual/live/provisioning/key_files.hpp"
 #include "punctual/renewal/gateway_poll.hpp"
 
 namespace punctual::renewal {

@@ -1,0 +1,315 @@
+#include "punctual/live/gateway/gateway_node.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "punctual/core/lineage.hpp"
+#include "punctual/host/entropy.hpp"
+#include "punctual/live/gateway/succession.hpp"
+#include "punctual/live/provisioning/folder_mark.hpp"
+#include "punctual/live/provisioning/revoked_list.hpp"
+#include "punctual/net/tls.hpp"
+#include "punctual/plant/mistakes.hpp"
+#include "punctual/plant/plant.hpp"
+
+namespace punctual::live {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view place_file = "place";
+/// More than the place of a gateway with thousands of devices takes.
+constexpr std::size_t place_bytes = 1 << 20;
+/// The longest that it waits for its commands to go, and then for its readings to reach two disks.
+constexpr Duration parting_time = 20ms;
+/// A job always ends, and the gateway serves meanwhile.
+constexpr Duration job_patience = std::chrono::years{100};
+/// The peers that did not dial it in its last run, a name a line. A hint: without it, it waits a second for their call.
+constexpr std::string_view dialled_file = "dialled";
+
+void keep_dialled(const fs::path& file, const std::vector<std::string>& names) {
+    if (names.empty()) return;
+    try {
+        net::write_private_file(file, fmt::format("{}\n", fmt::join(names, "\n")), net::Sync::no);
+    } catch (const std::system_error&) {
+        return;
+    }
+}
+
+std::set<std::string> take_dialled(const fs::path& file) {
+    std::set<std::string> names;
+    std::ifstream lines(file);
+    for (std::string name; std::getline(lines, name);) names.insert(name);
+    std::error_code ignored;
+    fs::remove(file, ignored);
+    return names;
+}
+
+}  // namespace
+
+GatewayNode::GatewayNode(net::Loop& loop, const GatewaySettings& settings, const GatewaySetup& setup,
+                         const client::Access& access, const host::HostClock& clock, net::Connector air,
+                         SupervisorLink& supervisor, const SqliteStore::Opening& opening)
+    : folder_(settings.folder),
+      name_(setup.gateway.name),
+      credential_(access.credential),
+      endpoint_(settings.listen.value_or(access.addresses.gateways.at(name_))),
+      supervisor_(supervisor),
+      setup_(folder_, setup),
+      secrets_(folder_, setup.plant_key, access.credential.file),
+      waker_(loop, clock,
+             {[this] { return gateway_.next_wakeup(); }, [this](Instant now) { gateway_.on_wakeup(now); }}),
+      wire_(waker_),
+      peers_(loop, access, wire_, name_),
+      store_(Succession::patiently([&] {
+          return SqliteStore(settings.disk.value_or(folder_ / disk_folder), std::bind_front(&GatewayNode::post, this),
+                             opening);
+      })),
+      radios_(waker_, std::move(air), setup.gateway.address, setup.radios, setup.hardware),
+      boot_file_(Succession::patiently(
+          [&] { return host::BootCounterFile(host::boot_counter_path(folder_, setup.gateway.address)); })),
+      marked_(read_folder_mark(folder_, boot_counter_.read() > 0)),
+      gateway_(clock.now(),
+               {.directory = std::make_shared<const Directory>(setup.directory),
+                .life = host::random_value<std::uint64_t>(),
+                .plant_has_run = fs::exists(folder_ / founded_file),
+                .folder = marked_.folder,
+                .clock_ppm = host::drift_allowance_ppm(setup.hardware.clock_ppm),
+                .retention = settings.retention},
+               {{setup.gateway.address, setup.hardware, host::random_value<std::uint64_t>()}, setup.plant_key},
+               {radios_.radios(), boot_counter_, wire_, store_, jobs_, *this, *this}) {
+    gateway_.revoke(clock.now(), marked_.names);
+    gateway_.follow(secrets_.read());
+    keep_mark();
+    radios_.serve(gateway_);
+    wire_.serve(gateway_);
+    if (settings.metrics) metrics_ = std::make_unique<MetricsServer>(*settings.metrics, name_);
+    links_due_.set_after(0s);
+    report_disk();
+}
+
+Gateway::Resumption GatewayNode::begin(bool takes_over) {
+    Gateway::Resumption resumption{.obstacle = "it had not stopped in good order"};
+    if (fs::exists(folder_ / place_file)) {
+        const std::string text = net::read_file(folder_ / place_file);
+        resumption = gateway_.resume(waker_.clock().now(), Buffer(text.begin(), text.end()), takes_over);
+    }
+    const net::ReservedFile place(folder_ / place_file);
+    place.clear();
+    place.reserve(place_bytes);
+    read_revocations();
+    peers_.start(take_dialled(folder_ / dialled_file));
+    peers_.follow(gateway_.directory());
+    listener_ = net::listen_tls(waker_.loop(), credential_, endpoint_,
+                                [this](std::unique_ptr<net::Link> link) { admit(std::move(link)); });
+    waker_.settle();
+    return resumption;
+}
+
+void GatewayNode::suffer(const Faults& faults) {
+    clock_step_ = faults.clock_step;
+    store_.set_sync_delay(faults.sync);
+    wire_.hold([faults](const Peer& peer) {
+        return peer.gateway ? std::ranges::count(faults.cut_off_gateways, *peer.gateway) > 0 : faults.cut_off_clients;
+    });
+}
+
+bool GatewayNode::prepare_restart(Duration patience) {
+    net::Loop& loop = waker_.loop();
+    const net::Ticker look_again(loop, 1ms, [] {});
+    const net::Ticker watch(loop, 1s, [this] {
+        boot_counter_.renew();
+        follow_folder();
+    });
+    jobs_.hold(true);
+    const bool ready = loop.run_until([this] { return jobs_.idle(); }, job_patience) && free_boot_counter(patience);
+    // A stop ends the wait too, and no job need begin then.
+    jobs_.hold(ready || loop.stopped());
+    return ready;
+}
+
+bool GatewayNode::free_boot_counter(Duration patience) {
+    net::Loop& loop = waker_.loop();
+    // A hang counts as a failure only after seconds, and closing the store would wait for it for good.
+    std::future<bool> works = store_.probe();
+    const auto answered = [&] { return works.wait_for(0s) == std::future_status::ready; };
+    loop.run_until([&] { return disk_fails() || answered(); }, patience);
+    if (disk_fails() || !answered() || !works.get()) return false;
+    if (loop.run_until([this] { return disk_fails() || boot_counter_.give_back(); }, patience) && !disk_fails())
+        return true;
+    boot_counter_.take_back();
+    return false;
+}
+
+bool GatewayNode::put_away(Duration patience) {
+    net::Loop& loop = waker_.loop();
+    const net::Ticker look_again(loop, 1ms, [] {});
+    const auto closed = [this] { return closing_.wait_for(0s) == std::future_status::ready; };
+    // A disk that hangs can hold it here for good, and it serves meanwhile.
+    putting_away_ = true;
+    const net::Ticker watch(loop, 1s, [this] {
+        boot_counter_.renew();
+        follow_folder();
+    });
+    if (!loop.run_until([this] { return boot_counter_.give_back(); }, patience)) return false;
+    boot_file_.let_go();
+    waker_.enter([this](Instant now) { gateway_.close_disk(now); });
+    if (!loop.run_until([this] { return gateway_.disk_closed(); }, patience)) return false;
+    closing_ = store_.close();
+    if (!loop.run_until(closed, patience)) return false;
+
+    keep_mark();
+    closing_ = std::async(std::launch::async, [server = std::move(metrics_), mark = std::move(mark_written_),
+                                               secrets = secrets_.take_write()]() mutable {
+        if (secrets.valid()) secrets.wait();
+        if (mark.valid()) mark.wait();
+        server.reset();
+    });
+    return loop.run_until(closed, patience);
+}
+
+void GatewayNode::leave() {
+    net::Loop& loop = waker_.loop();
+    loop.run_until([this] { return gateway_.radios_idle(); }, parting_time);
+    radios_.let_go();
+    const Buffer place = gateway_.leave(waker_.clock().now());
+    loop.run_until([this] { return gateway_.drained(); }, parting_time);
+    loop.poll();
+    keep_dialled(folder_ / dialled_file, wire_.dialled_out_of_turn());
+    // It is of no use after a power cut, so it needs no sync.
+    net::ReservedFile(folder_ / place_file).write(std::string(place.begin(), place.end()));
+}
+
+bool GatewayNode::at_work() const {
+    return figures_.has_radios && figures_.counters.serving && figures_.counters.working_peers > 0;
+}
+
+void GatewayNode::count(Tally& tally) {
+    tally.acknowledged = gateway_.counters().acknowledged - figures_.counters.acknowledged;
+    tally.host_delays = tally.gateway_delays = radios_.take_delays();
+    boot_counter_.renew();
+    report_disk();
+    figures_.host_delay_p99 = tally.host_delays.quantile(0.99);
+    follow_secrets();
+    follow_folder();
+    keep_mark();
+}
+
+void GatewayNode::follow_folder() {
+    read_revocations();
+    read_limit();
+    if (const auto given = setup_.look()) waker_.enter([&](Instant now) { gateway_.follow(now, *given); });
+    peers_.follow(gateway_.directory());
+    figures_.counters = gateway_.counters();
+    if (!setup_.trouble().empty()) figures_.counters.trouble = setup_.trouble();
+    if (putting_away_) figures_.counters.trouble = "it waits for its disk, in order to stop or restart";
+    if (figures_.counters.trouble.empty()) figures_.counters.trouble = list_trouble_;
+    if (figures_.counters.trouble.empty()) figures_.counters.trouble = limit_trouble_;
+    if (figures_.counters.trouble.empty()) figures_.counters.trouble = secrets_.warning();
+    if (const std::string others = wire_.other_versions(); !others.empty()) {
+        figures_.counters.trouble += (figures_.counters.trouble.empty() ? "" : "; ") + others;
+    }
+    figures_.has_radios = radios_.trouble().empty();
+    if (metrics_) metrics_->publish(figures_);
+
+    const std::string trouble = figures_.has_radios ? figures_.counters.trouble : radios_.trouble();
+    if (trouble != std::exchange(trouble_, trouble)) say(trouble.empty() ? "all is well again" : trouble);
+}
+
+void GatewayNode::follow_links() {
+    if (metrics_) links_due_.set_after(metrics_->links().follow(waker_.clock().now(), gateway_));
+}
+
+void GatewayNode::follow_secrets() {
+    const wire::FolderSecrets& secrets = secrets_.read();
+    figures_.expiries.clear();
+    for (const wire::Certificate& certificate : secrets.certificates) {
+        UtcTime& first = figures_.expiries.try_emplace(certificate.holder, certificate.expires).first->second;
+        first = std::min(first, certificate.expires);
+    }
+    waker_.enter([&](Instant /*now*/) { secrets_.write(gateway_.follow(secrets)); });
+}
+
+void GatewayNode::read_revocations() {
+    try {
+        const std::set<std::string> names = read_revoked(folder_ / revoked_file);
+        waker_.enter([&](Instant now) { gateway_.revoke(now, {names.begin(), names.end()}); });
+        list_trouble_.clear();
+    } catch (const BadInput& error) {
+        list_trouble_ =
+            fmt::format("it turns away only the clients that it knew of, or that its peers name: {}", error.what());
+    }
+}
+
+void GatewayNode::keep_mark() {
+    if (mark_written_.valid() && mark_written_.wait_for(0s) != std::future_status::ready) return;
+    if (mark_written_.valid() && !mark_written_.get()) marking_.reset();
+    // New files that are copied over the folder may bring another's mark along.
+    if (marking_ && marking_->folder == wire::Folder::own &&
+        read_folder_mark(folder_, true).folder == wire::Folder::copied)
+        marking_.reset();
+    if (std::exchange(marking_, gateway_.revoked()) == gateway_.revoked()) return;
+    mark_written_ = std::async(std::launch::async, [folder = folder_, revoked = gateway_.revoked()] {
+        try {
+            write_folder_mark(folder, revoked);
+            return true;
+        } catch (const std::system_error&) {
+            return false;
+        }
+    });
+}
+
+void GatewayNode::read_limit() {
+    figures_.carried.reset();
+    try {
+        Mistakes mistakes;
+        const std::optional<LoadLimits> limits = read_load_limits(folder_, mistakes);
+        mistakes.throw_if_any();
+        if (limits && limits->gateway_radios == radios_.radios().size() && limits->gateways.contains(name_))
+            figures_.carried = limits->gateways.at(name_).carried;
+        limit_trouble_.clear();
+    } catch (const BadInput& error) {
+        limit_trouble_ = fmt::format("its metrics have no headroom: {}", error.what());
+    }
+}
+
+void GatewayNode::report_disk() {
+    if (const auto aside = store_.take_set_aside()) {
+        say(fmt::format("its store was damaged, and is set aside as {}: keep that until `history` gives no warning",
+                        aside->string()));
+    }
+    if (figures_.counters.trims_for_room == 0 && gateway_.counters().trims_for_room > 0) {
+        say("its disk is nearly full, so it drops its oldest history before its time");
+    }
+}
+
+UtcTime GatewayNode::utc(Instant now) const { return net::utc_now() + (now - waker_.clock().now()) + clock_step_; }
+
+void GatewayNode::on_drop(FlowId flow, DropReason reason) {
+    ++figures_.drops[number(reason)];
+    supervisor_.on_drop(flow, reason);
+}
+
+void GatewayNode::post(SqliteStore::Answer answer) {
+    waker_.loop().post(
+        [this, answer = std::move(answer)] { waker_.enter([&](Instant now) { answer(now, gateway_); }); });
+}
+
+void GatewayNode::admit(std::unique_ptr<net::Link> link) {
+    const net::Identity peer = link->peer().value();
+    if (peer.rights != net::Rights::gateway || may_be_a_gateway(gateway_.directory(), peer.address, peer.returns)) {
+        wire_.accept(std::move(link));
+    } else if (turned_away_.insert(peer.name).second) {
+        say(
+            fmt::format("it turns {} away, which its lists have as removed. If that has been put back since, copy its "
+                        "files from the "
+                        "state folder again",
+                        peer.name));
+    }
+}
+
+void GatewayNode::say(const std::string& text) { supervisor_.tell(Notice{fmt::format("{}: {}", name_, text)}); }
+
+}  // namespace punctual::live

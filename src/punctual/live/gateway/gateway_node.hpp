@@ -1,0 +1,95 @@
+#pragma once
+
+#include "punctual/client/gateway_dialer.hpp"
+#include "punctual/gateway/gateway.hpp"
+#include "punctual/host/boot_counter_file.hpp"
+#include "punctual/host/link_wire.hpp"
+#include "punctual/host/remote_radios.hpp"
+#include "punctual/host/reserved_boot_counter.hpp"
+#include "punctual/live/gateway/gateway_process.hpp"
+#include "punctual/live/gateway/job_thread.hpp"
+#include "punctual/live/gateway/metrics.hpp"
+#include "punctual/live/gateway/secrets_keeper.hpp"
+#include "punctual/live/gateway/setup_watch.hpp"
+#include "punctual/live/process/supervisor_link.hpp"
+#include "punctual/live/provisioning/gateway_setup.hpp"
+#include "punctual/store/sqlite_store.hpp"
+
+namespace punctual::live {
+
+/// One gateway's logic, joined to its radios, wires, disk and clocks.
+class GatewayNode final : private WallClock, private DropSink {
+public:
+    /// Does all that is slow. Until `begin`, and until the loop runs, it touches neither radios nor wires.
+    GatewayNode(net::Loop& loop, const GatewaySettings& settings, const GatewaySetup& setup,
+                const client::Access& access, const host::HostClock& clock, net::Connector air,
+                SupervisorLink& supervisor, const SqliteStore::Opening& opening);
+
+    /// Returns how it went with the place that the last start left. `takes_over` is whether this is a `restart`.
+    Gateway::Resumption begin(bool takes_over);
+    void suffer(const Faults& faults);
+    /// Once a second.
+    void count(Tally& tally);
+    /// As of the last count.
+    [[nodiscard]] bool at_work() const;
+    [[nodiscard]] bool disk_fails() const { return gateway_.counters().disk_fails; }
+    void say(const std::string& text);
+
+    /// The last steps of a restart that can be undone: it waits for the job that is running, begins no other, and frees
+    /// the boot counter. False, and all is as it was, if a disk fails or takes longer than `patience`.
+    bool prepare_restart(Duration patience);
+    /// Frees all that the next start needs in order to load, and ends every other thread. It serves meanwhile, and
+    /// can go on afterwards with its peers' disks. False if `patience` ran out, or the loop was stopped.
+    bool put_away(Duration patience);
+    /// Lets go of the radios, passes on what it has heard, and leaves its place in the mesh for the next start.
+    void leave();
+
+private:
+    [[nodiscard]] UtcTime utc(Instant now) const override;
+    void on_drop(FlowId flow, DropReason reason) override;
+    bool free_boot_counter(Duration patience);
+    void post(SqliteStore::Answer answer);
+    /// Takes in what has changed there, and publishes its metrics and its trouble.
+    void follow_folder();
+    void follow_links();
+    void follow_secrets();
+    void read_revocations();
+    void keep_mark();
+    void read_limit();
+    void report_disk();
+    void admit(std::unique_ptr<net::Link> link);
+
+    Path folder_;
+    std::string name_;
+    net::Credential credential_;
+    net::Endpoint endpoint_;
+    SupervisorLink& supervisor_;
+    SetupWatch setup_;
+    SecretsKeeper secrets_;
+    std::string list_trouble_;  ///< Why its list of revoked clients can't be read.
+    std::string limit_trouble_;
+    std::set<std::string> turned_away_;
+    bool putting_away_ = false;
+    Duration clock_step_{};
+    GatewayFigures figures_;
+    std::string trouble_;
+    host::Waker waker_;
+    host::LinkWire wire_;
+    client::GatewayDialer peers_;
+    SqliteStore store_;
+    host::RemoteRadios radios_;
+    // After all that may fail to open: a start that has raised the counter counts as a life.
+    host::BootCounterFile boot_file_;
+    host::ReservedBootCounter boot_counter_{boot_file_};
+    wire::Revoked marked_;                  ///< What the folder's mark said at the start.
+    std::optional<wire::Revoked> marking_;  ///< What it says now, or will once `mark_written_` is ready.
+    std::future<bool> mark_written_;
+    JobThread jobs_{waker_.loop(), [this] { waker_.enter([this](Instant now) { gateway_.on_job_done(now); }); }};
+    Gateway gateway_;
+    std::unique_ptr<net::Pending> listener_;
+    std::unique_ptr<MetricsServer> metrics_;
+    net::Timer links_due_{waker_.loop(), [this] { follow_links(); }};
+    std::future<void> closing_;
+};
+
+}  // namespace punctual::live

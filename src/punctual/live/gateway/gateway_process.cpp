@@ -1,0 +1,160 @@
+#include "punctual/live/gateway/gateway_process.hpp"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include "punctual/host/setup_file.hpp"
+#include "punctual/live/gateway/gateway_node.hpp"
+#include "punctual/live/gateway/rehearsal.hpp"
+#include "punctual/live/gateway/restart.hpp"
+#include "punctual/live/gateway/succession.hpp"
+#include "punctual/live/process/simulated_crystal.hpp"
+#include "punctual/live/provisioning/disk_owner.hpp"
+#include "punctual/net/local_socket.hpp"
+#include "punctual/net/tls.hpp"
+
+namespace punctual::live {
+namespace {
+
+/// A restart is given up if the store or the boot counter's disk takes longer.
+constexpr Duration disk_patience = 5s;
+/// A stop that is cut short is an ordinary crash. A restart serves on for as long as its store takes to close.
+constexpr Duration stop_patience = 3s;
+constexpr Duration restart_patience = std::chrono::years{100};
+
+RestartOutcome outcome_of(const Gateway::Resumption& resumption) {
+    if (!resumption.obstacle.empty()) return {false, "it has joined the mesh afresh, as " + resumption.obstacle};
+    return {true, fmt::format("it has kept its place in the mesh, after {:.0f} ms away", to_ms(resumption.away))};
+}
+
+/// A gateway's process from when it has loaded: it serves until it is told to stop or to restart.
+class GatewayLife {
+public:
+    GatewayLife(net::Loop& loop, Path folder, SupervisorLink& supervisor)
+        : loop_(loop), folder_(std::move(folder)), supervisor_(supervisor) {
+        loop.on_signals({restart_signal}, [this] {
+            if (std::exchange(serving_, false)) loop_.stop();
+        });
+        claim_ = Succession::patiently([this] { return claim_gateway(folder_); });
+    }
+
+    [[noreturn]] void run(GatewayNode& node, bool takes_over) {
+        Succession::complete();
+        try {
+            unreported_ = outcome_of(node.begin(takes_over));
+        } catch (const std::runtime_error&) {
+            // Otherwise the next start would take it for a crash, and doubt the history.
+            node.put_away(stop_patience);
+            throw;
+        }
+        if (unreported_->kept_place) node.say(unreported_->text);
+        do serve(node);
+        while (!supervisor_.finishing() && !may_restart(node));
+
+        if (node.put_away(supervisor_.finishing() ? stop_patience : restart_patience) && !supervisor_.finishing()) {
+            announce_succession(claim_);
+            succession_.begin(loop_);
+            supervisor_.disown();
+            loop_.run();
+        }
+        node.leave();
+        // The next start is waiting, and freeing a large store's index takes time.
+        std::_Exit(0);
+    }
+
+private:
+    void serve(GatewayNode& node) {
+        const auto count = [&](Tally& tally) {
+            node.count(tally);
+            if (serving_ && unreported_ && node.at_work()) report_restart(folder_, *std::exchange(unreported_, {}));
+        };
+        serving_ = true;
+        supervisor_.serve({.on_faults = [&](const Faults& faults) { node.suffer(faults); }, .count = count});
+        serving_ = false;
+    }
+
+    bool may_restart(GatewayNode& node) {
+        const bool bad_program = !node.disk_fails() && !succession_.rehearse(loop_, std::string(check_option));
+        const bool free = !bad_program && !supervisor_.finishing() && node.prepare_restart(disk_patience);
+        if (free || supervisor_.finishing()) return true;
+        const std::string why = fmt::format("it goes on as it was, since {}",
+                                            bad_program ? "the installed program can't start with its folder"
+                                                        : "it could not start with a disk that has failed");
+        node.say(why);
+        report_restart(folder_, {false, why});
+        return false;
+    }
+
+    net::Loop& loop_;
+    Path folder_;
+    SupervisorLink& supervisor_;
+    Succession succession_;
+    net::Descriptor claim_;
+    bool serving_ = false;
+    std::optional<RestartOutcome> unreported_;
+};
+
+struct GatewayFiles {
+    explicit GatewayFiles(const GatewaySettings& settings)
+        : access(client::read_access(settings.folder)),
+          setup(host::read_setup<GatewaySetup>(settings.folder / gateway_setup_file)),
+          owner(settings, setup) {
+        if (!access.addresses.gateways.contains(setup.gateway.name)) {
+            throw BadInput(fmt::format("{}: {} has no address", (settings.folder / client::addresses_file).string(),
+                                       setup.gateway.name));
+        }
+        owner.check();
+    }
+
+    [[nodiscard]] const net::Endpoint& address() const { return access.addresses.gateways.at(setup.gateway.name); }
+
+    client::Access access;
+    GatewaySetup setup;
+    DiskOwner owner;
+};
+
+/// So that a start whose port is taken changes nothing.
+void try_ports(const GatewaySettings& settings, const GatewayFiles& files) {
+    net::Loop loop;
+    const auto listener = net::listen_tls(loop, files.access.credential, settings.listen.value_or(files.address()), {});
+    if (settings.metrics) const MetricsServer server(*settings.metrics, files.setup.gateway.name);
+}
+
+void check_gateway(const GatewaySettings& settings) {
+    const bool rehearsal = is_rehearsal(settings.folder);
+    try {
+        const GatewayFiles files(settings);
+        check_store(files.owner.disk());
+        if (rehearsal) check_takeover(settings, files.address(), files.access.credential);
+    } catch (const std::runtime_error& error) {
+        if (rehearsal) report_obstacle(settings.folder, error.what());
+        throw;
+    }
+}
+
+}  // namespace
+
+void run_gateway(const GatewaySettings& given) {
+    if (given.only_check) return check_gateway(given);
+    umask(S_IRWXG | S_IRWXO);  // The store holds the plant's history.
+    const GatewayFiles files = Succession::patiently([&] { return GatewayFiles(given); });
+    const auto& [access, setup, owner] = files;
+    const bool takes_over = has_predecessor();
+    const GatewaySettings settings = introduce_gateway(given, files.address());
+    net::Loop loop;
+    SupervisorLink supervisor(loop);
+    const auto start = supervisor.await_start();
+    std::optional<SimulatedCrystal> crystal;
+    if (start) crystal.emplace(*start, setup.gateway.name, setup.hardware.clock_ppm);
+    GatewayLife life(loop, settings.folder, supervisor);
+    if (!takes_over) try_ports(settings, files);
+    owner.prepare();
+    GatewayNode node(loop, settings, setup, access, crystal ? *crystal : host::machine_clock(),
+                     start ? net::local_connector(loop, StateFolder{start->state}.air() / air_socket_file)
+                           : client::air_connector(loop, access),
+                     supervisor, [&](DiskWriter& writer) { return files.owner.take(writer); });
+    if (start) node.suffer(start->faults);
+    life.run(node, takes_over);
+}
+
+}  // namespace punctual::live

@@ -1,0 +1,163 @@
+#include "punctual/live/provisioning/administrator.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "punctual/core/overloaded.hpp"
+#include "punctual/gateway/directory_keeper.hpp"
+
+namespace punctual::live {
+namespace {
+
+/// How long it waits after the last news for gateways that it can do without, or if none has taken its call.
+constexpr Duration short_patience = 2s;
+/// The same for gateways that it needs and has links to. Sixty starved ones have taken tens of seconds over a change.
+constexpr Duration long_patience = 30s;
+
+client::Access access_with_authority(const StateFolder& state) {
+    const Path file = state.root / client::addresses_file;
+    // Any client that the folder has may have been revoked since it was backed up. This one is never written down.
+    return {exists(file) ? client::read_addresses(file) : client::Addresses{},
+            net::issue({net::read_file(state.authority())}, {"administrator", net::Rights::authority})};
+}
+
+}  // namespace
+
+Administrator::Administrator(net::Loop& loop, const StateFolder& state, const client::Addresses& other)
+    : waker_(loop, host::machine_clock(), {[] { return never; }, [](Instant /*now*/) {}}),
+      wire_(waker_),
+      dialer_(loop, access_with_authority(state), wire_) {
+    wire_.serve(*this);
+    dialer_.start();
+    client::Access access = dialer_.access();
+    for (const auto& [name, endpoint] : other.gateways) {
+        if (std::exchange(access.addresses.gateways[name], endpoint) != endpoint)
+            wire_.dial(gateway_connector(loop, access, name));
+    }
+}
+
+std::uint64_t Administrator::newest_version() const {
+    std::uint64_t newest = 0;
+    for (const auto& [gateway, saved] : saved_) newest = std::max(newest, saved.directory.version);
+    return newest;
+}
+
+std::map<std::string, wire::ChangeProgress> Administrator::progress() const {
+    std::map<std::string, wire::ChangeProgress> all;
+    for (const auto& [id, link] : links_) all[link.gateway] = link.progress;
+    return all;
+}
+
+GatewayLists Administrator::read(const Directory& known) {
+    for (auto& [id, link] : links_) link.has_read = false;
+    exchange(
+        wire::ListsRequest{}, [](const Link& link) { return !link.has_read; },
+        [&] { return lists_.is_complete(lists_.members(known)); });
+    return std::exchange(lists_, {});
+}
+
+Confirmations Administrator::revoke(const std::set<std::string>& names, const Voters& members,
+                                    const std::set<std::string>& confirmed) {
+    return write(wire::Revoked{{names.begin(), names.end()}}, members, [&](const std::string& gateway) {
+        return confirmed.contains(gateway) || std::ranges::includes(saved_[gateway].revoked, names);
+    });
+}
+
+Confirmations Administrator::put_in_force(const Directory& directory) {
+    const wire::DirectoryStamp stamp = stamp_of(directory);
+    Confirmations result = write(wire::DirectoryUpdate{directory}, Voters(directory), [&](const std::string& gateway) {
+        return saved_[gateway].directory.version >= stamp.version;
+    });
+    for (const std::string& gateway : result.confirmed) {
+        if (saved_[gateway].directory.checksum == stamp.checksum) continue;
+        throw std::runtime_error(fmt::format("{} has taken another change at the same time. Run this again", gateway));
+    }
+    return result;
+}
+
+std::map<std::string, wire::RenewalState> Administrator::renew(const std::map<std::string, wire::Renewal>& requests) {
+    for (const auto& [gateway, request] : requests)
+        encode_message<wire::FromAdministrator>(own_requests_[gateway], request);
+    renewals_.clear();
+    exchange(
+        wire::Renewal{}, [this](const Link& link) { return !renewals_.contains(link.gateway); }, [] { return true; });
+    own_requests_.clear();
+    std::erase_if(renewals_, [&](const auto& answer) { return !requests.contains(answer.first); });
+    return renewals_;
+}
+
+Confirmations Administrator::write(const wire::FromAdministrator& request, const Voters& members,
+                                   const std::function<bool(const std::string&)>& has_it) {
+    const auto count = [&] {
+        Confirmations result;
+        for (const auto& [address, gateway] : members.names)
+            (has_it(gateway) ? result.confirmed : result.silent).push_back(gateway);
+        result.by_majority = members.quorum.is_majority([&](Address each) { return has_it(members.names.at(each)); });
+        return result;
+    };
+    exchange(
+        request, [&](const Link& link) { return !has_it(link.gateway) && !saved_[link.gateway].disk_fails; },
+        [&] { return count().by_majority; });
+    return count();
+}
+
+void Administrator::exchange(const wire::FromAdministrator& request, const std::function<bool(const Link&)>& awaits,
+                             const std::function<bool()>& enough) {
+    encode_message<wire::FromAdministrator>(request_, request);
+    for (const auto& [id, link] : links_) send_request(id);
+    news_at_ = net::machine_now();
+    for (;;) {
+        if (!later_gateway_.empty()) {
+            throw std::runtime_error(fmt::format(
+                "the lists of {} have what only a later release knows: install that release here", later_gateway_));
+        }
+        const bool awaited = std::ranges::any_of(links_, [&](const auto& link) { return awaits(link.second); });
+        const Duration patience = awaited && !enough() ? long_patience : short_patience;
+        // If some gateways answer but too few, the rest may be starting too.
+        const bool may_come = wire_.dialling() || (!links_.empty() && !enough());
+        if ((!awaited && !may_come) || net::machine_now() - news_at_ > patience) break;
+        waker_.loop().run_until([] { return false; }, 2ms);
+    }
+    request_.clear();
+    if (const std::string others = wire_.other_versions(); !others.empty() && !enough())
+        throw std::runtime_error(others);
+}
+
+void Administrator::on_link_up(Instant /*now*/, LinkId link, const Peer& peer) {
+    links_[link] = {peer.name};
+    if (!request_.empty()) send_request(link);
+}
+
+void Administrator::send_request(LinkId link) {
+    const auto own = own_requests_.find(links_.at(link).gateway);
+    wire_.send(link, own != own_requests_.end() ? own->second : request_);
+}
+
+void Administrator::on_link_message(Instant /*now*/, LinkId link, ByteView message) {
+    auto decoded = decode_message<wire::ToAdministrator>(message);
+    Link& from = links_.at(link);
+    if (!decoded) {
+        const Undecoded why = why_undecoded<wire::ToAdministrator>(message);
+        if (why == Undecoded::later_contents) later_gateway_ = from.gateway;
+        if (why == Undecoded::malformed) wire_.close(link);
+        return;
+    }
+    std::visit(Overloaded{
+                   [&](wire::Lists& lists) {
+                       from.has_read = true;
+                       lists_.add(from.gateway, std::move(lists));
+                   },
+                   [&](wire::RenewalState& state) { renewals_[from.gateway] = std::move(state); },
+                   [&](wire::ListsSaved& saved) {
+                       from.progress = saved.progress;
+                       saved_[from.gateway] = std::move(saved);
+                   },
+               },
+               *decoded);
+    news_at_ = net::machine_now();
+}
+
+void Administrator::on_link_down(Instant /*now*/, LinkId link) { links_.erase(link); }
+
+}  // namespace punctual::live

@@ -1,0 +1,120 @@
+#include "punctual/live/provisioning/consult.hpp"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "punctual/gateway/directory_keeper.hpp"
+#include "punctual/gateway/read_quorum.hpp"
+#include "punctual/host/setup_file.hpp"
+#include "punctual/live/provisioning/disk_owner.hpp"
+#include "punctual/live/provisioning/founding.hpp"
+#include "punctual/live/provisioning/key_files.hpp"
+#include "punctual/live/provisioning/plant_numbers.hpp"
+#include "punctual/live/provisioning/revoked_list.hpp"
+#include "punctual/plant/plant.hpp"
+
+namespace punctual::live {
+namespace {
+
+/// A store that can't be read, or may be another plant's, counts as an empty one. Its gateway deals with that.
+wire::Lists stored_lists(const Path& folder) {
+    try {
+        const DiskOwner owner({.folder = folder}, host::read_setup<GatewaySetup>(folder / gateway_setup_file));
+        owner.check();
+        Directory lists = lists_in(read_contents(owner.disk()).notes);
+        // A store has no note of the first version.
+        if (lists.devices.empty()) lists = {.version = 0};
+        return {.directory = std::move(lists), .whole = true};
+    } catch (const std::runtime_error&) {
+        return {.directory = {.version = 0}};
+    }
+}
+
+void note_answers(const StateFolder& state, const GatewayLists& lists) {
+    if (!lists.empty()) note_founded(state);
+    if (lists.keys().version > 0) write_keys(state.root, read_founding_key(state), lists.keys());
+    if (!lists.revoked().empty()) add_revoked(state.root / revoked_file, lists.revoked());
+}
+
+Numbering with_lists(const Numbering& known, const GatewayLists& lists) {
+    return lists.directory().version > 0 ? catch_up(known, lists.directory(), lists.flows_used()) : known;
+}
+
+bool is_edit(const Directory& loaded, const Numbering& known) {
+    return renumber(loaded, known).directory.version != known.directory.version;
+}
+
+}  // namespace
+
+std::set<std::string> local_gateways(const StateFolder& state) {
+    std::set<std::string> names;
+    const Path file = state.root / client::addresses_file;
+    if (!exists(file)) return names;
+    for (const auto& [name, endpoint] : client::read_addresses(file).gateways) {
+        if (endpoint.host == net::loopback && exists(state.gateway(name) / disk_folder)) names.insert(name);
+    }
+    return names;
+}
+
+Numbering learn(const StateFolder& state, const GatewayLists& lists) {
+    note_answers(state, lists);
+    return with_lists(known_numbering(state), lists);
+}
+
+void consult_gateways(const StateFolder& state, const Provisioning& next) {
+    const Numbering known = known_numbering(state);
+    if (known.directory.version == 0 || (next.restart && !is_edit(next.loaded, known))) return;
+    GatewayLists lists;
+    std::set<std::string> local = local_gateways(state);
+    local.insert(next.started_here.begin(), next.started_here.end());
+    if (next.started_here.size() < next.addresses.gateways.size()) {
+        net::Loop loop;
+        lists = Administrator(loop, state, next.addresses).read(known.directory);
+    }
+    note_answers(state, lists);
+    if (next.recover) note_founded(state);
+    if (is_edit(next.loaded, known)) {
+        for (const std::string& name : local) lists.add(name, stored_lists(state.gateway(name)));
+    }
+    const Numbering learnt = with_lists(known, lists);
+    const Voters members = lists.members(known.directory);
+    if (is_edit(next.loaded, learnt) && !lists.is_complete(members) && !next.recover && !is_new_plant(state)) {
+        throw BadInput(fmt::format(
+            "the lists have changed, and too few gateways answer to tell which numbers and keys the plant has used. "
+            "Start {}, and run this again. If they are gone for good, use `punctual provision --recover`",
+            fmt::join(lists.unread(members), ", ")));
+    }
+    if (learnt != known) save_numbering(state, learnt);
+}
+
+void learn_revoked(const StateFolder& state) {
+    net::Loop loop;
+    note_answers(state, Administrator(loop, state).read(known_numbering(state).directory));
+}
+
+Confirmations spread_revoked(const StateFolder& state) {
+    net::Loop loop;
+    Administrator administrator(loop, state);
+    const Directory known = known_numbering(state).directory;
+    GatewayLists lists = administrator.read(known);
+    note_answers(state, lists);
+    const std::set<std::string> names = revoked_clients(state);
+    const std::set<std::string> local = local_gateways(state);
+    Confirmations result;
+    // A majority of gateways that `apply` has changed meanwhile may be none of the present ones.
+    for (std::optional<Voters> members; members != lists.members(known);) {
+        members = lists.members(known);
+        // One that is off reads the list in its folder before it takes a call.
+        std::set<std::string> in_folder;
+        for (const std::string& name : lists.unread(*members)) {
+            if (local.contains(name) && has_all(state.gateway(name) / revoked_file, names)) in_folder.insert(name);
+        }
+        result = administrator.revoke(names, *members, in_folder);
+        if (administrator.newest_version() > lists.version()) lists = administrator.read(known);
+    }
+    if (result.by_majority && !result.silent.empty()) std::this_thread::sleep_for(ReadQuorum::lease + beat_period);
+    return result;
+}
+
+}  // namespace punctual::live

@@ -1,0 +1,98 @@
+#include "punctual/live/provisioning/disk_owner.hpp"
+
+#include <fmt/format.h>
+#include <nettle/hmac.h>
+
+#include "punctual/core/lineage.hpp"
+#include "punctual/gateway/directory_keeper.hpp"
+#include "punctual/gateway/store_tracker.hpp"
+#include "punctual/gateway/stored_format.hpp"
+#include "punctual/host/boot_counter_file.hpp"
+#include "punctual/plant/plant.hpp"
+
+namespace punctual::live {
+namespace {
+
+constexpr const char* plant_note = "plant";
+/// In the gateway's folder, once it has had a store that names the plant.
+constexpr std::string_view named_file = "store.named";
+
+/// A disk may be thrown away, so this tells nothing of the key.
+Buffer fingerprint(const Key& plant_key) {
+    const Buffer purpose = encoded(std::string("punctual store"));
+    hmac_sha256_ctx context{};
+    hmac_sha256_set_key(&context, plant_key.size(), plant_key.data());
+    hmac_sha256_update(&context, purpose.size(), purpose.data());
+    Buffer digest(SHA256_DIGEST_SIZE);
+    hmac_sha256_digest(&context, digest.size(), digest.data());
+    return digest;
+}
+
+std::optional<StoreContents> readable_contents(const Path& disk) {
+    try {
+        return read_contents(disk);
+    } catch (const std::runtime_error&) {
+        return std::nullopt;
+    }
+}
+
+bool is_blank(const StoreContents& contents) { return contents.end == 0 && contents.notes.empty(); }
+
+}  // namespace
+
+DiskOwner::DiskOwner(const GatewaySettings& settings, const GatewaySetup& setup)
+    : folder_(settings.folder),
+      disk_(settings.disk.value_or(folder_ / disk_folder)),
+      directory_(setup.directory),
+      plant_(fingerprint(setup.plant_key)),
+      adopt_(settings.adopt_disk),
+      has_run_(host::read_boot_count(host::boot_counter_path(folder_, setup.gateway.address)) > 0),
+      upgrading_(has_run_ && !exists(folder_ / named_file)) {}
+
+void DiskOwner::check() const {
+    if (const auto contents = readable_contents(disk_)) judge(*contents);
+}
+
+void DiskOwner::prepare() const {
+    if (has_run_) return;
+    if (const auto contents = readable_contents(disk_); !contents || !is_blank(*contents)) return;
+    StoreWrite first{.notes = StoreTracker::first_notes(exists(folder_ / founded_file))};
+    first.notes[plant_note] = to_note(plant_);
+    // If the disk is full, the gateway writes them when it can.
+    std::ignore = DiskWriter(disk_).write(first);
+}
+
+Notes DiskOwner::take(DiskWriter& writer) const {
+    const StoreContents contents = writer.contents();
+    judge(contents);
+    const StoreWrite naming{.notes = {{plant_note, to_note(plant_)}}};
+    if (find_note<Buffer>(contents.notes, plant_note) != plant_ && writer.write(naming)) return naming.notes;
+    try {
+        if (!exists(folder_ / named_file)) net::write_private_file(folder_ / named_file, "");
+    } catch (const std::system_error&) {
+        return {};  // The next start tries again.
+    }
+    return {};
+}
+
+void DiskOwner::judge(const StoreContents& contents) const {
+    constexpr std::string_view cure = "Move it away, and the other gateways fill a new one";
+    if (const auto plant = find_note<Buffer>(contents.notes, plant_note)) {
+        if (*plant == plant_) return;
+        throw BadInput(fmt::format("{} holds the store of another plant, or of this one under other keys. {}",
+                                   disk_.string(), cure));
+    }
+    if (adopt_ || is_blank(contents)) return;
+    std::string doubt = clash(directory_, lists_in(contents.notes));
+    // A note that is there but damaged is written again.
+    if (doubt.empty() && !upgrading_ && !contents.notes.contains(plant_note)) {
+        doubt = "this gateway's folder did not last run under that release";
+    }
+    if (doubt.empty()) return;
+    throw BadInput(
+        fmt::format("{} holds a store of 0.1.0, which names no plant and may be another's: {}. {}. If you "
+                    "know that it is this plant's, start `punctual gateway` once with {}",
+                    disk_.string(), doubt, cure, adopt_option));
+}
+
+}  // namespace punctual::live

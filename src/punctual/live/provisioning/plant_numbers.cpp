@@ -1,0 +1,78 @@
+#include "punctual/live/provisioning/plant_numbers.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "punctual/core/lineage.hpp"
+#include "punctual/host/log_line.hpp"
+#include "punctual/host/setup_file.hpp"
+#include "punctual/live/provisioning/gateway_setup.hpp"
+#include "punctual/plant/plant.hpp"
+
+namespace punctual::live {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::optional<Path> numbering_copy(const StateFolder& state) { return outside_copy(state, "numbering", ".json"); }
+
+/// Provisioning writes them only after the files that they are made from.
+bool has_parts(const StateFolder& state) {
+    return std::ranges::any_of(std::array{state.air(), state.devices(), state.gateways(), state.clients()},
+                               [](const Path& folder) { return fs::exists(folder) && !fs::is_empty(folder); });
+}
+
+void require_sources(const StateFolder& state) {
+    std::vector<std::string> missing;
+    for (const Path& file : {state.authority(), state.plant_key(), state.root / numbering_file}) {
+        if (!fs::exists(file)) missing.push_back(file.filename());
+    }
+    if (missing.empty()) return;
+    throw BadInput(
+        fmt::format("{} lacks {}, without which its parts would get other keys or numbers than the plant has. Put "
+                    "that back from a backup, or start a new plant in another --state folder",
+                    state.root.string(), fmt::join(missing, " and ")));
+}
+
+}  // namespace
+
+Numbering known_numbering(const StateFolder& state) {
+    if (!has_parts(state)) return load_numbering(state.root / numbering_file);
+    require_sources(state);
+    Numbering numbering = load_numbering(state.root / numbering_file);
+    std::error_code unreadable;
+    if (const auto copy = numbering_copy(state); copy && fs::exists(*copy, unreadable)) {
+        Numbering outside = load_numbering(*copy);
+        // One that clashes is of another copy of the folder, and not of a later time of this one.
+        if (outside.directory.version > numbering.directory.version &&
+            clash(numbering.directory, outside.directory).empty())
+            numbering = std::move(outside);
+    }
+    const auto gateway = std::ranges::find(numbering.directory.devices, Role::gateway, &DeviceEntry::role);
+    if (gateway == numbering.directory.devices.end()) return numbering;
+    try {
+        const auto setup = host::read_setup<GatewaySetup>(state.gateway(gateway->name) / gateway_setup_file);
+        if (setup.directory.version > numbering.directory.version) return catch_up(numbering, setup.directory);
+    } catch (const std::runtime_error&) {
+        return numbering;  // Provisioning writes that file again.
+    }
+    return numbering;
+}
+
+void save_numbering(const StateFolder& state, const Numbering& numbering) {
+    const std::string text = to_text(numbering);
+    net::write_private_file(state.root / numbering_file, text);
+    const auto copy = numbering_copy(state);
+    // Every backup has the first version.
+    if (!copy || numbering.directory.version <= 1) return;
+    try {
+        net::make_private_folder(copy->parent_path());
+        net::write_private_file(*copy, text);
+    } catch (const std::system_error& error) {
+        host::log_line(
+            fmt::format("no copy is kept outside the state folder, so back that up again: {}", error.what()));
+    }
+}
+
+}  // namespace punctual::live

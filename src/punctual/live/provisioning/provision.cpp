@@ -1,0 +1,270 @@
+#include "punctual/live/provisioning/provision.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "punctual/client/device_setup.hpp"
+#include "punctual/core/lineage.hpp"
+#include "punctual/core/membership.hpp"
+#include "punctual/gateway/revocations.hpp"
+#include "punctual/host/boot_counter_file.hpp"
+#include "punctual/host/setup_file.hpp"
+#include "punctual/live/provisioning/founding.hpp"
+#include "punctual/live/provisioning/gateway_setup.hpp"
+#include "punctual/live/provisioning/key_files.hpp"
+#include "punctual/live/provisioning/plant_numbers.hpp"
+#include "punctual/live/provisioning/revoked_list.hpp"
+#include "punctual/live/provisioning/sites.hpp"
+#include "punctual/plant/mistakes.hpp"
+#include "punctual/plant/words.hpp"
+#include "punctual/values/revisions.hpp"
+
+namespace punctual::live {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// For files that the next provisioning would write again, were they lost.
+/// Returns whether the file had to be written.
+bool refresh(const Path& file, const std::string& text) {
+    if (fs::exists(file) && net::read_file(file) == text) return false;
+    net::write_private_file(file, text, net::Sync::no);
+    return true;
+}
+
+/// Users leave notes and archives among the parts' folders.
+std::vector<Path> folders_in(const Path& folder) {
+    std::vector<Path> folders{fs::directory_iterator(folder), {}};
+    std::erase_if(folders, [](const Path& entry) { return !fs::is_directory(entry); });
+    return folders;
+}
+
+/// A row may be on two disks alone. So gateways leave one at a time, and each one's copies are made again first.
+/// Another letter case counts too: on the gateway's own machine, its new folder has no disk.
+void check_departures(const StateFolder& state, const Numbering& before, const Directory& after) {
+    std::set<std::string> listed = gateway_names(after);
+    if (const auto& open = before.directory.membership.change) {
+        std::set<std::string> were_listed = gateway_names(before.directory);
+        if (!listed.contains(open->gateway)) were_listed.erase(open->gateway);
+        // Every gateway had caught up when that change began.
+        if (were_listed == listed) return;
+        throw BadInput(fmt::format(
+            "devices.csv: `punctual apply` has not finished adding or removing gateway {}. Let it finish, or "
+            "take that one out, before you change another",
+            shown(open->gateway)));
+    }
+    std::vector<std::string> gone;
+    for (const DeviceEntry& node : before.directory.devices) {
+        if (node.role == Role::gateway && listed.insert(node.name).second) gone.push_back(shown(node.name));
+    }
+    if (gone.empty()) return;
+    constexpr std::string_view repair = "run the plant until every gateway has caught up and has no batches to repair";
+    if (gone.size() > 1) {
+        throw BadInput(fmt::format(
+            "devices.csv: gateways {} are removed or renamed together, which would leave behind the history that only "
+            "they have. Change one, and {} before you change the next. Or start afresh in a new --state folder",
+            fmt::join(gone, ", "), repair));
+    }
+    for (const Path& folder : folders_in(state.gateways())) {
+        const std::string name = folder.filename();
+        if (!before.addresses.contains(folded(name)) || listed.contains(name)) continue;
+        throw BadInput(fmt::format(
+            "devices.csv: gateway {} is removed or renamed, and may have the only other copy of what {} had. Put its "
+            "row back, {}, and then move {} elsewhere to say so",
+            gone.front(), shown(folder.filename().native()), repair, folder.string()));
+    }
+}
+
+void check_addresses(const Directory& directory, const client::Addresses& addresses) {
+    Mistakes mistakes;
+    const std::string file = "the addresses";
+    auto unknown = addresses.gateways;
+    for (const DeviceEntry& device : directory.devices) {
+        if (device.role == Role::gateway && unknown.erase(device.name) == 0) {
+            mistakes.add(
+                file, 0,
+                fmt::format("gateway {} has none: give it one with `provision --addresses`", shown(device.name)));
+        }
+    }
+    for (const auto& [name, endpoint] : unknown)
+        mistakes.add(file, 0, fmt::format("the plant has no gateway {}", shown(name)));
+    if (!addresses.air) mistakes.add(file, 0, "the air has none");
+    mistakes.throw_if_any();
+}
+
+/// Keeps the folder's credential if it is the right one.
+void write_access(const StateFolder& state, const Path& folder, const net::Identity& identity) {
+    net::make_private_folder(folder);
+    refresh(folder / client::addresses_file, net::read_file(state.root / client::addresses_file));
+    // Last, since it is what makes the client exist.
+    const Path file = folder / client::credential_file;
+    if (!fs::exists(file) || net::identity_of(net::Credential{net::read_file(file)}) != identity) {
+        net::write_private_file(file, net::issue({net::read_file(state.authority())}, identity).pem);
+    }
+}
+
+Path folder_of(const StateFolder& state, const DeviceEntry& node) {
+    return node.role == Role::gateway ? state.gateway(node.name) : state.devices();
+}
+
+/// A node whose name changed its letter case, or that became or ceased to be a gateway, keeps its address. So it
+/// must keep its boot counter too, and a gateway its disk.
+void follow_moves(const StateFolder& state, const Directory& directory) {
+    std::multimap<std::string, Path> by_name;
+    for (const Path& folder : folders_in(state.gateways())) by_name.emplace(folded(folder.filename().native()), folder);
+    for (const DeviceEntry& node : directory.devices) {
+        const Path wanted = host::boot_counter_path(folder_of(state, node), node.address);
+        if (fs::exists(wanted)) continue;
+        Path from = state.devices();
+        for (auto [each, end] = by_name.equal_range(folded(node.name)); each != end; ++each) {
+            if (fs::exists(each->second / wanted.filename())) from = each->second;
+        }
+        if (!fs::exists(from / wanted.filename())) continue;
+        net::make_private_folder(wanted.parent_path());
+        const Path disk = from / disk_folder;
+        if (node.role == Role::gateway && fs::exists(disk)) fs::rename(disk, wanted.parent_path() / disk_folder);
+        fs::rename(from / wanted.filename(), wanted);
+    }
+}
+
+void write_devices(const StateFolder& state, const Plant& plant, const StateKeys& keys) {
+    std::map<Address, std::vector<FlowEntry>> flows;
+    for (const FlowEntry& flow : plant.directory.flows) flows[flow.spec.device].push_back(flow);
+    std::map<Address, Instruments> instruments;
+    for (const auto& [flow, format] : formats_of(plant.directory)) {
+        Instruments& own = instruments[format.flow().device];
+        own.add(format.instrument());
+        std::ranges::copy(revisions_of(plant.directory.instruments, flow), std::back_inserter(own.revisions));
+    }
+    std::set<Path> stale{fs::directory_iterator(state.devices()), {}};
+    for (const DeviceEntry& device : plant.directory.devices) {
+        if (device.role == Role::gateway) continue;
+        client::DeviceSetup setup{device, {}, plant.radio.hardware, {}, flows[device.address]};
+        setup.instruments = instruments[device.address];
+        keys.give_to(setup, plant.directory);
+        refresh(state.device(device.name), host::setup_text(setup));
+        stale.erase(state.device(device.name));
+    }
+    for (const Path& file : stale) {
+        if (file.extension() == ".device") fs::remove(file);
+    }
+    write_access(state, state.devices(), {"devices", net::Rights::device_host});
+}
+
+void write_revoked(const StateFolder& state, const std::set<std::string>& names) {
+    if (names.empty()) return;
+    add_revoked(state.root / revoked_file, names);
+    for (const Path& gateway : folders_in(state.gateways())) {
+        try {
+            add_revoked(gateway / revoked_file, names);
+        } catch (const BadInput&) {
+            continue;  // That gateway says what is wrong with its list, and learns the names from the others.
+        }
+    }
+}
+
+void check_client_name(const std::string& name) {
+    Mistakes mistakes;
+    const std::string source = "the client's name";
+    const Place place{mistakes, source};
+    place.check_name("client", name);
+    place.check_file_name("client", name);
+    mistakes.throw_if_any();
+}
+
+/// In any letter case. A full disk may have left a folder without a credential.
+std::optional<Path> find_client(const StateFolder& state, const std::string& name) {
+    for (const Path& folder : folders_in(state.clients())) {
+        if (revoked_name(folder.filename()) == revoked_name(name) && fs::exists(folder / client::credential_file))
+            return folder;
+    }
+    return std::nullopt;
+}
+
+}  // namespace
+
+void provision(const StateFolder& state, Plant& plant, const client::Addresses& addresses) {
+    check_addresses(plant.directory, addresses);
+    const Numbering known = known_numbering(state);
+    // Once the lists name channels, those count for more than any setup's.
+    if (const ChannelList& band = known.directory.band; band.changes > 0)
+        plant.directory.band = with_channels(band, {}, plant.radio.hardware.channels);
+    const Numbering numbering = renumber(plant.directory, known);
+    for (const Path& folder : {state.gateways(), state.devices(), state.clients()}) net::make_private_folder(folder);
+    check_departures(state, known, numbering.directory);
+    if (!fs::exists(state.authority())) {
+        note_new_plant(state);
+        net::write_private_file(state.authority(), net::make_authority().pem);
+    }
+    if (!fs::exists(state.plant_key())) make_founding_key(state);
+    const StateKeys keys(state);
+    const std::set<std::string> revoked = revoked_clients(state);
+
+    const bool founded = is_founded(state);
+    if (founded) note_founded(state);
+    save_numbering(state, numbering);
+    plant.directory = numbering.directory;
+    follow_moves(state, plant.directory);
+
+    net::write_private_file(state.root / client::addresses_file, to_toml(addresses));
+    write_access(state, state.air(), {std::string(client::air_name), net::Rights::air});
+    write_devices(state, plant, keys);
+    for (const DeviceEntry& gateway : plant.directory.devices) {
+        if (gateway.role != Role::gateway) continue;
+        write_access(
+            state, folder_of(state, gateway),
+            {gateway.name, net::Rights::gateway, gateway.address, departures_of(plant.directory, gateway.address)});
+        if (founded) refresh(folder_of(state, gateway) / founded_file, "");
+        write_keys(folder_of(state, gateway), keys.founding, keys.renewed);
+        const GatewaySetup setup{gateway, keys.founding,  plant.radio.hardware, plant.radio.gateway_radios,
+                                 {},      plant.directory};
+        net::write_private_file(folder_of(state, gateway) / gateway_setup_file, host::setup_text(setup));
+    }
+    write_load_limits(state, plant);
+    write_revoked(state, revoked);
+    write_access(state, state.client(operator_client), {std::string(operator_client), net::Rights::commander});
+    for (const Path& client : folders_in(state.clients())) {
+        refresh(client / client::addresses_file, to_toml(addresses));
+    }
+    write_sites(state.air(), plant);
+}
+
+bool write_load_limits(const StateFolder& state, const Plant& plant) {
+    bool replaced = false;
+    for (const DeviceEntry& gateway : plant.directory.devices) {
+        if (gateway.role != Role::gateway || !fs::exists(state.gateway(gateway.name))) continue;
+        const Path file = state.gateway(gateway.name) / load_limits_file;
+        replaced |= plant.load_limits ? refresh(file, to_toml(*plant.load_limits)) : fs::remove(file);
+    }
+    return replaced;
+}
+
+void require_provisioned(const StateFolder& state) {
+    if (fs::exists(state.authority())) return;
+    throw BadInput(fmt::format("{} holds no plant's keys: run or provision the plant first", state.root.string()));
+}
+
+Path add_client(const StateFolder& state, const std::string& name, net::Rights rights) {
+    require_provisioned(state);
+    check_client_name(name);
+    Path folder = state.client(name);
+    if (revoked_clients(state).contains(revoked_name(name))) {
+        throw BadInput(fmt::format("client {} was revoked, and its name stays so: choose another", shown(name)));
+    }
+    if (const auto other = find_client(state, name))
+        throw BadInput(fmt::format("client {} exists already, in {}", shown(name), other->string()));
+    write_access(state, folder, {name, rights});
+    return folder;
+}
+
+bool revoke_client(const StateFolder& state, const std::string& name) {
+    require_provisioned(state);
+    check_client_name(name);
+    auto names = revoked_clients(state);
+    names.insert(revoked_name(name));
+    write_revoked(state, names);
+    return find_client(state, name).has_value();
+}
+
+}  // namespace punctual::live

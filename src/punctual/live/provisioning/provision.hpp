@@ -1,0 +1,27 @@
+#pragma once
+
+#include "punctual/client/access.hpp"
+#include "punctual/live/provisioning/state_folder.hpp"
+#include "punctual/plant/plant.hpp"
+
+namespace punctual::live {
+
+/// Makes the keys and credentials that the state folder lacks, and writes every part's folder for the plant as it is
+/// now. Gives `plant` the numbers that its names have had since the first time. Boot counters and disks are kept.
+/// Throws BadInput unless `addresses` has the air and exactly the plant's gateways, if keys or numbers have been lost,
+/// and if history would be.
+void provision(const StateFolder& state, Plant& plant, const client::Addresses& addresses);
+/// A part of that. Gateways that run from this folder take it up within a second. Returns whether any had others.
+bool write_load_limits(const StateFolder& state, const Plant& plant);
+
+/// Throws BadInput unless the state folder has a plant's keys.
+void require_provisioned(const StateFolder& state);
+
+/// Writes a new client's folder within the state, and returns it. Throws BadInput if the name is or was in use.
+Path add_client(const StateFolder& state, const std::string& name, net::Rights rights);
+
+/// Puts the client on every gateway's list of those to turn away. Returns whether the state has its folder, which may
+/// have been moved, or be newer than a backup.
+bool revoke_client(const StateFolder& state, const std::string& name);
+
+}  // namespace punctual::live

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <set>
+
+#include "punctual/live/provisioning/state_folder.hpp"
+
+// The files that name revoked clients. Names are as `revoked_name` gives them, and no file ever loses one.
+namespace punctual::live {
+
+/// The names in a list, however an editor or a spreadsheet has saved it. A file that is not there has none.
+/// Throws BadInput if it can't be read.
+std::set<std::string> read_revoked(const Path& file);
+
+/// False for a list that can't be read.
+bool has_all(const Path& file, const std::set<std::string>& names);
+
+/// Adds the names that the list lacks.
+void add_revoked(const Path& file, const std::set<std::string>& names);
+
+/// The state folder's names, with those of its copy and of its gateways' folders.
+std::set<std::string> revoked_clients(const StateFolder& state);
+
+/// Adds them all to the copy, or says on standard error that it can't.
+void keep_revoked_copy(const StateFolder& state);
+
+/// A copy of the state folder's list outside it, which a folder from a backup therefore does not take back.
+/// Nothing for a user without a home.
+std::optional<Path> revoked_copy(const StateFolder& state);
+
+}  // namespace punctual::live

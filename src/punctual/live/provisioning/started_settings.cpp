@@ -1,0 +1,76 @@
+#include "punctual/live/provisioning/started_settings.hpp"
+
+#include <fmt/format.h>
+
+#include "punctual/client/access.hpp"
+#include "punctual/host/setup_file.hpp"
+#include "punctual/mesh/station_config.hpp"
+#include "punctual/plant/settings.hpp"
+
+namespace punctual::live {
+namespace {
+
+struct StartedSettings {
+    static constexpr std::string_view file = "settings";
+    static constexpr std::string_view heading = "punctual settings 1\n";
+
+    struct Setting {
+        std::string key;
+        std::string value;
+        static auto fields(auto& self) { return std::tie(self.key, self.value); }
+    };
+    std::vector<std::string> overrides;
+    std::vector<Setting> settings;
+    static auto fields(auto& self) { return std::tie(self.overrides, self.settings); }
+};
+
+/// Releases up to 0.2.0 recorded only what the gateways were told.
+bool has_other_radios(const StateFolder& state, const RadioSettings& radio) {
+    const GatewaySetup setup = provisioned_setup(state);
+    return encoded(setup.hardware) != encoded(radio.hardware) || setup.radios != radio.gateway_radios;
+}
+
+}  // namespace
+
+GatewaySetup provisioned_setup(const StateFolder& state) {
+    // A change that was cut short may have left a new gateway without one.
+    for (const auto& [name, endpoint] : client::read_addresses(state.root / client::addresses_file).gateways) {
+        const Path file = state.gateway(name) / gateway_setup_file;
+        if (exists(file)) return host::read_setup<GatewaySetup>(file);
+    }
+    throw BadInput(fmt::format("{} has no gateway's folder: provision the plant again", state.root.string()));
+}
+
+void note_settings(const StateFolder& state, const Path& plant_folder, const std::vector<std::string>& overrides) {
+    StartedSettings started{overrides};
+    for (const auto& [key, value] : setting_values(plant_folder, overrides)) started.settings.push_back({key, value});
+    net::write_private_file(state.root / StartedSettings::file, host::setup_text(started));
+}
+
+std::vector<Channel> channels_to_apply(const StateFolder& state, const Path& plant_folder) {
+    if (!exists(state.root / StartedSettings::file)) return {};
+    Plant plant;
+    Mistakes mistakes;
+    read_settings(plant_folder, host::read_setup<StartedSettings>(state.root / StartedSettings::file).overrides, plant,
+                  mistakes);
+    mistakes.throw_if_any();
+    return plant.radio.hardware.channels;
+}
+
+std::vector<std::string> edited_settings(const StateFolder& state, const Path& plant_folder, const Plant& loaded) {
+    std::vector<std::string> lines;
+    if (!exists(state.root / StartedSettings::file)) {
+        if (has_other_radios(state, loaded.radio)) lines.emplace_back("radio: not as the gateways have it");
+        return lines;
+    }
+    const auto started = host::read_setup<StartedSettings>(state.root / StartedSettings::file);
+    const auto now = setting_values(plant_folder, started.overrides);
+    for (const auto& [key, value] : started.settings) {
+        if (key == "radio.channels" && !channels_to_apply(state, plant_folder).empty()) continue;
+        if (const auto found = now.find(key); found != now.end() && found->second != value)
+            lines.push_back(fmt::format("{}: {} -> {}", key, value, found->second));
+    }
+    return lines;
+}
+
+}  // namespace punctual::live
