@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "data_plane/plans.hpp"
 
 namespace punctual::mesh {
@@ -115,6 +117,16 @@ TEST(Forwarding, AReadingLeavesItsParentForAWayWhoseBoundFits) {
     rig.run_for(16ms);
     EXPECT_TRUE(rig.sent.back().arrived);
     EXPECT_EQ(rig.drops(2, DropReason::no_bound_fits), 0);
+}
+
+TEST(Forwarding, KnownIssueASlowSensorWithACleanRecordFitsThoughItsBoundDoesNot) {
+    Rig rig(4);
+    rig.start(chain().plan);
+    rig.schedule({.what = event::Loss{.drop = 0.3, .devices = {0}}});
+    rig.repeat(23ms, 10s, [&] { rig.send(leaf, level, {.deadline = 1s}); });
+    const FlowSpec flow = sensor(assess(rig, leaf, sensor(1s)).bound.value() - 5ms);
+    const PathReport path = rig[leaf].assess(rig.now(leaf), flow, {.pace = 1s, .proven = true}).value();
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(path.verdict, Verdict::fits), "verdict");
 }
 
 TEST(Forwarding, AReadingsBoundFollowsAHopThatItCannotSee) {
