@@ -157,3 +157,84 @@ Two earlier runs had means of 0.843, 0.957, 0.750 and 0.874, 0.978, 0.803. The f
 Any change of behaviour draws all seeded tests anew. These pass narrowly, or fail on other seeds: the swarm's 40, `failover.herd`, `test_chain`, the crowd of `test_regression`, `priority-inversion` and `root-blinks`.
 
 On draw 13, which nothing was tuned on, the same program has means of 0.877, 0.985 and 0.793, and breaks no promise. The mean of `any` is 0.905, 0.992 and 0.875, with a worst share of 0.53. `hall` has 0.959.
+
+## Three unseen draws, against bb34710
+
+Draws 14, 15 and 16, on which nothing was tuned. The two programs ran alternately on an idle machine with 32 AMD EPYC cores, all 31 rows at once. No promise broke in the 186 runs.
+Layout k of draw N is generated from 100 N + k, and the seed is N + 1. Each cell is the share, priority 0, loops held and wall seconds. a04f4196's draw 16 was slowed by the machine's host.
+
+| bb34710 | draw 14 | draw 15 | draw 16 |
+|---|---|---|---|
+| marrowind-r8/alarm | 0.9903, 0.9953, 0.950, 212 | 0.9911, 0.9996, 0.975, 228 | 0.9902, 0.9969, 0.900, 226 |
+| marrowind-r2/alarm | 0.6918, 0.9550, 0.200, 234 | 0.6987, 0.9831, 0.375, 245 | 0.6465, 0.9390, 0.150, 257 |
+| marrowind-r1/alarm | 0.1610, 0.5523, 0.000, 178 | 0.1393, 0.6277, 0.000, 202 | 0.1643, 0.5257, 0.000, 191 |
+| marrowind-r8/unit-alarm | 0.8475, 0.9915, 0.650, 210 | 0.8551, 0.9972, 0.800, 227 | 0.8568, 0.9775, 0.725, 221 |
+| works-1-r8/alarm | 0.9201, 0.8491, 0.300, 197 | 0.9347, 0.9167, 0.375, 220 | 0.9429, 0.8906, 0.425, 205 |
+| works-2-r8/alarm | 0.9342, 0.7946, 0.350, 208 | 0.9652, 0.8821, 0.475, 210 | 0.9040, 0.7517, 0.250, 218 |
+| works-1-r2/alarm | 0.4944, 0.7002, 0.150, 197 | 0.4892, 0.6143, 0.000, 206 | 0.4914, 0.5930, 0.025, 200 |
+| works-2-r2/alarm | 0.4792, 0.6318, 0.025, 189 | 0.5764, 0.6246, 0.000, 213 | 0.4644, 0.6408, 0.025, 199 |
+| hall-1/alarm | 0.9962, 0.9998, 1.000, 21 | 0.9942, 0.9997, 1.000, 21 | 0.9835, 0.9998, 1.000, 23 |
+| rack-1/alarm | 0.9948, 1.0000, 1.000, 43 | 0.9997, 1.0000, 1.000, 39 | 0.9925, 1.0000, 1.000, 43 |
+| yard-1/alarm | 0.9897, 0.8886, 0.778, 44 | 0.9975, 0.9859, 0.778, 45 | 0.9899, 0.8688, 0.667, 52 |
+| skid-1/alarm | 0.4487, 0.5150, 0.067, 37 | 0.3691, 0.5234, 0.000, 33 | 0.3161, 0.3793, 0.000, 38 |
+| marrowind-r8/crash-in-alarm | 0.8113, 0.9424, 0.475, 219 | 0.8194, 0.9516, 0.500, 230 | 0.7917, 0.9460, 0.300, 232 |
+| marrowind-r2/crash-in-alarm | 0.6083, 0.9099, 0.100, 241 | 0.6212, 0.9289, 0.200, 256 | 0.5538, 0.9054, 0.025, 257 |
+| marrowind-r8/herd | 0.6217, 0.9046, 0.650, 162 | 0.6055, 0.9022, 0.475, 177 | 0.6055, 0.9057, 0.475, 171 |
+| marrowind-r8/interference | 0.9953, 0.9847, 0.725, 143 | 0.9955, 0.9871, 0.675, 159 | 0.9979, 0.9967, 0.825, 144 |
+| works-1-r8/lost-gateway | 0.7140, 0.8001, 0.100, 207 | 0.8505, 0.8553, 0.200, 232 | 0.7889, 0.8178, 0.225, 216 |
+| works-1-r8/overload | 0.7248, 0.7433, 0.225, 190 | 0.6595, 0.8050, 0.400, 214 | 0.8056, 0.9295, 0.275, 197 |
+| hall-1/overload | 0.1811, 0.5547, 0.000, 41 | 0.1784, 0.7716, 0.000, 37 | 0.2073, 0.5786, 0.000, 45 |
+| any-1/alarm | 0.7886, 0.9836, 0.400, 33 | 0.8793, 0.9995, 0.900, 33 | 0.9608, 0.9994, 1.000, 46 |
+| any-2/alarm | 0.4088, 0.6396, 0.111, 47 | 0.8690, 0.9273, 0.556, 39 | 0.3535, 0.4628, 0.333, 53 |
+| any-3/alarm | 0.9298, 0.9233, 0.267, 50 | 0.0061, 0.0083, 0.000, 40 | 0.0590, 0.0973, 0.000, 34 |
+| any-4/alarm | 0.8669, 0.9980, 0.875, 30 | 0.7606, 0.9998, 0.625, 27 | 0.8018, 0.9992, 0.875, 34 |
+| any-5/alarm | 0.9630, 0.9491, 0.800, 28 | 0.9213, 0.9963, 0.900, 36 | 0.8640, 0.9983, 1.000, 46 |
+| any-6/alarm | 0.9536, 0.9874, 0.667, 48 | 0.9970, 0.9625, 0.556, 47 | 0.9428, 0.9482, 0.889, 56 |
+| any-7/alarm | 0.8959, 0.8623, 0.267, 46 | 0.0013, 0.0016, 0.000, 38 | 0.5342, 0.6045, 0.067, 39 |
+| any-8/alarm | 0.2138, 0.5492, 0.000, 30 | 0.5104, 0.7329, 0.125, 31 | 0.6681, 0.9959, 0.375, 32 |
+| any-9/alarm | 0.1883, 0.9942, 0.000, 38 | 0.8656, 0.9689, 0.700, 32 | 0.4373, 0.8084, 0.000, 35 |
+| any-10/alarm | 0.1087, 0.3820, 0.000, 47 | 0.5149, 0.8605, 0.333, 43 | 0.7379, 0.9899, 0.444, 43 |
+| any-11/alarm | 0.9824, 0.9711, 0.600, 45 | 0.6570, 0.7555, 0.167, 33 | 0.6698, 0.6927, 0.167, 32 |
+| any-12/alarm | 0.9963, 1.0000, 1.000, 20 | 0.9312, 0.9992, 0.875, 52 | 0.1943, 0.2188, 0.000, 39 |
+| mean of `any` | 0.691, 0.853, 0.416 | 0.659, 0.768, 0.478 | 0.602, 0.735, 0.429 |
+| mean of all | 0.706, 0.837, 0.411 | 0.699, 0.825, 0.450 | 0.668, 0.789, 0.401 |
+| goals missed, of 20 | 18 | 18 | 19 |
+
+| a04f4196 | draw 14 | draw 15 | draw 16 |
+|---|---|---|---|
+| marrowind-r8/alarm | 0.9960, 1.0000, 1.000, 267 | 0.9928, 1.0000, 1.000, 278 | 0.9967, 1.0000, 0.975, 338 |
+| marrowind-r2/alarm | 0.9430, 1.0000, 0.975, 261 | 0.9664, 0.9999, 1.000, 268 | 0.9512, 1.0000, 0.950, 331 |
+| marrowind-r1/alarm | 0.2497, 0.9709, 0.050, 219 | 0.2355, 0.9973, 0.050, 193 | 0.2145, 0.9862, 0.025, 219 |
+| marrowind-r8/unit-alarm | 0.9829, 1.0000, 1.000, 273 | 0.9736, 1.0000, 1.000, 277 | 0.9913, 1.0000, 0.975, 325 |
+| works-1-r8/alarm | 0.9371, 0.9000, 0.675, 261 | 0.9663, 0.9999, 0.800, 265 | 0.9772, 0.9989, 0.925, 305 |
+| works-2-r8/alarm | 0.9622, 0.9912, 0.825, 267 | 0.9889, 0.9999, 0.950, 247 | 0.9489, 0.9568, 0.700, 325 |
+| works-1-r2/alarm | 0.8129, 0.9995, 0.850, 227 | 0.7967, 0.9880, 0.625, 230 | 0.7829, 0.9641, 0.725, 285 |
+| works-2-r2/alarm | 0.7676, 0.9861, 0.650, 221 | 0.8167, 0.9981, 0.650, 234 | 0.8075, 0.9861, 0.675, 291 |
+| hall-1/alarm | 0.9736, 1.0000, 1.000, 38 | 0.9744, 1.0000, 1.000, 36 | 0.9938, 1.0000, 1.000, 44 |
+| rack-1/alarm | 0.9998, 1.0000, 1.000, 43 | 0.9998, 1.0000, 1.000, 41 | 0.9999, 1.0000, 1.000, 54 |
+| yard-1/alarm | 0.9999, 1.0000, 1.000, 44 | 0.9999, 1.0000, 1.000, 53 | 0.9999, 1.0000, 1.000, 64 |
+| skid-1/alarm | 0.9603, 0.9949, 0.733, 40 | 0.9947, 1.0000, 0.967, 44 | 0.9796, 0.9963, 0.733, 53 |
+| marrowind-r8/crash-in-alarm | 0.9532, 0.9548, 0.825, 272 | 0.9583, 0.9613, 0.825, 280 | 0.9601, 0.9556, 0.800, 343 |
+| marrowind-r2/crash-in-alarm | 0.8732, 0.9498, 0.825, 276 | 0.8944, 0.9494, 0.800, 264 | 0.8745, 0.9500, 0.800, 323 |
+| marrowind-r8/herd | 0.7358, 0.9167, 0.775, 227 | 0.7314, 0.9385, 0.825, 231 | 0.7417, 0.9401, 0.800, 285 |
+| marrowind-r8/interference | 0.9912, 0.9999, 1.000, 200 | 0.9833, 0.9821, 0.850, 214 | 0.9894, 0.9952, 0.950, 267 |
+| works-1-r8/lost-gateway | 0.8611, 0.8293, 0.350, 277 | 0.9141, 0.9566, 0.550, 265 | 0.9354, 0.9548, 0.575, 319 |
+| works-1-r8/overload | 0.8836, 0.9849, 0.725, 248 | 0.8290, 0.9994, 0.700, 269 | 0.9022, 0.9997, 0.925, 303 |
+| hall-1/overload | 0.4081, 0.9940, 0.375, 57 | 0.3999, 1.0000, 0.375, 57 | 0.4714, 0.9946, 0.375, 68 |
+| any-1/alarm | 0.9352, 1.0000, 1.000, 50 | 0.9874, 1.0000, 1.000, 53 | 0.9615, 0.9999, 1.000, 57 |
+| any-2/alarm | 0.5115, 0.8478, 0.111, 57 | 0.9169, 0.9934, 0.778, 61 | 0.5109, 0.9045, 0.333, 77 |
+| any-3/alarm | 0.9986, 1.0000, 1.000, 42 | 0.4430, 0.7179, 0.000, 40 | 0.5245, 0.8232, 0.000, 49 |
+| any-4/alarm | 0.9079, 0.9999, 1.000, 44 | 0.9214, 0.9999, 1.000, 41 | 0.8700, 0.9999, 1.000, 52 |
+| any-5/alarm | 0.9672, 0.9901, 0.900, 54 | 0.9409, 0.9985, 0.900, 51 | 0.9643, 1.0000, 1.000, 55 |
+| any-6/alarm | 0.9821, 0.9988, 1.000, 50 | 0.9985, 0.9963, 0.889, 53 | 0.9744, 1.0000, 1.000, 71 |
+| any-7/alarm | 0.9996, 1.0000, 0.967, 45 | 0.3252, 0.5756, 0.000, 51 | 0.9933, 0.9984, 0.867, 51 |
+| any-8/alarm | 0.6737, 1.0000, 1.000, 41 | 0.4953, 0.9895, 0.125, 50 | 0.7429, 1.0000, 0.750, 51 |
+| any-9/alarm | 0.8910, 0.9999, 1.000, 47 | 0.9573, 0.9998, 1.000, 52 | 0.6789, 0.9629, 0.200, 65 |
+| any-10/alarm | 0.8557, 0.9965, 0.889, 59 | 0.7079, 0.9115, 0.556, 60 | 0.9557, 1.0000, 1.000, 67 |
+| any-11/alarm | 0.9999, 0.9999, 1.000, 48 | 0.9837, 0.9943, 0.900, 47 | 0.9910, 0.9992, 0.933, 53 |
+| any-12/alarm | 0.9972, 1.0000, 1.000, 40 | 0.9973, 1.0000, 1.000, 41 | 0.4738, 0.9926, 0.625, 54 |
+| mean of `any` | 0.893, 0.986, 0.906 | 0.806, 0.931, 0.679 | 0.803, 0.973, 0.726 |
+| mean of all | 0.871, 0.978, 0.823 | 0.842, 0.966, 0.746 | 0.844, 0.979, 0.762 |
+| goals missed, of 20 | 16 | 17 | 15 |
+
+**Not measured.** 67f29138, by which a reading's retry asks its bound again, came after these runs. The first version, e4936cc, was not run on these draws.
