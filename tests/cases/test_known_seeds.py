@@ -160,7 +160,7 @@ def swarm_failures(seed: str) -> dict[str, str]:
 
 class SwarmTrialsThatOnceFailed(unittest.TestCase):
     def test_they_break_no_rule(self) -> None:
-        seeds = "54115", "52000", "53041", "6135", "5990"
+        seeds = "54115", "53041", "6657", "6135", "5990"
         with ThreadPoolExecutor(JOBS) as pool:
             for seed, failures in zip(seeds, pool.map(swarm_failures, seeds), strict=True):
                 with self.subTest(seed=seed):
@@ -184,5 +184,5 @@ class SwarmTrial(unittest.TestCase):
         self.assertEqual(self.failures, {})
 
 
-class SwarmTrialWithASlowPath(SwarmTrial):
-    seeds = ("6657",)
+class SwarmTrialWithABusyRelay(SwarmTrial):
+    seeds = ("52000",)
