@@ -69,4 +69,8 @@ class Cases(CaseTest):
 
     @unittest.expectedFailure
     def test_known_issue_an_overload_of_priority_0_alone_keeps_half(self) -> None:
+        for seed in range(2, 21):
+            self.assertGreaterEqual(self.report(CASES / "priority0-overload", seed)["promised_share"], 0.5)
+
+    def test_an_overload_of_priority_0_alone_keeps_half_on_the_first_seed(self) -> None:
         self.assertGreaterEqual(self.report(CASES / "priority0-overload", 1)["promised_share"], 0.5)
